@@ -75,7 +75,7 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	if err := mirror.FinishCopy(dataOf(dir)); err != nil {
 		return nil, err
 	}
-	st, err := store.Open(store.Config{FS: storeOf(dir), Archive: settings.Archive, Wake: func() {}})
+	st, err := store.Open(store.Config{FS: storeOf(dir), Archive: settings.Archive, ShowsPending: true})
 	if err != nil {
 		return nil, err
 	}

@@ -135,6 +135,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
+		Process: newRand().Uint64() | 1, Clock: cfg.Clock,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)

@@ -67,6 +67,7 @@ type Follower struct {
 
 	conn    Conn
 	run     string
+	format  int // the node's
 	fetcher *fetcher
 	source  source
 	ships   []*ship // those that the next sync covers
@@ -160,13 +161,14 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if f.store != nil {
 		return nil
 	}
-	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare})
+	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Process: f.cfg.Process})
 	if err != nil {
 		return err
 	}
 	if err := f.cfg.Host.StateSaved(); err != nil {
 		return errors.Join(err, s.Close())
 	}
+	s.PeerReads(f.format)
 	f.store, f.inherited = s, now.Mono+ask.MaxDeadline+ask.Hold
 	f.cfg.Host.Opened(s)
 	return nil
@@ -187,7 +189,7 @@ func (f *Follower) closeStore() error {
 func (f *Follower) handle(now clock.Instant, e event) error {
 	switch m := e.message; {
 	case m != nil && m.Hello != nil:
-		return f.greet(now, e.conn, m.Hello.Run)
+		return f.greet(now, e.conn, m.Hello.Run, m.Format)
 	case f.conn == nil || e.conn != f.conn:
 	case e.err != nil:
 		f.cfg.Log.Info("the node has disconnected", "cause", e.err)
@@ -211,7 +213,7 @@ func (f *Follower) handle(now clock.Instant, e event) error {
 
 // greet begins a session, unless another process has one. No older process can then change anything more.
 // A session outlives its process only until the link notices, so a restart is not kept waiting for long.
-func (f *Follower) greet(now clock.Instant, conn Conn, run string) error {
+func (f *Follower) greet(now clock.Instant, conn Conn, run string, format int) error {
 	if f.found != nil {
 		if at := f.found.History.index(run); at >= 0 && at < len(f.found.History.Runs)-1 {
 			send(conn, message{Welcome: &welcome{Superseded: true}})
@@ -227,7 +229,7 @@ func (f *Follower) greet(now clock.Instant, conn Conn, run string) error {
 		f.conn.Close()
 		f.end()
 	}
-	f.conn, f.run = conn, run
+	f.conn, f.run, f.format = conn, run, format
 	return f.welcome(now)
 }
 
@@ -237,6 +239,7 @@ func (f *Follower) welcome(now clock.Instant) error {
 	}
 	if f.store != nil {
 		f.found.Seq = f.store.Seq()
+		f.store.PeerReads(f.format)
 	}
 	f.found.Current = f.Current()
 	f.cfg.Log.Info("the node has connected", "write", f.found.Seq, "damage", f.found.Damage)

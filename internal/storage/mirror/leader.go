@@ -191,6 +191,7 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 	case e.err != nil:
 		return e.err
 	case m.Welcome != nil && !s.shipping:
+		l.cfg.Store.PeerReads(m.Format)
 		return l.compare(m.Welcome)
 	case m.Stored != nil:
 		return l.confirm(now, m.Stored)

@@ -25,6 +25,8 @@ type message struct {
 	Read    *chunk   `cbor:"9,keyasint,omitempty"`
 	Chunk   *chunk   `cbor:"10,keyasint,omitempty"`
 	Corrupt bool     `cbor:"11,keyasint,omitempty"` // beside a Problem that is damage
+	// Format, beside a Hello or a Welcome, is the latest store.Format that the sender reads. Release 0.3.0 sends none.
+	Format int `cbor:"20,keyasint,omitempty"`
 }
 
 type hello struct {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -88,6 +89,9 @@ var errOutOfTurn = errors.New("a message came out of turn")
 var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func send(conn Conn, m message) {
+	if m.Hello != nil || m.Welcome != nil {
+		m.Format = store.Format
+	}
 	body, _ := cbor.Marshal(m) // fails only for a type that it cannot encode
 	conn.Send(body)
 }

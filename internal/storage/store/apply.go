@@ -1,58 +1,24 @@
 package store
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
-	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 )
 
-// OpKind says what an Op does, and what it needs to find.
-type OpKind uint8
+// Apply is the whole of a write for a store that no register orders: its entries are of epoch 0, and are shown once they are synced.
 
-// The kinds of Op.
-const (
-	Upsert  OpKind = iota // writes the record, in place of any with its id
-	Insert                // fails with ErrExists if the id is taken
-	Replace               // fails with ErrNotFound if it is not
-	Delete                // fails with ErrNotFound likewise
-)
-
-// Op is one change. A Delete takes an ID, and the others a Record, which the
-// store keeps and nobody may change afterwards.
-type Op struct {
-	Kind   OpKind
-	ID     string
-	Record *record.Record
-	// If is an optional condition on the record that the op finds.
-	If Condition
-	// MayBeAbsent makes a Delete that finds no record do nothing, whatever its condition.
-	MayBeAbsent bool
-	// Queued, if the first op of a batch has it, may be called during Apply. No batch that is applied
-	// after that call takes effect before this one. It must not block.
-	Queued func()
-}
-
-func (op Op) id() string {
-	if op.Kind == Delete {
-		return op.ID
-	}
-	return op.Record.ID
-}
-
-// maxBatchBytes keeps a group of batches well within the 4 GiB of a log frame.
-const maxBatchBytes = 1 << 30
+// ErrPending refuses Apply and Follow while the register has entries in the log that it has neither shown nor durably dropped.
+var ErrPending = errors.New("the archive has writes whose outcome is not settled")
 
 // request is a batch waiting for its commit.
 type request struct {
-	ops   []Op
-	ids   *sighting
-	bytes int
-	seq   uint64
-	err   error
-	done  chan struct{} // closed once seq and err are set
+	*Batch
+	seq  uint64
+	err  error
+	done chan struct{} // closed once seq and err are set
 }
 
 // Apply makes ops happen in order, all or none, and returns the batch's sequence
@@ -64,30 +30,95 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 		return 0, err
 	}
 	defer s.working.RUnlock()
+	if err := s.migrate(); err != nil {
+		return 0, err
+	}
 	if len(ops) == 0 {
-		s.lock()
-		defer s.unlock()
-		if err := s.outnumberFailedLocked(); err != nil {
+		if err := s.alone(s.outnumberFailedLocked); err != nil {
 			return 0, err
 		}
 		return s.Seq(), nil
 	}
-	bytes, upsertsOnly, err := measure(ops)
-	if err == nil && (!s.full.Load() || !deletesOnly(ops)) {
-		err = unlessFullFor(ops, s.thinOut())
+	defer s.wakeIfDue()
+	b, err := s.prepare(ops, s.limits.bulk)
+	switch {
+	case err != nil:
+		return 0, err
+	case b.file != nil:
+		defer s.endStaged(b.file)
+	case b.own == nil:
+		return s.applyInGroup(&request{Batch: b, done: make(chan struct{})})
+	}
+	s.awaitQueued()
+	err = s.alone(func() (err error) {
+		seq, err = s.applyLocked(b)
+		return err
+	})
+	return seq, err
+}
+
+// alone calls do with logging and the turn, when no entry is pending.
+func (s *Store) alone(do func() error) error {
+	s.logging.Lock()
+	defer s.logging.Unlock()
+	s.lock()
+	defer s.unlock()
+	t := &s.tail
+	if len(s.frame) > 0 || len(t.pending) > 0 && t.pending[len(t.pending)-1].Epoch != 0 {
+		return ErrPending
+	}
+	if len(t.pending) > 0 { // an effect has failed
+		if err := s.showLocked(t.last()); err != nil {
+			return err
+		}
+	}
+	return do()
+}
+
+// applyLocked commits a batch that shares its frame with no other.
+func (s *Store) applyLocked(b *Batch) (uint64, error) {
+	if err := s.skipFailedLocked(freeRoom); err != nil {
+		return 0, err
+	}
+	e, err := s.decideLocked(b)
+	if Refused(err) {
+		err = cmp.Or(s.outnumberFailedLocked(), err)
+	}
+	if err == nil {
+		err = s.fitsMirrorLocked(kept{e.logged, e.seg}.size())
+	}
+	if err == nil {
+		s.addLocked(s.beginRunLocked(e))
+		err = s.commitLocked(freeRoom)
 	}
 	if err != nil {
 		return 0, err
 	}
-	if upsertsOnly && bytes >= s.limits.bulk && len(ops) <= s.limits.segment && !conditionsChain(ops) {
-		if err = s.makeRoom(); err == nil {
-			seq, err = s.applyBulk(ops)
-		}
-	} else {
-		seq, err = s.applyLogged(&request{ops: ops, ids: sightingOf(ops), bytes: bytes, done: make(chan struct{})})
+	return e.Seq, nil
+}
+
+// endStaged removes a file of epoch 0 if its write has failed. If the log may still name it, it stays until the next Open or purge.
+func (s *Store) endStaged(file *stagedFile) {
+	this := func(f *stagedFile) bool { return f == file }
+	if !s.stage.each(this) {
+		return
 	}
-	s.wakeIfDue()
-	return seq, err
+	s.logging.Lock()
+	defer s.logging.Unlock()
+	if s.log.DiscardFailed() == nil {
+		s.unstage(this)
+	} else {
+		s.stage.take(this)
+		file.seg.release()
+	}
+}
+
+// beginRunLocked has the next entry name this process, if none has yet.
+func (s *Store) beginRunLocked(e *decoded) *decoded {
+	if at := s.current.Load().Position(); len(s.tail.pending) == 0 && (at.Epoch != 0 || at.Process != s.cfg.Process) {
+		e.Process = s.cfg.Process
+	}
+	return e
 }
 
 func (s *Store) wakeIfDue() {
@@ -96,31 +127,9 @@ func (s *Store) wakeIfDue() {
 	}
 }
 
-func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
-	upsertsOnly = true
-	for _, op := range ops {
-		upsertsOnly = upsertsOnly && op.Kind == Upsert
-		switch {
-		case op.Kind == Delete:
-			bytes += len(op.ID)
-		case op.Record == nil || op.ID != "" && op.ID != op.Record.ID:
-			return 0, false, fmt.Errorf("the write of %q lacks a record with that id", op.ID)
-		default:
-			bytes += len(op.Record.JSON)
-		}
-	}
-	if bytes > maxBatchBytes {
-		return 0, false, errors.New("the batch is over 1 GiB: send it in parts")
-	}
-	return bytes, upsertsOnly, nil
-}
-
-// applyLogged queues a batch. Whichever writer leads commits all that queued
+// applyInGroup queues a batch. Whichever writer leads commits all that queued
 // during the last sync, so that they share the next.
-func (s *Store) applyLogged(req *request) (uint64, error) {
-	if err := s.look(req.ids, req.ops); err != nil {
-		return 0, err
-	}
+func (s *Store) applyInGroup(req *request) (uint64, error) {
 	s.queueMu.Lock()
 	s.queue = append(s.queue, req)
 	s.queueMu.Unlock()
@@ -156,20 +165,12 @@ func (s *Store) lead() {
 	if !s.full.Load() || !s.onlyDeletesWait() {
 		noRoom = s.makeRoom()
 	}
-	s.lock()
-	defer s.unlock()
-	group := s.takeGroup()
-	if noRoom != nil {
-		group = slices.DeleteFunc(group, func(req *request) bool {
-			err := unlessFullFor(req.ops, noRoom)
-			if err != nil {
-				finish([]*request{req}, err)
-			}
-			return err != nil
-		})
-	}
-	if len(group) > 0 {
-		s.commitLocked(group)
+	err := s.alone(func() error {
+		s.commitGroupLocked(s.takeGroup(), noRoom)
+		return nil
+	})
+	if err != nil {
+		finish(s.takeGroup(), err)
 	}
 }
 
@@ -196,7 +197,17 @@ func (s *Store) takeGroup() []*request {
 
 func adds(req *request) bool { return !deletesOnly(req.ops) }
 
-func (s *Store) commitLocked(group []*request) {
+// commitGroupLocked finishes every request of a group. NoRoom is the error of the flush that they waited for, if any.
+func (s *Store) commitGroupLocked(group []*request, noRoom error) {
+	if noRoom != nil {
+		group = slices.DeleteFunc(group, func(req *request) bool {
+			err := unlessFullFor(req.ops, noRoom)
+			if err != nil {
+				finish([]*request{req}, err)
+			}
+			return err != nil
+		})
+	}
 	if slices.ContainsFunc(group, adds) {
 		err := s.tryLocked(group, freeRoom)
 		if !vfs.NoRoom(err) && !errors.Is(err, ErrNoHold) {
@@ -211,42 +222,28 @@ func (s *Store) commitLocked(group []*request) {
 	}
 }
 
-// tryLocked logs and publishes those batches of a group that are not refused. Its error is that of them all.
+// tryLocked logs and shows those batches of a group that are not refused. Its error is that of them all.
 func (s *Store) tryLocked(group []*request, in room) error {
 	if err := s.skipFailedLocked(in); err != nil {
 		return err
 	}
-	plan := newPlan(s.current.Load())
-	frame := slices.Grow([]byte(nil), frameSize(group))
 	for _, req := range group {
-		req.seq = 0
-		if req.err = plan.add(req.ops, req.ids); req.err == nil {
-			req.seq = plan.seq
-			frame = appendEntry(frame, req.seq, nil, req.ops)
+		e, err := s.decideLocked(req.Batch)
+		if req.seq, req.err = 0, err; err == nil {
+			req.seq = e.Seq
+			s.addLocked(s.beginRunLocked(e))
 		}
 	}
-	if len(frame) == 0 {
+	if len(s.frame) == 0 {
 		return s.outnumberFailedLocked()
 	}
-	c := commit{last: plan.seq, frame: frame}
 	if slices.ContainsFunc(group, adds) {
-		if err := s.fitsMirrorLocked(c); err != nil {
+		if err := s.fitsMirrorLocked(int64(len(s.frame))); err != nil {
+			s.withdrawLocked()
 			return err
 		}
 	}
-	err := s.appendLocked(c, in)
-	if err == nil {
-		s.carryOutLocked(plan)
-	}
-	return err
-}
-
-// frameSize returns about how many bytes the entries of a group take.
-func frameSize(group []*request) (size int) {
-	for _, req := range group {
-		size += req.bytes + 4*len(req.ops) + 16
-	}
-	return size
+	return s.commitLocked(in)
 }
 
 func finish(group []*request, err error) {
@@ -258,22 +255,36 @@ func finish(group []*request, err error) {
 	}
 }
 
-// appendLocked logs a commit that changes records, or may.
-func (s *Store) appendLocked(c commit, in room) error {
-	err := s.offerLocked(c, in)
+// commitLocked is offerLocked for entries that change records, or may.
+func (s *Store) commitLocked(in room) error {
+	err := s.offerLocked(in)
 	if err != nil {
-		s.owed = c.last + 1
+		s.owed = s.offered + 1
 	}
 	return err
 }
 
-func (s *Store) offerLocked(c commit, in room) error {
-	s.offered = c.last
-	if err := in(s.log, c.frame); err != nil {
-		return fmt.Errorf("append to the log: %w", err)
+// offerLocked logs and shows the pending entries, or withdraws them if the log fails.
+func (s *Store) offerLocked(in room) error {
+	s.offered = s.lastLocked()
+	if err := s.appendFrame(s.frame, in); err != nil {
+		s.withdrawLocked()
+		return err
 	}
-	s.keep(c)
-	s.logSize.Store(s.log.Size())
-	s.counters.commits.Add(1)
-	return nil
+	s.loggedAllLocked()
+	return s.showLocked(s.offered)
+}
+
+// withdrawLocked forgets the pending entries, none of which is synced.
+func (s *Store) withdrawLocked() {
+	s.frame = reusable(s.frame)
+	s.replaceLocked(s.Seq() + 1)
+}
+
+// loggedAllLocked notes that the files hold every entry.
+func (s *Store) loggedAllLocked() {
+	s.frame, s.logged = reusable(s.frame), s.lastLocked()
+	s.tail.mu.Lock()
+	defer s.tail.mu.Unlock()
+	s.tail.synced = s.logged
 }

@@ -7,11 +7,12 @@ import (
 	"io/fs"
 	"slices"
 
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
-const catalogueFormat = 1
+const catalogueFormat = 2
 
 // catalogue names the files of a store.
 //
@@ -19,10 +20,13 @@ const catalogueFormat = 1
 // seq: replaying a later write then finds nothing to delete, and ends the same.
 type catalogue struct {
 	flushed  uint64
-	seq      uint64 // the logs reach at least this far
+	seq      uint64 // the logs reach at least this far, and so much is shown
 	removed  uint64
 	logs     []uint64 // oldest first
 	segments []listedSegment
+	mark     entry.Mark  // unless the logs have a later one
+	runs     []entry.Run // up to seq
+	released bool        // it was read from a file of ReleasedFormat
 }
 
 type listedSegment struct {
@@ -31,21 +35,54 @@ type listedSegment struct {
 	recent             []uint32 // its other deletions
 }
 
-// save publishes the catalogue in the envelope of vfs.Save. Numbers are uvarints.
-//
-//	| flushed | seq | removed | count | log file ... | count | segment ... |
-//	segment: | file | size | newest | spilled | docs |
+// The fields of the catalogue, in the envelope of vfs.Save.
+const (
+	tagFlushed  = 1*wire.Field | wire.Number | wire.Required
+	tagSeq      = 2*wire.Field | wire.Number | wire.Required
+	tagRemoved  = 3*wire.Field | wire.Number
+	tagLog      = 4*wire.Field | wire.Number | wire.Required
+	tagListed   = 5*wire.Field | wire.Blob | wire.Required
+	tagLastMark = 16*wire.Field | wire.Blob | wire.Required
+	tagRuns     = 19*wire.Field | wire.Blob | wire.Required // the epoch, process and first sequence of each, as uvarints
+
+	tagListedFile = 1*wire.Field | wire.Number | wire.Required
+	tagListedSize = 2*wire.Field | wire.Number | wire.Required
+	tagNewest     = 3*wire.Field | wire.Number | wire.Required
+	tagSpilled    = 4*wire.Field | wire.Number | wire.Required
+	tagRecent     = 5*wire.Field | wire.Blob | wire.Required
+)
+
 func (c *catalogue) save(dir vfs.FS) error { return c.saveAs(dir, catalogueName) }
 
 func (c *catalogue) saveAs(dir vfs.FS, name string) error {
-	b := appendNumbers(nil, c.flushed, c.seq, c.removed, uint64(len(c.logs)))
-	b = appendNumbers(b, c.logs...)
-	b = appendNumbers(b, uint64(len(c.segments)))
-	for _, seg := range c.segments {
-		b = appendNumbers(b, seg.file, seg.size, seg.newest, seg.spilled)
-		b = appendDocs(b, slices.Sorted(slices.Values(seg.recent)))
+	if c.released { // a copy of a store that has not been migrated
+		return vfs.WriteFile(dir, name, c.encodeReleased())
 	}
+	b := wire.AppendUint(nil, tagFlushed, c.flushed)
+	b = wire.AppendUint(b, tagSeq, c.seq)
+	b = wire.AppendUint(b, tagRemoved, c.removed)
+	for _, log := range c.logs {
+		b = wire.AppendUint(b, tagLog, log)
+	}
+	for _, seg := range c.segments {
+		b = wire.AppendNested(b, tagListed, seg.append)
+	}
+	b = wire.AppendNested(b, tagLastMark, c.mark.Append)
+	b = wire.AppendNested(b, tagRuns, func(b []byte) []byte {
+		for _, run := range c.runs {
+			b = appendNumbers(b, run.Epoch, run.Process, run.First)
+		}
+		return b
+	})
 	return vfs.Save(dir, name, catalogueFormat, b)
+}
+
+func (l listedSegment) append(b []byte) []byte {
+	b = wire.AppendUint(b, tagListedFile, l.file)
+	b = wire.AppendUint(b, tagListedSize, l.size)
+	b = wire.AppendUint(b, tagNewest, l.newest)
+	b = wire.AppendUint(b, tagSpilled, l.spilled)
+	return wire.AppendBlob(b, tagRecent, appendDocs(nil, slices.Sorted(slices.Values(l.recent))))
 }
 
 // findCatalogue returns the catalogue, or nil if the store is new, and the names
@@ -56,12 +93,12 @@ func findCatalogue(dir vfs.FS) (c *catalogue, numbered []string, err error) {
 		return nil, nil, err
 	}
 	numbered = slices.DeleteFunc(numbered, func(name string) bool { return fileNumber(name) == 0 })
-	body, err := vfs.Load(dir, catalogueName, catalogueFormat)
+	file, err := vfs.ReadFile(dir, catalogueName)
 	if errors.Is(err, fs.ErrNotExist) && len(numbered) == 0 {
 		return nil, nil, nil
 	}
 	if err == nil {
-		c, err = decodeCatalogue(body)
+		c, err = readCatalogue(file)
 	}
 	if err != nil {
 		return nil, nil, mustExist(err)
@@ -69,16 +106,69 @@ func findCatalogue(dir vfs.FS) (c *catalogue, numbered []string, err error) {
 	return c, numbered, nil
 }
 
-func decodeCatalogue(body []byte) (*catalogue, error) {
-	r := wire.NewReader(body)
-	c := &catalogue{flushed: r.Uvarint(), seq: r.Uvarint(), removed: r.Uvarint()}
-	for range r.Count(1) {
-		c.logs = append(c.logs, r.Uvarint())
+// readCatalogue decodes a whole file, of either format.
+func readCatalogue(file []byte) (*catalogue, error) {
+	if body, err := vfs.Unwrap(catalogueName, file, ReleasedFormat); err == nil {
+		return decodeReleasedCatalogue(body)
 	}
-	for range r.Count(1) {
-		c.segments = append(c.segments, listedSegment{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), readDocs(&r)})
+	body, err := vfs.Unwrap(catalogueName, file, catalogueFormat)
+	if err != nil {
+		return nil, err
 	}
-	return c, malformed(catalogueName, &r)
+	return decodeCatalogue(body)
+}
+
+func decodeCatalogue(body []byte) (_ *catalogue, err error) {
+	c, f := new(catalogue), wire.NewFields(body)
+	for f.Next() {
+		switch f.Tag {
+		case tagFlushed:
+			c.flushed = f.Uint()
+		case tagSeq:
+			c.seq = f.Uint()
+		case tagRemoved:
+			c.removed = f.Uint()
+		case tagLog:
+			c.logs = append(c.logs, f.Uint())
+		case tagListed:
+			listed, err := parseListed(f.Blob())
+			c.segments = append(c.segments, listed)
+			f.Check(err)
+		case tagLastMark:
+			c.mark, err = entry.ParseMark(f.Blob())
+			f.Check(err)
+		case tagRuns:
+			r := wire.NewReader(f.Blob())
+			for r.Len() > 0 && r.Err() == nil {
+				c.runs = append(c.runs, entry.Run{Epoch: r.Uvarint(), Process: r.Uvarint(), First: r.Uvarint()})
+			}
+			f.Check(r.Err())
+		default:
+			f.Unknown()
+		}
+	}
+	return c, unreadable(catalogueName, f.Err())
+}
+
+func parseListed(b []byte) (l listedSegment, err error) {
+	f := wire.NewFields(b)
+	for f.Next() {
+		switch f.Tag {
+		case tagListedFile:
+			l.file = f.Uint()
+		case tagListedSize:
+			l.size = f.Uint()
+		case tagNewest:
+			l.newest = f.Uint()
+		case tagSpilled:
+			l.spilled = f.Uint()
+		case tagRecent:
+			l.recent = docsIn(&f)
+		default:
+			f.Unknown()
+		}
+	}
+	return l, f.Err()
 }
 
 // files lists what the catalogue names, logs first.

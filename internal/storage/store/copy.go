@@ -12,7 +12,7 @@ import (
 )
 
 // Verify checks every byte of a store that nobody is writing, and changes nothing.
-// It returns the last sequence number, which is zero for an empty directory.
+// It returns the sequence of the last entry, shown or pending, which is zero for an empty directory.
 func Verify(dir vfs.FS) (seq uint64, err error) { return VerifyUpTo(dir, math.MaxInt64) }
 
 // VerifyUpTo is Verify, except that it only opens the segments if they come to more than limit bytes.
@@ -116,17 +116,14 @@ func pin(dir vfs.FS) (p *pinned, err error) {
 			return p, err
 		}
 	}
-	p.seq = p.c.flushed
-	_, err = p.c.replay(p.logs, func(e entry) error {
-		if p.seq = e.seq; e.segment == 0 {
-			return nil
-		}
-		seg, err := openSegment(dir, e.segment, int64(e.size))
+	r, err := p.c.stagedFiles(p.logs, func(file uint64, size int64) error {
+		seg, err := openSegment(dir, file, size)
 		if err == nil {
 			p.segments = append(p.segments, seg)
 		}
 		return err
 	})
+	p.seq = max(r.last(), p.c.flushed)
 	return p, err
 }
 

@@ -64,10 +64,10 @@ func TestEveryNumberOfAFailedGroupIsSpent(t *testing.T) {
 		var group []*request
 		for _, prefix := range []string{"a", "b", "c"} {
 			ops := upserts(r, prefix, 1)
-			group = append(group, &request{ops: ops, ids: sightingOf(ops), done: make(chan struct{})})
+			group = append(group, &request{Batch: &Batch{ops: ops, ids: sightingOf(ops)}, done: make(chan struct{})})
 		}
 		failing(disk, func(op vfs.Op, _ string) bool { return op != vfs.OpWrite })
-		s.commitLocked(group)
+		s.commitGroupLocked(group, nil)
 		disk.SetHook(nil)
 		copied := mustOpen(t, disk.Clone())
 		if m.seq += 3; copied.Seq() != m.seq || !errors.Is(group[2].err, syscall.EIO) {

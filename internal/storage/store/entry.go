@@ -1,77 +1,131 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 
-	"tidewater/internal/model/record"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
-// entry is one batch as the log holds it. It has passed its checks, so inserts
-// and replacements are plain writes.
-type entry struct {
-	seq     uint64
-	segment uint64 // the file that holds a bulk batch, or zero
-	size    uint64 // of that file
-	changes []change
+// logged is an entry as this machine's log holds it.
+type logged struct {
+	entry.Entry
+	file uint64 // the segment of a staged write
 }
 
-type change struct {
-	deletes bool
-	data    []byte // the id to delete, or the JSON to write
+// decoded is an entry that is ready to be shown. Once it is pending only ids changes, under the turn.
+type decoded struct {
+	logged
+	write             // zero for the other kinds
+	ids     *sighting // of the records that it kills, in the order of its changes
+	seg     *segment  // of a staged write, which the stage holds
+	covered func()    // nil, or ends what Cover has begun for it
 }
 
-// ops returns the changes of a batch that is not a bulk one.
-func (e entry) ops() ([]Op, error) {
-	ops := make([]Op, len(e.changes))
-	for i, c := range e.changes {
-		if c.deletes {
-			ops[i] = Op{Kind: Delete, ID: string(c.data)}
-			continue
-		}
-		r, err := record.ParseStored(c.data)
-		if err != nil {
-			return nil, fmt.Errorf("batch %d: %w", e.seq, err)
-		}
-		ops[i] = Op{Record: r}
+func (e *logged) writes() bool { return e.Kind == kindWrite || e.Kind == kindStaged }
+
+// stagedFile yields the entry's segment, if it has one.
+func (e *logged) stagedFile(yield func(file uint64, size int64) error) error {
+	if e.Kind != kindStaged {
+		return nil
 	}
-	return ops, nil
+	w, err := parseWrite(e.Body)
+	if err != nil {
+		return err
+	}
+	return yield(e.file, w.staged.Size)
 }
 
-// appendEntry encodes an entry. A frame of the log holds one or more, and its
-// format covers them. Numbers are uvarints.
-//
-//	| seq | segment | size | count | change ... |
-//	change: | 0 to write, 1 to delete | length | JSON or id |
-func appendEntry(b []byte, seq uint64, seg *segment, ops []Op) []byte {
-	if seg != nil {
-		return appendNumbers(b, seq, seg.file, uint64(seg.Size()), 0)
-	}
-	b = appendNumbers(b, seq, 0, 0, uint64(len(ops)))
-	for _, op := range ops {
-		if op.Kind == Delete {
-			b = wire.AppendBytes(wire.AppendBool(b, true), op.ID)
-		} else {
-			b = wire.AppendBytes(wire.AppendBool(b, false), op.Record.JSON)
+// decode parses an entry's body. A staged write still needs its segment, from attach.
+func decode(l logged) (_ *decoded, err error) {
+	e := &decoded{logged: l}
+	switch {
+	case l.writes():
+		if e.write, err = parseWrite(l.Body); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", l.Seq, err)
 		}
+	case !knows(l.Kind):
+		return nil, fmt.Errorf("entry %d is of kind %d: %w", l.Seq, l.Kind, vfs.ErrNewerFormat)
 	}
-	return b
+	e.seekChanges()
+	return e, nil
 }
 
-// readEntries yields the entries of one frame. They point into it.
-func readEntries(frame []byte, yield func(entry) error) error {
-	for r := wire.NewReader(frame); r.Len() > 0; {
-		e := entry{seq: r.Uvarint(), segment: r.Uvarint(), size: r.Uvarint()}
-		for range r.Count(2) {
-			e.changes = append(e.changes, change{r.Bool(), r.Bytes()})
-		}
-		if err := r.Err(); err != nil {
-			return fmt.Errorf("log entry: %w: %w", vfs.ErrCorrupt, err)
-		}
-		if err := yield(e); err != nil {
-			return err
+// kills reports whether a change may find a record.
+func (e *decoded) kills(c change) bool { return c.had != nothing || e.unsought }
+
+func (e *decoded) seekChanges() {
+	e.ids = new(sighting)
+	for _, c := range e.changes {
+		if e.kills(c) {
+			e.ids.seek(c.id)
 		}
 	}
-	return nil
+}
+
+// A frame of the log is a zero byte and then these fields, which take effect in order. No frame of a released
+// format begins with that byte, so a frame can be read even if its log's header is lost.
+const (
+	tagEntry = 1*wire.Field | wire.Blob | wire.Required
+	tagMark  = 2*wire.Field | wire.Blob | wire.Required
+	tagFile  = 3*wire.Field | wire.Number | wire.Required // of the next entry
+	tagDrop  = 4*wire.Field | wire.Number | wire.Required // the entries from this sequence on
+)
+
+func beginFrame(frame []byte) []byte {
+	if len(frame) == 0 {
+		return append(frame, 0)
+	}
+	return frame
+}
+
+func appendEntry(frame []byte, e *logged) []byte {
+	return wire.AppendNested(wire.AppendUint(beginFrame(frame), tagFile, e.file), tagEntry, e.Append)
+}
+
+func appendMark(frame []byte, m entry.Mark) []byte {
+	return wire.AppendNested(beginFrame(frame), tagMark, m.Append)
+}
+
+func appendDrop(frame []byte, from uint64) []byte {
+	return wire.AppendUint(beginFrame(frame), tagDrop, from)
+}
+
+// readEntries yields the entries of one frame, which share no memory with it.
+func readEntries(frame []byte, yield func(logged) error) error {
+	return readFrame(frame, yield, func(entry.Mark) error { return nil }, func(uint64) {})
+}
+
+func readFrame(frame []byte, onEntry func(logged) error, onMark func(entry.Mark) error, onDrop func(from uint64)) (err error) {
+	if len(frame) == 0 || frame[0] != 0 {
+		return readReleasedFrame(frame, onEntry)
+	}
+	var file uint64
+	f := wire.NewFields(frame[1:])
+	for err == nil && f.Err() == nil && f.Next() {
+		switch f.Tag {
+		case tagFile:
+			file = f.Uint()
+		case tagDrop:
+			onDrop(f.Uint())
+		case tagEntry:
+			e, bad := entry.Parse(bytes.Clone(f.Blob()))
+			if f.Check(bad); bad == nil {
+				err, file = onEntry(logged{e, file}), 0
+			}
+		case tagMark:
+			m, bad := entry.ParseMark(bytes.Clone(f.Blob()))
+			if f.Check(bad); bad == nil {
+				err = onMark(m)
+			}
+		default:
+			f.Unknown()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return unreadable("a frame of the log", f.Err())
 }

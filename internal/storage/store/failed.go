@@ -24,22 +24,18 @@ func (s *Store) skipToLocked(seq uint64, in room) error {
 	if s.Seq() >= seq {
 		return nil
 	}
-	plan := newPlan(s.current.Load())
-	var frame []byte
-	for plan.seq < seq {
-		plan.seq++
-		frame = appendEntry(frame, plan.seq, nil, nil)
+	for s.lastLocked() < seq {
+		s.addLocked(s.beginRunLocked(s.emptyEntryLocked()))
 	}
-	if err := s.offerLocked(commit{last: plan.seq, frame: frame}, in); err != nil {
-		return err
-	}
-	s.carryOutLocked(plan)
-	return nil
+	return s.offerLocked(in)
 }
 
 // endLog removes any failed frame, and tells the next Open if no batch is left to outnumber. If either cannot be done,
 // that Open is like one after a crash.
 func (s *Store) endLog() {
+	if s.log != nil && !s.released.Load() && !s.cfg.ShowsPending {
+		_ = s.sync(true) // or else the register shows those entries again
+	}
 	if s.log != nil && s.log.DiscardFailed() == nil && s.Seq() >= max(s.offered, s.owed) {
 		_ = s.log.Seal()
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -241,11 +242,22 @@ func FuzzDecoders(f *testing.F) {
 	body, err := vfs.Load(disk, catalogueName, catalogueFormat)
 	must(f, err)
 	f.Add(body)
-	f.Add(appendEntry(nil, 1, nil, randomBatch(rand.New(rand.NewPCG(1, 1)))))
+	w := write{changes: []change{{id: "a", had: publicRecord}}, staged: Staged{Size: 1}, replacing: []replacing{{publicRecord, []uint32{1, 5}}}}
+	e := logged{entry.Entry{Seq: 1, Kind: kindWrite, Body: w.appendBody(nil)}, 3}
+	released, err := appendReleasedEntry(nil, e)
+	must(f, err)
+	f.Add(released)
+	f.Add(appendMark(appendEntry(appendDrop(nil, 1), &e), entry.Mark{Epoch: 1, Note: []byte("n")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, err := decodeCatalogue(data)
-		errs := []error{err, readEntries(data, func(entry) error { return nil })}
-		if slices.ContainsFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, vfs.ErrCorrupt) }) {
+		_, releasedErr := decodeReleasedCatalogue(data)
+		errs := []error{err, releasedErr, readEntries(data, func(e logged) error {
+			_, err := DeletedBy(e.Entry)
+			return err
+		})}
+		if slices.ContainsFunc(errs, func(err error) bool {
+			return err != nil && !errors.Is(err, vfs.ErrCorrupt) && !errors.Is(err, vfs.ErrNewerFormat)
+		}) {
 			t.Fatal(errs)
 		}
 	})

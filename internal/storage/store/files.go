@@ -18,6 +18,7 @@ const (
 	deletedSuffix = ".del"
 	// shippedSuffix is that of a segment from the node while a mirror writes it.
 	shippedSuffix = ".shipped"
+	stagedSuffix  = ".staged" // see stage.go
 )
 
 // AsidePrefix begins the name of a file that was given up or replaced, and is kept only for the operator.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/commitlog"
@@ -56,16 +58,32 @@ func (s *Store) flushFrozen() error {
 	if err := s.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg); err != nil {
 		return err
 	}
-	for len(s.logEnds) > 0 && s.logEnds[0] <= next.flushed {
-		s.retireLocked(fileName(s.logs[0], logSuffix))
-		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
-	}
-	if len(s.logs) > 0 && s.logs[0] > s.retireUpTo.Load() {
-		s.retireUpTo.Store(0)
-	}
+	s.dropLogsLocked()
 	s.counters.flushes.Add(1)
 	return nil
 }
+
+// dropLogsLocked retires the logs that are not needed any more, and notes when a flush would help to retire others that must go.
+func (s *Store) dropLogsLocked() {
+	flushed := s.current.Load().flushed
+	for len(s.logEnds) > 0 && s.logEnds[0] <= min(flushed, s.tail.mark.Floor) {
+		s.retireLocked(fileName(s.logs[0], logSuffix))
+		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
+	}
+	switch at := slices.Index(s.logs, s.retireUpTo.Load()); {
+	case at < 0:
+		s.retireUpTo.Store(0)
+	case at >= len(s.logEnds):
+		s.retireFrom.Store(0)
+	case s.logEnds[at] > flushed:
+		s.retireFrom.Store(s.logEnds[at])
+	default:
+		s.retireFrom.Store(math.MaxUint64) // it waits for the floor
+	}
+}
+
+// retireDue reports whether a log that must be replaced calls for a flush.
+func (s *Store) retireDue() bool { return s.retireUpTo.Load() != 0 && s.Seq() >= s.retireFrom.Load() }
 
 // freeze closes the buffer to writes, and the log too unless it is still small.
 // It does nothing while an earlier buffer is frozen, which bounds the heap. The caller holds flushing.
@@ -103,32 +121,40 @@ func (s *Store) freezeBufferLocked() {
 
 // prepareLog sets nextLog to an empty log that the catalogue durably lists.
 func (s *Store) prepareLog() error {
-	if s.nextLog == nil {
-		file := s.lastFile.Add(1)
-		name := fileName(file, logSuffix)
-		log, err := commitlog.Create(s.cfg.FS, name)
-		if err == nil {
-			if err = s.cfg.FS.SyncDir("."); err != nil {
-				err = errors.Join(err, log.Close())
-			}
-		}
-		if err != nil {
-			s.discard(name)
-			return err
-		}
-		s.keepSpare(log, name)
-		s.lock()
-		s.nextLog, s.logs = log, append(s.logs, file)
-		s.unlock()
+	if err := s.createLog(); err != nil {
+		return err
 	}
 	return s.save()
+}
+
+func (s *Store) createLog() error {
+	if s.nextLog != nil {
+		return nil
+	}
+	file := s.lastFile.Add(1)
+	name := fileName(file, logSuffix)
+	log, err := commitlog.Create(s.cfg.FS, name)
+	if err == nil {
+		if err = s.cfg.FS.SyncDir("."); err != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	if err != nil {
+		s.discard(name)
+		return err
+	}
+	s.keepSpare(log, name)
+	s.lock()
+	defer s.unlock()
+	s.nextLog, s.logs = log, append(s.logs, file)
+	return nil
 }
 
 // useLog ends the log in use, if any, and sends later batches to the next of logs.
 func (s *Store) useLog(log *commitlog.Writer) {
 	if s.log != nil {
 		_ = s.log.Close() // all of it is synced
-		s.logEnds = append(s.logEnds, s.Seq())
+		s.logEnds = append(s.logEnds, s.logged)
 	}
 	s.log = log
 	s.logSize.Store(log.Size())

@@ -2,16 +2,15 @@ package store
 
 import (
 	"fmt"
-	"io"
 	"slices"
 
-	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
 // Follow makes durable and visible what another store's AppendCommits gave, under the same sequence numbers.
-// Batches that the store has are skipped. After an error it holds some of the first, and may be given the rest again.
+// Entries that the store has are skipped. After an error it holds some of the first, and may be given the rest again.
 // A store that follows takes no other writes, and one call at a time.
 func (s *Store) Follow(commits []byte) error {
 	if err := s.enter(); err != nil {
@@ -19,78 +18,109 @@ func (s *Store) Follow(commits []byte) error {
 	}
 	defer s.working.RUnlock()
 	defer s.wakeIfDue()
+	if err := s.migrate(); err != nil {
+		return err
+	}
+	if err := s.alone(func() error { return nil }); err != nil {
+		return err
+	}
 	f := follower{Store: s, seq: s.Seq()}
 	for r := wire.NewReader(commits); r.Len() > 0; {
 		frame, file := r.Bytes(), r.Bytes()
 		if err := r.Err(); err != nil {
 			return err
 		}
-		if err := readEntries(frame, func(e entry) error { return f.take(e, file) }); err != nil {
+		if err := readEntries(frame, func(e logged) error { return f.take(e, file) }); err != nil {
 			return err
 		}
 	}
 	return f.commit()
 }
 
-// follower gathers shipped batches, so that they share a sync. Any may draw on the reserve, since no delete can pass it.
+// follower gathers shipped entries, so that they share a sync. Any may draw on the reserve, since no delete can pass it.
 type follower struct {
 	*Store
-	seq     uint64 // of the last batch taken
-	batches [][]Op
-	frame   []byte
+	seq     uint64 // of the last entry taken
+	entries []*decoded
+	bytes   int
 }
 
-func (f *follower) take(e entry, file []byte) error {
+func (f *follower) take(l logged, file []byte) error {
 	switch {
-	case e.seq <= f.seq:
+	case l.Seq <= f.seq:
 		return nil
-	case e.seq != f.seq+1:
-		return fmt.Errorf("batch %d was shipped after batch %d", e.seq, f.seq)
+	case l.Seq != f.seq+1:
+		return fmt.Errorf("entry %d was shipped after entry %d", l.Seq, f.seq)
 	}
-	if f.seq = e.seq; e.segment != 0 {
-		return f.attach(file)
-	}
-	ops, err := e.ops()
+	e, err := decode(l)
 	if err != nil {
 		return err
 	}
-	if f.batches, f.frame = append(f.batches, ops), appendEntry(f.frame, e.seq, nil, ops); len(f.frame) < f.limits.buffer {
+	if f.seq = e.Seq; e.Kind == kindStaged {
+		return f.takeStaged(e, file)
+	}
+	if f.entries, f.bytes = append(f.entries, e), f.bytes+len(e.Body); f.bytes < f.limits.buffer {
 		return nil
 	}
 	return f.commit()
 }
 
+func (e *decoded) adds() bool {
+	return slices.ContainsFunc(e.changes, func(c change) bool { return c.record != nil })
+}
+
 func (f *follower) commit() error {
-	if len(f.batches) == 0 {
+	entries := f.entries
+	if f.entries, f.bytes = nil, 0; len(entries) == 0 {
 		return nil
 	}
-	if !f.full.Load() || !deletesOnly(slices.Concat(f.batches...)) {
+	if !f.full.Load() || slices.ContainsFunc(entries, (*decoded).adds) {
 		if err := f.makeRoomToFollow(); err != nil {
 			return err
 		}
 	}
-	f.lock()
-	defer f.unlock()
-	plan := newPlan(f.current.Load())
-	plan.lenient = true
-	for _, ops := range f.batches {
-		if err := plan.add(ops, sightingOf(ops)); err != nil {
+	return f.alone(func() error { return f.followLocked(entries...) })
+}
+
+func (f *follower) followLocked(entries ...*decoded) error {
+	for _, e := range entries {
+		if err := e.ids.moveTo(f.current.Load()); err != nil {
 			return err
 		}
 	}
-	if err := f.appendLocked(commit{last: plan.seq, frame: f.frame}, reserveToo); err != nil {
-		return err
+	if entries[0].unsought { // a released node names no runs
+		f.beginRunLocked(entries[0])
 	}
-	f.carryOutLocked(plan)
-	f.batches, f.frame = nil, nil
-	return nil
+	f.replaceLocked(entries[0].Seq, entries...)
+	last := entries[len(entries)-1]
+	if last.Epoch != 0 { // of a register that has since been closed
+		f.frame = appendMark(f.frame, entry.Mark{Floor: last.Seq, Shown: last.Seq})
+	}
+	err := f.commitLocked(reserveToo)
+	f.tail.mu.Lock()
+	f.tail.mark.Floor = max(f.tail.mark.Floor, f.Seq())
+	f.tail.mu.Unlock()
+	f.settleLocked()
+	return err
 }
 
-// makeRoomToFollow lets a batch pass a flush or a merge that does not fit. The node stops sending records to a full disk.
-func (f *follower) makeRoomToFollow() error {
-	err := f.thinOut()
+// MakeRoom flushes or merges if Maintain has fallen behind. A machine that follows calls it between its calls of Add, which never waits.
+func (s *Store) MakeRoom() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.working.RUnlock()
+	if s.full.Load() {
+		return nil
+	}
+	return s.makeRoomToFollow()
+}
+
+// makeRoomToFollow lets an entry pass a flush or a merge that does not fit. The node stops sending records to a full disk.
+func (s *Store) makeRoomToFollow() error {
+	err := s.thinOut()
 	if err == nil {
-		err = f.makeRoom()
+		err = s.makeRoom()
 	}
 	if vfs.NoRoom(err) {
 		return nil
@@ -98,41 +128,24 @@ func (f *follower) makeRoomToFollow() error {
 	return err
 }
 
-// attach stores a bulk batch's file as it is.
-func (f *follower) attach(file []byte) error {
+// takeStaged stores a staged write's file as it is.
+func (f *follower) takeStaged(e *decoded, content []byte) error {
 	err := f.commit()
 	if err == nil {
 		err = f.makeRoomToFollow()
 	}
-	if err != nil {
-		return err
-	}
-	snap := f.Snapshot()
-	seg, err := f.writeSegment(basis{era: snap.era, shipped: true}, func(w io.Writer, _ *index.Segment) error {
-		_, err := w.Write(file)
-		return err
-	})
-	snap.Release()
-	if err != nil {
-		return err
-	}
-	defer seg.release()
-	var rivals *sighting
-	if err = seg.verify(); err == nil {
-		rivals, err = f.rivalsOf(seg)
-	}
-	f.lock()
-	defer f.unlock()
+	var file *stagedFile
 	if err == nil {
-		err = rivals.moveTo(f.current.Load())
+		file, err = f.stageCopy(content)
 	}
 	if err == nil {
-		err = f.appendLocked(commit{f.seq, appendEntry(nil, f.seq, seg, nil), seg}, reserveToo)
+		file, err = f.unlessFailed(file, f.attach(e, file.seg))
 	}
 	if err != nil {
-		f.discardUnloggedLocked(seg)
 		return err
 	}
-	f.attachLocked(seg, rivals.byPart())
-	return nil
+	e.file = file.seg.file
+	err = f.alone(func() error { return f.followLocked(e) })
+	f.endStaged(file)
+	return err
 }

@@ -46,11 +46,11 @@ func TestADeleteOutlivesTheRecordsThatShareItsCommit(t *testing.T) {
 	disk, s, m, r := dueForFlush(t)
 	var group []*request
 	for _, ops := range [][]Op{upserts(r, "new", 400), {{Kind: Delete, ID: "r0"}}} {
-		group = append(group, &request{ops: ops, ids: sightingOf(ops), done: make(chan struct{})})
+		group = append(group, &request{Batch: &Batch{ops: ops, ids: sightingOf(ops)}, done: make(chan struct{})})
 	}
 	disk.SetCapacity(disk.Used() + 16<<10)
 	remove := group[1]
-	s.commitLocked(slices.Clone(group))
+	s.commitGroupLocked(slices.Clone(group), nil)
 	if !errors.Is(group[0].err, syscall.ENOSPC) || remove.err != nil {
 		t.Fatalf("the records got %v, and the delete %v", group[0].err, remove.err)
 	}

@@ -13,7 +13,7 @@ import (
 
 // Image is the files of a store after one batch. Put in an empty directory, they are that store.
 type Image struct {
-	Seq uint64
+	Seq uint64 // of its last entry, which may be pending
 	// Files holds the content by name, until Close. A segment's is mapped, so it is read under vfs.Touch.
 	Files map[string][]byte
 
@@ -45,12 +45,12 @@ func (s *Store) fillImage(image *Image) error {
 		return fmt.Errorf("the catalogue is gone: %w", vfs.ErrCorrupt)
 	}
 	var logs [][]byte
-	s.lock()
+	s.logging.Lock()
 	if err = s.log.DiscardFailed(); err == nil {
 		logs, err = c.readLogs(dir)
 	}
-	image.Seq = s.Seq()
-	s.unlock()
+	image.Seq = s.logged
+	s.logging.Unlock()
 	if err != nil {
 		return err
 	}
@@ -58,18 +58,18 @@ func (s *Store) fillImage(image *Image) error {
 	for i, log := range logs {
 		image.Files[fileName(c.logs[i], logSuffix)] = log
 	}
-	reached := c.flushed
-	_, err = c.replay(logs, func(e entry) error {
-		if reached = e.seq; e.segment != 0 {
-			names = append(names, fileName(e.segment, segmentSuffix))
-		}
+	r, err := c.stagedFiles(logs, func(file uint64, _ int64) error {
+		names = append(names, fileName(file, segmentSuffix))
 		return nil
 	})
-	if err == nil && reached != image.Seq {
-		err = fmt.Errorf("the log ends at batch %d of %d: %w", reached, image.Seq, vfs.ErrCorrupt)
+	if err == nil && r.last() != image.Seq {
+		err = fmt.Errorf("the log ends at entry %d of %d: %w", r.last(), image.Seq, vfs.ErrCorrupt)
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = mustExist(image.add(dir, names[i]))
+	}
+	if err == nil && s.PeerFormat() == ReleasedFormat {
+		return image.makeReleased(c)
 	}
 	return err
 }

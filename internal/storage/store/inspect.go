@@ -94,11 +94,11 @@ func ReadReach(dir vfs.FS) (r Reach, err error) {
 // addFrame counts one commit, which was begun only once those before it had ended.
 func (r *Reach) addFrame(frame []byte) {
 	first := true
-	_ = readEntries(frame, func(e entry) error { // a frame that is malformed shows what it can
-		if first && e.seq > 0 {
-			r.Settled, first = max(r.Settled, e.seq-1), false
+	_ = readEntries(frame, func(e logged) error { // a frame that is malformed shows what it can
+		if first && e.Seq > 0 {
+			r.Settled, first = max(r.Settled, e.Seq-1), false
 		}
-		r.Last = max(r.Last, e.seq)
+		r.Last = max(r.Last, e.Seq)
 		return nil
 	})
 }

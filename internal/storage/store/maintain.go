@@ -110,7 +110,7 @@ func (s *Store) bufferFull() bool {
 // flushDue reports whether a flush's worth of writes need the log.
 func (s *Store) flushDue() bool {
 	snap := s.current.Load()
-	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || s.retireUpTo.Load() != 0
+	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || s.retireDue()
 }
 
 // backlogged reports whether writers must wait. A buffer that is being flushed

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"tidewater/internal/storage/commitlog"
@@ -24,7 +25,13 @@ func open(cfg Config, l limits) (*Store, error) {
 }
 
 func newStore(cfg Config, l limits) *Store {
+	if cfg.Process == 0 {
+		cfg.Process = rand.Uint64() | 1
+	}
 	s := &Store{cfg: cfg, limits: l, leading: make(chan struct{}, 1), turn: make(chan struct{}, 1), buffer: index.NewBuffer()}
+	if s.PeerReads(Format); cfg.Mirrored {
+		s.PeerReads(ReleasedFormat)
+	}
 	empty := &Snapshot{archive: cfg.Archive}
 	empty.addBuffer(s.buffer)
 	s.publish(empty)
@@ -47,13 +54,21 @@ func (s *Store) recover() error {
 	if err := s.load(c); err != nil {
 		return err
 	}
-	extents, err := c.replayFiles(s.cfg.FS, s.redo)
+	r, err := c.replayFiles(s.cfg.FS, s.redo)
+	if err == nil {
+		err = s.reopenPending(r)
+	}
 	if err != nil {
 		return err
 	}
-	if err := s.resume(c.logs, extents); err != nil {
+	s.released.Store(c.released)
+	if err := s.resume(c.logs, r.extents); err != nil {
 		return err
 	}
+	if c.released {
+		s.unsaved.Store(true)
+	}
+	s.restage(names)
 	s.noteSpares(names)
 	unused := s.unusedLocked(names)
 	if cutShort, err := exists(s.cfg.FS, salvaging); err != nil {
@@ -69,6 +84,10 @@ func (s *Store) recover() error {
 func (s *Store) unusedLocked(names []string) []string {
 	needed := append(s.catalogueLocked().files(), catalogueName)
 	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
+	s.stage.each(func(f *stagedFile) bool {
+		needed = append(needed, f.names()...)
+		return false
+	})
 	slices.Sort(needed)
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, found := slices.BinarySearch(needed, originalOf(name))
@@ -87,7 +106,11 @@ func (s *Store) numberAfter(names []string) {
 func (s *Store) load(c *catalogue) error {
 	next := s.draft()
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
-	next.origins[0].after, s.tail.after = c.flushed, c.flushed
+	next.origins[0].after, next.runs = c.flushed, c.runs
+	s.tail.mark, s.tail.durable, s.catalogued = c.beginReplay(nil).mark, c.mark, c.seq
+	if c.released {
+		next.runs = s.newHistory(0)
+	}
 	for _, listed := range slices.Backward(c.segments) {
 		seg, spilled, err := listed.open(s.cfg.FS)
 		if err != nil {
@@ -117,29 +140,62 @@ func (l listedSegment) open(dir vfs.FS) (seg *segment, spilled index.Bitmap, err
 	return seg, spilled, nil
 }
 
-// redo applies a batch from the log again.
-func (s *Store) redo(e entry) error {
-	if e.segment != 0 {
-		return s.redoBulk(e)
+// redo shows an entry from the log again. One that is flushed is only kept for the other machine.
+func (s *Store) redo(l logged) error {
+	if l.Seq <= s.Seq() {
+		if s.tail.keep(kept{logged: l}); l.Kind == kindStaged {
+			s.tail.fileless = l.Seq
+		}
+		return nil
 	}
 	s.unloadReplayed()
-	ops, err := e.ops()
+	e, err := decode(l)
+	if err == nil {
+		err = s.reopen(e)
+	}
 	if err != nil {
 		return err
 	}
-	// A buffer becomes one segment, and the logs may hold what the last process had in two buffers.
-	if held := s.current.Load().openBuffer().Len(); held > 0 && held+len(ops) > s.limits.segment {
-		s.freezeBufferLocked()
+	return s.showLocked(e.Seq)
+}
+
+// reopen makes pending an entry that the log has.
+func (s *Store) reopen(e *decoded) error {
+	if e.Kind == kindStaged {
+		seg, err := openSegment(s.cfg.FS, e.file, e.staged.Size)
+		if err != nil {
+			return err
+		}
+		s.watch(seg)
+		s.stage.add(&stagedFile{Staged: e.staged, seg: seg})
+		if err := s.attach(e, seg); err != nil {
+			return err
+		}
 	}
-	plan := newPlan(s.current.Load())
-	plan.lenient = true
-	if err := plan.add(ops, sightingOf(ops)); err != nil {
-		return err
+	s.tail.pending = append(s.tail.pending, e)
+	s.tail.waiting.Store(true)
+	s.loggedAllLocked()
+	return nil
+}
+
+// reopenPending ends a replay.
+func (s *Store) reopenPending(r *replayed) error {
+	for _, l := range r.pending {
+		e, err := decode(l)
+		if err == nil {
+			err = s.reopen(e)
+		}
+		if err != nil {
+			return err
+		}
+		s.ahead.add(e)
 	}
-	if s.cfg.Mirrored {
-		s.keep(commit{last: e.seq, frame: appendEntry(nil, e.seq, nil, ops)})
+	s.tail.mark = overlay(s.tail.mark, r.mark)
+	s.tail.durable = s.tail.mark
+	s.loggedAllLocked()
+	if s.settleLocked(); s.cfg.ShowsPending {
+		return s.showLocked(r.last())
 	}
-	s.carryOutLocked(plan)
 	return nil
 }
 
@@ -151,30 +207,6 @@ func (s *Store) unloadReplayed() {
 	}
 	for s.freezeBufferLocked(); s.current.Load().frozen() >= 0 && s.flushFrozen() == nil; {
 	}
-}
-
-func (s *Store) redoBulk(e entry) error {
-	seg, err := openSegment(s.cfg.FS, e.segment, int64(e.size))
-	if err != nil {
-		return err
-	}
-	defer seg.release()
-	s.watch(seg)
-	rivals, err := s.rivalsOf(seg)
-	if err == nil {
-		s.keep(commit{e.seq, appendEntry(nil, e.seq, seg, nil), seg})
-		s.attachLocked(seg, rivals.byPart())
-	}
-	return err
-}
-
-// rivalsOf finds the records that a bulk batch's segment replaces.
-func (s *Store) rivalsOf(seg *segment) (*sighting, error) {
-	rivals := new(sighting)
-	if err := seg.IDs(index.Bitmap{}, func(id []byte) { rivals.seek(string(id)) }); err != nil {
-		return nil, err
-	}
-	return rivals, s.look(rivals, nil)
 }
 
 // resume makes what was read from the logs durable, and goes on in the last.

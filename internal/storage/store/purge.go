@@ -66,6 +66,9 @@ func (s *Store) Purge(stop func() bool) error {
 	if err := RequestPurge(s.cfg.FS); err != nil {
 		return err
 	}
+	if s.Last() > min(s.Mark().Floor, s.Seq()) {
+		return errors.New("the log has writes that the archive's other machine may still need: start both, and the purge will go on")
+	}
 	for p := new(patrol); !stop(); {
 		if err := s.followPurge(p); err != nil || !p.purging {
 			return err
@@ -106,7 +109,7 @@ func (s *Store) followPurge(p *patrol) error {
 
 // beginEra returns the number of the last file that was begun in an earlier era.
 func (s *Store) beginEra() (lastOldFile uint64) {
-	s.bulking.Lock() // no batch that has borrowed an old book may arrive after the purge
+	s.bulking.Lock() // every batch that has borrowed an old book is then staged
 	defer s.bulking.Unlock()
 	s.lock()
 	defer s.unlock()
@@ -120,6 +123,7 @@ func (s *Store) beginEra() (lastOldFile uint64) {
 // retireLogsLocked has Maintain replace every log that there is now.
 func (s *Store) retireLogsLocked() {
 	s.retireUpTo.Store(slices.Max(s.logs))
+	s.retireFrom.Store(0)
 	s.wake()
 }
 
@@ -147,8 +151,9 @@ func (c *claim) merger() merger {
 // finishPurge reports whether no file of an earlier era is left. It removes every file in the directory that the
 // store does not use, whatever left it there, but for those that it may be writing.
 func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
-	// A segment of an earlier era can only come of a flush or a merge of others, so once there is none there will be none.
-	flushed := s.retireUpTo.Load() == 0
+	// A segment of an earlier era can only come of the stage, a flush or a merge of others, so once there is none there will be none.
+	era := s.current.Load().era
+	flushed := !s.stage.each(func(f *stagedFile) bool { return !f.free && f.seg.era < era }) && s.retireUpTo.Load() == 0
 	snap := s.Snapshot()
 	defer snap.Release()
 	for part, seg := range snap.shelf.segments {

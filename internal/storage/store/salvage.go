@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"math"
 
 	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
 )
@@ -85,16 +86,54 @@ func (s *salvager) read(c *catalogue) error {
 	if err := s.load(c); err != nil {
 		return err
 	}
-	_, err := c.replayFiles(s.cfg.FS, func(entry) error { return nil })
+	_, err := c.replayFiles(s.cfg.FS, func(logged) error { return nil })
 	err = s.lose(err)
+	r := c.beginReplay(s.redoRemains)
+	r.gaps = true
 	for i := 0; i < len(c.logs) && err == nil; i++ {
-		err = s.replayRemains(fileName(c.logs[i], logSuffix))
+		err = s.replayRemains(r, fileName(c.logs[i], logSuffix))
+	}
+	if err == nil {
+		err = s.lose(r.show(c.seq))
+	}
+	if err == nil && !s.loses {
+		err = s.lose(s.checkPending(r))
+	}
+	switch {
+	case err != nil:
+		return err
+	case !s.loses:
+		return s.reopenPending(r)
+	}
+	// The log is no longer one that a leader made, so it ends with what can be shown, and no earlier position is in it.
+	err = s.lose(r.show(math.MaxUint64))
+	next := s.revision()
+	epoch := next.Position().Epoch
+	next.runs = s.newHistory(epoch)
+	s.publish(next)
+	s.tail.close()
+	s.tail.mark = entry.Mark{Epoch: epoch, Floor: next.seq, Shown: next.seq, Note: r.mark.Note}
+	s.tail.durable = s.tail.mark
+	return err
+}
+
+// checkPending verifies the files of the pending entries, which must stay as they are.
+func (s *salvager) checkPending(r *replayed) (err error) {
+	for i := 0; i < len(r.pending) && err == nil; i++ {
+		err = r.pending[i].stagedFile(func(file uint64, size int64) error {
+			seg, err := openSegment(s.cfg.FS, file, size)
+			if err != nil {
+				return err
+			}
+			defer seg.release()
+			return seg.verify()
+		})
 	}
 	return err
 }
 
-// replayRemains applies each batch that a log or its spare has whole, whatever is lost before it.
-func (s *salvager) replayRemains(name string) error {
+// replayRemains reads each frame that a log or its spare has whole, whatever is lost before it.
+func (s *salvager) replayRemains(r *replayed, name string) error {
 	log, err := vfs.ReadFile(s.cfg.FS, name)
 	if err = unlessAbsent(err); err != nil {
 		return err
@@ -102,30 +141,43 @@ func (s *salvager) replayRemains(name string) error {
 	log, _ = commitlog.Fill(log, readSpare(s.cfg.FS, name))
 	commitlog.Remains(log, func(frame []byte) {
 		if err == nil {
-			err = s.lose(readEntries(frame, s.redoRemains))
+			err = s.lose(r.frame(frame))
 		}
 	})
 	return err
 }
 
-// redoRemains applies a batch under its own number. Empty ones take the place of those that are lost.
-func (s *salvager) redoRemains(e entry) error {
-	if e.seq <= s.Seq() {
-		return nil
+// redoRemains shows an entry under its own number. Empty ones take the place of those that are lost. Since those
+// may have deleted records, it seeks every id.
+func (s *salvager) redoRemains(l logged) error {
+	if l.Seq <= s.Seq() {
+		return s.redo(l)
 	}
-	for s.Seq()+1 < e.seq {
-		if err := s.redo(entry{seq: s.Seq() + 1}); err != nil {
+	for s.tail.mark.Shown = s.Seq(); s.Seq()+1 < l.Seq; {
+		if err := s.redo(s.emptyEntryLocked().logged); err != nil {
 			return err
 		}
 	}
-	if e.segment != 0 {
-		sound, err := s.rescue(listedSegment{file: e.segment, size: e.size})
+	s.unloadReplayed()
+	e, err := decode(l)
+	if err != nil {
+		return err
+	}
+	e.unsought = true
+	if e.seekChanges(); e.Kind == kindStaged {
+		sound, err := s.rescue(listedSegment{file: e.file, size: uint64(e.staged.Size)})
 		if err != nil {
 			return err
 		}
-		e.segment, e.size = sound.file, sound.size
+		if e.file, e.staged.Size = sound.file, int64(sound.size); e.file == 0 {
+			e.Kind = kindWrite
+		}
 	}
-	return s.redo(e)
+	if err = s.reopen(e); err == nil {
+		err = s.showLocked(e.Seq)
+	}
+	s.withdrawLocked()
+	return err
 }
 
 // lose notes damage that costs records, or returns it if that is not allowed.
@@ -202,8 +254,8 @@ func (s *salvager) lendBooks(to *index.Segment) {
 	}
 }
 
-// restart saves what the store now shows as segments and an empty log, and sets
-// aside whichever of names that leaves out.
+// restart saves what the store now shows as segments and a log of the entries above the floor,
+// and sets aside whichever of names that leaves out.
 func (s *Store) restart(names []string) error {
 	for s.freezeBufferLocked(); s.current.Load().frozen() >= 0; {
 		if err := s.flushFrozen(); err != nil {
@@ -213,11 +265,25 @@ func (s *Store) restart(names []string) error {
 	if err := createMarker(s.cfg.FS, salvaging); err != nil {
 		return err
 	}
-	if err := s.prepareLog(); err != nil {
+	if err := s.createLog(); err != nil {
 		return err
 	}
-	needed := s.catalogueLocked().files()
-	return s.setAside(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(needed, originalOf(name)) }))
+	var frame []byte
+	err := s.tail.each(min(s.tail.mark.Floor, s.Seq()), func(k kept) bool {
+		frame = appendEntry(frame, &k.logged)
+		return true
+	})
+	if err == nil && frame != nil {
+		err = s.nextLog.Append(frame)
+	}
+	if err == nil {
+		err = s.save()
+	}
+	if err != nil {
+		return err
+	}
+	s.restage(names)
+	return s.setAside(s.unusedLocked(names))
 }
 
 // salvaging is an empty file that exists while a salvage may have given up files that it has not yet set aside.

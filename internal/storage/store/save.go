@@ -27,6 +27,7 @@ func (s *Store) save() error {
 		s.unlock()
 		return err
 	}
+	s.released.Store(false)
 	s.discard(garbage...)
 	return nil
 }
@@ -39,10 +40,11 @@ func (s *Store) retireLocked(names ...string) {
 
 func (s *Store) catalogueLocked() *catalogue {
 	snap := s.current.Load()
-	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs)}
+	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs), runs: snap.runs, mark: s.tail.durable}
+	c.mark.Floor, c.mark.Shown = s.tail.mark.Floor, 0
 	for i, o := range snap.origins {
 		if seg := o.segment; snap.listed(i) {
-			c.segments = append(c.segments, listedSegment{seg.file, uint64(seg.Size()), o.newest, seg.spilled, seg.recent})
+			c.segments = append(c.segments, listedSegment{file: seg.file, size: uint64(seg.Size()), newest: o.newest, spilled: seg.spilled, recent: seg.recent})
 		}
 	}
 	return c

@@ -22,6 +22,11 @@ func (s *sighting) seek(id string) {
 	s.keys, s.places, s.met = append(s.keys, index.NewKey(id)), append(s.places, place{}), append(s.met, false)
 }
 
+// take adds the i'th id of another sighting, which has moved as far.
+func (s *sighting) take(other *sighting, i int) {
+	s.keys, s.places, s.met = append(s.keys, other.keys[i]), append(s.places, other.places[i]), append(s.met, false)
+}
+
 // sightingOf has not moved yet.
 func sightingOf(ops []Op) *sighting {
 	s := &sighting{keys: make([]index.Key, 0, len(ops)), places: make([]place, 0, len(ops))}

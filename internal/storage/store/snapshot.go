@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
 )
 
@@ -31,6 +32,7 @@ type Snapshot struct {
 	rewritten uint64 // see Rewritten
 	era       int    // how many purges have begun since the store was opened
 	purges    int    // and how many have ended
+	runs      []entry.Run
 	// parts hold each live id once. The last is the buffer that takes writes.
 	parts    []index.Part
 	origins  []origin // by part
@@ -85,7 +87,7 @@ func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
-		parts: slices.Clone(cur.parts), origins: cur.origins, shelf: cur.shelf, wasteful: cur.wasteful,
+		runs: cur.runs, parts: slices.Clone(cur.parts), origins: cur.origins, shelf: cur.shelf, wasteful: cur.wasteful,
 	}
 }
 

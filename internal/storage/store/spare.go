@@ -176,11 +176,7 @@ func restoreFromSpares(dir vfs.FS) (damage []error, err error) {
 // currentCatalogue returns what the spare of a catalogue holds, or nil unless that is sound and still leads to every write.
 // An older one does so for as long as its files are there, and no later log has been begun.
 func currentCatalogue(dir vfs.FS, spare []byte) *catalogue {
-	body, err := vfs.Unwrap(catalogueName, spare, catalogueFormat)
-	if err != nil {
-		return nil
-	}
-	c, err := decodeCatalogue(body)
+	c, err := readCatalogue(spare)
 	names, listErr := dir.List(".")
 	if err != nil || listErr != nil {
 		return nil

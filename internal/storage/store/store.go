@@ -5,23 +5,26 @@
 // catalogue names segments that hold every write up to some sequence number, and
 // the logs that hold the rest. The order of all writes follows from four rules:
 //
-//  1. A batch is in a synced log before any snapshot shows it.
+//  1. An entry is in a synced log before any snapshot shows it.
 //  2. A file is synced, with its name, before a log or the catalogue names it.
 //  3. A file is removed only once a catalogue that does not need it is durable.
-//  4. A log is needed until segments hold every batch up to its last, with no gap.
+//  4. A log is needed until segments hold every entry up to its last, with no gap, and the floor has passed them.
 //
-// The store starts no goroutine and reads no clock.
+// A batch of ops becomes one entry of the log (decide.go). That is pending until it is shown (log.go, show.go).
+// Apply takes all those steps at once. The store starts no goroutine.
 package store
 
 import (
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
 )
 
 // Errors that callers branch on. Damage is vfs.ErrCorrupt.
@@ -42,6 +45,13 @@ type Config struct {
 	// Mirrored keeps each commit for AppendCommits, until Shipped lets it go.
 	Mirrored bool
 	Spare    Spare
+	// ShowsPending is for a reader of a stopped machine, whose log may not yet say that an acknowledged entry is shown.
+	// Nothing may write to such a store, or maintain it.
+	ShowsPending bool
+	// Process names this opening of the store in its history. With zero it takes a random name.
+	Process uint64
+	// Clock, which may be nil, dates the entries.
+	Clock clock.Clock
 }
 
 // limits are the sizes that shape the files. Tests shrink them.
@@ -66,21 +76,25 @@ var standardLimits = limits{
 }
 
 // Store is one archive's records. It is safe for concurrent use.
-// Locks nest in this order: working, patrol, bulking, leading, flushing, saving, turn, queueMu.
+// Locks nest in this order: working, patrol, bulking, leading, flushing, saving, logging, turn, queueMu.
 type Store struct {
-	cfg      Config
-	limits   limits
-	current  atomic.Pointer[Snapshot] // replaced only with the turn
-	lastFile atomic.Uint64
-	logSize  atomic.Int64 // of the log being written
-	unsaved  atomic.Bool  // the catalogue on disk may be out of date
-	closed   atomic.Bool
-	full     atomic.Bool              // the last segment to be written found no room
-	longLed  atomic.Bool              // one of the long merges does not give way
-	uncut    atomic.Pointer[cutState] // the last in which no cut was due
-	loading  atomic.Bool              // a bulk batch has come since small ones last filled a buffer
+	cfg        Config
+	limits     limits
+	catalogued uint64                   // the last entry that the catalogue showed when the store was opened
+	current    atomic.Pointer[Snapshot] // replaced only with the turn
+	lastFile   atomic.Uint64
+	logSize    atomic.Int64 // of the log being written
+	unsaved    atomic.Bool  // the catalogue on disk may be out of date
+	closed     atomic.Bool
+	full       atomic.Bool              // the last segment to be written found no room
+	longLed    atomic.Bool              // one of the long merges does not give way
+	uncut      atomic.Pointer[cutState] // the last in which no cut was due
+	loading    atomic.Bool              // a bulk batch has come since small ones last filled a buffer
 	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
 	retireUpTo atomic.Uint64
+	retireFrom atomic.Uint64 // a flush helps with that once this entry is shown
+	released   atomic.Bool   // the catalogue on disk is of ReleasedFormat
+	peerFormat atomic.Int64
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex
@@ -98,11 +112,15 @@ type Store struct {
 	// wait for the turn, where thousands of them would keep a flush out for seconds.
 	leading chan struct{}
 
+	// logging is held while a frame is written. These change only with the turn as well.
+	logging sync.Mutex
+	log     *commitlog.Writer
+	logged  uint64 // the last entry that the files hold
+
 	// turn is the lock on changing the current snapshot and the fields below. It
 	// is a channel, so it is taken in order of arrival.
 	turn    chan struct{}
 	buffer  *index.Buffer
-	log     *commitlog.Writer
 	logs    []uint64 // oldest first
 	logEnds []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
 	offered uint64   // the last sequence number given to the log, which may have failed to take it
@@ -110,11 +128,17 @@ type Store struct {
 	garbage []string // files to remove after the next save of the catalogue
 	long    int      // long merges that are running
 	cutting *cutting
+	ahead   ahead
+	// frame is what has been added since the last frame was begun, and noted says that the mark's note is among that.
+	frame, spareFrame []byte
+	noted             bool
+	widen             func([]*record.Record, *summary.Source) (done func()) // see Cover
 
 	queueMu sync.Mutex
 	queue   []*request
 
 	tail     tail
+	stage    stage
 	patrol   patrol
 	counters counters
 }
@@ -138,7 +162,7 @@ func (s *Store) wake() {
 	}
 }
 
-// Seq returns the sequence number of the last batch, or zero.
+// Seq returns the sequence number of the last entry that is shown, or zero.
 func (s *Store) Seq() uint64 { return s.current.Load().seq }
 
 // Close abandons merges and waits for writes. Snapshots already taken stay valid.
@@ -150,8 +174,11 @@ func (s *Store) Close() error {
 	defer s.working.Unlock()
 	s.abandonCut()
 	s.endLog()
-	s.publish(&Snapshot{seq: s.Seq(), err: ErrClosed})
-	s.Shipped(math.MaxUint64, false)
+	s.publish(&Snapshot{seq: s.Seq(), runs: s.current.Load().runs, err: ErrClosed})
+	s.tail.close()
+	for _, f := range s.stage.take(func(*stagedFile) bool { return true }) {
+		f.seg.release()
+	}
 	var err error
 	for _, log := range []*commitlog.Writer{s.log, s.nextLog} {
 		if log != nil {

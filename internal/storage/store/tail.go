@@ -2,171 +2,164 @@ package store
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/storage/entry"
 )
 
-// tail is the commits that a store keeps in memory until its mirror has them. Its lock nests inside the turn.
+// tail is the end of the log, in memory: the shown entries that the other machine or a witness may still need, and the
+// pending ones. Its lock nests inside the turn.
 type tail struct {
-	mu      sync.Mutex
-	after   uint64 // the batch that the first commit follows
-	commits []commit
-	bytes   int64
-	// loose lets the oldest commits go when there are too many. Otherwise
-	// none goes and none is flushed, so that a restart finds them in the log.
+	mu sync.Mutex
+	// These change only with the turn as well, so either lock lets them be read.
+	pending       []*decoded // they follow mark.Shown; no element is ever overwritten
+	mark, durable entry.Mark
+	synced        uint64      // the last entry that is durable
+	syncing       uint64      // the last that will be, once the frame that is being written is
+	waiting       atomic.Bool // some entry is pending
+
+	shown    []kept // they end at mark.Shown, and reach back to the floor at least
+	bytes    int64  // of shown
+	fileless uint64 // the last staged write that is kept without its segment
+	shipped  uint64 // the mirror needs no entry up to here
+	// loose lets the oldest entries below the floor go when there are too many. Otherwise none goes until
+	// it is shipped, and none is flushed, so that a restart finds them in the log.
 	loose bool
 	// holdsRoom is nil, or as AskBeforeRecords took it.
 	holdsRoom func(bytes int64) bool
 }
 
-// commit is one frame of the log.
-type commit struct {
-	last  uint64
-	frame []byte
-	seg   *segment // of a bulk batch, retained
+// kept is a shown entry.
+type kept struct {
+	logged
+	seg *segment // of a staged write, retained; nil if it was flushed before the store was opened
 }
 
-func (c commit) size() int64 {
-	if c.seg == nil {
-		return int64(len(c.frame))
+func (k kept) size() int64 {
+	if k.seg == nil {
+		return int64(len(k.Body) + entryOverhead)
 	}
-	return c.seg.Size()
+	return int64(len(k.Body)) + k.seg.Size()
 }
 
-// keep adds a durable commit to the tail, before any snapshot shows it.
-func (s *Store) keep(c commit) {
-	if !s.cfg.Mirrored {
-		return
-	}
-	t := &s.tail
+func (t *tail) last() uint64 { return t.mark.Shown + uint64(len(t.pending)) }
+
+// after returns the sequence that the first of shown follows.
+func (t *tail) after() uint64 { return t.mark.Shown - uint64(len(t.shown)) }
+
+// noteShown says that a snapshot shows the first n pending entries.
+func (t *tail) noteShown(n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if c.seg != nil {
-		c.seg.retain()
+	for _, e := range t.pending[:n] {
+		t.keep(kept{e.logged, e.seg})
 	}
-	t.commits, t.bytes = append(t.commits, c), t.bytes+c.size()
-	for t.loose && t.bytes > s.limits.tail && len(t.commits) > 1 {
-		t.dropLocked()
+	if t.pending = t.pending[n:]; len(t.pending) <= n {
+		t.pending = append([]*decoded(nil), t.pending...) // which lets the records of the others go
+	}
+	t.waiting.Store(len(t.pending) > 0)
+}
+
+func (t *tail) keep(k kept) {
+	if k.seg != nil {
+		k.seg.retain()
+	}
+	t.shown, t.bytes, t.mark.Shown = append(t.shown, k), t.bytes+k.size(), k.Seq
+	if k.Epoch == 0 {
+		t.mark.Floor = max(t.mark.Floor, k.Seq)
 	}
 }
 
-func (t *tail) dropLocked() {
-	c := t.commits[0]
-	if c.seg != nil {
-		defer c.seg.release()
-	}
-	t.commits[0] = commit{}
-	t.after, t.commits, t.bytes = c.last, t.commits[1:], t.bytes-c.size()
-}
-
-// Shipped says that the mirror needs no batch up to seq again, and whether writes wait for the mirror.
-func (s *Store) Shipped(seq uint64, awaited bool) {
+// settleLocked lets go of the entries and the logs that nobody needs any more.
+func (s *Store) settleLocked() {
 	t := &s.tail
 	t.mu.Lock()
-	for t.loose = !awaited; len(t.commits) > 0 && t.commits[0].last <= seq; {
-		t.dropLocked()
-	}
+	s.trimTail()
 	t.mu.Unlock()
-	if !s.closed.Load() && s.current.Load().frozen() >= 0 {
+	logs := len(s.logs)
+	if s.dropLogsLocked(); len(s.logs) < logs {
 		s.wake()
 	}
 }
 
-// Unshipped returns the batch that the tail follows, and its size in bytes.
-func (s *Store) Unshipped() (after uint64, bytes int64) {
-	s.tail.mu.Lock()
-	defer s.tail.mu.Unlock()
-	return s.tail.after, s.tail.bytes
+// trimTail needs the tail's lock.
+func (s *Store) trimTail() {
+	t := &s.tail
+	for len(t.shown) > 0 && t.shown[0].Seq <= t.mark.Floor &&
+		(!s.cfg.Mirrored || t.shown[0].Seq <= t.shipped || t.loose && t.bytes > s.limits.tail && len(t.shown) > 1) {
+		t.dropOldest()
+	}
 }
 
-// UnshippedOnDisk returns the most that the tail takes on a mirror's disk.
-func (s *Store) UnshippedOnDisk() int64 {
-	s.tail.mu.Lock()
-	defer s.tail.mu.Unlock()
-	return onDisk(s.tail.bytes, len(s.tail.commits))
+func (t *tail) dropOldest() {
+	k := t.shown[0]
+	t.shown[0], t.bytes = kept{}, t.bytes-k.size()
+	if len(t.shown) == 1 {
+		t.shown = t.shown[:0] // so that a store with no mirror uses one place again and again
+	} else {
+		t.shown = t.shown[1:]
+	}
+	if k.seg != nil {
+		k.seg.release()
+	}
 }
 
-// onDisk allows for the heads of the log's sectors, and for the last sector of each commit.
-func onDisk(bytes int64, commits int) int64 { return bytes + bytes/32 + int64(commits)*vfs.SectorSize }
+// close releases the segments of the shown entries, and forgets the pending ones.
+func (t *tail) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.pending = nil; len(t.shown) > 0; {
+		t.dropOldest()
+	}
+}
 
-// OnDisk returns what a commit of that many bytes takes on a mirror's disk.
-func OnDisk(bytes int64) int64 { return onDisk(bytes, 1) }
+// ErrBehind means that a store no longer has the entries that the other machine lacks.
+var ErrBehind = errors.New("the mirror is further behind than the log reaches")
 
-// ErrNoHold refuses records, before they are logged, that the mirror might have no room for.
-var ErrNoHold = errors.New("the archive's mirror has not set room aside for these records")
-
-// AskBeforeRecords has a commit with records fail with ErrNoHold unless holdsRoom accepts the bytes that it would take
-// on a mirror's disk. It must be called before any write.
-func (s *Store) AskBeforeRecords(holdsRoom func(bytes int64) bool) { s.tail.holdsRoom = holdsRoom }
-
-func (s *Store) fitsMirrorLocked(c commit) error {
-	if ask := s.tail.holdsRoom; ask != nil && !ask(OnDisk(c.size())) {
-		return ErrNoHold
+// each yields the entries after a sequence, pending ones too, until yield returns false. It holds the tail's lock meanwhile.
+func (t *tail) each(after uint64, yield func(kept) bool) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if after < t.after() {
+		return ErrBehind
+	}
+	for seq := after + 1; seq <= t.last(); seq++ {
+		var k kept
+		if seq <= t.mark.Shown {
+			k = t.shown[seq-t.after()-1]
+		} else {
+			e := t.pending[seq-t.mark.Shown-1]
+			k = kept{e.logged, e.seg}
+		}
+		if !yield(k) {
+			break
+		}
 	}
 	return nil
 }
 
-// awaitsMirror reports whether the frozen buffer has batches that must stay in the log for now.
-func (s *Store) awaitsMirror() bool {
-	snap := s.current.Load()
-	at := snap.frozen()
-	s.tail.mu.Lock()
-	defer s.tail.mu.Unlock()
-	return s.cfg.Mirrored && at >= 0 && !s.tail.loose && snap.origins[at].until > s.tail.after
-}
-
-// ErrBehind means that a store no longer has the commits that its mirror lacks.
-var ErrBehind = errors.New("the mirror is further behind than the log reaches")
-
-// AppendCommits appends for Follow the commits after batch after, and returns their last batch.
-// It stops once it has reached batch until, or added about limit bytes.
-//
-//	commit: | length | frame of the log | length | the file of a bulk batch |
-func (s *Store) AppendCommits(dst []byte, after, until uint64, limit int64) (_ []byte, last uint64, err error) {
-	commits, ok := s.tail.take(after, until, limit)
-	if !ok {
-		return dst, after, ErrBehind
-	}
-	last = after
-	for _, c := range commits {
-		dst, last = wire.AppendBytes(dst, c.frame), c.last
-		if c.seg == nil {
-			dst = wire.AppendBytes(dst, "")
-			continue
+// Entries returns those after a sequence, pending ones too. The store has all above the floor, and otherwise may return ErrBehind.
+func (s *Store) Entries(after uint64) (entries []entry.Entry, err error) {
+	err = s.tail.each(after, func(k kept) bool {
+		if k.Epoch == 0 {
+			k.Process = 0 // as in RunOf
 		}
-		if !vfs.Touch(func() { dst = wire.AppendBytes(dst, c.seg.mapping.Bytes()) }) {
-			err = fmt.Errorf("%s cannot be read: %w", fileName(c.seg.file, segmentSuffix), vfs.ErrCorrupt)
-		}
-		c.seg.release()
-	}
-	return dst, last, err
-}
-
-// take returns commits whose segments the caller releases.
-func (t *tail) take(after, until uint64, limit int64) (taken []commit, ok bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if after < t.after {
-		return nil, false
-	}
-	first, _ := slices.BinarySearchFunc(t.commits, after, func(c commit, after uint64) int {
-		if c.last <= after {
-			return -1
-		}
-		return 1
+		entries = append(entries, k.Entry)
+		return true
 	})
-	for _, c := range t.commits[first:] {
-		if after >= until || limit <= 0 {
-			break
-		}
-		if c.seg != nil {
-			c.seg.retain()
-		}
-		taken, after, limit = append(taken, c), c.last, limit-c.size()
+	return entries, err
+}
+
+// DeletedBy returns the ids that an entry deletes.
+func DeletedBy(e entry.Entry) (ids []string, err error) {
+	if e.Kind == kindWrite {
+		_, err = scanWrite(e.Body, func(data []byte, deletes bool, _ holder) error {
+			if deletes {
+				ids = append(ids, string(data))
+			}
+			return nil
+		})
 	}
-	return taken, true
+	return ids, err
 }

@@ -18,14 +18,18 @@ const (
 //
 //	| "TWSF" | format u16 | body | xxh3 of all before, u64 |    (little endian)
 func Save(fs FS, name string, format uint16, body []byte) error {
-	data := make([]byte, 0, savedHead+len(body)+savedTail)
-	data = binary.LittleEndian.AppendUint16(append(data, savedMagic...), format)
-	data = append(data, body...)
-	data = binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
-	if err := WriteFile(fs, name, data); err != nil {
+	if err := WriteFile(fs, name, Wrap(format, body)); err != nil {
 		return fmt.Errorf("save %s: %w", name, err)
 	}
 	return nil
+}
+
+// Wrap returns the file that Save writes.
+func Wrap(format uint16, body []byte) []byte {
+	data := make([]byte, 0, savedHead+len(body)+savedTail)
+	data = binary.LittleEndian.AppendUint16(append(data, savedMagic...), format)
+	data = append(data, body...)
+	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
 }
 
 // Load returns the body that Save stored. The error matches fs.ErrNotExist for

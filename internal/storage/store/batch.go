@@ -1,0 +1,152 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/model/idset"
+	"tidewater/internal/model/record"
+)
+
+// OpKind says what an Op does, and what it needs to find.
+type OpKind uint8
+
+// The kinds of Op.
+const (
+	Upsert  OpKind = iota // writes the record, in place of any with its id
+	Insert                // fails with ErrExists if the id is taken
+	Replace               // fails with ErrNotFound if it is not
+	Delete                // fails with ErrNotFound likewise
+	Entry                 // see EntryOp
+)
+
+// Op is one change. A Delete takes an ID, and the others a Record, which the
+// store keeps and nobody may change afterwards.
+type Op struct {
+	Kind   OpKind
+	ID     string
+	Record *record.Record
+	// If is an optional condition on the record that the op finds.
+	If Condition
+	// MayBeAbsent makes a Delete that finds no record do nothing, whatever its condition.
+	MayBeAbsent bool
+	// Queued, if the first op of a batch has it, may be called during Apply. No batch that is applied
+	// after that call takes effect before this one. It must not block.
+	Queued func()
+
+	own *ownEntry
+}
+
+func (op Op) id() string {
+	if op.Kind == Delete {
+		return op.ID
+	}
+	return op.Record.ID
+}
+
+// maxBatchBytes keeps a group of batches well within the 4 GiB of a log frame.
+const maxBatchBytes = 1 << 30
+
+// Batch is some ops that are to happen in order, all or none, with the work done that needs no lock.
+// One goroutine at a time may use it.
+type Batch struct {
+	store *Store
+	ops   []Op
+	ids   *sighting // of the ops
+	bytes int
+	own   *ownEntry
+	file  *stagedFile // the segment of a large batch, until an entry has it
+}
+
+// Prepare returns a batch for Propose, which the caller releases. Upserts with stageFrom bytes of JSON or more go straight
+// into a segment, and their entry only names that. Batches that are prepared side by side use a core each.
+func (s *Store) Prepare(ops []Op, stageFrom int) (*Batch, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.working.RUnlock()
+	if !s.full.Load() || !deletesOnly(ops) {
+		if err := unlessFullFor(ops, s.makeRoom()); err != nil {
+			return nil, err
+		}
+	}
+	return s.prepare(ops, stageFrom)
+}
+
+func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
+	if len(ops) == 1 && ops[0].Kind == Entry {
+		return &Batch{store: s, own: ops[0].own}, nil
+	}
+	bytes, upsertsOnly, err := measure(ops)
+	if err == nil && (!s.full.Load() || !deletesOnly(ops)) {
+		err = unlessFullFor(ops, s.thinOut())
+	}
+	b := &Batch{store: s, ops: ops, bytes: bytes}
+	if err == nil && upsertsOnly && len(ops) > 0 && bytes >= stageFrom && len(ops) <= s.limits.segment && !conditionsChain(ops) {
+		if b.ops, err = lastOfEachID(ops), s.makeRoom(); err == nil {
+			b.file, err = s.stageRecords(b.ops)
+		}
+	}
+	if err == nil {
+		b.ids = sightingOf(b.ops)
+		err = s.look(b.ids, b.ops)
+	}
+	if err != nil {
+		b.Release()
+		return nil, err
+	}
+	return b, nil
+}
+
+// Bytes returns how much JSON and how many bytes of ids the batch has.
+func (b *Batch) Bytes() int { return b.bytes }
+
+// Release removes the batch's segment, unless Propose has made an entry of it.
+func (b *Batch) Release() {
+	if file := b.file; file != nil {
+		b.store.unstage(func(f *stagedFile) bool { return f == file })
+		b.file = nil
+	}
+}
+
+func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
+	upsertsOnly = true
+	for _, op := range ops {
+		upsertsOnly = upsertsOnly && op.Kind == Upsert
+		switch {
+		case op.Kind == Delete:
+			bytes += len(op.ID)
+		case op.Record == nil || op.ID != "" && op.ID != op.Record.ID:
+			return 0, false, fmt.Errorf("the write of %q lacks a record with that id", op.ID)
+		default:
+			bytes += len(op.Record.JSON)
+		}
+	}
+	if bytes > maxBatchBytes {
+		return 0, false, errors.New("the batch is over 1 GiB: send it in parts")
+	}
+	return bytes, upsertsOnly, nil
+}
+
+// lastOfEachID returns ops itself if no id repeats, which sorted hashes show in far less memory than a map.
+func lastOfEachID(ops []Op) []Op {
+	hashes := make([]uint64, len(ops))
+	for i, op := range ops {
+		hashes[i] = idset.Hash(op.Record.ID)
+	}
+	if len(slices.Compact(idset.Of(hashes))) == len(ops) {
+		return ops
+	}
+	last := make([]Op, 0, len(ops))
+	at := make(map[string]int, len(ops))
+	for _, op := range ops {
+		if i, seen := at[op.Record.ID]; seen {
+			last[i] = op
+			continue
+		}
+		at[op.Record.ID] = len(last)
+		last = append(last, op)
+	}
+	return last
+}

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/index"
+)
+
+// ErrWait says that a batch can be decided only once the pending entries are shown or dropped. See EntryOp.
+var ErrWait = errors.New("an earlier entry must be shown first")
+
+// Propose decides a batch against the whole log, and makes its entry pending, in memory.
+// With an error that is Refused, seq is the entry on which the refusal rests.
+func (s *Store) Propose(b *Batch, epoch, process uint64) (seq uint64, err error) {
+	if err := s.enter(); err != nil {
+		return 0, err
+	}
+	defer s.working.RUnlock()
+	s.lock()
+	defer s.unlock()
+	e, err := s.decideLocked(b)
+	if err != nil {
+		return s.lastLocked(), err
+	}
+	e.Epoch, e.Process, b.file = epoch, process, nil
+	s.addLocked(e)
+	return e.Seq, nil
+}
+
+// decideLocked returns the entry that a batch would be as the next one. It changes nothing.
+func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
+	e, pending := s.emptyEntryLocked(), s.tail.pending
+	if len(pending) > 0 && (b.own != nil || slices.ContainsFunc(s.ahead.others, func(e *decoded) bool { return e.seg == nil })) {
+		return nil, ErrWait
+	}
+	if b.own != nil {
+		e.Kind = b.own.kind
+		e.Body, err = b.own.body(s.current.Load())
+		return e, err
+	}
+	d := decision{Batch: b, entry: e, ahead: &s.ahead}
+	if err := errors.Join(b.ids.moveTo(s.current.Load()), d.lookInStaged()); err != nil {
+		return nil, err
+	}
+	if e.ids.seen = b.ids.seen; b.file == nil {
+		e.changes = make([]change, 0, len(b.ops))
+		if len(b.ops) > 1 {
+			d.changed = make(map[string]*record.Record, len(b.ops))
+		}
+	}
+	for i, op := range b.ops {
+		if err := d.decide(i, op); err != nil {
+			return nil, err
+		}
+	}
+	if s.cfg.Clock != nil {
+		e.time = time.UnixMicro(s.cfg.Clock().Wall).Unix()
+	}
+	if b.file != nil {
+		e.Kind, e.staged, e.seg, e.file = kindStaged, b.file.Staged, b.file.seg, b.file.seg.file
+		err = e.findReplacing()
+	} else {
+		const perChange = 16
+		e.Body = make([]byte, 0, b.bytes+perChange*(len(b.ops)+1))
+	}
+	e.Body = e.appendBody(e.Body)
+	return e, err
+}
+
+// emptyEntryLocked returns a next entry that changes nothing.
+func (s *Store) emptyEntryLocked() *decoded {
+	return &decoded{logged: logged{Entry: entry.Entry{Seq: s.lastLocked() + 1, Kind: kindWrite}}, ids: new(sighting)}
+}
+
+// decision is a batch on its way to being an entry.
+type decision struct {
+	*Batch
+	entry    *decoded
+	ahead    *ahead
+	inStaged map[int]stagedDoc         // by op: the last pending staged write with its id
+	changed  map[string]*record.Record // by earlier ops, unless no id can repeat
+}
+
+type stagedDoc struct {
+	*decoded
+	doc uint32
+}
+
+func (d *decision) lookInStaged() error {
+	for _, e := range d.ahead.others {
+		if d.inStaged == nil {
+			d.inStaged = map[int]stagedDoc{}
+		}
+		err := index.FindIDs(e.parts(), d.ids.keys, func(i, _ int, doc uint32) { d.inStaged[i] = stagedDoc{e, doc} })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// parts returns the segment of a staged write, for searching it.
+func (e *decoded) parts() []index.Part { return []index.Part{{Source: e.seg.Segment}} }
+
+// find reports whether a record has the i'th op's id at the end of the log, and whether the op's condition is met there.
+func (d *decision) find(i int, op Op) (live bool, unmet error) {
+	r, ok := d.changed[op.id()]
+	if !ok {
+		last, staged := d.ahead.records[op.id()], d.inStaged[i]
+		switch {
+		case staged.decoded != nil && staged.Seq > last.seq:
+			if op.If == nil {
+				return true, nil
+			}
+			body, err := staged.seg.AppendBody(nil, staged.doc)
+			if err != nil {
+				return true, err
+			}
+			return true, op.check(body)
+		case last.seq == 0:
+			return d.ids.places[i].live, d.ids.check(i, op)
+		}
+		r = last.record
+	}
+	if r == nil {
+		return false, op.check(nil)
+	}
+	return true, op.check(r.JSON)
+}
+
+func (d *decision) decide(i int, op Op) error {
+	e, c := d.entry, change{id: op.id()}
+	switch live, unmet := d.find(i, op); {
+	case live && op.Kind == Insert:
+		return fmt.Errorf("%q: %w", c.id, ErrExists)
+	case !live && op.Kind == Delete && op.MayBeAbsent:
+		return nil
+	case !live && (op.Kind == Replace || op.Kind == Delete):
+		return fmt.Errorf("%q: %w", c.id, ErrNotFound)
+	case unmet != nil:
+		return unmet
+	case live:
+		c.had = publicRecord
+		e.ids.take(d.ids, i)
+	}
+	if op.Kind != Delete {
+		c.record = op.Record
+	}
+	if d.file == nil {
+		e.changes = append(e.changes, c)
+	}
+	if d.changed != nil {
+		d.changed[c.id] = c.record
+	}
+	return nil
+}
+
+// findReplacing lists the docs of a staged write that have the ids of the records that it kills.
+func (e *decoded) findReplacing() error {
+	if len(e.ids.keys) == 0 {
+		return nil
+	}
+	docs := make([]uint32, 0, len(e.ids.keys))
+	err := index.FindIDs(e.parts(), e.ids.keys, func(_, _ int, doc uint32) { docs = append(docs, doc) })
+	slices.Sort(docs)
+	e.replacing = []replacing{{publicRecord, docs}}
+	return err
+}
+
+// ahead is what the pending entries will do, for deciding later ones. It is guarded by the turn.
+type ahead struct {
+	records map[string]pendingRecord // the last change of each id
+	others  []*decoded               // staged writes, and entries with an effect, in order
+}
+
+type pendingRecord struct {
+	seq    uint64
+	record *record.Record // nil for a delete
+}
+
+func (a *ahead) add(e *decoded) {
+	if e.seg != nil || effects[e.Kind] != nil {
+		a.others = append(a.others, e)
+	}
+	if a.records == nil {
+		a.records = make(map[string]pendingRecord, len(e.changes))
+	}
+	for _, c := range e.changes {
+		a.records[c.id] = pendingRecord{e.Seq, c.record}
+	}
+}
+
+// remove forgets the oldest pending entry, which has been shown.
+func (a *ahead) remove(e *decoded) {
+	if len(a.others) > 0 && a.others[0] == e {
+		a.others = slices.Delete(a.others, 0, 1)
+	}
+	for _, c := range e.changes {
+		if a.records[c.id].seq == e.Seq {
+			delete(a.records, c.id)
+		}
+	}
+	const many = 1024
+	if len(e.changes) > many && len(a.records) == 0 {
+		a.records = nil // a map never shrinks
+	}
+}

@@ -1,0 +1,242 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/summary"
+)
+
+// The log as the register uses it. Propose and Add put entries in memory, where they are pending. Sync makes them durable,
+// and Show applies them. Until then they can be dropped.
+
+// Mark returns the last mark that was added, with Shown as it is now.
+func (s *Store) Mark() entry.Mark {
+	s.tail.mu.Lock()
+	defer s.tail.mu.Unlock()
+	return s.tail.mark
+}
+
+// Last returns the sequence of the last entry, which may be pending.
+func (s *Store) Last() uint64 {
+	s.tail.mu.Lock()
+	defer s.tail.mu.Unlock()
+	return s.tail.last()
+}
+
+func (s *Store) lastLocked() uint64 { return s.tail.last() }
+
+// Add drops the pending entries after keep, makes others pending, and takes the fields of mark that are not zero, but for Shown.
+// It does all of that or, with an error, none. One Sync makes all of it durable.
+func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err error) {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.working.RUnlock()
+	added := make([]*decoded, len(entries))
+	for i, e := range entries {
+		if added[i], err = decode(logged{Entry: e}); err != nil {
+			return err
+		}
+	}
+	s.lock()
+	defer s.unlock()
+	if keep = min(keep, s.lastLocked()); keep < s.Seq() {
+		return fmt.Errorf("entry %d is shown, and cannot be dropped", keep+1)
+	}
+	for i, e := range entries {
+		if e.Seq != keep+1+uint64(i) {
+			return fmt.Errorf("entry %d was added after entry %d", e.Seq, keep+uint64(i))
+		}
+	}
+	dropped := s.tail.pending[keep-s.Seq():]
+	if err := s.claimFiles(added, dropped); err != nil {
+		return err
+	}
+	if len(dropped) > 0 {
+		s.frame = appendDrop(s.frame, keep+1)
+	}
+	s.coverLocked(added)
+	s.replaceLocked(keep+1, added...)
+	s.tail.mu.Lock()
+	mark.Shown, s.noted = 0, s.noted || mark.Note != nil && !bytes.Equal(mark.Note, s.tail.mark.Note)
+	s.tail.mark = overlay(s.tail.mark, mark)
+	s.tail.mu.Unlock()
+	s.settleLocked()
+	return nil
+}
+
+// Cover has widen told of the records of each entry that is pending now, or that Add is given later. For a staged write
+// it is given their summary. It is called with the turn, and so is done, once the entry is shown or dropped.
+func (s *Store) Cover(widen func(records []*record.Record, staged *summary.Source) (done func())) {
+	s.lock()
+	defer s.unlock()
+	s.widen = widen
+	s.coverLocked(s.tail.pending)
+}
+
+func (s *Store) coverLocked(entries []*decoded) {
+	for _, e := range entries {
+		switch {
+		case s.widen == nil:
+		case e.seg != nil:
+			e.covered = s.widen(nil, new(e.seg.Summary(index.Bitmap{})))
+		case e.adds():
+			records := make([]*record.Record, 0, len(e.changes))
+			for _, c := range e.changes {
+				if c.record != nil {
+					records = append(records, c.record)
+				}
+			}
+			e.covered = s.widen(records, nil)
+		}
+	}
+}
+
+func (e *decoded) uncover() {
+	if e.covered != nil {
+		e.covered()
+	}
+}
+
+// claimFiles gives each staged write its segment, which may be that of an entry that it replaces.
+func (s *Store) claimFiles(entries, dropped []*decoded) (err error) {
+	var claimed []*decoded
+	for _, e := range entries {
+		if e.Kind != kindStaged || err != nil {
+			continue
+		}
+		same := func(d *decoded) bool { return d.Epoch == e.Epoch && d.Seq == e.Seq && d.staged == e.staged }
+		if at := slices.IndexFunc(dropped, same); at >= 0 {
+			e.seg = dropped[at].seg
+		} else if e.seg = s.stage.claim(e.staged, e.Epoch); e.seg != nil {
+			claimed = append(claimed, e)
+		}
+		if err = ErrNotStaged; e.seg != nil {
+			e.file, err = e.seg.file, s.attach(e, e.seg)
+		}
+	}
+	for i := 0; err != nil && i < len(claimed); i++ {
+		s.stage.giveBack(claimed[i])
+	}
+	return err
+}
+
+// overlay returns the mark that holds after a later one, in which zero stands for no change.
+func overlay(m, later entry.Mark) entry.Mark {
+	if later.Note != nil {
+		m.Note = later.Note
+	}
+	m.Epoch, m.Floor, m.Shown = cmp.Or(later.Epoch, m.Epoch), max(m.Floor, later.Floor), max(m.Shown, later.Shown)
+	return m
+}
+
+// addLocked makes an entry the last pending one, and part of the next frame.
+func (s *Store) addLocked(e *decoded) { s.replaceLocked(e.Seq, e) }
+
+// replaceLocked puts entries in the place of the pending ones from a sequence on, and in the next frame.
+func (s *Store) replaceLocked(from uint64, entries ...*decoded) {
+	t := &s.tail
+	kept := t.pending
+	if stay := from - t.mark.Shown - 1; stay < uint64(len(kept)) {
+		for _, e := range kept[stay:] {
+			e.uncover()
+			if e.seg != nil && !slices.ContainsFunc(entries, func(added *decoded) bool { return added.seg == e.seg }) {
+				s.stage.giveBack(e)
+			}
+		}
+		kept, s.ahead = slices.Clone(kept[:stay]), ahead{}
+		for _, e := range kept {
+			s.ahead.add(e)
+		}
+	}
+	for _, e := range entries {
+		s.ahead.add(e)
+		s.frame = appendEntry(slices.Grow(s.frame, len(e.Body)+entryOverhead), &e.logged)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.pending = append(kept, entries...)
+	t.synced, t.syncing = min(t.synced, from-1), min(t.syncing, from-1)
+	t.waiting.Store(len(t.pending) > 0)
+}
+
+// entryOverhead is about the most that a frame has for an entry beside its body.
+const entryOverhead = 80
+
+// Sync makes durable, as one frame, all that was proposed or added before the call. It may draw on the disk's reserve, since
+// others may have those entries already. After an error they are still pending, and it may be called again.
+func (s *Store) Sync() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.working.RUnlock()
+	if err := s.migrate(); err != nil {
+		return err
+	}
+	return s.sync(false)
+}
+
+// sync writes a frame for nothing but the floor and what is shown only if forShown is set.
+func (s *Store) sync(forShown bool) error {
+	s.logging.Lock()
+	defer s.logging.Unlock()
+	t := &s.tail
+	s.lock()
+	t.mu.Lock()
+	frame, noted, mark, last, unchanged := s.frame, s.noted, t.mark, t.last(), t.synced
+	due := len(frame) > 0 || noted || mark.Epoch != t.durable.Epoch ||
+		forShown && s.current.Load().Position().Epoch != 0 && (mark.Shown > t.durable.Shown || mark.Floor > t.durable.Floor)
+	s.frame, s.spareFrame, s.noted, t.syncing = s.spareFrame, nil, false, last
+	t.mu.Unlock()
+	s.unlock()
+	if !due {
+		return nil
+	}
+	written := mark
+	if !noted {
+		written.Note = nil
+	}
+	err := s.appendFrame(appendMark(frame, written), reserveToo)
+
+	s.lock()
+	defer s.unlock()
+	if err != nil {
+		if len(frame) > 0 {
+			s.frame = append(frame, s.frame[min(len(s.frame), 1):]...)
+		}
+		s.noted = s.noted || noted
+		return err
+	}
+	s.spareFrame, s.logged = reusable(frame), last
+	for i := range s.logEnds {
+		s.logEnds[i] = min(s.logEnds[i], unchanged)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.durable, t.synced = mark, t.syncing
+	return nil
+}
+
+// reusable returns the memory of a frame that has been written, unless it is large.
+func reusable(frame []byte) []byte {
+	if cap(frame) > 64<<10 {
+		return nil
+	}
+	return frame[:0]
+}
+
+// appendFrame needs logging.
+func (s *Store) appendFrame(frame []byte, in room) error {
+	if err := in(s.log, frame); err != nil {
+		return fmt.Errorf("append to the log: %w", err)
+	}
+	s.logSize.Store(s.log.Size())
+	s.counters.commits.Add(1)
+	return nil
+}

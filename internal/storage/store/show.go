@@ -1,0 +1,141 @@
+package store
+
+// Show applies the pending entries up to a sequence, as far as they are synced. After an error the rest are still pending.
+func (s *Store) Show(seq uint64) error {
+	if seq <= s.Seq() {
+		return nil
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.working.RUnlock()
+	defer s.wakeIfDue()
+	s.lock()
+	defer s.unlock()
+	return s.showLocked(seq)
+}
+
+func (s *Store) showLocked(seq uint64) (err error) {
+	defer s.settleLocked()
+	for seq = min(seq, s.tail.synced); s.Seq() < seq; {
+		due := s.tail.pending[:seq-s.Seq()]
+		n := 1
+		switch e := due[0]; {
+		case e.seg != nil:
+			err = s.showStagedLocked(e)
+		case effects[e.Kind] != nil:
+			next := s.draft()
+			next.pass(e)
+			if err = effects[e.Kind](s, next, e.Entry); err == nil {
+				s.publish(next)
+			}
+		default:
+			n = s.fitInBufferLocked(due)
+			err = s.showChangesLocked(due[:n])
+		}
+		if err != nil {
+			return err
+		}
+		for _, e := range due[:n] {
+			s.ahead.remove(e)
+			e.uncover()
+		}
+		s.tail.noteShown(n)
+		s.leaveStage(due[n-1])
+	}
+	return nil
+}
+
+// fitInBufferLocked returns how many of some entries are to be shown in one step. A buffer becomes one segment, so
+// it begins another if the first entry would not fit in that.
+func (s *Store) fitInBufferLocked(due []*decoded) (n int) {
+	held := s.current.Load().openBuffer().Len()
+	if held > 0 && held+len(due[0].changes) > s.limits.segment {
+		s.freezeBufferLocked()
+		held = 0
+	}
+	for _, e := range due {
+		if held += len(e.changes); n > 0 && (e.seg != nil || effects[e.Kind] != nil || held > s.limits.segment) {
+			break
+		}
+		n++
+	}
+	return n
+}
+
+// showChangesLocked publishes entries as one snapshot. It cannot fail if their ids have been moved to the current one.
+// A record that an entry kills may be gone already, since a catalogue's deletions can be ahead of its segments.
+func (s *Store) showChangesLocked(entries []*decoded) error {
+	base := s.current.Load()
+	var touched map[string]place // where each id that the entries kill now is, if they have changed it
+	for _, e := range entries {
+		if err := e.ids.moveTo(base); err != nil {
+			return err
+		}
+		if len(e.ids.keys) > 0 && touched == nil && len(entries)+len(e.changes) > 2 {
+			touched = map[string]place{}
+		}
+	}
+	var added bool
+	var killed []place
+	next, buffer := s.revision(), len(base.parts)-1
+	for _, e := range entries {
+		found := e.ids.places
+		for _, c := range e.changes {
+			if e.kills(c) {
+				old, changed := touched[c.id]
+				if !changed {
+					old = found[0]
+				}
+				killed, found = append(killed, old), found[1:]
+			}
+			var now place
+			if c.record != nil {
+				now, added = place{buffer, s.buffer.Add(c.record), true}, true
+			}
+			if touched != nil {
+				touched[c.id] = now
+			}
+		}
+		next.pass(e)
+	}
+	if added {
+		next.parts[buffer].Source = s.buffer.View()
+	}
+	if len(killed) > 0 {
+		next.remove(byPart(killed))
+	}
+	s.publish(next)
+	return nil
+}
+
+func (s *Store) showStagedLocked(e *decoded) error {
+	if err := e.ids.moveTo(s.current.Load()); err != nil {
+		return err
+	}
+	s.loading.Store(true)
+	next := s.draft()
+	next.pass(e)
+	next.remove(e.ids.byPart())
+	next.addSegment(e.seg, next.seq)
+	s.publish(next)
+	return nil
+}
+
+// leaveStage follows the showing of an entry. Its segment is now a snapshot's, and no entry of an earlier epoch can come.
+func (s *Store) leaveStage(e *decoded) {
+	for _, f := range s.stage.take(func(f *stagedFile) bool { return f.seg == e.seg }) {
+		if f.seg.release(); f.tagged {
+			s.discard(f.tag())
+		}
+	}
+	s.unstage(func(f *stagedFile) bool { return f.free && f.epoch < e.Epoch && !s.cfg.ShowsPending })
+}
+
+// remove deletes live docs, given by part, from a draft and counts them.
+func (snap *Snapshot) remove(byPart map[int][]uint32) {
+	for part, docs := range byPart {
+		snap.kill(part, docs...)
+		snap.removed += uint64(len(docs))
+	}
+}
