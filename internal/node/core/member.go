@@ -253,12 +253,9 @@ func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte)
 	if kind == wire.Ask && ask.OpOf(body) == ask.OpRecall {
 		return m.Planner.Recall(from, body)
 	}
-	if !from.IsFirst() && kind != wire.Answer && kind != wire.Witness {
-		return nil
-	}
 	switch kind {
 	case wire.Gossip, wire.Bulk:
-		return m.Gossip.Receive(now, from.Member(), body)
+		return m.Gossip.Receive(now, from, body)
 	case wire.Witness:
 		return m.Witness.Receive(now, sender, body)
 	case wire.Ask:

@@ -24,24 +24,24 @@ func (g *Gossip) unaskedBudget() ratelimit.Limit {
 
 // admit charges a peer for a message. If the peer is over a budget, the message is to be dropped, and the peer's
 // connection is left unread until it no longer is: reading and decrypting cost more than all else.
-func (g *Gossip) admit(from wire.NodeID, bytes int) bool {
-	p, now, cost := &g.peers[from], g.now.Mono, messageCost+int64(bytes)
+func (g *Gossip) admit(from wire.MachineID, bytes int) bool {
+	p, now, cost := g.peer(from), g.now.Mono, messageCost+int64(bytes)
 	wait := max(peerBudget.When(p.budget, cost), g.unaskedBudget().When(p.unasked, 0)) - now
 	if wait <= 0 {
 		peerBudget.Spend(&p.budget, now, cost)
 	} else if g.cfg.StopReading != nil {
-		g.cfg.StopReading(from.FirstMachine(), wait)
+		g.cfg.StopReading(from, wait)
 	}
 	return wait <= 0
 }
 
-func (g *Gossip) chargeUnasked(from wire.NodeID, bytes int) {
-	g.unaskedBudget().Borrow(&g.peers[from].unasked, g.now.Mono, int64(max(bytes, 0)))
+func (g *Gossip) chargeUnasked(from wire.MachineID, bytes int) {
+	g.unaskedBudget().Borrow(&g.peer(from).unasked, g.now.Mono, int64(max(bytes, 0)))
 }
 
 // charge takes cost from a peer's budget, and reports whether enough is left for another message.
-func (g *Gossip) charge(id wire.NodeID, cost int) bool {
-	budget := &g.peers[id].budget
+func (g *Gossip) charge(id wire.MachineID, cost int) bool {
+	budget := &g.peer(id).budget
 	peerBudget.Spend(budget, g.now.Mono, int64(cost))
 	return peerBudget.Has(*budget, g.now.Mono, messageCost)
 }

@@ -68,7 +68,7 @@ func (g *Gossip) noteDate(l *link, h *header) {
 
 // vouchedAt returns what the view is to hold of a beat with this date, which the relays put at a time on our clock.
 func (g *Gossip) vouchedAt(id wire.NodeID, date int64, relayed time.Duration) clock.Instant {
-	if id == g.cfg.Self {
+	if id == g.cfg.Self && !g.second() {
 		return clock.Instant{Wall: date + g.ahead.Microseconds(), Mono: relayed}
 	}
 	if g.floor > 0 {

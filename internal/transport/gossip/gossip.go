@@ -29,7 +29,9 @@ type Publisher interface {
 
 // Config is what gossip needs of its node.
 type Config struct {
-	Self      wire.NodeID
+	Self wire.NodeID
+	// Ordinal is that of this machine among its member's. See second.go.
+	Ordinal   int
 	Key       ed25519.PrivateKey
 	Chain     *roster.Chain
 	Publisher Publisher
@@ -106,6 +108,7 @@ type Gossip struct {
 	based   set           // the origins that may have a base, for releaseBases
 	renewed []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
 	peers   []peer        // by NodeID
+	seconds map[wire.MachineID]*peer
 	rings   [ringCount]ring
 	links   []*link
 	schedule
@@ -127,7 +130,7 @@ func New(cfg Config) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{cfg: cfg, keeper: keeper, checker: checker{manifest.Verify, manifest.Assemble}}
+	g := &Gossip{cfg: cfg, keeper: keeper, seconds: map[wire.MachineID]*peer{}, checker: checker{manifest.Verify, manifest.Assemble}}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)
@@ -174,6 +177,9 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 		g.cfg.Publisher.SetSpread(spread)
 		g.cfg.Publisher.SetCongested(congested)
 	}
+	if g.second() {
+		return wait
+	}
 	return min(wait, g.keeper.Tick(now.Mono))
 }
 
@@ -197,29 +203,32 @@ func (g *Gossip) Announce(now clock.Instant) {
 
 // Receive takes a message of kind Gossip or Bulk. An error means that the
 // message held something that no sound member would have made.
-func (g *Gossip) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+func (g *Gossip) Receive(now clock.Instant, from wire.MachineID, body []byte) error {
 	if len(body) > 0 && body[0] >= keeper.FirstMessage {
-		return g.keeper.Receive(now.Mono, from, body)
+		if g.second() || !from.IsFirst() {
+			return nil
+		}
+		return g.keeper.Receive(now.Mono, from.Member(), body)
 	}
 	rosters, err := g.receive(now, from, body)
 	if err == nil && rosters != nil {
 		err = g.storeRosters(from, rosters)
 	}
 	if err != nil {
-		return fmt.Errorf("gossip from member %d: %w", from, err)
+		return fmt.Errorf("gossip from member %d: %w", from.Member(), err)
 	}
 	return nil
 }
 
 // receive handles a message under the lock. It returns any roster entries in it, since those must be stored without the
 // lock.
-func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rosters [][]byte, err error) {
+func (g *Gossip) receive(now clock.Instant, from wire.MachineID, body []byte) (rosters [][]byte, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.now = now
 	g.stats.MessagesReceived++
 	g.stats.BytesReceived += uint64(len(body))
-	if !g.member(from) || !g.member(g.cfg.Self) || from == g.cfg.Self {
+	if !g.member(from.Member()) || !g.member(g.cfg.Self) || from == g.cfg.Self.Machine(g.cfg.Ordinal) {
 		return nil, nil
 	}
 	size := min(len(body), maxMessage)
@@ -261,10 +270,10 @@ func (g *Gossip) member(id wire.NodeID) bool {
 }
 
 // send sends g.out. A message that is dropped is not sent again: later notices and pulls make up for it.
-func (g *Gossip) send(to wire.NodeID, purpose wire.Purpose) {
+func (g *Gossip) send(to wire.MachineID, purpose wire.Purpose) {
 	const retained = 32 << 10
 	g.stats.BytesSent += uint64(len(g.out))
-	g.cfg.Net.Send(to.FirstMachine(), purpose, g.out)
+	g.cfg.Net.Send(to, purpose, g.out)
 	if cap(g.out) > retained {
 		g.out, g.part = nil, nil
 	}

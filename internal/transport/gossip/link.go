@@ -12,7 +12,7 @@ import (
 // neighbour's session changes, restart clears what it had told us. The size of the sets is fixed by the roster, however
 // much news there is.
 type link struct {
-	id wire.NodeID
+	id wire.MachineID
 	// session is a random number for our end of this link, and theirSession is theirs, or zero before their first
 	// frame. An echo counts only if it names our session, so a timestamp from an earlier process is never read on this
 	// one's clock.
@@ -77,7 +77,7 @@ func (l *link) asked(id wire.NodeID) bool {
 	return slices.ContainsFunc(l.requests, func(q request) bool { return q.origin == id })
 }
 
-func (g *Gossip) link(id wire.NodeID) *link {
+func (g *Gossip) link(id wire.MachineID) *link {
 	for _, l := range g.links {
 		if l.id == id {
 			return l
@@ -88,7 +88,7 @@ func (g *Gossip) link(id wire.NodeID) *link {
 
 // open makes a link, whose first frame is due at once. When the links are at
 // their limit it takes the place of a silent one, or else returns nil.
-func (g *Gossip) open(id wire.NodeID, limit int) *link {
+func (g *Gossip) open(id wire.MachineID, limit int) *link {
 	if len(g.links) >= limit {
 		silent := slices.IndexFunc(g.links, func(l *link) bool { return l.silent(g.now.Mono) })
 		if silent < 0 {

@@ -30,6 +30,7 @@ type network struct {
 	t        testing.TB
 	alliance *rostertest.Alliance
 	nodes    []*node
+	second   *node // a second machine of one member, or nil
 	rand     *rand.Rand
 	now      time.Duration
 	events   events
@@ -58,6 +59,7 @@ type node struct {
 	*Gossip
 	net     *network
 	id      wire.NodeID
+	ordinal int
 	store   manifesttest.Store
 	disk    *vfs.Mem
 	summary vfs.FS
@@ -265,14 +267,16 @@ func (a *node) start() {
 	a.pub, a.view = a.publisher(), view.New(a.chain.Current())
 	var err error
 	a.Gossip, err = New(Config{
-		Self: a.id, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: timedPublisher{a.pub, a}, View: a.view, Net: wire.Over(a), FS: a.disk, KeptBytes: n.keptBytes,
+		Self: a.id, Ordinal: a.ordinal, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: timedPublisher{a.pub, a}, View: a.view, Net: wire.Over(a), FS: a.disk, KeptBytes: n.keptBytes,
 		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Wake: a.wake, RosterChanged: func(*roster.Roster) {},
 	})
 	if err != nil {
 		n.t.Fatal(err)
 	}
 	a.checker = checker{n.verify, n.assemble}
-	a.pub.Start(a.incarnation)
+	if a.ordinal == 0 {
+		a.pub.Start(a.incarnation)
+	}
 }
 
 // later runs do in this process, unless it has ended.
@@ -327,15 +331,18 @@ func (a *node) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if body = bytes.Clone(body); n.tamper != nil {
 		body = n.tamper(a.id, to.Member(), body)
 	}
-	if body == nil || int(to) >= len(n.nodes) {
+	if body == nil || int(to.Member()) >= len(n.nodes) {
 		return true
 	}
-	b, delay := n.nodes[to], n.delay
+	b, delay := n.nodes[to.Member()], n.delay
+	if !to.IsFirst() {
+		b = n.second
+	}
 	if n.jitter > 0 {
 		delay += time.Duration(n.rand.Int64N(int64(n.jitter)))
 	}
 	b.later(delay, func() {
-		if err := b.Receive(b.clock(), a.id, body); err != nil {
+		if err := b.Receive(b.clock(), a.id.Machine(a.ordinal), body); err != nil {
 			if b.errors++; !n.expectErrors {
 				n.t.Fatalf("node %d at %v: %v", b.id, n.now, err)
 			}

@@ -60,7 +60,7 @@ type origin struct {
 	heldUntil time.Duration // until then, hops do not change the parent
 	// doubted is a neighbour that reported a beat as much older than its owner's clock makes it. Until doubtEnds its
 	// notices do not make it the parent, and other neighbours are pulled from first.
-	doubted   wire.NodeID
+	doubted   wire.MachineID
 	doubtEnds time.Duration
 
 	awaited *manifest.Head   // a head that has been checked, but whose parts have not all arrived
@@ -181,7 +181,7 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
 		o.awaited = nil
 	}
-	concerned := g.keeper.Concerns(m)
+	concerned := !g.second() && g.keeper.Concerns(m)
 	g.cfg.View.Write(func(s *view.State) {
 		s.Set(m, vouched)
 		e := &s.Entries[m.Owner]
@@ -310,7 +310,7 @@ func (g *Gossip) replayed(l *link, id wire.NodeID) {
 // l.
 func (g *Gossip) setParent(l *link, it *item) {
 	id := it.origin
-	if id == g.cfg.Self {
+	if id == g.cfg.Self && !g.second() && !g.partner(l) {
 		return
 	}
 	o := &g.origins[id]

@@ -31,7 +31,7 @@ const (
 
 // ring is one order of the other members, starting after this node.
 type ring struct {
-	successors []wire.NodeID
+	successors []wire.MachineID
 	cursor     int // where ping has got to among the successors that were passed over
 	search     int // how many to ping in the next round, if none is alive
 }
@@ -43,34 +43,34 @@ func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
 	}
 	start := xxh3.HashSeed(me.Key, uint64(seed))
 	distance := make([]uint64, r.Slots())
-	successors := make([]wire.NodeID, 0, len(r.Members))
+	successors := make([]wire.MachineID, 0, len(r.Members))
 	for _, m := range r.Members {
 		if m.ID != self {
 			distance[m.ID] = xxh3.HashSeed(m.Key, uint64(seed)) - start
-			successors = append(successors, m.ID)
+			successors = append(successors, m.ID.FirstMachine())
 		}
 	}
-	slices.SortFunc(successors, func(a, b wire.NodeID) int { return cmp.Compare(distance[a], distance[b]) })
+	slices.SortFunc(successors, func(a, b wire.MachineID) int { return cmp.Compare(distance[a], distance[b]) })
 	return ring{successors: successors}
 }
 
-func (g *Gossip) alive(id wire.NodeID) bool {
-	return g.peers[id].aliveUntil > g.now.Mono && g.cfg.Net.Path(id.FirstMachine()).State != wire.Down
+func (g *Gossip) alive(id wire.MachineID) bool {
+	return g.peer(id).aliveUntil > g.now.Mono && g.cfg.Net.Path(id).State != wire.Down
 }
 
 // markAlive records an answer to something that we sent lag ago.
-func (g *Gossip) markAlive(id wire.NodeID, lag time.Duration) {
-	g.peers[id].aliveUntil = g.now.Mono + silence + min(lag, linger)
+func (g *Gossip) markAlive(id wire.MachineID, lag time.Duration) {
+	g.peer(id).aliveUntil = g.now.Mono + silence + min(lag, linger)
 }
 
 // choose links to a different live successor on each ring, and drops the links that neither end has chosen or that have
 // been silent for linger. With ping, it also pings the nearer successors that it passed over.
 func (g *Gossip) choose(ping bool) {
-	chosen := make([]wire.NodeID, 0, ringCount)
-	for i := range g.rings {
+	chosen, rings := g.chooseOwnNode(make([]wire.MachineID, 0, ringCount), ping)
+	for i := range rings {
 		r := &g.rings[i]
 		passed := r.successors
-		if at := slices.IndexFunc(passed, func(id wire.NodeID) bool { return g.alive(id) && !slices.Contains(chosen, id) }); at >= 0 {
+		if at := slices.IndexFunc(passed, func(id wire.MachineID) bool { return g.alive(id) && !slices.Contains(chosen, id) }); at >= 0 {
 			chosen, passed = append(chosen, passed[at]), passed[:at]
 		}
 		if ping {
@@ -101,7 +101,7 @@ func (g *Gossip) choose(ping bool) {
 
 // ping tests whether the members that a ring passed over are alive. It pings the nearest every time, which rejoins the
 // ring when a partition heals, and the others in turn. A ping is a header with a timestamp, and a pong returns that timestamp.
-func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
+func (g *Gossip) ping(r *ring, passed []wire.MachineID) {
 	others := 1
 	if len(passed) == len(r.successors) {
 		others, r.search = r.search, min(2*r.search+1, maxSearch)
@@ -121,14 +121,14 @@ func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 	}
 }
 
-func (g *Gossip) receivePing(from wire.NodeID, r *wire.Reader) {
+func (g *Gossip) receivePing(from wire.MachineID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
 		g.out = (&header{timestamp: h.timestamp}).append(g.out[:0], msgPong)
 		g.send(from, wire.ForGossip)
 	}
 }
 
-func (g *Gossip) receivePong(from wire.NodeID, r *wire.Reader) {
+func (g *Gossip) receivePong(from wire.MachineID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && h.timestamp <= g.now.Mono {
 		g.markAlive(from, g.now.Mono-h.timestamp)
 		g.choose(false)

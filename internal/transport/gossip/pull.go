@@ -178,7 +178,7 @@ func (g *Gossip) endRequests(l *link, over func(request) bool) (ended bool) {
 }
 
 // receivePull answers with one frame.
-func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
+func (g *Gossip) receivePull(from wire.MachineID, r *wire.Reader) {
 	h, ok := readHeader(r)
 	l := g.link(from)
 	if !ok || l == nil || l.theirSession == 0 {

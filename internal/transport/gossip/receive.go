@@ -46,7 +46,7 @@ func (g *Gossip) SetStock(stock manifest.Layers) { g.keeper.SetStock(stock) }
 
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
 // rest, since an owner that signs two chains can make an honest relay carry one.
-func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
+func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 	h, ok := readHeader(r)
 	if !ok {
 		return nil
@@ -69,6 +69,7 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 		if !g.member(it.origin) {
 			continue // the two rosters differ
 		}
+		it.hops = g.hopsThrough(l, &it)
 		if err := g.receiveItem(l, &h, &it); err != nil {
 			if errors.Is(err, ErrConflict) {
 				g.stats.Conflicts++
@@ -99,7 +100,7 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 
 // greet updates or opens the sender's link from a frame's header. It returns the link only if the frame's items can be
 // used: the frame echoes our session, so their ages can be placed on our clock.
-func (g *Gossip) greet(from wire.NodeID, h *header) *link {
+func (g *Gossip) greet(from wire.MachineID, h *header) *link {
 	now := g.now.Mono
 	invited := h.flags&flagChosen != 0
 	l := g.link(from)
@@ -137,7 +138,9 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 		l.listed = false // much may have been lost
 	}
 	l.heardAt, l.lag = now, now-h.echo
-	g.noteDate(l, h)
+	if from.IsFirst() { // each member has one say
+		g.noteDate(l, h)
+	}
 	if h.flags&flagUnheard == 0 {
 		g.markAlive(from, l.lag)
 	}
@@ -215,7 +218,7 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 		g.claim(l, id, position{version, it.beat.Index}, g.onRound(g.now.Mono, slowRound))
 		return nil
 	}
-	head, err := g.verify(it)
+	head, err := g.verify(l, it)
 	if err != nil {
 		return err
 	}
@@ -240,14 +243,20 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 }
 
 // verify checks the signature of a head that is neither the one held nor older.
-func (g *Gossip) verify(it *item) (*manifest.Head, error) {
+func (g *Gossip) verify(l *link, it *item) (*manifest.Head, error) {
 	o := &g.origins[it.origin]
 	if o.awaited != nil && bytes.Equal(it.head, o.awaited.Bytes()) {
 		return o.awaited, nil
 	}
-	member, _ := g.roster.ByID(it.origin)
-	g.stats.Signatures++
-	head, err := g.checker.verify(it.head, member, g.roster.Alliance())
+	var head *manifest.Head
+	var err error
+	if g.second() && g.partner(l) { // which has checked it
+		head, err = manifest.ReadAuthenticated(it.head)
+	} else {
+		member, _ := g.roster.ByID(it.origin)
+		g.stats.Signatures++
+		head, err = g.checker.verify(it.head, member, g.roster.Alliance())
+	}
 	if err == nil && o.manifest != nil && !o.manifest.Edition().Before(head.Edition()) {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
 	}

@@ -38,7 +38,7 @@ func (n *network) rewrite(relay *node, change func(*item) bool) {
 // frameTo returns a frame of the given items that a neighbour would accept from a.
 func (a *node) frameTo(b *node, items ...item) []byte {
 	a.now = a.clock()
-	a.startFrame(a.link(b.id), 0, 0)
+	a.startFrame(a.link(b.id.FirstMachine()), 0, 0)
 	out, previous := bytes.Clone(a.out), wire.NodeID(0)
 	for _, it := range items {
 		out, previous = it.append(out, previous), it.origin
@@ -47,7 +47,7 @@ func (a *node) frameTo(b *node, items ...item) []byte {
 }
 
 func (a *node) deliver(from *node, body []byte) error {
-	return a.Receive(a.clock(), from.id, body)
+	return a.Receive(a.clock(), from.id.FirstMachine(), body)
 }
 
 func whole(t testing.TB, m *manifest.Manifest) item {
@@ -225,7 +225,7 @@ func TestGuestsCannotTakeEveryLink(t *testing.T) {
 	victim := n.nodes[0]
 	for _, guest := range n.nodes[1:] {
 		h := header{flags: flagChosen, roster: 1, session: 1}
-		if victim.link(guest.id) == nil {
+		if victim.link(guest.id.FirstMachine()) == nil {
 			if err := victim.deliver(guest, h.append(nil, msgFrame)); err != nil {
 				t.Fatal(err)
 			}

@@ -74,7 +74,7 @@ func (g *Gossip) startRound() bool {
 	// If this node was paused, it could not hear its neighbours, so that time does not count as their silence.
 	if g.nextRound > 0 && now-g.nextRound > slowRound {
 		for _, l := range g.links {
-			g.peers[l.id].aliveUntil += now - g.nextRound
+			g.peer(l.id).aliveUntil += now - g.nextRound
 			l.heardAt = min(l.heardAt+now-g.nextRound, now)
 		}
 	}

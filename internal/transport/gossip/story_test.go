@@ -228,7 +228,7 @@ func TestRostersSpreadAndRemovedMembersLeave(t *testing.T) {
 		t.Error("not every member vouches for the last roster")
 	}
 	for _, a := range n.running() {
-		if a.entry(removed.id) != (view.Entry{}) || a.link(removed.id) != nil {
+		if a.entry(removed.id) != (view.Entry{}) || a.link(removed.id.FirstMachine()) != nil {
 			t.Errorf("node %d still knows the removed member", a.id)
 		}
 	}
