@@ -1,0 +1,31 @@
+package cells_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/summary/entry/entrytest"
+	"tidewater/internal/transport/wire"
+)
+
+func TestAnAreaTouchesTheSquaresOfEveryBoxThatItMeets(t *testing.T) {
+	rng, apart := rand.New(rand.NewPCG(1, 0)), 0
+	for range 20_000 {
+		search, footprint := entrytest.Box(rng), entrytest.Box(rng)
+		r := wire.NewReader(entrytest.Area(search).Append(nil))
+		area, squares := cells.ReadArea(&r, nil), cells.AppendSquares(nil, footprint)
+		switch at := slices.IndexFunc(squares, area.Touches); {
+		case r.Done() != nil || at < 0 && search.Intersects(footprint):
+			t.Fatalf("%v misses %v", search, footprint)
+		case at < 0:
+			apart++
+		case !area.Touches(squares[at].Wider()):
+			t.Fatalf("%v misses the square around %v", search, footprint)
+		}
+	}
+	if apart < 15_000 {
+		t.Errorf("only %d of 20,000 were told apart", apart)
+	}
+}

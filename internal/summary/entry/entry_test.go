@@ -1,0 +1,120 @@
+package entry_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/entry/entrytest"
+)
+
+// inPieces returns the run of some records by way of a random tree of merges.
+func inPieces(t *testing.T, rng *rand.Rand, records []*record.Record) entry.Run {
+	if rng.IntN(3) == 0 || len(records) < 2 {
+		return entrytest.Run(records)
+	}
+	var parts []entry.Run
+	for piece := range slices.Chunk(records, 1+len(records)/(2+rng.IntN(3))) {
+		parts = append(parts, inPieces(t, rng, piece))
+	}
+	var file bytes.Buffer
+	joined, err := entry.Join(parts...)
+	if err := errors.Join(err, entry.Merge(&file, parts...)); err != nil || !bytes.Equal(joined, file.Bytes()) {
+		t.Fatalf("a merge into a file differs: %v", err)
+	}
+	return joined
+}
+
+func visited(e *entry.Entry, square cells.Square, s entry.Span) bool {
+	return slices.ContainsFunc(e.Visits, func(v entry.Visit) bool { return v.Square == square && v.Since <= s.Start && s.End <= v.Time }) ||
+		square != square.Wider() && visited(e, square.Wider(), s)
+}
+
+func TestEntriesCoverEachRecordHoweverTheyWereMergedOrCoarsened(t *testing.T) {
+	for seed := range uint64(30) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		records := entrytest.Records(rng, 1+rng.IntN(1<<rng.IntN(13)))
+		run := inPieces(t, rng, records)
+		entries := entrytest.Entries(run)
+		if run.Records() != int64(len(records)) || run.Len() != len(entries) || entries[entry.EmptyKey(0)].Records != run.Records() {
+			t.Fatalf("seed %d: %d records and %d entries are counted", seed, run.Records(), run.Len())
+		}
+		for _, e := range entries {
+			most := 18 << (seed % 2 * 20)
+			if e.Coarsen(most); len(e.Visits) > most {
+				t.Fatalf("seed %d: %d visits are left", seed, len(e.Visits))
+			}
+		}
+		for _, r := range records {
+			span, words := entry.Span{Start: entry.Floor(r.Span.Start), End: entry.Ceiling(r.Span.End)}, slices.Collect(r.Words())
+			badges := 1<<(1<<entry.BadgeBits) - 1 // those with which every word has the record
+			for i, word := range words {
+				e, own := entries[entry.WordKey(word)], 0
+				for at, s := range e.Spans {
+					if at == entry.MaxSpans-1 && s.Start <= span.Start && span.End <= s.End {
+						own = -1
+					} else if s.Start == span.Start && s.End == span.End {
+						own |= 1 << s.Badge
+					}
+				}
+				unvisited := func(s cells.Square) bool { return !visited(e, s, span) }
+				switch badges &= own; {
+				case badges == 0, r.Shape != nil && slices.ContainsFunc(cells.AppendSquares(nil, r.Shape.Bounds()), unvisited),
+					i > 0 && e.Neighbours&entry.Before(entry.WordKey(words[i-1])) == 0,
+					i+1 < len(words) && e.Neighbours&entry.After(entry.WordKey(words[i+1])) == 0,
+					len(word) >= entry.MinPrefix && entries[entry.PrefixKey(word[:entry.MinPrefix+rng.IntN(len(word)-entry.MinPrefix+1)])] == nil,
+					entries[entry.IDKey(r.ID)] == nil:
+					t.Fatalf("seed %d: %+v hides %q of %+v", seed, e, word, r)
+				}
+			}
+		}
+	}
+}
+
+func TestAWordKeepsTheSpansOfItsLastRecords(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	var records []*record.Record
+	for _, second := range rng.Perm(500) {
+		at := record.Time(second * 1e6)
+		records = append(records, &record.Record{Text: "kelp", Sort: at, Span: record.Span{Start: at, End: at}})
+	}
+	for _, run := range []entry.Run{entrytest.Run(records), inPieces(t, rng, records)} {
+		spans := entrytest.Entries(run)[entry.WordKey("kelp")].Spans
+		if len(spans) != entry.MaxSpans || spans[30].Start != 469 || spans[31].End != 468 || spans[31].Start != 0 {
+			t.Errorf("%v", spans)
+		}
+	}
+}
+
+func TestTermsWithOneKeyShareAnEntry(t *testing.T) {
+	var p entry.Postings
+	for _, r := range entrytest.Records(rand.New(rand.NewPCG(1, 0)), 2) {
+		p.AddTerm("kelpie", true, []uint32{p.AddRecord(r, 1)}, 0)
+	}
+	p.AddTerm("kelpy", true, []uint32{0}, 0)
+	entries := entrytest.Entries(p.Run())
+	if e := entries[entry.WordKey("kelpie")]; len(e.Spans) != 2 || entries[entry.PrefixKey("kelpi")] == nil || entries[entry.PrefixKey("kelpy")] == nil {
+		t.Errorf("%+v, among %d entries", e, len(entries))
+	}
+}
+
+func TestDamageToAnyByteOfARunIsFound(t *testing.T) {
+	sound := entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(1, 0)), 20))
+	for at := range sound {
+		data := bytes.Clone(sound)
+		data[at] ^= 4
+		run, err := entry.CheckRun(data)
+		if err == nil {
+			err = entry.Merge(io.Discard, run)
+		}
+		if !errors.Is(err, entry.ErrDamaged) {
+			t.Fatalf("byte %d: %v", at, err)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package entry
+
+import (
+	"io"
+	"math"
+	"slices"
+)
+
+// Join returns one run on the heap with the entries of some others.
+func Join(runs ...Run) (Run, error) {
+	size := trailerSize
+	for _, r := range runs {
+		size += len(r) - trailerSize
+	}
+	w := writer{data: make([]byte, 0, size)}
+	err := w.merge(runs)
+	return w.data, err
+}
+
+// Merge is Join for a result of any size, which it writes out. It holds one entry at a time.
+func Merge(out io.Writer, runs ...Run) error { return (&writer{out: out}).merge(runs) }
+
+// ended is the next key of a cursor that has no more. It is of no Kind.
+const ended Key = math.MaxUint64
+
+func (w *writer) merge(runs []Run) (err error) {
+	cursors, next := make([]Cursor, len(runs)), make([]Key, len(runs)+1)
+	next[len(runs)] = ended
+	advance := func(i int) {
+		if next[i] = ended; cursors[i].Next() {
+			next[i] = cursors[i].Key
+		}
+	}
+	var sum, part Entry
+	var body []byte
+	var same []Cursor
+	for slice := 0; slice < Slices && w.err == nil; slice++ {
+		for i, r := range runs {
+			if cursors[i], err = r.Slice(slice); err != nil {
+				return err
+			}
+			advance(i)
+		}
+		for key := slices.Min(next); key != ended; key = slices.Min(next) {
+			same = same[:0]
+			for i := range cursors {
+				if next[i] == key {
+					same = append(same, cursors[i])
+					advance(i)
+				}
+			}
+			if len(same) == 1 || key.Kind() != Word {
+				w.add(key, same[0].body)
+				continue
+			}
+			same[0].Read(&sum)
+			for i := range same[1:] {
+				same[1+i].Read(&part)
+				sum.add(&part)
+			}
+			sum.limit()
+			body = sum.appendBody(body[:0])
+			w.add(key, body)
+		}
+	}
+	var records int64
+	for _, r := range runs {
+		records += r.Records()
+	}
+	w.finish(records)
+	return w.err
+}

@@ -1,0 +1,218 @@
+package entry
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math/bits"
+
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/transport/wire"
+)
+
+// Run is encoded entries in order of key, on the heap or in a mapped file. It is immutable. Numbers of a given size are
+// little-endian, and the others are varints.
+//
+//	run:    entries | for each slice: where it ends (8) | its entries (4) | CRC-32C (4) | records (8) | CRC-32C of all that follows the entries (4)
+//	entry:  key (8) | only for a Word: length | records | neighbours | spans | visits
+//	spans:  count | the first end | for each: (the end before, less its own)<<5 + badge<<1 + whether it has a length | length
+//	visits: to the end, for each: (square, less the one before)<<1 + whether since differs | the first span's end, less its time | time less since
+type Run []byte
+
+const (
+	sliceRefSize = 16
+	trailerSize  = Slices*sliceRefSize + 8 + 4
+)
+
+// ErrDamaged reports a run that fails its checksums.
+var ErrDamaged = errors.New("a run of entries is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// CheckRun returns data as a Run, if its end is sound. Each slice is checked when it is read.
+func CheckRun(data []byte) (Run, error) {
+	end := len(data) - 4
+	if len(data) < trailerSize || crc32.Checksum(data[len(data)-trailerSize:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) ||
+		Run(data).end(Slices-1) != uint64(len(data)-trailerSize) {
+		return nil, ErrDamaged
+	}
+	return data, nil
+}
+
+func (r Run) sliceRef(slice int) []byte { return r[len(r)-trailerSize+slice*sliceRefSize:] }
+
+func (r Run) end(slice int) uint64 {
+	if slice < 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(r.sliceRef(slice))
+}
+
+// Records returns how many records went into the run.
+func (r Run) Records() int64 { return int64(binary.LittleEndian.Uint64(r.sliceRef(Slices))) }
+
+// Len returns the number of entries.
+func (r Run) Len() (n int) {
+	for slice := range Slices {
+		n += int(binary.LittleEndian.Uint32(r.sliceRef(slice)[8:]))
+	}
+	return n
+}
+
+// Slice returns a cursor before the first entry of one slice.
+func (r Run) Slice(slice int) (Cursor, error) {
+	from, to := r.end(slice-1), r.end(slice)
+	if from > to || to > uint64(len(r)) || crc32.Checksum(r[from:to], castagnoli) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
+		return Cursor{}, ErrDamaged
+	}
+	return Cursor{in: wire.NewReader(r[from:to])}, nil
+}
+
+// Cursor reads the entries of one slice.
+type Cursor struct {
+	Key  Key // of the entry that Next has moved to
+	body []byte
+	in   wire.Reader
+}
+
+// Next moves to the next entry, and reports whether there is one.
+func (c *Cursor) Next() bool {
+	if c.in.Len() == 0 {
+		return false
+	}
+	if c.Key, c.body = Key(c.in.Uint64()), nil; c.Key.Kind() == Word {
+		c.body = c.in.Bytes()
+	}
+	return true
+}
+
+// Read sets e to the entry, in e's own memory.
+func (c *Cursor) Read(e *Entry) {
+	if *e = (Entry{Key: c.Key, Spans: e.Spans[:0], Visits: e.Visits[:0]}); c.Key.Kind() != Word {
+		return
+	}
+	r := wire.NewReader(c.body)
+	e.Records, e.Neighbours = int64(r.Uvarint()), readNeighbours(&r)
+	spans, latest := r.Int(MaxSpans), r.Varint()
+	for end := latest; len(e.Spans) < spans; {
+		step := r.Uvarint()
+		end -= int64(step >> (BadgeBits + 1))
+		e.Spans = append(e.Spans, Span{end - readLength(&r, step), end, int16(step >> 1 % (1 << BadgeBits))})
+	}
+	for square := cells.Square(0); r.Len() > 0; {
+		step := r.Uvarint()
+		square += cells.Square(step >> 1)
+		time := latest - int64(r.Uvarint())
+		e.Visits = append(e.Visits, Visit{square, time, time - readLength(&r, step)})
+	}
+}
+
+// readLength reads one if the lowest bit of the number before says that it is not 0.
+func readLength(r *wire.Reader, before uint64) int64 {
+	if before&1 == 0 {
+		return 0
+	}
+	return int64(r.Uvarint())
+}
+
+func appendLength(dst []byte, length int64) []byte {
+	if length == 0 {
+		return dst
+	}
+	return binary.AppendUvarint(dst, uint64(length))
+}
+
+func (e *Entry) appendBody(dst []byte) []byte {
+	latest := e.Spans[0].End
+	dst = appendNeighbours(binary.AppendUvarint(dst, uint64(e.Records)), e.Neighbours)
+	dst = binary.AppendVarint(append(dst, byte(len(e.Spans))), latest)
+	end, square := latest, cells.Square(0)
+	for _, s := range e.Spans {
+		dst = binary.AppendUvarint(dst, uint64((end-s.End)<<(BadgeBits+1)|int64(s.Badge)<<1|min(s.End-s.Start, 1)))
+		dst, end = appendLength(dst, s.End-s.Start), s.End
+	}
+	for _, v := range e.Visits {
+		dst = binary.AppendUvarint(dst, uint64(v.Square-square)<<1|uint64(min(v.Time-v.Since, 1)))
+		dst, square = appendLength(binary.AppendUvarint(dst, uint64(latest-v.Time)), v.Time-v.Since), v.Square
+	}
+	return dst
+}
+
+// fewNeighbours is the most that are encoded as their count and the number of each. More take 8 bytes after the count.
+const fewNeighbours = 8
+
+func appendNeighbours(dst []byte, n Neighbours) []byte {
+	count := bits.OnesCount64(uint64(n))
+	if dst = append(dst, byte(count)); count > fewNeighbours {
+		return binary.LittleEndian.AppendUint64(dst, uint64(n))
+	}
+	for ; n != 0; n &= n - 1 {
+		dst = append(dst, byte(bits.TrailingZeros64(uint64(n))))
+	}
+	return dst
+}
+
+func readNeighbours(r *wire.Reader) (n Neighbours) {
+	count := int(r.Byte())
+	if count > fewNeighbours {
+		return Neighbours(r.Uint64())
+	}
+	for _, bit := range r.Take(count) {
+		n |= 1 << bit
+	}
+	return n
+}
+
+// writer encodes a run. Without out, it keeps all of it in data.
+type writer struct {
+	out     io.Writer
+	err     error
+	data    []byte
+	written uint64 // to out
+	summed  int    // how much of data is in sum, or in that of an earlier slice
+	sum     uint32
+	entries uint32 // of this slice
+	trailer []byte
+}
+
+// add takes the next key, and the body of its entry if it is a Word.
+func (w *writer) add(k Key, body []byte) {
+	const writeBytes = 256 << 10
+	w.endSlices(k.Slice())
+	if w.data, w.entries = binary.LittleEndian.AppendUint64(w.data, uint64(k)), w.entries+1; k.Kind() == Word {
+		w.data = wire.AppendBytes(w.data, body)
+	}
+	if w.out != nil && len(w.data) >= writeBytes {
+		w.flush()
+	}
+}
+
+func (w *writer) addUp() {
+	w.sum, w.summed = crc32.Update(w.sum, castagnoli, w.data[w.summed:]), len(w.data)
+}
+
+func (w *writer) flush() {
+	if w.addUp(); w.err == nil {
+		_, w.err = w.out.Write(w.data)
+	}
+	w.written, w.data, w.summed = w.written+uint64(len(w.data)), w.data[:0], 0
+}
+
+// endSlices ends those before one.
+func (w *writer) endSlices(next int) {
+	for len(w.trailer) < next*sliceRefSize {
+		w.addUp()
+		w.trailer = binary.LittleEndian.AppendUint64(w.trailer, w.written+uint64(len(w.data)))
+		w.trailer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.trailer, w.entries), w.sum)
+		w.entries, w.sum = 0, 0
+	}
+}
+
+func (w *writer) finish(records int64) {
+	w.endSlices(Slices)
+	w.trailer = binary.LittleEndian.AppendUint64(w.trailer, uint64(records))
+	if w.data = binary.LittleEndian.AppendUint32(append(w.data, w.trailer...), crc32.Checksum(w.trailer, castagnoli)); w.out != nil {
+		w.flush()
+	}
+}

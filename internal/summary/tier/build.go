@@ -1,0 +1,196 @@
+package tier
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/transport/wire"
+)
+
+// A list of over inlineBytes goes outside its page, in blocks of about blockBytes.
+const inlineBytes, blockBytes = 16, 64
+
+// Options say how to build one tier.
+type Options struct {
+	// Salt must be drawn after the records were written, and be one that no writer can guess.
+	Salt    uint64
+	Serial  Serial
+	Through uint64
+	// Present is about the time of the newest record that is no later than Now. Times near it are kept most exactly.
+	Present, Now int64
+	// Lasting says that the tier will stand for long, and so is worth more exact visits.
+	Lasting bool
+	// NoIDs leaves out the keys of ids.
+	NoIDs bool
+	// MostVisits, unless it is 0, is about how many the tier may list. The words with the most then give up their older squares for wider ones.
+	MostVisits int64
+}
+
+// Builder makes the layers of a tier from a run. It leaves out the prefixes and ids that a tier below passes, but never
+// a word: a search compares the words of a record within one tier.
+type Builder struct {
+	Shape
+	run   entry.Run
+	below *Tier
+	noIDs bool
+	// A word lists its visits if it has placedFrom records, and no more than wordVisits of them.
+	placedFrom int64
+	wordVisits int
+	tileList   []uint32
+
+	prover             Prover
+	empty, entry       entry.Entry
+	keys               [entry.Kinds][]entry.Key // of the page
+	page, values, list bitWriter
+	listCount          int // of the page
+	pages, lists, sent []byte
+}
+
+// NewBuilder chooses the shape of a tier that goes on another, or at the bottom if that is nil.
+func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
+	const neighboursFrom, wideBadgesFrom = 512, 1 << 20
+	n := run.Records()
+	b := &Builder{
+		Shape: Shape{
+			salt: o.Salt<<16 | uint64(o.Serial), Through: o.Through, spanPrecision: maxPrecision, visitPrecision: 1, badgeBits: 2,
+			neighbours: below == nil || n >= neighboursFrom,
+		},
+		run: run, below: below, noIDs: o.NoIDs, placedFrom: min(n/4096, int64(math.Sqrt(float64(n))/16)), wordVisits: math.MaxInt32,
+	}
+	if o.Lasting || below == nil {
+		b.visitPrecision, b.since = 3, true
+	}
+	if n >= wideBadgesFrom {
+		b.badgeBits = entry.BadgeBits
+	}
+	return b, b.tune(o)
+}
+
+// omits reports whether a key is left out.
+func (b *Builder) omits(k entry.Key) bool {
+	return k.Kind() != entry.Word && (k.Kind() == entry.ID && b.noIDs || b.below != nil && b.prover.Passes(b.below.Slice(k.Slice()), k))
+}
+
+// Layer builds one layer, on the heap. Crown completes it.
+func (b *Builder) Layer(slice int) (*Layer, error) {
+	c, err := b.run.Slice(slice)
+	if err != nil {
+		return nil, err
+	}
+	b.pages, b.lists = b.pages[:0], b.lists[:0]
+	if b.empty.Key = entry.EmptyKey(slice); b.empty.Records > 0 {
+		b.add(&b.empty)
+	}
+	page := uint32(slice) << (b.depth - entry.SliceBits)
+	for c.Next() {
+		if c.Key == entry.EmptyKey(0) || b.omits(c.Key) {
+			continue
+		}
+		for ; page < c.Key.First(b.depth); page++ {
+			b.endPage()
+		}
+		c.Read(&b.entry)
+		b.add(&b.entry)
+	}
+	for ; page < uint32(slice+1)<<(b.depth-entry.SliceBits); page++ {
+		b.endPage()
+	}
+	b.sent = append(wire.AppendBytes(b.sent[:0], b.pages), b.lists...)
+	return Open(Label{Shape: b.Shape, Slice: uint8(slice)}, b.sent, b.below.Slice(slice), MaxLayerSize)
+}
+
+// Build makes a whole tier on the heap.
+func Build(run entry.Run, below *Tier, o Options) (*Tier, error) {
+	b, err := NewBuilder(run, below, o)
+	var layers [entry.Slices]*Layer
+	for slice := 0; slice < len(layers) && err == nil; slice++ {
+		layers[slice], err = b.Layer(slice)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Crown(layers[:], below), nil
+}
+
+func (b *Builder) placed(e *entry.Entry) bool { return e.Records >= b.placedFrom }
+
+// add puts an entry in the page.
+func (b *Builder) add(e *entry.Entry) {
+	kind := e.Key.Kind()
+	if b.keys[kind] = append(b.keys[kind], e.Key); kind != entry.Word {
+		return
+	}
+	b.list.reset()
+	if b.putUses(&b.list, e); b.values.flag(!b.fits()) {
+		b.lists, b.listCount = wire.AppendBytes(append(b.lists, 1), b.list.bytes), b.listCount+1
+	} else {
+		b.values.append(&b.list)
+	}
+	if !b.values.flag(b.placed(e)) {
+		return
+	}
+	e.Coarsen(b.wordVisits)
+	narrow := len(e.Visits)
+	for narrow > 0 && e.Visits[narrow-1].Square >= cells.FirstWide {
+		narrow--
+	}
+	if b.addVisits(e.Visits[:narrow]); b.values.flag(narrow < len(e.Visits)) {
+		b.addVisits(e.Visits[narrow:])
+	}
+}
+
+// endPage appends the page to pages, and begins the next.
+func (b *Builder) endPage() {
+	b.page.reset()
+	b.page.number(uint64(b.listCount), 0)
+	for kind, keys := range b.keys {
+		b.page.number(uint64(len(keys)), countOrders[kind])
+	}
+	for kind, keys := range b.keys {
+		for _, k := range keys {
+			b.page.put(b.fingerprint(k), fingerprintBits(entry.Kind(kind), len(keys)))
+		}
+		b.keys[kind] = keys[:0]
+	}
+	b.page.append(&b.values)
+	b.values.reset()
+	b.pages, b.listCount = wire.AppendBytes(b.pages, b.page.bytes), 0
+}
+
+// fits reports whether the list just written stays in the page.
+func (b *Builder) fits() bool { return len(b.list.bytes) <= inlineBytes || b.listCount == maxLists }
+
+func (b *Builder) latestMark(visits []entry.Visit) int64 {
+	latest := entry.Never
+	for _, v := range visits {
+		latest = max(latest, v.Time)
+	}
+	return b.markOf(latest, b.visitPrecision)
+}
+
+func (b *Builder) addVisits(visits []entry.Visit) {
+	b.list.reset()
+	if b.putVisits(&b.list, visits, b.tileList); !b.values.flag(!b.fits()) {
+		b.values.append(&b.list)
+		return
+	}
+	putMark(&b.values, b.latestMark(visits), b.orders[visitCode])
+	blocks := min(max((len(b.list.bytes)+blockBytes/2)/blockBytes, 1), len(visits))
+	b.lists, b.listCount = binary.AppendUvarint(slices.Grow(b.lists, 2*len(b.list.bytes)), uint64(blocks)), b.listCount+1
+	var before cells.Square
+	for i := range blocks {
+		block := visits[i*len(visits)/blocks : (i+1)*len(visits)/blocks]
+		if i > 0 {
+			b.lists, before = binary.AppendUvarint(b.lists, uint64(block[0].Square-before)), block[0].Square
+		}
+		if blocks > 1 {
+			b.lists = binary.AppendVarint(b.lists, b.latestMark(block))
+			b.list.reset()
+			b.putVisits(&b.list, block, b.tileList)
+		}
+		b.lists = wire.AppendBytes(b.lists, b.list.bytes)
+	}
+}

@@ -1,0 +1,185 @@
+package tier
+
+import (
+	"math/bits"
+
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/summary/entry"
+)
+
+// A page is bits. Its counts are Golomb numbers.
+//
+//	lists outside | words | prefixes | ids | the fingerprint of each key, in that order | the value of each word (value.go)
+
+// precision is the bits of a lone fingerprint, so one absent key in 2^precision passes a tier. With more keys in a page each has more bits.
+var precision = [entry.Kinds]int{entry.Word: 12, entry.Prefix: 8, entry.ID: 11}
+
+func fingerprintBits(kind entry.Kind, count int) int {
+	return precision[kind] + bits.Len(uint(max(count, 1)-1))
+}
+
+func (s *Shape) fingerprint(k entry.Key) uint64 { return k.Mix(s.salt) >> 24 }
+
+// Want says what a search needs to learn of a key, beyond whether the archive has it.
+type Want struct {
+	Key  entry.Key
+	Uses bool
+	// Area, if it is not nil, asks for the time of the newest record there with the key.
+	Area cells.Area
+	// Until is the search's end date, or Whenever. It counts only with an Area.
+	Until int64
+}
+
+// Finding is what a proof shows of a key in one tier.
+type Finding struct {
+	Found bool // the tier may have the key
+	// Spans cover the records with the key, in no order, and Neighbours their neighbours, if Want.Uses is set.
+	Spans      []entry.Span
+	Neighbours entry.Neighbours
+	// Latest is no earlier than any record with the key in Want.Area.
+	Latest int64
+}
+
+func (f *Finding) reset() { *f = Finding{Spans: f.Spans[:0], Latest: entry.Never} }
+
+var always = entry.Span{Start: entry.Never, End: entry.Whenever, Badge: entry.AnyBadge}
+
+// anything makes f allow every use of the key.
+func (f *Finding) anything() {
+	*f = Finding{Found: true, Spans: append(f.Spans[:0], always), Neighbours: entry.AllNeighbours, Latest: entry.Whenever}
+}
+
+// listKind says what a list outside a page holds.
+type listKind uint8
+
+const (
+	usesList listKind = iota
+	narrowList
+	wideList
+)
+
+// squares returns the range that the visits of such a list lie in.
+func (k listKind) squares() (from, to cells.Square) {
+	if k == wideList {
+		return cells.FirstWide, cells.EndOfSquares
+	}
+	return 0, cells.FirstWide
+}
+
+// wanted is a list outside a page that a search needs.
+type wanted struct {
+	index    int // among the page's
+	kind     listKind
+	latest   int64 // of visits: the time of the latest
+	anywhere bool  // of uses: the word lists no visits, so its latest use bounds Finding.Latest
+}
+
+// maxLists is the most lists outside one page.
+const maxLists = 255
+
+// listsOf returns how many lists lie outside a page.
+func listsOf(page []byte) int {
+	if len(page) > 0 && page[0]&1 != 0 {
+		return 0
+	}
+	r := readBits(page)
+	return int(min(r.number(0), maxLists))
+}
+
+// readUses adds to f what a wanted list of uses says.
+func (s *Shape) readUses(block []byte, list wanted, f *Finding) {
+	r, spans := readBits(block), len(f.Spans)
+	if s.getUses(&r, f); r.failed() {
+		f.anything()
+	} else if list.anywhere {
+		f.Latest = max(f.Latest, f.Spans[spans].End)
+	}
+}
+
+// readVisits adds to f what a block of visits says.
+func (s *Shape) readVisits(block []byte, w *Want, f *Finding) {
+	r := readBits(block)
+	if f.Latest = max(f.Latest, s.latestIn(&r, w.Area, w.Until)); r.failed() {
+		f.anything()
+	}
+}
+
+// look adds to f what a page itself says of a key, and appends the lists outside it that say the rest.
+// It also returns how many lists the page has. Bytes that are no page allow anything.
+func (s *Shape) look(page []byte, w *Want, f *Finding, open []wanted) (_ []wanted, lists int) {
+	r := readBits(page)
+	lists = int(min(r.number(0), maxLists))
+	var counts [entry.Kinds]int
+	for kind := range entry.Kinds {
+		counts[kind] = int(min(r.number(countOrders[kind]), uint64(8*len(page))))
+	}
+	var keys bitReader
+	for kind := range entry.Kinds {
+		if kind == w.Key.Kind() {
+			keys = r
+		}
+		r.at += counts[kind] * fingerprintBits(kind, counts[kind])
+	}
+	count := counts[w.Key.Kind()]
+	width := fingerprintBits(w.Key.Kind(), count)
+	want, list, read := s.fingerprint(w.Key)&(1<<width-1), 0, 0
+	for i := 0; i < count && !r.failed(); i++ {
+		if keys.get(width) != want {
+			continue
+		}
+		if f.Found = true; w.Key.Kind() != entry.Word || !w.Uses && w.Area == nil {
+			break
+		}
+		for ; read < i; read++ {
+			s.readValue(&r, &Want{}, f, &list, nil)
+		}
+		open, read = s.readValue(&r, w, f, &list, open), read+1
+	}
+	if r.failed() || list > lists {
+		f.anything()
+	}
+	return open, lists
+}
+
+var countOrders = [entry.Kinds]uint8{entry.Word: 1, entry.Prefix: 0, entry.ID: 0}
+
+// readValue adds to f what w wants of the next value, and counts the value's lists in list.
+func (s *Shape) readValue(r *bitReader, w *Want, f *Finding, list *int, open []wanted) []wanted {
+	outside := r.flag()
+	uses, spans := *r, len(f.Spans)
+	if !outside && w.Uses {
+		s.getUses(r, f)
+	} else if !outside {
+		s.getUses(r, nil)
+	}
+	// A word that lists no visits may be anywhere, at the times of its uses.
+	placed := r.flag()
+	anywhere := !placed && w.Area != nil
+	switch {
+	case !w.Uses && !anywhere:
+	case outside:
+		open = append(open, wanted{index: *list, kind: usesList, anywhere: anywhere})
+	case !w.Uses:
+		s.getUses(&uses, f)
+	}
+	if anywhere && len(f.Spans) > spans {
+		f.Latest = max(f.Latest, f.Spans[spans].End)
+	}
+	if outside {
+		*list++
+	}
+	for kind := narrowList; placed && (kind == narrowList || kind == wideList && r.flag()); kind++ {
+		switch {
+		case r.flag():
+			if mark := getMark(r, s.orders[visitCode]); w.Area != nil {
+				open = append(open, wanted{index: *list, kind: kind, latest: s.latestOf(mark, s.visitPrecision)})
+			}
+			*list++
+		case w.Area != nil:
+			f.Latest = max(f.Latest, s.latestIn(r, w.Area, w.Until))
+		default:
+			s.latestIn(r, nil, entry.Never)
+		}
+	}
+	return open
+}
