@@ -27,6 +27,7 @@ type runOptions struct {
 	keepGoing, sameAddress bool
 	settle                 time.Duration
 	share, save            string
+	busyPlanners           bool
 	avoid, near            []string
 	deadline, maxFanout    int
 }
@@ -64,6 +65,7 @@ or a blend such as field:99,everything:1.`,
 	flags.IntVar(&o.deadline, "deadline-ms", 0, "deadline_ms of every search (default: the node's)")
 	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
 	flags.BoolVar(&o.sameAddress, "same-address", false, sameAddressUsage)
+	flags.BoolVar(&o.busyPlanners, "busy-planners", false, "send most searches to a few nodes: a tenth to the first of 1,000, and half to the first 30")
 	flags.StringSliceVar(&o.near, "near", nil, "send searches only to the nodes of these hosts")
 	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that are down already")
 	flags.StringVar(&o.save, "save", "", "save the last rate's log in this file, for a later --baseline")
@@ -113,6 +115,9 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 	defer func() { err = errors.Join(err, d.Close()) }()
 	if o.sameAddress {
 		d.ShareAddresses()
+	}
+	if o.busyPlanners {
+		d.FavourFirstNodes()
 	}
 	if len(o.near) > 0 {
 		if err := d.AskOnly(o.near); err != nil {

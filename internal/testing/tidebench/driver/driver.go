@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -30,11 +31,13 @@ type Driver struct {
 
 	usable []int // the nodes that get requests, in order
 	asked  []int // those of them that get searches
+	// pick draws which of those gets a search.
+	pick func(dice *corpus.Dice, nodes int) int
 }
 
 // Open prepares to drive a cluster. Options are as for engine.For, and archives to avoid get no requests.
 func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, error) {
-	d := &Driver{cluster: cluster}
+	d := &Driver{cluster: cluster, pick: (*corpus.Dice).Below}
 	connections, err := connectionsFor(2)
 	if err != nil {
 		return nil, err
@@ -85,6 +88,14 @@ func (d *Driver) AskOnly(hosts []string) error {
 		return fmt.Errorf("no node's url names one of the hosts %v", hosts)
 	}
 	return nil
+}
+
+// FavourFirstNodes sends most searches to a few nodes, as to public portals. The first of 1,000 gets a tenth.
+func (d *Driver) FavourFirstNodes() { d.pick = byZipf }
+
+// byZipf draws from 0 to n-1, with chances that fall about as 1, 1/2, 1/3 and so on.
+func byZipf(dice *corpus.Dice, n int) int {
+	return min(int(math.Pow(float64(n+1), dice.Float())), n) - 1
 }
 
 // Expect says which archives will go down. They get writes, but no searches.
@@ -142,7 +153,7 @@ func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) engine.Glan
 	const tries = 3
 	request := d.engine.Search(x.body, q)
 	for try := 1; ; try++ {
-		err := d.searches.clients[d.asked[dice.Below(len(d.asked))]].do(x, request, searchTimeout)
+		err := d.searches.clients[d.asked[d.pick(&dice, len(d.asked))]].do(x, request, searchTimeout)
 		if err == nil {
 			break
 		}

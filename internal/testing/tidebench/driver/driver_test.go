@@ -38,3 +38,14 @@ func TestALateDriverSkipsNoArrival(t *testing.T) {
 		t.Errorf("%d arrivals, want about 10,000: %v", arrivals, err)
 	}
 }
+
+func TestTheBusiestOfAThousandPlannersGetsATenth(t *testing.T) {
+	const draws = 200_000
+	dice, got := corpus.NewDice(1), make([]int, 1000)
+	for range draws {
+		got[byZipf(&dice, len(got))]++
+	}
+	if got[0] < draws*9/100 || got[0] > draws*11/100 || got[999] == 0 {
+		t.Errorf("of %d searches the first node got %d, and the last %d", draws, got[0], got[999])
+	}
+}
