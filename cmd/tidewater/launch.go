@@ -79,5 +79,5 @@ func runLaunch(ctx context.Context, o clusterOptions, first int) error {
 	}
 	all := append(c.Mirrors(o.host), nodes...)
 	share := all[min(first, len(all)):min(first+sessionSize(), len(all))]
-	return c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(all)}, share, o.patience)
+	return c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(all), Detached: true}, share, o.patience)
 }

@@ -84,7 +84,11 @@ func (n *Node) lendForAsks() {
 
 // lendIfStarved follows the admission of a search or a write, and the answer to an ask.
 func (n *Node) lendIfStarved() {
-	if tuning.On() && n.member.Admission.Starved(n.clock().Mono) {
+	if !tuning.On() {
+		return
+	}
+	now := n.clock().Mono
+	if processWeight.follow(now); n.member.Admission.Starved(now) {
 		n.threads.lendAWhile(&n.threads.forStarved, admission.Loan, admission.LoanTime)
 	}
 }

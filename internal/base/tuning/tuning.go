@@ -4,9 +4,13 @@
 // journal/one-machine.md says what each gains.
 package tuning
 
-import "os"
+import (
+	"fmt"
+	"os"
+	"strconv"
+)
 
-const variable = "TIDEWATER_TUNING"
+const variable, shareVariable = "TIDEWATER_TUNING", "TIDEWATER_TUNING_SHARE"
 
 // Setting is what a launcher puts in the environment of a node that it tunes.
 const Setting = variable + "=on"
@@ -16,3 +20,21 @@ func On() bool { return os.Getenv(variable) == "on" }
 
 // Wanted reports whether a launcher in this process should tune its nodes.
 func Wanted() bool { return os.Getenv(variable) != "off" }
+
+// ShareSetting is what a launcher adds for a node that may leave its session: the machine's cores divided by its nodes.
+func ShareSetting(cores float64) string { return fmt.Sprint(shareVariable, "=", cores) }
+
+// EvenShare returns what ShareSetting gave this process, or zero.
+func EvenShare() (cores float64) {
+	cores, _ = strconv.ParseFloat(os.Getenv(shareVariable), 64) // zero if it is not set
+	return cores
+}
+
+// Weight is how much of a busy machine a node may claim.
+type Weight uint8
+
+// The weights.
+const (
+	Ordinary Weight = iota // about that of a node which shares its session
+	Heavy                  // that of a whole session of nodes
+)

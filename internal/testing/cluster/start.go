@@ -26,6 +26,8 @@ type Launcher struct {
 	// Janitor, if set, ends the nodes along with this process. Otherwise they outlive it,
 	// in its session.
 	Janitor *Janitor
+	// Detached says that this process has a session to itself, where no terminal's signals reach the nodes.
+	Detached bool
 }
 
 const (
@@ -62,9 +64,13 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 		cmd.Env = append(cmd.Env, tuning.Setting)
 	}
 	cmd.Env = append(cmd.Env, os.Environ()...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if l.Janitor != nil {
+	switch {
+	case l.Janitor != nil:
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: l.Janitor.cmd.Process.Pid}
+	case l.Detached && procs == 1 && tuning.Wanted(): // the leader of a process group could not leave its session
+		cmd.Env = append(cmd.Env, tuning.ShareSetting(float64(cores)/float64(max(l.Neighbours, 1))))
+	default:
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	}
 	forking.Lock()
 	defer forking.Unlock()
