@@ -4,6 +4,7 @@
 package core
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
@@ -122,7 +125,8 @@ func Open(cfg Config) (_ *Member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	newRand, err := seed(cfg.Entropy)
+	var drawn bytes.Buffer
+	newRand, err := seed(io.TeeReader(cfg.Entropy, &drawn))
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +139,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
-		Process: newRand().Uint64() | 1, Clock: cfg.Clock,
+		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
