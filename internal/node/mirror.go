@@ -81,10 +81,10 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	defer m.stop(nil)
 	var running sync.WaitGroup
 	follower, noting := m.core.Follower, make(chan struct{}, 1)
-	server := mirror.Server{Keys: mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, Port: &follower.Port, Alive: func() { notify(noting) }}
+	server := &mirror.Link{Keys: mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, End: &follower.Port, Alive: func() { notify(noting) }}
 	running.Go(func() {
 		m.socket.Run(ctx, mirror.Preamble, func(conn net.Conn) {
-			if err := server.Serve(ctx, conn); err != nil {
+			if err := mirror.Serve(ctx, conn, server); err != nil {
 				m.noisy.Warn("refused a connection", "from", conn.RemoteAddr(), "error", err)
 			}
 		})

@@ -92,5 +92,5 @@ func dialMirror(ctx context.Context, cfg *config.Config, port *mirror.Port) {
 		dialer.TCP.LocalAddr = &net.TCPAddr{IP: local.IP}
 	}
 	connect := func(ctx context.Context) (net.Conn, error) { return dialer.Dial(ctx, cfg.Mirror) }
-	mirror.Dial(ctx, connect, mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}, port)
+	(&mirror.Link{Keys: mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}, End: port}).Dial(ctx, connect)
 }

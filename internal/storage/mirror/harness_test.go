@@ -128,13 +128,13 @@ func (p *pair) startMirror(data vfs.FS) {
 	h, ticks, upkeep := new(plainHost), newWaker(), newWaker()
 	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Background: spawn, Reserve: p.reserve, Wake: ticks.wake, WakeStore: upkeep.wake, Log: noLog})
 	stop := p.background(ticks.drive(p.clock, h.Tick), upkeep.drive(p.clock, h.maintain), func(ctx context.Context) {
-		server := Server{Keys: Keys{testKey(mirrorKey), public(nodeKey)}, Port: &h.Port, Alive: func() {}}
+		server := &Link{Keys: Keys{testKey(mirrorKey), public(nodeKey)}, End: &h.Port}
 		var serving sync.WaitGroup
 		defer serving.Wait()
 		for {
 			select {
 			case conn := <-p.conns:
-				serving.Go(func() { _ = server.Serve(ctx, conn) })
+				serving.Go(func() { _ = Serve(ctx, conn, server) })
 			case <-ctx.Done():
 				return
 			}
@@ -190,7 +190,7 @@ func await(problem func() error) (err error) {
 func (p *pair) restore(cfg config) error {
 	ticks := newWaker()
 	r := NewRestorer(RestorerConfig{Data: cfg.data, Acknowledged: cfg.acknowledged, Witnessed: cfg.witnessed, Background: spawn, Wake: ticks.wake, Log: noLog})
-	defer p.background(ticks.drive(p.clock, r.Tick), func(ctx context.Context) { Dial(ctx, cfg.dial, cfg.keys, &r.Port) })()
+	defer p.background(ticks.drive(p.clock, r.Tick), func(ctx context.Context) { (&Link{Keys: cfg.keys, End: &r.Port}).Dial(ctx, cfg.dial) })()
 	return await(r.Problem)
 }
 
@@ -212,7 +212,7 @@ func (p *pair) tryNode(cfg config) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	stop := p.background(ticks.drive(p.clock, n.leader.Tick), func(ctx context.Context) { Dial(ctx, cfg.dial, cfg.keys, &n.leader.Port) })
+	stop := p.background(ticks.drive(p.clock, n.leader.Tick), func(ctx context.Context) { (&Link{Keys: cfg.keys, End: &n.leader.Port}).Dial(ctx, cfg.dial) })
 	n.stop = func() { stop(); n.leader.Close() }
 	if !cfg.early {
 		if err = await(n.level); err != nil {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ const (
 	Preamble = 'M'
 	// A link that agrees on laneless has no labels and no lanes.
 	protocol, laneless = "tidewater-mirror/3", "tidewater-mirror/2"
+	errandsProtocol    = "tidewater-errands/1"
 	// Each end sends an empty message every pingEvery, and hangs up once nothing has moved for silence.
 	pingEvery = time.Second
 	silence   = 5 * time.Second
@@ -43,8 +45,10 @@ type Keys struct {
 	Other ed25519.PublicKey
 }
 
-func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*tls.Conn, error) {
-	config, err := mtls.Config(k.Own, protocol, func(shown ed25519.PublicKey) bool { return shown.Equal(k.Other) }, laneless)
+var errHandshake = errors.New("secure the link, for which both machines need the same release and each other's key")
+
+func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, protocols ...string) (*tls.Conn, error) {
+	config, err := mtls.Config(k.Own, protocols[0], func(shown ed25519.PublicKey) bool { return shown.Equal(k.Other) }, protocols[1:]...)
 	if err != nil {
 		return nil, err
 	}
@@ -52,12 +56,12 @@ func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
 	if err := secure.HandshakeContext(ctx); err != nil {
-		return nil, fmt.Errorf("secure the link, for which both machines need the same release and each other's key: %w", err)
+		return nil, fmt.Errorf("%w: %w", errHandshake, err)
 	}
 	return secure, nil
 }
 
-func hasLanes(conn *tls.Conn) bool { return conn.ConnectionState().NegotiatedProtocol == protocol }
+func hasLanes(conn *tls.Conn) bool { return conn.ConnectionState().NegotiatedProtocol != laneless }
 
 // watched fails a read once nothing has come for silence. So no message needs a time limit, however large.
 type watched struct {
@@ -79,14 +83,19 @@ func (w *watched) Read(p []byte) (int, error) {
 	return w.Conn.Read(p)
 }
 
-// hangUpIfStale ends a link whose mirror can be reached although nothing comes from it. After a cut, TCP may wait
+// hangUpIfStale ends a link whose other end can be reached although nothing comes from it. After a cut, TCP may wait
 // for seconds before it sends again, where a new connection works at once. It returns when ctx ends.
 func (w *watched) hangUpIfStale(ctx context.Context, reach func() error, hangUp func()) {
 	const quiet, probeEvery, grace = pingEvery * 3 / 2, 150 * time.Millisecond, 100 * time.Millisecond
 	var probing sync.WaitGroup
 	defer probing.Wait()
-	for ; ctx.Err() == nil; clock.Sleep(ctx, probeEvery) {
-		if since := w.waitingSince.Load(); since != nil && time.Since(*since) > quiet {
+	for pause := quiet; clock.Sleep(ctx, pause); {
+		since := w.waitingSince.Load()
+		if pause = quiet; since != nil {
+			pause -= time.Since(*since)
+		}
+		if pause <= 0 {
+			pause = probeEvery
 			probing.Go(func() {
 				if reach() != nil {
 					return
@@ -100,13 +109,55 @@ func (w *watched) hangUpIfStale(ctx context.Context, reach func() error, hangUp 
 	}
 }
 
-// Dial keeps a node's port connected to its mirror until ctx ends. dial must give up by itself, ConnectTimeout after it has an address.
-func Dial(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) {
+// Endpoint is told of a link's connections and their messages. No method may block.
+type Endpoint interface {
+	// Opened says that a connection has been made, and that the other end has the right key.
+	Opened(Conn)
+	Received(conn Conn, body []byte)
+	// Closed says that a connection has ended or, if conn is nil, could not be made.
+	Closed(conn Conn, cause error)
+}
+
+// Link is one machine's end of a link to the other. Either may dial it. It is safe for concurrent use.
+type Link struct {
+	Keys Keys
+	End  Endpoint
+	// Alive, if set, is called about once a second while the other machine is connected.
+	Alive func()
+
+	open  atomic.Int32 // connections
+	links sync.Map     // the *lanes of each that the other machine has dialled, by its name
+}
+
+func (k *Link) protocols() []string {
+	if _, ok := k.End.(*Errands); ok {
+		return []string{errandsProtocol}
+	}
+	return []string{protocol, laneless}
+}
+
+// DialBack is Dial for a mirror. It begins only once the node has failed to connect for a while, as to a mirror behind NAT.
+func (k *Link) DialBack(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
+	for wasOpen := false; clock.Sleep(ctx, refusedPause/2); {
+		open := k.open.Load() > 0
+		if !open && !wasOpen {
+			_ = k.dialOnce(ctx, dial) // the node reports why the two do not meet
+		}
+		wasOpen = open
+	}
+}
+
+// Dial keeps the link connected until ctx ends. dial must give up by itself, ConnectTimeout after it has an address.
+func (k *Link) Dial(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
 	for pause := minPause; ctx.Err() == nil; pause *= 2 {
+		for k.open.Load() > 0 && clock.Sleep(ctx, maxPause) {
+		}
 		began := time.Now()
-		switch err := dialOnce(ctx, dial, keys, port); {
+		switch err := k.dialOnce(ctx, dial); {
+		case errors.Is(err, errHandshake) && k.protocols()[0] == errandsProtocol: // release 0.3.0 has none
+			pause = min(pause, pingEvery)
 		case err != nil:
-			port.Closed(nil, err)
+			k.End.Closed(nil, err)
 			pause = min(pause, maxPause)
 		case time.Since(began) > refusedPause:
 			pause = minPause
@@ -117,7 +168,7 @@ func Dial(ctx context.Context, dial func(context.Context) (net.Conn, error), key
 	}
 }
 
-func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) error {
+func (k *Link) dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
 	var dialing sync.WaitGroup
 	defer dialing.Wait()
 	ctx, hangUp := context.WithCancel(ctx)
@@ -132,7 +183,7 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 		if _, err := raw.Write([]byte{Preamble}); err != nil {
 			return nil, err
 		}
-		conn, err := keys.secure(ctx, raw, tls.Client)
+		conn, err := k.Keys.secure(ctx, raw, tls.Client, k.protocols()...)
 		if err == nil && hasLanes(conn) {
 			err = binary.Write(conn, binary.LittleEndian, l)
 		}
@@ -156,34 +207,30 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 			}, hangUp)
 		})
 	}
-	carry(first, ls, port, func() {})
+	k.carry(first, ls)
 	return nil
 }
 
-// Server connects a mirror's port to its node. It is safe for concurrent use.
-type Server struct {
-	Keys Keys
-	Port *Port
-	// Alive is called about once a second while the node is connected.
-	Alive func()
-
-	links sync.Map // the *lanes of each link, by its name
-}
-
-// Serve carries a connection that the node has dialled, until its link or ctx ends. The error says why the dialler was refused.
-func (s *Server) Serve(ctx context.Context, raw net.Conn) error {
+// Serve carries a connection that the other machine has dialled for one of some links, until that or ctx ends. The error
+// says why the dialler was refused.
+func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	if _, err := io.ReadFull(&watched{Conn: raw}, make([]byte, 1)); err != nil {
 		return err
 	}
-	conn, err := s.Keys.secure(ctx, raw, tls.Server)
+	var protocols []string
+	for _, k := range links {
+		protocols = append(protocols, k.protocols()...)
+	}
+	conn, err := links[0].Keys.secure(ctx, raw, tls.Server, protocols...)
 	if err != nil {
 		return err
 	}
+	k := links[max(slices.IndexFunc(links, func(k *Link) bool { return slices.Contains(k.protocols(), conn.ConnectionState().NegotiatedProtocol) }), 0)]
 	if !hasLanes(conn) {
-		carry(conn, nil, s.Port, s.Alive)
+		k.carry(conn, nil)
 		return nil
 	}
 	var l label
@@ -192,10 +239,10 @@ func (s *Server) Serve(ctx context.Context, raw net.Conn) error {
 	}
 	if !l.Lane {
 		ls := newLanes(ctx, hangUp)
-		s.links.Store(l.Link, ls)
-		defer s.links.Delete(l.Link)
-		carry(conn, ls, s.Port, s.Alive)
-	} else if found, ok := s.links.Load(l.Link); ok {
+		k.links.Store(l.Link, ls)
+		defer k.links.Delete(l.Link)
+		k.carry(conn, ls)
+	} else if found, ok := k.links.Load(l.Link); ok {
 		ls := found.(*lanes)
 		defer context.AfterFunc(ls.ctx, hangUp)()
 		ls.carry(conn)
@@ -231,25 +278,27 @@ func (o *outbox) take() (queue [][]byte, closing bool) {
 }
 
 // carry passes messages both ways until a link's first connection ends. Its lanes may be nil.
-func carry(conn *tls.Conn, ls *lanes, port *Port, alive func()) {
+func (k *Link) carry(conn *tls.Conn, ls *lanes) {
+	k.open.Add(1)
+	defer k.open.Add(-1)
 	out := &outbox{due: make(chan struct{}, 1)}
 	var writing sync.WaitGroup
 	writing.Go(func() {
 		writeAll(conn, ls, out)
 		_ = conn.NetConn().Close()
 	})
-	port.Opened(out)
+	k.End.Opened(out)
 	err := readAll(conn, ls, func(body []byte) {
-		if len(body) == 0 {
-			alive()
-		} else {
-			port.Received(out, body)
+		if len(body) > 0 {
+			k.End.Received(out, body)
+		} else if k.Alive != nil {
+			k.Alive()
 		}
 	})
 	if errors.Is(err, io.EOF) {
 		err = errors.New("the other end has hung up")
 	}
-	port.Closed(out, err)
+	k.End.Closed(out, err)
 	out.Close()
 	_ = conn.NetConn().Close()
 	writing.Wait()

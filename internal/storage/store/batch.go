@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
@@ -34,6 +35,8 @@ type Op struct {
 	// Queued, if the first op of a batch has it, may be called during Apply. No batch that is applied
 	// after that call takes effect before this one. It must not block.
 	Queued func()
+	// Age, if the first op has it, says how long ago at most its request reached this machine. See ErrOvertaken.
+	Age func() time.Duration
 
 	own *ownEntry
 }
@@ -55,6 +58,7 @@ type Batch struct {
 	ops   []Op
 	ids   *sighting // of the ops
 	bytes int
+	age   func() time.Duration
 	own   *ownEntry
 	file  *stagedFile // the segment of a large batch, until an entry has it
 }
@@ -83,6 +87,9 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 		err = unlessFullFor(ops, s.thinOut())
 	}
 	b := &Batch{store: s, ops: ops, bytes: bytes}
+	if len(ops) > 0 {
+		b.age = ops[0].Age
+	}
 	if err == nil && upsertsOnly && len(ops) > 0 && bytes >= stageFrom && len(ops) <= s.limits.segment && !conditionsChain(ops) {
 		if b.ops, err = lastOfEachID(ops), s.makeRoom(); err == nil {
 			b.file, err = s.stageRecords(b.ops)

@@ -43,6 +43,9 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 		e.Body, err = b.own.body(s.current.Load())
 		return e, err
 	}
+	if s.overtakenLocked(b) {
+		return nil, ErrOvertaken
+	}
 	d := decision{Batch: b, entry: e, ahead: &s.ahead}
 	if err := errors.Join(b.ids.moveTo(s.current.Load()), d.lookInStaged()); err != nil {
 		return nil, err

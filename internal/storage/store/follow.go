@@ -91,6 +91,7 @@ func (f *follower) followLocked(entries ...*decoded) error {
 	if entries[0].unsought { // a released node names no runs
 		f.beginRunLocked(entries[0])
 	}
+	f.noteForeignLocked(entries)
 	f.replaceLocked(entries[0].Seq, entries...)
 	last := entries[len(entries)-1]
 	if last.Epoch != 0 { // of a register that has since been closed
@@ -136,7 +137,7 @@ func (f *follower) takeStaged(e *decoded, content []byte) error {
 	}
 	var file *stagedFile
 	if err == nil {
-		file, err = f.stageCopy(content)
+		file, err = f.stageCopy(content, true)
 	}
 	if err == nil {
 		file, err = f.unlessFailed(file, f.attach(e, file.seg))

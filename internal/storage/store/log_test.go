@@ -10,7 +10,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
@@ -288,5 +290,28 @@ func TestAReleasedMachineIsSentItsOwnFormat(t *testing.T) {
 	wantState(t, mustOpen(t, copied.Crash(1)), m)
 	if _, err = vfs.Load(copied, catalogueName, ReleasedFormat); !errors.Is(err, vfs.ErrNewerFormat) {
 		t.Errorf("a released program would open a log with new frames: %v", err)
+	}
+}
+
+func TestAWriteThatWaitedCannotUndoOneOfTheOtherMachine(t *testing.T) {
+	r, other := rand.New(rand.NewPCG(1, 0)), newMachine(t)
+	now := clock.Instant{Mono: time.Minute}
+	s, err := open(Config{FS: vfs.NewMem(), Clock: func() clock.Instant { return now }}, smallLimits)
+	must(t, err)
+	other.propose(t, nil, 1, upserts(r, "same", 1))
+	(&machine{Store: s}).follow(t, other)
+	now.Mono += time.Second
+	for _, c := range []struct {
+		id   string
+		age  time.Duration
+		want error
+	}{{"same", 2 * time.Second, ErrOvertaken}, {"another", 2 * time.Second, nil}, {"same", time.Second / 2, nil}} {
+		ops := upserts(r, c.id, 1)
+		ops[0].Age = func() time.Duration { return c.age }
+		b, err := s.Prepare(ops, math.MaxInt)
+		must(t, err)
+		if _, err := s.Propose(b, 2, 5); !errors.Is(err, c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }

@@ -68,6 +68,9 @@ func (s *Store) recover() error {
 	if c.released {
 		s.unsaved.Store(true)
 	}
+	if r.mark.Note != nil && s.cfg.Clock != nil { // the files may be a fresh copy of the other machine's
+		s.foreign.forget(s.cfg.Clock().Mono)
+	}
 	s.restage(names)
 	s.noteSpares(names)
 	unused := s.unusedLocked(names)

@@ -114,10 +114,10 @@ func (s *Store) stageRecords(ops []Op) (*stagedFile, error) {
 	return s.stageSegment(func(snap *Snapshot) (*segment, error) { return s.writeRecords(snap, records) })
 }
 
-// stageCopy stages and checks a segment of the other machine's.
-func (s *Store) stageCopy(content []byte) (*stagedFile, error) {
+// stageCopy stages and checks a segment of the other machine's. An urgent one, which deletes wait behind, may draw on the reserve.
+func (s *Store) stageCopy(content []byte, urgent bool) (*stagedFile, error) {
 	file, err := s.stageSegment(func(snap *Snapshot) (*segment, error) {
-		return s.writeSegment(basis{era: snap.era, shipped: true}, func(w io.Writer, _ *index.Segment) error {
+		return s.writeSegment(basis{era: snap.era, shipped: urgent}, func(w io.Writer, _ *index.Segment) error {
 			_, err := w.Write(content)
 			return err
 		})
@@ -196,7 +196,7 @@ func (s *Store) TakeStaged(epoch uint64, content []byte) (Staged, error) {
 	if err := s.makeRoomToFollow(); err != nil {
 		return Staged{}, err
 	}
-	file, err := s.stageCopy(content)
+	file, err := s.stageCopy(content, false)
 	if err == nil {
 		file, err = s.unlessFailed(file, s.tag(file, epoch))
 	}
@@ -209,10 +209,11 @@ func (s *Store) TakeStaged(epoch uint64, content []byte) (Staged, error) {
 	return file.Staged, nil
 }
 
-// GiveUpStaged removes the files of an epoch that have no entry here, and for which unwanted returns true. Only the
-// leader of that epoch knows that no entry will name them.
-func (s *Store) GiveUpStaged(epoch uint64, unwanted func(Staged) bool) {
-	s.unstage(func(f *stagedFile) bool { return f.free && f.epoch == epoch && unwanted(f.Staged) })
+// GiveUpStaged undoes one call of TakeStaged. Only the leader of that epoch knows that no entry will name the file.
+func (s *Store) GiveUpStaged(epoch uint64, file Staged) {
+	if seg := s.stage.claim(file, epoch); seg != nil {
+		s.unstage(func(f *stagedFile) bool { return f.seg == seg })
+	}
 }
 
 // restage finds the tags among the files that Open has listed. It comes after the replay.

@@ -129,6 +129,7 @@ type Store struct {
 	long    int      // long merges that are running
 	cutting *cutting
 	ahead   ahead
+	foreign foreign
 	// frame is what has been added since the last frame was begun, and noted says that the mark's note is among that.
 	frame, spareFrame []byte
 	noted             bool
