@@ -1,6 +1,6 @@
 # Segment 5, the catalogue and the log's bodies (a design)
 
-**Status: specified and partly prototyped, and not built.** [experiments/segments](../experiments/segments) has the prototype, as a patch, and says how to repeat each figure.
+**Status: the segment is built. The catalogue, the log and shelves are specified.**
 It has the order, the codings, the summary from postings, the sorted build and the merges. Nothing of the catalogue, the log or shelves was built, and figures marked *est.* were not measured.
 
 One format must serve an archive of 3 billion records on shelves, a mirror that takes over, hidden records and `/changes`. Each change of format rewrites every archive, so they come together.

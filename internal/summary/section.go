@@ -81,6 +81,13 @@ type Source struct {
 	Load func() (*Summary, error)
 	// LoadOutline, if not nil, is a quicker Load whose result has no keys.
 	LoadOutline func() (*Summary, error)
+
+	// Newest is a sequence after which none of its records was written.
+	Newest uint64
+	// Scan, if not nil, reads its live records from an index.
+	Scan func(Scanner) error
+	// Parse yields its live records, each with its Doc.Sequence. It takes microseconds for each that is in a segment.
+	Parse func(yield func(r *record.Record, seq uint64)) error
 }
 
 // UnionOf returns the union of what sources load. It holds a few at a time, since that of a full segment takes megabytes.

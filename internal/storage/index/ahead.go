@@ -94,7 +94,7 @@ func (c *condition) seekAhead(end uint32) {
 		common.stream.sought = doc
 		if block := common.findBlock(doc); block > 0 && block < common.blocks {
 			start := common.end(block - 1)
-			common.pages.fetch(extent{common.list.At + uint64(start), uint64(common.end(block) - start)})
+			common.pages.fetch(extent{common.first + uint64(start), uint64(common.end(block) - start)})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -202,16 +203,23 @@ const ownArchive = "ownArchive"
 type archive struct {
 	parts   []Part
 	records [][]*record.Record
+	output  Output // but for its Writer, that of the segments that it writes
 }
 
 func (a *archive) add(source Source, records []*record.Record) {
 	a.parts, a.records = append(a.parts, Part{Source: source}), append(a.records, records)
 }
 
+func (a *archive) to(w io.Writer) *Output {
+	out := a.output
+	out.Writer = w
+	return &out
+}
+
 func (a *archive) write(records []*record.Record, like *Segment) (file []byte) {
 	var w bytes.Buffer
 	byDoc := make([]*record.Record, len(records))
-	for i, doc := range must(Write(&w, records, like)) {
+	for i, doc := range must(Write(a.to(&w), records, like)) {
 		byDoc[doc] = records[i]
 	}
 	a.add(must(openBytes(w.Bytes())), byDoc)
@@ -221,7 +229,7 @@ func (a *archive) write(records []*record.Record, like *Segment) (file []byte) {
 // merge replaces all parts by one.
 func (a *archive) merge(like *Segment) {
 	var w bytes.Buffer
-	moved := must(Merge(&w, a.parts, like, nil))
+	moved := must(Merge(a.to(&w), a.parts, like, nil))
 	s := must(openBytes(w.Bytes()))
 	byDoc := make([]*record.Record, s.Len())
 	for i := range moved {
@@ -231,7 +239,7 @@ func (a *archive) merge(like *Segment) {
 			}
 		}
 	}
-	*a = archive{}
+	*a = archive{output: a.output}
 	a.add(s, byDoc)
 }
 
@@ -318,5 +326,5 @@ func sameHits(a, b []Hit) bool {
 	return slices.EqualFunc(a, b, func(a, b Hit) bool { return reflect.DeepEqual(a, b) })
 }
 
-// The maker's records cannot be parsed again, so merges build on their summaries whatever was deleted.
-func init() { derived[0].Reusable = nil }
+// The maker's records cannot be parsed again, so merges build on their census whatever was deleted.
+func init() { censusServes = func(int, int) bool { return true } }

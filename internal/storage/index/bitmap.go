@@ -131,8 +131,11 @@ func (b Bitmap) countOf(docs []uint32) (n int) {
 	if b.bitmap == nil {
 		return 0
 	}
+	pages := b.pages
 	for _, doc := range docs {
-		n += int(b.mask(doc/leafDocs) >> (doc % leafDocs) & 1)
+		if i := int(doc / leafDocs / bitmapPageLeaves); i < len(pages) && pages[i] != nil {
+			n += int(pages[i][doc/leafDocs%bitmapPageLeaves] >> (doc % leafDocs) & 1)
+		}
 	}
 	return n
 }

@@ -95,6 +95,10 @@ func (b book) decode(dst, coded []byte, f *facts) []byte {
 func (b book) appendCopy(dst []byte, start int, coded []byte) (_, rest []byte) {
 	n, coded := uvarint(coded)
 	distance, coded := uvarint(coded)
+	return b.copyFrom(dst, start, n, distance), coded
+}
+
+func (b book) copyFrom(dst []byte, start int, n, distance uint64) []byte {
 	from := dst[start:]
 	if distance > uint64(len(from)) {
 		from, distance = b, distance-uint64(len(from))
@@ -102,7 +106,7 @@ func (b book) appendCopy(dst []byte, start int, coded []byte) (_, rest []byte) {
 	if n > distance || uint64(len(dst)-start)+n > maxCopied {
 		panic(malformed("a body copies too much"))
 	}
-	return append(dst, from[uint64(len(from))-distance:][:n]...), coded
+	return append(dst, from[uint64(len(from))-distance:][:n]...)
 }
 
 func unpackLetters(dst, coded []byte, n int) (_, rest []byte) {

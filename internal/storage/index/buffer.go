@@ -11,8 +11,9 @@ import (
 // Buffer indexes the newest records in memory, until there are enough for a segment. Docs are only ever appended, by
 // one writer at a time. Readers use a View, which needs no lock and does not see later docs.
 type Buffer struct {
-	docs View  // everything added; only the writer touches it
-	keys []Key // of the last record
+	docs View   // everything added; only the writer touches it
+	keys []Key  // of the last record
+	seq  uint64 // of the next
 
 	columns bufferColumns
 }
@@ -23,6 +24,7 @@ type bufferDoc struct {
 	span  record.Span
 	box   geo.Box
 	words uint32
+	seq   uint64
 }
 
 // NewBuffer returns an empty buffer.
@@ -31,6 +33,9 @@ func NewBuffer() *Buffer {
 	b.docs.buffer, b.docs.terms, b.docs.ids = b, newPostings(), newPostings()
 	return b
 }
+
+// Begin gives the sequence of the write that makes the docs added from now on.
+func (b *Buffer) Begin(seq uint64) { b.seq = seq }
 
 // Add appends a record, which must not change from then on, and returns its doc.
 func (b *Buffer) Add(r *record.Record) (doc uint32) {
@@ -50,7 +55,7 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	v.root.add(&sum)
 	box := r.Shape.Bounds()
 	v.records = append(roomy(v.records), r)
-	v.docs = append(roomy(v.docs), bufferDoc{r.Sort, r.Span, box, uint32(words)})
+	v.docs = append(roomy(v.docs), bufferDoc{r.Sort, r.Span, box, uint32(words), b.seq})
 	v.boxes = append(roomy(v.boxes), roughen(box.West, box.South, box.East, box.North))
 	v.last.add(&sum)
 	for i, order := range leaderOrders {

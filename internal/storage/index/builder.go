@@ -1,11 +1,14 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
 )
@@ -15,6 +18,7 @@ import (
 type builder struct {
 	out    pageWriter
 	layout layout
+	spill  func([]byte) ([]byte, error)
 
 	coder *coder
 	coded []byte
@@ -23,10 +27,16 @@ type builder struct {
 	leaves   []envelope
 	leaders  *leaderFinder
 	spans    []record.Span // of the open leaf
+	boxes    []geo.Box     // likewise
 	leafIDs  []Key         // likewise, without their text; ids and idFilter take them once their lines have been fetched
 	ticks    []byte
 	ids      table
 	idFilter idFilter
+
+	outline outlineWriter
+	written writtenWriter
+	bounds  Bounds
+	sample  []mark // for the bounds
 
 	terms   dictionary
 	derived []SectionWriter // in the order of the list of that name
@@ -37,30 +47,43 @@ type builder struct {
 func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	docs := records.docs
 	if docs > MaxDocs {
-		return nil, fmt.Errorf("%w: %d records, of at most %d", ErrTooLarge, docs, MaxDocs)
+		return nil, tooManyDocs(docs)
 	}
+	to := outputOf(w)
 	b := &builder{
-		out:      pageWriter{w: w},
+		out:      pageWriter{w: to.Writer},
+		layout:   layout{format: uint32(to.Format)},
+		spill:    to.Spill,
+		outline:  outlineWriter{Outlines: Outlines{Clock: to.Clock}, runs: restrictions{}},
+		written:  writtenWriter{horizon: to.Horizon},
+		bounds:   Bounds{Docs: docs},
 		leaves:   make([]envelope, leaves(uint32(docs))),
 		leaders:  newLeaderFinder(uint32(docs)),
 		ticks:    make([]byte, 0, leaves(uint32(docs))*tickBytes),
 		ids:      newTable(docs),
 		idFilter: emptyIDFilter(docs),
 	}
-	b.rows.out, b.terms = &b.out, newDictionary(&b.out)
+	packed := b.layout.packed()
+	b.terms = newDictionary(&b.out, packed)
+	b.terms.outline = &b.outline
 	for _, d := range derived {
 		b.derived = append(b.derived, d.Start(docs))
 	}
 	if like != nil {
-		b.coder, b.layout.BookInfo = like.lend(records), like.layout.BookInfo
+		b.coder, b.layout.BookInfo = like.lend(records, packed), like.layout.BookInfo
 	}
 	if b.coder == nil {
-		b.coder, b.layout.BookInfo = train(records)
+		b.coder, b.layout.BookInfo = train(records, packed)
 	}
+	b.rows = rowWriter{out: &b.out, ids: b.coder.ids, narrow: packed}
 	const docBytes = 640 // a little more than most take in a small segment
 	b.out.buf = make([]byte, 0, min(len(b.coder.book)+docs*docBytes, writeBytes+spareBytes))
 	b.layout.Book = b.out.write(b.coder.book)
 	return b, nil
+}
+
+func tooManyDocs(docs int) error {
+	return fmt.Errorf("%w: %d records, of at most %d", ErrTooLarge, docs, MaxDocs)
 }
 
 // encode compresses a body. The result is valid until the next call.
@@ -76,13 +99,18 @@ func (b *builder) addRow(r *row) uint32 {
 	b.layout.Words += int64(r.words)
 	b.rows.add(r)
 	b.leaders.add(doc, r)
+	b.outline.addRow(doc, r)
+	b.written.add(r.seq)
+	if b.bounds.addID(r.id); int(doc)*markSample >= len(b.sample)*b.bounds.Docs {
+		b.sample = append(b.sample, PlaceOf(r.shape, r.sort).mark())
+	}
 	id := keyOf(r.id)
 	b.leafIDs = append(b.leafIDs, Key{hash: id.hash, high: id.high})
 	cpu.PrefetchAt(&b.ids[home(id.hash, uint64(len(b.ids)))])
 	cpu.PrefetchAt(b.idFilter.block(b.idFilter.blockOf(id)))
 	s := envelopeOf(r)
 	b.leaves[doc>>leafBits].add(&s)
-	if b.spans = append(b.spans, r.span); len(b.spans) == leafDocs {
+	if b.spans, b.boxes = append(b.spans, r.span), append(b.boxes, s.box); len(b.spans) == leafDocs {
 		b.closeLeaf()
 	}
 	return doc
@@ -94,7 +122,11 @@ func (b *builder) closeLeaf() {
 		b.idFilter.add(id)
 	}
 	b.leafIDs = b.leafIDs[:0]
-	b.ticks, b.spans = appendTicks(b.ticks, b.spans, b.leaves[len(b.ticks)/tickBytes].spans), b.spans[:0]
+	leaf := &b.leaves[(b.layout.Docs-1)>>leafBits]
+	if b.ticks = appendTicks(b.ticks, b.spans, leaf.spans); b.layout.packed() {
+		b.ticks = appendPins(b.ticks, b.boxes, leaf)
+	}
+	b.spans, b.boxes = b.spans[:0], b.boxes[:0]
 }
 
 // startTerms completes the records section and writes the id filter. It must be called after the last addRow.
@@ -104,11 +136,14 @@ func (b *builder) startTerms() {
 	if len(b.spans) > 0 {
 		b.closeLeaf()
 	}
-	b.layout.Tree = writeTree(&b.out, b.leaves, b.leaders.levels)
+	b.layout.Tree, b.bounds.envelopes = writeTree(&b.out, b.leaves, b.leaders.levels)
+	if b.layout.packed() {
+		b.out.write(make([]byte, -b.out.offset()%chunkBytes))
+	}
 	b.layout.Ticks = b.out.write(b.ticks)
 	b.layout.IDs = b.out.write(b.ids)
 	b.coder, b.leaves, b.leaders, b.ticks, b.ids = nil, nil, nil, nil, nil
-	b.endSection(recordsSection, recordsVersion)
+	b.endSection(recordsSection, uint64(fixedRecords+bit(b.layout.packed())))
 	b.out.align()
 	b.out.write(b.idFilter.finish())
 	b.idFilter = nil
@@ -140,6 +175,9 @@ func (b *builder) endSection(name string, version uint64) {
 func (b *builder) finish() error {
 	b.terms.finish(&b.layout.termsHead)
 	b.endSection(termsSection, words.Version)
+	if err := b.writeDescription(); err != nil {
+		return err
+	}
 	for i, d := range derived {
 		if err := b.derived[i].Finish(&b.out); err != nil {
 			return fmt.Errorf("section %s: %w", d.Name, err)
@@ -148,4 +186,28 @@ func (b *builder) finish() error {
 	}
 	b.out.writeSpare(&b.layout)
 	return b.out.finish(&b.layout)
+}
+
+// writeDescription writes the sections that say who may see the docs, when they were written, and where they lie.
+func (b *builder) writeDescription() error {
+	section := func(name string, version uint64, content []byte) {
+		b.out.write(content)
+		b.endSection(name, version)
+	}
+	restricted, clock := b.outline.runs.sorted(), b.outline.Clock
+	for _, r := range restricted {
+		if r.At(clock) != property.Public {
+			b.bounds.Hidden += len(r.Docs)
+		}
+		if r.Embargo > clock {
+			b.bounds.Embargo = cmp.Or(b.bounds.Embargo, r.Embargo)
+		}
+	}
+	b.bounds.Words, b.bounds.Newest, b.bounds.marks = b.layout.Words, b.written.newest, chooseMarks(b.sample)
+	outlines, err := b.outline.finish()
+	section(audienceSection, audienceVersion, appendRestrictions(nil, restricted))
+	section(writtenSection, writtenVersion, b.written.finish())
+	section(boundsSection, boundsVersion, b.bounds.Append(nil))
+	section(outlineSection, outlineVersion, outlines)
+	return err
 }

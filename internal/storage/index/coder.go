@@ -11,14 +11,22 @@ import (
 
 // coder compresses bodies against a book. It is safe for concurrent use.
 type coder struct {
-	book     book
-	factual  bool
-	passages *passages       // nil if the book has none
-	slots    [1 << 16]uint16 // an open hash table of phrase+1, under a third full
+	book    book
+	factual bool
+	ids     *idSpelling
+	// encodings is nil unless the book packs bodies. After says which of them follows each class.
+	encodings [][classes]uint32
+	after     [classes]uint8
+	passages  *passages       // nil if the book has none
+	slots     [1 << 16]uint16 // an open hash table of phrase+1, under a third full
 }
 
 func newCoder(b book, info bookInfo) *coder {
 	c := &coder{book: b, factual: info.Phrases > 0 && b.factual(), passages: indexPassages(b[len(b)-int(info.Passages):])}
+	var packing *codes
+	if c.ids, packing = b.tables(); packing != nil {
+		c.encodings, c.after = packing.encodings(), packing.after
+	}
 	for i := range int(info.Phrases) {
 		if phrase := b.phrase(i); len(phrase) > 0 {
 			*c.slot(phrase, len(phrase)) = uint16(i + 1)
@@ -57,6 +65,9 @@ func (c *coder) slot(text []byte, n int) *uint16 {
 const mixer = 0x9e3779b97f4a7c15
 
 func (c *coder) encode(dst, body []byte, f *facts) []byte {
+	if c.encodings != nil {
+		return c.pack(dst, body, f, nil)
+	}
 	for p := range pieces(body, f, c.factual, c.passages) {
 		text := body[p.at:]
 		switch p.kind {

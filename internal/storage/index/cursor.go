@@ -19,14 +19,20 @@ type cursor struct {
 	shared                  *window // in place of blockWindow, for a long block
 	stream                  stream  // of the blocks
 
+	apart          bool   // the list's positions lie before its blocks
+	first          uint64 // the offset of the first block
+	unread         extent // the positions of the block, until they are needed
+	positionWindow window
+
 	i, n      int    // the cursor is at docs[i] of docs[:n]
 	positions []byte // of docs[passed:n]
 	passed    int
 	docs      [maxBlockDocs]uint32
+	padded    [maxBlockDocs*docBits/8 + 8]byte
 }
 
 func (c *cursor) reset(s *reader, l list) {
-	c.stream, c.shared = stream{}, nil
+	c.stream, c.shared, c.apart, c.unread = stream{}, nil, s.layout.packed(), extent{}
 	c.pages, c.list, c.blocks, c.next, c.i, c.n = &s.pages, l, 0, 0, 0, 0
 }
 
@@ -82,7 +88,7 @@ func (c *cursor) count(from, to uint32, deleted Bitmap) (n int64) {
 			if last >= to || deleted.anyNear(from, last) {
 				break
 			}
-			at := c.list.At + uint64(c.end(c.next-1))
+			at := c.first + uint64(c.end(c.next-1))
 			c.pages.readAhead(&c.stream, at, c.skips)
 			n, from = n+int64(c.pages.read(&c.pages.brief, at, 1)[0]), last+1
 		}
@@ -104,6 +110,7 @@ func (c *cursor) load(doc uint32) bool {
 		end := c.list.At + c.list.Len - 4
 		c.blocks = int(le.Uint32(c.pages.read(&c.skipWindow, end, 4)))
 		c.skips = end - uint64(c.blocks)*skipBytes
+		c.first = c.skips - uint64(c.end(c.blocks-1))
 	}
 	block := c.findBlock(doc)
 	if block == c.blocks {
@@ -114,8 +121,8 @@ func (c *cursor) load(doc uint32) bool {
 	if block > 0 {
 		floor, start = c.lastDoc(block-1)+1, c.end(block-1)
 	}
-	c.pages.readAhead(&c.stream, c.list.At+uint64(start), c.skips)
-	c.decodeBlock(c.readBlock(c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
+	c.pages.readAhead(&c.stream, c.first+uint64(start), c.skips)
+	c.decodeBlock(c.readBlock(c.first+uint64(start), uint64(c.end(block)-start)), floor)
 	c.next = block + 1
 	return true
 }
@@ -171,13 +178,16 @@ func (c *cursor) decodeBlock(block []byte, floor uint32) {
 	size := (uint(n)*width + 7) / 8
 	// Eight bytes to spare let every gap be read with one unconditional load.
 	packed := block[2:]
+	if c.apart {
+		c.unread.At, packed = uvarint(packed)
+		c.unread.Len, packed = uvarint(packed)
+	}
+	c.n, c.positions = n, packed[size:]
 	if uint(len(packed)) < size+8 {
-		var padded [512 + 8]byte
-		copy(padded[:], packed)
-		packed = padded[:]
+		copy(c.padded[:], packed)
+		packed = c.padded[:]
 	}
 	unpackGaps(c.docs[:n], packed, width, floor-1)
-	c.n, c.positions = n, block[2+size:]
 }
 
 // unpackGaps fills docs from gaps of width bits each, counting on from doc. It is not inlined, so that its variables
@@ -204,10 +214,21 @@ func unpackGaps(docs []uint32, packed []byte, width uint, doc uint32) {
 	}
 }
 
+// blockPositions returns the positions of the docs of the block that have not been passed.
+func (c *cursor) blockPositions() []byte {
+	if e := c.unread; e.Len >= longBlock {
+		c.shared, c.positions = c.pages.readShared(c.list.At+e.At, e.Len)
+	} else if e.Len > 0 {
+		c.positions = c.pages.read(&c.positionWindow, c.list.At+e.At, e.Len)
+	}
+	c.unread.Len = 0
+	return c.positions
+}
+
 // rawPositions returns the encoded positions of the current doc. It may be
 // called once for each doc, and never for a tag.
 func (c *cursor) rawPositions() []byte {
-	b := c.positions
+	b := c.blockPositions()
 	if c.passed < c.i {
 		b = c.skipPositions()
 	}
@@ -219,7 +240,7 @@ func (c *cursor) rawPositions() []byte {
 
 // skipPositions returns the positions of the block from the current doc on.
 func (c *cursor) skipPositions() []byte {
-	b := c.positions
+	b := c.blockPositions()
 	for c.passed < c.i {
 		if len(b) < 8 || le.Uint64(b)&byteTops != 0 {
 			b, c.passed = b[positionsLen(b):], c.passed+1

@@ -1,139 +1,114 @@
 package index
 
 import (
+	"fmt"
 	"io"
+	"math/bits"
 	"slices"
-	"sort"
 )
 
-// Cut is a merge with as many outputs as inputs. It puts the docs of some segments in one order (order.go), and divides
-// that into equal pieces. So where each input had a little of every era and place, each output has all of a few.
+// Cut is a merge with many outputs. It puts the live docs of some segments in the order by region and time
+// (regions.go), and divides that into equal pieces. So where each input had a little of every time and place, each
+// output has all of a few. It holds four bytes for each doc of its inputs.
 type Cut struct {
 	// Moved is what became of each doc of each input, as in Merge, with MaxDocs added for each piece before its own.
 	// It is complete once every piece has been written.
 	Moved [][]uint32
 
-	parts  []Part
-	starts [][]uint32 // for each piece and then for the end, its first doc in each input
+	parts []Part
+	sizes []int // of the pieces
 }
 
-// NewCut plans a cut of parts, whose sources must be segments. No piece has more docs than the largest of them.
-func NewCut(parts []Part) (_ *Cut, err error) {
+const (
+	// MaxPieces is the most pieces of one cut. With more, Moved would not fit in 32 bits.
+	MaxPieces = 1<<(32-docBits) - 1
+	// A cut sorts docs into about so many buckets for each piece. Only a bucket that two pieces share makes them overlap.
+	bucketsPerPiece = 512
+)
+
+// NewCut plans a cut of parts, whose sources must be segments, into the fewest pieces of at most that many docs.
+// It reads the place of every live doc. Stop is as for Search.
+func NewCut(parts []Part, regions *Regions, most int, stop func() bool) (_ *Cut, err error) {
 	defer guard(&err, trapFaults())
-	c := &Cut{parts: parts, starts: [][]uint32{make([]uint32, len(parts))}}
-	var readers []*reader
-	var docs int
-	for _, p := range parts {
-		moved := make([]uint32, p.Source.Len())
-		for doc := range moved {
-			moved[doc] = Dropped
-		}
-		readers, docs, c.Moved = append(readers, p.Source.(*Segment).wary()), docs+len(moved), append(c.Moved, moved)
+	c, docs := wholeCut(parts)
+	pieces := (docs + most - 1) / most
+	if most > MaxDocs || pieces > MaxPieces {
+		return nil, fmt.Errorf("%w: %d pieces of %d records", ErrTooLarge, pieces, most)
 	}
-	for piece := range parts {
-		c.starts = append(c.starts, firstDocs(readers, c.starts[piece], docs*(piece+1)/len(parts)))
+	starts := bucketStarts(parts, regions, docs/(max(pieces, 1)*bucketsPerPiece)+1)
+	next, poll := make([]int, len(starts)+2), poller{stop: stop}
+	for i, p := range parts {
+		for doc, place := range p.Source.(*Segment).scanner().places(func(doc uint32) bool { return c.Moved[i][doc] != Dropped }) {
+			if poll.step() {
+				return nil, poll.err
+			}
+			bucket := countUpTo(starts, regions.key(place.mark()))
+			c.Moved[i][doc] = uint32(bucket)
+			next[bucket+1]++
+		}
+	}
+	for bucket := range len(next) - 1 { // next becomes the rank of each bucket's first doc
+		next[bucket+1] += next[bucket]
+	}
+	c.sizes = make([]int, pieces)
+	for _, moved := range c.Moved {
+		for doc, bucket := range moved {
+			if bucket != Dropped {
+				piece := next[bucket] * pieces / docs
+				moved[doc] = uint32(piece) * MaxDocs
+				next[bucket]++
+				c.sizes[piece]++
+			}
+		}
 	}
 	return c, nil
 }
 
-func (s *reader) placeOf(doc uint32) place {
-	rows := s.rowsOf(doc >> leafBits)
-	s.shape = rows.footprint(s.shape, doc)
-	return placeOf(s.shape, rows.sort(doc))
+// wholeCut returns the cut whose one piece has all live docs, and how many those are.
+func wholeCut(parts []Part) (c *Cut, docs int) {
+	c = &Cut{parts: parts}
+	for _, p := range parts {
+		moved := make([]uint32, p.Source.Len())
+		for doc := range p.Deleted.All() {
+			moved[doc] = Dropped
+		}
+		c.Moved, docs = append(c.Moved, moved), docs+len(moved)-p.Deleted.Len()
+	}
+	c.sizes = []int{docs}
+	return c, docs
 }
 
-// firstDocs returns how many of the first n docs, in the order of all, each segment has. That is no less than least.
-// The numbers add up to n even if a segment is in some other order.
-func firstDocs(segments []*reader, least []uint32, n int) []uint32 {
-	low, high, before := slices.Clone(least), make([]uint32, len(segments)), make([]uint32, len(segments))
-	for i, s := range segments {
-		high[i] = s.layout.Docs
-	}
-	// Each round halves the widest of the ranges in which the answers lie.
-	for {
-		widest := 0
-		for i := range segments {
-			if high[i]-low[i] > high[widest]-low[widest] {
-				widest = i
+// bucketStarts returns the distinct keys of one live doc in every so many, in ascending order.
+func bucketStarts(parts []Part, regions *Regions, every int) (keys []uint64) {
+	doc := 0
+	for _, p := range parts {
+		r := p.Source.(*Segment).wary()
+		for ; doc < r.Len(); doc += every {
+			if !p.Deleted.Has(uint32(doc)) {
+				keys = append(keys, regions.key(r.placeOf(uint32(doc)).mark()))
 			}
 		}
-		if low[widest] == high[widest] {
-			return low
-		}
-		middle := (low[widest] + high[widest]) / 2
-		pivot, sum := segments[widest].placeOf(middle), 0
-		for i, s := range segments {
-			if before[i] = middle; i != widest {
-				before[i] = low[i] + uint32(sort.Search(int(high[i]-low[i]), func(d int) bool {
-					order := s.placeOf(low[i] + uint32(d)).compare(pivot)
-					return order > 0 || order == 0 && i > widest
-				}))
-			}
-			sum += int(before[i])
-		}
-		if sum < n {
-			copy(low, before)
-			low[widest]++
-		} else {
-			copy(high, before)
-		}
+		doc -= r.Len()
 	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
-// piece returns the inputs, with the docs of all other pieces deleted.
-func (c *Cut) piece(n int) []Part {
-	parts := make([]Part, len(c.parts))
-	for i, p := range c.parts {
-		docs := uint32(p.Source.Len())
-		masks := make([]uint64, leaves(docs))
-		for leaf := range uint32(len(masks)) {
-			before := func(doc uint32) uint64 { return docsOfLeaf(max(doc, leaf<<leafBits), leaf) }
-			masks[leaf] = p.Deleted.mask(leaf) | before(c.starts[n][i]) | before(docs)&^before(c.starts[n+1][i])
-		}
-		parts[i] = Part{p.Source, BitmapOf(masks)}
+// countUpTo returns how many of some ascending keys are at most key. Unlike slices.BinarySearch it has no branch to mispredict.
+func countUpTo(keys []uint64, key uint64) (n int) {
+	for step := 1 << bits.Len(uint(len(keys))) / 2; step > 0; step /= 2 {
+		next := min(n+step, len(keys))
+		n += (next - n) & -int(bit(keys[next-1] <= key))
 	}
-	return parts
+	return n
 }
 
-// Empty reports whether a piece has no live docs, and so needs no segment.
-func (c *Cut) Empty(piece int) bool {
-	for _, p := range c.piece(piece) {
-		if p.Deleted.Len() < p.Source.Len() {
-			return false
-		}
-	}
-	return true
-}
+// Pieces is the number of outputs. None is empty.
+func (c *Cut) Pieces() int { return len(c.sizes) }
 
-// Write writes one piece as a segment. The other arguments are as for Merge. Several pieces may be written at once.
-func (c *Cut) Write(w io.Writer, piece int, like *Segment, stop func() bool) error {
-	moved, err := Merge(w, c.piece(piece), like, stop)
-	for i := range moved {
-		for doc := c.starts[piece][i]; doc < c.starts[piece+1][i]; doc++ {
-			if to := moved[i][doc]; to != Dropped {
-				c.Moved[i][doc] = uint32(piece)*MaxDocs + to
-			}
-		}
-	}
-	return err
-}
-
-// marksPerSegment is the length of Segment.Marks.
-const marksPerSegment = 32
-
-// Marks returns the keys, in the order of docs, of some docs that are evenly spread over the segment. They ascend, and
-// show which part of that order it covers, a few strays aside. A segment that cannot be read has none.
-func (s *Segment) Marks() []uint64 {
-	if marks := s.marks.Load(); marks != nil {
-		return *marks
-	}
-	var err error
-	defer guard(&err, trapFaults())
-	r, marks := s.wary(), make([]uint64, min(marksPerSegment, s.layout.Docs))
-	for i := range marks {
-		marks[i] = r.placeOf(uint32((2*i + 1) * s.Len() / (2 * len(marks)))).cell
-	}
-	slices.Sort(marks)
-	s.marks.Store(&marks)
-	return marks
+// Deal writes pieces as segments, from first on, one to each output. It reads the postings of the inputs once, however
+// many pieces it writes, and takes about 60 bytes for each doc of one piece. The other arguments are as for Merge.
+// Calls for different pieces may run at once.
+func (c *Cut) Deal(first int, outputs []io.Writer, like *Segment, stop func() bool) error {
+	return c.deal(first, outputs, like, stop, false)
 }

@@ -2,37 +2,46 @@ package index
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/model/record"
 )
 
-// cut replaces the parts by their pieces.
-func (a *archive) cut() {
-	c, pieces := must(NewCut(a.parts)), new(archive)
-	byDoc := map[uint32]*record.Record{}
-	for piece := range slices.Backward(a.parts) {
-		var w bytes.Buffer
-		if err := c.Write(&w, piece, nil, nil); err != nil {
-			panic(err)
-		}
-		for i := range c.Moved {
-			for from, to := range c.Moved[i] {
-				byDoc[to] = a.records[i][from]
+// cut replaces the parts by their pieces, which it writes so many at a time, side by side.
+func (a *archive) cut(regions *Regions, most, together int) {
+	c, pieces := must(NewCut(a.parts, regions, most, nil)), new(archive)
+	outputs := make([]io.Writer, c.Pieces())
+	for i := range outputs {
+		outputs[i] = new(bytes.Buffer)
+	}
+	var deals errgroup.Group
+	for first := 0; first < len(outputs); first += together {
+		deals.Go(func() error { return c.Deal(first, outputs[first:min(first+together, len(outputs))], nil, nil) })
+	}
+	must(0, deals.Wait())
+	for _, w := range outputs {
+		s := must(openBytes(w.(*bytes.Buffer).Bytes()))
+		pieces.add(s, make([]*record.Record, s.Len()))
+	}
+	for i := range c.Moved {
+		for from, to := range c.Moved[i] {
+			if to != Dropped {
+				pieces.records[to/MaxDocs][to%MaxDocs] = a.records[i][from]
 			}
 		}
-		s := must(openBytes(w.Bytes()))
-		if c.Empty(piece) != (s.Len() == 0) {
-			panic("Empty is wrong")
-		}
-		records := make([]*record.Record, s.Len())
-		for doc := range records {
-			records[doc] = byDoc[uint32(piece*MaxDocs+doc)]
-		}
-		pieces.add(s, records)
 	}
 	*a = *pieces
+}
+
+func (a *archive) bounds() (all []*Bounds) {
+	for _, p := range a.parts {
+		all = append(all, must(p.Source.(*Segment).Bounds()))
+	}
+	return all
 }
 
 func TestACutKeepsEveryRecordAndLeavesNoOverlap(t *testing.T) {
@@ -49,20 +58,22 @@ func TestACutKeepsEveryRecordAndLeavesNoOverlap(t *testing.T) {
 		some := a.records[0]
 		a.deleteSome(m)
 		want := slices.Sorted(slices.Values(a.liveIDs()))
-		if a.cut(); !slices.Equal(slices.Sorted(slices.Values(a.liveIDs())), want) {
+		regions := RegionsOf(a.bounds(), largest/4)
+		if a.cut(regions, largest, 1+m.IntN(4)); !slices.Equal(slices.Sorted(slices.Values(a.liveIDs())), want) {
 			t.Fatalf("seed %d: the pieces have other records", seed)
 		}
-		var places []place
-		for i, records := range slices.Backward(a.records) {
+		var keys []uint64
+		for i, records := range a.records {
 			checkDocs(t, a.parts[i].Source, records)
 			for _, r := range records {
-				places = append(places, placeOf(r.Shape, r.Sort))
+				keys = append(keys, regions.key(PlaceOf(r.Shape, r.Sort).mark()))
 			}
-			if len(records) > largest {
+			slices.Sort(keys[len(keys)-len(records):])
+			if len(records) > largest || len(records) == 0 {
 				t.Errorf("seed %d: a piece has %d docs, and no input over %d", seed, len(records), largest)
 			}
 		}
-		if !slices.IsSortedFunc(places, place.compare) {
+		if !slices.IsSorted(keys) {
 			t.Errorf("seed %d: the pieces overlap", seed)
 		}
 		for range 30 {

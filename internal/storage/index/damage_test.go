@@ -232,6 +232,7 @@ func TestWriteErrorsAreReported(t *testing.T) {
 // bytes, so those may now fail, as ErrInternal. No other runtime error may occur, and no read may hang.
 func FuzzSegment(f *testing.F) {
 	m, a := newMaker(7), new(archive)
+	setFor(f, &packedDocs, 0)
 	file := a.write(m.records(200), nil)
 	body := int(a.parts[0].Source.(*Segment).layout.Body)
 	layoutAt, layoutEnd := body+4*int(pageCount(uint64(body)))+int(parityLen(uint64(body))), len(file)-tailBytes
@@ -272,7 +273,7 @@ func FuzzSegment(f *testing.F) {
 var outOfBounds = regexp.MustCompile(`(index|slice bounds) out of range|cannot convert slice`)
 
 func readEverything(s *Segment, m *maker, records []*record.Record) []error {
-	parts := []Part{{s, Bitmap{}.With(1, 2, 3)}}
+	parts := []Part{{Source: s, Deleted: Bitmap{}.With(1, 2, 3)}}
 	_, err := Merge(io.Discard, parts, nil, nil)
 	errs := []error{
 		err,

@@ -3,7 +3,7 @@ package index
 import (
 	"bytes"
 	"math"
-	"strconv"
+	"math/bits"
 	"time"
 
 	"tidewater/internal/model/geo"
@@ -26,6 +26,7 @@ type facts struct {
 	id          []byte
 	sort        record.Time
 	coordinates []int32 // in geo.Units, longitudes and latitudes in turn
+	padded      []byte  // a buffer for unpack
 }
 
 // of sets f to a row's facts, reusing its memory.
@@ -39,7 +40,7 @@ func (f *facts) spell(dst []byte, fact, next int) []byte {
 	switch fact {
 	case factTime, factDate:
 		size := [...]int{factTime: len(time.DateTime), factDate: len(time.DateOnly)}[fact]
-		return time.UnixMicro(int64(f.sort)).UTC().AppendFormat(dst, time.RFC3339)[:len(dst)+size]
+		return appendTime(dst, f.sort)[:len(dst)+size]
 	case factBounds:
 		sides := [...]int32{math.MaxInt32, math.MaxInt32, math.MinInt32, math.MinInt32}
 		for i, c := range f.coordinates {
@@ -53,6 +54,20 @@ func (f *facts) spell(dst []byte, fact, next int) []byte {
 	return appendDegrees(dst, f.coordinates[next], next%2 == 1)
 }
 
+// appendTime is time.AppendFormat with RFC 3339, as far as the seconds. It works the digits out side by side.
+func appendTime(dst []byte, sort record.Time) []byte {
+	t := time.UnixMicro(int64(sort)).UTC()
+	year, month, day := t.Date()
+	if year < 0 || year > 9999 {
+		return t.AppendFormat(dst, time.RFC3339)
+	}
+	hour, minute, second := t.Clock()
+	date, clock := eightDigits(uint64(year*10000+int(month)*100+day))+'0'*eachByte, eightDigits(uint64(hour*10000+minute*100+second))+'0'*eachByte
+	dst = le.AppendUint64(dst, date&0xffffffff|'-'<<32|date>>32&0xffff<<40|'-'<<56)
+	dst = le.AppendUint64(dst, date>>48|'T'<<16|clock>>16&0xffff<<24|':'<<40|clock>>32&0xffff<<48)
+	return append(dst, ':', byte(clock>>48), byte(clock>>56))
+}
+
 func appendDegrees(dst []byte, units int32, later bool) []byte {
 	if later {
 		if dst = append(dst, ','); units < 0 {
@@ -60,17 +75,20 @@ func appendDegrees(dst []byte, units int32, later bool) []byte {
 		}
 	}
 	n := uint64(max(int64(units), -int64(units)))
-	dst = strconv.AppendUint(dst, n/geo.Units, 10)
-	if n %= geo.Units; n == 0 {
-		return dst
-	}
-	point := len(dst)
-	dst = strconv.AppendUint(dst, geo.Units+n, 10) // the leading 1 keeps the zeros after it
-	dst[point] = '.'
-	for dst[len(dst)-1] == '0' {
-		dst = dst[:len(dst)-1]
-	}
-	return dst
+	// The digits are worked out side by side, a byte each, with the first lowest.
+	whole, part := n/geo.Units, eightDigits(n%geo.Units)
+	skip := bit(whole < 100) + bit(whole < 10)
+	dst = le.AppendUint32(dst, uint32((whole/100|whole/10%10<<8|whole%10<<16|0x303030)>>(8*skip)))[:len(dst)+3-int(skip)]
+	return le.AppendUint64(dst, part+'0'*eachByte-('0'-'.'))[:len(dst)+(bits.Len64(part)+7)/8]
+}
+
+// eightDigits returns those of a number below 10⁸.
+func eightDigits(n uint64) uint64 {
+	fours := n/10000 | n%10000<<32
+	high := fours * 10486 >> 20 & 0x7f_0000007f
+	twos := high | (fours-100*high)<<16
+	high = twos * 103 >> 10 & 0x000f_000f_000f_000f
+	return high | (twos-10*high)<<8
 }
 
 // spellings finds facts in a body, from its start to its end.

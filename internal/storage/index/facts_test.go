@@ -24,7 +24,7 @@ func TestTimeAndPlaceTakeAByteEach(t *testing.T) {
 	r := must(record.Parse([]byte(`{"type":"Feature","id":"r-17","properties":{"datetime":"2024-09-18T03:31:26Z"},` +
 		`"geometry":{"type":"LineString","coordinates":[[-5.711144,4.538911],[5.708376,-4.538747]]}}`)))
 	sample := bodiesOfRecords([]*record.Record{r, r})
-	c, _ := train(sample)
+	c, _ := train(sample, true)
 	body, f := sample.at(0)
 	kinds := map[pieceKind]int{}
 	for p := range pieces(body, f, c.factual, nil) {
@@ -43,18 +43,26 @@ func FuzzBodyCoding(f *testing.F) {
 	f.Add([]byte(`{"a\",":"b","":[-0.001e7, " abcdefghijkl abcdefghijklm Z é",""":`), []byte("abc"), int64(0), []byte(geo.Point(0.001, 0)))
 	sample := bodiesOfRecords(records)
 	plain, info := trainWith(sample, nil)
-	copying, _ := trainWith(sample, slices.Concat(records[0].JSON, records[1].JSON))
+	copying, longer := trainWith(sample, slices.Concat(records[0].JSON, records[1].JSON))
 	// A book of version 2 has phrases in its first slots.
 	second := slices.Clone(plain.book)
 	for i := range factKinds {
 		second[i*slotBytes], second[i*slotBytes+slotBytes-1] = "-:.T"[i], 1
 	}
 	old := newCoder(second, info)
+	packers := []*coder{newCoder(plain.withTables(sample, 0, true), info), newCoder(copying.withTables(sample, int(longer.Passages), true), longer)}
 	f.Fuzz(func(t *testing.T, body, id []byte, sort int64, shape []byte) {
 		known := new(facts).of(id, record.Time(sort), shape)
 		for _, c := range []*coder{plain, copying, old} {
 			if got := c.book.decode([]byte("x"), c.encode(nil, body, known), known); !bytes.Equal(got[1:], body) {
 				t.Errorf("%q came back as %q", body, got)
+			}
+		}
+		for _, c := range packers {
+			ids, codes := c.book.tables()
+			row := c.encode(ids.append(nil, id), body, known)
+			if got := c.book.unpack([]byte("x"), ids.skip(row), codes.decoder(), known); !bytes.Equal(got[1:], body) || !bytes.Equal(ids.read(row, new([]byte)), id) {
+				t.Errorf("packed, %q with the id %q came back as %q", body, id, got)
 			}
 		}
 	})

@@ -18,9 +18,9 @@ import (
 //	+----------------------+  -+
 //	| phrase book          |   |  book.go
 //	| groups of rows       |   |  rows.go: ids, footprints, times and bodies
-//	| group offsets        |  section "records"
+//	| heads of the groups  |  section "records"
 //	| tree                 |   |  tree.go: a box and a time range over runs of docs
-//	| ticks                |   |  ticks.go: roughly when each doc is
+//	| ticks and pins       |   |  ticks.go, pins.go: roughly when and where each doc is
 //	| id table             |   |  table.go
 //	+----------------------+  -+
 //	| section "id filter"  |  idfilter.go; a segment may lack it
@@ -29,7 +29,7 @@ import (
 //	| term keys, blocks    |  section "terms"
 //	| term table           |   |
 //	+----------------------+  -+
-//	| other sections       |  sections.go
+//	| other sections       |  audience.go, written.go, bounds.go, outline.go, and those of sections.go
 //	+----------------------+
 //	| section "spare"      |  spare.go: the checksums and the footer once more; a segment may lack it
 //	+----------------------+
@@ -49,13 +49,17 @@ import (
 // A reader skips a section that it does not know, unless that is marked as required.
 const (
 	// Version is the segment format that this package writes.
-	Version = 4
+	Version = 5
+	// ReleasedVersion is the last that release 0.3.0 reads. It is written for a mirror that still runs that.
+	ReleasedVersion = 4
 
 	magic          = "TWSG"
 	maxFooterBytes = 64 << 10 // as far as a copy is sought
 	tailBytes      = 12       // from the checksum on
 
-	recordsSection, recordsVersion = "records", 1
+	recordsSection, recordsVersion = "records", 2
+	// fixedRecords is the version whose entries have 22 bytes.
+	fixedRecords = 1
 	// The version of termsSection is that of the tokenizer.
 	termsSection = "terms"
 )
@@ -79,8 +83,9 @@ const (
 // layout says where everything is.
 type layout struct {
 	Body, Parity uint64 // lengths in bytes
-	copied       bool   // the footer is there twice
-	badFooter    bool   // one of those two is damaged, or both
+	format       uint32
+	copied       bool // the footer is there twice
+	badFooter    bool // one of those two is damaged, or both
 	ParitySum    uint32
 	recordsHead
 	termsHead
@@ -107,6 +112,9 @@ type termsHead struct {
 	Words                          int64
 	TermKeys, TermIndex, TermTable extent
 }
+
+// packed reports whether the segment has what came with format 5: narrow entries, pins, a packed book and positions apart.
+func (l *layout) packed() bool { return l.format > ReleasedVersion }
 
 // head returns the struct that a section's entry stores, or nil.
 func (l *layout) head(name string) any {
@@ -146,7 +154,7 @@ func (l *layout) footer() (b []byte, err error) {
 		}
 		b = wire.AppendBlob(b, tagSection, entry)
 	}
-	return appendTail(b, Version), nil
+	return appendTail(b, max(l.format, ReleasedVersion)), nil
 }
 
 func appendTail(directory []byte, format uint32) []byte {
@@ -250,7 +258,7 @@ func (l *layout) readTagged(data []byte, sum, format uint32) (rest []byte, _ err
 	if start < 0 || footerSum(data[start:], format) != sum {
 		return nil, errFooterSum
 	}
-	if format != Version {
+	if l.format = format; format != Version && format != ReleasedVersion {
 		return nil, vfs.FormatError("it", int(format), Version)
 	}
 	f := wire.NewFields(data[start:end])
@@ -301,7 +309,7 @@ func (l *layout) readEntry(entry []byte) error {
 			f.Unknown()
 		}
 	}
-	if e.required && (e.name != recordsSection || e.version != recordsVersion) {
+	if e.required && (e.name != recordsSection || e.version > recordsVersion) {
 		return wire.ErrUnsupported
 	}
 	if head := l.head(e.name); head != nil && f.Err() == nil {
@@ -338,7 +346,7 @@ func (l *layout) readFixed(data []byte, sum uint32) (rest []byte, _ error) {
 		Body:        f.Body,
 		recordsHead: recordsHead{f.Docs, f.BookInfo, f.MeanSort, f.Book, f.Groups, f.Tree, f.Ticks, f.IDs},
 		termsHead:   termsHead{f.Words, f.TermKeys, f.TermIndex, f.TermTable},
-		sections:    []sectionEntry{{recordsSection, recordsVersion, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},
+		sections:    []sectionEntry{{recordsSection, fixedRecords, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},
 	}
 	return data[:start], err
 }

@@ -57,6 +57,9 @@ func (g *grouper) active() bool { return len(g.counters) > 0 }
 
 // matched counts some live docs of a leaf.
 func (s *searcher) matched(leaf uint32, mask uint64) {
+	if s.collected != nil {
+		s.collected[leaf] |= mask
+	}
 	if s.count += int64(bits.OnesCount64(mask)); s.groups.active() {
 		s.groups.matches.add(leaf, mask)
 	}

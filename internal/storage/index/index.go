@@ -36,7 +36,7 @@ import (
 
 const (
 	// MaxDocs is the most records that one segment holds. It bounds the memory
-	// of a merge, at about 17 bytes a doc, whatever the size of the archive.
+	// of a merge, at about 60 bytes a doc, whatever the size of the archive.
 	MaxDocs = 1 << docBits
 	// Dropped stands in Merge's mapping for a doc that was left out.
 	Dropped = math.MaxUint32
@@ -76,14 +76,15 @@ type Source interface {
 	AppendBody(dst []byte, doc uint32) ([]byte, error)
 	// Bodies is AppendBody for many docs.
 	Bodies(docs []uint32, yield func(i int, body []byte)) error
-	// Summary returns a summary of the live docs, which may cover deleted ones too.
-	Summary(deleted Bitmap) summary.Source
 	// IDs yields the id of each live doc.
 	IDs(deleted Bitmap, yield func(id []byte)) error
 
 	// wordsOf is the total length of some docs, and holdersAmong how many of them hold a word.
 	wordsOf(docs Bitmap) (int64, error)
 	holdersAmong(docs Bitmap, word string) (int64, error)
+	// sequences returns a function, for one goroutine under guard, that gives the sequence of each doc.
+	sequences(otherwise uint64) func(doc uint32) uint64
+	summary(Part) summary.Source
 	usualSort() record.Time
 	open(*reading) contents
 }
@@ -101,6 +102,8 @@ type contents interface {
 type Part struct {
 	Source  Source
 	Deleted Bitmap
+	// Written is the sequence of the docs for which the source has none (written.go). No doc has a later one.
+	Written uint64
 }
 
 // Key is an id or a term with its hash, so that many sources can be asked for

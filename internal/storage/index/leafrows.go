@@ -10,22 +10,33 @@ import (
 
 // leafRows reads the entries and rows of one leaf, by the segment's doc numbers.
 type leafRows struct {
-	pages   *pages
+	reader  *reader
 	window  *window // for the entries
-	group   uint64
-	entries uint64 // the offset of the leaf's first
+	entries uint64  // the offset of the leaf's first
+	shape   entryShape
 }
 
-func (s *reader) rowsOf(leaf uint32) leafRows {
+func (s *reader) rowsOf(leaf uint32) (l leafRows) {
+	l.start(s, leaf, &s.pages.entries)
+	return l
+}
+
+func (l *leafRows) start(s *reader, leaf uint32, w *window) {
 	doc := leaf << leafBits
-	group := s.groupOffset(doc / groupDocs)
-	return leafRows{&s.pages, &s.pages.entries, group, group + uint64(doc%groupDocs)*entryBytes}
+	if s.layout.packed() {
+		l.shape.read((*[groupHeadBytes]byte)(s.pages.read(&s.pages.groups, s.headAt(doc/packedGroupDocs), groupHeadBytes)))
+		doc %= packedGroupDocs
+	} else {
+		l.shape = fixedEntries
+		l.shape.offset, doc = s.groupOffset(doc/groupDocs), doc%groupDocs
+	}
+	l.reader, l.window, l.entries = s, w, l.shape.offset+uint64(doc)*uint64(l.shape.bytes)
 }
 
 // entriesOf returns the place of the entries from the first doc of a mask, which must not be empty, to its last.
 func (l *leafRows) entriesOf(mask uint64) extent {
-	first, end := uint64(bits.TrailingZeros64(mask)), uint64(bits.Len64(mask))
-	return extent{l.entries + first*entryBytes, (end-first)*entryBytes + 4}
+	first, end, each := uint64(bits.TrailingZeros64(mask)), uint64(bits.Len64(mask)), uint64(l.shape.bytes)
+	return extent{l.entries + first*each, (end-first)*each + uint64(l.shape.slack)}
 }
 
 func (s *reader) warmEntries(leaf uint32, mask uint64) {
@@ -35,24 +46,23 @@ func (s *reader) warmEntries(leaf uint32, mask uint64) {
 }
 
 // entry includes the `back` of the next doc, which is where this one's row ends. It is valid until the next call.
-func (l *leafRows) entry(doc uint32) *[entryBytes + 4]byte {
-	return (*[entryBytes + 4]byte)(l.pages.read(l.window, l.entries+uint64(doc%leafDocs)*entryBytes, entryBytes+4))
+func (l *leafRows) entry(doc uint32) []byte {
+	each := uint64(l.shape.bytes)
+	return l.reader.pages.read(l.window, l.entries+uint64(doc%leafDocs)*each, each+uint64(l.shape.slack))
 }
 
-func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l.entry(doc)[4:])) }
-func (l *leafRows) reach(doc uint32) byte       { return l.entry(doc)[12] &^ exactBit }
-func (l *leafRows) length(doc uint32) byte      { return l.entry(doc)[13] }
+func (l *leafRows) sort(doc uint32) record.Time { return record.Time(l.shape.sortIn(l.entry(doc))) }
+func (l *leafRows) reach(doc uint32) byte       { return byte(l.shape.reach.in(l.entry(doc))) }
+func (l *leafRows) length(doc uint32) byte      { return byte(l.shape.words.in(l.entry(doc))) }
 
-func (l *leafRows) locator(doc uint32) (_ locator, exact bool) { return locatorIn(l.entry(doc)[:]) }
-
-func locatorIn(entry []byte) (_ locator, exact bool) {
-	return locator(le.Uint64(entry[14:])), entry[12]&exactBit != 0
+func (l *leafRows) locator(doc uint32) (_ locator, exact bool) {
+	return l.shape.locatorIn(l.entry(doc))
 }
 
 func (l *leafRows) extent(doc uint32) extent {
 	e := l.entry(doc)
-	start, end := le.Uint32(e[:]), le.Uint32(e[entryBytes:])
-	return extent{l.group - uint64(start), uint64(start - end)}
+	start, end := l.shape.backIn(e), l.shape.backIn(e[l.shape.bytes:])
+	return extent{l.shape.offset - uint64(start), uint64(start - end)}
 }
 
 func (l *leafRows) words(doc uint32) uint32 {
@@ -62,12 +72,20 @@ func (l *leafRows) words(doc uint32) uint32 {
 	return l.row(doc).words
 }
 
-// head reads a row, and splits off its start. The results are valid until another row is read.
-func (l *leafRows) head(doc uint32) (id, packedShape, rest []byte) {
+// stored reads a row. It is valid until another row is read.
+func (l *leafRows) stored(doc uint32) []byte {
 	e := l.extent(doc)
-	id, rest = field(l.pages.read(&l.pages.row, e.At, e.Len))
-	packedShape, rest = field(rest)
-	return id, packedShape, rest
+	return l.reader.pages.read(&l.reader.pages.row, e.At, e.Len)
+}
+
+// head reads a row, and splits it after the footprint.
+func (l *leafRows) head(doc uint32) (packedShape, rest []byte) {
+	return field(l.reader.tables().ids.skip(l.stored(doc)))
+}
+
+// id is valid until another row is read.
+func (l *leafRows) id(doc uint32) []byte {
+	return l.reader.tables().ids.read(l.stored(doc), &l.reader.pages.id)
 }
 
 // footprint returns a doc's footprint, reusing buf.
@@ -76,16 +94,17 @@ func (l *leafRows) footprint(buf geo.Shape, doc uint32) geo.Shape {
 		lon, lat := where.point()
 		return geo.AppendPoint(buf[:0], lon, lat)
 	}
-	_, packed, _ := l.head(doc)
+	packed, _ := l.head(doc)
 	return geo.AppendUnpacked(buf[:0], packed)
 }
 
 // row returns a doc's row without its shape.
 func (l *leafRows) row(doc uint32) row {
-	r := row{sort: l.sort(doc), words: uint32(l.length(doc))}
-	r.id, _, r.body = l.head(doc)
+	e, stored, ids := l.entry(doc), l.stored(doc), l.reader.tables().ids
+	r := row{id: ids.read(stored, &l.reader.pages.id), sort: record.Time(l.shape.sortIn(e)), words: uint32(l.shape.words.in(e))}
+	_, r.body = field(ids.skip(stored))
 	var before, after, words uint64
-	if l.reach(doc) != instant {
+	if l.shape.reach.in(e) != instant {
 		before, r.body = uvarint(r.body)
 		after, r.body = uvarint(r.body)
 	}
@@ -98,10 +117,10 @@ func (l *leafRows) row(doc uint32) row {
 }
 
 // run returns the entries from the first doc of a mask, which must not be empty, to its last. A doc's starts at
-// entryBytes times its place in the leaf, less skipped.
+// the length of an entry times its place in the leaf, less skipped.
 func (l *leafRows) run(mask uint64) (entries []byte, skipped int) {
 	e := l.entriesOf(mask)
-	return l.pages.read(l.window, e.At, e.Len), int(e.At - l.entries)
+	return l.reader.pages.read(l.window, e.At, e.Len), int(e.At - l.entries)
 }
 
 // sortedIn returns the docs of mask whose sort time is in span.
@@ -109,8 +128,10 @@ func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
 	if mask == 0 || span.Start > span.End {
 		return 0
 	}
-	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
-		sort := le.Uint64(entries[bits.TrailingZeros64(mask)*entryBytes-skipped+4:])
+	entries, skipped := l.run(mask)
+	each, at, shift, keep := int(l.shape.bytes), int(l.shape.sort.at/8)-skipped, l.shape.sort.at%8, uint64(1)<<l.shape.sort.width-1
+	for base, unit := l.shape.sortBase, l.shape.sortUnit; mask != 0; mask &= mask - 1 {
+		sort := base + le.Uint64(entries[bits.TrailingZeros64(mask)*each+at:])>>shift&keep*unit
 		// One unsigned comparison tests both ends. A branch on it would often be mispredicted.
 		_, outside := bits.Sub64(uint64(span.End-span.Start), sort-uint64(span.Start), 0)
 		in |= mask & -mask & (outside - 1)
@@ -121,7 +142,7 @@ func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
 // near returns the docs of mask, which must not be empty, whose locators may meet a frame.
 func (l *leafRows) near(mask uint64, f *frame) (near uint64) {
 	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
-		near |= mask & -mask & -uint64(f.meets(locatorIn(entries[bits.TrailingZeros64(mask)*entryBytes-skipped:])))
+		near |= mask & -mask & -uint64(f.meets(l.shape.locatorIn(entries[bits.TrailingZeros64(mask)*int(l.shape.bytes)-skipped:])))
 	}
 	return near
 }
@@ -129,7 +150,7 @@ func (l *leafRows) near(mask uint64, f *frame) (near uint64) {
 // pointsIn returns the docs of mask, which must not be empty, that are exact points, and those of them that lie in b.
 func (l *leafRows) pointsIn(mask uint64, b geo.Box) (points, inside uint64) {
 	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
-		where, exact := locatorIn(entries[bits.TrailingZeros64(mask)*entryBytes-skipped:])
+		where, exact := l.shape.locatorIn(entries[bits.TrailingZeros64(mask)*int(l.shape.bytes)-skipped:])
 		lon, lat := where.point()
 		points |= mask & -mask & -uint64(bit(exact))
 		inside |= mask & -mask & -uint64(bit(b.West <= lon)&bit(lon <= b.East)&bit(b.South <= lat)&bit(lat <= b.North))
@@ -164,8 +185,7 @@ func (s *reader) row(buf geo.Shape, doc uint32) row {
 
 func (s *reader) id(doc uint32) string {
 	rows := s.rowsOf(doc >> leafBits)
-	id, _, _ := rows.head(doc)
-	return wire.Lent(id)
+	return wire.Lent(rows.id(doc))
 }
 
 func (s *reader) warmRow(doc uint32) {

@@ -43,6 +43,9 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 	if d&doubtTime != 0 || d&doubtPage != 0 && s.top.floor != noRank && s.order != query.Relevance {
 		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
 	}
+	if d&doubtArea != 0 && seg.layout.packed() {
+		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
+	}
 	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
 	b.n, b.docs = b.n+1, b.docs+bits.OnesCount64(mask)
 	// A phrase must be checked before its cursors leave the leaf.
@@ -57,8 +60,7 @@ func (s *searcher) flush() {
 	pages, entries := &s.segment.pages, extent{}
 	for i := range pending {
 		if p := &pending[i]; s.screenLeaf(p) {
-			p.rows = s.segment.rowsOf(p.leaf)
-			p.rows.window = &p.window
+			p.rows.start(s.segment, p.leaf, &p.window)
 			entries = pages.warmInRun(entries, p.rows.entriesOf(p.mask))
 		}
 	}
@@ -98,6 +100,16 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 		open = 0
 	} else if p.doubts&doubtTime != 0 || s.order != query.Relevance && !s.wantedSorts().Contains(p.sum.sorts) {
 		open = s.screenTicks(p)
+	}
+	if p.doubts&doubtArea != 0 && p.mask != 0 && s.segment.layout.packed() && p.sum.traits&hasNull == 0 && !s.bounds.Contains(p.sum.box) {
+		maybe, sure := s.segment.pinned(p.leaf, &p.sum, s.bounds)
+		s.remember(p.leaf, ^maybe, 0)
+		if p.mask &= maybe; s.boxed && p.mask&^sure == 0 {
+			p.doubts &^= doubtArea
+		} else if s.boxed && !s.plan.root.hasPhrase {
+			s.countLive(p.leaf, p.mask&sure&^open)
+			p.mask &^= sure &^ open
+		}
 	}
 	if p.doubts&doubtArea != 0 && p.mask != 0 {
 		if p.doubts, ok = s.relate(&p.sum, p.doubts); !ok {
@@ -205,7 +217,7 @@ func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region, decisive geo
 	}
 	entries, skipped := p.rows.run(p.mask)
 	p.mask = inside | keep(p.leaf, p.mask&^points, func(doc uint32) bool {
-		where, exact := locatorIn(entries[int(doc%leafDocs)*entryBytes-skipped:])
+		where, exact := p.rows.shape.locatorIn(entries[int(doc%leafDocs)*int(p.rows.shape.bytes)-skipped:])
 		switch {
 		case exact:
 			return area.HasPoint(where.point())

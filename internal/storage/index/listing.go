@@ -6,8 +6,7 @@ func (s *Segment) IDs(deleted Bitmap, yield func(id []byte)) (err error) {
 	r := s.scanner()
 	for leaf := range leaves(s.layout.Docs) {
 		r.liveDocs(leaf, deleted, func(rows *leafRows, doc uint32) {
-			id, _, _ := rows.head(doc)
-			yield(id)
+			yield(rows.id(doc))
 		})
 	}
 	return nil

@@ -31,7 +31,7 @@ func TestWordStatisticsAreThoseOfTheLiveRecords(t *testing.T) {
 				}
 			}
 		}
-		for _, part := range []Part{{segment, deleted}, {buffer.View(), deleted}} {
+		for _, part := range []Part{{Source: segment, Deleted: deleted}, {Source: buffer.View(), Deleted: deleted}} {
 			if got := must(part.Words()); got != words {
 				t.Fatalf("%T without %d docs has %d words, want %d", part.Source, deleted.Len(), got, words)
 			}

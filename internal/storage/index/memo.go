@@ -26,9 +26,11 @@ const (
 // the same regions are searched again and again, and a segment never changes. Bits are only ever set, so searches share
 // a memo without a lock.
 type memo struct {
-	pages []atomic.Pointer[memoPage]
-	bytes atomic.Int64
-	used  uint64 // the value of memos.clock at its last use
+	pages  []atomic.Pointer[memoPage]
+	bytes  atomic.Int64
+	counts atomic.Int32 // until inside is known
+	inside atomic.Pointer[Bitmap]
+	used   uint64 // the value of memos.clock at its last use
 }
 
 // memoPage has, for each leaf, the docs that were tested and those that passed.

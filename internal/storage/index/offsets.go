@@ -25,6 +25,10 @@ func (s *Segment) findOffsets() {
 	if s.foundOffsets.Load() != nil {
 		return
 	}
+	if s.layout.packed() {
+		s.findHeads()
+		return
+	}
 	r := s.wary()
 	offsets := make([]uint64, (s.layout.Docs+groupDocs-1)/groupDocs)
 	for group := range offsets {

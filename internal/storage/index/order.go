@@ -1,8 +1,6 @@
 package index
 
 import (
-	"cmp"
-
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 )
@@ -25,7 +23,7 @@ const (
 	absent
 )
 
-// place is the key by which a segment's docs are sorted: by era, newest first, then by size of footprint, then along a
+// Place is the key by which a segment's docs are sorted: by era, newest first, then by size of footprint, then along a
 // Hilbert curve, then newest first again. So a page of the newest records seldom needs the older eras, and a small
 // region is a few runs of docs in each era.
 //
@@ -34,12 +32,13 @@ const (
 // nothing where one leaf spans it anyway.
 //
 // Only speed depends on this order; no answer does.
-type place struct {
-	cell uint64
-	sort record.Time
+type Place struct {
+	Cell uint64
+	Sort record.Time
 }
 
-func placeOf(shape geo.Shape, sort record.Time) place {
+// PlaceOf returns the place of a record.
+func PlaceOf(shape geo.Shape, sort record.Time) Place {
 	box, size := shape.Bounds(), uint64(small)
 	degrees := max(box.East-box.West, box.North-box.South)
 	switch {
@@ -59,14 +58,7 @@ func placeOf(shape geo.Shape, sort record.Time) place {
 	if degrees > speckDegrees {
 		cell |= inDistrict + 1
 	}
-	return place{cell, sort}
-}
-
-func (p place) compare(o place) int {
-	if p.cell != o.cell {
-		return cmp.Compare(p.cell, o.cell)
-	}
-	return cmp.Compare(o.sort, p.sort)
+	return Place{cell, sort}
 }
 
 func gridLine(fraction float64) uint32 { return min(uint32(fraction*(1<<gridBits)), 1<<gridBits-1) }

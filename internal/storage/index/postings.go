@@ -9,12 +9,12 @@ import (
 // A postings list has the docs that hold a term, as gaps, and where each holds it.
 //
 //	up to 64 docs:  | gap uvarint ... | positions |
-//	more:           | block ... | (last doc u32, end of block u32) ... | blocks u32 |
-//	block:          | docs u8 | width u8 | gaps, width bits each | positions |
+//	more:           | positions | block ... | (last doc u32, end of block u32) ... | blocks u32 |
+//	block:          | docs u8 | width u8 | start of its positions uvarint | their length uvarint | gaps, width bits each |
 //	positions:      for each doc, one or more uvarints: gap<<1 | another follows
 //
 // A block ends at the first leaf boundary after 64 docs, so a leaf's mask always
-// comes from one block. Tags have no positions.
+// comes from one block. Tags have no positions. Before format 5, a block had its positions after its gaps.
 const (
 	shortList    = 64
 	maxBlockDocs = shortList + leafDocs
@@ -46,11 +46,13 @@ func appendPositions(dst []byte, positions []uint32) []byte {
 // listWriter writes one list after another.
 type listWriter struct {
 	out       *pageWriter
+	apart     bool // positions come before all blocks, as in format 5
 	list      list
 	floor     uint32 // the lowest doc that may come next
 	gaps      []uint32
 	positions []byte
 	skips     []byte
+	blocks    []byte // which wait for the last positions
 }
 
 // add appends a doc, above all earlier ones, with its encoded positions.
@@ -73,7 +75,11 @@ func (w *listWriter) add(doc uint32, positions []byte) {
 
 func (w *listWriter) closeBlock() {
 	width := bits.Len32(slices.Max(w.gaps))
-	b := append(w.out.buf, byte(len(w.gaps)), byte(width))
+	b := append(w.blocks, byte(len(w.gaps)), byte(width))
+	if w.apart {
+		e := w.out.write(w.positions)
+		b = binary.AppendUvarint(binary.AppendUvarint(b, e.At-w.list.At), e.Len)
+	}
 	pending, held := uint64(0), 0
 	for _, gap := range w.gaps {
 		pending |= uint64(gap) << held
@@ -84,9 +90,10 @@ func (w *listWriter) closeBlock() {
 	for ; held > 0; held -= 8 {
 		b, pending = append(b, byte(pending)), pending>>8
 	}
-	w.out.buf = append(b, w.positions...)
-	w.out.spill()
-	w.skips = le.AppendUint32(le.AppendUint32(w.skips, w.floor-1), w.out.narrow(w.out.offset()-w.list.At, "the postings of one term"))
+	if w.blocks = b; !w.apart {
+		w.blocks = append(b, w.positions...)
+	}
+	w.skips = le.AppendUint32(le.AppendUint32(w.skips, w.floor-1), w.out.narrow(uint64(len(w.blocks)), "the postings of one term"))
 	w.gaps, w.positions = w.gaps[:0], w.positions[:0]
 }
 
@@ -94,7 +101,10 @@ func (w *listWriter) closeBlock() {
 func (w *listWriter) finish() list {
 	if w.list.docs > shortList {
 		w.closeBlock()
+		w.out.write(w.blocks)
 		w.out.write(le.AppendUint32(w.skips, uint32(len(w.skips)/skipBytes)))
+		w.out.narrow(w.out.offset()-w.list.At, "the postings of one term")
+		w.blocks = w.blocks[:0]
 	} else {
 		for _, gap := range w.gaps {
 			w.out.buf = binary.AppendUvarint(w.out.buf, uint64(gap))

@@ -59,7 +59,7 @@ func (r *reading) of(s *Segment) *reader {
 
 func (r *reading) end() {
 	for _, s := range r.readers[:r.n] {
-		*s = reader{shape: s.shape, facts: facts{coordinates: s.facts.coordinates}}
+		*s = reader{shape: s.shape, facts: facts{coordinates: s.facts.coordinates, padded: s.facts.padded}}
 	}
 	r.n = 0
 	r.windows.empty()

@@ -10,13 +10,6 @@ import (
 // runOccurrences is how many uses of terms a merge inverts at a time, at about 20 bytes each.
 var runOccurrences = 4 << 20
 
-// Spiller is a writer of a segment that can also keep a merge's scratch data out of the heap.
-// With any other writer, deriving terms anew takes as much memory as the terms take disk.
-type Spiller interface {
-	// Spill returns a copy of data that is valid until the merge returns.
-	Spill(data []byte) ([]byte, error)
-}
-
 // rederiver derives from the records, during a merge, the terms and sections that an input lacks or has in an outdated
 // form. It gathers terms into runs. A run is a terms section for a range of the new docs, and is merged like that of
 // any input.
@@ -37,9 +30,10 @@ func reusableSections(s *Segment, dropped int) []*io.SectionReader {
 	return sections
 }
 
-// add takes the input's current doc, which is about to become the next doc of the new segment.
-func (d *rederiver) add(in *input, r *record.Record) {
+// add takes a record of an input, whose row is about to be added to the new segment.
+func (d *rederiver) add(in *input, next *row, r *record.Record) {
 	doc := d.builder.layout.Docs
+	d.builder.outline.addRecord(doc, r)
 	for i, w := range d.builder.derived {
 		if in.sections[i] == nil {
 			w.Add(doc, r)
@@ -48,7 +42,7 @@ func (d *rederiver) add(in *input, r *record.Record) {
 	if !in.newTerms {
 		return
 	}
-	if in.row.words = d.open.add(doc, r); len(d.open.occurrences) >= runOccurrences {
+	if next.words = d.open.add(doc, r); len(d.open.occurrences) >= runOccurrences {
 		d.closeRun()
 	}
 }
@@ -60,19 +54,20 @@ func (d *rederiver) closeRun() {
 	}
 	var file bytes.Buffer
 	out, run := pageWriter{w: &file}, new(Segment)
-	terms := newDictionary(&out)
+	terms := newDictionary(&out, true)
 	d.open.write(&terms)
 	terms.finish(&run.layout.termsHead)
 	if out.flush(len(out.buf)); out.err != nil {
 		d.builder.out.fail(out.err)
 	}
 	data := file.Bytes()
-	if spiller, ok := d.builder.out.w.(Spiller); ok && len(d.open.occurrences) >= runOccurrences { // the last run may stay
+	if spill := d.builder.spill; spill != nil && len(d.open.occurrences) >= runOccurrences { // the last run may stay
 		var err error
-		if data, err = spiller.Spill(data); err != nil {
+		if data, err = spill(data); err != nil {
 			d.builder.out.fail(err)
 		}
 	}
+	run.layout.format = Version
 	run.body = newBody(data, out.sums)
 	d.runs = append(d.runs, &input{reader: run.wary(), end: exhausted})
 	d.open = inverter{occurrences: d.open.occurrences[:0]}

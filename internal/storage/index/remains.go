@@ -105,9 +105,10 @@ func withoutFooter(m vfs.Mapping) (*Segment, error) {
 		if le.Uint32(tail[end-from:]) != sum {
 			continue
 		}
-		s := &Segment{mapping: m, layout: layout{Body: uint64(end)}, body: newBody(data[:end:end], data[end:])}
-		if s.findRecords() {
-			return s, nil
+		for _, find := range []func(*Segment) bool{(*Segment).findRecordsByHeads, (*Segment).findRecords} {
+			if s := (&Segment{mapping: m, layout: layout{Body: uint64(end)}, body: newBody(data[:end:end], data[end:])}); find(s) {
+				return s, nil
+			}
 		}
 	}
 	return nil, fmt.Errorf("%w: nothing that is left says where its records are", ErrCorrupt)

@@ -23,7 +23,7 @@ func salvaged(t *testing.T, left []byte, size int, essentials []byte, records []
 		return lost, nil
 	}
 	var mended bytes.Buffer
-	moved := must(Mend(&mended, []Part{{s, Bitmap{}.With(lost...)}}, nil, nil))
+	moved := must(Mend(&mended, []Part{{Source: s, Deleted: Bitmap{}.With(lost...)}}, nil, nil))
 	s = must(openBytes(mended.Bytes()))
 	for doc, to := range moved[0] {
 		if to != Dropped && !bytes.Equal(must(s.AppendBody(nil, to)), records[doc].JSON) {
@@ -38,8 +38,9 @@ func wantOnlyGroupsOf(t *testing.T, sound *Segment, lost []uint32, from, to int)
 	t.Helper()
 	r := sound.wary()
 	for _, doc := range lost {
-		at := r.groupOffset(doc / groupDocs)
-		if start, end := at-uint64(r.pages.uint32(at)), at+groupDocs*entryBytes+4; end <= uint64(from) || start >= uint64(to) {
+		first := doc / packedGroupDocs * packedGroupDocs
+		rows := r.rowsOf(first >> leafBits)
+		if start, end := rows.extent(first).At, rows.entries+packedGroupDocs*uint64(rows.shape.bytes)+entrySlack+groupHeadBytes; end <= uint64(from) || start >= uint64(to) {
 			t.Fatalf("damage from %d to %d costs doc %d, whose group lies from %d to %d", from, to, doc, start, end)
 		}
 	}
@@ -96,8 +97,9 @@ func TestAnotherSegmentsEssentialsAreNotUsed(t *testing.T) {
 
 // The sizes put the end of the body at many places in a page and in a strip.
 func TestAnyOnePageAtTheEndOfAnEarlierSegmentCostsNoRecord(t *testing.T) {
+	setFor(t, &derived, []Section{summarySection, columnsSection})
 	for docs := 300; docs < 1300; docs += 83 {
-		a := new(archive)
+		a := &archive{output: Output{Format: ReleasedVersion}}
 		file := withoutSpare(a.write(newMaker(24).parsed(docs), nil))
 		l, _, _ := readFooter(file)
 		for _, at := range []int{int(l.Body), len(file) - 1} {

@@ -4,35 +4,35 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
 )
 
-// Docs are stored in groups of 1,024. What a search reads of every candidate is
+// Docs are stored in groups. What a search reads of every candidate is
 // in a short entry, and what it reads of few is in a row.
 //
-//	group: | row ... | entry ... | 0 u32 |
+//	group: | row ... | entry ... | 0 u64 | head |        entries.go; formats 2 to 4 end with | 0 u32 |
 //	                 ^ the group's offset; a row starts `back` bytes before it
-//	entry: | back u32 | sort i64 | exact bit, reach u7 | length u8 | locator |
 //	row:   | id | footprint | before, after | words | coded body |
 //
-// The id and the packed footprint each follow their length. Before and after (the span,
+// The id is as in idcode.go, and the packed footprint follows its length. Before and after (the span,
 // from the sort time) are there only if reach is not 0, and words only if
 // length is 255. The numbers in a row are uvarints.
 const (
-	groupDocs  = 1024
-	entryBytes = 22
-	longText   = math.MaxUint8
+	// packedGroupDocs is the docs in a group. A damaged page of entries costs the records that they lead to, so it is
+	// small enough that most of any page is rows.
+	packedGroupDocs = 256
+	// Before format 5, a group had groupDocs, and an entry took entryBytes.
+	groupDocs, entryBytes = 1024, 22
+
+	longText = math.MaxUint8
 
 	// A reach is the bit length of the furthest that a doc's span extends from
 	// its sort time, which decides most tests of time without reading the row.
 	instant    = 0
 	strayReach = 127 // the span does not hold the sort time
-
-	exactBit = 128 // the locator is the footprint, and the row's is empty
 )
 
 // row is everything stored about a doc but its terms.
@@ -43,6 +43,7 @@ type row struct {
 	span  record.Span
 	words uint32
 	body  []byte // coded with the segment's phrase book
+	seq   uint64 // of its write, if that is known; only a builder uses it
 }
 
 func (r *row) reach() byte {
@@ -58,9 +59,11 @@ func distance(early, late record.Time) byte { return byte(bits.Len64(uint64(late
 // rowWriter writes the groups.
 type rowWriter struct {
 	out     *pageWriter
-	start   uint64 // of the open group's rows
-	entries []byte // of the open group; until it closes, `back` counts forward from start
-	groups  []byte // the offset of each closed group
+	ids     *idSpelling
+	narrow  bool    // entries are those of format 5
+	start   uint64  // of the open group's rows
+	entries []entry // of the open group
+	groups  []byte  // the head of each closed group
 	packed  []byte
 }
 
@@ -68,17 +71,13 @@ func (w *rowWriter) add(r *row) {
 	if len(w.entries) == 0 {
 		w.start = w.out.offset()
 	}
-	reach := r.reach()
-	w.entries = le.AppendUint64(le.AppendUint32(w.entries, uint32(w.out.offset()-w.start)), uint64(r.sort))
-	where, exact := locate(r.shape)
-	flags := reach | exactBit
-	if w.packed = w.packed[:0]; !exact {
-		flags, w.packed = reach, r.shape.AppendPacked(w.packed)
+	e := entry{back: uint32(w.out.offset() - w.start), sort: r.sort, reach: r.reach(), words: byte(min(r.words, longText))}
+	e.where, e.exact = locate(r.shape)
+	if w.packed, w.entries = w.packed[:0], append(w.entries, e); !e.exact {
+		w.packed = r.shape.AppendPacked(w.packed)
 	}
-	w.entries = le.AppendUint64(append(w.entries, flags, byte(min(r.words, longText))), uint64(where))
-
-	b := wire.AppendBytes(wire.AppendBytes(w.out.buf, r.id), w.packed)
-	if reach != instant {
+	b := wire.AppendBytes(w.ids.append(w.out.buf, r.id), w.packed)
+	if e.reach != instant {
 		b = binary.AppendUvarint(b, uint64(r.sort-r.span.Start))
 		b = binary.AppendUvarint(b, uint64(r.span.End-r.sort))
 	}
@@ -87,17 +86,26 @@ func (w *rowWriter) add(r *row) {
 	}
 	w.out.buf = b
 	w.out.write(r.body)
-	if len(w.entries) == groupDocs*entryBytes {
+	if len(w.entries) == groupDocs || w.narrow && len(w.entries) == packedGroupDocs {
 		w.closeGroup()
 	}
 }
 
 func (w *rowWriter) closeGroup() {
-	size := w.out.narrow(w.out.offset()-w.start, "1,024 records")
-	for entry := range slices.Chunk(w.entries, entryBytes) {
-		le.PutUint32(entry, size-le.Uint32(entry))
+	at := w.out.offset()
+	size := w.out.narrow(at-w.start, "a group of records")
+	for i := range w.entries {
+		w.entries[i].back = size - w.entries[i].back
 	}
-	w.groups = le.AppendUint64(w.groups, w.out.write(le.AppendUint32(w.entries, 0)).At)
+	if w.narrow {
+		var head [groupHeadBytes]byte
+		w.out.buf, head = appendEntries(w.out.buf, w.entries, len(w.groups)/groupHeadBytes, at)
+		w.groups = append(w.groups, head[:]...)
+		w.out.write(head[:])
+	} else {
+		w.out.write(appendFixedEntries(nil, w.entries))
+		w.groups = le.AppendUint64(w.groups, at)
+	}
 	w.entries = w.entries[:0]
 }
 
@@ -105,6 +113,9 @@ func (w *rowWriter) closeGroup() {
 func (w *rowWriter) finish() extent {
 	if len(w.entries) > 0 {
 		w.closeGroup()
+	}
+	if w.narrow {
+		w.out.align()
 	}
 	return w.out.write(w.groups)
 }

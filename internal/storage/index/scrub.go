@@ -71,7 +71,7 @@ func (s *Segment) DeadShare(deleted Bitmap) (_ float64, err error) {
 	r := s.wary()
 	for run := range slices.Chunk(docs, step) {
 		rows := r.rowsOf(run[0] >> leafBits)
-		total += (rows.extent(run[0]).Len + entryBytes) * uint64(len(run))
+		total += (rows.extent(run[0]).Len + uint64(rows.shape.bytes)) * uint64(len(run))
 	}
 	dead.deleted, dead.bytes = deleted.version(), total
 	return float64(total) / float64(s.layout.Groups.At-s.layout.Book.Len), nil

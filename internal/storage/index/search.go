@@ -57,20 +57,23 @@ type searcher struct {
 	meter              work.Meter
 	// bounds is the intersection of the regions' bounding boxes. If those are disjoint, its sides cross.
 	bounds geo.Box
+	boxed  bool     // every region is its own bounding box
 	reach  roughBox // of bounds
 	frame  frame    // likewise
 
 	// The source being searched.
-	part    int32
-	deleted Bitmap
-	binder  binder
-	docs    uint32
-	segment *reader
-	sets    setBuilder
-	batch   batch
-	lens    geo.Lens
-	memo    *memo // nil if there is none, or it was not yet sought
-	sought  bool
+	part      int32
+	deleted   Bitmap
+	binder    binder
+	docs      uint32
+	segment   *reader
+	sets      setBuilder
+	batch     batch
+	lens      geo.Lens
+	memo      *memo // nil if there is none, or it was not yet sought
+	sought    bool
+	inside    Bitmap   // the docs in the search's region, if they are known
+	collected []uint64 // if not nil, it gets the matches of each leaf
 	// Candidates so far that needed a test of area and had no memo, in this segment and in all.
 	near, nearInAll int
 	spacing         uint32 // the segment's docs, divided by the most that can have the right terms
@@ -152,6 +155,7 @@ func (s *searcher) begin(req request, read *reading) {
 	s.request, s.query = req, req.query.Split()
 	s.order, s.counting, s.count, s.nearInAll, s.poll = req.page.Order, req.page.Count, 0, 0, poller{stop: req.stop}
 	s.bounds, s.encoded = geo.Box{West: math.Inf(-1), South: math.Inf(-1), East: math.Inf(1), North: math.Inf(1)}, s.encoded[:0]
+	s.boxed = true
 	s.confine(&s.intersects, s.query.Intersects)
 	s.confine(&s.within, s.query.Within)
 	if s.order == query.Relevance {
@@ -179,7 +183,7 @@ func (s *searcher) searchPart(part int32) error {
 // steps.
 func (s *searcher) confine(metered, region *geo.Region) {
 	if region != nil {
-		*metered = region.Metered(s.meter)
+		*metered, s.boxed = region.Metered(s.meter), s.boxed && region.IsBox()
 		a, b := s.bounds, region.Bounds()
 		s.bounds = geo.Box{West: max(a.West, b.West), South: max(a.South, b.South), East: min(a.East, b.East), North: min(a.North, b.North)}
 		s.reach, s.frame = reachOf(s.bounds), frameOf(s.bounds)
@@ -213,7 +217,7 @@ func (s *searcher) release() {
 	clear(s.parts)
 	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
-	s.groups.counters = nil
+	s.groups.counters, s.collected, s.inside = nil, nil, Bitmap{}
 	searchers.Put(s)
 }
 

@@ -26,6 +26,7 @@ func randomArchive(t *testing.T, m *maker) *archive {
 	var like *Segment
 	flush := func() {
 		for range 1 + m.IntN(3) {
+			a.output.Format = Version - m.IntN(4)/3
 			a.write(m.records(1+m.IntN(20<<m.IntN(9))), like)
 			if m.IntN(2) == 0 {
 				like = a.parts[m.IntN(len(a.parts))].Source.(*Segment)
@@ -75,6 +76,13 @@ func TestSearchAgreesWithScan(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlicesAndPackedBodiesChangeNoAnswer(t *testing.T) {
+	setFor(t, &sliceSize, func(int) int { return 8 })
+	setFor(t, &packedDocs, 0)
+	t.Run("search", TestSearchAgreesWithScan)
+	t.Run("records", TestSourcesGiveBackTheirRecords)
 }
 
 func TestSourcesGiveBackTheirRecords(t *testing.T) {

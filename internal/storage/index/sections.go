@@ -6,12 +6,13 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
+	"tidewater/internal/summary"
 )
 
-// derived lists the sections that every segment has besides its records and terms. To add one,
+// derived lists the sections that every segment has besides its records, its terms and its description (builder.go). To add one,
 // or to change how one is derived, add its line here or raise its version. New segments then
 // have it, and older ones are Outdated until the store has passed them through Merge.
-var derived = []Section{summarySection, columnsSection}
+var derived = []Section{columnsSection}
 
 // Section describes a part of a segment that can always be derived anew from the segment's records.
 type Section struct {
@@ -36,11 +37,12 @@ type SectionWriter interface {
 	Finish(w io.Writer) error
 }
 
-// Outdated reports whether a section is missing, or was derived by other code than this.
-// Such a segment gives the same answers, but slowly or with less protection from damage.
+// Outdated reports whether the segment's format is before the given one, or a section is missing, or was derived by other
+// code than this. Such a segment gives the same answers, but slowly, in more room or with less protection from damage.
 // Merge writes it anew with every section current.
-func (s *Segment) Outdated() bool {
-	return s.staleTerms || !s.has(spareSection, spareVersion) ||
+func (s *Segment) Outdated(format int) bool {
+	return s.Format() < format || s.staleTerms || !s.has(spareSection, spareVersion) ||
+		!s.has(outlineSection, outlineVersion) && !s.has(summary.SectionName, summary.SectionVersion) ||
 		slices.ContainsFunc(derived, func(d Section) bool { return !s.has(d.Name, d.Version) })
 }
 
@@ -58,6 +60,12 @@ func (s *Segment) Section(name string, version uint64) *io.SectionReader {
 		return nil
 	}
 	return io.NewSectionReader(checkedBody{s}, int64(e.At), int64(e.Len))
+}
+
+func readAll(section *io.SectionReader) ([]byte, error) {
+	content := make([]byte, section.Size())
+	_, err := io.ReadFull(section, content)
+	return content, err
 }
 
 // checkedBody reads a segment's body, within its bounds.

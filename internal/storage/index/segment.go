@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
 	"tidewater/internal/transport/wire"
 )
 
@@ -30,8 +31,10 @@ type Segment struct {
 	searched     atomic.Bool
 	allSieves    atomic.Pointer[[]sieve]
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
-	lent         atomic.Pointer[coder]                 // once a new segment has borrowed the book
-	marks        atomic.Pointer[[]uint64]
+	heldTables   atomic.Pointer[tables]
+	lent         atomic.Pointer[coder] // once a new segment has borrowed the book
+	heldName     atomic.Pointer[summary.Name]
+	bounds       atomic.Pointer[Bounds]
 	memos        memos
 	tallies      tallies
 	groupTallies groupTallies
@@ -96,6 +99,9 @@ func (s *Segment) Verify() (err error) {
 	return nil
 }
 
+// Format is the number of the file's format, or ReleasedVersion for an earlier one.
+func (s *Segment) Format() int { return int(max(s.layout.format, ReleasedVersion)) }
+
 // Size is the length of the file.
 func (s *Segment) Size() int64 { return int64(len(s.mapping.Bytes())) }
 
@@ -134,7 +140,11 @@ func (s *Segment) AppendBody(dst []byte, doc uint32) (_ []byte, err error) {
 func (s *reader) appendBody(dst []byte, doc uint32) []byte {
 	r := s.row(s.shape, doc)
 	s.shape = r.shape
-	return s.book().decode(dst, r.body, s.facts.of(r.id, r.sort, r.shape))
+	f := s.facts.of(r.id, r.sort, r.shape)
+	if d := s.tables().bodies; d != nil {
+		return s.book().unpack(dst, r.body, d, f)
+	}
+	return s.book().decode(dst, r.body, f)
 }
 
 // book returns the phrase book. It is a copy on the heap, since one body uses bytes from all over it.

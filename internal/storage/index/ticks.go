@@ -32,7 +32,9 @@ type ticks struct {
 	leaf  record.Span
 }
 
-func (s *Segment) ticksAt(leaf uint32) uint64 { return s.layout.Ticks.At + uint64(leaf)*tickBytes }
+func (s *Segment) ticksAt(leaf uint32) uint64 {
+	return s.layout.Ticks.At + uint64(leaf)*tickBytes<<bit(s.layout.packed())
+}
 
 func (s *reader) ticks(leaf uint32, sum *envelope) ticks {
 	return ticks{(*[tickBytes]byte)(s.pages.read(&s.pages.ticks, s.ticksAt(leaf), tickBytes)), sum.spans}

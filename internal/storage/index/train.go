@@ -14,11 +14,17 @@ const (
 	sampleBytes = 8 << 20
 	// A book trained for fewer than youngDocs records is not reused for a segment of retrainGrowth times as many.
 	youngDocs, retrainGrowth = sampleDocs / 2, 4
+	// A book for fewer than leastPackedDocs records leaves bodies as bytes. Symbols are slower to read, above all in a small
+	// archive, whose decoder is seldom in the CPU's cache.
+	leastPackedDocs = 1 << 17
 	// trialDocs is how many records show how well a book suits a segment.
 	trialDocs = 31
 	// At most passageDocs bodies become passages, and at most about one in passageShare of a segment's.
 	passageDocs, passageShare = 64, 128
 )
+
+// packedDocs is leastPackedDocs. With 0, which tests set, all bodies are packed.
+var packedDocs = leastPackedDocs
 
 // bookInfo describes a phrase book.
 type bookInfo struct {
@@ -55,16 +61,17 @@ func (c *coder) cost(b bodies) uint32 {
 	var coded []byte
 	plain := 1
 	for body, f := range b.sample(trialDocs) {
-		coded, plain = c.encode(coded, body, f), plain+len(body)
+		coded, plain = c.encode(c.ids.append(coded, f.id), body, f), plain+len(body)
 	}
 	return uint32(len(coded) * 1024 / plain)
 }
 
 // lend returns the coder of s if its book suits b, and otherwise nil. A damaged book also gives nil and no error, since
 // damage to an old segment must not stop new writes.
-func (s *Segment) lend(b bodies) *coder {
+func (s *Segment) lend(b bodies, packed bool) *coder {
 	info := s.layout.BookInfo
-	if info.Docs < youngDocs && b.docs >= retrainGrowth*int(info.Docs) {
+	if info.Docs < youngDocs && b.docs >= retrainGrowth*int(info.Docs) ||
+		packed != s.layout.packed() || packed && int(info.Docs) < packedDocs && b.docs >= packedDocs {
 		return nil
 	}
 	if c := s.coder(); c != nil && c.cost(b) <= info.Cost*3/2 {
@@ -83,8 +90,30 @@ func (s *Segment) coder() *coder {
 	return s.lent.Load()
 }
 
-// train makes a book for b, with passages only if they save a fifth: they make coding slower.
-func train(b bodies) (*coder, bookInfo) {
+// train makes a book for b.
+func train(b bodies, packed bool) (*coder, bookInfo) {
+	c, info := trainPhrases(b)
+	if !packed {
+		return c, info
+	}
+	with := func(packs bool) (*coder, bookInfo) {
+		book, info := c.withTables(b, int(info.Passages), packs), info
+		next := newCoder(book, info)
+		info.Hash, info.Cost = xxh3.Hash(book), next.cost(b)
+		return next, info
+	}
+	// Symbols are slower to read than bytes, so they must save a quarter.
+	plain, plainInfo := with(false)
+	if b.docs >= packedDocs {
+		if c, info := with(true); info.Cost < plainInfo.Cost*3/4 || packedDocs == 0 {
+			return c, info
+		}
+	}
+	return plain, plainInfo
+}
+
+// trainPhrases makes a book that is not packed, with passages only if they save a fifth: they make coding slower.
+func trainPhrases(b bodies) (*coder, bookInfo) {
 	c, info := trainWith(b, nil)
 	var text []byte
 	for body := range b.sample(min(passageDocs, b.docs/passageShare+1)) {
@@ -118,6 +147,26 @@ func trainWith(b bodies, passages []byte) (*coder, bookInfo) {
 	c := newCoder(book, info)
 	info.Cost = c.cost(b)
 	return c, info
+}
+
+// withTables returns the coder's book, which ends with that many bytes of passages, as a packed one that suits b.
+func (c *coder) withTables(b bodies, passages int, packs bool) book {
+	counts, at := new(frequencies), len(c.book)-passages
+	var scratch []byte
+	packed := appendIDSpelling(slices.Clone(c.book[:at]), func(yield func([]byte) bool) {
+		for body, f := range b.sample(sampleDocs / 2) {
+			if packs {
+				scratch = c.pack(scratch[:0], body, f, counts)
+			}
+			yield(slices.Clone(f.id))
+		}
+	})
+	packed[0] = byte(bit(packs)*packedBodies | packedIDs)
+	le.PutUint32(packed[4:], uint32(at))
+	if packs {
+		packed = counts.appendCodes(packed)
+	}
+	return append(packed, c.book[at:]...)
 }
 
 // commonest returns the phrases that recur, so ordered that those in most use

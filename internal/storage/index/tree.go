@@ -2,6 +2,7 @@ package index
 
 import (
 	"math"
+	"slices"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
@@ -104,10 +105,14 @@ func levelsOver(docs uint32) (l levels) {
 }
 
 // writeTree writes all levels of the tree. level holds the envelopes of the leaves, and is overwritten.
-func writeTree(out *pageWriter, level []envelope, leaders [][]leaders) extent {
+// It also returns the lowest level that has no more envelopes than a node has children.
+func writeTree(out *pageWriter, level []envelope, leaders [][]leaders) (_ extent, top []envelope) {
 	out.align()
 	start := out.offset()
 	for ; len(level) > 0; leaders = leaders[1:] {
+		if top == nil && len(level) <= 1<<fanBits {
+			top = slices.Clone(level)
+		}
 		above := level[:0]
 		for i, s := range level {
 			s.leaders = leaders[0][i]
@@ -121,7 +126,7 @@ func writeTree(out *pageWriter, level []envelope, leaders [][]leaders) extent {
 		}
 		level = above
 	}
-	return extent{start, out.offset() - start}
+	return extent{start, out.offset() - start}, top
 }
 
 func (s *Segment) envelopeAt(level int, i uint32) uint64 {
@@ -130,13 +135,16 @@ func (s *Segment) envelopeAt(level int, i uint32) uint64 {
 
 // envelope reads the i'th envelope of a level.
 func (s *reader) envelope(level int, i uint32, into *envelope) {
-	b := (*[envelopeBytes]byte)(s.pages.read(&s.pages.tree[level], s.envelopeAt(level, i), envelopeBytes))
+	into.read((*[envelopeBytes]byte)(s.pages.read(&s.pages.tree[level], s.envelopeAt(level, i), envelopeBytes)))
+}
+
+func (s *envelope) read(b *[envelopeBytes]byte) {
 	edge := func(at int) float64 { return float64(math.Float32frombits(le.Uint32(b[at:]))) }
 	time := func(at int) record.Time { return record.Time(le.Uint64(b[at:])) }
-	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}
-	into.sorts = record.Span{Start: time(16), End: time(24)}
-	into.spans = record.Span{Start: time(32), End: time(40)}
-	into.traits, into.leaders = b[48], leaders{
+	s.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}
+	s.sorts = record.Span{Start: time(16), End: time(24)}
+	s.spans = record.Span{Start: time(32), End: time(40)}
+	s.traits, s.leaders = b[48], leaders{
 		docs: [...]uint32{le.Uint32(b[52:]), le.Uint32(b[56:])},
 		hint: idHint{b[49], b[50], b[51], b[60], b[61], b[62], b[63]},
 	}

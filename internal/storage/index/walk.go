@@ -37,7 +37,7 @@ func (seg *reader) search(s *searcher) {
 // enter starts on a segment, and reports whether its terms and ids allow any match.
 func (s *searcher) enter(seg *reader) bool {
 	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
-	s.memo, s.sought, s.near = nil, false, 0
+	s.memo, s.sought, s.near, s.inside = nil, false, 0, Bitmap{}
 	if l := &seg.layout; !seg.searched.Load() && !seg.searched.Swap(true) {
 		seg.favour(extent{l.Tree.At, l.Tree.Len + l.Ticks.Len})
 	}
@@ -47,6 +47,7 @@ func (s *searcher) enter(seg *reader) bool {
 // walkAll searches the bound segment.
 func (s *searcher) walkAll(d doubts) {
 	seg := s.segment
+	d = s.recallInside(d)
 	s.spacing = seg.layout.Docs / max(s.plan.root.most, 1)
 	if s.order == query.Relevance {
 		s.bindScorers(seg)
@@ -63,7 +64,7 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 	// wanted.
 	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
 	shift := max(level, 0) * fanBits
-	sparse := level > 0 && uint64(s.spacing)*sparseDocs >= leafDocs<<shift
+	sparse := level > 0 && s.inside.bitmap == nil && uint64(s.spacing)*sparseDocs >= leafDocs<<shift
 	if level < 0 || above == 0 || (byPostings || sparse) && above&doubtArea == 0 {
 		return s.walkLeaves(leaf, end, above)
 	}
@@ -106,6 +107,11 @@ func (s *searcher) warmNode(level int, i uint32, byPostings bool, d doubts) {
 
 // walkNode is walk for one of the children.
 func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
+	if s.inside.bitmap != nil {
+		if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
+			return end
+		}
+	}
 	var sum envelope
 	shift := level * fanBits
 	s.segment.envelope(level, leaf>>shift, &sum)
@@ -130,18 +136,31 @@ func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
 func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 	root := s.plan.root
 	if d == 0 && root.op == opTerm && !s.groups.active() {
-		s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
+		if s.inside.bitmap != nil {
+			s.countInside(&root.cursor, leaf, end)
+		} else {
+			s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
+		}
 		s.poll.spend(int(end - leaf))
 		return end
 	}
 	for ; leaf < end; leaf++ {
+		if s.inside.bitmap != nil {
+			if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
+				return end
+			}
+		}
 		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
 			break
 		}
 		if s.segment.pages.disk != nil && d&doubtArea == 0 {
 			root.seekAhead(end << leafBits)
 		}
-		mask, d := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil), d
+		mask, d := docsOfLeaf(s.segment.layout.Docs, leaf), d
+		if s.inside.bitmap != nil {
+			mask = s.inside.mask(leaf)
+		}
+		mask = root.mask(leaf, mask, nil)
 		if mask != 0 && d&doubtArea != 0 {
 			mask, d = s.recall(leaf, mask, d)
 		}

@@ -89,6 +89,7 @@ type windows struct {
 	table, terms, values        window
 	brief                       window // for bytes that are used up before the next read
 	page                        [pageBytes]byte
+	id                          []byte // of the last row, if it had to be spelt out
 	// shared has the long runs of bytes that cursors are at, by their address and length.
 	shared map[[2]uint64]weak.Pointer[window]
 }

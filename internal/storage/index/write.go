@@ -19,6 +19,26 @@ import (
 // doc of each. Like, if not nil, should be the archive's largest segment: sharing
 // its phrase book lets later merges copy bodies without recoding them.
 func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32, err error) {
+	return write(w, records, func(int32) uint64 { return 0 }, like)
+}
+
+// Write writes the live docs as a segment, which knows their sequences, and returns what became of each doc, as Merge does.
+func (v *View) Write(w io.Writer, deleted Bitmap, like *Segment) (moved []uint32, err error) {
+	var records []*record.Record
+	var from []int
+	for doc, r := range v.records {
+		if moved = append(moved, Dropped); !deleted.Has(uint32(doc)) {
+			records, from = append(records, r), append(from, doc)
+		}
+	}
+	docs, err := write(w, records, func(i int32) uint64 { return v.docs[from[i]].seq }, like)
+	for i, doc := range docs {
+		moved[from[i]] = doc
+	}
+	return moved, err
+}
+
+func write(w io.Writer, records []*record.Record, sequenceOf func(i int32) uint64, like *Segment) (docs []uint32, err error) {
 	defer guard(&err, trapFaults())
 	all := bodiesOfRecords(records)
 	b, err := newBuilder(w, all, like)
@@ -50,7 +70,8 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 		warmAhead(records, order[doc+1:], func(r *record.Record) string { return wire.Lent(r.JSON) })
 		r := records[i]
 		body, f := all.at(int(i))
-		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f)})
+		b.outline.addRecord(uint32(doc), r)
+		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f), sequenceOf(i)})
 	}
 	b.startTerms()
 	terms.write(&b.terms)
@@ -92,12 +113,11 @@ func bodiesOfRecords(records []*record.Record) bodies {
 
 // byPlace returns the indexes of records in the order of a segment.
 func byPlace(records []*record.Record) []int32 {
-	places, order := make([]place, len(records)), make([]int32, len(records))
+	places := make([]Place, len(records))
 	for i, r := range records {
-		places[i], order[i] = placeOf(r.Shape, r.Sort), int32(i)
+		places[i] = PlaceOf(r.Shape, r.Sort)
 	}
-	radix.Sort(order, func(i int32) uint64 { return places[i].cell }, func(i, j int32) int { return places[i].compare(places[j]) })
-	return order
+	return Arrange(places)
 }
 
 // inverter builds postings: it takes each doc's terms in turn, and then writes each term's docs.
@@ -123,6 +143,7 @@ func newInverter(records []*record.Record) *inverter {
 // add takes the next doc and returns its length in words.
 func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
 	v.keys = appendTermKeys(v.keys[:0], r)
+	v.terms.warm(v.keys)
 	note := func(term Key, position uint32) {
 		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(term), doc, position})
 	}
@@ -182,7 +203,7 @@ func (v *inverter) write(b *dictionary) {
 			}
 			if i+1 == len(run) || run[i+1].doc != o.doc {
 				coded, positions = appendPositions(coded[:0], positions), positions[:0]
-				b.lists.add(o.doc, coded)
+				b.addPosting(o.doc, coded)
 			}
 		}
 		b.endTerm(term)

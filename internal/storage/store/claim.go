@@ -22,7 +22,7 @@ func (s *Store) claimLocked(parts []int) *claim {
 	c := &claim{basis: snap.basis()}
 	for _, part := range parts {
 		seg := snap.origins[part].segment
-		seg.merging, c.inputs, c.segments = true, append(c.inputs, snap.parts[part]), append(c.segments, seg)
+		seg.merging, c.inputs, c.segments = true, append(c.inputs, snap.written(part)), append(c.segments, seg)
 	}
 	c.eachHeld((*segment).retain)
 	return c

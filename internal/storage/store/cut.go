@@ -12,7 +12,10 @@ import (
 // number that do not (index.Cut). Its outputs are cut again when there are enough of their like, so a search looks in
 // about log(segments) of them for each era. Only speed depends on cuts, so they come after all other work.
 
-// cutting is a cut that has begun. Each call of Maintain may write one piece of it. It is guarded by the store's turn.
+// cutSteps is the most steps that write the pieces of one cut. Each reads all postings of the inputs, and may have a core of its own.
+const cutSteps = 8
+
+// cutting is a cut that has begun. Each call of Maintain may write some of its pieces. It is guarded by the store's turn.
 type cutting struct {
 	*claim
 	plan *index.Cut // nil until it has been made
@@ -34,19 +37,18 @@ func (s *Store) cut() (bool, error) {
 		s.unlock()
 		return false, nil
 	}
-	piece := c.next
-	c.next, c.running = c.next+1, c.running+1
+	first := c.next
+	written := make([]*segment, min((len(c.pieces)+cutSteps-1)/cutSteps, len(c.pieces)-first))
+	c.next, c.running = first+len(written), c.running+1
 	stop, done := s.beginLongLocked()
 	s.unlock()
 
 	defer done()
-	var seg *segment
-	var err error
-	if !c.plan.Empty(piece) {
-		seg, err = s.writeSegment(c.basis, func(w io.Writer, like *index.Segment) error { return c.plan.Write(w, piece, like, stop) })
-	}
+	err := s.writeSegments(c.basis, written, func(outputs []io.Writer, like *index.Segment) error {
+		return c.plan.Deal(first, outputs, like, stop)
+	})
 	s.lock()
-	c.pieces[piece] = seg
+	copy(c.pieces[first:], written)
 	s.unlock()
 	return s.endStep(c, err)
 }
@@ -86,7 +88,7 @@ func (s *Store) abandonCut() {
 
 // beginCut plans a cut if one is due, and reports whether it did.
 func (s *Store) beginCut() (bool, error) {
-	chosen := s.pickCut()
+	chosen, regions := s.pickCut()
 	if len(chosen) == 0 {
 		return false, nil
 	}
@@ -101,13 +103,24 @@ func (s *Store) beginCut() (bool, error) {
 		s.unlock()
 		return false, nil
 	}
-	c := &cutting{claim: s.claimLocked(parts), pieces: make([]*segment, len(parts)), running: 1}
+	c := &cutting{claim: s.claimLocked(parts), running: 1}
 	s.cutting = c
 	s.unlock()
 
-	plan, err := index.NewCut(c.inputs)
+	plan, err := index.NewCut(c.inputs, regions, s.limits.pieceDocs(c.inputs), s.closed.Load)
 	s.lock()
-	c.plan = plan
+	if err == nil {
+		c.plan, c.pieces = plan, make([]*segment, plan.Pieces())
+	}
 	s.unlock()
 	return s.endStep(c, err)
+}
+
+// pieceDocs returns the most records in a piece of a cut: those of a full segment, or fewer if they are large.
+func (l limits) pieceDocs(inputs []index.Part) int {
+	var records, size int
+	for _, part := range inputs {
+		records, size = records+live(part), size+l.size(part)
+	}
+	return max(l.segment*records/max(size, 1), 1)
 }

@@ -27,10 +27,15 @@ func overlapping(t *testing.T, r *rand.Rand, segments int) (*vfs.Mem, *Store, *m
 // depth returns how many segments cover the middle of the average one.
 func depth(s *Store) float64 {
 	segments, covers := s.current.Load().shelf.segments, 0
+	regions := s.regions(s.current.Load())
+	keys := func(seg *segment) []uint64 {
+		b, _ := seg.Bounds()
+		return regions.Keys(b)
+	}
 	for _, a := range segments {
-		middle := a.Marks()[len(a.Marks())/2]
+		middle := keys(a)[len(keys(a))/2]
 		for _, b := range segments {
-			if marks := b.Marks(); marks[0] <= middle && middle <= marks[len(marks)-1] {
+			if marks := keys(b); marks[0] <= middle && middle <= marks[len(marks)-1] {
 				covers++
 			}
 		}

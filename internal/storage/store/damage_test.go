@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary"
 )
 
 // withLargeSegment returns a store whose one segment has many pages, and that file's name.
@@ -75,8 +74,7 @@ func TestMergesGoRoundADamagedSegment(t *testing.T) {
 	for _, maintained := range []bool{true, false} {
 		r := rand.New(rand.NewPCG(1, 0))
 		disk, s, name := withLargeSegment(t, r)
-		summaryBytes := s.current.Load().origins[0].segment.Section(summary.SectionName, summary.SectionVersion).Size()
-		ruinPage(t, disk, name, uint64(s.Stats().SegmentBytes-summaryBytes)/3) // among the records
+		ruinPage(t, disk, name, uint64(s.Stats().SegmentBytes)/3) // among the records
 		var reports []error
 		maintain := func() {
 			for more := true; more; {

@@ -86,7 +86,7 @@ func (s *Store) coverLocked(entries []*decoded) {
 		switch {
 		case s.widen == nil:
 		case e.seg != nil:
-			e.covered = s.widen(nil, new(e.seg.Summary(index.Bitmap{})))
+			e.covered = s.widen(nil, new(index.Part{Source: e.seg.Segment, Written: e.Seq}.Summary()))
 		case e.adds():
 			records := make([]*record.Record, 0, len(e.changes))
 			for _, c := range e.changes {

@@ -3,13 +3,15 @@ package store
 import (
 	"cmp"
 	"slices"
+
+	"tidewater/internal/storage/index"
 )
 
 const (
 	// cutSegments is the most segments in one cut. The disk holds them twice until it ends.
 	cutSegments = 6
 	// cutDepth is how many times over they must cover their stretch of the order, on average.
-	cutDepth = 2
+	cutDepth = 2.5
 )
 
 // cover is the part of the order of all docs that a segment covers, counted in marks of all full segments.
@@ -25,7 +27,7 @@ type cutState struct {
 }
 
 // pickCut returns the segments that a cut would do most for, if any are worth it and the disk has room.
-func (s *Store) pickCut() []*segment {
+func (s *Store) pickCut() ([]*segment, *index.Regions) {
 	snap := s.Snapshot()
 	defer snap.Release()
 	var full []cover
@@ -35,30 +37,49 @@ func (s *Store) pickCut() []*segment {
 			full, files = append(full, cover{segment: seg}), files+seg.file
 		}
 	}
-	if len(full) <= cutDepth {
-		return nil
+	if float64(len(full)) <= cutDepth {
+		return nil, nil
 	}
 	room := s.cfg.FS.Room() / 3 * 2
 	state := &cutState{files, min(room/snap.shelf.largest, cutSegments)}
 	if last := s.uncut.Load(); last != nil && *last == *state {
-		return nil
+		return nil, nil
 	}
-	var marks []uint64
-	full = slices.DeleteFunc(full, func(f cover) bool { return len(f.Marks()) == 0 })
-	for _, f := range full {
-		marks = append(marks, f.Marks()...)
-	}
-	slices.Sort(marks)
-	for i := range full {
-		own := full[i].Marks()
-		full[i].from, _ = slices.BinarySearch(marks, own[0])
-		full[i].to, _ = slices.BinarySearch(marks, own[len(own)-1])
-	}
+	regions := s.regions(snap)
+	full = measureCovers(full, regions)
 	chosen := deepest(full, room)
 	if len(chosen) == 0 {
 		s.uncut.Store(state)
 	}
-	return chosen
+	return chosen, regions
+}
+
+// regions divides the map by where the archive's records are. A segment whose bounds cannot be read has no say.
+func (s *Store) regions(snap *Snapshot) *index.Regions {
+	var all []*index.Bounds
+	for _, seg := range snap.shelf.segments {
+		if b, err := seg.Bounds(); err == nil {
+			all = append(all, b)
+		}
+	}
+	return index.RegionsOf(all, s.limits.segment)
+}
+
+// measureCovers sets the ends of each cover, and leaves out those whose bounds cannot be read.
+func measureCovers(all []cover, regions *index.Regions) (known []cover) {
+	var each [][]uint64
+	for _, c := range all {
+		if b, err := c.Bounds(); err == nil {
+			known, each = append(known, c), append(each, regions.Keys(b))
+		}
+	}
+	keys := slices.Concat(each...)
+	slices.Sort(keys)
+	for i, own := range each {
+		known[i].from, _ = slices.BinarySearch(keys, own[0])
+		known[i].to, _ = slices.BinarySearch(keys, own[len(own)-1])
+	}
+	return known
 }
 
 // deepest returns the group of segments that overlap most deeply, if they pass cutDepth and take at most room

@@ -2,13 +2,12 @@ package store
 
 import (
 	"errors"
-	"io"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
 )
 
-// A segment is outdated if it lacks a section that this version derives from the records, or
+// A segment is outdated if its format is an earlier one, or it lacks a section that this version derives from the records, or
 // has one that another version derived. It answers rightly all the same, but slowly. Any merge
 // brings its inputs up to date, so a rebuild is a merge of one segment: it survives a crash,
 // and reaches mirrors and backups, as every merge does.
@@ -21,29 +20,36 @@ func (s *Store) rebuild() (bool, error) {
 	// An attempt that cannot fit would fill the disk, and fail the writes beside it.
 	free := s.cfg.FS.Room()
 	return s.mergeOne(func(snap *Snapshot, part int) bool {
-		return outdated(snap.parts[part]) && snap.origins[part].segment.Size()/2*3 <= free
+		return s.outdated(snap.parts[part]) && snap.origins[part].segment.Size()/2*3 <= free
 	})
 }
 
 // Outdated returns how many live records are in segments that wait for their rebuild.
 func (s *Store) Outdated() (records int64) {
 	for _, part := range s.current.Load().parts {
-		if outdated(part) {
+		if s.outdated(part) {
 			records += int64(live(part))
 		}
 	}
 	return records
 }
 
-func outdated(part index.Part) bool {
+func (s *Store) outdated(part index.Part) bool {
 	seg, ok := part.Source.(*index.Segment)
-	return ok && seg.Outdated()
+	return ok && seg.Outdated(s.segmentFormat())
 }
 
-// spiller is the index.Spiller of a new segment. Its scratch files lose their names as soon as
+// segmentFormat returns the format of new segments.
+func (s *Store) segmentFormat() int {
+	if s.cfg.Mirrored {
+		return index.ReleasedVersion
+	}
+	return index.Version
+}
+
+// spiller has the index.Output.Spill of a new segment. Its scratch files lose their names as soon as
 // they are mapped. They are numbered, so the next Open removes any that a crash leaves.
 type spiller struct {
-	io.Writer
 	store  *Store
 	mapped []vfs.Mapping
 }

@@ -102,9 +102,9 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 		draft = fileName(file, shippedSuffix)
 	}
 	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
-		out := spiller{Writer: w, store: s}
-		defer out.close()
-		return fill(&out, like)
+		scratch := spiller{store: s}
+		defer scratch.close()
+		return fill(&index.Output{Writer: w, Format: s.segmentFormat(), Spill: scratch.Spill}, like)
 	})
 	s.full.Store(vfs.NoRoom(err))
 	var seg *segment
@@ -118,6 +118,20 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	seg.era = b.era
 	s.watch(seg)
 	return seg, nil
+}
+
+// writeSegments is writeSegment for as many as into has room for, which are filled together. The caller releases those
+// that are not nil, and after an error removes them too.
+func (s *Store) writeSegments(b basis, into []*segment, fill func(outputs []io.Writer, like *index.Segment) error) error {
+	var next func(outputs []io.Writer, like *index.Segment) error
+	next = func(outputs []io.Writer, like *index.Segment) (err error) {
+		if len(outputs) == len(into) {
+			return fill(outputs, like)
+		}
+		into[len(outputs)], err = s.writeSegment(b, func(w io.Writer, like *index.Segment) error { return next(append(outputs, w), like) })
+		return err
+	}
+	return next(nil, nil)
 }
 
 // writeSynced makes a durable file, which has the name draft until it is whole.

@@ -11,8 +11,8 @@ func (snap *Snapshot) Summaries() []summary.Source {
 		return []summary.Source{{Load: func() (*summary.Summary, error) { return nil, snap.err }}}
 	}
 	sources := make([]summary.Source, len(snap.parts))
-	for i, part := range snap.parts {
-		sources[i] = part.Source.Summary(part.Deleted)
+	for i := range snap.parts {
+		sources[i] = snap.written(i).Summary()
 	}
 	return sources
 }
@@ -33,3 +33,12 @@ func (snap *Snapshot) Rewritten() uint64 { return snap.rewritten }
 
 // Purges counts the purges that have ended since the store was opened.
 func (snap *Snapshot) Purges() int { return snap.purges }
+
+// written returns a part with the sequence that none of its docs is later than.
+func (snap *Snapshot) written(part int) index.Part {
+	p := snap.parts[part]
+	if p.Written = snap.seq; snap.origins[part].segment != nil {
+		p.Written = snap.origins[part].newest
+	}
+	return p
+}

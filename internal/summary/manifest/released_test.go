@@ -27,5 +27,5 @@ func releasedSegment(t *testing.T, release string) (records []*record.Record, _ 
 	if err := segment.Records(none, func(_ uint32, r *record.Record) { records = append(records, r) }); err != nil {
 		t.Fatal(err)
 	}
-	return records, segment.Summary(none)
+	return records, index.Part{Source: segment, Deleted: none}.Summary()
 }

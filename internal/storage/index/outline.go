@@ -1,0 +1,168 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/transport/wire"
+)
+
+// The section "outline" has the half of a segment's summary that a start needs, for each audience that has docs. The
+// other half is derived from the postings (keys.go).
+//
+//	| clock uvarint | (audience u8, length uvarint, stored summary with no keys) ... |
+const outlineSection, outlineVersion = "outline", summary.SectionVersion
+
+// Outlines is the outline of each audience's docs, or nil where it has none.
+type Outlines struct {
+	// Clock is the time by which embargoes were judged.
+	Clock record.Time
+	Of    [property.Audiences]*summary.Summary
+}
+
+// All returns a summary with no keys that covers every audience.
+func (o *Outlines) All() *summary.Summary {
+	return summary.Union(slices.DeleteFunc(slices.Clone(o.Of[:]), func(s *summary.Summary) bool { return s == nil })...).Keyless()
+}
+
+// ReadOutlines reads the result of Segment.Outlines.
+func ReadOutlines(section []byte) (*Outlines, error) {
+	r := wire.NewReader(section)
+	o := &Outlines{Clock: record.Time(r.Uvarint())}
+	for r.Len() > 0 {
+		audience, stored := r.Int(int(property.Own)), r.Bytes()
+		err := r.Err()
+		if err == nil {
+			o.Of[audience], err = summary.ReadOutline(io.NewSectionReader(bytes.NewReader(stored), 0, int64(len(stored))))
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return o, r.Err()
+}
+
+// Outlines returns a copy of the section. Only an Outdated segment lacks it, which is an error.
+func (s *Segment) Outlines() ([]byte, error) {
+	stored := s.Section(outlineSection, outlineVersion)
+	if stored == nil {
+		return nil, errors.New("the segment has no outlines until it is rebuilt")
+	}
+	return readAll(stored)
+}
+
+func (s *Segment) readOutlines() (*Outlines, error) {
+	section, err := s.Outlines()
+	if err != nil {
+		return nil, err
+	}
+	o, err := ReadOutlines(section)
+	return o, ours(err)
+}
+
+// outlineWriter makes the sections "outline" and "audience". It needs the record of each restricted doc. The others are
+// outlined by their rows and tags, and by a census of their properties, which a merge may take from its inputs.
+type outlineWriter struct {
+	Outlines
+	open       summary.Outliner // of the docs that are not restricted
+	restricted docSet
+	runs       restrictions
+
+	// The records that wait to be outlined, or only for a census, and their bytes.
+	waiting   [property.Audiences][]*record.Record
+	uncounted []*record.Record
+	bytes     int
+}
+
+// addRecord comes before the addRow of that doc.
+func (w *outlineWriter) addRecord(doc uint32, r *record.Record) {
+	if !r.HasExtras {
+		return
+	}
+	if access := property.AccessOf(r); access == (property.Access{}) {
+		w.uncounted = append(w.uncounted, r)
+	} else {
+		w.restricted.add(doc)
+		w.runs[access] = append(w.runs[access], doc)
+		w.waiting[access.At(w.Clock)] = append(w.waiting[access.At(w.Clock)], r)
+	}
+	if w.bytes += len(r.JSON); w.bytes > writeBytes {
+		w.takeWaiting()
+	}
+}
+
+func (w *outlineWriter) addRow(doc uint32, r *row) {
+	if !w.restricted.has(doc) {
+		w.open.AddRow(&record.Record{Shape: r.shape, Sort: r.sort, Span: r.span})
+	}
+}
+
+func (w *outlineWriter) takeWaiting() {
+	w.open.AddCensus(property.CensusOf(w.uncounted))
+	for audience, records := range w.waiting {
+		if len(records) > 0 {
+			w.cover(property.Audience(audience), summary.OutlineOf(records))
+		}
+		w.waiting[audience] = nil
+	}
+	w.uncounted, w.bytes = nil, 0
+}
+
+func (w *outlineWriter) cover(audience property.Audience, more *summary.Summary) {
+	if before := w.Of[audience]; before != nil {
+		more = summary.Union(before, more)
+	}
+	w.Of[audience] = more
+}
+
+// finish returns the section "outline".
+func (w *outlineWriter) finish() ([]byte, error) {
+	w.takeWaiting()
+	w.cover(property.Public, w.open.Outline())
+	section := binary.AppendUvarint(nil, uint64(w.Clock))
+	for audience, outline := range w.Of {
+		if outline == nil {
+			continue
+		}
+		var stored bytes.Buffer
+		if err := outline.Keyless().Write(&stored); err != nil {
+			return nil, ours(err)
+		}
+		section = wire.AppendBytes(append(section, byte(audience)), stored.Bytes())
+	}
+	return section, nil
+}
+
+// censusServes reports whether a merge may take on the census of an input that has lost some docs. A census never
+// narrows, so otherwise it is taken anew. Tests replace it.
+var censusServes = summary.Reusable
+
+// reuseOutline reads what spares a merge the records of an input: which docs are restricted, and the census of the
+// public ones.
+func (in *input) reuseOutline(deleted int) error {
+	switch {
+	case in.lacksExtras():
+		in.outlined = true
+		return nil
+	case !in.has(outlineSection, outlineVersion) || !in.has(audienceSection, audienceVersion) || !censusServes(in.Len(), deleted):
+		return nil
+	}
+	outlines, err := in.readOutlines()
+	if err != nil {
+		return err
+	}
+	restricted, err := in.Restrictions()
+	for _, r := range restricted {
+		for _, doc := range r.Docs {
+			in.restricted.add(doc)
+		}
+	}
+	in.outlined, in.census = true, outlines.Of[property.Public].Properties
+	return err
+}

@@ -1,0 +1,32 @@
+package index
+
+import (
+	"cmp"
+	"io"
+
+	"tidewater/internal/model/record"
+)
+
+// Output is where a new segment goes, with what it takes from its store. Write, Merge, Mend and Cut.Deal take an
+// *Output as their writer. Any other writer stands for an Output that has nothing else set.
+type Output struct {
+	io.Writer
+	// Format is Version or ReleasedVersion. Zero means Version.
+	Format int
+	// Horizon is the sequence up to which a merge need not remember when each doc was written (written.go).
+	Horizon uint64
+	// Clock is the time by which the outlines judge embargoes (audience.go).
+	Clock record.Time
+	// Spill, if not nil, returns a copy of data that is outside the heap, and valid until the merge returns.
+	// Without it, deriving terms anew takes as much memory as the terms take disk.
+	Spill func(data []byte) ([]byte, error)
+}
+
+func outputOf(w io.Writer) Output {
+	out := Output{Writer: w}
+	if given, ok := w.(*Output); ok {
+		out = *given
+	}
+	out.Format = cmp.Or(out.Format, Version)
+	return out
+}
