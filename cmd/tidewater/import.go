@@ -39,16 +39,19 @@ Rows that cannot be read are listed with their line and cause, the rest are
 loaded, and the exit code is 1. It is 3 if the file says that it is only one
 page of more.`,
 		Example: `  tidewater import --dry-run log.csv
-  tidewater import --token-file harbor/write.token --title vessel --text notes,berth log.csv`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if o.loads() {
-				if err := o.nameSource(args[0], o.Sheet, cmd.Flags().Changed("source")); err != nil {
-					return err
-				}
-				defer o.load.Begin(o.node.Node.URL)()
+  tidewater import --token-file harbor/write.token --title vessel --text notes,berth log.csv
+  tidewater import --token-file harbor/write.token --bulk soundings-*.csv.gz`,
+		Args: func(cmd *cobra.Command, args []string) error {
+			if o.load.Bulk && len(args) > 0 {
+				return nil
 			}
-			return runImport(cmd.Context(), &o, args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
+			return cobra.ExactArgs(1)(cmd, args)
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 1 {
+				return o.importEach(cmd, args)
+			}
+			return o.importFile(cmd, args[0])
 		},
 	}
 	f := cmd.Flags()
@@ -85,6 +88,18 @@ page of more.`,
 	cmd.MarkFlagsMutuallyExclusive("print", "sync")
 	cmd.MarkFlagsOneRequired("token", "token-file", "dry-run", "print")
 	return cmd
+}
+
+// importFile works on a copy of the options, since each file has its own source.
+func (o *importOptions) importFile(cmd *cobra.Command, path string) error {
+	own := *o
+	if own.loads() {
+		if err := own.nameSource(path, own.Sheet, cmd.Flags().Changed("source")); err != nil {
+			return err
+		}
+		defer own.load.Begin(own.node.Node.URL)()
+	}
+	return runImport(cmd.Context(), &own, path, cmd.OutOrStdout(), cmd.ErrOrStderr())
 }
 
 // loads reports whether the import needs a node.
@@ -128,6 +143,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 		Writers:  1,
 		Reject:   func(bad importer.BadRow) { warn(bad.String()) },
 		Progress: func(bytes int64) { _ = bar.Set64(bytes) },
+	}
+	if o.load.Bulk && !isTerminal(errOut) {
+		output.Progress = logProgress(errOut, im.Size())
 	}
 	if o.loads() {
 		r, err := o.run(ctx, im, output, report, warn)

@@ -63,6 +63,7 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it deletes (default ~/.local/state/tidewater, for 30 days)")
 	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it deletes")
 	cmd.MarkFlagsMutuallyExclusive("backup-dir", "no-backup")
+	f.BoolVar(&o.load.Bulk, "bulk", false, "load one or more very large files at full speed, which slows the node's searches meanwhile")
 	f.BoolVar(&o.load.DryRun, "dry-run", false, "change nothing; check every row and, with a token, say what would change")
 }
 

@@ -21,7 +21,8 @@ type batch struct {
 
 // collector gathers converted rows into batches. It gives no two records one id, so batches may be written in any order.
 type collector struct {
-	out Output
+	out        Output
+	batchBytes int
 	// prefix begins every id.
 	prefix string
 	// mark, if not nil, is a further property and the two braces that end a record.
@@ -41,21 +42,21 @@ type collector struct {
 }
 
 func (im *Import) newCollector(out Output) *collector {
-	return &collector{out: out, prefix: im.options.IDPrefix}
+	return &collector{out: out, batchBytes: batchBytes, prefix: im.options.IDPrefix}
 }
 
 func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- *batch) error {
 	b := new(batch)
 	for chunk := range chunks {
-		if len(b.lines) >= batchBytes {
-			next := &batch{lines: make([]byte, 0, batchBytes+batchBytes/4), rows: make([]BadRow, 0, len(b.rows))}
-			if err := send(ctx, batches, b); err != nil {
-				return err
-			}
-			b = next
-		}
 		<-chunk.converted
 		for i := range chunk.rows {
+			if len(b.lines) > 0 && len(b.lines)+len(chunk.features[i].rest) > c.batchBytes {
+				next := &batch{lines: make([]byte, 0, c.batchBytes+chunkBytes), rows: make([]BadRow, 0, len(b.rows))}
+				if err := send(ctx, batches, b); err != nil {
+					return err
+				}
+				b = next
+			}
 			if err := c.take(b, &chunk.rows[i], &chunk.features[i]); err != nil {
 				return err
 			}

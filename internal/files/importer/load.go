@@ -19,6 +19,10 @@ import (
 // uploaders lets a node parse one batch while it saves another.
 const uploaders = 3
 
+// A bulk load sends the largest batches that a node with the least memory takes, and as many at once as one with the
+// default does. Each is then a run of the store's sorted build.
+const bulkBatchBytes, bulkUploaders = 11 << 20, 6
+
 // Load says how a file's records enter an archive.
 type Load struct {
 	// Source is the name that each record remembers.
@@ -34,6 +38,8 @@ type Load struct {
 	// Sync first saves those records in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
 	BackupDir string
 	NoBackup  bool
+	// Bulk takes more of the node's cores and memory, to load a very large file sooner.
+	Bulk bool
 	// DryRun changes nothing, and reports what would change.
 	DryRun bool
 
@@ -149,6 +155,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	}
 	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
 	defer c.ids.close()
+	if l.Bulk {
+		c.batchBytes, c.out.Writers = bulkBatchBytes, bulkUploaders
+	}
 	c.mark, c.renamed, c.namesakes, c.visit = l.mark(), p.renamed, p.namesakes, p.order.note
 	if p.cut {
 		c.cutLine = p.last.line

@@ -35,6 +35,10 @@ func (f *facts) of(id []byte, sort record.Time, shape geo.Shape) *facts {
 	return f
 }
 
+func (f *facts) ofRecord(r *record.Record) *facts {
+	return f.of(append(f.id[:0], r.ID...), r.Sort, r.Shape)
+}
+
 // spell appends the text of a fact. For factCoordinate, next is the index of the coordinate.
 func (f *facts) spell(dst []byte, fact, next int) []byte {
 	switch fact {

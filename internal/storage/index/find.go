@@ -1,6 +1,9 @@
 package index
 
-import "tidewater/internal/base/cpu"
+import (
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/transport/wire"
+)
 
 // FindIDs yields each live doc of parts that has one of ids. What it yields counts only if it returns no error.
 func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err error) {
@@ -15,7 +18,9 @@ func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err
 				f.found(i, p, doc, ok)
 			}
 		case *Segment:
-			f.findIn(source, p)
+			if f.mayBeIn(source) {
+				f.findIn(source, p)
+			}
 		}
 	}
 	for range f.waiting {
@@ -34,6 +39,7 @@ type finder struct {
 	reader  *reader // the last that was needed
 	waiting [32]idSearch
 	started uint
+	sought  Bounds // of the ids, once that is needed
 }
 
 // idSearch is the search for one id in one segment.
@@ -41,6 +47,20 @@ type idSearch struct {
 	segment  *Segment
 	part, id int
 	block    uint64 // of the segment's id filter
+}
+
+// mayBeIn is false if there are many ids, and all lie beyond those of a segment, as new serial ones do.
+func (f *finder) mayBeIn(seg *Segment) bool {
+	if len(f.ids) < len(f.waiting) || !seg.has(boundsSection, boundsVersion) {
+		return true
+	}
+	if f.sought.leastID == nil {
+		for _, id := range f.ids {
+			f.sought.addID(wire.Borrowed(id.text))
+		}
+	}
+	b, err := seg.Bounds()
+	return err != nil || compareIDs(f.sought.leastID, b.greatestID) <= 0 && compareIDs(b.leastID, f.sought.greatestID) <= 0
 }
 
 // findIn seeks all the ids in one segment. With many ids it prefetches ahead within the segment. A few go through

@@ -39,10 +39,14 @@ type Place struct {
 
 // PlaceOf returns the place of a record.
 func PlaceOf(shape geo.Shape, sort record.Time) Place {
-	box, size := shape.Bounds(), uint64(small)
-	degrees := max(box.East-box.West, box.North-box.South)
+	return PlaceOfBox(shape.Bounds(), sort)
+}
+
+// PlaceOfBox returns the place of a record whose footprint has those bounds, which are empty if it has none.
+func PlaceOfBox(box geo.Box, sort record.Time) Place {
+	degrees, size := max(box.East-box.West, box.North-box.South), uint64(small)
 	switch {
-	case len(shape) == 0:
+	case box.Empty():
 		box, size = geo.World, absent
 	case degrees > 2:
 		size = huge

@@ -30,9 +30,8 @@ func reusableSections(s *Segment, dropped int) []*io.SectionReader {
 	return sections
 }
 
-// add takes a record of an input, whose row is about to be added to the new segment.
-func (d *rederiver) add(in *input, next *row, r *record.Record) {
-	doc := d.builder.layout.Docs
+// add takes a record of an input, whose row is about to become that doc of the new segment.
+func (d *rederiver) add(in *input, doc uint32, next *row, r *record.Record) {
 	d.builder.outline.addRecord(doc, r)
 	for i, w := range d.builder.derived {
 		if in.sections[i] == nil {

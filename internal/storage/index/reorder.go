@@ -97,7 +97,7 @@ func (c *rowCopier) copy(b *builder, inputs []*input, docs []origin, poll *polle
 					poll.err = err
 					break
 				}
-				anew.add(in, &c.rows[i], r)
+				anew.add(in, b.layout.Docs, &c.rows[i], r)
 			}
 			if ahead := i + 8; ahead < len(c.rows) {
 				cpu.Prefetch(c.rows[ahead].id)

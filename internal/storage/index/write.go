@@ -107,7 +107,7 @@ func bodiesOfRecords(records []*record.Record) bodies {
 	var f facts
 	return bodies{len(records), func(i int) ([]byte, *facts) {
 		r := records[i]
-		return r.JSON, f.of(append(f.id[:0], r.ID...), r.Sort, r.Shape)
+		return r.JSON, f.ofRecord(r)
 	}}
 }
 

@@ -15,16 +15,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/index"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/sorted"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
 // Options tune a load.
 type Options struct {
 	Archives    []int // the numbers of those to load
-	Batch       int   // records a request
+	Batch       int   // records a request, or 0 for what suits each archive
+	AsArrived   bool  // no archive is sorted first
 	AtOnce      int   // the most archives being loaded at one time, or 0 for all
 	Connections int   // in all
 	PerArchive  int   // the most connections to one node
@@ -96,23 +99,41 @@ func (l *loader) toEach(ctx context.Context, requests func(archive int) []engine
 	return group.Wait()
 }
 
+// An archive of sortedRecords or more, which is several segments, is sent in the order of its final ones, and in batches
+// of sortedBatch. Its node then has one merge to do for each, and no cut.
+const sortedRecords, sortedBatch, usualBatch = 2 * index.MaxDocs, 40_000, 2000
+
+// order returns how many records go in a request, and the index of the record to send in each place.
+func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ error) {
+	if l.AsArrived || l.corpus.Members[archive].Size < sortedRecords {
+		return int64(cmp.Or(l.Batch, usualBatch)), func(n int64) uint64 { return uint64(n) }, nil
+	}
+	pieces, err := sorted.Share{Corpus: l.corpus, Archive: archive, Parts: 1, PieceRecords: index.MaxDocs}.Pieces()
+	all := slices.Concat(pieces...)
+	return int64(cmp.Or(l.Batch, sortedBatch)), func(n int64) uint64 { return uint64(all[n]) }, err
+}
+
 func (l *loader) loadArchive(ctx context.Context, archive int) error {
+	batch, at, err := l.order(archive)
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	var taken atomic.Int64
-	for range min(int64(l.PerArchive), 1+l.corpus.Members[archive].Size/int64(l.Batch)) {
-		group.Go(func() error { return l.feed(ctx, archive, &taken) })
+	for range min(int64(l.PerArchive), 1+l.corpus.Members[archive].Size/batch) {
+		group.Go(func() error { return l.feed(ctx, archive, batch, at, &taken) })
 	}
 	return group.Wait()
 }
 
 // feed sends batches of an archive until all of its records are taken.
-func (l *loader) feed(ctx context.Context, archive int, taken *atomic.Int64) error {
+func (l *loader) feed(ctx context.Context, archive int, batch int64, at func(n int64) uint64, taken *atomic.Int64) error {
 	var write mix.Write
 	for size, room := l.corpus.Members[archive].Size, 0; ; {
-		end := taken.Add(int64(l.Batch))
+		end := taken.Add(batch)
 		write.Versions = write.Versions[:0]
-		for index := end - int64(l.Batch); index < min(end, size); index++ {
-			write.Versions = append(write.Versions, corpus.Version{Key: corpus.Key{Archive: archive, Index: uint64(index)}})
+		for n := end - batch; n < min(end, size); n++ {
+			write.Versions = append(write.Versions, corpus.Version{Key: corpus.Key{Archive: archive, Index: at(n)}})
 		}
 		if len(write.Versions) == 0 {
 			return nil

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+// importEach imports several files in turn. One that fails does not keep the others out.
+func (o *importOptions) importEach(cmd *cobra.Command, paths []string) error {
+	if cmd.Flags().Changed("source") && !o.load.Append {
+		return misuse(errors.New("each of several files is only a part of one --source: add --append, or leave --source out"))
+	}
+	var failures []error
+	for _, path := range paths {
+		fmt.Fprintln(cmd.ErrOrStderr(), printable("Importing "+path))
+		if err := o.importFile(cmd, path); err != nil {
+			failures = append(failures, printableError{fmt.Errorf("%s: %w", path, err)})
+		}
+		if err := cmd.Context().Err(); err != nil {
+			return errors.Join(append(failures, err)...)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// logProgress stands in for the bar where there is no terminal. It writes a line for each hundredth of a large file.
+func logProgress(w io.Writer, size int64) func(read int64) {
+	const leastStep = 64 << 20
+	step, shown := max(size/100, leastStep), int64(0)
+	return func(read int64) {
+		if read/step > shown {
+			shown = read / step
+			fmt.Fprintf(w, "%d%% of the file is read\n", read*100/size)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+// Package sorted puts the records of a generated archive in the order of its final segments before it makes them. So
+// each is indexed once, and no cut follows.
+package sorted
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/testing/tidebench/corpus"
+)
+
+const (
+	// samplePerPiece keeps nearly every piece within 1/32 of its planned size, which leaves that much room.
+	samplePerPiece = 1 << 13
+	chunkRecords   = 1 << 20
+)
+
+// Share is the Part'th of so many Parts of an archive. The pieces are dealt to the parts in turn, so that each has a
+// like share of the busy regions. Any machine works out the same shares.
+type Share struct {
+	Corpus      *corpus.Corpus
+	Archive     int
+	Part, Parts int
+	// PieceRecords is the most records in a piece, up to index.MaxDocs.
+	PieceRecords int
+}
+
+// Pieces returns the indexes of the records of each final segment, in ascending order. It locates every record of the
+// archive, on all cores, and holds up to eight bytes for each one of the share.
+func (s Share) Pieces() (pieces [][]uint32, _ error) {
+	size := int(s.Corpus.Members[s.Archive].Size)
+	if size > math.MaxUint32 {
+		return nil, fmt.Errorf("an archive of %d records is too large to sort", size)
+	}
+	division := s.divide(size)
+	found := make([][][]uint32, division.Pieces()) // by piece and chunk
+	chunks := (size + chunkRecords - 1) / chunkRecords
+	for piece := s.Part; piece < len(found); piece += s.Parts {
+		found[piece] = make([][]uint32, chunks)
+	}
+	_ = onAllCores(chunks, func(chunk int) error {
+		m := maker{Share: s}
+		for i := chunk * chunkRecords; i < min((chunk+1)*chunkRecords, size); i++ {
+			if own := found[division.PieceOf(m.place(uint32(i)))]; own != nil {
+				own[chunk] = append(own[chunk], uint32(i))
+			}
+		}
+		return nil
+	})
+	for piece := range found {
+		pieces, found[piece] = slices.AppendSeq(pieces, slices.Chunk(slices.Concat(found[piece]...), s.PieceRecords)), nil
+	}
+	return pieces, nil
+}
+
+func (s Share) divide(size int) *index.Division {
+	planned, m, dice := s.PieceRecords-s.PieceRecords/32, maker{Share: s}, corpus.NewDice(uint64(size))
+	sample := make([]index.Place, min(size, (size/planned+1)*samplePerPiece))
+	for i := range sample {
+		from, to := size*i/len(sample), size*(i+1)/len(sample)
+		sample[i] = m.place(uint32(from + dice.Below(to-from)))
+	}
+	return index.NewDivision(sample, size, planned)
+}
+
+// Write makes the share's final segments, on all cores, each of which takes about a gigabyte for a full one. For each it
+// calls create, which calls fill with a new file, and is told how many records that will have.
+func (s Share) Write(create func(records int, fill func(io.Writer) error) error) error {
+	pieces, err := s.Pieces()
+	if err != nil {
+		return err
+	}
+	return onAllCores(len(pieces), func(n int) error {
+		return create(len(pieces[n]), func(w io.Writer) error { return s.WritePiece(w, pieces[n]) })
+	})
+}
+
+// WritePiece makes one segment of the records with these indexes.
+func (s Share) WritePiece(w io.Writer, piece []uint32) error {
+	m, places := maker{Share: s}, make([]index.Place, len(piece))
+	for i, number := range piece {
+		places[i] = m.place(number)
+	}
+	order := index.Arrange(places)
+	return index.Build(w, len(piece), func(i int) *record.Record { return m.record(piece[order[i]]) }, nil)
+}
+
+// onAllCores begins no more work after the first error.
+func onAllCores(n int, do func(i int) error) error {
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := 0; i < n && failed.Err() == nil; i++ {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
+}
+
+// maker makes the records of an archive, for one goroutine.
+type maker struct {
+	Share
+	made corpus.Record
+	json []byte
+}
+
+func (m *maker) version(number uint32) corpus.Version {
+	return corpus.Version{Key: corpus.Key{Archive: m.Archive, Index: uint64(number)}}
+}
+
+func (m *maker) place(number uint32) index.Place {
+	const micro = 1e6
+	m.Corpus.Locate(&m.made, m.version(number))
+	if len(m.made.Footprint.Points) == 0 {
+		return index.PlaceOf(nil, record.Time(m.made.Start*micro))
+	}
+	b := corpus.Bounds(m.made.Footprint.Points)
+	box := geo.Box{West: float64(b.Min.X) / micro, South: float64(b.Min.Y) / micro, East: float64(b.Max.X) / micro, North: float64(b.Max.Y) / micro}
+	return index.PlaceOfBox(box, record.Time(m.made.Start*micro))
+}
+
+func (m *maker) record(number uint32) *record.Record {
+	m.Corpus.Fill(&m.made, m.version(number))
+	m.json = m.Corpus.AppendJSON(m.json[:0], &m.made)
+	r, err := record.Parse(m.json)
+	if err != nil {
+		panic(fmt.Sprintf("the corpus made a record that cannot be read: %v", err))
+	}
+	return r
+}

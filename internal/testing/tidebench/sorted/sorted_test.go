@@ -1,0 +1,62 @@
+package sorted
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/tidebench/corpus"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestTheSharesHoldEveryRecordOnceInSegmentsThatDoNotOverlap(t *testing.T) {
+	const records, most = 20_000, 1500
+	c, disk := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: 3, Archives: 1, Records: records})), vfs.NewMem()
+	var files atomic.Int64
+	for part := range 3 {
+		must(0, Share{Corpus: c, Part: part, Parts: 3, PieceRecords: most}.Write(func(_ int, fill func(io.Writer) error) error {
+			return fill(must(disk.Create(fmt.Sprint(files.Add(1)))))
+		}))
+	}
+	var parts []index.Part
+	var bounds []*index.Bounds
+	for _, name := range disk.Names() {
+		s := must(index.Open(must(disk.Map(name))))
+		parts, bounds = append(parts, index.Part{Source: s}), append(bounds, must(s.Bounds()))
+	}
+	m, word, holders, sought := maker{Share: Share{Corpus: c}}, must(query.ParseText("the")), int64(0), 0
+	var found index.Result
+	for number := range uint32(records) {
+		r := m.record(number)
+		must(0, found.Search(parts, "", query.AnyID(r.ID), query.Page{Limit: 2}, index.Fetch{Hits: 1, Bytes: 1 << 20}, nil))
+		if len(found.Hits) != 1 || !bytes.Equal(found.Hits[0].Body, r.JSON) {
+			t.Fatalf("record %d is stored as %v", number, found.Hits)
+		}
+		if word.Match(r) {
+			holders++
+		}
+		for _, b := range bounds {
+			if _, ok := b.MayMatch(query.Parts{Span: r.Span}); ok {
+				sought++
+			}
+		}
+	}
+	must(0, found.Search(parts, "", word, query.Page{Count: true}, index.Fetch{}, nil))
+	if found.Count != holders || holders == 0 {
+		t.Errorf("a word is in %d records, and is found in %d", holders, found.Count)
+	}
+	if sought > records*len(parts)*3/4 {
+		t.Errorf("the time of a record is in %d of %d segments", sought/records, len(parts))
+	}
+}
