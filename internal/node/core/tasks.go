@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -45,7 +46,7 @@ func (m *Member) Run(task Task) time.Duration {
 		return m.Witness.Tick(m.cfg.Clock())
 	case Summarising:
 		more, err := m.Publisher.Maintain(m.cfg.Clock())
-		return m.upkeep.next("summarising", more, err)
+		return m.upkeep.next("summarising", more, errors.Join(err, m.Publisher.MakeKey()))
 	case Compacting:
 		m.Answerer.Sweep(m.cfg.Clock().Mono)
 		return m.upkeep.compact(m.Store)

@@ -1,9 +1,7 @@
 package manifest
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
@@ -26,23 +24,9 @@ func (h *Head) Edition() pledge.Edition {
 	return pledge.Edition{Version: uint64(h.Version), Addendum: h.Addendum}
 }
 
-// follows reports whether prev is the last version gossiped before h.
-func (h *Head) follows(prev *Head) bool {
-	if h.Addendum > 0 {
-		return prev.Addendum == 0 && prev.Version == h.Version
-	}
-	return prev.Addendum == 0 && prev.Version+1 == h.Version
-}
-
 // Addendum returns a signed manifest that covers every write so far, and follows all that it has returned
 // before. That is the current version if no write has come since, and otherwise an addendum to it.
-func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) { return p.Tail(now, nil) }
-
-// Tail is Addendum, but if position is not nil it always signs an addendum, which has that as its Position.
-func (p *Publisher) Tail(now clock.Instant, position []byte) (*Manifest, error) {
-	if len(position) > MaxPosition {
-		return nil, fmt.Errorf("a position of %d bytes is too long for a head", len(position))
-	}
+func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
 	snap := p.cfg.Snapshot()
 	store := measure(snap)
 	snap.Release()
@@ -58,26 +42,15 @@ func (p *Publisher) Tail(now clock.Instant, position []byte) (*Manifest, error) 
 		}
 		p.due = current
 		p.cfg.Wake()
-		if position == nil {
-			return p.release.Manifest, nil
-		}
-	case position == nil && p.due == current && m.Seq >= store.seq:
+		return p.release.Manifest, nil
+	case p.due == current && m.Seq >= store.seq:
 		return m, nil
 	}
 	p.addenda++
 	if p.noteLocked(tidied) {
 		p.cfg.Wake()
 	}
-	return p.signLive(&Head{Version: p.Version(), Addendum: p.addenda, Position: bytes.Clone(position)}, now, store)
-}
-
-// AppendSince appends the delta from base, which may be nil or any manifest of the same owner.
-func (m *Manifest) AppendSince(dst []byte, base *Manifest) []byte {
-	base = orNothing(base)
-	for i, ref := range m.Head.parts {
-		if part := m.parts[i].bytes; !m.samePart(base, ref.tag) {
-			dst = appendEnd(dst, ref.tag, part[sharedLen(part, base.part(ref.tag)):])
-		}
-	}
-	return dst
+	h := p.newHeadLocked(p.Version())
+	h.Addendum = p.addenda
+	return p.signLive(h, now, store)
 }

@@ -61,19 +61,6 @@ func TestAVersionGetsNoBeatAfterItsAddendum(t *testing.T) {
 	}
 }
 
-func TestEachTailIsAnAddendumWithItsPosition(t *testing.T) {
-	o := newOwner()
-	for i, position := range []string{"first", "second"} {
-		head := must(manifest.Verify(must(o.Tail(o.now, []byte(position))).Bytes(), member, roster.Digest{}))
-		if string(head.Position) != position || head.Addendum != uint32(i+1) {
-			t.Errorf("addendum %d has the position %q", head.Addendum, head.Position)
-		}
-	}
-	if _, err := o.Tail(o.now, make([]byte, manifest.MaxPosition+1)); err == nil {
-		t.Error("a position may be of any length")
-	}
-}
-
 func TestAHeadIsAcceptedUnderTheKeyOfTheMachineThatItNames(t *testing.T) {
 	second := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
 	mirrored := *member

@@ -1,8 +1,11 @@
 package manifest
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
+
+	"tidewater/internal/transport/wire"
 )
 
 const (
@@ -16,11 +19,17 @@ const (
 	MaxBeat = 1024
 )
 
+// LinkSize is the bytes of a link, unless its head is of the released form.
+const LinkSize = 12
+
+// Link is one hash of a chain, followed by zeros.
+type Link [16]byte
+
 // Beat is the owner's word that a version covers every write acknowledged
 // before the time of Index. Index 0 stands for the head itself.
 type Beat struct {
 	Index uint32
-	Link  partDigest // hashing it Index times gives the head's anchor
+	Link  Link // hashing it Index times gives the head's anchor
 }
 
 // FirstBeat returns the beat that signing the head amounts to.
@@ -39,19 +48,54 @@ func (b Beat) Wall(signed int64) int64 {
 	return signed + int64(b.Index)*BeatEvery.Microseconds()
 }
 
-// Check reports whether later is on the same chain as b, which must be a
-// head's FirstBeat or have passed Check. It takes one hash for each step.
-func (b Beat) Check(later Beat) error {
-	if later.Index < b.Index || later.Index > MaxBeat && later != b || walk(later.Link, later.Index-b.Index) != b.Link {
-		return fmt.Errorf("beat %d after %d: %w", later.Index, b.Index, ErrForged)
+// Chain says how the links of one version's beats are hashed. Each hash is of the owner, the version and the index too,
+// so that a guess is good for only one link of one chain.
+type Chain struct {
+	Version  Version
+	owner    wire.NodeID
+	released bool
+}
+
+// Chain returns the chain of the head's beats.
+func (h *Head) Chain() Chain { return Chain{h.Version, h.Owner, h.form == releasedForm} }
+
+// LinkSize returns how many bytes of a Link the chain uses.
+func (c Chain) LinkSize() int {
+	if c.released {
+		return len(Link{})
+	}
+	return LinkSize
+}
+
+// Leads reports whether later is on the chain. held must be the head's FirstBeat, or have passed this check. It takes
+// one hash for each step.
+func (c Chain) Leads(held, later Beat) bool {
+	return later == held || held.Index < later.Index && later.Index <= MaxBeat && c.walk(later, held.Index) == held
+}
+
+// Check is Leads with an error.
+func (c Chain) Check(held, later Beat) error {
+	if !c.Leads(held, later) {
+		return fmt.Errorf("beat %d after %d: %w", later.Index, held.Index, ErrForged)
 	}
 	return nil
 }
 
-// walk goes the given number of steps toward a chain's anchor.
-func walk(link partDigest, steps uint32) partDigest {
-	for range steps {
-		link = sumOf(link[:])
+// walk returns the beat with an index no higher than b's.
+func (c Chain) walk(b Beat, index uint32) Beat {
+	var in [len(b.Link) + 16]byte
+	salt := in[len(b.Link):]
+	binary.LittleEndian.PutUint64(salt, uint64(c.Version))
+	binary.LittleEndian.PutUint32(salt[8:], uint32(c.owner))
+	for ; b.Index > index; b.Index-- {
+		if c.released {
+			b.Link = sumOf(b.Link[:])
+			continue
+		}
+		copy(in[:], b.Link[:])
+		binary.LittleEndian.PutUint32(salt[12:], b.Index)
+		b.Link = sumOf(in[:])
+		clear(b.Link[LinkSize:])
 	}
-	return link
+	return b
 }

@@ -3,9 +3,7 @@ package manifest_test
 import (
 	"testing"
 
-	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/record"
-	"tidewater/internal/summary/manifest"
 	"tidewater/internal/testing/tidebench/corpus"
 )
 
@@ -31,16 +29,4 @@ func BenchmarkWiden(b *testing.B) {
 		o.Widen(records[loaded+i:][:20])()
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/20, "ns/record")
-}
-
-// BenchmarkApplyUpdate is what each version costs each member.
-func BenchmarkApplyUpdate(b *testing.B) {
-	o, before := harbour()
-	o.write(notes("fresh", 30))
-	m := o.run(0).Manifest
-	update := m.AppendSince(nil, before)
-	b.ReportAllocs()
-	for b.Loop() {
-		must(manifest.Assemble(must(manifest.Verify(m.Bytes(), member, roster.Digest{})), before, update))
-	}
 }

@@ -7,10 +7,8 @@ import (
 	"iter"
 	"slices"
 	"testing"
-	"time"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/filter"
@@ -31,71 +29,6 @@ func spoiled(b []byte) iter.Seq[[]byte] {
 			}
 		}
 		yield(append(bytes.Clone(b), 0))
-	}
-}
-
-func TestAlteredHeadsAreRefused(t *testing.T) {
-	_, m := harbour()
-	if owner, version, err := manifest.Peek(m.Bytes()); owner != 7 || version != m.Version || err != nil {
-		t.Errorf("peeked member %d, version %d, %v", owner, version, err)
-	}
-	for signed := range spoiled(m.Bytes()) {
-		if _, err := manifest.Verify(signed, member, roster.Digest{}); err == nil {
-			t.Fatalf("accepted %x", signed)
-		}
-	}
-	other := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
-	if _, err := manifest.Verify(m.Bytes(), &roster.Member{ID: 7, Key: other}, roster.Digest{}); !errors.Is(err, manifest.ErrForged) {
-		t.Errorf("under another key: %v", err)
-	}
-}
-
-func TestAlteredDeltasAreRefused(t *testing.T) {
-	o, before := harbour()
-	o.write([]*record.Record{note("next", "kelp")})
-	m := o.run(0).Manifest
-	for _, c := range []struct {
-		prev  *manifest.Manifest
-		delta []byte
-	}{{before, m.AppendSince(nil, before)}, {nil, must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))}} {
-		for delta := range spoiled(c.delta) {
-			if _, err := manifest.Assemble(m.Head, c.prev, delta); err == nil {
-				t.Fatalf("accepted %x", delta)
-			}
-		}
-		if got := must(manifest.Assemble(m.Head, c.prev, c.delta)); ruledOut(t, textQuery("kelp"), got, o) {
-			t.Error("the refused deltas spoiled the true one")
-		}
-	}
-	delta := m.AppendSince(nil, before)
-	delta[len(delta)-1]++
-	if _, err := manifest.Assemble(m.Head, before, delta); !errors.Is(err, manifest.ErrForged) {
-		t.Errorf("an altered word: %v", err)
-	}
-	if _, err := manifest.Assemble(m.Head, nil, m.AppendSince(nil, before)); !errors.Is(err, manifest.ErrMissing) {
-		t.Errorf("an update with nothing under it: %v", err)
-	}
-	if !ruledOut(t, textQuery("kelp"), before, o) {
-		t.Error("the older version changed")
-	}
-}
-
-func TestBeatsCannotBeMadeUp(t *testing.T) {
-	o := newOwner()
-	first, later := o.settle().FirstBeat(), o.run(time.Minute).Beat
-	if err := first.Check(later); err != nil {
-		t.Fatal(err)
-	}
-	o.write(notes("w", 1))
-	for name, forged := range map[string]manifest.Beat{
-		"a link under a later index": {Index: later.Index + 1, Link: later.Link},
-		"a link of another version":  o.run(2 * time.Minute).Beat,
-		"an earlier link":            first,
-		"past the end of the chain":  {Index: 1 << 31},
-	} {
-		if err := later.Check(forged); !errors.Is(err, manifest.ErrForged) {
-			t.Errorf("%s: %v", name, err)
-		}
 	}
 }
 
@@ -184,34 +117,6 @@ func TestALayerWithAHugePageIsNotCopiedIntoProofs(t *testing.T) {
 type oneLayer struct{ held *manifest.Layer }
 
 func (l oneLayer) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return l.held }
-
-func FuzzVerify(f *testing.F) {
-	_, m := harbour()
-	mutate.Add(f, m.Bytes())
-	f.Fuzz(func(t *testing.T, signed []byte) {
-		if _, err := manifest.Verify(signed, member, roster.Digest{}); err == nil && !bytes.Equal(signed, m.Bytes()) {
-			t.Errorf("accepted %x", signed)
-		}
-	})
-}
-
-func FuzzDeltas(f *testing.F) {
-	o, before := harbour()
-	o.write(notes("more", 10))
-	m := o.settle()
-	mutate.Add(f, m.AppendSince(nil, before))
-	mutate.Add(f, manifest.AppendHave(nil, before))
-	whole := must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if delta, err := m.AppendDelta(nil, b); err == nil && len(delta) > len(whole) {
-			t.Errorf("a delta of %d bytes", len(delta))
-		}
-		got, err := manifest.Assemble(m.Head, before, b)
-		if err == nil && !bytes.Equal(must(got.AppendDelta(nil, manifest.AppendHave(nil, nil))), whole) {
-			t.Errorf("%x gives another manifest", b)
-		}
-	})
-}
 
 func FuzzProofs(f *testing.F) {
 	o, m := harbour()

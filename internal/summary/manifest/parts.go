@@ -1,11 +1,9 @@
 package manifest
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"math"
 	"slices"
 	"sync"
 
@@ -17,7 +15,7 @@ const (
 	maxParts     = 24
 	maxPartBytes = 224 << 10
 	// MaxDelta is more than the bytes of any delta.
-	MaxDelta   = maxPartBytes + 10*maxParts
+	MaxDelta   = maxPartBytes + 24*maxParts
 	maxRelease = 64
 )
 
@@ -29,71 +27,95 @@ func sumOf(b []byte) partDigest {
 	return partDigest(whole[:])
 }
 
-// partRef describes one part of a version. The zero partRef stands for an empty part.
-type partRef struct {
+// part is one part of a version. Its bytes are in an array that successive versions share.
+type part struct {
+	bytes  []byte
+	end    *arrayEnd // nil if the array has no room to grow
 	digest partDigest
 	tag    wire.Tag
-	size   uint32
-	added  uint32 // how many of the last bytes the version before did not have
 }
 
-func (h *Head) appendParts(dst []byte) []byte {
-	for _, p := range h.parts {
-		for _, n := range [...]uint32{uint32(p.tag), p.size, p.added} {
-			dst = binary.AppendUvarint(dst, uint64(n))
+func newPart(tag wire.Tag, bytes []byte) part {
+	return part{bytes: bytes, digest: sumOf(bytes), tag: tag}
+}
+
+// content is what a new version has in one part.
+type content struct {
+	tag   wire.Tag
+	bytes []byte
+}
+
+// partsOf copies the contents that are not empty, which are in order of tag. It shares what it can with prev.
+func partsOf(contents []content, prev *Manifest) []part {
+	parts := make([]part, 0, len(prev.parts))
+	for _, c := range contents {
+		if len(c.bytes) == 0 {
+			continue
 		}
-		dst = append(dst, p.digest[:]...)
+		p := prev.held(c.tag)
+		if kept := sharedLen(c.bytes, p.bytes); kept < max(len(c.bytes), len(p.bytes)) {
+			p = p.extend(kept, c.bytes[kept:])
+		}
+		parts = append(parts, p)
 	}
-	return dst
+	return parts
 }
 
-// readParts returns [wire.ErrUnsupported] if a part is required and unknown.
-func (h *Head) readParts(list []byte) (err error) {
-	r, total, last := wire.NewReader(list), 0, wire.Tag(0)
-	h.parts = make([]partRef, 0, len(list)/(3+len(partDigest{})))
-	for r.Len() > 0 {
-		p := partRef{tag: wire.Tag(r.Int(math.MaxInt32))}
-		unit, most, known := shapeOf(p.tag)
-		size := r.Int(unit * most)
-		p.size, p.added = uint32(size), uint32(r.Int(size))
-		copy(p.digest[:], r.Take(len(p.digest)))
-		if total += size; size == 0 || size%unit != 0 || total > maxPartBytes || len(h.parts) == maxParts || p.tag <= last || p.tag&wire.Blob == 0 {
-			r.Fail()
+// digestOf returns what a head signs of its parts: the digest of each one's tag and digest. A member works that out from
+// what it holds, so nothing is sent of a part that did not change.
+func digestOf(parts []part) partDigest {
+	list := make([]byte, 0, maxParts*(binary.MaxVarintLen32+len(partDigest{})))
+	for i := range parts {
+		list = append(binary.AppendUvarint(list, uint64(parts[i].tag)), parts[i].digest[:]...)
+	}
+	return sumOf(list)
+}
+
+// checkParts returns [wire.ErrMalformed] if parts are out of order or past their limits, and otherwise
+// [wire.ErrUnsupported] if one is required and unknown.
+func checkParts(parts []part) (err error) {
+	total, last := 0, wire.Tag(0)
+	for i := range parts {
+		tag, size := parts[i].tag, len(parts[i].bytes)
+		unit, most, known := shapeOf(tag)
+		if total += size; size == 0 || size%unit != 0 || size > unit*most || total > maxPartBytes || i == maxParts || tag <= last || tag&wire.Blob == 0 {
+			return wire.ErrMalformed
 		}
-		if !known && p.tag&wire.Required != 0 {
+		if last = tag; !known && tag&wire.Required != 0 {
 			err = wire.ErrUnsupported
 		}
-		h.parts, last = append(h.parts, p), p.tag
 	}
-	return cmp.Or(r.Err(), err)
+	return err
 }
 
-// find returns the index of a part, or -1 if it is empty.
-func (h *Head) find(tag wire.Tag) int {
-	for i := range h.parts {
-		if h.parts[i].tag == tag {
-			return i
+// find returns a part, or nil if it is empty.
+func (m *Manifest) find(tag wire.Tag) *part {
+	for i := range m.parts {
+		if m.parts[i].tag == tag {
+			return &m.parts[i]
 		}
 	}
-	return -1
+	return nil
 }
 
-func (h *Head) ref(tag wire.Tag) partRef {
-	if i := h.find(tag); i >= 0 {
-		return h.parts[i]
+func (m *Manifest) held(tag wire.Tag) part {
+	if p := m.find(tag); p != nil {
+		return *p
 	}
-	return partRef{}
+	return part{tag: tag}
 }
+
+func (m *Manifest) part(tag wire.Tag) []byte { return m.held(tag).bytes }
 
 func (m *Manifest) samePart(other *Manifest, tag wire.Tag) bool {
-	a, b := m.ref(tag), other.ref(tag)
-	return a.digest == b.digest && a.size == b.size
+	a, b := m.find(tag), other.find(tag)
+	return a == b || a != nil && b != nil && a.digest == b.digest
 }
 
 // SameButPledges reports whether two versions differ in nothing that a search of a live owner depends on.
 func (m *Manifest) SameButPledges(other *Manifest) bool {
 	differs := func(a, b *Manifest) bool {
-		return slices.ContainsFunc(a.Head.parts, func(p partRef) bool {
+		return slices.ContainsFunc(a.parts, func(p part) bool {
 			return p.tag != partPledge && p.tag != partHeld && !a.samePart(b, p.tag)
 		})
 	}
@@ -102,32 +124,19 @@ func (m *Manifest) SameButPledges(other *Manifest) bool {
 		!differs(m, other) && !differs(other, m)
 }
 
-func (m *Manifest) held(tag wire.Tag) part {
-	if i := m.find(tag); i >= 0 {
-		return m.parts[i]
-	}
-	return part{}
-}
-
-func (m *Manifest) part(tag wire.Tag) []byte { return m.held(tag).bytes }
-
-// part is the bytes of a part, in an array that successive versions share.
-type part struct {
-	bytes []byte
-	end   *arrayEnd // nil if the array has no room to grow
-}
-
 // arrayEnd says how much of an array belongs to some version. Only the version that
 // moves it forward may write there, so no byte that can be read ever changes.
 type arrayEnd struct {
 	mu   sync.Mutex
 	used int
-	hash hash.Hash // of the bytes used, so that a version hashes only those that it adds
+	hash hash.Hash         // of the bytes used, so that a version hashes only those that it adds
+	room [sha256.Size]byte // for its sum
 }
 
-// extend returns the first kept bytes of p followed by more, and their digest.
-func (p part) extend(kept int, more []byte) (part, partDigest) {
-	var sum [sha256.Size]byte
+func (e *arrayEnd) sum() partDigest { return partDigest(e.hash.Sum(e.room[:0])) }
+
+// extend returns the first kept bytes of p followed by more.
+func (p part) extend(kept int, more []byte) part {
 	size := kept + len(more)
 	if e := p.end; e != nil && size <= cap(p.bytes) {
 		e.mu.Lock()
@@ -135,17 +144,16 @@ func (p part) extend(kept int, more []byte) (part, partDigest) {
 		if e.used == kept {
 			e.used = size
 			e.hash.Write(more)
-			return part{append(p.bytes[:kept], more...), e}, partDigest(e.hash.Sum(sum[:0]))
+			return part{append(p.bytes[:kept], more...), e, e.sum(), p.tag}
 		}
 	}
 	if kept < len(p.bytes) || kept < growsFrom {
-		bytes := slices.Concat(p.bytes[:kept], more)
-		return part{bytes: bytes}, sumOf(bytes)
+		return newPart(p.tag, slices.Concat(p.bytes[:kept], more))
 	}
 	// A part that has grown at its end will grow again.
-	next := part{append(append(make([]byte, 0, size+kept/2), p.bytes...), more...), &arrayEnd{used: size, hash: sha256.New()}}
-	next.end.hash.Write(next.bytes)
-	return next, partDigest(next.end.hash.Sum(sum[:0]))
+	bytes, e := append(append(make([]byte, 0, size+kept/2), p.bytes...), more...), &arrayEnd{used: size, hash: sha256.New()}
+	e.hash.Write(bytes)
+	return part{bytes, e, e.sum(), p.tag}
 }
 
 // growsFrom is the size from which a part is worth extending in place.

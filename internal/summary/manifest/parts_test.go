@@ -17,8 +17,12 @@ import (
 // signParts makes the manifest that a member with any bytes in its parts, and any further fields in its head, would.
 func signParts(h *Head, prev *Manifest, fields []byte, contents ...content) (*Manifest, error) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	delta := h.describe(orNothing(prev), contents)
-	verified, err := Verify(signFields(h.appendFields(fields), key, roster.Digest{}), &roster.Member{Key: key.Public().(ed25519.PublicKey)}, roster.Digest{})
+	m, err := new(signingKeys).sign(h, orNothing(prev), contents, fields, key, roster.Digest{})
+	if err != nil {
+		return nil, err
+	}
+	delta := m.AppendSince(nil, prev)
+	verified, err := Verify(m.Bytes(), &roster.Member{Key: key.Public().(ed25519.PublicKey)}, roster.Digest{})
 	if err != nil {
 		return nil, err
 	}
@@ -26,7 +30,7 @@ func signParts(h *Head, prev *Manifest, fields []byte, contents ...content) (*Ma
 }
 
 func ours() *Head {
-	return &Head{placeVersion: summary.PlaceVersion, wordVersion: summary.WordVersion}
+	return &Head{form: longForm, placeVersion: summary.PlaceVersion, wordVersion: summary.WordVersion}
 }
 
 type noLayers struct{}

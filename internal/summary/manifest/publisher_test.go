@@ -35,11 +35,10 @@ func TestBeatsComeOnlyWhileTheVersionCovers(t *testing.T) {
 	o.settle()
 	o.write(notes("x", 1))
 	first := o.run(0)
-	o.write(old[:1])
 	later := o.run(10 * time.Second)
 	if later.Manifest != first.Manifest || later.Beat.Index != 3 || later.Vouched != first.Vouched.Add(9*time.Second) ||
 		(manifest.Beat{Index: 3}).Wall(later.Manifest.Signed) != later.Vouched.Wall {
-		t.Errorf("after a write that widens nothing: %+v", later)
+		t.Errorf("with no write: %+v", later)
 	}
 	for i := range 4 { // uses up the burst
 		o.run(time.Second)
@@ -166,7 +165,7 @@ func TestALinkIsNeverReleasedEarly(t *testing.T) {
 		o.now.Wall -= 100
 		r := o.run(2900 * time.Millisecond)
 		if r.Vouched.Mono > o.now.Mono || r.Beat.Wall(r.Manifest.Signed) > o.now.Wall ||
-			o.now.Age(r.Vouched) > 2*manifest.BeatEvery || r.Manifest.FirstBeat().Check(r.Beat) != nil {
+			o.now.Age(r.Vouched) > 2*manifest.BeatEvery || r.Manifest.Chain().Check(r.Manifest.FirstBeat(), r.Beat) != nil {
 			t.Fatalf("at %+v: %+v", o.now, r)
 		}
 	}

@@ -257,7 +257,7 @@ func (h *history) tick() {
 				h.atlases[i].Draw(old, held.Manifest)
 				held.Beat = held.Manifest.FirstBeat()
 			}
-			if err := held.Beat.Check(release.Beat); err != nil {
+			if err := held.Manifest.Chain().Check(held.Beat, release.Beat); err != nil {
 				h.t.Fatal(err)
 			}
 			held.Beat, held.Vouched = release.Beat, release.Vouched

@@ -35,11 +35,12 @@ func TestADeleteWaitsForARemoteClientAndHardlyLonger(t *testing.T) {
 					w.Cut([]*Node{planner}, []*Node{owner})
 				}
 				w.Advance(ask.DefaultDeadline)
+				w.Weather = Weather{} // so that the planner earns no prompt release between two searches
 				for range 100 {
 					search("wrack")
 				}
 				s := search("kelp")
-				s.Transit = c.transit
+				s.Transit, w.Weather = c.transit, Calm
 				w.Advance(ask.DefaultDeadline)
 				w.Heal()
 				w.Advance(2*time.Second - ask.DefaultDeadline)

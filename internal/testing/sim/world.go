@@ -158,12 +158,12 @@ func (w *World) logf(format string, args ...any) {
 }
 
 // verify is manifest.Verify with a memory. Without one, signatures are two thirds of a large run.
-func (w *World) verify(signed []byte, owner *roster.Member, alliance roster.Digest) (*manifest.Head, error) {
+func (w *World) verify(held *manifest.Head, signed []byte, owner *roster.Member, alliance roster.Digest) (*manifest.Head, error) {
 	name := string(owner.Key) + string(owner.Mirror().Key) + string(signed)
 	if head := w.heads[name]; head != nil {
 		return head, nil
 	}
-	head, err := manifest.Verify(signed, owner, alliance)
+	head, err := manifest.VerifyAfter(held, signed, owner, alliance)
 	w.heads[name] = head
 	return head, err
 }

@@ -18,7 +18,7 @@ func BenchmarkColdFrame(b *testing.B) {
 	victim.start()
 	n.within(5*time.Minute, "meeting", func() bool { return victim.sees(relay) })
 	victim.checker.assemble = manifest.Assemble
-	victim.checker.verify = manifest.Verify
+	victim.checker.verify = manifest.VerifyAfter
 	next := func(a *node) item {
 		a.dead = false
 		a.write(20)
@@ -26,7 +26,7 @@ func BenchmarkColdFrame(b *testing.B) {
 		a.started -= 10 * time.Second
 		release, _ := a.pub.Tick(a.clock())
 		m := release.Manifest
-		it := item{kind: itemVersion, origin: a.id, head: m.Bytes(), delta: m.AppendSince(nil, victim.entry(a.id).Manifest), beat: m.FirstBeat()}
+		it := item{kind: itemVersion, origin: a.id, head: m.AppendAfter(nil, headOf(victim.entry(a.id).Manifest)), delta: m.AppendSince(nil, victim.entry(a.id).Manifest), beat: m.FirstBeat()}
 		return it
 	}
 	deliver := func(body []byte) {

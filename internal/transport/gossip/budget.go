@@ -1,6 +1,8 @@
 package gossip
 
 import (
+	"errors"
+
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/transport/wire"
 )
@@ -44,4 +46,15 @@ func (g *Gossip) charge(id wire.MachineID, cost int) bool {
 	budget := &g.peer(id).budget
 	peerBudget.Spend(budget, g.now.Mono, int64(cost))
 	return peerBudget.Has(*budget, g.now.Mono, messageCost)
+}
+
+// errSpent ends the reading of a frame, and is no fault.
+var errSpent = errors.New("the sender has used up its budget")
+
+// chargeMiss charges a neighbour for an item that did not fit what is held. It returns nil or errSpent.
+func (g *Gossip) chargeMiss(l *link, cost int) error {
+	if g.charge(l.id, cost) {
+		return nil
+	}
+	return errSpent
 }

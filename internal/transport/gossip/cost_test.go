@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
+var allRSA = flag.Bool("rsa", false, "give every node an RSA key, and not every second one")
+
 var size = flag.Int("nodes", 100, "the size of the alliance whose costs are measured")
 
 // cost is what a stretch of time cost each running node, per second.
@@ -60,7 +62,7 @@ func (n *network) delays(owners []*node, gap time.Duration, what string) time.Du
 	var delays []time.Duration
 	n.observe = func(a *node) {
 		awaited[a.id] = slices.DeleteFunc(awaited[a.id], func(w news) bool {
-			arrived := a.origins[w.owner.id].version > w.after
+			arrived := a.origins[w.owner.id].chain.Version > w.after
 			if arrived {
 				delays = append(delays, n.now-w.at)
 			}

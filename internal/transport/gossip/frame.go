@@ -1,11 +1,9 @@
 package gossip
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
-	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
 
@@ -32,6 +30,7 @@ const (
 	flagWantListing             // the sender has not had the receiver's listing
 	flagListing                 // the items are the sender's listing
 	flagUnheard                 // the sender has not heard from the receiver lately, so that direction may be cut
+	flagShort                   // the items are encoded as in item.go, and not as in released.go
 )
 
 const (
@@ -96,103 +95,3 @@ func readHeader(r *wire.Reader) (h header, ok bool) {
 
 // maxTime bounds timestamps and ages, so that sums of a few cannot overflow.
 const maxTime = 50 * 365 * 24 * time.Hour
-
-type itemKind uint8
-
-const (
-	itemSubscribe itemKind = iota
-	itemUnsubscribe
-	itemBeatNotice
-	itemNotice
-	itemPressingNotice // a notice of a version that is urgent (origin.pressing)
-	itemBeat
-	itemVersion
-	itemLater // left for later releases, and skipped
-)
-
-// maxHops is the largest hop count that fits in an item. Longer paths are reported as this.
-const maxHops = 31
-
-// item is what a frame says about one origin. Items come in order of origin.
-//
-//	hops<<3 + kind (1) | origin, less the one before | and then, for a
-//	subscribe:   unused
-//	beat notice: tag (2) | index
-//	notice:      version | index, whether pressing or not
-//	beat:        tag (4) | index | link (16) | age
-//	version:     head | delta | unused | index | link (16) | age
-//	later:       length | fields
-//
-// Head, delta and the unused fields follow their lengths. An unused field is sent empty, and skipped when an earlier
-// release fills it. The age is in milliseconds, rounded up, at the moment that the frame's echo stands for.
-type item struct {
-	kind        itemKind
-	hops        uint8 // from the origin to the sender
-	origin      wire.NodeID
-	tag         tag
-	version     manifest.Version
-	beat        manifest.Beat
-	age         time.Duration
-	head, delta []byte
-}
-
-// tag is a short name for a version's chain of beats: the first bytes of the chain's anchor, which is in the head.
-type tag [4]byte
-
-// shortTag is how many bytes of a tag a beat notice carries.
-const shortTag = 2
-
-func (it *item) append(dst []byte, previous wire.NodeID) []byte {
-	dst = binary.AppendUvarint(append(dst, it.hops<<3|byte(it.kind)), uint64(it.origin-previous))
-	switch it.kind {
-	case itemSubscribe:
-		return wire.AppendBytes(dst, "")
-	case itemUnsubscribe:
-		return dst
-	case itemBeatNotice:
-		dst = append(dst, it.tag[:shortTag]...)
-	case itemNotice, itemPressingNotice:
-		dst = binary.AppendUvarint(dst, uint64(it.version))
-	case itemBeat:
-		dst = append(dst, it.tag[:]...)
-	case itemVersion:
-		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta), "")
-	}
-	dst = binary.AppendUvarint(dst, uint64(it.beat.Index))
-	if it.kind < itemBeat {
-		return dst
-	}
-	millis := (min(max(it.age, 0), maxTime) + time.Millisecond - 1) / time.Millisecond
-	return binary.AppendUvarint(append(dst, it.beat.Link[:]...), uint64(millis))
-}
-
-// read decodes the next item into the receiver, which must hold the previous item or be zero, since origins are encoded
-// as differences. The item's slices alias the input.
-func (it *item) read(r *wire.Reader) {
-	first := r.Byte()
-	*it = item{kind: itemKind(first & 7), hops: first >> 3, origin: it.origin + r.NodeID()}
-	switch it.kind {
-	case itemSubscribe:
-		r.Bytes()
-		return
-	case itemUnsubscribe:
-		return
-	case itemBeatNotice:
-		copy(it.tag[:], r.Take(shortTag))
-	case itemNotice, itemPressingNotice:
-		it.version = manifest.Version(r.Uvarint())
-	case itemBeat:
-		copy(it.tag[:], r.Take(len(it.tag)))
-	case itemVersion:
-		it.head, it.delta = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta))
-		r.Bytes()
-	case itemLater:
-		r.Bytes()
-		return
-	}
-	it.beat.Index = uint32(r.Int(manifest.MaxIndex))
-	if it.kind >= itemBeat {
-		copy(it.beat.Link[:], r.Take(len(it.beat.Link)))
-		it.age = time.Duration(r.Int(int(maxTime/time.Millisecond))) * time.Millisecond
-	}
-}

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/keeper"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
 )
@@ -24,6 +25,7 @@ type Publisher interface {
 	Tick(clock.Instant) (manifest.Release, time.Duration)
 	SetSpread(time.Duration)
 	SetCongested(bool)
+	SetStage(released.Stage)
 	SetRoster(*roster.Roster)
 }
 
@@ -101,22 +103,24 @@ type Gossip struct {
 	adopting sync.Mutex
 	checker  checker
 
-	mu      sync.Mutex    // guards the rest
-	now     clock.Instant // of the call in progress
-	roster  *roster.Roster
-	origins []origin      // by NodeID
-	based   set           // the origins that may have a base, for releaseBases
-	renewed []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
-	peers   []peer        // by NodeID
-	seconds map[wire.MachineID]*peer
-	rings   [ringCount]ring
-	links   []*link
+	mu          sync.Mutex    // guards the rest
+	now         clock.Instant // of the call in progress
+	roster      *roster.Roster
+	origins     []origin      // by NodeID
+	based       set           // the origins that may have a base, for releaseBases
+	unannounced set           // see noteAnnouncement
+	renewed     []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
+	peers       []peer        // by NodeID
+	seconds     map[wire.MachineID]*peer
+	rings       [ringCount]ring
+	links       []*link
 	schedule
 	dates
 	spread spread
 	wanted int    // bytes of the message in hand that were asked for, or brought a new version
 	out    []byte // the message being made
 	part   []byte // buffer for a field of it that is written after its length
+	head   []byte // and for a head
 	stats  Stats
 }
 
@@ -130,10 +134,11 @@ func New(cfg Config) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{cfg: cfg, keeper: keeper, seconds: map[wire.MachineID]*peer{}, checker: checker{manifest.Verify, manifest.Assemble}}
+	g := &Gossip{cfg: cfg, keeper: keeper, seconds: map[wire.MachineID]*peer{}, checker: checker{manifest.VerifyAfter, manifest.Assemble}}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)
+	cfg.Publisher.SetStage(g.stage(0))
 	return g, nil
 }
 
@@ -156,7 +161,7 @@ func (g *Gossip) Stats() Stats {
 
 // Tick does what is due, and returns how long it is until the next Tick.
 func (g *Gossip) Tick(now clock.Instant) time.Duration {
-	release, wait := g.cfg.Publisher.Tick(g.dated(now))
+	release, wait := g.tickPublisher(now)
 
 	g.mu.Lock()
 	g.now = now
@@ -183,10 +188,15 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	return min(wait, g.keeper.Tick(now.Mono))
 }
 
+func (g *Gossip) tickPublisher(now clock.Instant) (manifest.Release, time.Duration) {
+	g.cfg.Publisher.SetStage(g.stage(now.Mono))
+	return g.cfg.Publisher.Tick(g.dated(now))
+}
+
 // Announce hands this node's newest version to its neighbours before it returns, so that the
 // version outlives this process. They pass it on at their own pace. It may run beside a Tick.
 func (g *Gossip) Announce(now clock.Instant) {
-	release, _ := g.cfg.Publisher.Tick(g.dated(now))
+	release, _ := g.tickPublisher(now)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -14,11 +14,11 @@ import (
 func noticesOnly(h header, r *wire.Reader) []byte {
 	out, previous := h.append(nil, msgFrame), wire.NodeID(0)
 	for it := (item{}); r.Len() > 0; previous = it.origin {
-		if it.read(r); it.kind == itemVersion {
+		if it.read(r, h.flags); it.kind == itemVersion {
 			_, it.version, _ = manifest.Peek(it.head)
 			it.kind = itemPressingNotice
 		}
-		out = it.append(out, previous)
+		out = it.append(out, h.flags, previous)
 	}
 	return out
 }

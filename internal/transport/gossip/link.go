@@ -68,11 +68,6 @@ func (l *link) late(now time.Duration) bool { return now-l.heardAt > slowRound+m
 
 func (l *link) silent(now time.Duration) bool { return now-l.heardAt > silence }
 
-// canTake reports whether a manifest of the origin is held that the neighbour could check. It is told of no other.
-func (l *link) canTake(o *origin) bool {
-	return o.manifest != nil && (l.format >= thisFormat || o.manifest.ReleasedCanCheck())
-}
-
 func (l *link) asked(id wire.NodeID) bool {
 	return slices.ContainsFunc(l.requests, func(q request) bool { return q.origin == id })
 }

@@ -223,9 +223,9 @@ func (n *network) converged() bool {
 	})
 }
 
-func (n *network) verify(signed []byte, owner *roster.Member, alliance roster.Digest) (h *manifest.Head, err error) {
+func (n *network) verify(held *manifest.Head, signed []byte, owner *roster.Member, alliance roster.Digest) (h *manifest.Head, err error) {
 	if h = n.heads[string(signed)]; h == nil {
-		if h, err = manifest.Verify(signed, owner, alliance); err == nil {
+		if h, err = manifest.VerifyAfter(held, signed, owner, alliance); err == nil {
 			n.heads[string(signed)] = h
 		}
 	}
@@ -254,7 +254,11 @@ func (a *node) publisher() *manifest.Publisher {
 	cfg.Alliance = a.net.alliance.Roster.Alliance()
 	cfg.FS, cfg.Entropy = a.summary, rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", a.net.rand.Uint64())))
 	cfg.Wake, cfg.WakeMaintain = a.wake, func() { a.later(0, a.maintain) }
-	return manifest.OpenPublisher(cfg, a.clock())
+	p := manifest.OpenPublisher(cfg, a.clock())
+	if a.id%2 == 0 || *allRSA {
+		p.UseKey(manifesttest.RSAKey(int(a.id)))
+	}
+	return p
 }
 
 // start runs a new process on the node's disk.

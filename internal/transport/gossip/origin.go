@@ -20,6 +20,8 @@ const (
 	// suspectAge is how far a beat's age as summed by the relays may exceed twice its age by the owner's clock, before
 	// the sender is doubted. The factor is two because an honest hop adds at most a round trip (timestamp.go).
 	suspectAge = 10 * time.Second
+	// retainedDelta is the most memory that an origin keeps for its next delta.
+	retainedDelta = 256
 )
 
 // position orders an origin's news: by version, then by beat, and then by addendum.
@@ -39,15 +41,16 @@ func (p position) addendum() bool { return p.index > manifest.MaxBeat }
 // parent and the want, but never the news.
 type origin struct {
 	// The fields that a notice or a beat needs come first, and are copied out of the manifest, to save cache misses.
-	manifest *manifest.Manifest // the newest that is whole, or nil
-	version  manifest.Version
-	vouched  time.Duration // the beat was released no earlier than this, on our clock
-	parent   *link         // the neighbour that is asked to push
-	beat     manifest.Beat
-	tag      tag
-	hops     uint8 // from the origin to this node, through the parent
-	lapsed   bool  // the last news had to be pulled from a neighbour other than the parent
-	signed   int64 // when the version was signed, by its owner's clock
+	manifest    *manifest.Manifest // the newest that is whole, or nil
+	chain       manifest.Chain
+	vouched     time.Duration // the beat was released no earlier than this, on our clock
+	parent      *link         // the neighbour that is asked to push
+	beat        manifest.Beat
+	tag         tag
+	hops        uint8 // from the origin to this node, through the parent
+	lapsed      bool  // the last news had to be pulled from a neighbour other than the parent
+	formerCheck check // of the last beat held of the version before
+	signed      int64 // when the version was signed, by its owner's clock
 	want
 	changed int64 // when the last version was signed that changed more than pledges
 	// pressing says that the version is urgent, and is sent in the fast round. It is the first change after quietAfter,
@@ -56,6 +59,8 @@ type origin struct {
 
 	// base is the manifest that the neighbours who are owed a version were last told of. Deltas start from it.
 	base *manifest.Manifest
+	// delta leads from base to manifest, or is empty until one is needed.
+	delta []byte
 
 	heldUntil time.Duration // until then, hops do not change the parent
 	// doubted is a neighbour that reported a beat as much older than its owner's clock makes it. Until doubtEnds its
@@ -67,7 +72,7 @@ type origin struct {
 	budget  ratelimit.Bucket // under originBudget
 }
 
-func (o *origin) position() position { return position{o.version, o.beat.Index} }
+func (o *origin) position() position { return position{o.chain.Version, o.beat.Index} }
 
 func (o *origin) doubts(l *link, now time.Duration) bool {
 	return o.doubted == l.id && now < o.doubtEnds
@@ -167,7 +172,10 @@ func (g *Gossip) owesVersion(id wire.NodeID) bool {
 func (g *Gossip) releaseBases() {
 	for id := range union(g.based) {
 		if !g.owesVersion(id) {
-			g.origins[id].base = nil
+			o := &g.origins[id]
+			if o.base = nil; cap(o.delta) > retainedDelta {
+				o.delta = nil
+			}
 			g.based.remove(id)
 		}
 	}
@@ -177,7 +185,9 @@ func (g *Gossip) releaseBases() {
 func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant) {
 	sameLayers := o.manifest != nil && m.SameLayers(o.manifest)
 	anchor := m.FirstBeat().Link
-	o.manifest, o.version, o.signed, o.tag = m, m.Version, m.Signed, tag(anchor[:])
+	o.formerCheck, o.delta = checkOf(o.tag, o.beat.Index), o.delta[:0]
+	g.noteAnnouncement(m)
+	o.manifest, o.chain, o.signed, o.tag = m, m.Chain(), m.Signed, tag(anchor[:])
 	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
 		o.awaited = nil
 	}
@@ -209,18 +219,21 @@ func (g *Gossip) await(head *manifest.Head) {
 	})
 }
 
-// noticed handles a notice that l holds an origin at position p. If l lacks our version, it is owed a notice. If it is
+// noticed handles a notice that l holds an origin at position p. If l is far behind, it is owed a notice. If it is
 // not behind, it needs no push, and may become the parent if it offers fewer hops. If it is ahead, a pull is scheduled.
 func (g *Gossip) noticed(l *link, it *item, p position) {
 	id := it.origin
 	o := &g.origins[id]
-	if (p.version < o.version || o.position().addendum() && p.before(o.position())) && !l.owedVersion.has(id) {
+	farBehind := p.before(o.position()) && (p.version < o.chain.Version || o.position().addendum() || int(o.beat.Index-p.index) > maxAhead)
+	if farBehind && !l.owedVersion.has(id) {
 		l.owedNotice.add(id)
 	}
 	if p.before(o.position()) {
 		return
 	}
-	l.owedVersion.remove(id)
+	if it.kind != itemBeatNotice { // which may be of another version
+		l.owedVersion.remove(id)
+	}
 	l.owedBeat.remove(id)
 	newer := p != o.position()
 	switch {
@@ -294,7 +307,11 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 	if it.beat.Index > manifest.MaxBeat { // an addendum, whose date no neighbour has checked, and whose age no witness knows
 		vouched = -maxTime
 	}
+	before := o.manifest
 	g.advance(id, m, it.beat, vouched, l)
+	if m != before && o.base == before && h.pull == 0 && len(it.delta) <= maxPush {
+		o.delta = append(o.delta, it.delta...)
+	}
 }
 
 // replayed counts a version or beat that was not newer than what is held. A sender that is not the parent is told to

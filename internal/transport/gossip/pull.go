@@ -35,7 +35,7 @@ func (g *Gossip) patience(o *origin, l *link, p position, pressing bool) time.Du
 	switch {
 	case o.parent == nil || o.parent == l || o.parent.late(now):
 		return now
-	case p.version == o.version && !p.addendum():
+	case p.version == o.chain.Version && !p.addendum():
 		return g.onRound(now+3*slowRound+o.parent.lag, slowRound)
 	case p.addendum(): // its origin is silent and may be the parent, and the lease is running out
 		return g.onRound(now+min(o.parent.lag/2, middleRound), fastRound)
@@ -141,7 +141,7 @@ func (g *Gossip) pull(l *link) {
 		}
 		l.claims.remove(id)
 		l.requests, o.asked = append(l.requests, request{origin: id, pull: l.pulls + 1}), true
-		for _, n := range []uint64{uint64(id), uint64(o.version), uint64(o.beat.Index)} {
+		for _, n := range []uint64{uint64(id), uint64(o.chain.Version), uint64(o.beat.Index)} {
 			g.out = binary.AppendUvarint(g.out, n)
 		}
 		g.part = manifest.AppendHave(g.part[:0], o.manifest)
@@ -209,16 +209,16 @@ func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error
 	switch {
 	case !f.to.canTake(o) || !held.before(o.position()):
 		return nil
-	case held.version == o.version && !o.position().addendum():
-		f.add(itemBeat, id, nil)
+	case held.version == o.chain.Version && !o.position().addendum():
+		f.add(itemBeat, id)
 	case len(g.out) > answerBytes:
-		f.add(itemNotice, id, nil)
+		f.add(itemNotice, id)
 		return nil
 	default:
 		if g.part, err = o.manifest.AppendDelta(g.part[:0], have); err != nil {
 			return err
 		}
-		f.add(itemVersion, id, g.part)
+		f.addVersion(id, nil, g.part)
 	}
 	// The neighbour will most likely subscribe. Pushing starts now, so that it misses no news in between.
 	f.to.subscribed.add(id)

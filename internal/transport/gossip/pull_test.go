@@ -11,7 +11,7 @@ import (
 func TestAnAddendumIsPulledSoonHoweverSlowItsParentHasBeen(t *testing.T) {
 	g := settled(t, 2, 1).nodes[0].Gossip
 	parent := &link{heardAt: g.now.Mono, lag: 25 * time.Second}
-	o := &origin{version: 7, parent: parent}
+	o := &origin{chain: manifest.Chain{Version: 7}, parent: parent}
 	for _, pressing := range []bool{false, true} {
 		for _, version := range []manifest.Version{7, 8} {
 			if wait := g.patience(o, new(link), position{version, manifest.MaxBeat + 1}, pressing) - g.now.Mono; wait > middleRound+fastRound {

@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -26,13 +25,13 @@ func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
 // checker holds the costly functions that verify a head and assemble a manifest. They are fields so that a test of
 // 1,000 nodes in one process can share their results, which are immutable.
 type checker struct {
-	verify   func([]byte, *roster.Member, roster.Digest) (*manifest.Head, error)
+	verify   func(*manifest.Head, []byte, *roster.Member, roster.Digest) (*manifest.Head, error)
 	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
 }
 
 // SetVerifier replaces the check of signatures. It must be called before any other method. A simulation uses it to
 // check each head once for all its nodes.
-func (g *Gossip) SetVerifier(verify func([]byte, *roster.Member, roster.Digest) (*manifest.Head, error)) {
+func (g *Gossip) SetVerifier(verify func(*manifest.Head, []byte, *roster.Member, roster.Digest) (*manifest.Head, error)) {
 	g.checker.verify = verify
 }
 
@@ -63,7 +62,7 @@ func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 		l.answers, g.wanted = l.answers+1, r.Len()
 	}
 	for it := (item{}); r.Len() > 0; {
-		if it.read(r); r.Err() != nil {
+		if it.read(r, h.flags); r.Err() != nil {
 			return nil
 		}
 		if !g.member(it.origin) {
@@ -71,6 +70,9 @@ func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 		}
 		it.hops = g.hopsThrough(l, &it)
 		if err := g.receiveItem(l, &h, &it); err != nil {
+			if errors.Is(err, errSpent) {
+				return bad
+			}
 			if errors.Is(err, ErrConflict) {
 				g.stats.Conflicts++
 			} else {
@@ -92,6 +94,7 @@ func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 		for _, l := range g.links {
 			if l.listed && l.lacking.empty() {
 				g.heard.Store(true)
+				g.wakeBy(g.now.Mono) // for the stage
 			}
 		}
 	}
@@ -158,16 +161,14 @@ func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
 	case itemUnsubscribe:
 		l.subscribed.remove(it.origin)
 	case itemNotice, itemPressingNotice:
-		if h.flags&flagListing != 0 && it.version > o.version {
+		if h.flags&flagListing != 0 && it.version > o.chain.Version {
 			l.lacking.add(it.origin)
 		}
 		g.noticed(l, it, position{it.version, it.beat.Index})
 	case itemBeatNotice:
-		if o.manifest != nil && [shortTag]byte(it.tag[:]) == [shortTag]byte(o.tag[:]) {
-			g.noticed(l, it, position{o.version, it.beat.Index})
-		} else {
-			l.owedNotice.add(it.origin) // the versions differ; a full notice shows which of us is behind
-		}
+		g.receiveBeatNotice(l, it)
+	case itemShortBeat:
+		return g.receiveShortBeat(l, h, it)
 	case itemBeat:
 		if o.manifest != nil && it.tag == o.tag {
 			return g.receiveBeat(l, h, it)
@@ -176,21 +177,6 @@ func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
 	case itemVersion:
 		return g.receiveVersion(l, h, it)
 	}
-	return nil
-}
-
-// receiveBeat takes a beat of the version that is held.
-func (g *Gossip) receiveBeat(l *link, h *header, it *item) error {
-	o := &g.origins[it.origin]
-	if it.beat.Index <= o.beat.Index {
-		// The age that comes with a repeated beat is ignored, so that a replay cannot extend the lease.
-		g.replayed(l, it.origin)
-		return nil
-	}
-	if err := o.beat.Check(it.beat); err != nil {
-		return err
-	}
-	g.take(l, h, it, o.manifest)
 	return nil
 }
 
@@ -203,10 +189,10 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 		return err
 	case owner != id:
 		return fmt.Errorf("head of member %d: %w", owner, manifest.ErrForged)
-	case version < o.version, version == o.version && o.position().addendum() && it.beat.Index < o.beat.Index:
+	case version < o.chain.Version, version == o.chain.Version && o.position().addendum() && it.beat.Index < o.beat.Index:
 		g.replayed(l, id)
 		return nil
-	case version == o.version && o.manifest != nil && bytes.Equal(it.head, o.manifest.Bytes()):
+	case version == o.chain.Version && o.manifest != nil && o.manifest.Is(it.head):
 		return g.receiveBeat(l, h, it)
 	}
 	need := it.cost()
@@ -218,22 +204,26 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 		g.claim(l, id, position{version, it.beat.Index}, g.onRound(g.now.Mono, slowRound))
 		return nil
 	}
-	head, err := g.verify(l, it)
-	if err != nil {
-		return err
+	var m *manifest.Manifest
+	head, err := g.verify(it)
+	if err == nil {
+		m, err = g.checker.assemble(head, o.manifest, it.delta)
 	}
-	m, err := g.checker.assemble(head, o.manifest, it.delta)
 	if errors.Is(err, manifest.ErrMissing) {
-		due := g.now.Mono
-		if h.pull != 0 || !g.charge(l.id, versionCost) { // asking again at once could go on for ever
+		due, err := g.now.Mono, g.chargeMiss(l, versionCost)
+		if h.pull != 0 || err != nil { // asking again at once could go on for ever
 			due = g.onRound(due, fastRound)
 		}
-		g.claim(l, id, position{version, it.beat.Index}, due)
-		g.await(head)
-		return nil
+		if g.claim(l, id, position{version, it.beat.Index}, due); head != nil {
+			g.await(head)
+		}
+		return err
 	}
 	if err == nil {
-		err = head.FirstBeat().Check(it.beat)
+		if !linked(it.beat) {
+			it.beat.Link = head.FirstBeat().Link
+		}
+		err = head.Chain().Check(head.FirstBeat(), it.beat)
 	}
 	if err != nil {
 		return err
@@ -243,22 +233,23 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 }
 
 // verify checks the signature of a head that is neither the one held nor older.
-func (g *Gossip) verify(l *link, it *item) (*manifest.Head, error) {
+func (g *Gossip) verify(it *item) (*manifest.Head, error) {
 	o := &g.origins[it.origin]
-	if o.awaited != nil && bytes.Equal(it.head, o.awaited.Bytes()) {
+	if o.awaited != nil && o.awaited.Is(it.head) {
 		return o.awaited, nil
 	}
-	var head *manifest.Head
-	var err error
-	if g.second() && g.partner(l) { // which has checked it
-		head, err = manifest.ReadAuthenticated(it.head)
-	} else {
-		member, _ := g.roster.ByID(it.origin)
-		g.stats.Signatures++
-		head, err = g.checker.verify(it.head, member, g.roster.Alliance())
-	}
+	member, _ := g.roster.ByID(it.origin)
+	g.stats.Signatures++
+	head, err := g.checker.verify(headOf(o.manifest), it.head, member, g.roster.Alliance())
 	if err == nil && o.manifest != nil && !o.manifest.Edition().Before(head.Edition()) {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
 	}
 	return head, err
+}
+
+func headOf(m *manifest.Manifest) *manifest.Head {
+	if m == nil {
+		return nil
+	}
+	return m.Head
 }

@@ -26,9 +26,9 @@ func (n *network) rewrite(relay *node, change func(*item) bool) {
 		h, _ := readHeader(&r)
 		out, previous := h.append(nil, msgFrame), wire.NodeID(0)
 		for it := (item{}); r.Len() > 0; {
-			it.read(&r)
+			it.read(&r, h.flags)
 			if changed := it; it.origin == relay.id || it.kind <= itemUnsubscribe || change(&changed) {
-				out, previous = changed.append(out, previous), it.origin
+				out, previous = changed.append(out, h.flags, previous), it.origin
 			}
 		}
 		return out
@@ -41,7 +41,7 @@ func (a *node) frameTo(b *node, items ...item) []byte {
 	a.startFrame(a.link(b.id.FirstMachine()), 0, 0)
 	out, previous := bytes.Clone(a.out), wire.NodeID(0)
 	for _, it := range items {
-		out, previous = it.append(out, previous), it.origin
+		out, previous = it.append(out, flagShort, previous), it.origin
 	}
 	return out
 }
@@ -81,7 +81,7 @@ func TestBadItemsAreRejectedAndCounted(t *testing.T) {
 
 	twin := owner.publisher()
 	twin.Start(owner.incarnation)
-	twin.Tick(clock.Instant{Wall: old.Signed}) // which gives it the same first number
+	twin.Tick(clock.Instant{Wall: int64(old.Version - manifest.FirstVersion(owner.incarnation))}) // which gives it the same number
 	twin.Start(owner.incarnation)
 	conflicting, _ := twin.Tick(owner.clock().Add(time.Second))
 	m := owner.signed()
@@ -100,10 +100,12 @@ func TestBadItemsAreRejectedAndCounted(t *testing.T) {
 	}{
 		{"forged signature", with(func(it *item) { it.head = flipped(it.head, len(it.head)-1) }), manifest.ErrForged, &victim.stats.Forged},
 		{"altered head", with(func(it *item) { it.head = flipped(it.head, len(it.head)-70) }), manifest.ErrForged, &victim.stats.Forged},
-		{"altered part", with(func(it *item) { it.delta = flipped(update, len(update)-3) }), manifest.ErrForged, &victim.stats.Forged},
+		{"altered part", with(func(it *item) { it.delta = flipped(it.delta, len(it.delta)-1) }), manifest.ErrForged, &victim.stats.Forged},
 		{"another's head", with(func(it *item) { it.origin = relay.id }), manifest.ErrForged, &victim.stats.Forged},
 		{"version with a forged beat", with(func(it *item) { it.beat.Index = 3 }), manifest.ErrForged, &victim.stats.Forged},
 		{"forged beat", item{kind: itemBeat, tag: held.tag, beat: manifest.Beat{Index: held.beat.Index + 1, Link: held.beat.Link}}, manifest.ErrForged, &victim.stats.Forged},
+		{"frozen short beat", item{kind: itemShortBeat, check: checkOf(held.tag, held.beat.Index), beat: held.beat}, nil, &victim.stats.Replayed},
+		{"forged short beat", item{kind: itemShortBeat, check: checkOf(held.tag, held.beat.Index+1), beat: held.beat}, nil, &victim.stats.MessagesReceived},
 		{"frozen beat", item{kind: itemBeat, tag: held.tag, beat: held.beat}, nil, &victim.stats.Replayed},
 		{"replayed version", whole(t, old), nil, &victim.stats.Replayed},
 		{"conflicting version", whole(t, conflicting.Manifest), ErrConflict, &victim.stats.Conflicts},
@@ -117,6 +119,10 @@ func TestBadItemsAreRejectedAndCounted(t *testing.T) {
 		if *c.count != count+1 || victim.entry(owner.id) != entry {
 			t.Errorf("%s: counted %d times, and the entry became %+v", c.name, *c.count-count, victim.entry(owner.id))
 		}
+	}
+	pulls, altered := victim.stats.Pulls, with(func(it *item) { it.delta = flipped(update, len(update)-1) })
+	if err := victim.deliver(relay, relay.frameTo(victim, altered)); err == nil && victim.stats.Pulls != pulls+1 || victim.entry(owner.id).Manifest != held.manifest {
+		t.Errorf("an altered edit: %v, and the entry became %+v", err, victim.entry(owner.id))
 	}
 	if err := victim.deliver(relay, relay.frameTo(victim, next)); err != nil || victim.entry(owner.id).Version != owner.pub.Version() {
 		t.Errorf("the genuine version was not taken: %v", err)
@@ -168,7 +174,7 @@ func TestARelayCannotMakeAnOldBeatYoung(t *testing.T) {
 func TestABadRelayOnlyDelays(t *testing.T) {
 	for name, change := range map[string]func(*item) bool{
 		"is mute":          func(*item) bool { return false },
-		"only tells":       func(it *item) bool { return it.kind < itemBeat },
+		"only tells":       func(it *item) bool { return it.kind != itemBeat && it.kind != itemShortBeat && it.kind != itemVersion },
 		"garbles":          func(it *item) bool { it.beat.Link[0]++; return true },
 		"boasts":           func(it *item) bool { it.kind, it.version = itemNotice, 1<<50; return true },
 		"drops every part": func(it *item) bool { it.delta = nil; return true },
@@ -290,7 +296,7 @@ func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
 	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 	frame := append(relay.frameTo(victim), byte(itemLater), 0, 3, 1, 2, 3)
 	it := whole(t, owner.signed())
-	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {keeper.FirstMessage + 9, 1}, it.append(frame, 0)} {
+	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {keeper.FirstMessage + 9, 1}, it.append(frame, flagShort, 0)} {
 		if err := victim.deliver(relay, body); err != nil {
 			t.Errorf("%x: %v", body, err)
 		}

@@ -3,8 +3,8 @@ package gossip
 import "tidewater/internal/transport/wire"
 
 // A member's second machine needs the view in order to plan, and spreads the member's news while it leads. It is on no
-// ring, so nobody chooses it, and it keeps no layers. It chooses its own node, from which it takes heads without checking
-// them again, and one successor in case that node is cut off. While the node is silent it chooses as a node does.
+// ring, so nobody chooses it, and it keeps no layers. It chooses its own node, from which it takes all news,
+// and one successor in case that node is cut off. While the node is silent it chooses as a node does.
 
 func (g *Gossip) second() bool { return g.cfg.Ordinal != 0 }
 

@@ -28,8 +28,8 @@ func TestASecondMachineKeepsItsViewAndSpeaksForItsMemberWithoutTheNode(t *testin
 		a.write(1)
 	}
 	n.run(10 * time.Second)
-	if again := second.Stats().Signatures - checked; !current() || again > 1 {
-		t.Fatalf("current: %v, after checking %d heads that the node had", current(), again)
+	if again := second.Stats().Signatures - checked; !current() || again != uint64(len(others)) {
+		t.Fatalf("current: %v, after checking %d heads", current(), again)
 	}
 
 	first.dead = true

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
 
@@ -19,6 +20,7 @@ const (
 type frame struct {
 	g        *Gossip
 	to       *link
+	flags    byte
 	previous wire.NodeID
 }
 
@@ -26,6 +28,9 @@ func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
 	h := header{flags: flags, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull, format: thisFormat, date: sinceEpoch(g.now.Wall)}
 	if l.chosen {
 		h.flags |= flagChosen
+	}
+	if l.format >= thisFormat {
+		h.flags |= flagShort
 	}
 	if !l.listed {
 		h.flags |= flagWantListing
@@ -37,21 +42,25 @@ func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
 		h.echoedSession, h.echo = l.theirSession, echo
 	}
 	g.out = h.append(g.out[:0], msgFrame)
-	return frame{g: g, to: l}
+	return frame{g: g, to: l, flags: h.flags}
 }
 
-// add appends an item about what is held of an origin. The delta is for itemVersion.
-func (f *frame) add(kind itemKind, id wire.NodeID, delta []byte) {
+// add appends an item about what is held of an origin.
+func (f *frame) add(kind itemKind, id wire.NodeID) { f.addItem(&item{kind: kind, origin: id}) }
+
+// addVersion appends an origin's version, for a neighbour that is thought to hold a head, which may be nil.
+func (f *frame) addVersion(id wire.NodeID, held *manifest.Head, delta []byte) {
 	g := f.g
-	o := &g.origins[id]
-	it := item{
-		kind: kind, hops: o.hops, origin: id, tag: o.tag, version: o.version,
-		beat: o.beat, age: g.now.Mono - o.vouched, delta: delta,
-	}
-	if kind == itemVersion {
-		it.head = o.manifest.Bytes()
-	}
-	g.out, f.previous = it.append(g.out, f.previous), id
+	g.head = g.origins[id].manifest.AppendAfter(g.head[:0], held)
+	f.addItem(&item{kind: itemVersion, origin: id, head: g.head, delta: delta})
+}
+
+func (f *frame) addItem(it *item) {
+	g := f.g
+	o := &g.origins[it.origin]
+	it.hops, it.tag, it.check, it.version = o.hops, o.tag, checkOf(o.tag, o.beat.Index), o.chain.Version
+	it.beat, it.age = o.beat, g.now.Mono-o.vouched
+	g.out, f.previous = it.append(g.out, f.flags, f.previous), it.origin
 }
 
 // flush sends l one frame with all that it is owed.
@@ -86,9 +95,9 @@ func (f *frame) addOwed(id wire.NodeID) {
 	o := &g.origins[id]
 	if l.owedChoice.has(id) {
 		if o.parent == l {
-			f.add(itemSubscribe, id, nil)
+			f.add(itemSubscribe, id)
 		} else {
-			f.add(itemUnsubscribe, id, nil)
+			f.add(itemUnsubscribe, id)
 		}
 	}
 	// Pushes to a neighbour that is not reading would only pile up.
@@ -97,26 +106,26 @@ func (f *frame) addOwed(id wire.NodeID) {
 	switch {
 	case !l.canTake(o):
 	case version && push && len(g.out) < pushBytes && g.makeDelta(o):
-		f.add(itemVersion, id, g.part)
+		f.addVersion(id, headOf(o.base), o.delta)
+	case beat && push && !version && o.chain.LinkSize() == manifest.LinkSize && !l.owedNotice.has(id):
+		f.add(itemShortBeat, id)
 	case beat && push && !version:
-		f.add(itemBeat, id, nil)
+		f.add(itemBeat, id)
 	case version && o.pressing:
-		f.add(itemPressingNotice, id, nil)
-	case version || l.owedNotice.has(id):
-		f.add(itemNotice, id, nil)
+		f.add(itemPressingNotice, id)
+	case version || l.owedNotice.has(id) || beat && o.hops > maxNoticeHops:
+		f.add(itemNotice, id)
 	case beat:
-		f.add(itemBeatNotice, id, nil)
+		f.add(itemBeatNotice, id)
 	}
 }
 
-// makeDelta puts in g.part the delta from o's base to its manifest, and reports whether that is small enough to push.
-// It spans any versions that were skipped, here or nearer the origin. A delta from the previous version alone would
-// then not apply, and every follower in turn would have to pull.
+// makeDelta makes sure of o.delta, and reports whether that is small enough to push. It spans any versions that were
+// skipped, here or nearer the origin. A delta from the previous version alone would then not apply, and every follower
+// in turn would have to pull.
 func (g *Gossip) makeDelta(o *origin) bool {
-	m, most := o.manifest, maxPush
-	if m.Owner == g.cfg.Self {
-		most = maxOwnPush
+	if len(o.delta) == 0 {
+		o.delta = o.manifest.AppendSince(o.delta, o.base)
 	}
-	g.part = m.AppendSince(g.part[:0], o.base)
-	return len(g.part) <= most
+	return len(o.delta) <= maxPush || o == &g.origins[g.cfg.Self] && len(o.delta) <= maxOwnPush
 }

@@ -1,8 +1,6 @@
 package gossip
 
 import (
-	"encoding/binary"
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +8,6 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // The owner sends as many large versions as it may, all badly signed.
@@ -66,7 +63,7 @@ func TestAVersionThatFailsItsCheckDoesNotHoldUpAStart(t *testing.T) {
 	n.expectErrors = true
 	liar, victim := n.nodes[0], n.nodes[1]
 	for _, a := range n.nodes {
-		a.checker.verify = func(signed []byte, _ *roster.Member, _ roster.Digest) (*manifest.Head, error) {
+		a.checker.verify = func(_ *manifest.Head, signed []byte, _ *roster.Member, _ roster.Digest) (*manifest.Head, error) {
 			return manifest.ReadAuthenticated(signed)
 		}
 	}
@@ -78,26 +75,5 @@ func TestAVersionThatFailsItsCheckDoesNotHoldUpAStart(t *testing.T) {
 	n.within(15*time.Second, "catching up", victim.Heard)
 	if victim.stats.Forged == 0 {
 		t.Error("the version was never offered")
-	}
-}
-
-// An earlier release sends lists of followers in subscriptions, and of MACs with versions.
-func TestTheListsOfAnEarlierReleaseAreSkipped(t *testing.T) {
-	n := settled(t, 3, 1)
-	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
-	frame := func(it item) []byte {
-		b := wire.AppendBytes(append(relay.frameTo(victim), byte(itemSubscribe), byte(owner.id)), []byte{1, 1})
-		b = wire.AppendBytes(wire.AppendBytes(append(b, byte(itemVersion), 0), it.head), it.delta)
-		b = wire.AppendBytes(b, binary.LittleEndian.AppendUint64([]byte{byte(victim.id)}, 77))
-		return append(append(binary.AppendUvarint(b, uint64(it.beat.Index)), it.beat.Link[:]...), 0)
-	}
-	genuine := whole(t, owner.signed())
-	forged := genuine
-	forged.head = flipped(genuine.head, len(genuine.head)-70)
-	if err := victim.deliver(relay, frame(forged)); !errors.Is(err, manifest.ErrForged) {
-		t.Errorf("a forged head: %v", err)
-	}
-	if err := victim.deliver(relay, frame(genuine)); err != nil || victim.entry(owner.id).Version != owner.pub.Version() {
-		t.Errorf("a genuine head was not taken: %v", err)
 	}
 }

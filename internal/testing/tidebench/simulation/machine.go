@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/cost"
 	"tidewater/internal/testing/simlink"
@@ -114,6 +115,7 @@ func (m *machine) openNode(cfg core.Config, node *link.Node) (err error) {
 	m.member.Gossip.SetVerifier(a.versions.verify)
 	m.member.Gossip.SetAssembler(a.versions.assemble)
 	m.member.Gossip.SetStock(a.stock)
+	m.member.Publisher.UseKey(manifesttest.RSAKey(int(m.member.Self.ID)))
 	if m.core = m.member; cfg.Mirror != nil {
 		m.sockets.DialMirror(&m.member.Leader.Port, simlink.Addr(mirror), cfg.Mirror)
 	}

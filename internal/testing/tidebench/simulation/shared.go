@@ -45,14 +45,14 @@ func newVersions(r *roster.Roster) *versions {
 	return v
 }
 
-func (v *versions) verify(signed []byte, owner *roster.Member, alliance roster.Digest) (*manifest.Head, error) {
+func (v *versions) verify(held *manifest.Head, signed []byte, owner *roster.Member, alliance roster.Digest) (*manifest.Head, error) {
 	o := v.byKey[string(owner.Key)]
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if i := slices.IndexFunc(o.recent, func(known *version) bool { return bytes.Equal(known.head.Bytes(), signed) }); i >= 0 {
+	if i := slices.IndexFunc(o.recent, func(known *version) bool { return known.head.Is(signed) }); i >= 0 {
 		return o.recent[i].head, nil
 	}
-	head, err := manifest.Verify(signed, owner, alliance)
+	head, err := manifest.VerifyAfter(held, signed, owner, alliance)
 	if err == nil {
 		o.recent = slices.Insert(o.recent[:min(len(o.recent), remembered-1)], 0, &version{head: head})
 	}

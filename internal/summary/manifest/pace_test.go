@@ -1,0 +1,62 @@
+package manifest_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestNoBeatVouchesForATimeAfterAWriteThatWidensNothing(t *testing.T) {
+	o := among(1000)
+	o.SetCongested(true)
+	o.write(titled("first"))
+	o.run(time.Second)
+	o.write(nil, "first")
+	deletedAt := o.now
+	for range 20 {
+		if r := o.run(time.Second); r.Manifest.Seq < 2 && r.Vouched.Mono > deletedAt.Mono {
+			t.Fatalf("vouched at %v for a version without the delete of %v", r.Vouched, deletedAt)
+		}
+	}
+	if r := o.run(0); r.Manifest.Seq != 2 || r.Beat.Index == 0 {
+		t.Errorf("the beats have not come back: %+v", r)
+	}
+}
+
+func TestOneWriteMakesOneVersion(t *testing.T) {
+	for takes, want := range map[time.Duration]int{50 * time.Millisecond: 1, time.Second: 2} {
+		o := among(1000)
+		before, done := o.Version(), o.Widen(titled("slow"))
+		o.run(takes)
+		o.store.Apply(titled("slow"))
+		done()
+		if m := o.settle(); int(m.Version-before) != want || m.Seq != 1 {
+			t.Errorf("a write of %v made %d versions", takes, m.Version-before)
+		}
+	}
+}
+
+func TestABusyNodeSignsOnePaceAfterItsFirstUncoveredWrite(t *testing.T) {
+	o := among(1000)
+	o.SetCongested(true)
+	wait := func(pause time.Duration) time.Duration {
+		o.run(pause)
+		o.write(titled(fmt.Sprint("w", o.Version())))
+		start := o.now.Mono
+		for before := o.Version(); o.run(0).Manifest.Version == before; {
+			o.now = o.now.Add(100 * time.Millisecond)
+		}
+		return o.now.Mono - start
+	}
+	if quiet, becoming := wait(time.Minute), wait(time.Second); quiet != 0 || becoming > 8*time.Second {
+		t.Errorf("the first two writes waited %v and %v", quiet, becoming)
+	}
+	for _, pause := range []time.Duration{0, 4 * time.Second, 8 * time.Second} {
+		if got := wait(pause); got != 9*time.Second {
+			t.Errorf("a write %v after a version waited %v", pause, got)
+		}
+	}
+	if got := wait(9 * time.Second); got != 0 {
+		t.Errorf("after 18 s with no write, one waited %v", got)
+	}
+}
