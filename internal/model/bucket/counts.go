@@ -65,6 +65,14 @@ func (c *Counter) Merge(o *Counter) {
 	}
 }
 
+// AddTable adds the counts of a table, and what it may lack.
+func (c *Counter) AddTable(t *Table) {
+	c.Overflow, c.short = c.Overflow+t.Overflow, c.short+t.Beyond
+	for _, b := range t.Buckets {
+		c.Add(b.Key, b.Count)
+	}
+}
+
 // Table returns the largest buckets, up to the grouping's limit.
 func (c *Counter) Table() Table {
 	t := TableOf(c.counts, c.Grouping.room())

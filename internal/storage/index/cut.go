@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"io"
+	"iter"
 	"math/bits"
 	"slices"
 )
@@ -80,18 +81,23 @@ func wholeCut(parts []Part) (c *Cut, docs int) {
 
 // bucketStarts returns the distinct keys of one live doc in every so many, in ascending order.
 func bucketStarts(parts []Part, regions *Regions, every int) (keys []uint64) {
+	samplePlaces(parts, every, func(p Place) { keys = append(keys, regions.key(p.mark())) })
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// samplePlaces yields the places of the live docs among one in every so many.
+func samplePlaces(parts []Part, every int, yield func(Place)) {
 	doc := 0
 	for _, p := range parts {
 		r := p.Source.(*Segment).wary()
 		for ; doc < r.Len(); doc += every {
 			if !p.Deleted.Has(uint32(doc)) {
-				keys = append(keys, regions.key(r.placeOf(uint32(doc)).mark()))
+				yield(r.placeOf(uint32(doc)))
 			}
 		}
 		doc -= r.Len()
 	}
-	slices.Sort(keys)
-	return slices.Compact(keys)
 }
 
 // countUpTo returns how many of some ascending keys are at most key. Unlike slices.BinarySearch it has no branch to mispredict.
@@ -111,4 +117,13 @@ func (c *Cut) Pieces() int { return len(c.sizes) }
 // Calls for different pieces may run at once.
 func (c *Cut) Deal(first int, outputs []io.Writer, like *Segment, stop func() bool) error {
 	return c.deal(first, outputs, like, stop, false)
+}
+
+// Follow adds to the list of each piece what became of some docs of one input, whose part of Cut.Moved is given.
+func Follow(pieces [][]uint32, moved []uint32, docs iter.Seq[uint32]) {
+	for doc := range docs {
+		if to := moved[doc]; int(to/MaxDocs) < len(pieces) { // unlike Dropped
+			pieces[to/MaxDocs] = append(pieces[to/MaxDocs], to%MaxDocs)
+		}
+	}
 }

@@ -89,3 +89,24 @@ func (s *Segment) holdersAmong(docs Bitmap, word string) (holders int64, err err
 	}
 	return holders, nil
 }
+
+// WordStats returns the length in words of the live docs of some parts, and how many of them hold each of some words.
+// It gives up with ErrStopped once stop says so.
+func WordStats(parts []Part, words []string, stop func() bool) (length int64, holders []int64, _ error) {
+	holders = make([]int64, len(words))
+	for _, part := range parts {
+		n, err := part.Words()
+		length += n
+		for i := 0; i < len(words) && err == nil; i++ {
+			if part.Deleted.Len() > 0 && stop() { // without deleted docs a word takes one look
+				return 0, nil, ErrStopped
+			}
+			n, err = part.DocFreq(words[i])
+			holders[i] += n
+		}
+		if err != nil {
+			return 0, nil, err
+		}
+	}
+	return length, holders, nil
+}

@@ -54,13 +54,14 @@ const maxBatchBytes = 1 << 30
 // Batch is some ops that are to happen in order, all or none, with the work done that needs no lock.
 // One goroutine at a time may use it.
 type Batch struct {
-	store *Store
-	ops   []Op
-	ids   *sighting // of the ops
-	bytes int
-	age   func() time.Duration
-	own   *ownEntry
-	file  *stagedFile // the segment of a large batch, until an entry has it
+	store   *Store
+	ops     []Op
+	ids     *sighting // of the ops
+	bytes   int
+	shelved shelvedSighting
+	age     func() time.Duration
+	own     *ownEntry
+	file    *stagedFile // the segment of a large batch, until an entry has it
 }
 
 // Prepare returns a batch for Propose, which the caller releases. Upserts with stageFrom bytes of JSON or more go straight
@@ -98,6 +99,9 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 	if err == nil {
 		b.ids = sightingOf(b.ops)
 		err = s.look(b.ids, b.ops)
+	}
+	if err == nil {
+		err = b.shelved.moveTo(b.ids, b.ops, seekWithin)
 	}
 	if err != nil {
 		b.Release()

@@ -6,17 +6,19 @@ import (
 	"fmt"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
 // The body of an entry is the store's part of it. It has the same bytes at both machines of an archive.
 const (
-	tagTime      = 1*wire.Field | wire.Number
-	tagChange    = 2*wire.Field | wire.Blob | wire.Required
-	tagSegment   = 3*wire.Field | wire.Blob | wire.Required
-	tagReplacing = 14*wire.Field | wire.Blob | wire.Required
-	tagUnsought  = 15*wire.Field | wire.Number | wire.Required
+	tagTime        = 1*wire.Field | wire.Number
+	tagChange      = 2*wire.Field | wire.Blob | wire.Required
+	tagSegment     = 3*wire.Field | wire.Blob | wire.Required
+	tagShelvedDocs = 13*wire.Field | wire.Blob | wire.Required
+	tagReplacing   = 14*wire.Field | wire.Blob | wire.Required
+	tagUnsought    = 15*wire.Field | wire.Number | wire.Required
 
 	tagJSON = 1*wire.Field | wire.Blob | wire.Required
 	tagID   = 2*wire.Field | wire.Blob | wire.Required
@@ -61,6 +63,7 @@ type write struct {
 	changes   []change
 	staged    Staged
 	replacing []replacing
+	shelved   []layout.Doc // the records on shelves that it deletes or replaces
 	// unsought says that the entry does not tell which of its ids had records.
 	unsought bool
 }
@@ -76,6 +79,9 @@ func (w *write) appendBody(b []byte) []byte {
 	}
 	if w.staged.Size > 0 {
 		b = wire.AppendNested(b, tagSegment, w.staged.append)
+	}
+	if len(w.shelved) > 0 {
+		b = wire.AppendBlob(b, tagShelvedDocs, layout.AppendDocs(nil, w.shelved))
 	}
 	for _, r := range w.replacing {
 		b = wire.AppendBlob(b, tagReplacing, wire.AppendBlob(wire.AppendUint(nil, tagHad, r.had), tagDocs, appendDocs(nil, r.docs)))
@@ -125,6 +131,10 @@ func scanWrite(body []byte, yield func(data []byte, deletes bool, had holder) er
 			}
 		case tagSegment:
 			f.Check(w.staged.parse(f.Blob()))
+		case tagShelvedDocs:
+			docs, bad := layout.ParseDocs(f.Blob())
+			w.shelved = docs
+			f.Check(bad)
 		case tagReplacing:
 			w.replacing = append(w.replacing, replacing{})
 			f.Check(w.replacing[len(w.replacing)-1].parse(f.Blob()))

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
@@ -19,14 +20,16 @@ const catalogueFormat = 2
 // Its segments hold the writes up to flushed. Their deletions may run ahead, to
 // seq: replaying a later write then finds nothing to delete, and ends the same.
 type catalogue struct {
-	flushed  uint64
-	seq      uint64 // the logs reach at least this far, and so much is shown
-	removed  uint64
-	logs     []uint64 // oldest first
-	segments []listedSegment
-	mark     entry.Mark  // unless the logs have a later one
-	runs     []entry.Run // up to seq
-	released bool        // it was read from a file of ReleasedFormat
+	flushed       uint64
+	seq           uint64 // the logs reach at least this far, and so much is shown
+	removed       uint64
+	logs          []uint64 // oldest first
+	segments      []listedSegment
+	mark          entry.Mark   // unless the logs have a later one
+	runs          []entry.Run  // up to seq
+	shelved       savedTable   // its table is nil until loadShelved
+	shelvedRecent []layout.Doc // deleted since, up to seq
+	released      bool         // it was read from a file of ReleasedFormat
 }
 
 type listedSegment struct {
@@ -37,13 +40,15 @@ type listedSegment struct {
 
 // The fields of the catalogue, in the envelope of vfs.Save.
 const (
-	tagFlushed  = 1*wire.Field | wire.Number | wire.Required
-	tagSeq      = 2*wire.Field | wire.Number | wire.Required
-	tagRemoved  = 3*wire.Field | wire.Number
-	tagLog      = 4*wire.Field | wire.Number | wire.Required
-	tagListed   = 5*wire.Field | wire.Blob | wire.Required
-	tagLastMark = 16*wire.Field | wire.Blob | wire.Required
-	tagRuns     = 19*wire.Field | wire.Blob | wire.Required // the epoch, process and first sequence of each, as uvarints
+	tagFlushed       = 1*wire.Field | wire.Number | wire.Required
+	tagSeq           = 2*wire.Field | wire.Number | wire.Required
+	tagRemoved       = 3*wire.Field | wire.Number
+	tagLog           = 4*wire.Field | wire.Number | wire.Required
+	tagListed        = 5*wire.Field | wire.Blob | wire.Required
+	tagShelved       = 11*wire.Field | wire.Number | wire.Required
+	tagShelvedRecent = 12*wire.Field | wire.Blob | wire.Required
+	tagLastMark      = 16*wire.Field | wire.Blob | wire.Required
+	tagRuns          = 19*wire.Field | wire.Blob | wire.Required // the epoch, process and first sequence of each, as uvarints
 
 	tagListedFile = 1*wire.Field | wire.Number | wire.Required
 	tagListedSize = 2*wire.Field | wire.Number | wire.Required
@@ -66,6 +71,9 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 	}
 	for _, seg := range c.segments {
 		b = wire.AppendNested(b, tagListed, seg.append)
+	}
+	if c.shelved.file != 0 {
+		b = wire.AppendBlob(wire.AppendUint(b, tagShelved, c.shelved.file), tagShelvedRecent, layout.AppendDocs(nil, c.shelvedRecent))
 	}
 	b = wire.AppendNested(b, tagLastMark, c.mark.Append)
 	b = wire.AppendNested(b, tagRuns, func(b []byte) []byte {
@@ -134,6 +142,11 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			listed, err := parseListed(f.Blob())
 			c.segments = append(c.segments, listed)
 			f.Check(err)
+		case tagShelved:
+			c.shelved.file = f.Uint()
+		case tagShelvedRecent:
+			c.shelvedRecent, err = layout.ParseDocs(f.Blob())
+			f.Check(err)
 		case tagLastMark:
 			c.mark, err = entry.ParseMark(f.Blob())
 			f.Check(err)
@@ -183,7 +196,7 @@ func (c *catalogue) files() []string {
 			names = append(names, fileName(seg.spilled, deletedSuffix))
 		}
 	}
-	return names
+	return append(names, c.shelved.names()...)
 }
 
 // appendDocs encodes ascending doc numbers. It is also the body of a ".del" file.

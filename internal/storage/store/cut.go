@@ -95,7 +95,7 @@ func (s *Store) beginCut() (bool, error) {
 	s.lock()
 	now, parts := s.current.Load(), []int(nil)
 	for _, seg := range chosen {
-		if part := now.partOf(seg.Segment); part >= 0 && !seg.merging && !now.unpurged(part) {
+		if part := now.partOf(seg.Segment); part >= 0 && !seg.merging && !now.unpurged(part) && !now.fenced(part) {
 			parts = append(parts, part)
 		}
 	}

@@ -26,7 +26,7 @@ func overlapping(t *testing.T, r *rand.Rand, segments int) (*vfs.Mem, *Store, *m
 
 // depth returns how many segments cover the middle of the average one.
 func depth(s *Store) float64 {
-	segments, covers := s.current.Load().shelf.segments, 0
+	segments, covers := s.current.Load().lineup.segments, 0
 	regions := s.regions(s.current.Load())
 	keys := func(seg *segment) []uint64 {
 		b, _ := seg.Bounds()
@@ -93,7 +93,7 @@ func TestACutLosesNothing(t *testing.T) {
 // A merge that is slow must not keep on the disk what others replace meanwhile.
 func TestAClaimHoldsOnlyWhatItReads(t *testing.T) {
 	_, s, _ := overlapping(t, rand.New(rand.NewPCG(4, 0)), 3)
-	segments := slices.Clone(s.current.Load().shelf.segments)
+	segments := slices.Clone(s.current.Load().lineup.segments)
 	s.lock()
 	c := s.claimLocked([]int{0})
 	s.unlock()

@@ -50,6 +50,9 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	if err := errors.Join(b.ids.moveTo(s.current.Load()), d.lookInStaged()); err != nil {
 		return nil, err
 	}
+	if err := s.seekShelvedLocked(b); err != nil {
+		return nil, err
+	}
 	if e.ids.seen = b.ids.seen; b.file == nil {
 		e.changes = make([]change, 0, len(b.ops))
 		if len(b.ops) > 1 {
@@ -126,6 +129,10 @@ func (d *decision) find(i int, op Op) (live bool, unmet error) {
 			}
 			return true, op.check(body)
 		case last.seq == 0:
+			if r, shelved := d.shelved.found[i]; shelved { // the op either kills it, or refuses the whole batch
+				d.entry.shelved = append(d.entry.shelved, r.Doc)
+				return true, r.unmet
+			}
 			return d.ids.places[i].live, d.ids.check(i, op)
 		}
 		r = last.record

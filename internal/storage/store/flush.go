@@ -112,11 +112,16 @@ func (s *Store) freeze() error {
 
 func (s *Store) freezeBufferLocked() {
 	next := s.draft()
+	s.freezeBuffer(next)
+	s.publish(next)
+}
+
+// freezeBuffer is freezeBufferLocked for a draft that will be published.
+func (s *Store) freezeBuffer(next *Snapshot) {
 	open := &next.origins[len(next.origins)-1]
 	open.newest, open.until = next.seq, next.seq
 	s.buffer = index.NewBuffer()
 	next.addBuffer(s.buffer)
-	s.publish(next)
 }
 
 // prepareLog sets nextLog to an empty log that the catalogue durably lists.

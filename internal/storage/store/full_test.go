@@ -19,7 +19,7 @@ func TestAnEmptiedSegmentGoesThoughNoOtherWorkFits(t *testing.T) {
 	old := upserts(r, "old", 100)
 	m.apply(t, s, old)
 	settle(t, s)
-	emptied := fileName(s.current.Load().shelf.segments[0].file, segmentSuffix)
+	emptied := fileName(s.current.Load().lineup.segments[0].file, segmentSuffix)
 	for !s.flushDue() {
 		m.apply(t, s, upserts(r, fmt.Sprint(m.seq, "-"), 3))
 	}
@@ -75,7 +75,7 @@ func TestAReplayMakesNoBufferTooLargeToFlush(t *testing.T) {
 		s = mustOpen(t, disk)
 		settle(t, s)
 		wantState(t, mustOpen(t, disk), m)
-		for _, seg := range s.current.Load().shelf.segments {
+		for _, seg := range s.current.Load().lineup.segments {
 			if seg.Len() > smallLimits.segment {
 				t.Errorf("after writes of %v, a segment has %d records", sizes, seg.Len())
 			}

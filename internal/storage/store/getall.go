@@ -18,5 +18,5 @@ func (snap *Snapshot) GetAll(ops []Op, yield func(i int, body []byte)) error {
 			return err
 		}
 	}
-	return nil
+	return snap.getShelved(ids.places, ops, yield)
 }

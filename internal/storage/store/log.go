@@ -87,6 +87,8 @@ func (s *Store) coverLocked(entries []*decoded) {
 		case s.widen == nil:
 		case e.seg != nil:
 			e.covered = s.widen(nil, new(index.Part{Source: e.seg.Segment, Written: e.Seq}.Summary()))
+		case adopted(e.Entry) != nil:
+			e.covered = s.widen(nil, adopted(e.Entry))
 		case e.adds():
 			records := make([]*record.Record, 0, len(e.changes))
 			for _, c := range e.changes {

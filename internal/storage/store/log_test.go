@@ -199,7 +199,7 @@ func TestAMendKeepsPendingEntriesAndThoseAboveTheFloor(t *testing.T) {
 	m.sync(t)
 	must(t, m.Show(4))
 	settle(t, m.Store)
-	name := fileName(m.current.Load().shelf.segments[0].file, segmentSuffix)
+	name := fileName(m.current.Load().lineup.segments[0].file, segmentSuffix)
 	must(t, m.Close())
 	file, err := vfs.ReadFile(m.disk, name)
 	must(t, err)

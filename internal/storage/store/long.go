@@ -18,7 +18,7 @@ func (s *Store) longPlaceFreeLocked() bool { return s.long <= s.cfg.Spare.Merges
 
 // mayStartLongLocked reports whether a long merge may begin now. One beside others needs room on the disk for them all.
 func (s *Store) mayStartLongLocked() bool {
-	return s.long == 0 || s.longPlaceFreeLocked() && s.cfg.FS.Room()/int64(s.long+1) >= s.current.Load().shelf.largest/4*5
+	return s.long == 0 || s.longPlaceFreeLocked() && s.cfg.FS.Room()/int64(s.long+1) >= s.current.Load().lineup.largest/4*5
 }
 
 // mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.

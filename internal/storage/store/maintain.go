@@ -98,7 +98,7 @@ func (s *Store) dropEmpty() (bool, error) {
 // bufferSize returns the bytes of heap that call for a flush. A large archive has a larger buffer, since it tends
 // to take more writes. Each flush has a fixed cost, and each tier of small segments costs a merge and slows searches.
 func (s *Store) bufferSize(snap *Snapshot) int {
-	return min(max(s.limits.buffer, s.limits.perRecord*int(snap.shelf.records)), largestBuffer*s.limits.buffer)
+	return min(max(s.limits.buffer, s.limits.perRecord*int(snap.lineup.records)), largestBuffer*s.limits.buffer)
 }
 
 // bufferFull reports whether the buffer that takes writes may take no more.
@@ -110,7 +110,7 @@ func (s *Store) bufferFull() bool {
 // flushDue reports whether a flush's worth of writes need the log.
 func (s *Store) flushDue() bool {
 	snap := s.current.Load()
-	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || s.retireDue()
+	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || snap.shelved != nil && snap.frozen() >= 0 || s.retireDue()
 }
 
 // backlogged reports whether writers must wait. A buffer that is being flushed
@@ -121,7 +121,7 @@ func (s *Store) backlogged() bool {
 
 // unflushed reports whether the bulk batches or the log are that many flushes' worth.
 func (s *Store) unflushed(snap *Snapshot, flushes int) bool {
-	return snap.shelf.bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
+	return snap.lineup.bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
 }
 
 // makeRoom and thinOut are the backpressure: when Maintain falls behind, a writer

@@ -86,11 +86,7 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 	for i, input := range inputs {
 		at := next.partOf(input.Source)
 		if deleted := next.parts[at].Deleted; deleted.Len() > input.Deleted.Len() {
-			for doc := range deleted.All() {
-				if to := moved[i][doc]; to != index.Dropped {
-					late[to/index.MaxDocs] = append(late[to/index.MaxDocs], to%index.MaxDocs)
-				}
-			}
+			index.Follow(late, moved[i], deleted.All())
 		}
 		newest = max(newest, next.origins[at].newest)
 		if old := next.origins[at].segment; old != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -32,7 +34,8 @@ func newStore(cfg Config, l limits) *Store {
 	if s.PeerReads(Format); cfg.Mirrored {
 		s.PeerReads(ReleasedFormat)
 	}
-	empty := &Snapshot{archive: cfg.Archive}
+	s.shelves = shelf.NewClient(cmp.Or(cfg.Shelves, shelf.Isolated()))
+	empty := &Snapshot{archive: cfg.Archive, shelves: s.shelves}
 	empty.addBuffer(s.buffer)
 	s.publish(empty)
 	return s
@@ -106,8 +109,12 @@ func (s *Store) numberAfter(names []string) {
 }
 
 // load publishes the catalogue's segments.
-func (s *Store) load(c *catalogue) error {
+func (s *Store) load(c *catalogue) (err error) {
 	next := s.draft()
+	if next.shelved, err = c.loadShelved(s.cfg.FS); err != nil {
+		return err
+	}
+	s.shelved = c.shelved
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
 	next.origins[0].after, next.runs = c.flushed, c.runs
 	s.tail.mark, s.tail.durable, s.catalogued = c.beginReplay(nil).mark, c.mark, c.seq

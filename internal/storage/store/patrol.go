@@ -60,7 +60,7 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 	snap := s.Snapshot()
 	defer snap.Release()
 	period := scrubPeriod
-	for snap.shelf.bytes > scrubRate*int64(period/time.Second) {
+	for snap.lineup.bytes > scrubRate*int64(period/time.Second) {
 		period *= 2
 	}
 	// due returns the pieces of a file, counted on through the periods. Its number puts it out of step with others.
@@ -69,7 +69,7 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 		reached := func(t time.Duration) int64 { return int64((t.Seconds()/period.Seconds() + phase) * float64(pieces)) }
 		return reached(after), reached(until)
 	}
-	for _, seg := range snap.shelf.segments {
+	for _, seg := range snap.lineup.segments {
 		pieces := seg.Pieces()
 		for n, end := due(seg.file, pieces); n < end && !seg.suspect.Load(); n++ {
 			piece := int(n % int64(pieces))
@@ -80,7 +80,7 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 		}
 	}
 	if first, end := due(1, 1); first < end {
-		err = errors.Join(err, s.scrubLogs())
+		err = errors.Join(err, s.scrubLogs(), s.scrubShelved())
 	}
 	return err
 }
@@ -170,9 +170,9 @@ func rewritten(cause error) error {
 func (s *Store) weigh(p *patrol) error {
 	snap := s.Snapshot()
 	defer snap.Release()
-	for range snap.shelf.segments {
-		p.weighed = (p.weighed + 1) % len(snap.shelf.segments)
-		seg, deleted := snap.shelf.segments[p.weighed], snap.parts[p.weighed].Deleted
+	for range snap.lineup.segments {
+		p.weighed = (p.weighed + 1) % len(snap.lineup.segments)
+		seg, deleted := snap.lineup.segments[p.weighed], snap.parts[p.weighed].Deleted
 		if seg.weighed == deleted.Len() || seg.suspect.Load() {
 			continue
 		}

@@ -35,15 +35,23 @@ func (l limits) size(part index.Part) int {
 	if !ok || live(part) == 0 {
 		return live(part)
 	}
-	share := max(seg.Fullness(), float64(seg.Size())/float64(l.bytes))
-	return max(live(part), int(math.Ceil(share*float64(l.segment))))
+	return l.weight(live(part), seg.Size(), seg.Fullness())
+}
+
+func (l limits) weight(records int, bytes int64, fullness float64) int {
+	return max(records, int(math.Ceil(max(fullness, float64(bytes)/float64(l.bytes))*float64(l.segment))))
+}
+
+// Weight is the room that a segment with so many live records takes in a merge, whose inputs may have index.MaxDocs of it.
+func Weight(records int, bytes int64, fullness float64) int {
+	return standardLimits.weight(records, bytes, fullness)
 }
 
 // candidatesLocked returns the listed segments that no merge has and that fit accepts, smallest first.
 func (s *Store) candidatesLocked(snap *Snapshot, fit func(seg *segment, live int) bool) []candidate {
 	var idle []candidate
 	for i, part := range snap.parts {
-		if seg := snap.origins[i].segment; snap.listed(i) && !seg.merging && fit(seg, live(part)) {
+		if seg := snap.origins[i].segment; snap.listed(i) && !snap.fenced(i) && !seg.merging && fit(seg, live(part)) {
 			idle = append(idle, candidate{i, live(part), s.limits.size(part), wasteful(part) || seg.hollow.Load()})
 		}
 	}
@@ -110,7 +118,7 @@ func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candi
 func (l limits) full(records int) bool { return records > l.segment/2 }
 
 // fragmented is a quick test, with no lock, of whether pickSmallest may find work.
-func (s *Store) fragmented(snap *Snapshot) bool { return snap.shelf.small > manySegments }
+func (s *Store) fragmented(snap *Snapshot) bool { return snap.lineup.small > manySegments }
 
 // pickSmallest chooses the cheapest merge that reduces the number of small segments.
 func (s *Store) pickSmallest(idle []candidate) []candidate {

@@ -129,7 +129,7 @@ func (s *Store) retireLogsLocked() {
 
 // purge rewrites the smallest segment of an earlier era, and reports whether it did.
 func (s *Store) purge() (bool, error) {
-	if s.current.Load().shelf.unpurged == 0 {
+	if s.current.Load().lineup.unpurged == 0 {
 		return false, nil
 	}
 	return s.mergeOne(func(snap *Snapshot, part int) bool { return snap.unpurged(part) })
@@ -156,12 +156,12 @@ func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 	flushed := !s.stage.each(func(f *stagedFile) bool { return !f.free && f.seg.era < era }) && s.retireUpTo.Load() == 0
 	snap := s.Snapshot()
 	defer snap.Release()
-	for part, seg := range snap.shelf.segments {
+	for part, seg := range snap.lineup.segments {
 		if snap.unpurged(part) && seg.ruined.Load() {
 			return false, fmt.Errorf("a purge cannot rewrite %s: %w", fileName(seg.file, segmentSuffix), vfs.ErrCorrupt)
 		}
 	}
-	if !flushed || snap.shelf.unpurged > 0 {
+	if !flushed || snap.lineup.unpurged > 0 {
 		return false, nil
 	}
 	dir := s.cfg.FS

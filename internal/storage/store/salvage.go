@@ -89,7 +89,7 @@ func (s *salvager) read(c *catalogue) error {
 	_, err := c.replayFiles(s.cfg.FS, func(logged) error { return nil })
 	err = s.lose(err)
 	r := c.beginReplay(s.redoRemains)
-	r.gaps = true
+	r.gaps, s.gaps = true, s.mayLose
 	for i := 0; i < len(c.logs) && err == nil; i++ {
 		err = s.replayRemains(r, fileName(c.logs[i], logSuffix))
 	}

@@ -12,12 +12,15 @@ func (s *Store) save() error {
 	}
 
 	s.lock()
-	c, garbage := s.catalogueLocked(), s.garbage
+	c, garbage, shelved := s.catalogueLocked(), s.garbage, s.current.Load().shelved
 	s.garbage = nil
 	s.unsaved.Store(false)
 	s.unlock()
 
-	err := c.save(s.cfg.FS)
+	replaced, err := s.saveShelved(c, shelved)
+	if garbage = append(garbage, replaced...); err == nil {
+		err = c.save(s.cfg.FS)
+	}
 	if err == nil {
 		err = c.saveAs(s.cfg.FS, spareOf(catalogueName))
 	}
@@ -40,7 +43,7 @@ func (s *Store) retireLocked(names ...string) {
 
 func (s *Store) catalogueLocked() *catalogue {
 	snap := s.current.Load()
-	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs), runs: snap.runs, mark: s.tail.durable}
+	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs), runs: snap.runs, mark: s.tail.durable, shelved: s.shelved}
 	c.mark.Floor, c.mark.Shown = s.tail.mark.Floor, 0
 	for i, o := range snap.origins {
 		if seg := o.segment; snap.listed(i) {
@@ -94,7 +97,7 @@ func (s *Store) spill() error {
 func (s *Store) nextSpillLocked(snap *Snapshot) int {
 	const mostLists = 8 // of the greatest length, or their equal in shorter ones
 	at, longest, all := -1, 0, 0
-	for i, seg := range snap.shelf.segments {
+	for i, seg := range snap.lineup.segments {
 		if seg.respill {
 			return i
 		}

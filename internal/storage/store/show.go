@@ -79,6 +79,9 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	var added bool
 	var killed []place
 	next, buffer := s.revision(), len(base.parts)-1
+	if err := s.killShelved(next, entries...); err != nil {
+		return err
+	}
 	for _, e := range entries {
 		found := e.ids.places
 		for _, c := range e.changes {
@@ -115,6 +118,9 @@ func (s *Store) showStagedLocked(e *decoded) error {
 	}
 	s.loading.Store(true)
 	next := s.draft()
+	if err := s.killShelved(next, e); err != nil {
+		return err
+	}
 	next.pass(e)
 	next.remove(e.ids.byPart())
 	next.addSegment(e.seg, next.seq)

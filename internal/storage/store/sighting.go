@@ -76,7 +76,7 @@ func (snap *Snapshot) partsSince(earlier *Snapshot) iter.Seq2[int, int] {
 			return
 		}
 		first := 0
-		if earlier.shelf == snap.shelf {
+		if earlier.lineup == snap.lineup {
 			first = snap.firstBuffer()
 		}
 		for at := first; at < len(snap.parts); at++ {

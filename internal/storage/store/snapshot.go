@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
 )
 
 // Result is a page of hits.
@@ -35,10 +38,12 @@ type Snapshot struct {
 	runs      []entry.Run
 	// parts hold each live id once. The last is the buffer that takes writes.
 	parts    []index.Part
-	origins  []origin // by part
-	shelf    *shelf   // nil in a draft, until it is published
-	wasteful bool     // some segment is due to be rewritten for its deletions
-	err      error    // set in the snapshot of a closed store
+	origins  []origin      // by part
+	lineup   *lineup       // nil in a draft, until it is published
+	shelved  *layout.Table // nil if the archive has never had a shelf
+	shelves  *shelf.Client
+	wasteful bool  // some segment is due to be rewritten for its deletions
+	err      error // set in the snapshot of a closed store
 	refs     atomic.Int32
 }
 
@@ -63,7 +68,7 @@ func (s *Store) Snapshot() *Snapshot {
 // Release ends the use of the snapshot.
 func (snap *Snapshot) Release() {
 	if snap.refs.Add(-1) == 0 {
-		snap.shelf.release()
+		snap.lineup.release()
 	}
 }
 
@@ -78,7 +83,7 @@ func (snap *Snapshot) eachSegment(do func(*segment)) {
 // draft returns a copy of the current snapshot to change and publish, under the turn.
 func (s *Store) draft() *Snapshot {
 	next := s.revision()
-	next.origins, next.shelf = slices.Clone(next.origins), nil
+	next.origins, next.lineup = slices.Clone(next.origins), nil
 	return next
 }
 
@@ -87,15 +92,15 @@ func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
-		runs: cur.runs, parts: slices.Clone(cur.parts), origins: cur.origins, shelf: cur.shelf, wasteful: cur.wasteful,
+		runs: cur.runs, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
 	}
 }
 
 func (s *Store) publish(next *Snapshot) {
-	if next.shelf == nil {
-		next.shelf, next.wasteful = newShelf(next, s.limits), slices.ContainsFunc(next.parts, wasteful)
+	if next.lineup == nil {
+		next.lineup, next.wasteful = newLineup(next, s.limits), slices.ContainsFunc(next.parts, wasteful)
 	}
-	next.shelf.refs.Add(1)
+	next.lineup.refs.Add(1)
 	next.refs.Store(1)
 	if old := s.current.Swap(next); old != nil {
 		old.Release()
@@ -144,8 +149,8 @@ func (snap *Snapshot) find(id string) (at place, err error) {
 // partOf returns the part with a source, or -1.
 func (snap *Snapshot) partOf(source index.Source) int {
 	first := 0
-	if snap.shelf != nil {
-		if at, ok := snap.shelf.places[source]; ok {
+	if snap.lineup != nil {
+		if at, ok := snap.lineup.places[source]; ok {
 			return at
 		}
 		first = snap.firstBuffer()
@@ -159,7 +164,7 @@ func (snap *Snapshot) partOf(source index.Source) int {
 }
 
 // firstBuffer returns the first part of a published snapshot that is no segment.
-func (snap *Snapshot) firstBuffer() int { return len(snap.shelf.segments) }
+func (snap *Snapshot) firstBuffer() int { return len(snap.lineup.segments) }
 
 func live(part index.Part) int { return part.Source.Len() - part.Deleted.Len() }
 
@@ -186,7 +191,9 @@ func (snap *Snapshot) bufferBytes() (sum int) {
 func (snap *Snapshot) Seq() uint64 { return snap.seq }
 
 // Records returns the number of live records.
-func (snap *Snapshot) Records() (n int64) {
+func (snap *Snapshot) Records() int64 { return snap.ownRecords() + snap.Shelved().Records }
+
+func (snap *Snapshot) ownRecords() (n int64) {
 	for _, part := range snap.parts {
 		n += int64(live(part))
 	}
@@ -196,39 +203,60 @@ func (snap *Snapshot) Records() (n int64) {
 // Search sets r to one page of matches, overwriting its earlier hits, ids and bodies.
 // It gives up with ErrStopped once stop, which may be nil, says so.
 func (snap *Snapshot) Search(r *Result, q *query.Query, p query.Page, f Fetch, stop func() bool) error {
+	return snap.SearchWithin(r, q, p, f, shelf.Patience{Stop: stop})
+}
+
+// SearchWithin is Search for a caller that says how it waits for shelves.
+func (snap *Snapshot) SearchWithin(r *Result, q *query.Query, p query.Page, f Fetch, patience shelf.Patience) error {
 	if snap.err != nil {
 		return snap.err
 	}
-	return r.Search(snap.parts, snap.archive, q, p, f, stop)
+	own := func(p query.Page) error { return r.Search(snap.parts, snap.archive, q, p, f, patience.Stop) }
+	if snap.Shelved().Records == 0 {
+		return own(p)
+	}
+	return snap.shelves.Search(r, snap.shelved, q, p, f, patience, own)
+}
+
+// FirstBody returns the stored JSON of the first of some hits of the snapshot, which were found without their bodies.
+// If that is on a shelf, about so many bytes of the others are fetched with it, and kept in them for the next calls.
+func (snap *Snapshot) FirstBody(hits []Hit, bytes int) (body []byte, err error) {
+	switch first := &hits[0]; {
+	case first.Part >= 0:
+		return snap.parts[first.Part].Source.AppendBody(nil, first.Doc)
+	case first.Body == nil:
+		err = snap.shelves.Fetch(snap.shelved, hits, bytes)
+	}
+	body, hits[0].Body = hits[0].Body, nil
+	return body, err
 }
 
 // Get returns the stored JSON of a record.
 func (snap *Snapshot) Get(id string) (body []byte, ok bool, err error) {
 	at, err := snap.find(id)
-	if !at.live {
-		return nil, false, err
+	switch {
+	case at.live:
+		body, err = snap.parts[at.part].Source.AppendBody(nil, at.doc)
+	case err == nil && snap.shelved != nil:
+		err = snap.getShelved([]place{at}, []Op{{Kind: Delete, ID: id}}, func(_ int, stored []byte) { body = stored })
 	}
-	body, err = snap.parts[at.part].Source.AppendBody(nil, at.doc)
-	return body, err == nil, err
+	return body, body != nil && err == nil, err
 }
 
 // WordStats returns what ranking needs: how many live records there are, their length in words, and how many hold each
 // of some words. It gives up with ErrStopped once stop says so.
 func (snap *Snapshot) WordStats(words []string, stop func() bool) (records, totalWords int64, docFreq []int64, err error) {
-	docFreq = make([]int64, len(words))
-	for _, part := range snap.parts {
-		n, err := part.Words()
-		records, totalWords = records+int64(live(part)), totalWords+n
-		for i := 0; i < len(words) && err == nil; i++ {
-			if part.Deleted.Len() > 0 && stop() { // without deleted records a word takes one look
-				return 0, 0, nil, ErrStopped
-			}
-			n, err = part.DocFreq(words[i])
-			docFreq[i] += n
-		}
-		if err != nil {
-			return 0, 0, nil, err
-		}
+	return snap.WordStatsWithin(words, shelf.Patience{Stop: stop})
+}
+
+// WordStatsWithin is WordStats for a caller that says how it waits for shelves.
+func (snap *Snapshot) WordStatsWithin(words []string, patience shelf.Patience) (records, totalWords int64, docFreq []int64, err error) {
+	totalWords, docFreq, err = index.WordStats(snap.parts, words, patience.Stop)
+	if err == nil && snap.Shelved().Records > 0 {
+		err = snap.shelves.AddWordStats(&totalWords, docFreq, snap.shelved, words, patience)
 	}
-	return records, totalWords, docFreq, snap.err
+	if err = cmp.Or(err, snap.err); err != nil {
+		return 0, 0, nil, err
+	}
+	return snap.Records(), totalWords, docFreq, nil
 }

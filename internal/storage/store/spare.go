@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -18,6 +19,7 @@ import (
 //	catalogue  a copy, which is saved right after it
 //	.log       a copy, which gets each frame that is durable (commitlog/spare.go)
 //	.del       a copy, which Maintain writes
+//	.shelved   a copy, which is saved right after it
 //	.seg       its index.Essentials in the envelope of vfs.Save, which Maintain writes
 //
 // A spare is used only to mend its original. It may be missing, and is never shipped or backed up.
@@ -75,7 +77,7 @@ func equalsSpare(dir vfs.FS, name string) bool {
 // addSpares writes the spares that are lacking now. It is no step of its own: each flush and merge calls for another, and
 // beside steady writes those would leave no turn to a purge.
 func (s *Store) addSpares() (err error) {
-	for left, more := 2*len(s.current.Load().shelf.segments), true; left > 0 && more && err == nil && !s.closed.Load(); left-- {
+	for left, more := 2*len(s.current.Load().lineup.segments), true; left > 0 && more && err == nil && !s.closed.Load(); left-- {
 		more, err = s.addSpare()
 	}
 	return err
@@ -92,11 +94,11 @@ func (s *Store) addSpare() (bool, error) {
 	defer s.saving.Unlock()
 	snap := s.Snapshot()
 	defer snap.Release()
-	at := slices.IndexFunc(snap.shelf.segments, lacksSpare)
+	at := slices.IndexFunc(snap.lineup.segments, lacksSpare)
 	if at < 0 || s.cfg.FS.Room() < leastRoom {
 		return false, nil
 	}
-	seg := snap.shelf.segments[at]
+	seg := snap.lineup.segments[at]
 	if seg.hasSpare {
 		return true, s.copySpill(seg)
 	}
@@ -158,8 +160,9 @@ func restoreFromSpares(dir vfs.FS) (damage []error, err error) {
 	}
 	for _, name := range c.files() {
 		switch path.Ext(name) {
-		case deletedSuffix:
-			_, cause := vfs.Load(dir, name, deletedFormat)
+		case deletedSuffix, shelvedSuffix:
+			content, cause := vfs.ReadFile(dir, name)
+			cause = cmp.Or(cause, vfs.Check(name, content))
 			if spare := readSpare(dir, name); errors.Is(mustExist(cause), vfs.ErrCorrupt) && vfs.Check(name, spare) == nil {
 				replace(name, spare)
 			}

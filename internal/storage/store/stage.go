@@ -232,7 +232,7 @@ func (s *Store) restage(names []string) {
 			}
 			return f.seg.file == number
 		})
-		if pending || slices.ContainsFunc(s.current.Load().shelf.segments, func(seg *segment) bool { return seg.file == number }) {
+		if pending || slices.ContainsFunc(s.current.Load().lineup.segments, func(seg *segment) bool { return seg.file == number }) {
 			continue
 		}
 		var err error

@@ -35,8 +35,8 @@ func (s *Store) Stats() Stats {
 		Merges:        s.counters.merges.Load(),
 		MergedRecords: snap.rewritten,
 		Scrubbed:      s.counters.scrubbed.Load(),
-		Unpurged:      snap.shelf.unpurged,
-		SegmentBytes:  snap.shelf.bytes,
+		Unpurged:      snap.lineup.unpurged,
+		SegmentBytes:  snap.lineup.bytes,
 		Stalls:        s.counters.stalls.Load(),
 	}
 	snap.eachSegment(func(seg *segment) {
@@ -49,4 +49,4 @@ func (s *Store) Stats() Stats {
 }
 
 // SegmentBytes is a quicker way to that figure of Stats.
-func (s *Store) SegmentBytes() int64 { return s.current.Load().shelf.bytes }
+func (s *Store) SegmentBytes() int64 { return s.current.Load().lineup.bytes }

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 )
@@ -52,6 +53,8 @@ type Config struct {
 	Process uint64
 	// Clock, which may be nil, dates the entries.
 	Clock clock.Clock
+	// Shelves reaches the shelves. If it is nil, whatever needs a shelved record fails.
+	Shelves shelf.Host
 }
 
 // limits are the sizes that shape the files. Tests shrink them.
@@ -80,6 +83,8 @@ var standardLimits = limits{
 type Store struct {
 	cfg        Config
 	limits     limits
+	shelves    *shelf.Client
+	gaps       bool                     // it is being salvaged, so entries may be missing
 	catalogued uint64                   // the last entry that the catalogue showed when the store was opened
 	current    atomic.Pointer[Snapshot] // replaced only with the turn
 	lastFile   atomic.Uint64
@@ -119,17 +124,19 @@ type Store struct {
 
 	// turn is the lock on changing the current snapshot and the fields below. It
 	// is a channel, so it is taken in order of arrival.
-	turn    chan struct{}
-	buffer  *index.Buffer
-	logs    []uint64 // oldest first
-	logEnds []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
-	offered uint64   // the last sequence number given to the log, which may have failed to take it
-	owed    uint64   // nothing is acknowledged under a lower sequence number; see failed.go
-	garbage []string // files to remove after the next save of the catalogue
-	long    int      // long merges that are running
-	cutting *cutting
-	ahead   ahead
-	foreign foreign
+	turn     chan struct{}
+	buffer   *index.Buffer
+	logs     []uint64 // oldest first
+	logEnds  []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
+	offered  uint64   // the last sequence number given to the log, which may have failed to take it
+	owed     uint64   // nothing is acknowledged under a lower sequence number; see failed.go
+	garbage  []string // files to remove after the next save of the catalogue
+	long     int      // long merges that are running
+	cutting  *cutting
+	ahead    ahead
+	shelved  savedTable // changes only with saving as well
+	unsought unsought
+	foreign  foreign
 	// frame is what has been added since the last frame was begun, and noted says that the mark's note is among that.
 	frame, spareFrame []byte
 	noted             bool

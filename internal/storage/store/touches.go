@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf/layout"
 )
 
 // Touches reports whether some pending entry could change which records match q, or the body of one that does.
@@ -33,6 +34,9 @@ func (s *Store) Touches(q *query.Query) bool {
 		if effects[e.Kind] != nil || e.seg != nil && (len(e.replacing) > 0 || e.unsought || snap.mayMatch(e.parts(), q)) {
 			return true
 		}
+		if slices.ContainsFunc(e.shelved, func(d layout.Doc) bool { return snap.mayMatchShelved(d.Segment, q) }) {
+			return true
+		}
 		for _, c := range e.changes {
 			if c.record != nil && q.Match(c.record) {
 				return true
@@ -52,6 +56,15 @@ func (snap *Snapshot) mayMatch(parts []index.Part, q *query.Query) bool {
 	var found Result
 	err := found.Search(parts, snap.archive, q, query.Page{Limit: 1}, Fetch{}, nil)
 	return err != nil || len(found.Hits) > 0
+}
+
+func (snap *Snapshot) mayMatchShelved(name layout.Name, q *query.Query) bool {
+	at, known := snap.Shelved().Find(name)
+	if !known {
+		return true
+	}
+	_, may := snap.shelved.Segments[at].Bounds.MayMatch(q.Split())
+	return may
 }
 
 // retainPending returns the pending entries. The caller releases their segments.

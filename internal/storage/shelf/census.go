@@ -1,0 +1,35 @@
+package shelf
+
+import (
+	"time"
+
+	"tidewater/internal/storage/shelf/layout"
+)
+
+// SurveyWithin is how long a shelf may take to say what it has, before it counts as down.
+const SurveyWithin = 5 * time.Second
+
+// Census is what some shelves have, for a command that runs beside the node.
+type Census struct {
+	// Holders has the numbers of the shelves with a sound copy of each file.
+	Holders map[layout.Digest][]int
+	// Problems has, by shelf, why it has not answered.
+	Problems []error
+}
+
+// TakeCensus asks each shelf in turn, but for those that are retired.
+func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
+	census, client := Census{map[layout.Digest][]int{}, make([]error, len(shelves))}, NewClient(host)
+	for at := range shelves {
+		var v Inventory
+		if census.Problems[at] = ErrUnreachable; shelves[at].Service != layout.Retired {
+			v, census.Problems[at] = client.Survey(&shelves[at], &Request{Op: OpSurvey, Within: SurveyWithin}, stop)
+		}
+		for _, held := range v.Files {
+			if !held.Damaged {
+				census.Holders[held.Digest] = append(census.Holders[held.Digest], at)
+			}
+		}
+	}
+	return census
+}

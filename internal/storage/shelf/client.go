@@ -1,0 +1,168 @@
+package shelf
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/storage/shelf/layout"
+)
+
+// Client reads an archive's shelved records. Each method takes the table of one snapshot, and sees exactly that. It is
+// safe for concurrent use.
+type Client struct {
+	Stats Stats
+
+	host Host
+	// spare is how many calls have been made beyond hedgeEvery for each that was a hedge.
+	spare     atomic.Int64
+	latest    atomic.Pointer[roll]
+	transfers atomic.Uint64 // the last Request.Transfer
+
+	mu    sync.Mutex
+	peers map[layout.Key]*peer
+}
+
+// Stats counts a client's calls.
+type Stats struct {
+	Calls       atomic.Uint64
+	Hedges      atomic.Uint64 // slow calls that were also put to other copies
+	Failures    atomic.Uint64 // calls that a shelf did not answer
+	Unavailable atomic.Uint64 // reads for which no copy answered
+}
+
+// NewClient returns a client that has called nobody yet.
+func NewClient(host Host) *Client {
+	return &Client{host: host, peers: map[layout.Key]*peer{}}
+}
+
+// roll is the peers of a placement's shelves, by their numbers.
+type roll struct {
+	of    *layout.Placement
+	peers []*peer
+}
+
+func (c *Client) peersOf(p *layout.Placement) []*peer {
+	if r := c.latest.Load(); r != nil && r.of == p {
+		return r.peers
+	}
+	r := &roll{of: p}
+	for _, s := range p.Shelves {
+		r.peers = append(r.peers, c.peer(s.Key))
+	}
+	c.latest.Store(r)
+	return r.peers
+}
+
+func (c *Client) peer(key layout.Key) *peer {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peers[key] == nil {
+		c.peers[key] = &peer{told: map[layout.Name]int{}}
+	}
+	return c.peers[key]
+}
+
+// Survey is Do for OpSurvey. Searches avoid a shelf that has failed them, so this is how they learn that it is back.
+func (c *Client) Survey(to *layout.Shelf, req *Request, stop func() bool) (Inventory, error) {
+	payload, err := Do(c.host, to, req, stop)
+	p := c.peer(to.Key)
+	p.surveyed.Store(err == nil)
+	if p.heard(err == nil); err != nil {
+		return Inventory{}, err
+	}
+	v, err := ParseInventory(payload)
+	p.keepOnly(v.Files)
+	return v, err
+}
+
+// cost is a class of calls that take about as long as each other.
+type cost uint8
+
+const (
+	cheap  cost = iota // pages, ids and bodies
+	costly             // counts and relevance, which read every match
+	costs
+)
+
+// leastPatience is what a call may take, beyond four times the usual, before it is slow.
+var leastPatience = [costs]time.Duration{cheap: 15 * time.Millisecond, costly: 100 * time.Millisecond}
+
+// peer is what a client has seen of one shelf. Only speed depends on it.
+type peer struct {
+	down     atomic.Bool  // its last call found no connection
+	surveyed atomic.Bool  // it has answered its last survey
+	open     atomic.Int32 // calls that await a reply
+	waiting  atomic.Int64 // when the first call since its last reply was sent, plus one; or zero
+	usual    [costs]atomic.Int64
+
+	mu sync.Mutex
+	// told is how many deletions of each segment it is thought to have.
+	told map[layout.Name]int
+}
+
+func (p *peer) heard(reached bool) {
+	p.down.Store(!reached)
+	p.waiting.Store(0)
+}
+
+func (p *peer) patience(class cost) time.Duration {
+	return leastPatience[class] + 4*time.Duration(p.usual[class].Load())
+}
+
+// took moves the usual time of a class towards that of one call. One pause must not make the client patient for long.
+func (p *peer) took(class cost, d time.Duration) {
+	p.usual[class].Add((int64(min(d, p.patience(class))) - p.usual[class].Load()) / 16)
+}
+
+// silent reports whether the shelf seems to be down or paused.
+func (p *peer) silent(now time.Duration) bool {
+	since := p.waiting.Load()
+	return p.down.Load() || since != 0 && now-time.Duration(since) > 2*p.patience(cheap)
+}
+
+func (p *peer) keepOnly(files []Held) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	told := make(map[layout.Name]int, len(files))
+	for _, h := range files {
+		told[h.Digest.Name()] = p.told[h.Digest.Name()]
+	}
+	p.told = told
+}
+
+// appendParts names segments, with the deletions that the shelf may lack. A few are repeated until it has confirmed
+// them. Many are sent once, since it handles the requests of a connection in order.
+func (p *peer) appendParts(dst []byte, t *layout.Table, segments []int, whole bool) []byte {
+	const many = 256
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, at := range segments {
+		part := PartOf(t, at)
+		if part.Deleted > 0 && !whole {
+			part.Last = part.Last[min(p.told[part.Name], part.Deleted):]
+		}
+		if len(part.Last) > many || whole {
+			p.told[part.Name] = part.Deleted
+		}
+		dst = part.Append(dst)
+	}
+	return dst
+}
+
+// confirm notes that the shelf has searched these versions.
+func (p *peer) confirm(t *layout.Table, segments []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, at := range segments {
+		if n, name := len(t.Deleted[at].Docs), t.Segments[at].Digest.Name(); n > 0 && n > p.told[name] {
+			p.told[name] = n
+		}
+	}
+}
+
+// PartOf returns a segment of a table, with all its deletions.
+func PartOf(t *layout.Table, segment int) Part {
+	d := t.Deleted[segment]
+	return Part{t.Segments[segment].Digest.Name(), len(d.Docs), d.Sum, d.Docs}
+}

@@ -1,0 +1,311 @@
+package shelf
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/transport/wire"
+)
+
+// Patience says how a caller waits for shelves. The zero value waits for defaultWithin.
+type Patience struct {
+	// Stop, if not nil, is polled. Once it says so, the read ends with index.ErrStopped.
+	Stop func() bool
+	// Within is how long the read may take.
+	Within time.Duration
+	// Idle, if not nil, is called before each wait. Little work is left for the caller's CPU after the first.
+	Idle func()
+}
+
+const (
+	defaultWithin = 10 * time.Second
+	// One call in hedgeEvery may be a hedge, so that an overload is not made worse. Up to hedgeBurst can be saved up.
+	// Those that stand in for a silent shelf are free.
+	hedgeEvery, hedgeBurst = 20, 50
+	// crowded is how many more open calls a segment's first shelf must have than another, for that to be asked instead.
+	crowded = 6
+)
+
+// question is what a scatter asks about some segments.
+type question interface {
+	// request returns the request for them, but for its Parts and Within.
+	request(segments []int) Request
+	// take uses the reply. If it returns an error, it has used none of it.
+	take(segments []int, payload []byte) error
+}
+
+// scatter puts a question to one copy of each of some segments, with one call for each shelf. It turns to other copies
+// when a call fails or is slow. The question takes exactly one reply for each segment, since calls that share a segment
+// with a reply are cancelled. It belongs to one goroutine.
+type scatter struct {
+	*Client
+	Patience
+	table    *layout.Table
+	peers    []*peer
+	deadline time.Duration
+	question question
+	class    cost
+
+	copies  []copies // by segment
+	calls   []*call  // those that are open
+	inbox   inbox[*call]
+	arrived []arrival[*call]
+	// Buffers.
+	groups       [][]int // by shelf
+	parts, frame []byte
+}
+
+// copies has a bit for each of a segment's Copies.
+type copies struct{ asked, failed uint8 }
+
+type call struct {
+	shelf    int
+	segments []int
+	sentAt   time.Duration
+	slowAt   time.Duration // when to consider a hedge
+	whole    bool          // it carries all their deletions
+	cancel   func()
+}
+
+var scatters = sync.Pool{New: func() any { return new(scatter) }}
+
+// newScatter returns a scatter that the caller closes.
+func (c *Client) newScatter(t *layout.Table, p Patience) *scatter {
+	s := scatters.Get().(*scatter)
+	if s.Client != c {
+		s = &scatter{Client: c, inbox: inbox[*call]{signal: c.host.NewSignal()}}
+	}
+	s.Patience, s.table, s.peers = p, t, c.peersOf(t.Placement)
+	s.renew()
+	s.copies = append(s.copies[:0], make([]copies, len(t.Segments))...)
+	s.groups = slices.Grow(s.groups[:0], len(t.Shelves))[:len(t.Shelves)]
+	return s
+}
+
+// renew starts the time that the read may take anew.
+func (s *scatter) renew() { s.deadline = s.host.Now() + cmp.Or(s.Within, defaultWithin) }
+
+func (s *scatter) close() {
+	for len(s.calls) > 0 {
+		s.abandon(s.calls[0])
+	}
+	clear(s.arrived)
+	s.Patience, s.table, s.question = Patience{}, nil, nil
+	scatters.Put(s)
+}
+
+// choose returns the shelf that is best asked about a segment, or -1 if each has been.
+func (s *scatter) choose(segment int, now time.Duration) (best int) {
+	const silence = 1 << 20
+	best, least, used := -1, 0, s.copies[segment].asked|s.copies[segment].failed
+	for i, shelf := range s.table.Segments[segment].Copies {
+		if used>>i&1 != 0 {
+			continue
+		}
+		p := s.peers[shelf]
+		burden := int(p.open.Load()) + min(i, 1)*crowded
+		if p.silent(now) {
+			burden += silence
+		}
+		if burden <= crowded {
+			return shelf
+		}
+		if best < 0 || burden < least {
+			best, least = shelf, burden
+		}
+	}
+	return best
+}
+
+// begin starts on a question. No call of an earlier one may be open.
+func (s *scatter) begin(q question, class cost) { s.question, s.class = q, class }
+
+// send asks about segments. If one has no copy left to ask, it sends nothing and reports false.
+func (s *scatter) send(segments []int) bool {
+	now := s.host.Now()
+	for i := range s.groups {
+		s.groups[i] = s.groups[i][:0]
+	}
+	for _, segment := range segments {
+		shelf := s.choose(segment, now)
+		if shelf < 0 {
+			return false
+		}
+		s.groups[shelf] = append(s.groups[shelf], segment)
+	}
+	all := make([]int, 0, len(segments))
+	for shelf, group := range s.groups {
+		if all = append(all, group...); len(group) > 0 {
+			s.call(&call{shelf: shelf, segments: all[len(all)-len(group):]}, now)
+		}
+	}
+	return true
+}
+
+func (s *scatter) call(c *call, now time.Duration) {
+	p, req := s.peers[c.shelf], s.question.request(c.segments)
+	s.parts = p.appendParts(s.parts[:0], s.table, c.segments, c.whole)
+	req.Parts, req.Within = s.parts, s.deadline-now
+	s.frame = req.Append(s.frame[:0])
+	for _, segment := range c.segments {
+		s.copies[segment].asked |= s.bit(segment, c.shelf)
+	}
+	c.sentAt, c.slowAt, s.calls = now, now+p.patience(cheap), append(s.calls, c)
+	s.Stats.Calls.Add(1)
+	if s.spare.Load() < hedgeEvery*hedgeBurst {
+		s.spare.Add(1)
+	}
+	p.open.Add(1)
+	p.waiting.CompareAndSwap(0, int64(now)+1)
+	c.cancel = s.host.Call(&s.table.Shelves[c.shelf], Quick, s.frame, func(reply []byte, err error) {
+		p.heard(err == nil)
+		s.inbox.put(c, reply, err)
+	})
+}
+
+func (s *scatter) bit(segment, shelf int) uint8 {
+	return 1 << slices.Index(s.table.Segments[segment].Copies, shelf)
+}
+
+// end takes a call off the open ones, and reports whether it was among them.
+func (s *scatter) end(c *call) bool {
+	at := slices.Index(s.calls, c)
+	if at < 0 {
+		return false
+	}
+	s.calls = slices.Delete(s.calls, at, at+1)
+	s.peers[c.shelf].open.Add(-1)
+	for _, segment := range c.segments {
+		s.copies[segment].asked &^= s.bit(segment, c.shelf)
+	}
+	return true
+}
+
+func (s *scatter) abandon(c *call) {
+	s.end(c)
+	c.cancel()
+}
+
+// ask is begin, send and await.
+func (s *scatter) ask(q question, class cost, segments []int) error {
+	if s.begin(q, class); !s.send(segments) {
+		return ErrUnavailable
+	}
+	return s.await()
+}
+
+// await returns once the question has taken a reply for each segment that was sent.
+func (s *scatter) await() error {
+	for {
+		s.arrived = s.inbox.take(s.arrived)
+		for _, a := range s.arrived {
+			if err := s.receive(a); err != nil {
+				return err
+			}
+		}
+		if len(s.calls) == 0 {
+			return nil
+		}
+		now := s.host.Now()
+		if s.Stop != nil && s.Stop() {
+			return index.ErrStopped
+		}
+		if now >= s.deadline {
+			return s.giveUp(s.calls[0], ErrUnreachable)
+		}
+		next := min(s.hedge(now), now+pollEvery, s.deadline)
+		if s.Idle != nil {
+			s.Idle()
+		}
+		s.inbox.signal.Wait(next - now)
+	}
+}
+
+func (s *scatter) receive(a arrival[*call]) error {
+	c, err := a.call, a.err
+	if !s.end(c) {
+		return nil
+	}
+	var payload []byte
+	if err == nil {
+		payload, err = payloadOf(a.reply)
+	}
+	if err == nil {
+		err = s.question.take(c.segments, payload)
+	}
+	failed := c.segments
+	switch {
+	case err == nil:
+		s.peers[c.shelf].confirm(s.table, c.segments)
+		s.peers[c.shelf].took(s.class, s.host.Now()-c.sentAt)
+		s.cancelRivals(c)
+		return nil
+	case errors.Is(err, errLacksDeletions) && !c.whole:
+		s.call(&call{shelf: c.shelf, segments: c.segments, whole: true}, s.host.Now())
+		return nil
+	case errors.Is(err, errLacksFile) && len(a.reply) > 1:
+		failed = nil
+		for r := wire.NewReader(a.reply[1:]); r.Len() > 0 && r.Err() == nil; {
+			failed = append(failed, c.segments[r.Int(len(c.segments)-1)])
+		}
+	}
+	s.Stats.Failures.Add(1)
+	for _, segment := range failed {
+		s.copies[segment].failed |= s.bit(segment, c.shelf)
+	}
+	if !s.send(s.unasked(c.segments, nil)) {
+		return s.giveUp(c, err)
+	}
+	return nil
+}
+
+func (s *scatter) giveUp(c *call, cause error) error {
+	s.Stats.Unavailable.Add(1)
+	return fmt.Errorf("%w: %w", ErrUnavailable, blame(&s.table.Shelves[c.shelf], cause))
+}
+
+// unasked returns those of some segments that are neither in an open call nor among the answered.
+func (s *scatter) unasked(segments, answered []int) (left []int) {
+	for _, segment := range segments {
+		if s.copies[segment].asked == 0 && !slices.Contains(answered, segment) {
+			left = append(left, segment)
+		}
+	}
+	return left
+}
+
+// cancelRivals ends the calls that share a segment with one that was answered, and asks again about their other segments.
+func (s *scatter) cancelRivals(answered *call) {
+	for _, segment := range answered.segments {
+		for s.copies[segment].asked != 0 {
+			rival := s.calls[slices.IndexFunc(s.calls, func(c *call) bool { return slices.Contains(c.segments, segment) })]
+			s.abandon(rival)
+			s.send(s.unasked(rival.segments, answered.segments)) // the rival's own shelf is left to ask
+		}
+	}
+}
+
+// hedge puts the segments of each slow call to their other copies too, and returns when to look again.
+func (s *scatter) hedge(now time.Duration) (next time.Duration) {
+	next = s.deadline
+	for _, c := range s.calls {
+		if p := s.peers[c.shelf]; now >= c.slowAt {
+			c.slowAt = now + p.patience(cheap)/2
+			silent, before := p.silent(now), len(s.calls)
+			if (silent || now-c.sentAt >= p.patience(s.class) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
+				c.slowAt = s.deadline
+				if s.Stats.Hedges.Add(1); !silent {
+					s.spare.Add(-hedgeEvery * int64(len(s.calls)-before))
+				}
+			}
+		}
+		next = min(next, c.slowAt)
+	}
+	return next
+}

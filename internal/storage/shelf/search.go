@@ -1,0 +1,244 @@
+package shelf
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/query"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf/layout"
+)
+
+const (
+	// A page asks firstWave shelves, then waveGrowth times as many, and then all that can still improve it.
+	firstWave, waveGrowth = 2, 4
+	// eagerBodies is the most bodies that a wave may bring with its hits. Otherwise those of the page are fetched at the end.
+	eagerBodies = 1024
+)
+
+// search adds the shelved matches to a page of the head's own. It is the question of its scatter.
+type search struct {
+	*scatter
+	result *index.Result
+	page   query.Page
+	floor  int64 // no match below it can make the page
+	// wave is which bodies the present wave brings.
+	wave     index.Fetch
+	counters []bucket.Counter
+	// left is the segments that may match and have not been asked, the best first.
+	left []prospect
+
+	query, encodedPage []byte
+	reply              index.Result
+	merged             []index.Hit
+	chosen             []int
+}
+
+// prospect is a segment, with the best rank that a match in it can have.
+type prospect struct {
+	segment int
+	best    int64
+}
+
+var searches = sync.Pool{New: func() any { return new(search) }}
+
+// Search sets r to a page of all the archive's matches. Own must set it to that of the head's records alone. A hit from
+// a shelf has a negative Part.
+func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p query.Page, f index.Fetch, patience Patience, own func(query.Page) error) error {
+	s := searches.Get().(*search)
+	defer s.release()
+	s.result, s.page, s.floor, s.left = r, p, math.MinInt64, s.left[:0]
+	if p.Floor != nil {
+		s.floor = *p.Floor
+	}
+	// A page by time first learns what the head's own records leave to ask. For the others, the shelves work meanwhile.
+	inWaves := !p.Count && p.Order != query.Relevance
+	if inWaves {
+		if err := own(p); err != nil {
+			return err
+		}
+		s.raiseFloor()
+	}
+	if s.screen(t, q); len(s.left) == 0 {
+		if inWaves {
+			return nil
+		}
+		return own(p)
+	}
+	s.scatter, s.query = c.newScatter(t, patience), q.Append(s.query[:0])
+	var err error
+	if inWaves {
+		err = s.askInWaves(f)
+	} else {
+		err = s.askAll(f, own)
+	}
+	if err != nil {
+		return err
+	}
+	return s.fetchBodies(f)
+}
+
+// screen fills left with the segments that their bounds do not rule out.
+func (s *search) screen(t *layout.Table, q *query.Query) {
+	conditions, p := q.Split(), &s.page
+	for i := range t.Segments {
+		sorts, may := t.Segments[i].Bounds.MayMatch(conditions)
+		if !may || t.Live(i) == 0 {
+			continue
+		}
+		worst, best := int64(math.MinInt64), int64(math.MaxInt64)
+		if p.Order != query.Relevance {
+			first, last := p.Order.Rank(sorts.Start), p.Order.Rank(sorts.End)
+			worst, best = min(first, last), max(first, last)
+		}
+		if p.Count || best >= s.floor && (p.After == nil || worst <= p.After.Rank) {
+			s.left = append(s.left, prospect{i, best})
+		}
+	}
+}
+
+func (s *search) release() {
+	if s.scatter != nil {
+		s.close()
+	}
+	clear(s.merged[:cap(s.merged)])
+	clear(s.reply.Hits[:cap(s.reply.Hits)])
+	s.scatter, s.result, s.page, s.counters, s.reply.Tables = nil, nil, query.Page{}, nil, nil
+	searches.Put(s)
+}
+
+// raiseFloor takes the last rank of a full page, once some match is known to come after it.
+func (s *search) raiseFloor() {
+	if r := s.result; r.More {
+		if s.floor, s.page.Floor = math.MaxInt64, &s.floor; len(r.Hits) > 0 {
+			s.floor = r.Hits[len(r.Hits)-1].Rank
+		}
+	}
+}
+
+func (s *search) askInWaves(f index.Fetch) error {
+	slices.SortFunc(s.left, func(a, b prospect) int { return cmp.Compare(b.best, a.best) })
+	for shelves := firstWave; len(s.left) > 0; shelves *= waveGrowth {
+		// If the first wave has found nothing, matches are too rare for a floor to come soon.
+		if shelves > firstWave*waveGrowth || shelves > firstWave && len(s.result.Hits) == 0 {
+			shelves = len(s.peers)
+		}
+		if err := s.ask(s, cheap, s.nextWave(shelves, f)); err != nil {
+			return err
+		}
+		for len(s.left) > 0 && s.left[len(s.left)-1].best < s.floor {
+			s.left = s.left[:len(s.left)-1]
+		}
+	}
+	return nil
+}
+
+// nextWave takes from left all the segments of those shelves, up to a number, that have the best ones.
+func (s *search) nextWave(most int, f index.Fetch) []int {
+	var room [firstWave * waveGrowth]int
+	shelves, now := room[:0], s.host.Now()
+	s.chosen = s.chosen[:0]
+	s.left = slices.DeleteFunc(s.left, func(p prospect) bool {
+		if most < len(s.peers) {
+			if shelf := s.choose(p.segment, now); !slices.Contains(shelves, shelf) {
+				if len(shelves) == most {
+					return false
+				}
+				shelves = append(shelves, shelf)
+			}
+		}
+		s.chosen = append(s.chosen, p.segment)
+		return true
+	})
+	unlimited := s.page
+	unlimited.Limit = 0 // that of a listing is more than an encoded page may have
+	s.wave, s.encodedPage = index.Fetch{}, unlimited.Append(s.encodedPage[:0])
+	if min(most, len(s.chosen))*min(f.Hits, s.page.Limit) <= eagerBodies {
+		s.wave = index.Fetch{Hits: f.Hits, Bytes: min(f.Bytes, mostBodyBytes/min(most, len(s.chosen)))}
+	}
+	return s.chosen
+}
+
+func (s *search) askAll(f index.Fetch, own func(query.Page) error) error {
+	groupings := s.page.Groupings
+	s.page.Groupings = deepened(groupings)
+	s.begin(s, costly)
+	s.send(s.nextWave(len(s.peers), f)) // no copy has been asked yet
+	if err := own(s.page); err != nil {
+		return err
+	}
+	r := s.result
+	for i := range groupings {
+		s.counters = append(s.counters, bucket.Counter{Grouping: &groupings[i]})
+		s.counters[i].AddTable(&r.Tables[i])
+	}
+	if err := s.await(); err != nil {
+		return err
+	}
+	for i := range s.counters {
+		r.Tables[i] = s.counters[i].Table()
+	}
+	return nil
+}
+
+// deepened returns groupings that leave out as few buckets as a count in one process does, for tables that are to be added up.
+func deepened(groupings []bucket.Grouping) []bucket.Grouping {
+	deep := slices.Clone(groupings)
+	for i := range deep {
+		deep[i].Depth = bucket.MaxDepth
+	}
+	return deep
+}
+
+func (s *search) request([]int) Request {
+	return Request{Op: OpSearch, Data: s.query, Page: s.encodedPage, At: uint64(s.page.Limit), Fetch: s.wave}
+}
+
+func (s *search) take(segments []int, payload []byte) error {
+	if err := readResult(&s.reply, payload, len(segments), s.page.Groupings); err != nil {
+		return err
+	}
+	r, theirs := s.result, s.reply.Hits
+	for i := range s.counters {
+		s.counters[i].AddTable(&s.reply.Tables[i])
+	}
+	r.Count, r.More = r.Count+s.reply.Count, r.More || s.reply.More || len(r.Hits)+len(theirs) > s.page.Limit
+	if len(theirs) > 0 {
+		s.merged = append(s.merged[:0], r.Hits...)
+		ours := s.merged
+		for r.Hits = r.Hits[:0]; len(r.Hits) < s.page.Limit && len(ours)+len(theirs) > 0; {
+			if len(theirs) == 0 || len(ours) > 0 && cmp.Or(cmp.Compare(theirs[0].Rank, ours[0].Rank), strings.Compare(ours[0].ID, theirs[0].ID)) < 0 {
+				r.Hits, ours = append(r.Hits, ours[0]), ours[1:]
+			} else {
+				theirs[0].Part = ^segments[theirs[0].Part]
+				r.Hits, theirs = append(r.Hits, theirs[0]), theirs[1:]
+			}
+		}
+	}
+	s.raiseFloor()
+	return nil
+}
+
+// fetchBodies leaves the page with exactly the bodies that f asks for.
+func (s *search) fetchBodies(f index.Fetch) error {
+	hits, bytes := s.result.Hits, 0
+	for _, hit := range hits {
+		bytes += len(hit.ID)
+	}
+	wanted := hits[:min(f.Hits, len(hits))]
+	for i := range hits {
+		if i >= len(wanted) || bytes >= f.Bytes {
+			hits[i].Body = nil
+		} else if hits[i].Body == nil {
+			if err := s.fetch(wanted[i:], f.Bytes-bytes); err != nil {
+				return err
+			}
+		}
+		bytes += len(hits[i].Body)
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package server
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"regexp"
+
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/vfs"
+)
+
+// syncBytes is how much of a draft may wait in memory for the disk. More would push out the pages that searches use, and stall the last sync.
+const syncBytes = 16 << 20
+
+// draft is a file that is being written, and is named by its digest once it is whole.
+type draft struct {
+	dir  vfs.FS
+	name string
+	file vfs.File // nil once it is closed
+	sum  hash.Hash
+	size uint64
+}
+
+func newDraft(dir vfs.FS, name string) (*draft, error) {
+	f, err := dir.Create(name)
+	return &draft{dir: dir, name: name, file: f, sum: sha256.New()}, err
+}
+
+func (d *draft) Write(data []byte) (int, error) {
+	n, err := d.file.Write(data)
+	d.sum.Write(data[:n])
+	before := d.size
+	if d.size += uint64(n); err == nil && d.size/syncBytes != before/syncBytes {
+		err = vfs.Evict(d.file)
+	}
+	return n, err
+}
+
+func (d *draft) digest() layout.Digest { return layout.Digest(d.sum.Sum(nil)) }
+
+func (d *draft) sync() error {
+	f := d.file
+	d.file = nil
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// publish durably gives a synced draft its name.
+func (d *draft) publish(load string) error {
+	if err := d.dir.Rename(d.name, FileName(d.digest(), load)); err != nil {
+		return err
+	}
+	return d.dir.SyncDir(".")
+}
+
+// discard removes the draft, unless it was published. The next start gets one that it cannot.
+func (d *draft) discard() {
+	if d.file != nil {
+		_ = d.file.Close()
+	}
+	_ = d.dir.Remove(d.name)
+}
+
+// begin returns a new draft, which the caller gives to end.
+func (s *Server) begin() (*draft, error) {
+	s.drafts.Add(1)
+	d, err := newDraft(s.cfg.Data, fmt.Sprintf("%016x%s", s.serial.Add(1), draftSuffix))
+	if err != nil {
+		s.drafts.Add(-1)
+		return nil, err
+	}
+	return d, nil
+}
+
+func (s *Server) end(d *draft) {
+	d.discard()
+	s.drafts.Add(-1)
+}
+
+// install makes a whole draft one of the shelf's segments.
+func (s *Server) install(d *draft) (*shelf.Description, error) {
+	err := d.sync()
+	if err == nil {
+		s.changing.Lock()
+		if err = d.publish(""); err == nil {
+			err = s.open(d.digest(), "")
+		}
+		s.changing.Unlock()
+	}
+	if err != nil {
+		return nil, err
+	}
+	described, err := s.keep(d.digest())
+	if described == nil && err == nil {
+		err = errors.New("the file is no segment that this release can read")
+	}
+	return described, err
+}
+
+var loadName = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
+
+// Offer writes a segment into the data folder of a shelf, which may be running, for the archive to adopt as part of a
+// layout.Load. So a load can be built on all the shelves at once, and none of it passes through the head. Part names the
+// segment within the load.
+func Offer(data vfs.FS, load string, part int, fill func(io.Writer) error) error {
+	if !loadName.MatchString(load) {
+		return fmt.Errorf("%q cannot name a load: use up to 64 small letters, digits and hyphens", load)
+	}
+	d, err := newDraft(data, fmt.Sprintf("%s.%d%s", load, part, vfs.DraftSuffix))
+	if err != nil {
+		return err
+	}
+	defer d.discard()
+	if err = fill(d); err == nil {
+		err = d.sync()
+	}
+	if err != nil {
+		return err
+	}
+	return d.publish(load)
+}

@@ -1,0 +1,237 @@
+// Package server is a shelf: it stores an archive's segments by their digests, searches them for the archive's
+// machines, and copies and merges them as the leader says. Its files never change, and all else that it has is a cache.
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/vfs"
+)
+
+// Config is what a Server needs.
+type Config struct {
+	// Home is the shelf's folder, and Data a folder that holds only its segments.
+	Home, Data vfs.FS
+	Archive    string
+	// Heads may call the shelf from the start. They tell it who else may.
+	Heads []layout.Key
+	Host  shelf.Host
+	Cores int
+	// Nonce is a random number, drawn anew at each start.
+	Nonce uint64
+	// Failed is told of errors that no caller is waiting for.
+	Failed func(error)
+}
+
+// Stats counts a server's requests by outcome.
+type Stats struct{ Answered, Shed, Lacking, Failed atomic.Uint64 }
+
+// Server is one shelf. It is safe for concurrent use.
+type Server struct {
+	Stats Stats
+
+	cfg     Config
+	queries query.Decoder
+	queue   *admission.Queue[read]
+	work    shelf.Signal
+	reading atomic.Int32  // goroutines that are searching
+	serial  atomic.Uint64 // the last stamp, or number of a draft or a job
+	drafts  atomic.Int32
+	closed  atomic.Bool
+	closing shelf.Signal
+
+	changing sync.Mutex // held while a file's name or the orders change on the disk
+
+	mu     sync.Mutex
+	files  map[layout.Name]*file
+	orders orders
+	// wanted is the segments that the leader last said this shelf is to have, once told is set.
+	wanted []layout.Name
+	told   bool
+}
+
+// orders is what a shelf remembers of its leaders. It is stored beside the key, so that it outlasts the data.
+type orders struct {
+	Epoch   uint64
+	Callers []layout.Key
+}
+
+const (
+	ordersFile   = "orders"
+	ordersFormat = 1
+)
+
+// Open reads a shelf's folders, and starts its workers.
+func Open(cfg Config) (*Server, error) {
+	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
+	s.serial.Store(cfg.Nonce >> 1)
+	if err := vfs.LoadCBOR(cfg.Home, ordersFile, ordersFormat, &s.orders); errors.Is(err, vfs.ErrCorrupt) {
+		cfg.Failed(err) // the next survey replaces it
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := s.removeDrafts(); err != nil {
+		return nil, err
+	}
+	if err := s.scan(); err != nil {
+		return nil, err
+	}
+	for range admission.Workers(cfg.Cores) {
+		cfg.Host.Go(s.serveReads)
+	}
+	cfg.Host.Go(s.scrub)
+	return s, nil
+}
+
+// Close has all work end soon. Each file is unmapped once nothing reads it.
+func (s *Server) Close() {
+	s.closed.Store(true)
+	s.work.Notify()
+	s.closing.Notify()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.files {
+		f.release()
+	}
+	clear(s.files)
+}
+
+// Allows reports whether the holder of a key may call the shelf.
+func (s *Server) Allows(key layout.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.cfg.Heads, key) || slices.Contains(s.orders.Callers, key)
+}
+
+// Ready returns nil once the shelf has a sound copy of every segment that its head wants it to have. Until then it
+// answers only for those that it has.
+func (s *Server) Ready() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.told {
+		return errors.New("waiting to hear from the archive's node, which must be ready and have this shelf added")
+	}
+	lacking := 0
+	for _, name := range s.wanted {
+		if f := s.files[name]; f == nil || f.damaged.Load() {
+			lacking++
+		}
+	}
+	if lacking > 0 {
+		return fmt.Errorf("catching up: %d of this shelf's %d segments have yet to be copied", lacking, len(s.wanted))
+	}
+	return nil
+}
+
+// Holdings is what a shelf has.
+type Holdings struct {
+	Segments, Damaged int
+	Docs, Bytes       int64
+}
+
+// Holdings returns the present figures.
+func (s *Server) Holdings() (h Holdings) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.files {
+		if h.Segments++; f.damaged.Load() {
+			h.Damaged++
+		}
+		if f.Segment != nil {
+			h.Docs, h.Bytes = h.Docs+int64(f.Len()), h.Bytes+f.Size()
+		}
+	}
+	return h
+}
+
+// obey returns shelf.ErrDeposed for an earlier epoch than the shelf has seen. Otherwise it durably notes the epoch,
+// and the callers unless they are nil.
+func (s *Server) obey(epoch uint64, callers []layout.Key) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	next := orders{epoch, callers}
+	if callers == nil {
+		next.Callers = s.orders.Callers
+	}
+	switch {
+	case epoch < s.orders.Epoch:
+		return shelf.ErrDeposed
+	case epoch == s.orders.Epoch && slices.Equal(next.Callers, s.orders.Callers):
+		return nil
+	}
+	// A full disk must not stop the drops that would free it. The stamps of files keep those safe without the epoch.
+	if err := vfs.SaveCBOR(s.cfg.Home, ordersFile, ordersFormat, next); err != nil && !vfs.NoRoom(err) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.orders = next
+	return nil
+}
+
+func (s *Server) survey(req *shelf.Request) ([]byte, error) {
+	if req.Epoch != 0 {
+		if err := s.obey(req.Epoch, req.Keys); err != nil {
+			return nil, err
+		}
+		s.mu.Lock()
+		s.wanted, s.told = req.Names, true
+		s.mu.Unlock()
+	}
+	if err := s.scan(); err != nil {
+		return nil, err
+	}
+	v := shelf.Inventory{Room: s.cfg.Data.Room(), Drafts: int(s.drafts.Load())}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(s.files)) {
+		f := s.files[name]
+		v.Files = append(v.Files, shelf.Held{Digest: f.digest, Stamp: f.stamp, Damaged: f.damaged.Load(), Outdated: f.Segment != nil && f.Outdated(index.Version), Load: f.load})
+	}
+	return v.Append(nil), nil
+}
+
+// scrub reads all the files from the disk, again and again, a piece a second. It starts at a random place, so that a
+// shelf which often restarts still reads them all.
+func (s *Server) scrub() {
+	for at := s.cfg.Nonce >> 1; !s.closing.Wait(time.Second); at++ {
+		if f, piece := s.pieceAt(at); f != nil {
+			_, _ = f.Scrub(piece) // damage marks the file
+			f.release()
+		}
+	}
+}
+
+// pieceAt returns a piece by its number among those of all sound files. The caller releases the file.
+func (s *Server) pieceAt(at uint64) (_ *file, piece int) {
+	const leastPeriod = 3600 // in pieces, so that a small shelf mostly rests
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	names, pieces := slices.Sorted(maps.Keys(s.files)), 0
+	names = slices.DeleteFunc(names, func(name layout.Name) bool { return s.files[name].damaged.Load() })
+	for _, name := range names {
+		pieces += s.files[name].Pieces()
+	}
+	piece = int(at % uint64(max(pieces, leastPeriod)))
+	for _, name := range names {
+		f := s.files[name]
+		if piece < f.Pieces() {
+			f.refs.Add(1)
+			return f, piece
+		}
+		piece -= f.Pieces()
+	}
+	return nil, 0
+}

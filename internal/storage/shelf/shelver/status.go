@@ -1,0 +1,90 @@
+package shelver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewater/internal/node/schema"
+	"tidewater/internal/storage/shelf/layout"
+)
+
+// Status returns nil for an archive that has no shelves, and is to have none.
+func (s *Shelver) Status() *schema.Shelves {
+	if !s.started.Load() {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.newPlan()
+	st := &schema.Shelves{HeadRecords: s.cfg.Store.OwnRecords(), ShelvedRecords: p.Records, Segments: len(p.Segments), Copies: p.Copies, Purging: p.PurgeDone < p.PurgeBegun}
+	st.Shelves, st.Work, st.Problems = []schema.Shelf{}, []string{}, p.problems()
+	for at, known := range p.Shelves {
+		st.Shelves = append(st.Shelves, schema.Shelf{Addr: known.Addr, Site: known.Site, State: p.stateOf(at), FreeBytes: p.seen[at].room})
+		if p.seen[at].state == down && known.Service != layout.Retired {
+			st.Down++
+		}
+		for _, held := range p.seen[at].files {
+			if p.offered(held) {
+				st.Offered++
+			}
+		}
+	}
+	for _, seg := range p.Segments {
+		for _, at := range seg.Copies {
+			st.Shelves[at].Segments, st.Shelves[at].Bytes = st.Shelves[at].Segments+1, st.Shelves[at].Bytes+seg.Size
+		}
+		if copies := len(p.confirmed(seg)); copies == 0 {
+			st.Short, st.Unavailable = st.Short+1, st.Unavailable+1
+		} else if copies < p.Copies {
+			st.Short++
+		}
+	}
+	for _, j := range s.jobs {
+		st.Work = append(st.Work, j.name)
+	}
+	return st
+}
+
+func (p *plan) stateOf(at int) string {
+	switch w := p.seen[at]; {
+	case p.Shelves[at].Service == layout.Retired:
+		return "retired"
+	case p.Shelves[at].Service == layout.Retiring:
+		return "retiring"
+	case p.lost(at):
+		return "lost"
+	case w.state == down:
+		return "down"
+	case w.state == unheard:
+		return "connecting"
+	case slices.ContainsFunc(placedOn(p.Table, at), func(name layout.Name) bool { return !w.hasSound(name) }):
+		return "catching up"
+	}
+	return "up"
+}
+
+func (p *plan) problems() []string {
+	problems := []string{}
+	if p.settingsErr != nil {
+		problems = append(problems, p.settingsErr.Error())
+	}
+	usable := 0
+	for at, w := range p.seen {
+		if w.state == down && p.Shelves[at].Service != layout.Retired {
+			problems = append(problems, w.problem.Error())
+		}
+		if p.Shelves[at].Service == layout.Active && !p.lost(at) {
+			usable++
+		}
+	}
+	if usable < p.Copies {
+		problems = append(problems, fmt.Sprintf("each segment is to be on %d shelves, and only %d can take any: add a shelf", p.Copies, usable))
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.setbacks)) {
+		if s := p.setbacks[name]; !passing(s.err) && (p.now < s.retryAt+2*roundEvery || !p.may(name)) {
+			problems = append(problems, fmt.Sprintf("%s: %v", name, s.err))
+		}
+	}
+	return problems
+}

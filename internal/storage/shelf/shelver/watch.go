@@ -1,0 +1,180 @@
+package shelver
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
+)
+
+const (
+	// A shelf is lost once it has been down for leastAbsence, and for as long again as copying its segments at copyRate bytes a
+	// second would take. So a restart moves nothing, and waiting at most doubles the time for which there is one copy.
+	leastAbsence = 10 * time.Second
+	copyRate     = 100 << 20
+	// mostMade bounds Shelver.made.
+	mostMade = 4096
+)
+
+// state is what the last survey of a shelf found.
+type state uint8
+
+const (
+	unheard state = iota // none has ended yet
+	up
+	down
+)
+
+// watch is what is known of one shelf. Shelver.mu guards it.
+type watch struct {
+	state   state
+	problem error         // why it is down
+	heardAt time.Duration // when the last survey that it answered began, or else when the watch did
+	// surveyAt is when the next is due. None is while one is open.
+	surveyAt time.Duration
+
+	files  map[layout.Name]shelf.Held
+	room   int64
+	drafts int
+	// kept says when jobs put files on it, which a survey that began earlier may not show.
+	kept map[layout.Name]time.Duration
+	// surplus says since when each of its files has had its stamp, and no place on this shelf in the table.
+	surplus map[layout.Name]time.Duration
+	sweep   sweep
+}
+
+func (w *watch) hasSound(name layout.Name) bool {
+	held, has := w.files[name]
+	return w.state == up && has && !held.Damaged
+}
+
+// lost reports whether a shelf has been down for so long that its segments need other shelves.
+func (p *plan) lost(at int) bool {
+	w := p.seen[at]
+	return w.state == down && p.now-w.heardAt > leastAbsence+time.Duration(p.loads[at]/copyRate)*time.Second
+}
+
+// survey asks each shelf that is due what it has. A leader also tells it who may call it, and what it is to have.
+func (p *plan) survey(heads []layout.Key) {
+	const never = 1 << 62
+	callers := heads
+	for _, known := range p.Shelves {
+		if known.Service != layout.Retired {
+			callers = append(callers, known.Key)
+		}
+	}
+	for at, w := range p.seen {
+		to := &p.Shelves[at]
+		if to.Service == layout.Retired || p.now < w.surveyAt {
+			continue
+		}
+		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.epoch}
+		if w.surveyAt = never; p.epoch != 0 {
+			req.Keys, req.Names = callers, placedOn(p.Table, at)
+		}
+		p.due = append(p.due, func() {
+			v, err := p.cfg.Store.Shelves().Survey(to, req, p.closed.Load)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			before := w.state
+			if w.surveyAt, w.state, w.problem = p.now+roundEvery, down, err; err == nil {
+				w.take(v, p.now, p.cfg.Host.Now(), placedOn(p.table(), at))
+			}
+			if w.state != before && !p.closed.Load() {
+				p.announce(to, before, err)
+			}
+		})
+	}
+}
+
+func (s *Shelver) announce(to *layout.Shelf, before state, err error) {
+	if s.wake.Notify(); err != nil {
+		s.cfg.Log.Warn("a shelf is down", "error", err)
+	} else if before == down {
+		s.cfg.Log.Info("a shelf is back", "addr", to.Addr)
+	}
+}
+
+func placedOn(t *layout.Table, at int) (names []layout.Name) {
+	for _, seg := range t.Segments {
+		if slices.Contains(seg.Copies, at) {
+			names = append(names, seg.Digest.Name())
+		}
+	}
+	return names
+}
+
+// take notes the reply to a survey.
+func (w *watch) take(v shelf.Inventory, began, now time.Duration, placed []layout.Name) {
+	files, surplus := map[layout.Name]shelf.Held{}, map[layout.Name]time.Duration{}
+	for _, held := range v.Files {
+		name := held.Digest.Name()
+		if files[name] = held; slices.Contains(placed, name) {
+			continue
+		}
+		if since, was := w.surplus[name]; was && w.files[name].Stamp == held.Stamp {
+			surplus[name] = since
+		} else {
+			surplus[name] = now
+		}
+	}
+	for name, at := range w.kept {
+		if at < began {
+			delete(w.kept, name)
+		} else {
+			files[name] = w.files[name]
+			delete(surplus, name)
+		}
+	}
+	w.state, w.heardAt, w.files, w.surplus, w.room, w.drafts = up, began, files, surplus, v.Room, v.Drafts
+}
+
+// stopFor returns what says when to give up a call of a shelf.
+func (j *job) stopFor(to *layout.Shelf) func() bool {
+	return func() bool {
+		j.mu.Lock()
+		gone := j.watches[to.Key].state == down
+		j.mu.Unlock()
+		return gone || j.stopped()
+	}
+}
+
+// noteKept notes that a shelf has just confirmed a sound file.
+func (j *job) noteKept(on *layout.Shelf, digest layout.Digest) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	w, name := j.watches[on.Key], digest.Name()
+	w.files[name], w.kept[name] = shelf.Held{Digest: digest, Load: w.files[name].Load}, j.cfg.Host.Now()
+	delete(w.surplus, name)
+	j.made = append(j.made[max(len(j.made)-mostMade, 0):], name)
+}
+
+// keep returns once a shelf, to which the job is assigned, has a durable and sound copy of a file.
+func (j *job) keep(at int, digest layout.Digest, size int64) (shelf.Description, error) {
+	j.mu.Lock()
+	p := j.newPlan()
+	req := &shelf.Request{Op: shelf.OpKeep, Epoch: j.epoch, Digest: digest, At: uint64(size)}
+	for _, source := range p.holders(digest.Name()) {
+		if source != at {
+			req.Sources = append(req.Sources, p.Shelves[source])
+		}
+	}
+	j.mu.Unlock()
+	to := &p.Shelves[at]
+	described, err := shelf.Describe(j.cfg.Host, to, req, j.stopFor(to))
+	if err == nil {
+		j.noteKept(to, digest)
+	}
+	return described, err
+}
+
+// holders returns the shelves that are up and have a sound copy of a file, whether or not the table says so.
+func (p *plan) holders(name layout.Name) (shelves []int) {
+	for at, w := range p.seen {
+		if p.Shelves[at].Service != layout.Retired && w.hasSound(name) {
+			shelves = append(shelves, at)
+		}
+	}
+	return shelves
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
+)
+
+// An archive that is too large for one machine keeps its older records on shelves. A snapshot then has a layout.Table
+// beside its own parts, and each live id is in one or the other. Entries of kindShelving change the table. A write
+// names the shelved docs that it kills, so neither a replay nor the other machine needs a shelf.
+
+const kindShelving entry.Kind = 7
+
+func init() { effects[kindShelving] = (*Store).showShelving }
+
+// ErrMovedOn means that the archive has changed in a way that undoes some work on its shelves.
+var ErrMovedOn = errors.New("the archive has changed meanwhile")
+
+// Shelved returns the part of the archive that is on shelves.
+func (snap *Snapshot) Shelved() *layout.Table { return cmp.Or(snap.shelved, layout.None) }
+
+// Shelved returns that of the current snapshot.
+func (s *Store) Shelved() *layout.Table { return s.current.Load().Shelved() }
+
+// Shelves returns the client by which snapshots read them.
+func (s *Store) Shelves() *shelf.Client { return s.shelves }
+
+// OwnRecords returns how many live records are not on shelves.
+func (s *Store) OwnRecords() int64 { return s.current.Load().ownRecords() }
+
+// ShelvingOp returns an EntryOp for the change that decide makes.
+func ShelvingOp(decide func(*Snapshot) (*layout.Change, error)) Op {
+	return EntryOp(kindShelving, func(snap *Snapshot) ([]byte, error) {
+		c, err := decide(snap)
+		if err != nil {
+			return nil, err
+		}
+		before := snap.Shelved()
+		after, err := before.Apply(c, snap.seq+1) // an entry that cannot be shown would stop the archive
+		if err == nil && c.Step == layout.Merge && after.Records != before.Records {
+			err = fmt.Errorf("a merge would leave %d of %d records, and was not used", after.Records, before.Records)
+		}
+		return c.Append(nil), err
+	})
+}
+
+func parseShelving(e entry.Entry) (*layout.Change, error) {
+	c, err := layout.ParseChange(e.Body)
+	return c, unreadable(fmt.Sprint("entry ", e.Seq), err)
+}
+
+func (s *Store) showShelving(next *Snapshot, e entry.Entry) error {
+	c, err := parseShelving(e)
+	if err != nil {
+		return err
+	}
+	catalogued := e.Seq <= s.catalogued
+	if !catalogued {
+		table, err := next.Shelved().Apply(c, e.Seq)
+		if err != nil {
+			return s.misfit(e.Seq, err)
+		}
+		next.shelved = table
+	}
+	switch c.Step {
+	case layout.Fence:
+		s.freezeBuffer(next)
+	case layout.HandOver:
+		left, err := next.handOver(c.Fence, c.Until, func(left int64) bool { return catalogued || s.gaps || left == c.Records() })
+		if errors.Is(err, layout.ErrMisfit) {
+			return s.misfit(e.Seq, fmt.Errorf("%d records are handed over, and this machine has %d of them", c.Records(), left))
+		}
+		return err
+	case layout.EndPurge, layout.Outline:
+		next.purges++
+	default:
+	}
+	return nil
+}
+
+// misfit returns the error of an entry that cannot follow those before it. A salvage passes over such an entry.
+func (s *Store) misfit(seq uint64, cause error) error {
+	if s.gaps {
+		return nil
+	}
+	return fmt.Errorf("entry %d: %w: %w", seq, vfs.ErrCorrupt, cause)
+}
+
+// killShelved deletes from a draft the shelved docs that some writes kill.
+func (s *Store) killShelved(next *Snapshot, entries ...*decoded) error {
+	var docs []layout.Doc
+	for _, e := range entries {
+		for _, doc := range e.shelved {
+			if _, known := next.Shelved().Find(doc.Segment); e.Seq > s.catalogued && (known || !s.gaps) {
+				docs = append(docs, doc)
+			}
+		}
+	}
+	if docs == nil {
+		return nil
+	}
+	table, err := next.Shelved().Without(docs)
+	if err != nil {
+		return s.misfit(entries[0].Seq, err)
+	}
+	next.shelved, next.removed = table, next.removed+uint64(len(docs))
+	return nil
+}
+
+// adopted returns the outline of the records that an entry brings from shelves, or nil if it brings none.
+func adopted(e entry.Entry) *summary.Source {
+	if e.Kind != kindShelving {
+		return nil
+	}
+	if c, err := parseShelving(e); err == nil && c.Step == layout.Adopt {
+		return new(shelf.OutlineSource(c.Outline))
+	}
+	return nil
+}
