@@ -23,7 +23,7 @@ type writerFlags struct {
 
 func (o *writerFlags) add(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.StringVar(&o.Node.URL, "url", "http://"+config.Defaults().Listen, "the archive's own node")
+	f.StringVar(&o.Node.URL, "url", "http://"+config.Defaults().Listen, "the archive's node, or its node and its mirror with a comma between")
 	f.StringVar(&o.Node.Token, "token", "", "its write token")
 	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `file`, out of sight of other users")
 	f.DurationVar(&o.Patience, "retry-for", time.Minute, "keep trying this long while the node is busy or away")

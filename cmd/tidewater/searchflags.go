@@ -19,7 +19,7 @@ import (
 
 // addNodeFlags says which node a command reads from.
 func addNodeFlags(cmd *cobra.Command, node *client.Client) {
-	cmd.Flags().StringVar(&node.URL, "url", "http://"+config.Defaults().Listen, "any node of the alliance")
+	cmd.Flags().StringVar(&node.URL, "url", "http://"+config.Defaults().Listen, "any node of the alliance, or several with commas between")
 	cmd.Flags().StringVar(&node.Token, "token", "", "a reader token, if the node needs one")
 }
 

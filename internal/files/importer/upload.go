@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,8 @@ type Uploader struct {
 	Waiting func(error)
 	// Archive is set by Connect.
 	Archive string
+
+	limit sizeLimit
 }
 
 // Connect learns the node's archive. It does not wait for a node that is not there.
@@ -43,9 +46,12 @@ func (u *Uploader) Connect(ctx context.Context) error {
 // Import returns once the node has acknowledged the lines. If it takes a second attempt,
 // what the first one wrote counts as unchanged.
 func (u *Uploader) Import(ctx context.Context, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
-	err = u.retry(ctx, true, func(ctx context.Context) (err error) {
-		result, err = u.Node.Import(ctx, u.Archive, lines, replace, dryRun)
-		return err
+	err = inParts(&u.limit, slices.Collect(bytes.Lines(lines)), func(line []byte) int { return len(line) }, func(part [][]byte) error {
+		return u.retry(ctx, true, func(ctx context.Context) error {
+			done, err := u.Node.Import(ctx, u.Archive, slices.Concat(part...), replace, dryRun)
+			result.Add(done)
+			return err
+		})
 	})
 	return result, err
 }
@@ -73,15 +79,16 @@ func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sour
 // It ends with an empty request, which waits for the searches that may hold what an interrupted run deleted.
 func (u *Uploader) Delete(ctx context.Context, records []sources.Version) (sum sources.Deletion, _ error) {
 	for _, part := range append(slices.Collect(slices.Chunk(records, deleteBatch)), []sources.Version{}) {
-		var result sources.Deletion
-		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
-			result, err = u.Node.Delete(ctx, u.Archive, part)
-			return err
+		err := inParts(&u.limit, part, func(v sources.Version) int { return len(v.ID) }, func(part []sources.Version) error {
+			return u.retry(ctx, true, func(ctx context.Context) error {
+				done, err := u.Node.Delete(ctx, u.Archive, part)
+				sum.Deleted, sum.Changed = sum.Deleted+done.Deleted, sum.Changed+done.Changed
+				return err
+			})
 		})
 		if err != nil {
 			return sum, err
 		}
-		sum.Deleted, sum.Changed = sum.Deleted+result.Deleted, sum.Changed+result.Changed
 	}
 	return sum, nil
 }
@@ -97,7 +104,7 @@ func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(
 			passing = refusal.Status >= http.StatusBadGateway && refusal.Status <= http.StatusGatewayTimeout ||
 				refusal.Status == http.StatusTooManyRequests
 		}
-		if err == nil || !passing || ctx.Err() != nil {
+		if err == nil || !passing || maxBytes(err) > 0 || ctx.Err() != nil {
 			return err
 		}
 		if giveUp.IsZero() {

@@ -15,6 +15,12 @@ type Imported struct {
 	Conflicts []Conflict `json:"conflicts"`
 }
 
+// Add counts the reply to a later request too.
+func (i *Imported) Add(later Imported) {
+	i.Added, i.Replaced, i.Unchanged = i.Added+later.Added, i.Replaced+later.Replaced, i.Unchanged+later.Unchanged
+	i.Adopted, i.Foreign, i.Conflicts = i.Adopted+later.Adopted, i.Foreign+later.Foreign, append(i.Conflicts, later.Conflicts...)
+}
+
 // Conflict is a record that was not written, since it would change one of another source or of none.
 type Conflict struct {
 	ID     string `json:"id"`

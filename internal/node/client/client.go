@@ -12,7 +12,7 @@ import (
 
 // Client talks to one node.
 type Client struct {
-	URL   string
+	URL   string // or several, with commas between; see either.go
 	Token string // a reader or write token, if the node needs one
 }
 
@@ -20,7 +20,9 @@ type Client struct {
 type Error struct {
 	Status      int
 	Description string
-	body        []byte
+	// MaxBytes, unless it is zero, says that the node would take a write of that size now.
+	MaxBytes int
+	body     []byte
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Description, e.Status) }

@@ -28,8 +28,17 @@ const maxRedirects = 10
 
 var httpClient = &http.Client{CheckRedirect: followSameRequest}
 
-// CheckURL returns an error unless a node can be at this URL.
-func CheckURL(url string) error {
+// CheckURL returns an error unless a node can be at each URL of a list.
+func CheckURL(list string) error {
+	for _, url := range splitURLs(list) {
+		if err := checkURL(url); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkURL(url string) error {
 	scheme, rest, found := strings.Cut(url, "://")
 	if !found {
 		rest = url
@@ -43,11 +52,8 @@ func CheckURL(url string) error {
 	return nil
 }
 
-// do returns the header and body of a 2xx reply, and an *Error for any other. The path may have a query.
-func (c Client) do(ctx context.Context, patience time.Duration, method, path string, body []byte) (http.Header, []byte, error) {
-	if err := CheckURL(c.URL); err != nil {
-		return nil, nil, err
-	}
+// doOnce is do for one machine.
+func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path string, body []byte) (http.Header, []byte, error) {
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, pathKey{}, path))
 	defer cancel(nil)
 	silence := time.AfterFunc(patience+time.Duration(len(body)/slowestUplink)*time.Second, func() {
@@ -81,11 +87,14 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 		return nil, nil, fmt.Errorf("reading the reply of %s: %w", c.URL, err)
 	}
 	if resp.StatusCode/100 != 2 {
-		var problem struct{ Description string }
+		var problem struct {
+			Description string
+			MaxBytes    int `json:"max_bytes"`
+		}
 		if json.Unmarshal(reply, &problem) != nil || problem.Description == "" {
 			problem.Description = c.URL + " did not answer like a Tidewater node"
 		}
-		return nil, nil, &Error{resp.StatusCode, problem.Description, reply}
+		return nil, nil, &Error{resp.StatusCode, problem.Description, problem.MaxBytes, reply}
 	}
 	return resp.Header, reply, nil
 }
