@@ -30,6 +30,7 @@ func (r *recording) register(cmd *cobra.Command) {
 	flags.Uint64Var(&r.Seed, "seed", 1, "chooses the records, searches and faults")
 	flags.Float64Var(&r.Searches, "searches", 100, "searches a second")
 	flags.Float64Var(&r.Writes, "writes", 40, "write requests a second")
+	flags.Float64Var(&r.Probes, "probes", 0, "further writes a second to each archive, at a steady pace, which time a take-over")
 	flags.IntVar(&r.Ballast, "ballast", 2000, "each archive's first records that no search matches, and the most of them in a later bulk")
 	flags.DurationVar(&r.Healing, "healing", time.Minute, "how long the cluster has to become whole after the load")
 	flags.BoolVar(&r.SameAddress, "same-address", false, sameAddressUsage)
@@ -104,7 +105,7 @@ func runningNodes(dir string) ([]cluster.Node, error) {
 
 func newNoteCommand() *cobra.Command {
 	var copied int64
-	kinds := []string{history.Down, history.Up, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade}
+	kinds := []string{history.Down, history.Up, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back}
 	cmd := &cobra.Command{
 		Use:   "note KIND ARCHIVE... >>NOTES",
 		Short: "Print a note of a fault, for judge",

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -25,7 +26,7 @@ func newNemesisCommand() *cobra.Command {
 		if earlier != "" {
 			s.Pledge = "area" // which every release knows
 		}
-		if nemesis.Roams(node) {
+		if nemesis.Roams(node) && !faults.TakeOver {
 			s.Pledge = "anything"
 		}
 		if node%2 == 1 {
@@ -37,8 +38,12 @@ func newNemesisCommand() *cobra.Command {
 		Short: "Record a temporary cluster while its nodes are killed, paused, cut off and rolled back",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if spec.Nodes < nemesis.MinNodes {
-				return fmt.Errorf("--nodes must be at least %d", nemesis.MinNodes)
+			least := nemesis.MinNodes
+			if faults.TakeOver {
+				least, spec.Mirrors, r.Probes = nemesis.MinTakeOverNodes, true, cmp.Or(r.Probes, 8)
+			}
+			if spec.Nodes < least {
+				return fmt.Errorf("--nodes must be at least %d", least)
 			}
 			if faults.Members && spec.Mirrors {
 				return errors.New("--members cannot go with --mirrors")
@@ -81,6 +86,7 @@ func newNemesisCommand() *cobra.Command {
 	flags.IntVar(&spec.BasePort, "base-port", 14000, "the preferred first port")
 	flags.IntVar(&faults.Rounds, "rounds", 6, "rounds of faults, of about 35 s on average")
 	flags.BoolVar(&faults.Partitions, "partitions", false, "also cut links; needs root, nft and a new network namespace")
+	flags.BoolVar(&faults.TakeOver, "take-over", false, "only take one machine from some archives at a time, and time how they go on")
 	flags.BoolVar(&faults.Members, "members", false, "also remove members, and admit them with new keys")
 	flags.StringVar(&earlier, "upgrade-from", "", "the path of an earlier program, which takes the first 20 s of load")
 	flags.StringVar(&keep, "keep", "", "copy the nodes' folders, with their logs, into this new folder at the end")

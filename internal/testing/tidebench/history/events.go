@@ -1,11 +1,29 @@
 package history
 
+import "slices"
+
 // Run describes a recording. Other events name a node or an archive by its index in Archives.
 type Run struct {
 	Format   int
 	Seed     uint64
 	Archives []string
 	Mirrors  bool
+	// Paired lists the archives in which either machine goes on without the other, once all are upgraded.
+	Paired []int `json:",omitzero"`
+}
+
+// TakesOver reports whether an archive is among Paired.
+func (r *Run) TakesOver(archive int) bool { return slices.Contains(r.Paired, archive) }
+
+// MirrorSuffix follows an archive's name in that of its mirror.
+const MirrorSuffix = "-mirror"
+
+// Machine returns the name by which faults know the machine that a call went to.
+func (r *Run) Machine(c *Call) string {
+	if c.Mirror {
+		return r.Archives[c.Node] + MirrorSuffix
+	}
+	return r.Archives[c.Node]
 }
 
 // Failure says why a request got no reply.
@@ -21,6 +39,7 @@ const (
 // Call is one request and its fate.
 type Call struct {
 	Node       int
+	Mirror     bool `json:",omitzero"` // it went to that node's mirror
 	Sent, Done Time
 	// Left and Arrived are when the request's last byte left this machine and the reply's reached it, however long the
 	// recorder stood still. They are Sent and Done where that is unknown.
@@ -122,6 +141,8 @@ type Poll struct {
 const (
 	Down       = "down"        // the nodes are dead or frozen by now
 	Up         = "up"          // they are about to run again
+	Lost       = "lost"        // the machines are out of reach, and their archives must go on without them
+	Back       = "back"        // they are about to return
 	OldDisk    = "old-disk"    // the stopped nodes now have the disk of Copied, or an empty one if that is zero
 	Restore    = "restore"     // the stopped nodes have their current disk again
 	AcceptLoss = "accept-loss" // the stopped nodes will go on from their old disk

@@ -34,6 +34,13 @@ type loss struct {
 	copied, accepted, ready history.Time
 }
 
+// outage is a time for which an archive must go on without one machine.
+type outage struct {
+	span
+	archive      int
+	machine, how string
+}
+
 // faults is what the notes in a history imply for each archive.
 type faults struct {
 	down       map[int]spans
@@ -46,16 +53,19 @@ type faults struct {
 	gone       map[int]spans // from a lease after its removal had settled until its admission
 	upgraded   history.Time  // an earlier release need not word its errors as this one does
 	losses     []loss
+	outages    []outage
+	swapped    map[int]bool // it has had an old disk
 }
 
 func readFaults(h *history.History) *faults {
 	f := &faults{down: map[int]spans{}, old: map[int]spans{}, sealed: map[int]spans{}, away: map[int]spans{}, gone: map[int]spans{}}
 	f.mirrorDown, f.dropped, f.mirrored = map[int]spans{}, map[int]history.Time{}, h.Mirrors
+	f.swapped = map[int]bool{}
 	swapped := map[int]history.Fault{}
 	for _, note := range h.Faults {
 		for _, name := range note.Archives {
 			a, down := slices.Index(h.Archives, name), f.down
-			if archive, isMirror := strings.CutSuffix(name, "-mirror"); isMirror && a < 0 {
+			if archive, isMirror := strings.CutSuffix(name, history.MirrorSuffix); isMirror && a < 0 {
 				a, down = slices.Index(h.Archives, archive), f.mirrorDown
 			}
 			switch note.Kind {
@@ -63,6 +73,14 @@ func readFaults(h *history.History) *faults {
 				down[a] = append(down[a], span{note.At, never})
 			case history.Up:
 				down[a].end(note.At)
+			case history.Lost:
+				f.outages = append(f.outages, outage{span{note.At, never}, a, name, cmp.Or(note.Detail, "lost")})
+			case history.Back:
+				for i, o := range f.outages {
+					if o.machine == name {
+						f.outages[i].to = min(o.to, note.At)
+					}
+				}
 			case history.DropMirror:
 				f.dropped[a] = cmp.Or(f.dropped[a], note.At)
 			case history.Upgrade:
@@ -83,7 +101,7 @@ func readFaults(h *history.History) *faults {
 					}
 				}
 			case history.OldDisk:
-				swapped[a] = *note
+				swapped[a], f.swapped[a] = *note, true
 				lacked := func(w *history.Write) bool { return w.Node == a && w.OK() && w.Sent > note.Copied && w.Done < note.At }
 				if !h.Mirrors && slices.ContainsFunc(h.Writes, lacked) {
 					f.old[a] = append(f.old[a], span{note.At, never})
@@ -110,6 +128,14 @@ func readFaults(h *history.History) *faults {
 		}
 	}
 	return f
+}
+
+// stopped returns when the machine that a call went to was dead or frozen.
+func (f *faults) stopped(call *history.Call) spans {
+	if call.Mirror {
+		return f.mirrorDown[call.Node]
+	}
+	return f.down[call.Node]
 }
 
 // mute reports whether no machine of an archive could have answered a search or a get.

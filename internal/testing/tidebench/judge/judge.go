@@ -24,6 +24,7 @@ type judge struct {
 	clocks    *clocks
 	sightings sightings
 	report    *Report
+	wrong     map[*history.Call]bool // calls whose reply about some record is a violation by itself
 }
 
 // Judge returns the verdict on a history. With ownClocks, each node's clock may be set to anything, and as_of is
@@ -38,7 +39,7 @@ func Judge(h *history.History, ownClocks bool) (*Report, error) {
 			return nil, fmt.Errorf("the call sent at %d names node %d of %d", call.Sent, call.Node, len(h.Archives))
 		}
 	}
-	j.faults = readFaults(h)
+	j.faults, j.wrong = readFaults(h), map[*history.Call]bool{}
 	j.model = newModel(h, j.faults.losses)
 	j.sightings = j.readSightings()
 	if ownClocks {
@@ -63,6 +64,8 @@ func Judge(h *history.History, ownClocks bool) (*Report, error) {
 	}
 	j.polls()
 	j.healing()
+	j.linearizable()
+	j.takeOvers()
 	return j.report, nil
 }
 
@@ -86,8 +89,9 @@ func calls(h *history.History) (all []*history.Call) {
 func (j *judge) expect(c Check, call *history.Call, holds bool, format string, args ...any) bool {
 	t := j.report.Tallies[c]
 	if t.Judged++; !holds {
+		j.wrong[call] = j.wrong[call] || slices.Contains([]Check{Saved, Deleted, Writes, ReadsForward}, c)
 		if t.Violations++; len(t.Examples) < maxExamples {
-			t.Examples = append(t.Examples, fmt.Sprintf("sent %d to %s: ", call.Sent, j.Archives[call.Node])+fmt.Sprintf(format, args...))
+			t.Examples = append(t.Examples, fmt.Sprintf("sent %d to %s: ", call.Sent, j.Machine(call))+fmt.Sprintf(format, args...))
 		}
 	}
 	return holds
@@ -126,8 +130,10 @@ func (j *judge) write(w *history.Write) {
 	if w.Failure != "" {
 		return
 	}
-	j.spoke(&w.Call, w.Node, w.OK() || w.Status == 404 || w.Status == 409, "answered a write")
-	if j.faults.unmirrored(w) && j.expect(Saved, &w.Call, !w.OK(), "a write was acknowledged while its mirror was dead or frozen") {
+	if !w.Mirror || !j.TakesOver(w.Node) || j.faults.mute(w.Node, &w.Call) {
+		j.spoke(&w.Call, w.Node, w.OK() || w.Status == 404 || w.Status == 409, "answered a write")
+	}
+	if !j.TakesOver(w.Node) && j.faults.unmirrored(w) && j.expect(Saved, &w.Call, !w.OK(), "a write was acknowledged while its mirror was dead or frozen") {
 		j.report.Seen["writes refused while the mirror was down"]++
 	}
 	sealed := j.faults.sealed[w.Node]

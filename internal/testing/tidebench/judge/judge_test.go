@@ -90,6 +90,26 @@ func (s *story) restartOnOldDisk() *history.Poll {
 	return s.Polls[1]
 }
 
+// inDoubt adds a write that gets a 503, and gets of its record with some statuses.
+func (s *story) inDoubt(statuses ...int) {
+	s.write(0, 200, "", "a9").Status = 503
+	for i, status := range statuses {
+		g := &history.Get{Call: call(1, float64(201+i), status), ID: "a9"}
+		if s.Gets = append(s.Gets, g); status == 200 {
+			g.Item = &s.items("a9")[0]
+		}
+	}
+}
+
+// takeOver kills b, whose mirror acknowledges a write and a delete so many seconds later.
+func (s *story) takeOver(write, deletion float64) {
+	s.Mirrors, s.Paired = true, []int{1}
+	s.note(200, history.Down)
+	s.note(200, history.Lost)
+	w, d := s.write(1, 200+write, "t9", "b9"), s.write(1, 200+deletion, "t10", "b9")
+	w.Mirror, d.Mirror, d.Kind = true, true, history.Delete
+}
+
 // story is an honest history of two archives, in which every check has something to judge.
 type story struct {
 	history.History
@@ -179,9 +199,15 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		doctor func(*story)
 		want   []Check
 	}{
-		"honest":                    {func(*story) {}, nil},
-		"a saved record is not got": {func(s *story) { s.Gets[0].Status, s.Gets[0].Item = 404, nil }, []Check{Saved}},
-		"an asked node lacks one":   {func(s *story) { s.later.Items = s.items("b2", "a1") }, []Check{Saved}},
+		"a write in doubt that is seen, and then not": {func(s *story) { s.inDoubt(200, 404) }, []Check{Linearizable}},
+		"a write in doubt that is seen late":          {func(s *story) { s.inDoubt(404, 200) }, nil},
+		"a take-over in time":                         {func(s *story) { s.takeOver(4, 14) }, nil},
+		"writes that resume late":                     {func(s *story) { s.takeOver(6, 14) }, []Check{TakeOver}},
+		"deletes that resume late":                    {func(s *story) { s.takeOver(4, 16) }, []Check{TakeOver}},
+		"a take-over by a mirror that may not":        {func(s *story) { s.takeOver(4, 14); s.Paired = nil }, []Check{TrueCoverage}},
+		"honest":                                      {func(*story) {}, nil},
+		"a saved record is not got":                   {func(s *story) { s.Gets[0].Status, s.Gets[0].Item = 404, nil }, []Check{Saved}},
+		"an asked node lacks one":                     {func(s *story) { s.later.Items = s.items("b2", "a1") }, []Check{Saved}},
 		"a replaced version returns": {func(s *story) {
 			s.write(1, 80.5, "t7", "b3").Records[0].Title = "marsh"
 			s.Searches = s.Searches[:5]
@@ -336,7 +362,7 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 
 func TestNothingJudgedIsUnknown(t *testing.T) {
 	report, err := Judge(&history.History{Run: history.Run{Archives: []string{"a"}}}, false)
-	if err != nil || !slices.Equal(report.Unknown(), Checks) {
+	if err != nil || !slices.Equal(report.Unknown(), Checks[:slices.Index(Checks, TakeOver)]) {
 		t.Errorf("%v\n%v", err, report)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"tidewater/internal/testing/tidebench/history"
 )
 
 // Check names one thing that is judged.
@@ -31,12 +33,14 @@ const (
 	OwnVersion      Check = "forward only, own"
 	OnTime          Check = "on time"
 	OldDisk         Check = "old disk"
+	Linearizable    Check = "linearizable"
+	TakeOver        Check = "take-over"
 	Heals           Check = "heals"
 )
 
 // Checks lists them in the order of a report.
 var Checks = []Check{Saved, Deleted, DeletedInFlight, Lease, AsOf, After, TrueCoverage, ExactPage, Paging, Count,
-	ReadsForward, ForwardOnly, OwnVersion, OnTime, OldDisk, Heals, Writes, Errors, Membership}
+	ReadsForward, ForwardOnly, OwnVersion, OnTime, OldDisk, Heals, Writes, Errors, Membership, Linearizable, TakeOver}
 
 // Tally is the outcome of one check.
 type Tally struct {
@@ -47,17 +51,20 @@ type Tally struct {
 
 // Report is the verdict on a history.
 type Report struct {
-	Seed    uint64
-	Nodes   int
-	Tallies map[Check]*Tally
-	Seen    map[string]int // what happened, to show how hard the run was
+	Seed        uint64
+	Nodes       int
+	Tallies     map[Check]*Tally
+	Seen        map[string]int // what happened, to show how hard the run was
+	Resumptions []Resumption   `json:",omitempty"`
 }
 
 // Violated returns the checks that failed.
 func (r *Report) Violated() []Check { return r.where(func(t *Tally) bool { return t.Violations > 0 }) }
 
-// Unknown returns the checks that had nothing to judge.
-func (r *Report) Unknown() []Check { return r.where(func(t *Tally) bool { return t.Judged == 0 }) }
+// Unknown returns the checks that had nothing to judge, but for TakeOver, which only notes of lost machines call for.
+func (r *Report) Unknown() []Check {
+	return slices.DeleteFunc(r.where(func(t *Tally) bool { return t.Judged == 0 }), func(c Check) bool { return c == TakeOver })
+}
 
 func (r *Report) where(holds func(*Tally) bool) []Check {
 	return slices.DeleteFunc(slices.Clone(Checks), func(c Check) bool { return !holds(r.Tallies[c]) })
@@ -79,6 +86,14 @@ func (r *Report) String() string {
 			verdict = "unknown"
 		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", c, t.Judged, t.Excused, t.Violations, verdict)
+	}
+	table.Flush()
+	if r.Resumptions != nil {
+		fmt.Fprintln(table, "\nmachine\tfault\twrites after\tdeletes after\tlongest gap later\tsearches\tmissing in 2 s\tmissing later")
+	}
+	seconds := func(t history.Time) float64 { return float64(t) / float64(history.Second) }
+	for _, x := range r.Resumptions {
+		fmt.Fprintf(table, "%s\t%s\t%.1f s\t%.1f s\t%.1f s\t%d\t%d\t%d\n", x.Machine, x.Fault, seconds(x.Writes), seconds(x.Deletes), seconds(x.Gap), x.Searches, x.Early, x.Late)
 	}
 	table.Flush()
 	for _, c := range Checks {

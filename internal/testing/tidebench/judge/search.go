@@ -22,7 +22,7 @@ type page struct {
 func (j *judge) search(s *history.Search) {
 	if s.Failure != "" {
 		j.count("searches", &s.Call)
-		hungUp := s.Failure == history.Broken && !j.faults.down[s.Node].touch(&s.Call)
+		hungUp := s.Failure == history.Broken && !j.faults.stopped(&s.Call).touch(&s.Call)
 		if (hungUp || s.Failure == history.Pending) && !s.Final {
 			j.onTime(s)
 		}
@@ -85,7 +85,7 @@ func (j *judge) onTime(s *history.Search) {
 	// A stall counts only if it was a fault that the history notes. Once that has ended, the node has one deadline more.
 	// A search that expired during the fault may wait its turn among all others that did, which go after fresh ones.
 	const backlog = 10 * history.Second
-	stopped := slices.ContainsFunc(j.faults.down[s.Node], func(down span) bool {
+	stopped := slices.ContainsFunc(j.faults.stopped(&s.Call), func(down span) bool {
 		allowed := due - s.Left + grace
 		if due <= down.to {
 			allowed = backlog

@@ -11,10 +11,11 @@ const admissionUnheard = 2 * lease
 
 // polls judges the readings of /readyz and /network. Those of one node never overlap.
 func (j *judge) polls() {
-	previous, reached := map[int]*history.Poll{}, map[int][]int64{}
+	previous, reached := map[machine]*history.Poll{}, map[machine][]int64{}
 	var shown []*history.Poll
 	for _, p := range j.Polls {
-		if !p.Network && p.Failure == "" {
+		m := machineOf(&p.Call)
+		if !p.Network && p.Failure == "" && !p.Mirror {
 			j.spoke(&p.Call, p.Node, p.OK(), "was ready")
 		}
 		for name, count := range p.Counters {
@@ -23,25 +24,28 @@ func (j *judge) polls() {
 		if len(p.Versions) != len(j.Archives) {
 			continue
 		}
-		if before := previous[p.Node]; before != nil && (before.Connection == p.Connection || j.keptFolder(before, p)) {
+		if before := previous[m]; before != nil && (before.Connection == p.Connection || j.keptFolder(before, p)) {
 			for a, version := range p.Versions {
 				if version >= 0 || !j.rekeyed(a, before.Sent-admissionUnheard, p.Done) {
-					j.expect(ForwardOnly, &p.Call, version >= reached[p.Node][a], "the version of %s fell from %d to %d", j.Archives[a], reached[p.Node][a], version)
-					reached[p.Node][a] = version
+					j.expect(ForwardOnly, &p.Call, version >= reached[m][a], "the version of %s fell from %d to %d", j.Archives[a], reached[m][a], version)
+					reached[m][a] = version
 				}
 			}
 		} else {
-			reached[p.Node] = slices.Clone(p.Versions)
+			reached[m] = slices.Clone(p.Versions)
 		}
-		previous[p.Node] = p
-		// A version that any node has shown was the owner's, so the owner may never show less.
+		previous[m] = p
+		// A version that any node has shown was the owner's, so the owner may never show less. But once a fault
+		// may have let its mirror sign, the node learns of that by gossip, and is held to it only in the audit.
 		var highest int64
 		for _, earlier := range shown {
-			if earlier.Done <= p.Sent {
+			known := !j.TakesOver(p.Node) || machineOf(&earlier.Call) == m || len(j.Faults) == 0 || earlier.Done < j.Faults[0].At ||
+				p.Final && p.Current == len(j.Archives) && !earlier.Final
+			if known && earlier.Done <= p.Sent {
 				highest = max(highest, earlier.Versions[p.Node])
 			}
 		}
-		if own := p.Versions[p.Node]; own >= 0 || !j.rekeyed(p.Node, p.Sent, p.Done) {
+		if own := p.Versions[p.Node]; !p.Mirror && (own >= 0 || !j.rekeyed(p.Node, p.Sent, p.Done)) {
 			j.expect(OwnVersion, &p.Call, own >= highest, "its own version fell from %d to %d", highest, own)
 		}
 		shown = append(shown, p)
@@ -52,7 +56,7 @@ func (j *judge) polls() {
 func (j *judge) keptFolder(before, after *history.Poll) bool {
 	swapped := slices.ContainsFunc(j.Faults, func(f *history.Fault) bool {
 		return (f.Kind == history.OldDisk || f.Kind == history.Restore) && f.Detail != "data" &&
-			before.Sent <= f.At && f.At <= after.Done && slices.Contains(f.Archives, j.Archives[after.Node])
+			before.Sent <= f.At && f.At <= after.Done && slices.Contains(f.Archives, j.Machine(&after.Call))
 	})
 	return !swapped && !j.rekeyed(after.Node, before.Sent, after.Done) && before.Sent > j.faults.upgraded
 }
@@ -60,30 +64,37 @@ func (j *judge) keptFolder(before, after *history.Poll) bool {
 // healing judges the audit: every node must have passed each of its steps.
 func (j *judge) healing() {
 	steps := []string{"become ready", "take a write", "have its records listed", "see every member fresh and synced", "give a complete answer"}
-	passed := make([][5]bool, len(j.Archives))
+	passed := map[machine]*[5]bool{}
+	for node := range j.Archives {
+		passed[machine{node, false}], passed[machine{node, true}] = new([5]bool), new([5]bool)
+	}
 	var audit *history.Call
+	mirrors := false
 	for _, p := range j.Polls {
-		if p.Final {
-			audit = &p.Call
-			passed[p.Node][0] = passed[p.Node][0] || !p.Network && p.OK()
-			passed[p.Node][3] = passed[p.Node][3] || p.Current == len(j.Archives)
+		if m := passed[machineOf(&p.Call)]; p.Final {
+			audit, mirrors = &p.Call, mirrors || p.Mirror
+			m[0], m[3] = m[0] || !p.Network && p.OK(), m[3] || p.Current == len(j.Archives)
 		}
 	}
 	if audit == nil {
 		return
 	}
 	for _, w := range j.Writes {
-		passed[w.Node][1] = passed[w.Node][1] || w.Final && w.OK()
+		if w.Final && w.OK() {
+			passed[machineOf(&w.Call)][1] = true
+		}
 	}
 	for _, s := range j.Searches {
 		if s.Final && s.OK() && s.Query.Archives == nil {
-			passed[s.Node][4] = true
+			passed[machineOf(&s.Call)][4] = true
 		} else if s.Final && s.OK() && !s.Next {
-			passed[s.Query.Archives[0]][2] = true
+			passed[machine{s.Query.Archives[0], s.Mirror}][2] = true
 		}
 	}
-	for node := range passed {
-		failed := slices.Index(passed[node][:], false)
-		j.expect(Heals, &history.Call{Node: node, Sent: audit.Sent}, failed < 0, "after the faults it did not %s", steps[max(failed, 0)])
+	for i := range 2 * len(j.Archives) {
+		if call := (&history.Call{Node: i / 2, Mirror: i%2 == 1, Sent: audit.Sent}); mirrors || !call.Mirror {
+			failed := slices.Index(passed[machineOf(call)][:], false)
+			j.expect(Heals, call, failed < 0, "after the faults it did not %s", steps[max(failed, 0)])
+		}
 	}
 }

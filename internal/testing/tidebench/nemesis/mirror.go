@@ -14,7 +14,7 @@ import (
 )
 
 func mirrorOf(node cluster.Node) cluster.Node {
-	return cluster.Node{Dir: node.MirrorDir, MirrorDir: node.MirrorDir}
+	return cluster.Node{Dir: node.MirrorDir, MirrorDir: node.MirrorDir, PeerAddr: node.MirrorAddr}
 }
 
 // mirrorFaults returns a fault for each of up to three nodes that have mirrors. It copies a disk now, as prepareDiskFault does.

@@ -26,6 +26,8 @@ type Config struct {
 	Partitions bool
 	// Members also removes and admits. It cannot go with mirrors, which know their nodes by key.
 	Members bool
+	// TakeOver has each round take one machine from some archives, and nothing else. It needs mirrors.
+	TakeOver bool
 	// Upgrade, if set, is the program with which all nodes restart before the first round.
 	Upgrade string
 }
@@ -63,7 +65,13 @@ func Run(ctx context.Context, c *cluster.Temporary, config Config, log *history.
 		if round%2 == 0 {
 			length += 35 * time.Second
 		}
-		if err := n.round(ctx, dice, length, round%3 == 1); err != nil {
+		var err error
+		if config.TakeOver {
+			err = n.takeOverRound(ctx, dice, round)
+		} else {
+			err = n.round(ctx, dice, length, round%3 == 1)
+		}
+		if err != nil {
 			return fmt.Errorf("round %d: %w", round, errors.Join(err, ctx.Err()))
 		}
 	}
@@ -125,10 +133,15 @@ func (n *nemesis) round(ctx context.Context, dice *rand.Rand, length time.Durati
 		}
 	}
 
+	return n.holdAll(ctx, faults, length)
+}
+
+// holdAll holds some faults at once, and returns when every node is ready again.
+func (n *nemesis) holdAll(ctx context.Context, faults []fault, length time.Duration) error {
 	errs := make([]error, len(faults))
 	var running sync.WaitGroup
 	for i, f := range faults {
-		running.Go(func() { errs[i] = f(func() { wait(length) }) })
+		running.Go(func() { errs[i] = f(func() { clock.Sleep(ctx, length) }) })
 	}
 	running.Wait()
 	if err := errors.Join(errs...); err != nil {

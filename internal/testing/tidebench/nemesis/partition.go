@@ -40,16 +40,27 @@ func (n *nemesis) partition(dice *rand.Rand) fault {
 	if shape != "one way" {
 		rules += drop(rest, side)
 	}
+	return n.filter("nemesis", rules, shape, side...)
+}
+
+// cut parts one machine from some others, both ways.
+func (n *nemesis) cut(machine cluster.Node, from []cluster.Node) fault {
+	side := []cluster.Node{machine}
+	return n.filter("nemesis_"+strings.ReplaceAll(machine.Dir, "-", "_"), drop(side, from)+drop(from, side), "both ways", machine)
+}
+
+// filter holds some rules in a table of the firewall.
+func (n *nemesis) filter(name, rules, shape string, side ...cluster.Node) fault {
 	return func(hold func()) error {
 		ctx := context.Background() // the table is removed even after an interrupt
-		table := "table ip nemesis {\nchain cut {\ntype filter hook input priority 0\n" + rules + "}\n}\n"
+		table := "table ip " + name + " {\nchain cut {\ntype filter hook input priority 0\n" + rules + "}\n}\n"
 		if err := command(ctx, table, "nft", "-f", "-"); err != nil {
 			return err
 		}
 		n.note(history.Fault{Kind: "partition", Detail: shape}, side...)
 		hold()
 		n.note(history.Fault{Kind: "heal"}, side...)
-		return command(ctx, "", "nft", "delete", "table", "ip", "nemesis")
+		return command(ctx, "", "nft", "delete", "table", "ip", name)
 	}
 }
 

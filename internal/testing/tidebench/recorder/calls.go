@@ -30,6 +30,9 @@ func (r *recorder) write(ctx context.Context, w *history.Write) {
 	case history.Delete:
 		method, path, body = http.MethodDelete, "/items/"+w.Records[0].ID, nil
 	}
+	if !w.Final {
+		r.either(&w.Call)
+	}
 	header, _ := r.send(ctx, r.client, &w.Call, method, r.collection(w.Node)+path, body)
 	w.Token = header.Get("Tidewater-Write")
 	r.log.Add(history.Event{Write: w})
@@ -46,6 +49,7 @@ func (r *recorder) delete(ctx context.Context, archive int, id string) {
 
 func (r *recorder) get(ctx context.Context, node, archive int, id string) {
 	g := &history.Get{Call: history.Call{Node: node}, Archive: archive, ID: id, Transit: history.Time(r.quickest[node].Load())}
+	r.either(&g.Call)
 	_, reply := r.send(ctx, r.client, &g.Call, http.MethodGet, r.collection(archive)+"/items/"+id, nil)
 	if f := (feature{}); g.OK() && json.Unmarshal(reply, &f) == nil {
 		g.Item = new(r.item(f))
@@ -57,6 +61,9 @@ func (r *recorder) get(ctx context.Context, node, archive int, id string) {
 func (r *recorder) search(ctx context.Context, s *history.Search, body []byte) (next []byte) {
 	if body == nil {
 		body = r.encodeSearch(s.Query, s.Options)
+	}
+	if !s.Final {
+		r.either(&s.Call)
 	}
 	s.Transit = history.Time(r.quickest[s.Node].Load())
 	stalls := r.watch(ctx, s)

@@ -30,7 +30,7 @@ func (r *recorder) send(ctx context.Context, client *http.Client, call *history.
 		}
 	}})
 	call.Sent = r.log.Now()
-	status, header, reply, err := r.roundTrip(traced, client, call.Node, method, path, body)
+	status, header, reply, err := r.roundTrip(traced, client, call, method, path, body)
 	call.Done = r.log.Now()
 	call.Left, call.Arrived = call.Sent, call.Done
 	if arrived := wire.arrived.Load(); arrived != nil && err == nil {
@@ -64,12 +64,16 @@ func (r *recorder) send(ctx context.Context, client *http.Client, call *history.
 	return nil, nil
 }
 
-func (r *recorder) roundTrip(ctx context.Context, client *http.Client, node int, method, path string, body []byte) (int, http.Header, []byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, r.nodes[node].URL+path, bytes.NewReader(body))
+func (r *recorder) roundTrip(ctx context.Context, client *http.Client, call *history.Call, method, path string, body []byte) (int, http.Header, []byte, error) {
+	node := r.nodes[call.Node]
+	if call.Mirror {
+		node.URL = node.MirrorURL
+	}
+	req, err := http.NewRequestWithContext(ctx, method, node.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	req.Header.Set("Authorization", "Bearer "+r.nodes[node].Token)
+	req.Header.Set("Authorization", "Bearer "+node.Token)
 	resp, err := client.Do(req)
 	if err != nil {
 		return 0, nil, nil, err

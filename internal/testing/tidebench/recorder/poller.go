@@ -15,16 +15,17 @@ import (
 	"tidewater/internal/testing/tidebench/history"
 )
 
-// poller reads one node's state over a connection of its own, and so knows when the process may have changed.
+// poller reads one machine's state over a connection of its own, and so knows when the process may have changed.
 type poller struct {
 	*recorder
 	node        int
+	mirror      bool
 	own         *http.Client
 	connections atomic.Int64
 }
 
 func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
-	poll, path := &history.Poll{Call: history.Call{Node: p.node, Final: final}, Network: network}, "/readyz"
+	poll, path := &history.Poll{Call: history.Call{Node: p.node, Mirror: p.mirror, Final: final}, Network: network}, "/readyz"
 	if network {
 		path = "/network"
 	}
@@ -42,6 +43,9 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 		}
 	}
 	if network && poll.OK() && json.Unmarshal(reply, &state) == nil {
+		if p.mirror {
+			p.mirrorServes[p.node].Store(true)
+		}
 		poll.Versions = slices.Repeat([]int64{-1}, len(p.nodes))
 		for _, m := range state.Members {
 			if archive := slices.Index(p.archives, m.Archive); archive >= 0 {
@@ -63,7 +67,7 @@ var telling = regexp.MustCompile(`(?m)^tidewater_(search_probes|search_refetches
 
 // counters reads the metrics that show which paths the node has taken since it started.
 func (p *poller) counters(ctx context.Context) map[string]int {
-	_, reply := p.send(ctx, p.client, &history.Call{Node: p.node}, http.MethodGet, "/metrics", nil)
+	_, reply := p.send(ctx, p.client, &history.Call{Node: p.node, Mirror: p.mirror}, http.MethodGet, "/metrics", nil)
 	counters := map[string]int{}
 	for _, match := range telling.FindAllStringSubmatch(string(reply), -1) {
 		value, _ := strconv.ParseFloat(match[2], 64)
@@ -75,7 +79,7 @@ func (p *poller) counters(ctx context.Context) map[string]int {
 // audit repeats each step until it succeeds: the node is ready, takes a write, has all its records listed by
 // other nodes, holds every member's current manifest, and gives a complete answer over the whole alliance.
 func (p *poller) audit(ctx context.Context) {
-	dice, final := p.dice(4, p.node), history.Call{Node: p.node, Final: true}
+	dice, final := p.dice(4, p.node), history.Call{Node: p.node, Mirror: p.mirror, Final: true}
 	options := history.Options{Limit: 200, Order: history.Newest, Count: true, DeadlineMS: 5000, MinCoverage: 1}
 	var token string
 	for _, step := range []func() bool{

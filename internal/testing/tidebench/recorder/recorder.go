@@ -21,6 +21,7 @@ import (
 type Config struct {
 	Seed             uint64
 	Searches, Writes float64       // a second; pages, gets and polls come on top
+	Probes           float64       // further writes a second to each archive
 	Ballast          int           // each archive's first records that no search matches, and the most of them in a later bulk
 	Healing          time.Duration // how long the audit waits for the cluster to be whole
 	// SameAddress has clients reach the nodes of this machine from those nodes' addresses, and not as remote ones.
@@ -29,13 +30,15 @@ type Config struct {
 
 type recorder struct {
 	Config
-	nodes    []cluster.Node
-	archives []string
-	log      *history.Log
-	client   *http.Client
-	clients  sync.WaitGroup
-	mark     string         // a keyword of all records and searches, which keeps the cluster's other records out
-	quickest []atomic.Int64 // each node's shortest round trip, in microseconds
+	nodes        []cluster.Node
+	archives     []string
+	log          *history.Log
+	client       *http.Client
+	clients      sync.WaitGroup
+	mark         string         // a keyword of all records and searches, which keeps the cluster's other records out
+	quickest     []atomic.Int64 // each node's shortest round trip, in microseconds
+	mirrorServes []atomic.Bool
+	calls        []atomic.Uint64
 
 	mu      sync.Mutex
 	written []*history.Write // in the order of their ends, without deletes; never empty under load
@@ -45,12 +48,15 @@ type recorder struct {
 // audits it. Every fault must be undone when during returns.
 func Record(ctx context.Context, nodes []cluster.Node, config Config, log *history.Log, during func() error) error {
 	r := &recorder{Config: config, nodes: nodes, log: log, client: config.newClient(), quickest: make([]atomic.Int64, len(nodes)),
-		mark: "run" + strconv.FormatInt(int64(log.Now()), 36)}
+		mirrorServes: make([]atomic.Bool, len(nodes)), calls: make([]atomic.Uint64, len(nodes)), mark: "run" + strconv.FormatInt(int64(log.Now()), 36)}
 	pollers := make([]*poller, len(nodes))
 	for i, node := range nodes {
 		r.archives, pollers[i] = append(r.archives, node.Archive), &poller{recorder: r, node: i, own: config.newClient()}
+		if node.MirrorURL != "" {
+			pollers = append(pollers, &poller{recorder: r, node: i, mirror: true, own: config.newClient()})
+		}
 	}
-	log.Add(history.Event{Run: &history.Run{Format: history.Format, Seed: r.Seed, Archives: r.archives, Mirrors: nodes[0].MirrorAddr != ""}})
+	log.Add(history.Event{Run: &history.Run{Format: history.Format, Seed: r.Seed, Archives: r.archives, Mirrors: nodes[0].MirrorAddr != "", Paired: r.paired(ctx)}})
 	for node := range nodes {
 		w := &history.Write{Call: history.Call{Node: node}, Kind: history.Bulk, Records: r.newRecords(r.dice(0, node), node, 20), Ballast: r.Ballast}
 		if r.write(ctx, w); !w.OK() {
@@ -73,6 +79,9 @@ func Record(ctx context.Context, nodes []cluster.Node, config Config, log *histo
 		r.offer(load, 5, r.Writes/5, func(dice *rand.Rand) { r.writeAndRead(ctx, dice, r.newOddWrite(dice)) })
 	})
 	r.clients.Go(func() { r.offer(load, 7, r.Searches/50, func(dice *rand.Rand) { r.census(ctx, dice, large) }) })
+	for node := 0; node < len(nodes) && r.Probes > 0; node++ {
+		r.clients.Go(func() { r.probe(ctx, load, node) })
+	}
 	interval := max(time.Second/2, time.Duration(len(nodes))*time.Second/100)
 	for _, p := range pollers {
 		r.clients.Go(func() {

@@ -16,14 +16,14 @@ func (r *recorder) watch(ctx context.Context, s *history.Search) (stalls func() 
 	const interval, shortest = 5 * time.Millisecond, 25 * history.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan []history.Span)
-	node, slow := s.Node, shortest+s.Transit
+	node, mirror, slow := s.Node, s.Mirror, shortest+s.Transit
 	due := time.Now().Add(time.Duration(s.Options.DeadlineMS) * time.Millisecond)
 	go func() {
 		var found []history.Span
 		// Every moment past the deadline lies in one step, even if this goroutine first runs after the reply.
 		for last, pause, ended := r.log.At(due), time.Until(due), false; !ended; pause = interval {
 			if clock.Sleep(ctx, pause) {
-				r.send(ctx, r.client, &history.Call{Node: node}, http.MethodGet, "/readyz", nil)
+				r.send(ctx, r.client, &history.Call{Node: node, Mirror: mirror}, http.MethodGet, "/readyz", nil)
 			}
 			ended = ctx.Err() != nil
 			now := r.log.Now()

@@ -1,0 +1,120 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"tidewater/internal/testing/tidebench/history"
+)
+
+// The other checks judge each reply by itself. This one has porcupine seek, for each record, one order of all its
+// writes and reads that explains every reply. The state of a record is its digest, or zero while it is absent.
+
+// step is what one call needs of a record, and does to it.
+type step struct {
+	finds   func(state uint64) bool
+	changes bool
+	to      uint64
+	// inDoubt says that the call had no definite reply. It may take effect at any later time, or find the record unfit.
+	inDoubt bool
+}
+
+func present(state uint64) bool { return state != 0 }
+func absent(state uint64) bool  { return state == 0 }
+func anyState(uint64) bool      { return true }
+
+var recordModel = porcupine.Model{
+	Init: func() any { return uint64(0) },
+	Step: func(state, input, _ any) (bool, any) {
+		s := input.(step)
+		if !s.finds(state.(uint64)) {
+			return s.inDoubt, state
+		}
+		if s.changes {
+			return true, s.to
+		}
+		return true, state
+	},
+}
+
+func stepOf(w *history.Write, r *history.Record) (s step, counts bool) {
+	switch {
+	case w.Status == 404:
+		return step{finds: absent}, true
+	case w.Status == 409:
+		return step{finds: present}, true
+	case w.Failure == history.Unsent || w.Status/100 == 4 || w.Spoilt:
+		return s, false
+	}
+	s = step{finds: present, changes: true, to: r.Digest(), inDoubt: !w.OK()}
+	switch w.Kind {
+	case history.Bulk:
+		s.finds = anyState
+	case history.Insert:
+		s.finds = absent
+	case history.Delete:
+		s.to = 0
+	}
+	return s, true
+}
+
+func (j *judge) linearizable() {
+	const patience = 20 * time.Second
+	operations, exempt := map[*key][]porcupine.Operation{}, map[*key]bool{}
+	var keys []*key
+	add := func(k *key, call *history.Call, s step) {
+		op := porcupine.Operation{Input: s, Call: int64(call.Sent), Return: int64(call.Done)}
+		if s.inDoubt {
+			op.Return = int64(never)
+		}
+		if operations[k] == nil {
+			keys = append(keys, k)
+		}
+		operations[k], exempt[k] = append(operations[k], op), exempt[k] || j.wrong[call]
+	}
+	saw := func(item history.Item, call *history.Call) {
+		if v := j.versions[item]; v != nil {
+			add(v.key, call, step{finds: func(state uint64) bool { return state == item.Digest }})
+		}
+	}
+	for _, w := range j.Writes {
+		for i := range w.Records {
+			if s, counts := stepOf(w, &w.Records[i]); counts {
+				k := j.key(w.Node, w.Records[i].ID)
+				exempt[k] = exempt[k] || s.inDoubt && j.mayBeTakenBack(w)
+				add(k, &w.Call, s)
+			}
+		}
+	}
+	for _, g := range j.Gets {
+		if g.Item != nil {
+			saw(*g.Item, &g.Call)
+		} else if g.Status == 404 && !j.rekeyed(g.Archive, g.Sent, g.Done) {
+			add(j.key(g.Archive, g.ID), &g.Call, step{finds: absent})
+		}
+	}
+	for _, s := range j.Searches { // what a search lacks may have been ruled out, by a summary as of earlier
+		for _, item := range s.Items {
+			saw(item, &s.Call)
+		}
+	}
+	for _, k := range keys {
+		if exempt[k] || slices.ContainsFunc(j.faults.losses, func(l loss) bool { return l.archive == k.archive }) {
+			continue
+		}
+		first := &history.Call{Node: k.archive, Sent: history.Time(operations[k][0].Call)}
+		result := porcupine.CheckOperationsTimeout(recordModel, operations[k], patience)
+		j.expect(Linearizable, first, result == porcupine.Ok, "no order was found that explains the %d calls about %s (%s)", len(operations[k]), k.id, result)
+	}
+}
+
+// mayBeTakenBack reports whether a read may show a write that is never acknowledged, and a later one lack it. That takes
+// a second copy of the archive, which no register keeps in step: an old disk, or a mirror that cannot take over.
+func (j *judge) mayBeTakenBack(w *history.Write) bool {
+	if !j.Mirrors {
+		return j.faults.swapped[w.Node]
+	}
+	return !j.TakesOver(w.Node) || w.Sent < j.faults.upgraded || j.faults.dropped[w.Node] != 0
+}
