@@ -234,9 +234,9 @@ func TestADeleteWaitsOutTheSearchesOfTheProcessBefore(t *testing.T) {
 	}
 }
 
-func TestAMirrorIsHeardOnlyInAnswersAndByWitnesses(t *testing.T) {
+func TestGarbageFromEitherMachineIsAnError(t *testing.T) {
 	r := startRig(t, rostertest.New(3, 1), vfs.NewMem())
-	for kind, heard := range map[wire.Kind]bool{wire.Gossip: false, wire.Bulk: false, wire.Ask: false, wire.Answer: true, wire.Witness: true, 99: false} {
+	for _, kind := range []wire.Kind{wire.Gossip, wire.Bulk, wire.Ask, wire.Answer, wire.Witness, 99} {
 		garbage := []byte{0xff}
 		if kind == wire.Gossip || kind == wire.Bulk {
 			garbage = nil
@@ -244,8 +244,8 @@ func TestAMirrorIsHeardOnlyInAnswersAndByWitnesses(t *testing.T) {
 		if err := r.Receive(wire.ReturnAddress{Machine: 1}, kind, garbage); err == nil {
 			t.Errorf("garbage of kind %d from a node passed", kind)
 		}
-		if err := r.Receive(wire.ReturnAddress{Machine: wire.NodeID(1).Machine(1)}, kind, garbage); (err != nil) != heard {
-			t.Errorf("garbage of kind %d from a mirror gave %v", kind, err)
+		if err := r.Receive(wire.ReturnAddress{Machine: wire.NodeID(1).Machine(1)}, kind, garbage); err == nil {
+			t.Errorf("garbage of kind %d from a mirror passed", kind)
 		}
 	}
 }
