@@ -9,7 +9,9 @@ import (
 )
 
 // sizeLimit is the most bytes that a node has lately said it takes in one write, as it does while its archive's other machine is away.
-type sizeLimit struct{ last atomic.Pointer[toldLimit] }
+type sizeLimit struct {
+	last atomic.Value // a toldLimit
+}
 
 type toldLimit struct {
 	bytes int
@@ -33,12 +35,12 @@ func inParts[T any](l *sizeLimit, items []T, size func(T) int, send func([]T) er
 	for _, item := range items {
 		total += size(item)
 	}
-	if told := l.last.Load(); len(items) < 2 || told == nil || total <= told.bytes || time.Since(told.at) > limitLasts {
+	if told, _ := l.last.Load().(toldLimit); len(items) < 2 || total <= told.bytes || time.Since(told.at) > limitLasts {
 		err := send(items)
 		if maxBytes(err) == 0 || len(items) < 2 {
 			return err
 		}
-		l.last.Store(&toldLimit{maxBytes(err), time.Now()})
+		l.last.Store(toldLimit{maxBytes(err), time.Now()})
 	}
 	if err := inParts(l, items[:len(items)/2], size, send); err != nil {
 		return err
