@@ -1,0 +1,172 @@
+package register
+
+import (
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/entry"
+)
+
+// considerClaim begins a claim if one is wanted, and would succeed (rules 21 and 22). The first machine leads whenever it can.
+// The second takes over only for a write, or for an entry in doubt. Until then planners go on judging the archive by the
+// first's manifest, whose filters the keepers hold.
+func (m *Machine) considerClaim(now clock.Instant) {
+	judged := m.judged()
+	answering := func(p *peer) (bool, Standing) { return p.heard.fresh(now), p.heard.standing }
+	level := m.state != Behind && now.Mono < m.levelAt+quietTime
+	if !m.first {
+		if level && m.wantsLead(now) && m.leaderGone(now, toClaim) && m.reached(now, m.claimAfter) {
+			m.beginClaim(now)
+		}
+		return
+	}
+	reachable := m.agree(judged, toClaim, answering)
+	if stranded := !reachable && slices.ContainsFunc(judged, m.orphaned); stranded && m.state == Following {
+		m.enter(now, Stranded)
+	} else if !stranded && m.state == Stranded {
+		m.enter(now, Following)
+	}
+	able := m.mandate.MayLead && reachable && (level || m.state == Behind && m.givesUp()) && (m.open() || m.best != &noTail || m.mandate.MayBegin)
+	if !able || m.hearsLeader(now) && !m.agree(judged, toAppend, answering) {
+		m.ableSince = never
+		return
+	}
+	m.ableSince = min(m.ableSince, now.Mono)
+	polite := m.hearsLeader(now) && now.Mono >= m.yieldedAt+renewEvery
+	if (!polite || m.reached(now, m.ableSince+replyTime)) && m.reached(now, m.claimAfter) {
+		m.beginClaim(now)
+	}
+}
+
+// wantsLead reports whether a second machine has a reason to take over.
+func (m *Machine) wantsLead(now clock.Instant) bool {
+	return m.last > m.showable || now.Mono < m.wantedAt+replyTime
+}
+
+// givesUp reports whether the operator has given up whatever the best tail has beyond this log.
+func (m *Machine) givesUp() bool {
+	return m.best != &noTail && min(m.best.Epoch, m.best.Tick) <= m.mandate.GivesUp && m.mandate.GivesUp > 0 && m.mandate.Want.Final
+}
+
+// beginClaim is rule 2. The witnesses are asked once the machine's own promise is synced.
+func (m *Machine) beginClaim(now clock.Instant) {
+	c := Claim{Epoch: max(m.highest+1, m.mandate.LeastEpoch, m.spent(), TickAt(now.Wall)), Process: m.cfg.Process, Machine: m.self}
+	c.signed = m.cfg.Archive.sign(m.cfg.Key, signsClaim, c.fields())
+	m.claim, m.highest, m.ableSince = c, c.Epoch, never
+	m.reign = reign{epoch: c.Epoch, unfit: m.state == Behind}
+	m.enter(now, Claiming)
+	m.eachPeer(func(p *peer) { p.subject = subject{} })
+	m.needSync(now)
+}
+
+// canvass is a step of a machine that claims.
+func (m *Machine) canvass(now clock.Instant) {
+	// No liar can raise the epoch that a whole quorum have reached, so this needs no signature.
+	refusedUpTo := m.when(m.judged(), toClaim, (*peer).lowestPromise)
+	switch {
+	case m.elected(now):
+		if m.reign.unfit {
+			m.reveal(m.last)
+		}
+		if m.mayWin(now) {
+			m.cfg.Wake(Logging)
+		}
+	case m.reached(now, m.since+replyTime), m.first && !m.mandate.MayLead:
+		if refusedUpTo != never {
+			m.highest = max(m.highest, uint64(max(refusedUpTo, 0)))
+		}
+		m.standDown(now, retryLeast)
+		m.dueBy(m.claimAfter)
+	}
+}
+
+// elected reports whether a quorum have promised, in the setups of the highest tail that they hold.
+func (m *Machine) elected(now clock.Instant) bool {
+	return m.state == Claiming && m.syncedPromise == m.reign.epoch && m.agree(m.judged(), toClaim, func(p *peer) (bool, Standing) {
+		known := !m.own().before(p.promise.holds) || !m.best.before(p.promise.holds)
+		return p.promise.fresh(now) && known, p.promise.standing
+	})
+}
+
+func (m *Machine) mayWin(now clock.Instant) bool {
+	switch {
+	case !m.elected(now):
+		return false
+	case m.reign.unfit:
+		return m.givesUp() && m.shown == m.last
+	}
+	return !m.own().before(m.best.Position) && (m.open() || m.mandate.MayBegin && m.shown >= m.last)
+}
+
+// win stores the adopted log under the new epoch, if the claim has succeeded (rule 3). Only Logging calls it.
+func (m *Machine) win() error {
+	m.mu.Lock()
+	claiming := m.state == Claiming
+	m.mu.Unlock()
+	if !claiming {
+		return nil
+	}
+	m.adding.Lock()
+	defer m.adding.Unlock()
+	m.mu.Lock()
+	now := m.cfg.Clock()
+	m.recount()
+	if !m.mayWin(now) {
+		m.mu.Unlock()
+		return nil
+	}
+	next, r := m.note, m.newReign(now)
+	var first []entry.Entry
+	if m.reign.unfit || !m.open() {
+		next.terms, first = m.firstTerms(), []entry.Entry{m.setupEntry()}
+		r.source = 0
+	}
+	m.mu.Unlock()
+	if err := m.cfg.Log.Add(KeepAll, first, entry.Mark{Epoch: r.epoch, Note: next.encode()}); err != nil {
+		return err
+	}
+	m.update(func(now clock.Instant) {
+		if first != nil {
+			if m.floor, m.last, m.closed = m.last, m.last+1, false; m.mandate.Unasked {
+				m.drains.noneBefore = now.Mono
+			}
+		}
+		m.epoch, m.terms, m.best, r.base = r.epoch, next.terms, &noTail, m.last
+		if m.needSync(now); m.state == Claiming && m.reign.epoch == r.epoch {
+			m.reign, m.reign.wonAt = r, m.stamp(now)
+			m.counts.wins.Add(1)
+			m.enter(now, Settling)
+		}
+		m.meet()
+	})
+	return nil
+}
+
+// firstTerms returns those of a register that begins with the next entry. One that takes the place of a log which was given up
+// has that log's witnesses, and is closed from the start.
+func (m *Machine) firstTerms() Terms {
+	origin := Origin{Second: m.mandate.Want.Second, Epoch: m.reign.epoch, Seq: m.last, Era: m.mandate.Want.Era}
+	return m.remade(m.judged(), origin)
+}
+
+// remade returns terms that have the witnesses of some setups from the next entry on, and are otherwise as the mandate wants.
+func (m *Machine) remade(setups []*Setup, origin Origin) Terms {
+	t := Terms{Changed: m.last + 1, Ended: m.last + 1}
+	for _, was := range setups {
+		s := m.mandate.Want
+		if s.Origin, s.Witnesses = origin, was.Witnesses; was.Number < m.mandate.LeastNumber || was.Number > s.Number {
+			s.Number = was.Number
+		}
+		t.Setups = append(t.Setups, m.signSetup(s))
+	}
+	return t
+}
+
+func (m *Machine) signSetup(s Setup) *Setup {
+	s.signed = m.cfg.Archive.sign(m.cfg.Key, signsSetup, s.fields())
+	return &s
+}
+
+func (m *Machine) setupEntry() entry.Entry {
+	return entry.Entry{Epoch: m.reign.epoch, Process: m.cfg.Process, Seq: m.last + 1, Kind: entry.Setup}
+}

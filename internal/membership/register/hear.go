@@ -1,0 +1,151 @@
+package register
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/transport/wire"
+)
+
+// maxInbox bounds the messages that wait for the disk. Whatever is dropped is sent again.
+const maxInbox = 4096
+
+// HearWitness takes a witness's Report. SameRoster says that this machine has the witness's roster, or a later one.
+func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) {
+	m.update(func(now clock.Instant) {
+		p := m.witness(from)
+		if p == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent {
+			return
+		}
+		if r.Epoch < m.spent() {
+			r.Position, r.Tail = Position{}, nil
+		}
+		a, t := &m.cfg.Archive, r.Tail
+		news := t != nil && m.own().older(t.Position) && (t.Epoch > m.epoch || !m.hearsLeader(now))
+		if news && (m.best.older(t.Position) || len(r.Entries) > 0) && a.madeTail(t) {
+			m.hearTail(r, true)
+		}
+		if c := &r.Claim; c.Epoch > m.highest && a.madeClaim(c, m.terms.origin().Second, m.best.origin().Second, m.mandate.Want.Second) {
+			if m.highest = c.Epoch; c.Machine == m.self && m.state.Leads() { // two copies would take the lead from each other for ever
+				m.claimAfter = now.Mono + refreshEvery
+			}
+		}
+		// One that holds no tail has lost its disk or been away all along.
+		if r.Standing == Abstaining && r.Epoch == 0 && (m.open() && m.showable > m.terms.origin().Seq || m.best.Shown > m.best.origin().Seq) {
+			r.Standing = Lost
+		}
+		if !sameRoster { // it may know of a reset that has replaced it
+			r.PromisedTo = 0
+		}
+		by := m.hear(now, p, r)
+		if by.exists() {
+			m.hearGrant(now, p, by, m.state.Leads() && r.Promised <= m.reign.epoch && r.Sent > m.reign.wonAt)
+		}
+	})
+}
+
+// hearTail takes a tail that one of the archive's machines has made.
+func (m *Machine) hearTail(r *Message, sealed bool) {
+	if m.highest = max(m.highest, r.Tail.Epoch); m.best.older(r.Tail.Position) {
+		m.best = r.Tail
+		m.meet()
+	}
+	if len(r.Entries) > 0 && m.wanted > 0 && len(m.inbox) < maxInbox {
+		m.post(arrival{Message: r, sealed: sealed})
+	}
+}
+
+// hear notes what any peer's Report says.
+func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
+	by := reply{now.Add(r.Sent - now.Mono), now.Mono, r.Standing, r.Position, r.Leases}
+	if r.Sent < p.heard.asked.Mono {
+		return by
+	}
+	if r.Process != p.process && p.process != 0 {
+		p.subject = subject{}
+	}
+	p.process, p.heard, p.holds, p.promised, p.quiet, p.flags = r.Process, by, r.Position, r.Promised, r.Quiet, r.Flags
+	p.owes, p.owedSince, p.usual = r.Sent < p.sentAt, now.Mono, smooth(p.usual, max(now.Mono-r.Sent, 0))
+	switch epoch := m.reign.epoch; {
+	case m.state == Claiming && r.Promised == epoch && r.PromisedTo == m.cfg.Process:
+		p.promise, p.retry = by, 0
+	case !m.state.Leads() || r.Promised > epoch:
+	case r.Lacks > 0:
+		if r.Sent >= p.repairedAt && (r.Lacks != p.lacked || now.Mono >= p.repairedAt+retryLeast) {
+			p.next, p.lacked, p.repairedAt, p.sentTail, p.retry = r.Lacks, r.Lacks, m.stamp(now), nil, 0
+		}
+	case r.Epoch == epoch:
+		if p.sentTail != nil && r.Sent >= p.tailAt && !r.before(p.sentTail.Position) {
+			p.stored, p.retry, p.lacked = true, 0, 0
+		}
+		if r.Standing == Voting {
+			p.receipt = by
+		}
+	}
+	if !r.has(ripe) {
+		p.ripeAt, p.nonceSent = 0, false
+	} else if p.ripeAt == 0 && m.state.Leads() {
+		p.ripeAt, m.eagerSince, m.sweptAt = m.stamp(now), never, longAgo
+	}
+	return by
+}
+
+// lowestPromise is a ballot of the epochs that the peers have promised.
+func (p *peer) lowestPromise() (time.Duration, Standing) {
+	if !p.heard.exists() {
+		return never, Refusing
+	}
+	return time.Duration(p.promised), p.heard.standing
+}
+
+// HearOther takes a message of the other machine's, which this one trusts.
+func (m *Machine) HearOther(body []byte) error {
+	r, err := Decode(body)
+	if errors.Is(err, wire.ErrUnsupported) || err == nil && r.Archive != m.cfg.Archive.First {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	m.update(func(now clock.Instant) {
+		switch {
+		case m.mandate.IsMember == nil, r.Kind == Report && r.Nonce != m.cfg.Process:
+		case r.Kind == Report && r.has(drained):
+			m.hearDrained(now.Mono, r)
+		case r.Kind == Report:
+			if m.highest = max(m.highest, r.Promised); r.Epoch < m.spent() {
+				r.Position, r.Tail = Position{}, nil
+			}
+			// Its folder is part of a quorum only in the place of the witnesses.
+			if r.Tail != nil && (len(r.Entries) > 0 || slices.ContainsFunc(m.judged(), m.orphaned)) {
+				m.hearTail(r, false)
+			}
+			m.hear(now, &m.other, r)
+		case r.Kind == Drain:
+			if m.state.mayRead() && r.From <= m.last && len(m.drains.asked) < maxInbox {
+				m.drains.asked = append(m.drains.asked, r)
+				m.cfg.Wake(Showing)
+			}
+		case len(m.inbox) < maxInbox:
+			m.hearRequest(now, r)
+		}
+	})
+	return nil
+}
+
+func (m *Machine) hearRequest(now clock.Instant, r *Message) {
+	if r.has(sound) && r.Epoch >= m.promised() {
+		if m.leaderHeard = now.Mono; r.has(yields) {
+			m.yieldedAt = now.Mono
+		}
+	}
+	if r.Kind == Promise && r.Claim.Epoch > m.promised() {
+		m.claim = r.Claim
+		m.needSync(now)
+	}
+	if r.Kind == Promise || r.has(leads) {
+		m.highest = max(m.highest, r.Promised)
+	}
+	m.post(arrival{Message: r})
+}

@@ -1,0 +1,157 @@
+package register
+
+import (
+	"time"
+
+	"tidewater/internal/base/clock"
+)
+
+// reign is a machine's state of one epoch that it claims or leads.
+type reign struct {
+	epoch uint64
+	// unfit says that the claim began while the machine was Behind.
+	unfit bool
+	// base is the length of the adopted log, and source the epoch in which that had been stored.
+	base, source uint64
+	wonAt        time.Duration
+	// fence has the leases that the promises listed, if this is the first machine.
+	fence *round
+
+	sealer sealer
+	// sent is what the witnesses are to hold, and notice the same tail for the other machine, with the latest of what is shown.
+	sent   window
+	notice *Tail
+	// covered says that a manifest has been signed.
+	covered bool
+
+	rounds  []*round  // oldest first
+	tickets []*Ticket // those that wait, oldest first
+	beganAt time.Duration
+	// waitingAt is when the oldest round that is not committed began, or never.
+	waitingAt             time.Duration
+	usual                 time.Duration // how long a round takes, smoothed
+	refreshAt, yieldAfter time.Duration
+}
+
+func (m *Machine) newReign(now clock.Instant) reign {
+	r := reign{epoch: m.reign.epoch, source: m.epoch, sealer: sealer{archive: &m.cfg.Archive, key: m.cfg.Key}, waitingAt: never, beganAt: longAgo}
+	if m.first {
+		r.fence = &round{why: toClaim, committedAt: now.Mono}
+		for _, s := range m.judged() {
+			r.fence.setups = append(r.fence.setups, new(*s))
+		}
+		m.eachPeer(func(p *peer) { r.fence.add(now, p, &p.promise) })
+	}
+	return r
+}
+
+// resign ends a reign. A write that is shown by then is still acknowledged.
+func (m *Machine) resign() {
+	for _, t := range m.reign.tickets {
+		if t.round == nil || !t.round.free || m.shown < t.seq {
+			t.err = ErrDeposed
+		}
+		t.finish()
+	}
+	m.reign = reign{epoch: m.reign.epoch}
+	m.eachPeer(func(p *peer) { p.subject, p.grants[asLeader], p.owed.led = subject{}, grants{}, false })
+	m.cfg.Witnesses.Resign()
+}
+
+// lead is a step of a machine that leads.
+func (m *Machine) lead(now clock.Instant) {
+	r := &m.reign
+	m.tally(now)
+	if m.other.receipt.holds.Epoch == r.epoch { // rule 11
+		if floor := min(m.shown, m.other.receipt.holds.Seq); floor > m.floor {
+			m.floor = floor
+			m.untidy(now)
+		}
+	}
+	if m.roundDue(now) {
+		if err := m.beginRound(now); err != nil {
+			m.cfg.Failed(err)
+			m.standDown(now, failedWait)
+			m.dueBy(m.claimAfter)
+			return
+		}
+	}
+	if t := r.notice; t != nil && (t.Shown < min(m.shown, t.Seq) || t.Floor <= t.origin().Seq && t.Floor < m.floor) {
+		r.notice = m.describe(t.Seq, t.Terms).unsigned()
+	}
+	m.endTickets(now)
+	if m.nextStep(now) != stay {
+		m.cfg.Wake(Logging)
+	}
+	switch { // rule 22
+	case m.state == Leading && m.other.flags&eager != 0 && m.other.receipt.fresh(now) && now.Mono >= r.yieldAfter:
+		m.enter(now, Yielding)
+	case m.state == Yielding && m.reached(now, m.since+replyTime):
+		r.yieldAfter = now.Mono + refreshEvery
+		m.enter(now, Leading)
+	}
+}
+
+// yielded reports whether the first machine may claim without failing a write.
+func (m *Machine) yielded() bool {
+	return m.state == Yielding && m.shown == m.last && len(m.reign.tickets) == 0
+}
+
+// stuck reports whether the leader has long been waiting for its witnesses or its disk.
+func (m *Machine) stuck(now clock.Instant) bool {
+	return now.Mono >= min(m.reign.waitingAt+m.reign.usual, m.unsyncedAt)+stuckTime
+}
+
+func (m *Machine) roundDue(now clock.Instant) bool {
+	r := &m.reign
+	t := r.sent.tail
+	switch {
+	case t == nil: // a manifest vouches for the moment at which it is signed, so the first needs a lease (rule 12)
+		return m.Status().Leased(now) || m.terms.newest().Final
+	case t.Seq < m.last || len(r.tickets) > 0 && r.tickets[len(r.tickets)-1].after >= r.beganAt:
+		return r.waitingAt == never || m.reached(now, r.beganAt+max(r.usual/8, roundGap))
+	case t.Shown < m.shown || t.Floor < min(m.floor, m.shown):
+		return m.reached(now, r.beganAt+renewEvery)
+	case now.Mono >= r.refreshAt && r.waitingAt == never:
+		r.refreshAt = now.Mono + refreshEvery
+		return r.covered && m.cfg.Witnesses.Outdated(now)
+	}
+	return false
+}
+
+// Refresh has a leader look now whether its witnesses need a newer manifest.
+func (m *Machine) Refresh() { m.update(func(clock.Instant) { m.reign.refreshAt = 0 }) }
+
+// beginRound signs a tail and a manifest for the whole log.
+func (m *Machine) beginRound(now clock.Instant) error {
+	r := &m.reign
+	t, was := m.describe(m.last, m.terms), r.sent
+	next := window{tail: t}
+	if was.tail != nil && t.Floor < was.next() {
+		gone := was.entries[:t.Floor-was.tail.Floor]
+		next = was.sharedWith(t)
+		t.floorChain, t.lastChain = was.tail.floorChain.over(gone), was.tail.lastChain
+	}
+	entries, err := m.cfg.Log.Entries(next.next() - 1)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries[:t.Seq+1-next.next()] {
+		sealed, err := r.sealer.seal(m.partner(t.origin()), e)
+		if err != nil {
+			return err
+		}
+		next.entries, next.bytes, t.lastChain = append(next.entries, sealed), next.bytes+len(sealed)+entryOverhead, t.lastChain.with(sealed)
+	}
+	if r.covered = r.covered || m.Status().Leased(now); r.covered {
+		if err := m.cfg.Witnesses.Cover(now, r.epoch, t.named()); err != nil {
+			return err
+		}
+	}
+	t.Tick = TickAt(now.Wall)
+	t.signed = m.cfg.Archive.sign(m.cfg.Key, signsTail, t.fields())
+	r.sent, r.notice, r.beganAt = next, t, m.stamp(now)
+	r.rounds = append(r.rounds, &round{why: toAppend, setups: t.Setups, seq: t.Seq, beganAt: r.beganAt})
+	r.waitingAt, m.renewedAt, m.sweptAt = min(r.waitingAt, now.Mono), now.Mono, now.Mono
+	return nil
+}

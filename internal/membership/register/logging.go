@@ -1,0 +1,105 @@
+package register
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/entry"
+)
+
+// The jobs that wait for the disk.
+
+const (
+	// tidyAfter is how long the mark on the disk may lag in what is shown, and in the floor.
+	tidyAfter = time.Second
+	// failedWait spaces the attempts of a machine whose disk has failed.
+	failedWait = time.Second
+)
+
+// keepLog is the job Logging. What has arrived together shares a sync, and is answered after it.
+func (m *Machine) keepLog() time.Duration {
+	m.mu.Lock()
+	inbox := m.inbox
+	m.inbox = nil
+	m.mu.Unlock()
+
+	var err error
+	for i := 0; i < len(inbox) && err == nil; i++ {
+		inbox[i].lacks, err = m.take(&inbox[i])
+	}
+	for _, work := range [...]func() error{m.win, m.changeTerms, m.sync} {
+		if err == nil {
+			err = work()
+		}
+	}
+	if err != nil {
+		m.cfg.Failed(fmt.Errorf("keeping the archive's log: %w", err))
+		return failedWait
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := m.cfg.Clock()
+	for i := range inbox {
+		if inbox[i].Kind != Report {
+			m.answer(&inbox[i])
+		}
+	}
+	return max(m.untidyAt+tidyAfter-now.Mono, 0)
+}
+
+func (m *Machine) sync() error {
+	m.mu.Lock()
+	began := m.cfg.Clock().Mono
+	due := m.unsyncedAt != never || began >= m.untidyAt+tidyAfter
+	at, mark := Position{m.epoch, m.last, min(m.floor, m.shown), m.shown}, entry.Mark{}
+	promise, closes := m.claim.Epoch, m.terms.closedAt(m.shown)
+	if mark.Floor = at.Floor; promise != m.syncedPromise {
+		mark.Note = m.encode()
+	}
+	m.mu.Unlock()
+	if !due {
+		return nil
+	}
+	if err := m.cfg.Log.Add(KeepAll, nil, mark); err != nil {
+		return err
+	}
+	if err := m.cfg.Log.Sync(); err != nil {
+		return err
+	}
+	m.update(func(now clock.Instant) {
+		m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt, m.closed = at, promise, never, never, closes
+		if at.Seq != m.last || promise != m.claim.Epoch || closes != m.terms.closedAt(m.shown) {
+			m.needSync(now)
+		} else if at.Shown != m.shown || at.Floor != min(m.floor, m.shown) {
+			m.untidyAt = now.Mono
+		}
+		m.reveal(0)
+	})
+	return nil
+}
+
+// show is the job Showing.
+func (m *Machine) show() time.Duration {
+	m.mu.Lock()
+	from, to := m.shown, m.toShow()
+	m.mu.Unlock()
+	if to > from {
+		if err := m.cfg.Log.Show(to); err != nil {
+			m.cfg.Failed(fmt.Errorf("applying the archive's log: %w", err))
+			return failedWait
+		}
+		m.update(func(now clock.Instant) {
+			if t := &m.terms; from < t.Changed && t.Changed <= to && t.Changed > t.origin().Seq+1 {
+				m.drains.changedAt = now.Mono
+			}
+			if m.shown = max(m.shown, to); m.terms.closedAt(to) {
+				m.needSync(now)
+			}
+			m.untidy(now)
+		})
+		m.cfg.Shown()
+	}
+	m.answerDrains()
+	return never
+}

@@ -1,0 +1,105 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+)
+
+// purpose is what a quorum is for.
+type purpose uint8
+
+const (
+	toClaim purpose = iota
+	toAppend
+	toRead // a lease, or the poll that catches a witness up
+	toHold // the lease of a first machine that leads
+)
+
+// quorum is rule 1: how many of some witnesses a machine needs, and whether only votes count. The first machine needs fewer,
+// since its own folder holds every entry that so few have stored. The second makes up for that folder.
+func quorum(first bool, why purpose, witnesses int) (need int, votesOnly bool) {
+	write, read := pledge.WriteQuorum(witnesses), pledge.ReadQuorum(witnesses)
+	switch {
+	case !first && why <= toAppend:
+		return write + 1, true
+	case !first:
+		return read, true
+	case why == toAppend:
+		return write, true
+	case why == toHold:
+		return witnesses - read + 1, true
+	}
+	return read, false
+}
+
+// ballot returns from when a peer's word counts, and how much. Lower is better, so it may give an age too. Never is no word.
+type ballot func(*peer) (time.Duration, Standing)
+
+// when returns the lowest value at which there is a quorum in each of some setups, or never.
+func (m *Machine) when(setups []*Setup, why purpose, of ballot) time.Duration {
+	at := longAgo
+	for _, s := range setups {
+		at = max(at, m.whenIn(s, why, of))
+	}
+	return at
+}
+
+// agree reports whether there is a quorum in each of some setups.
+func (m *Machine) agree(setups []*Setup, why purpose, of func(*peer) (bool, Standing)) bool {
+	return m.when(setups, why, func(p *peer) (time.Duration, Standing) {
+		if yes, standing := of(p); yes {
+			return 0, standing
+		}
+		return never, Refusing
+	}) < never
+}
+
+func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
+	need, votesOnly := quorum(m.first, why, len(s.Witnesses))
+	var buf [pledge.MaxWitnesses]time.Duration
+	counted, all := buf[:0], longAgo
+	for _, key := range s.Witnesses {
+		p := m.witness(key)
+		if p == nil {
+			continue
+		}
+		at, standing := of(p)
+		if standing == Refusing || votesOnly && standing != Voting {
+			at = never
+		}
+		if all = max(all, at); standing != Lost {
+			counted = append(counted, at)
+		}
+	}
+	at := never
+	if slices.Sort(counted); need > 0 && len(counted) >= need {
+		at = counted[need-1]
+	}
+	switch { // rule 25
+	case !m.first:
+		return at
+	case !m.orphaned(s):
+		return min(at, all)
+	case why >= toRead:
+		return at
+	case m.vouchedAt != never || m.mandate.GivesUp >= m.promised():
+		return longAgo
+	}
+	byOther, _ := of(&m.other)
+	return min(at, byOther)
+}
+
+// orphaned reports whether a roster's step may have left too few of a setup's witnesses to meet each quorum of the second
+// machine's. The first then has that machine stand in for them, and closes the register.
+func (m *Machine) orphaned(s *Setup) bool {
+	need, _ := quorum(false, toAppend, len(s.Witnesses))
+	removed := 0
+	for _, key := range s.Witnesses {
+		if m.witness(key) == nil {
+			removed++
+		}
+	}
+	return removed >= need || s.Number < m.mandate.LeastNumber
+}

@@ -1,0 +1,82 @@
+package register
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/base/clock"
+)
+
+// Status is what a Machine last made known of itself.
+type Status struct {
+	Stance
+	Floor uint64
+	// Backlog is how many bytes of entries a leader's witnesses hold.
+	Backlog int
+
+	// leased and led are when the lease began, and the last one that was asked for as the leader. They are zero if there is none.
+	leased, led clock.Instant
+}
+
+// Stance is the part of a Status whose changes are announced.
+type Stance struct {
+	State State
+	// Epoch is the highest that this machine has promised. LogEpoch is that in which its log was stored.
+	Epoch, LogEpoch uint64
+	// Number is that of the log's last setup, and Settled that of the last whose change has ended.
+	Number, Settled uint64
+	// Open says that the log has a register, and Closed that it had one whose final setup is shown.
+	Open, Closed bool
+	// Paired says that the other machine has confirmed the register's first entry, and InStep that it is keeping up with a leader.
+	Paired, InStep bool
+	DeletesOnly    bool
+	// Answers says that the machine had a lease, or needed none.
+	Answers bool
+	free    bool
+}
+
+// Status returns the present one without waiting. The caller must not change it.
+func (m *Machine) Status() *Status { return m.status.Load() }
+
+func (m *Machine) publish(now clock.Instant) {
+	old, terms := m.Status(), m.terms.at(m.shown)
+	newest := terms.newest()
+	next := Status{Floor: min(m.floor, m.shown), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
+	next.Stance = Stance{
+		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
+		Paired: m.floor > newest.Seq, InStep: m.inStep(now), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),
+	}
+	if newest != &noSetup && m.shown > newest.Seq {
+		next.Settled = terms.Setups[0].Number
+	}
+	if m.regrant {
+		next.leased, next.led = m.leases(now)
+		m.regrant = false
+	}
+	if next.Answers = next.Leased(now); next == *old {
+		return
+	}
+	if m.status.Store(new(next)); next.Stance != old.Stance {
+		m.cfg.Changed()
+	}
+}
+
+func (m *Machine) inStep(now clock.Instant) bool {
+	if m.state.Leads() {
+		return m.cfg.Link.Up() && m.other.receipt.fresh(now)
+	}
+	return m.hearsLeader(now)
+}
+
+// Stats counts what a Machine has done since Open.
+type Stats struct {
+	Wins    uint64 // epochs
+	Rounds  uint64 // that a quorum has stored
+	Appends uint64 // sent, to one witness each
+}
+
+type counters struct{ wins, rounds, appends atomic.Uint64 }
+
+// Stats returns the counters.
+func (m *Machine) Stats() Stats {
+	return Stats{m.counts.wins.Load(), m.counts.rounds.Load(), m.counts.appends.Load()}
+}

@@ -1,0 +1,239 @@
+package register
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+)
+
+// resendSize is the most bytes of entries that are sent again before their receiver has asked for them.
+const resendSize = 64 << 10
+
+// talk sends the requests that are due.
+func (m *Machine) talk(now clock.Instant) {
+	m.witnesses = slices.DeleteFunc(m.witnesses, func(p *peer) bool {
+		told := p.stored && p.sentTail != nil && len(p.sentTail.Setups) == 1 || p.owes && now.Mono >= p.owedSince+refreshEvery
+		return p.former && told
+	})
+	for _, p := range m.witnesses {
+		m.tend(now, p)
+	}
+	if m.cfg.Link.Up() {
+		m.tend(now, &m.other)
+		if (m.state.Leads() || m.first && !m.hearsLeader(now)) && m.reached(now, m.other.sentAt+renewEvery/2) || m.yielded() && !m.other.yieldSent {
+			m.ask(now, &m.other)
+			m.dueBy(now.Mono + renewEvery/2)
+		}
+	}
+	m.renew(now)
+}
+
+// tend sends a peer what is new, and repeats what it has not confirmed.
+func (m *Machine) tend(now clock.Instant, p *peer) {
+	var fresh, unconfirmed bool
+	switch t := m.tailFor(p); {
+	case m.wantsPromise(p):
+		fresh, unconfirmed = !p.claimSent, p.promise.age(now) >= replyTime-renewEvery
+	case t != nil:
+		midway := p.sentTail != nil && p.next <= p.sentTail.Seq // its reply asks for the next batch
+		fresh, unconfirmed = p.sentTail != t && !midway || !p.nonceSent && m.polled(now, p), m.lacksTail(p)
+	}
+	if fresh && !p.late(now) {
+		m.ask(now, p)
+	} else if (fresh || unconfirmed) && now.Mono >= p.retryAt() {
+		m.repeat(now, p)
+	}
+	if fresh || unconfirmed {
+		m.dueBy(p.retryAt())
+	}
+}
+
+func (m *Machine) wantsPromise(p *peer) bool {
+	return m.state == Claiming && m.syncedPromise == m.reign.epoch && (p != &m.other || slices.ContainsFunc(m.judged(), m.orphaned))
+}
+
+// tailFor returns the tail that a leader wants a peer to hold, or nil.
+func (m *Machine) tailFor(p *peer) *Tail {
+	if p == &m.other {
+		return m.reign.notice
+	}
+	return m.reign.sent.tail
+}
+
+func (m *Machine) lacksTail(p *peer) bool {
+	unled := p != &m.other && p.heard.standing == Voting && p.flags&led == 0
+	return p.sentTail != m.tailFor(p) || !p.stored || unled
+}
+
+// polled reports whether a leader may catch a witness up: a quorum have shown no higher epoch since that was heard to be ripe (rule 13).
+func (m *Machine) polled(now clock.Instant, p *peer) bool {
+	return p.ripeAt != 0 && !slices.ContainsFunc(m.inForce(), func(s *Setup) bool {
+		return !m.agree([]*Setup{s}, toRead, func(q *peer) (bool, Standing) {
+			return q.heard.fresh(now) && q.heard.asked.Mono > p.ripeAt && q.promised <= m.reign.epoch, q.heard.standing
+		})
+	})
+}
+
+// renew keeps the lease. It asks only the nearest witnesses that make a quorum, and all of them while it is waiting for anything.
+func (m *Machine) renew(now clock.Instant) {
+	every := never
+	if m.eager(now) {
+		m.eagerSince = min(m.eagerSince, now.Mono)
+		every = min(max((now.Mono-m.eagerSince)/16, retryLeast/4), renewEvery)
+	} else if m.eagerSince = never; m.state.Leads() {
+		every = sweepEvery
+	}
+	switch {
+	case now.Mono >= m.sweptAt+every && every != never:
+		m.sweptAt, m.renewedAt = now.Mono, now.Mono
+		for _, p := range m.witnesses {
+			if !p.owes {
+				m.ask(now, p)
+			} else if now.Mono >= p.retryAt() {
+				m.repeat(now, p)
+			}
+		}
+	case now.Mono >= m.renewedAt+renewEvery:
+		m.renewedAt = now.Mono
+		for _, s := range m.inForce() {
+			m.askNearest(now, s)
+		}
+	}
+	if m.dueBy(m.renewedAt + renewEvery); every != never {
+		m.dueBy(m.sweptAt + every)
+	}
+}
+
+func (m *Machine) askNearest(now clock.Instant, s *Setup) {
+	why := toRead
+	if m.state.Leads() {
+		why = toHold
+	}
+	need, _ := quorum(m.first, why, len(s.Witnesses))
+	var buf [pledge.MaxWitnesses]*peer
+	peers := buf[:0]
+	for _, key := range s.Witnesses {
+		if p := m.witness(key); p != nil {
+			peers = append(peers, p)
+		}
+	}
+	cost := func(p *peer) time.Duration {
+		if p.late(now) || p.heard.standing != Voting || p.owed.exists() {
+			return never
+		}
+		return p.usual
+	}
+	slices.SortStableFunc(peers, func(a, b *peer) int { return cmp.Compare(cost(a), cost(b)) })
+	if need < len(peers) && cost(peers[max(need-1, 0)]) != never {
+		peers = peers[:need]
+	}
+	for _, p := range peers {
+		if p.sentAt < m.renewedAt {
+			m.ask(now, p)
+		}
+	}
+}
+
+// eager reports whether the machine is waiting for something that any witness may bring.
+func (m *Machine) eager(now clock.Instant) bool {
+	leased, led := m.Status().leased, m.Status().led
+	if m.regrant {
+		leased, led = m.leases(now)
+	}
+	if m.state.Leads() {
+		leased = led
+	}
+	var slowest time.Duration
+	for _, p := range m.witnesses {
+		if m.state.Leads() && p.heard.fresh(now) && p.heard.standing != Voting && !p.former {
+			return true
+		}
+		slowest = max(slowest, p.usual)
+	}
+	patience := min(renewEvery+2*slowest+retryLeast/2, leaseTime-renewEvery)
+	switch age := ageOf(now, leased); {
+	case age >= patience, m.state == Claiming:
+		return true
+	case m.state.Leads():
+		m.dueBy(now.Mono + patience - age)
+		return m.reign.waitingAt != never && m.reached(now, m.reign.waitingAt+renewEvery) || m.mandate.Want.Number > m.terms.newest().Number
+	default:
+		m.dueBy(now.Mono + patience - age)
+		return !m.hearsLeader(now) && (m.wantsLead(now) || m.own().before(m.best.Position))
+	}
+}
+
+// repeat is ask for a peer that has not confirmed the last request.
+func (m *Machine) repeat(now clock.Instant, p *peer) {
+	p.retry = min(max(2*p.retry, retryLeast), renewEvery)
+	if t := m.tailFor(p); t != nil {
+		p.next = t.Seq + 1
+		if from := p.holds.Seq + 1; p.holds.Epoch == t.Epoch && p.retry < renewEvery && sizeOf(m.reign.sent.batch(from)) <= resendSize {
+			p.next = from
+		}
+	}
+	m.ask(now, p)
+}
+
+// ask sends a peer whichever request brings it furthest.
+func (m *Machine) ask(now clock.Instant, p *peer) {
+	r := &Message{Kind: Ask}
+	switch t := m.tailFor(p); {
+	case m.wantsPromise(p):
+		r.Kind, r.Claim, p.claimSent = Promise, m.claim, true
+	case t != nil && (m.lacksTail(p) || m.polled(now, p)):
+		if p.next == 0 { // it says what it lacks of the adopted log
+			p.next = max(t.Seq, 1)
+		}
+		r.Kind, r.Tail, r.From = Append, t, max(p.next, t.Floor+1)
+		if p == &m.other {
+			r.Entries = m.plainBatch(r.From, t.Seq)
+		} else {
+			r.Entries = m.reign.sent.batch(r.From)
+			m.counts.appends.Add(1)
+		}
+		if m.polled(now, p) {
+			r.Nonce, p.nonceSent = p.process, true
+		}
+		if p.next = r.From + uint64(len(r.Entries)); p.sentTail != t {
+			p.sentTail, p.tailAt, p.stored = t, m.stamp(now), false
+		}
+	}
+	m.send(now, p, r)
+}
+
+// stamp returns the present time, or just after the last that it has returned.
+func (m *Machine) stamp(now clock.Instant) time.Duration {
+	m.sent = max(now.Mono, m.sent+1)
+	return m.sent
+}
+
+func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
+	r.Archive, r.Process, r.Sent, r.Position, r.Promised = m.cfg.Archive.First, m.cfg.Process, m.stamp(now), m.own(), m.highest
+	r.set(leads, m.state.Leads())
+	r.set(sound, m.state.Leads() && !m.stuck(now) && (m.Status().Leased(now) || now.Mono < m.reign.wonAt+stuckTime))
+	if !p.owes {
+		p.owes, p.owedSince = true, now.Mono
+	}
+	if p.sentAt = r.Sent; p == &m.other {
+		p.yieldSent = m.yielded()
+		r.set(yields, p.yieldSent)
+		m.cfg.Link.Send(r.Encode())
+		return
+	}
+	if m.asksForLease(now, p) {
+		r.Flags, p.leasesFrom = r.Flags|wantsLease, min(p.leasesFrom, r.Sent)
+	} else {
+		p.leasesFrom = never
+	}
+	if p.heard.exists() && p.holds.Epoch == 0 && m.open() && m.terms.names(p.key) {
+		r.Fellows = m.terms.newest().Witnesses
+	}
+	if p.usual == 0 {
+		p.usual = m.cfg.Witnesses.Path(p.key).RTT
+	}
+	m.cfg.Witnesses.Send(p.key, r)
+}
