@@ -59,7 +59,7 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: wire.Switch(m.network), Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
-		Wake: m.tasks.wake, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
+		Wake: m.tasks.wake, Changed: func() {}, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend, background)
 	if err != nil {
 		return nil, err

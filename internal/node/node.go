@@ -130,7 +130,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Key: cfg.Key, Chain: n.chain, Place: at.place, Machine: at.machine, System: at.system, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
-		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
+		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), FailOver: cfg.FailOver, Stop: n.stop, Log: log,
 		StopReading: n.mesh.StopReading,
 	})
 	if err != nil {
@@ -224,7 +224,7 @@ func (n *Node) rosterChanged(r *roster.Roster) {
 	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members), "forks_merged", r.Forks())
 }
 
-func (n *Node) askRestart(why string) { n.stop(fmt.Errorf("%w: %s", core.ErrRestart, why)) }
+func (n *Node) askRestart(why error) { n.stop(fmt.Errorf("%w: %w", core.ErrRestart, why)) }
 
 func (n *Node) stop(cause error) {
 	select {

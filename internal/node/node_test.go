@@ -123,8 +123,8 @@ func TestGarbageFromAPeerIsCountedAndCannotFloodTheLog(t *testing.T) {
 func TestRunEndsWithTheFirstCauseToStop(t *testing.T) {
 	inAlliance(t, 3, func(t *testing.T, a *alliance) {
 		p := a.machines[0].running.Load()
-		p.askRestart("the first")
-		p.askRestart("the second")
+		p.askRestart(errors.New("the first"))
+		p.askRestart(errors.New("the second"))
 		if err := <-p.ended; !errors.Is(err, core.ErrRestart) || !strings.Contains(err.Error(), "the first") {
 			t.Errorf("Run gave %v", err)
 		}

@@ -36,6 +36,9 @@ type Pledge struct {
 	Witnesses []wire.NodeID
 	// Mirror, unless it is zero, names a mirror that stores each write before it is acknowledged. Planners may ask it.
 	Mirror MirrorName
+	// Paired says that the node and that mirror keep a register, so that either may lead the archive. Only the owner and
+	// its witnesses know this: no manifest has it.
+	Paired bool
 	area   edges
 }
 

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"errors"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -32,9 +33,15 @@ type note struct {
 	terms Terms
 }
 
-const noteClaim = 4*wire.Field | wire.Blob | wire.Required
+// The fields of a note, beside those of its Terms.
+const (
+	noteClaim = 4*wire.Field | wire.Blob | wire.Required
+	noteMade  = 5*wire.Field | wire.Number // so that no note is empty
+)
 
-func (n *note) encode() []byte { return appendAny(n.terms.append(nil), noteClaim, n.claim.signed) }
+func (n *note) encode() []byte {
+	return appendAny(n.terms.append(wire.AppendFlag(nil, noteMade, true)), noteClaim, n.claim.signed)
+}
 
 func parseNote(b []byte) (n note, err error) {
 	f := wire.NewFields(b)
@@ -51,10 +58,13 @@ func parseNote(b []byte) (n note, err error) {
 
 func (t *Terms) closedAt(shown uint64) bool { return t.newest().Final && t.ended(shown) }
 
-// IsOpen reports whether a log with this mark has a register that is not closed.
-func IsOpen(mark entry.Mark) bool {
+// Inspect reports whether a log with this mark has a register that is open. If it has a closed one, closedAt is that one's last entry.
+func Inspect(mark entry.Mark) (open bool, closedAt uint64) {
 	n, err := parseNote(mark.Note)
-	return err == nil && len(n.terms.Setups) > 0 && !n.terms.closedAt(mark.Shown)
+	if err == nil && n.terms.closedAt(mark.Shown) {
+		return false, n.terms.Ended
+	}
+	return err == nil && len(n.terms.Setups) > 0, 0
 }
 
 func (m *Machine) openBook() (err error) {
@@ -63,9 +73,10 @@ func (m *Machine) openBook() (err error) {
 		return err
 	}
 	if !m.cfg.Archive.madeTerms(&m.terms) { // the data is from under another key or alliance, where any entry may have been acknowledged
-		if m.note, mark.Shown = (note{}), last; m.first {
-			err = m.cfg.Log.Show(last)
+		if m.note = (note{}); m.first {
+			mark.Shown, err = last, m.cfg.Log.Show(last)
 		}
+		err = errors.Join(err, m.cfg.Log.Add(KeepAll, nil, entry.Mark{Note: m.encode()}), m.cfg.Log.Sync())
 	}
 	m.epoch, m.last, m.floor, m.showable, m.shown = mark.Epoch, last, mark.Floor, mark.Shown, mark.Shown
 	m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt = Position{m.epoch, last, m.floor, m.shown}, m.claim.Epoch, never, never
@@ -95,6 +106,9 @@ func (m *Machine) spent() uint64 {
 
 // open reports whether the log has a register that is not spent.
 func (m *Machine) open() bool { return len(m.terms.Setups) > 0 && m.epoch >= m.spent() }
+
+// wentBack reports whether the log lacks an entry that this machine has acknowledged.
+func (m *Machine) wentBack() bool { return m.last < m.mandate.LeastSeq }
 
 // own returns how far the log goes, or zero if it has no open register.
 func (m *Machine) own() Position {

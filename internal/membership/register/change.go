@@ -21,7 +21,7 @@ func (m *Machine) nextStep(now clock.Instant) step {
 	t, want := &m.terms, &m.mandate.Want
 	switch newest := t.newest(); {
 	case newest.Final || m.state != Leading && m.state != Settling:
-	case want.Final && (m.state == Leading || slices.ContainsFunc(t.Setups, m.orphaned)):
+	case m.first && (m.state == Leading && (want.Final || want.Second != newest.Second) || slices.ContainsFunc(m.inForce(), m.orphaned)):
 		return closeRegister
 	case m.state == Settling:
 	case t.Ended == 0 && m.shown >= t.Changed:
@@ -53,7 +53,7 @@ func (m *Machine) changeTerms() error {
 	case endChange:
 		next.terms.Ended = e.Seq
 	case closeRegister:
-		next.terms = m.remade(m.inForce(), m.terms.origin())
+		next.terms = m.remade(m.inForce(), m.terms.origin(), true)
 	case stay:
 	}
 	m.mu.Unlock()

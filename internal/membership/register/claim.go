@@ -13,7 +13,7 @@ import (
 func (m *Machine) considerClaim(now clock.Instant) {
 	judged := m.judged()
 	answering := func(p *peer) (bool, Standing) { return p.heard.fresh(now), p.heard.standing }
-	level := m.state != Behind && now.Mono < m.levelAt+quietTime
+	level := m.state != Behind && !m.wentBack() && now.Mono < m.levelAt+quietTime
 	if !m.first {
 		if level && m.wantsLead(now) && m.leaderGone(now, toClaim) && m.reached(now, m.claimAfter) {
 			m.beginClaim(now)
@@ -51,6 +51,9 @@ func (m *Machine) givesUp() bool {
 // beginClaim is rule 2. The witnesses are asked once the machine's own promise is synced.
 func (m *Machine) beginClaim(now clock.Instant) {
 	c := Claim{Epoch: max(m.highest+1, m.mandate.LeastEpoch, m.spent(), TickAt(now.Wall)), Process: m.cfg.Process, Machine: m.self}
+	if m.first != (c.Epoch%2 == 1) { // so that the two machines never split the votes for one epoch
+		c.Epoch++
+	}
 	c.signed = m.cfg.Archive.sign(m.cfg.Key, signsClaim, c.fields())
 	m.claim, m.highest, m.ableSince = c, c.Epoch, never
 	m.reign = reign{epoch: c.Epoch, unfit: m.state == Behind}
@@ -146,15 +149,15 @@ func (m *Machine) win() error {
 // has that log's witnesses, and is closed from the start.
 func (m *Machine) firstTerms() Terms {
 	origin := Origin{Second: m.mandate.Want.Second, Epoch: m.reign.epoch, Seq: m.last, Era: m.mandate.Want.Era}
-	return m.remade(m.judged(), origin)
+	return m.remade(m.judged(), origin, m.mandate.Want.Final)
 }
 
 // remade returns terms that have the witnesses of some setups from the next entry on, and are otherwise as the mandate wants.
-func (m *Machine) remade(setups []*Setup, origin Origin) Terms {
+func (m *Machine) remade(setups []*Setup, origin Origin, final bool) Terms {
 	t := Terms{Changed: m.last + 1, Ended: m.last + 1}
 	for _, was := range setups {
 		s := m.mandate.Want
-		if s.Origin, s.Witnesses = origin, was.Witnesses; was.Number < m.mandate.LeastNumber || was.Number > s.Number {
+		if s.Origin, s.Witnesses, s.Final = origin, was.Witnesses, final; was.Number < m.mandate.LeastNumber || was.Number > s.Number {
 			s.Number = was.Number
 		}
 		t.Setups = append(t.Setups, m.signSetup(s))

@@ -67,13 +67,15 @@ func (m *Machine) follow(now clock.Instant) {
 		m.dueBy(m.leaderHeard + quietTime)
 	}
 	if !m.own().before(m.best.Position) {
-		m.levelAt = now.Mono
+		if m.levelAt = now.Mono; m.wentBack() && m.state == Following && m.reached(now, m.since+replyTime) {
+			m.enter(now, Behind)
+		}
 	}
 	// A second machine that fetched beside a leader would get a lease again, for which each write must then wait.
 	if m.own().older(m.best.Position) && (m.state == Claiming || m.first && !m.hearsLeader(now) || m.leaderGone(now, toRead)) {
 		m.fetch(now)
 	}
-	source := m.hearsLeader(now) || m.other.heard.fresh(now) && m.other.holds.Shown >= max(m.best.Floor, 1)
+	source := m.hearsLeader(now) || m.other.heard.fresh(now) && m.other.holds.Seq >= max(m.best.Floor, m.shown, 1)
 	if m.state == Behind && source && m.reached(now, m.refillAfter) {
 		m.refillAfter = now.Mono + refreshEvery
 		m.cfg.Link.Refill()
@@ -146,6 +148,7 @@ func (m *Machine) take(in *arrival) (lacks uint64, err error) {
 			}
 		case err == nil:
 			m.took(now, t, keep)
+			fallthrough
 		default:
 			m.tried = nil
 		}
@@ -204,7 +207,7 @@ func (m *Machine) took(now clock.Instant, t *Tail, keep uint64) {
 	}
 	changed := !m.open() || m.terms.Changed != t.Changed || len(m.terms.Setups) != len(t.Setups) || m.epoch != t.Epoch
 	m.epoch, m.last, m.terms, m.floor, m.synced.Seq = t.Epoch, t.Seq, t.Terms, max(m.floor, t.Floor), min(m.synced.Seq, keep)
-	m.closed, m.levelAt = m.closed && t.newest().Final, now.Mono
+	m.closed, m.levelAt, m.regrant = m.closed && t.newest().Final, now.Mono, true
 	if m.reveal(t.Shown); changed {
 		m.meet()
 	}

@@ -100,6 +100,13 @@ func (p *peer) lowestPromise() (time.Duration, Standing) {
 	return time.Duration(p.promised), p.heard.standing
 }
 
+// LinkChanged says that a session with the other machine has begun or ended.
+func (m *Machine) LinkChanged() {
+	m.update(func(clock.Instant) {
+		m.other, m.leaderHeard, m.refillAfter = peer{}, longAgo, min(m.refillAfter, m.cfg.Clock().Mono+renewEvery)
+	})
+}
+
 // HearOther takes a message of the other machine's, which this one trusts.
 func (m *Machine) HearOther(body []byte) error {
 	r, err := Decode(body)
@@ -147,5 +154,9 @@ func (m *Machine) hearRequest(now clock.Instant, r *Message) {
 	if r.Kind == Promise || r.has(leads) {
 		m.highest = max(m.highest, r.Promised)
 	}
-	m.post(arrival{Message: r})
+	if in := (arrival{Message: r}); r.Kind == Ask && len(m.inbox) == 0 && m.unsyncedAt == never {
+		m.answer(&in)
+	} else {
+		m.post(in)
+	}
 }

@@ -125,7 +125,7 @@ func (m *Machine) leasedIn(now clock.Instant, s *Setup) bool {
 
 // leases returns when the two leases began, or zeros.
 func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
-	if !m.state.mayRead() {
+	if !m.state.mayRead() || m.wentBack() {
 		return leased, led
 	}
 	var age, ledAge time.Duration
@@ -144,7 +144,7 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 
 // needsNoLease reports whether the machine may read on other grounds.
 func (m *Machine) needsNoLease(now clock.Instant) bool {
-	if !m.state.mayRead() || m.own().before(m.best.Position) {
+	if !m.state.mayRead() || m.wentBack() || m.own().before(m.best.Position) {
 		return false
 	}
 	if !m.open() {

@@ -57,7 +57,7 @@ func (ls *listed) give(now time.Duration, m *Message, ofSecond bool) {
 		i, ls.given = len(ls.given), append(ls.given, given{Lease: Lease{Process: m.Process, OfSecond: ofSecond}})
 	}
 	g := &ls.given[i]
-	if g.at = now; m.Sent >= g.sent {
+	if g.at = max(g.at, now); m.Sent >= g.sent {
 		if g.sent, g.Led = m.Sent, 0; m.has(leads) {
 			g.Led = m.Epoch
 		}

@@ -28,7 +28,7 @@ func (m *Machine) keepLog() time.Duration {
 	for i := 0; i < len(inbox) && err == nil; i++ {
 		inbox[i].lacks, err = m.take(&inbox[i])
 	}
-	for _, work := range [...]func() error{m.win, m.changeTerms, m.sync} {
+	for _, work := range [...]func() error{m.win, m.changeTerms, m.forget, m.sync} {
 		if err == nil {
 			err = work()
 		}
@@ -46,6 +46,29 @@ func (m *Machine) keepLog() time.Duration {
 		}
 	}
 	return max(m.untidyAt+tidyAfter-now.Mono, 0)
+}
+
+// outlived reports whether the log is from while a register was open, and the operator has had the node go on from it since that was closed.
+func (m *Machine) outlived() bool {
+	return m.first && m.state == Dormant && len(m.terms.Setups) > 0 && !m.closed && !m.open()
+}
+
+// forget takes the setups out of such a log, once all of it is shown.
+func (m *Machine) forget() error {
+	m.mu.Lock()
+	due, next := m.outlived() && m.shown >= m.last, note{claim: m.claim}
+	m.mu.Unlock()
+	if !due {
+		return nil
+	}
+	err := m.cfg.Log.Add(KeepAll, nil, entry.Mark{Note: next.encode()})
+	if err == nil {
+		m.update(func(now clock.Instant) {
+			m.terms, m.floor = Terms{}, m.shown
+			m.needSync(now)
+		})
+	}
+	return err
 }
 
 func (m *Machine) sync() error {
@@ -94,6 +117,7 @@ func (m *Machine) show() time.Duration {
 				m.drains.changedAt = now.Mono
 			}
 			if m.shown = max(m.shown, to); m.terms.closedAt(to) {
+				m.floor = to // nobody fetches any more
 				m.needSync(now)
 			}
 			m.untidy(now)

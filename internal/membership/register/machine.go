@@ -59,6 +59,10 @@ type Mandate struct {
 	// Want is the setup that the leader is to bring about. MayBegin says that every later start will know that the pledge pairs the machines.
 	Want     Setup
 	MayBegin bool
+	// Pledged has the witnesses of the committed pledge, and of any pending one. They are asked while the log has no setups.
+	Pledged []*Setup
+	// LeastSeq is an entry that this machine has acknowledged. A log that ends before it is an old copy.
+	LeastSeq uint64
 	// Fresh says that this process paired the machines, so its store is current until the register begins.
 	// Unasked adds that no search can have asked the mirror before.
 	Fresh, Unasked bool
@@ -105,7 +109,7 @@ type Machine struct {
 
 // Open reads the log's mark. Nothing happens until there is a Mandate.
 func Open(cfg Config) (*Machine, error) {
-	m := &Machine{cfg: cfg, self: KeyOf(cfg.Key.Public().(ed25519.PublicKey)), best: &noTail}
+	m := &Machine{cfg: cfg, self: KeyOf(cfg.Key.Public().(ed25519.PublicKey)), best: &noTail, wakesAt: never}
 	m.first, m.opener = m.self == cfg.Archive.First, sealer{archive: &m.cfg.Archive, key: cfg.Key}
 	m.follower, m.lessee = newFollower(), newLessee()
 	if err := m.openBook(); err != nil {
@@ -150,6 +154,17 @@ func (m *Machine) SetMandate(mandate Mandate) {
 	})
 }
 
+// Close ends the machine's part. Its writes fail, and it answers no more.
+func (m *Machine) Close() {
+	m.update(func(now clock.Instant) {
+		if m.mandate.IsMember != nil {
+			m.enter(now, Dormant)
+			m.publish(now)
+		}
+		m.mandate = Mandate{}
+	})
+}
+
 // step does all that is due and needs no disk.
 func (m *Machine) step(now clock.Instant) {
 	m.due = never
@@ -181,8 +196,9 @@ func (m *Machine) review(now clock.Instant) {
 	}
 	switch newest := m.terms.newest(); {
 	case m.first && (!m.mandate.Governs || m.closed && (m.state.Leads() || newest.Number >= m.mandate.Want.Number)), !m.first && newest == &noSetup:
-		if m.enter(now, Dormant); m.first && m.showable < m.synced.Seq { // the folder is from while a register was open
+		if m.enter(now, Dormant); m.outlived() {
 			m.reveal(m.synced.Seq)
+			m.cfg.Wake(Logging)
 		}
 	case !m.first && (newest.Final || newest.Number < m.mandate.LeastNumber):
 		m.enter(now, Retired)
@@ -223,7 +239,7 @@ func (m *Machine) reached(now clock.Instant, at time.Duration) bool {
 // inForce returns the setups of the machine's own log. Until it has any, the witnesses of the pledge stand in.
 func (m *Machine) inForce() []*Setup {
 	if !m.open() {
-		return []*Setup{&m.mandate.Want}
+		return m.mandate.Pledged
 	}
 	return m.terms.at(m.showable).Setups
 }

@@ -21,6 +21,9 @@ type merge struct {
 	unchecked bool
 }
 
+// Merges reports whether Merge may have anything to do.
+func (w *Ward) Merges() bool { return !w.caughtUp }
+
 // Merge asks the other witnesses, if that is due, and returns when to call it again.
 func (w *Ward) Merge(now time.Duration, f *Footing, send func(to Key, m *Message)) (due time.Duration) {
 	g, t := &w.merge, w.held.tail

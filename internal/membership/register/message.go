@@ -135,8 +135,8 @@ func (m *Message) set(f Flags, on bool) {
 	}
 }
 
-// Size returns about how many bytes the message takes.
-func (m *Message) Size() int {
+// size returns about how many bytes the message takes.
+func (m *Message) size() int {
 	size := 160 + len(m.Claim.signed) + len(m.Head) + len(m.Delta) + len(m.Have)
 	if m.Tail != nil {
 		size += len(m.Tail.signed)
@@ -147,9 +147,17 @@ func (m *Message) Size() int {
 	return size
 }
 
+// Cost returns about how many bytes the message makes its receiver sync or send.
+func (m *Message) Cost() int {
+	if m.Kind == Ask && m.From > 0 {
+		return batchSize
+	}
+	return m.size()
+}
+
 // Encode returns the message's bytes.
 func (m *Message) Encode() []byte {
-	b := wire.AppendBlob(wire.AppendUint(make([]byte, 0, m.Size()), tagKind, m.Kind), tagArchive, m.Archive[:])
+	b := wire.AppendBlob(wire.AppendUint(make([]byte, 0, m.size()), tagKind, m.Kind), tagArchive, m.Archive[:])
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, tagProcess, m.Process), tagNonce, m.Nonce), tagSent, m.Sent)
 	b = wire.AppendUint(wire.AppendUint(m.append(b), tagFlags, m.Flags), tagPromised, m.Promised)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, tagFrom, m.From), tagLacks, m.Lacks), tagStanding, m.Standing)

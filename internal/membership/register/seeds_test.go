@@ -261,7 +261,7 @@ func (s *storm) change() {
 		next.Witnesses = append(next.Witnesses, s.witnesses[i].key)
 		s.logf("witness %d is wanted", i)
 	}
-	s.want = next
+	s.before, s.want = s.want, next
 	for _, h := range s.hosts {
 		h.instruct()
 	}

@@ -51,6 +51,9 @@ func (s State) String() string {
 // Leads reports whether the machine has won an epoch, and knows of no higher one.
 func (s State) Leads() bool { return Settling <= s && s <= Closing }
 
+// NeedsHelp reports whether the machine can go on only with the other's help, or its operator's.
+func (s State) NeedsHelp() bool { return s == Behind || s == Stranded }
+
 // mayRead reports whether a lease lets the machine answer.
 func (s State) mayRead() bool { return s == Following || s == Claiming || s.Leads() }
 

@@ -9,7 +9,8 @@ import (
 // Status is what a Machine last made known of itself.
 type Status struct {
 	Stance
-	Floor uint64
+	// Mirrored is the last entry that is shown, and that the other machine has confirmed to this leader.
+	Floor, Mirrored uint64
 	// Backlog is how many bytes of entries a leader's witnesses hold.
 	Backlog int
 
@@ -40,7 +41,7 @@ func (m *Machine) Status() *Status { return m.status.Load() }
 func (m *Machine) publish(now clock.Instant) {
 	old, terms := m.Status(), m.terms.at(m.shown)
 	newest := terms.newest()
-	next := Status{Floor: min(m.floor, m.shown), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
+	next := Status{Floor: min(m.floor, m.shown), Mirrored: min(m.shown, m.other.receipt.holds.Seq), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
 	next.Stance = Stance{
 		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
 		Paired: m.floor > newest.Seq, InStep: m.inStep(now), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),

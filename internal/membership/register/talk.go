@@ -23,12 +23,12 @@ func (m *Machine) talk(now clock.Instant) {
 	}
 	if m.cfg.Link.Up() {
 		m.tend(now, &m.other)
-		if (m.state.Leads() || m.first && !m.hearsLeader(now)) && m.reached(now, m.other.sentAt+renewEvery/2) || m.yielded() && !m.other.yieldSent {
-			m.ask(now, &m.other)
-			m.dueBy(now.Mono + renewEvery/2)
-		}
 	}
 	m.renew(now)
+	speaks := (m.state.Leads() || m.first && !m.hearsLeader(now)) && (m.other.sentAt == 0 || m.other.sentAt+retryLeast < m.renewedAt)
+	if m.cfg.Link.Up() && (speaks || m.yielded() && !m.other.yieldSent) {
+		m.ask(now, &m.other)
+	}
 }
 
 // tend sends a peer what is new, and repeats what it has not confirmed.

@@ -51,12 +51,14 @@ func within(age, limit time.Duration) bool { return age < limit-limit/32 }
 // Epochs keep up with the clock, so that they rise even when every record of the last one is lost.
 const (
 	// FirstTick is when tick 1 began, and TickSeconds how long each lasts.
-	FirstTick, TickSeconds = 1767225600, 4 // 2026-01-01
+	FirstTick   = 1767225600 // 2026-01-01
+	TickSeconds = 4
 	// MaxEpoch is what a manifest's version has room for.
 	MaxEpoch = 1<<29 - 1
 )
 
-// TickAt returns the clock's next tick at a time in microseconds.
+// TickAt returns the lowest epoch or incarnation for a process at a time in microseconds. That is the clock's next tick,
+// so it is above all that a forgotten process has shown to clients.
 func TickAt(wall int64) uint64 {
 	return uint64(min(max(wall/1e6-FirstTick, 0)/TickSeconds+1, MaxEpoch/2))
 }

@@ -27,14 +27,14 @@ type world struct {
 	archive Archive
 	keys    [2]ed25519.PrivateKey
 
-	hosts     []*host // the two machines, and then any clones
-	witnesses []*witness
-	want      Setup
-	linked    [2]*host // the ends of the link, if there is one
-	session   int
-	cut       map[[2]any]bool // from one host or witness to another
-	loss      float64
-	straggle  float64 // the share of messages and jobs that take seconds
+	hosts        []*host // the two machines, and then any clones
+	witnesses    []*witness
+	before, want Setup
+	linked       [2]*host // the ends of the link, if there is one
+	session      int
+	cut          map[[2]any]bool // from one host or witness to another
+	loss         float64
+	straggle     float64 // the share of messages and jobs that take seconds
 
 	seen     []entry.Entry // the most that has been shown anywhere
 	searches []search
@@ -85,6 +85,7 @@ func newWorld(t *testing.T, seed uint64, serving, spares int) *world {
 		}
 		v.start()
 	}
+	w.before = w.want
 	for machine := range w.keys {
 		w.addHost(machine, disk{})
 	}
@@ -153,7 +154,7 @@ func (w *world) checkReads() {
 			continue
 		}
 		pending, err := h.Read(w.clock())
-		if waitsFor := int(max(pending, h.disk.mark.Shown)); err == nil && (waitsFor < len(w.seen) || !h.holds(w.seen)) {
+		if waitsFor := int(max(pending, h.mark.Shown)); err == nil && (waitsFor < len(w.seen) || !h.holds(w.seen)) {
 			w.failf("%s (%v) could read up to entry %d of its own, and %d are shown", h.name, h.Status().State, waitsFor, len(w.seen))
 		}
 	}
@@ -241,6 +242,7 @@ func (h *host) instruct() {
 	mandate := Mandate{IsMember: func(Key) bool { return true }}
 	if h.machine == 0 {
 		mandate.Governs, mandate.MayLead, mandate.MayBegin, mandate.Want, mandate.SawEnd = true, true, h.world.want.Number == 1, h.world.want, len(h.world.hosts) <= 2
+		mandate.Pledged = []*Setup{new(h.world.before), new(h.world.want)}
 	}
 	if h.Machine != nil {
 		h.SetMandate(mandate)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -57,7 +58,7 @@ func startTick(incarnation, nonce uint64) uint64 {
 // ownStartTick returns this process's start tick. Whatever the clock says, it is after that of any request which the
 // process or a forerunner has taken up.
 func (w *Witness) ownStartTick(now clock.Instant) uint64 {
-	tick := max(incarnationAt(now.Wall), w.tick+1, startTick(w.mark.written.incarnation, w.mark.written.nonce))
+	tick := max(register.TickAt(now.Wall), w.tick+1, startTick(w.mark.written.incarnation, w.mark.written.nonce))
 	if l := w.state.Lineage; len(l) > 0 {
 		tick = max(tick, startTick(l[len(l)-1].Incarnation, l[len(l)-1].Nonce))
 	}
@@ -91,8 +92,8 @@ func AcceptLoss(home vfs.FS, gaps bool, now time.Time) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	tick := incarnationAt(now.UnixMicro())
-	upTo := max(v.incarnation, v.missing.incarnation, tick)
+	tick := register.TickAt(now.UnixMicro())
+	upTo := max(v.incarnation, v.written.incarnation, v.missing.incarnation, tick)
 	if err := makeEmpty(home, acceptAnchor); err != nil {
 		return err
 	}

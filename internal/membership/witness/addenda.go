@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/vfs"
@@ -27,6 +28,7 @@ const (
 const (
 	logGeneration = 1*wire.Field | wire.Number // counts frames; the mark repeats it, so that an old copy is noticed
 	logEntry      = 2*wire.Field | wire.Blob | wire.Required
+	logRegister   = 3*wire.Field | wire.Blob | wire.Required // an update of a register.Ward
 
 	entryOwner    = 1*wire.Field | wire.Number | wire.Required
 	entryProgress = 2*wire.Field | wire.Blob | wire.Required
@@ -39,6 +41,8 @@ type addendaLog struct {
 	writer     *commitlog.Writer // nil if the next save must write the log afresh
 	limit      int64             // the size past which the log is written afresh
 	generation uint64            // of the last frame synced
+	// eraseAt is when to write it afresh, since it has sealed entries that no register needs any more, or zero.
+	eraseAt time.Duration
 }
 
 // custody is the part of a ward that is stored in the addenda log.
@@ -54,14 +58,7 @@ type custody struct {
 // are passed on does check.
 func (w *Witness) hearAddendum(now time.Duration, sender wire.ReturnAddress, d *ward, m *message) {
 	answer := message{kind: receipt, nonce: w.wardship.nonce, asker: m.asker, sent: m.sent, round: m.round}
-	head, err := manifest.ReadAuthenticated(m.head)
-	if err == nil && (head.Owner != d.Owner || head.Version.Incarnation() != m.stamps[claim].Major) {
-		err = manifest.ErrForged
-	}
-	if err == nil {
-		err = w.hold(d, head, m.delta)
-	}
-	switch {
+	switch err := w.holdSent(d, m.stamps[claim].Major, m.head, m.delta); {
 	case errors.Is(err, manifest.ErrMissing):
 		answer.have = manifest.AppendHave([]byte{}, d.manifest)
 		d.hear(now, m)
@@ -78,6 +75,18 @@ func (w *Witness) hearAddendum(now time.Duration, sender wire.ReturnAddress, d *
 		answer.leases = w.wardship.leasesFor(d, now)
 	}
 	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})
+}
+
+// holdSent is hold for a manifest that one of the owner's machines has sent under an incarnation.
+func (w *Witness) holdSent(d *ward, incarnation uint64, signed, delta []byte) error {
+	head, err := manifest.ReadAuthenticated(signed)
+	if err != nil {
+		return err
+	}
+	if head.Owner != d.Owner || head.Version.Incarnation() != incarnation {
+		return manifest.ErrForged
+	}
+	return w.hold(d, head, delta)
 }
 
 // hold assembles a manifest from head and delta and makes it the ward's, unless the ward has that edition or a later
@@ -126,6 +135,11 @@ func (w *Witness) saveAddenda() error {
 			frame = appendEntry(frame, d, d.logged)
 		}
 	}
+	for _, r := range w.wardship.registers {
+		if afresh || r.Unsaved() {
+			frame = wire.AppendNested(frame, logRegister, func(b []byte) []byte { return r.AppendUpdate(b, afresh) })
+		}
+	}
 	var err error
 	if afresh {
 		err = log.rewrite(w.cfg.Data, frame)
@@ -144,6 +158,9 @@ func (w *Witness) saveAddenda() error {
 	}
 	for _, d := range w.state.Wards {
 		d.logged, d.position = d.manifest, d.Stamps[progress]
+	}
+	for _, r := range w.wardship.registers {
+		r.Saved(afresh)
 	}
 	log.generation, w.wardship.unlogged = log.generation+1, false
 	w.counts.syncs.Add(1)
@@ -182,8 +199,9 @@ func (l *addendaLog) close() error {
 	return writer.Close()
 }
 
-// readAddenda returns what a log holds, by owner. After an error that is what came before the damage.
-func readAddenda(data vfs.FS) (held map[wire.NodeID]custody, generation uint64, err error) {
+// readAddenda returns what a log holds, by owner. After an error that is what came before the damage. Restore
+// is given each update of a register.
+func readAddenda(data vfs.FS, restore func(update []byte) error) (held map[wire.NodeID]custody, generation uint64, err error) {
 	content, err := vfs.ReadFile(data, addendaFile)
 	if err != nil {
 		return nil, 0, err
@@ -197,6 +215,8 @@ func readAddenda(data vfs.FS) (held map[wire.NodeID]custody, generation uint64, 
 				generation = f.Uint()
 			case logEntry:
 				f.Check(readEntry(f.Blob(), held))
+			case logRegister:
+				f.Check(restore(f.Blob()))
 			default:
 				f.Unknown()
 			}
@@ -248,7 +268,8 @@ func readEntry(entry []byte, held map[wire.NodeID]custody) error {
 // openAddenda loads the log into the wards, and reports whether it still has every frame that the mark knows of. The
 // first save writes the log afresh, so nothing rests on bytes that a failed sync left in the page cache.
 func (w *Witness) openAddenda() (whole bool, err error) {
-	held, generation, err := readAddenda(w.cfg.Data)
+	held, generation, err := readAddenda(w.cfg.Data, func(update []byte) error { return w.registerOf(register.ArchiveOf(update)).Restore(update) })
+	w.wardship.registers = slices.DeleteFunc(w.wardship.registers, func(r *register.Ward) bool { return !r.Genuine() })
 	damaged := errors.Is(err, vfs.ErrCorrupt)
 	if err != nil && !damaged && !errors.Is(err, fs.ErrNotExist) {
 		return false, fmt.Errorf("open %s: %w", addendaFile, err)

@@ -63,7 +63,7 @@ func (net *testNet) done(ticket *Ticket) bool {
 func (net *testNet) holders(id string, seq uint64) (count int) {
 	probe := manifest.NewPruner(query.AnyID(id), query.Page{})
 	for _, n := range net.nodes[1:] {
-		held, _, _ := readAddenda(n.data.Clone().Crash(seq))
+		held, _, _ := readAddenda(n.data.Clone().Crash(seq), nil)
 		if c := held[0]; c.manifest != nil && c.position.Minor >= seq && !probe.Judge(c.manifest, net.nodes[0].publisher).RuledOut() {
 			count++
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/membership/register"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -90,7 +91,7 @@ func TestACopyShowsHoweverItIsPutBack(t *testing.T) {
 
 func TestACopyFromAnEarlierReleaseShows(t *testing.T) {
 	for kind, open := range filesystems {
-		now := incarnationAt(time.Now().UnixMicro())
+		now := register.TickAt(time.Now().UnixMicro())
 		earlier := func(incarnation uint64) (dir string) {
 			dir = t.TempDir()
 			m, err := openMark(open(dir), false)

@@ -40,7 +40,7 @@ func readBehind(home vfs.FS, v markValues) (seq uint64, err error) {
 func (w *Witness) expectMirrored() error {
 	seq, err := readBehind(w.cfg.Home, w.mark.markValues)
 	switch {
-	case seq <= w.cfg.Store.Seq():
+	case seq <= w.cfg.Store.Last():
 	case w.waives(0):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, seq)
 	default:

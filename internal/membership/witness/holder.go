@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
@@ -156,8 +157,7 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 			if !h.current && h.owes && h.retry > 0 && h.wholeTo != h.nonce {
 				h.base = nil
 			}
-			if urgent || h.base != r.manifest && (!h.base.SameFolds(r.manifest) || r.manifest.DropsAName(h.base) ||
-				r.w.bringsStewards(h.base, r.manifest) || now.Mono >= h.sentAt+refreshAfter) {
+			if urgent || worthSending(r.w.cfg.Chain.Current(), h.base, r.manifest, now.Mono-h.sentAt) {
 				r.send(now, h)
 				h.retry = min(max(2*h.retry, retryFirst), watchEvery)
 			}
@@ -170,6 +170,11 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 		r.tickets[0].wake()
 	}
 	return due
+}
+
+// worthSending reports whether a witness that was sent one manifest a while ago should have the next, though no write needs that.
+func worthSending(r *roster.Roster, held, next *manifest.Manifest, age time.Duration) bool {
+	return held != next && (!held.SameFolds(next) || next.DropsAName(held) || bringsStewards(r, held, next) || age >= refreshAfter)
 }
 
 // shown reports whether the witness's process that last echoed has stored a manifest with the pledge p.

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/transport/wire"
 )
 
@@ -14,6 +15,7 @@ type received struct {
 	sender wire.ReturnAddress // of the one of from's machines that sent it
 	at     clock.Instant
 	message
+	register *register.Message // in place of message, unless it is nil
 }
 
 // maxQueued bounds the addenda, inquiries or testimonies of one member that wait for a Tick. Whatever is dropped is sent again.
@@ -39,10 +41,10 @@ func (b *inbox) put(in received) {
 	alike := 0
 	for i := range b.queued {
 		old := &b.queued[i]
-		if old.sender.Machine != in.sender.Machine || old.kind != in.kind {
+		if old.sender.Machine != in.sender.Machine || old.kind != in.kind || (old.register == nil) != (in.register == nil) {
 			continue
 		}
-		if alike++; in.kind <= echo {
+		if alike++; in.kind <= echo && in.register == nil {
 			if !old.stamps[progress].outranks(in.stamps[progress]) {
 				*old = in
 			}
@@ -52,6 +54,8 @@ func (b *inbox) put(in received) {
 	budget, cost := b.budgets[in.sender.Machine], len(in.delta)
 	if in.kind == inquiry {
 		cost = inquiryCost
+	} else if m := in.register; m != nil {
+		cost = m.Cost()
 	}
 	if alike < maxQueued && senderBudget.Take(&budget, in.at.Mono, int64(cost)) {
 		b.queued, b.budgets[in.sender.Machine] = append(b.queued, in), budget
@@ -77,7 +81,7 @@ func (w *Witness) Receive(now clock.Instant, from wire.ReturnAddress, body []byt
 	case m.kind == receipt:
 		w.rounds.hear(now, from.Machine.Member(), &m)
 	default:
-		w.inbox.put(received{from.Machine.Member(), from, now, m})
+		w.inbox.put(received{from.Machine.Member(), from, now, m, nil})
 		w.cfg.Wake()
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
@@ -20,7 +21,7 @@ func CheckHomeFormat(home vfs.FS) error {
 // CheckDataFormats is CheckHomeFormat for this package's files in the data folder.
 func CheckDataFormats(data vfs.FS) error {
 	_, err := readSlots(data, heardFile)
-	_, _, logErr := readAddenda(data)
+	_, _, logErr := readAddenda(data, func([]byte) error { return nil })
 	return errors.Join(vfs.CheckFormat(data, StateFile, stateFormat), vfs.OnlyNewer(err), vfs.OnlyNewer(logErr))
 }
 
@@ -79,7 +80,7 @@ func (a Acknowledged) HeldBy(data vfs.FS, seq uint64) error {
 		return err
 	}
 	for _, p := range []position{a.missing, a.written} {
-		if !s.Lineage.explains(p, seq) {
+		if !s.Lineage.explains(p, seq) && (p.nonce != inRegister || seq < p.seq) {
 			return fmt.Errorf("the data lacks write %d, which this node has acknowledged: it is an older copy or another history, and ends at write %d", p.seq, seq)
 		}
 	}
@@ -110,7 +111,15 @@ func (w *Witness) Heard(owner wire.NodeID) (claimed, incarnation, seq uint64) {
 	defer w.mu.Unlock()
 	if i := w.findWard(owner); i >= 0 {
 		held := w.state.Wards[i].Stamps
-		return held[claim].Major, held[progress].Major, held[progress].Minor
+		last := held[progress].position()
+		if m, member := w.roster.ByID(owner); member {
+			for _, r := range w.wardship.registers {
+				if tail := (position{incarnation: r.Position().Epoch, seq: r.Position().Seq}); r.Archive() == register.KeyOf(m.Key) && tail.after(last) {
+					last = tail
+				}
+			}
+		}
+		return held[claim].Major, last.incarnation, last.seq
 	}
 	return 0, 0, 0
 }

@@ -94,8 +94,8 @@ func (k *wardship) leasesFor(d *ward, now time.Duration) (told leases) {
 	return told
 }
 
-// pairing is what an owner knows of its mirror's leases, apart from receipts. Its lock is never held over I/O.
-type pairing struct {
+// mirrorLeases is what an owner knows of its mirror's leases, apart from receipts. Its lock is never held over I/O.
+type mirrorLeases struct {
 	mu      sync.Mutex
 	process uint64 // the one to which the node now ships
 	// unpledged is set from when the node meets that process until it proposes a pledge, which is numbered awaited.
@@ -112,7 +112,7 @@ type pairing struct {
 
 // MirrorMet must be called before anything is shipped to a process of the mirror.
 func (w *Witness) MirrorMet(process uint64) {
-	p := &w.pairing
+	p := &w.mirrorLeases
 	p.mu.Lock()
 	p.process, p.unpledged = process, p.unpledged || p.named && process != p.process
 	p.mu.Unlock()
@@ -122,7 +122,7 @@ func (w *Witness) MirrorMet(process uint64) {
 // LeasesEnd returns when, on the monotonic clock, a write that one process of the mirror has stored may be
 // acknowledged. Witnessed is the write's ticket, which is done, or nil. Until ok, it must be asked again.
 func (w *Witness) LeasesEnd(process uint64, witnessed *Ticket, deletes bool) (at time.Duration, ok bool) {
-	p := &w.pairing
+	p := &w.mirrorLeases
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.named || len(p.own.Witnesses) == 0 {
@@ -147,7 +147,7 @@ func (w *Witness) LeasesEnd(process uint64, witnessed *Ticket, deletes bool) (at
 }
 
 // wantsPledge reports whether writes are waiting for a pledge to be proposed.
-func (p *pairing) wantsPledge(own *pledge.Pledge) bool {
+func (p *mirrorLeases) wantsPledge(own *pledge.Pledge) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.unpledged && p.named && own.Kind != pledge.Manifest && len(own.Witnesses) > 0
@@ -155,7 +155,7 @@ func (p *pairing) wantsPledge(own *pledge.Pledge) bool {
 
 // propose notes that a pledge with this number is to follow own. It is called before that is saved, and so before any
 // process of the mirror has it.
-func (p *pairing) propose(own *pledge.Pledge, number uint64) {
+func (p *mirrorLeases) propose(own *pledge.Pledge, number uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.unpledged && own.Kind != pledge.Manifest {
@@ -164,7 +164,7 @@ func (p *pairing) propose(own *pledge.Pledge, number uint64) {
 }
 
 // set installs a saved pledge. It is called before any write can rest on that.
-func (p *pairing) set(now time.Duration, own *pledge.Pledge, named bool) {
+func (p *mirrorLeases) set(now time.Duration, own *pledge.Pledge, named bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch was := p.own; {
@@ -179,7 +179,7 @@ func (p *pairing) set(now time.Duration, own *pledge.Pledge, named bool) {
 }
 
 // rivalAt returns when the latest of these leases was given to a process other than the one to which the node ships.
-func (p *pairing) rivalAt(ls *leases) time.Duration {
+func (p *mirrorLeases) rivalAt(ls *leases) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if l := ls.other(p.process); l.process != 0 {

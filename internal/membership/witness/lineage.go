@@ -25,7 +25,8 @@ type era struct {
 	Incarnation, Nonce uint64
 	// Start is the write sequence that the process found.
 	Start uint64
-	// Loss is set if the operator gave up, at its start, whatever the disk lacked.
+	// Loss says that nothing which the disk lacked at the era's start counts: the operator gave it up, or a register that
+	// had just been closed showed that there was none.
 	Loss bool
 }
 
@@ -93,8 +94,10 @@ func (w *Witness) EraName() uint64 {
 }
 
 // FirstEra returns the oldest era that this disk knows, which a mirror that has been level knows too.
-func (w *Witness) FirstEra() manifest.Era {
-	if l := *w.lineage.Load(); len(l) > 0 && l.holds(l[0].fullName(), l[0].Start, l[0].Start) {
+func (w *Witness) FirstEra() manifest.Era { return w.lineage.Load().firstEra() }
+
+func (l lineage) firstEra() manifest.Era {
+	if len(l) > 0 && l.holds(l[0].fullName(), l[0].Start, l[0].Start) {
 		return manifest.Era{Name: l[0].fullName(), Start: l[0].Start}
 	}
 	return manifest.Era{}

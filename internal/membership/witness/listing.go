@@ -102,6 +102,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 			if now.Mono >= k.mergeFrom {
 				lookBy(w.inquire(now, d, member))
 			}
+		case d.appendedAt != 0 && now.Mono < d.appendedAt+lookEvery:
 		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
@@ -119,15 +120,14 @@ func (w *Witness) keepPledge(d *ward) {
 	if !committed(d.Stamps[header], m) || m.Standing.Own.Kind == pledge.Manifest || m.Standing.Own.Kind == pledge.Anything && m.Standing.Own.Mirror == 0 {
 		return
 	}
-	if held := d.manifest; !d.joint && (held == nil || held.Edition().Before(m.Edition()) && (!committed(d.Stamps[header], held) || w.bringsStewards(held, m))) {
+	if held := d.manifest; !d.joint && (held == nil || held.Edition().Before(m.Edition()) && (!committed(d.Stamps[header], held) || bringsStewards(w.cfg.Chain.Current(), held, m))) {
 		d.manifest, w.wardship.unlogged = m, true
 		w.unlist(d)
 	}
 }
 
 // bringsStewards reports whether next shows the last change of stewards, and held does not. Planners need that; see vouched.
-func (w *Witness) bringsStewards(held, next *manifest.Manifest) bool {
-	r := w.cfg.Chain.Current()
+func bringsStewards(r *roster.Roster, held, next *manifest.Manifest) bool {
 	return !r.ShowsStewards(held.Roster) && r.ShowsStewards(next.Roster)
 }
 
@@ -178,5 +178,5 @@ func firstOf(v *view.State, m *roster.Member) []wire.NodeID {
 
 // committed reports whether a manifest shows that the pledge of a header was committed.
 func committed(h stamp, m *manifest.Manifest) bool {
-	return m != nil && m.Standing.Own != nil && m.Standing.Own.Number == h.Major && digest(m.Standing.Own) == h.Tag|1
+	return m != nil && m.Standing.Own != nil && m.Standing.Own.Number == h.Major && (h.paired() || digest(m.Standing.Own) == h.Tag|1)
 }

@@ -100,9 +100,8 @@ func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *m
 	}
 	ownMirror := from.Member() == m.about && !from.IsFirst()
 	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.mayHaveForgotten(owner) || !from.IsFirst()}
-	if held := w.roster.Shared(m.roster); held > 0 && ownMirror {
-		owed := w.roster.Entries(held)
-		answer.steps = owed[:min(len(owed), maxSteps)]
+	if ownMirror {
+		answer.steps = w.stepsAfter(m.roster)
 	}
 	i := w.findWard(m.about)
 	if h := m.stamps[header]; (i < 0 || !w.state.Wards[i].Stamps[header].exists()) && slices.Contains(h.Witnesses, w.cfg.Self) {
@@ -115,7 +114,9 @@ func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *m
 	if i >= 0 {
 		d := w.state.Wards[i]
 		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != voting || !from.IsFirst() && (!d.confirmed || !d.current)
-		if answer.joint = d.joint; ownMirror {
+		if answer.joint = d.joint; ownMirror && d.Stamps[header].paired() {
+			answer.doubt = true // only the register gives it a lease
+		} else if ownMirror {
 			d.leases.add(lease{m.nonce, now})
 		}
 		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && from.IsFirst() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
@@ -123,6 +124,16 @@ func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *m
 		}
 	}
 	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})
+}
+
+// stepsAfter returns the next steps that a mirror's roster lacks, which its node cannot send while it is away.
+func (w *Witness) stepsAfter(version uint64) [][]byte {
+	held := w.roster.Shared(version)
+	if held == 0 {
+		return nil
+	}
+	owed := w.roster.Entries(held)
+	return owed[:min(len(owed), maxSteps)]
 }
 
 // hearTestimony keeps any higher stamps and manifest that the owner has signed, and ends the merge once enough

@@ -148,6 +148,8 @@ type message struct {
 	confirmed bool
 	// joint says in a tell or a testimony that the header's pledge is being handed over; see Witness.handsOver.
 	joint bool
+	// knowsRegisters says that the sender is of a later release than 0.3.0. encode always sets it.
+	knowsRegisters bool
 	// parting says that an echo came by Witness.Parted. It is not encoded.
 	parting bool
 
@@ -187,6 +189,7 @@ const (
 	tagUnsure    = 18*wire.Field | wire.Number
 	tagStep      = 19*wire.Field | wire.Blob // one for each
 	tagBeside    = 20*wire.Field | wire.Number
+	tagRegisters = 21*wire.Field | wire.Number
 	tagExtent    = 24*wire.Field | wire.Blob
 	tagCurrent   = 25*wire.Field | wire.Number
 	tagLeases    = 30*wire.Field | wire.Blob
@@ -209,7 +212,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagUnsure, m.unsure), tagBeside, m.beside)
-	dst = wire.AppendFlag(dst, tagCurrent, m.current)
+	dst = wire.AppendFlag(wire.AppendFlag(dst, tagCurrent, m.current), tagRegisters, true)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -264,6 +267,8 @@ func decode(body []byte) (m message, err error) {
 			m.over = f.Uint()
 		case tagJoint:
 			m.joint = f.Flag()
+		case tagRegisters:
+			m.knowsRegisters = f.Flag()
 		case tagBeside:
 			m.beside = f.Flag()
 		case tagCurrent:

@@ -29,7 +29,15 @@ func (w *Witness) mirrorsInUse() [3]pledge.MirrorName {
 	if dropped == unknownMirror && !w.self().EverMirrored {
 		dropped = 0
 	}
-	return [...]pledge.MirrorName{w.state.Own.p.Mirror, w.newestPledge().Mirror, dropped}
+	return [...]pledge.MirrorName{leasedMirror(w.state.Own.p), leasedMirror(w.newestPledge()), dropped}
+}
+
+// leasedMirror returns the mirror that a pledge lets answer outside a register, or zero.
+func leasedMirror(p *pledge.Pledge) pledge.MirrorName {
+	if p.Paired {
+		return 0
+	}
+	return p.Mirror
 }
 
 // wantedMirror returns the name for the next pledge.
@@ -38,7 +46,7 @@ func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 	switch {
 	case name == 0 || w.forGood || !w.trusted(): // under anything, an old copy of this node could write without the mirror
 		return 0
-	case name == w.state.Own.p.Mirror:
+	case name == leasedMirror(w.state.Own.p):
 		return name
 	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
 	case w.mayName() && w.mirrorLevel() && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
@@ -55,7 +63,7 @@ func (w *Witness) mirrorLevel() bool {
 // mirrorLacksPending reports whether the named mirror is about to store the pending pledge. Once a manifest shows that pledge,
 // a mirror that lacks it gets no lease until the node sends it, so the node waits. It never waits for one that is away.
 func (w *Witness) mirrorLacksPending() bool {
-	if w.state.Own.p.Mirror == 0 {
+	if leasedMirror(w.state.Own.p) == 0 || w.paired() {
 		return false
 	}
 	level, saves := w.cfg.MirrorLevel()
@@ -108,7 +116,7 @@ func (w *Witness) stepDrop(now clock.Instant) {
 // while planners may be asking a mirror other than the one in the settings.
 func (w *Witness) judgeMirror(s *Status, refusal error) error {
 	own := pledge.NameOf(w.cfg.Mirror)
-	s.MirrorDue = w.mayName() && w.state.Own.p.Mirror != own
+	s.MirrorNamed, s.MirrorDue = s.Paired, w.mayName() && w.state.Own.p.Mirror != own
 	for _, name := range w.mirrorsInUse() {
 		s.MirrorNamed = s.MirrorNamed || name != 0 && name == own
 		if name != 0 && name != own && refusal == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
 )
@@ -54,8 +55,8 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 // changed it. A copy that keeps the time of writing is changed after that, and one that does not is born after the node's
 // last start, with which the incarnation keeps up.
 func handled(mark vfs.Stat, incarnation uint64) bool {
-	const slack = 2 * incarnationEvery // a start reads the clock before it makes the mark
-	return mark.Changed.After(mark.Written) || mark.Born.After(time.Unix(incarnationEpoch+int64(incarnation)*incarnationEvery+slack, 0))
+	const slack = 2 * register.TickSeconds // a start reads the clock before it makes the mark
+	return mark.Changed.After(mark.Written) || mark.Born.After(time.Unix(register.FirstTick+int64(incarnation)*register.TickSeconds+slack, 0))
 }
 
 // LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has

@@ -15,7 +15,9 @@ import (
 type successor struct {
 	// overlapEnds is ownLease after a read quorum held its claim, and zero until then.
 	overlapEnds time.Duration
-	shared      map[wire.NodeID][slots]stamp // by owner
+	// originalEnds is the last overlapEnds that was not zero.
+	originalEnds time.Duration
+	shared       map[wire.NodeID][slots]stamp // by owner
 }
 
 func (w *Witness) openOverlap() {
@@ -35,6 +37,7 @@ func (w *Witness) stepOverlap(now clock.Instant) {
 		w.overlapEnds = 0
 	case w.overlapEnds == 0:
 		w.overlapEnds = now.Mono + ownLease
+		w.originalEnds = w.overlapEnds
 	}
 }
 

@@ -49,7 +49,7 @@ func (w *Witness) Parting(to wire.NodeID) (body []byte, ok bool) {
 func (w *Witness) Parted(now clock.Instant, from wire.NodeID, body []byte) {
 	if m, err := decode(body); err == nil && m.kind == echo {
 		m.parting = true
-		w.inbox.put(received{from, wire.ReturnAddress{Machine: from.FirstMachine()}, now, m})
+		w.inbox.put(received{from, wire.ReturnAddress{Machine: from.FirstMachine()}, now, m, nil})
 		w.cfg.Wake()
 	}
 }

@@ -34,7 +34,12 @@ func (w *Witness) openPledger(now clock.Instant) {
 	w.restart(now)
 }
 
-func digest(p *pledge.Pledge) uint64 { return xxh3.Hash(p.Append(nil)) | 1 }
+func digest(p *pledge.Pledge) uint64 {
+	if p.Paired {
+		return pairedTag | digest(&pledge.Pledge{Number: p.Number, Witnesses: p.Witnesses})>>32 | 1
+	}
+	return xxh3.Hash(p.Append(nil)) | 1
+}
 
 // tag gives a header's Tag: the pledge's digest, or 3 if its content is unknown. The lowest bit is
 // cleared to say that the pledge is anything for good, which the witnesses then keep for an empty disk.
@@ -43,7 +48,7 @@ func (w *Witness) tag(p *pledge.Pledge) uint64 {
 	if p.Number >= w.state.TrustedFrom {
 		tag = digest(p)
 	}
-	if w.forGood && p.Kind == pledge.Anything {
+	if w.forGood && p.Kind == pledge.Anything && !p.Paired {
 		tag &^= 1
 	}
 	return tag
@@ -68,7 +73,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && !w.mayBeWrongNamesake() && !w.missedStewards() && w.stored(now, n) && w.announced(now) {
 		w.settle(n)
 	}
-	if w.phase != checked || !w.begun() || !w.admitted() {
+	if w.phase != checked || !w.begun() || !w.admitted() || w.paired() && !w.newestPledge().Paired {
 		return
 	}
 	if w.predatesStewards() && w.stored(now, w.roster.StewardsSet) {
@@ -78,6 +83,10 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		w.signHeader(now)
 	}
 	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) && c.lately(now) }
+	if w.paired() {
+		w.stepPairedPledge(now, stored)
+		return
+	}
 	if w.state.Pending.p == nil {
 		if w.header.forGood() && w.trusted() && w.mirrorsInUse() == [3]pledge.MirrorName{} && w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored) {
 			w.unbound = 1
@@ -85,7 +94,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		w.propose(now)
 		return
 	}
-	if !w.jointly(func(ids []wire.NodeID) bool { return w.consents(ids, stored) }) || !w.released(now, stored) {
+	if !w.agreed(now, stored) {
 		return
 	}
 	if w.handsOver() {
@@ -98,8 +107,16 @@ func (w *Witness) stepPledge(now clock.Instant) {
 			return
 		}
 	}
+	if w.pairing != unpaired && !w.drained(now) {
+		return
+	}
 	w.commit(now)
 	w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
+}
+
+// agreed reports whether enough of the old witnesses, and of the new, have stored the pending pledge's header.
+func (w *Witness) agreed(now clock.Instant, stored func(*contact) bool) bool {
+	return w.jointly(func(ids []wire.NodeID) bool { return w.consents(ids, stored) }) && w.released(now, stored)
 }
 
 // handsOver reports whether a pledge is pending, and the committed one is known to be true. It stays so until the commit,
@@ -137,7 +154,7 @@ func (w *Witness) commit(now clock.Instant) {
 	}
 	w.counts.pledges.Add(1)
 	if s.Own.p.Mirror != s.Pending.p.Mirror {
-		w.drop(s.Own.p.Mirror)
+		w.drop(leasedMirror(s.Own.p))
 	}
 	s.Before, s.Own.p, s.Pending.p, w.dirty = s.Own.p.Witnesses, s.Pending.p, nil, true
 	w.successors, w.vettedByOthers = nil, w.vettedByOthers || len(s.Own.p.Witnesses) > 0
@@ -153,17 +170,24 @@ func (w *Witness) propose(now clock.Instant) {
 		witnesses = *w.successors
 	}
 	kind, mirror := w.wantedKind(len(witnesses)), w.wantedMirror(now)
+	pairs := mirror != 0 && w.mayPair()
 	switch {
-	case !w.trusted() || kind == pledge.Manifest && own.Kind != kind || w.pairing.wantsPledge(own):
-	case kind == own.Kind && mirror == own.Mirror && w.successors == nil:
+	case !w.trusted() || own.Paired || kind == pledge.Manifest && own.Kind != kind || w.mirrorLeases.wantsPledge(own):
+	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && !pairs:
 		w.wishedAt = 0
 		return
 	case !w.reachable(now):
 		return
 	}
-	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror}
+	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror, Paired: pairs}
+	if w.mirrorLeases.propose(own, next.Number); pairs {
+		w.pairing, w.unasked = proposed, w.mirrorsInUse() == [3]pledge.MirrorName{} && !w.cfg.Register.Status().Closed
+	}
+	w.setPending(now, next)
+}
+
+func (w *Witness) setPending(now clock.Instant, next *pledge.Pledge) {
 	w.gate.propose(next)
-	w.pairing.propose(own, next.Number)
 	w.state.Pending.p, w.dirty, w.wishedAt, w.proposedIn = next, true, 0, w.counts.saves.Load()+1
 	w.signHeader(now)
 	if len(w.contacts) == 0 {

@@ -6,15 +6,11 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/transport/wire"
 )
 
 const (
-	// Incarnations keep up with the clock, so that they rise even when every record of the last one is lost.
-	incarnationEpoch = 1767225600 // 2026-01-01
-	incarnationEvery = 4          // seconds
-	maxIncarnation   = 1<<29 - 1  // what a manifest version has room for
-
 	// stragglerWait is how long a starting node that has its quorum waits for the other
 	// witnesses, since one of them may be alone in having heard of the last write.
 	stragglerWait = 500 * time.Millisecond
@@ -76,6 +72,7 @@ type owner struct {
 
 	due, nextWatch time.Duration
 	lessee
+	pairer
 	poller
 	pledger
 	placer
@@ -97,13 +94,13 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	}
 	w.trustsUnbound = w.state.Writer == nil
 	w.ranBefore = used > 0 || w.accepting
-	w.claimIncarnation(now, max(used+1, w.upTo+1, incarnationAt(now.Wall)))
+	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
 	if err := w.readRemovals(); err != nil {
 		return err
 	}
-	tickBegins := time.Duration((incarnationEpoch+int64(w.incarnation)*incarnationEvery)*1e6-now.Wall) * time.Microsecond
+	tickBegins := time.Duration((register.FirstTick+int64(w.incarnation)*register.TickSeconds)*1e6-now.Wall) * time.Microsecond
 	w.shownFrom = now.Mono + tickBegins
 	if w.place != 0 {
 		w.crashed = w.passed
@@ -127,16 +124,10 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	return w.mark.reserve(w.reservation)
 }
 
-// incarnationAt returns the incarnation of a process that starts at a time, in microseconds, unless its key has used that.
-// It is the clock's next tick, and is shown only once that has begun. So it is above all that a forgotten process has shown.
-func incarnationAt(wall int64) uint64 {
-	return uint64(min(max(wall/1e6-incarnationEpoch, 0)/incarnationEvery+1, maxIncarnation/2))
-}
-
-// ShowsVersion reports whether clients may be shown a version of this process. Its tick must have begun (see incarnationAt),
+// ShowsVersion reports whether clients may be shown a version of this process. Its tick must have begun (see register.TickAt),
 // and the check have passed, since only witnesses know of a start that was ahead of this clock. It waits one tick for both.
 func (w *Witness) ShowsVersion(now clock.Instant) bool {
-	return now.Mono >= w.wardship.openedAt+incarnationEvery*time.Second || now.Mono >= w.shownFrom && w.Status().Answers
+	return now.Mono >= w.wardship.openedAt+register.TickSeconds*time.Second || now.Mono >= w.shownFrom && w.Status().Answers
 }
 
 // RanBefore reports whether the folder shows an earlier process, even if the store is empty.
@@ -169,8 +160,11 @@ func (w *Witness) expect(p position) {
 	switch {
 	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
 		w.told = max(w.told, p.seq)
+	case p.nonce != inRegister && w.registerHas(p):
 	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
+	case p.nonce == inRegister && w.registerHas(position{}):
+		w.leastSeq = max(w.leastSeq, p.seq)
 	default:
 		w.phase, w.missing = lost, p
 	}
@@ -190,7 +184,7 @@ func (w *Witness) isNews(slot int, s stamp) bool {
 	case claim:
 		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s)
 	case progress:
-		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq())
+		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq()) && !w.registerHas(s.position())
 	}
 	return s.outranks(w.newest) || s.forGood() && !w.forGood
 }
@@ -293,10 +287,13 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag|1 == digest(s.Pending.p) {
 		return
 	}
-	w.drop(unknownMirror)
 	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
 	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
-	s.TrustedFrom, w.dirty = h.Major+1, true
+	if s.TrustedFrom, w.dirty = h.Major+1, true; h.paired() { // whose content follows from its witnesses
+		s.TrustedFrom, s.Pending.p, w.pairing = h.Major, pairedPledge(h.Major, h.Witnesses, w.cfg.Mirror), unpaired
+	} else {
+		w.drop(unknownMirror)
+	}
 	w.recheck(now)
 }
 
@@ -325,11 +322,11 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 			w.cfg.Stop(err)
 		}
 	}
-	if w.phase == checking {
+	if w.followClosing(now); w.phase == checking {
 		w.check(now)
 	}
 	w.reportWithheld()
-	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
+	if !w.begun() && (w.phase == checked || w.writesUnchecked()) && (!w.accepting || !w.paired()) {
 		w.begin(now)
 	}
 }
@@ -418,17 +415,21 @@ func (w *Witness) begin(now clock.Instant) {
 	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr()}
 	w.noteOriginal(0)
 	s := &w.state
-	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
-	if e.Loss {
+	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || w.justClosed()}
+	if w.accepting {
 		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
 	}
-	if e.Loss && (w.gaps || w.inherited()) {
+	if w.accepting && (w.gaps || w.inherited()) {
 		s.Lineage = nil
 	}
 	s.Lineage, s.Writer, w.dirty = append(s.Lineage, e), w.publicKey(), true
-	if e.Loss && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
+	if w.accepting && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
 		// Deleted records may be back, and lie outside the last pledge.
 		s.TrustedFrom = w.newestPledge().Number + 1
+	}
+	if w.paired() { // the register's tails take the place of progress stamps
+		w.reporter.begin(e, position{})
+		return
 	}
 	// Nobody is told of a write before the mirror has it, or the mirror's copy would pass for an old one.
 	// The disk's last writes may have failed for want of the mirror, and then neither the mark nor a witness knows of them.

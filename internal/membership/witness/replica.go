@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
 
@@ -30,7 +31,7 @@ type Replica struct {
 func ReadReplica(data vfs.FS) (*Replica, error) {
 	s, err := loadState(data)
 	r := &Replica{lineage: s.Lineage}
-	if s.Own.p != nil && s.Own.p.Number >= s.TrustedFrom {
+	if s.Own.p != nil && s.Own.p.Number >= s.TrustedFrom && !s.Own.p.Paired {
 		r.pledge = s.Own.p
 		if next := s.Pending.p; next != nil && next.Mirror == r.pledge.Mirror {
 			r.next = next
@@ -44,6 +45,9 @@ func ReadReplica(data vfs.FS) (*Replica, error) {
 func (r *Replica) Holds(name, seq, reached uint64) bool {
 	return r.lineage.holds(name, seq, reached)
 }
+
+// FirstEra is as for the node's Witness.
+func (r *Replica) FirstEra() manifest.Era { return r.lineage.firstEra() }
 
 const (
 	// renewEvery is how often a mirror asks each witness.

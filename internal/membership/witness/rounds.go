@@ -169,7 +169,7 @@ func (r *rounds) fewestLeases(now clock.Instant, round uint64) (given leases, ok
 			return given, false
 		}
 		slices.SortStableFunc(stored, func(a, b *holder) int {
-			return cmp.Compare(r.w.pairing.rivalAt(&a.leases), r.w.pairing.rivalAt(&b.leases))
+			return cmp.Compare(r.w.mirrorLeases.rivalAt(&a.leases), r.w.mirrorLeases.rivalAt(&b.leases))
 		})
 		for _, h := range stored[:pledge.WriteQuorum(len(set))] {
 			given.merge(h.leases, 0)

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -80,12 +81,22 @@ func readState(data vfs.FS) (s state, err error) {
 type storedPledge struct{ p *pledge.Pledge }
 
 func (s storedPledge) MarshalBinary() ([]byte, error) {
-	return pledge.Standing{Own: s.p}.Append(nil), nil
+	var prefix []byte
+	if s.p != nil && s.p.Paired {
+		prefix = []byte(pairedPrefix)
+	}
+	return pledge.Standing{Own: s.p}.Append(prefix), nil
 }
 
+// pairedPrefix comes before a pledge that is Paired. No standing begins with it.
+const pairedPrefix = "\x02"
+
 func (s *storedPledge) UnmarshalBinary(b []byte) error {
+	b, paired := bytes.CutPrefix(b, []byte(pairedPrefix))
 	r := wire.NewReader(b)
-	s.p = pledge.ReadStanding(&r).Own
+	if s.p = pledge.ReadStanding(&r).Own; s.p != nil {
+		s.p.Paired = paired
+	}
 	return r.Done()
 }
 

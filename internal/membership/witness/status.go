@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/wire"
 )
@@ -15,6 +16,8 @@ import (
 type Status struct {
 	// Answers is set while the node may answer for its records, and Writes while it may acknowledge writes.
 	Answers, Writes bool
+	// Paired says that the archive's register must allow each answer too, and takes the writes; see register.State.
+	Paired bool
 	// Incarnation is durable, and never falls.
 	Incarnation uint64
 	// Problem says what happened and what to do, unless the node both answers and writes.
@@ -55,24 +58,28 @@ type shown struct {
 // show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
 func (w *Witness) show(now clock.Instant, unsaved error) {
 	status, refusal := w.judge()
-	refusal = w.judgeMirror(&status, refusal)
+	if refusal = w.judgeMirror(&status, refusal); refusal == nil && (status.Paired || w.pairing == draining) {
+		refusal = ErrPending
+	}
 	old := w.status.Load()
 	if unsaved != nil {
 		status.Answers = status.Answers && old.Answers && old.Incarnation == status.Incarnation
 		status.Writes, status.Incarnation, refusal = false, old.Incarnation, ErrRecovering
 		status.Problem = fmt.Sprintf("cannot save this node's pledges: %v. Free some space or repair the disk; the node then goes on by itself", unsaved)
 	}
-	if w.shown.started != 0 && (!status.Answers || w.shown.started != status.Incarnation) {
+	publishes := status.Answers && !status.Paired
+	if w.shown.started != 0 && (!publishes || w.shown.started != status.Incarnation) {
 		w.cfg.Publisher.Halt()
 		w.shown.started = 0
 	}
 	if unsaved == nil {
 		w.showStanding()
 	}
-	if status.Answers && w.shown.started == 0 {
+	if publishes && w.shown.started == 0 {
 		w.cfg.Publisher.Start(status.Incarnation)
 		w.shown.started = status.Incarnation
 	}
+	w.instruct(now, status.Paired, unsaved == nil && old != nil && old.Paired)
 	changed := old == nil || *old != status
 	if changed {
 		w.status.Store(new(status))
@@ -81,10 +88,10 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 		w.gate.refuse(refusal)
 	} else {
 		var claim stamp
-		if status.Answers {
+		if publishes {
 			claim = w.claim
 		}
-		w.pairing.set(now.Mono, w.state.Own.p, status.MirrorNamed)
+		w.mirrorLeases.set(now.Mono, w.state.Own.p, status.MirrorNamed && !status.Paired)
 		w.rounds.address(now, claim, w.state.Own.p, w.witnessing(), w.contacts, w.chosen != nil && w.chosen == w.state.Pending.p)
 		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
 		changed = changed || w.shown.own != w.state.Own.p
@@ -141,7 +148,7 @@ func (w *Witness) showStanding() {
 
 // judge gives the status, and the error for a write if the node takes none.
 func (w *Witness) judge() (Status, error) {
-	s := Status{Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack}
+	s := Status{Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
 	s.Second = w.rivalled() || w.phase == checking && !w.Claimed() && !w.writesUnchecked()
 	if w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
@@ -157,7 +164,7 @@ func (w *Witness) judge() (Status, error) {
 	case w.phase == checking && w.rivalled():
 		s.Problem = "recovering: another process with this node's key may still be running, since this one cannot see that it has ended: " +
 			"this folder is a copy, or was moved without a clean stop. Make sure that the other has ended for good, then run `tidewater vouch --dir NODE_DIR`"
-	case w.phase == checking || !w.begun() || !w.trusted():
+	case w.phase == checking || !w.begun() || !w.trusted() && !s.Paired:
 		s.Problem = w.describeWait()
 		if s.Writes = w.writesUnchecked() && w.begun() && w.admitted(); s.Writes {
 			return s, nil
@@ -171,7 +178,14 @@ func (w *Witness) judge() (Status, error) {
 		s.Problem = fmt.Sprintf("waiting until enough members have stored roster %d, which admits this node or resets its witnesses. "+
 			"Check that a steward has handed it to a running member, and has removed the members that are gone for good", w.origin())
 		return s, ErrNotAdmitted
-	case w.takingOver:
+	case s.Paired && w.logged.State == register.Behind:
+		s.Answers, s.Problem = true, "recovering: the data folder is an older copy, and catches up by itself once the mirror is connected. "+
+			"If the mirror's copy is lost too, stop the node and restore a newer one, or run `tidewater accept-loss` to go on with what is there: "+
+			"later records then stay lost, and records deleted since come back"
+	case s.Paired && w.logged.State == register.Stranded:
+		s.Answers, s.Problem = true, "recovering: nobody can confirm that this node's disk is current, since "+register.ErrStranded.Error()+
+			". Start the mirror. If that is gone for good, and took no writes while this node was away, run `tidewater vouch --dir NODE_DIR`"
+	case w.takingOver && !s.Paired:
 		s.Answers, s.Problem = true, "starting: taking no writes for about 20 s, until any other process with this node's key has stopped answering"
 		return s, errTakingOver
 	default:

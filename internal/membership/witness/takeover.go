@@ -101,8 +101,10 @@ func (w *Witness) mayStillRun(s stamp) bool {
 }
 
 // rivalled reports whether this process must wait, because another with its key may be running. accept-loss gives the
-// operator's word too.
-func (w *Witness) rivalled() bool { return w.rival && !w.vouched && !w.waives(w.lastRival) }
+// operator's word too. A register needs none, since its leases stop the other.
+func (w *Witness) rivalled() bool {
+	return w.rival && !w.vouched && !w.waives(w.lastRival) && !w.paired()
+}
 
 // noteStop records in the mark that no process runs from this folder, so that a copy of it may start anywhere.
 func (w *Witness) noteStop() error {

@@ -55,6 +55,10 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	k := &w.wardship
 	w.lapsed = w.phase == checked && !w.hasLease(now)
 	switch v := w.voice(); {
+	case in.register != nil:
+		if v != mute {
+			w.hearRegister(now, in.sender, in.register)
+		}
 	case in.parting:
 		w.hearParting(now, in.from, &in.message)
 	case in.kind == echo:

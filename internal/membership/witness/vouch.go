@@ -29,6 +29,9 @@ func (w *Witness) pollVouch(now clock.Instant) (vouched bool) {
 	if now.Mono >= w.nextVouch {
 		vouched, w.nextVouch = w.takeVouch(), now.Mono+pollEvery
 	}
+	if vouched && w.paired() {
+		w.cfg.Register.Vouch()
+	}
 	w.dueBy(w.nextVouch)
 	return vouched
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
@@ -44,6 +45,8 @@ type ward struct {
 	sent   time.Duration
 	asker  uint64
 	listed bool
+	// appendedAt is when the leader of the owner's register last sent a new manifest.
+	appendedAt time.Duration
 	// joint says that the pledge before the header's still holds; see Witness.handsOver. It is set only along with a
 	// header of a higher number, so a handover that has ended here never begins again.
 	joint  bool
@@ -83,6 +86,9 @@ type wardship struct {
 	owed    []request
 	replies []reply
 	relays  []*manifest.Manifest
+	// registers has a ward for each archive whose register this node has been asked about, and reports their replies that are due.
+	registers []*register.Ward
+	reports   []envelope
 	// postponed holds each member's last tell, while the process is unsure.
 	postponed []received
 
@@ -188,6 +194,9 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 	if i >= 0 {
 		held = w.state.Wards[i].Stamps
 	}
+	if held[header].paired() && !m.knowsRegisters { // it would take its own folder for current
+		return
+	}
 	told := m.stamps
 	if m.kind == addendum {
 		told = [slots]stamp{claim: told[claim]}
@@ -272,5 +281,6 @@ func (w *Witness) sendReplies(now clock.Instant) {
 	for _, m := range w.wardship.relays {
 		w.cfg.Relay(m)
 	}
+	w.sendReports()
 	w.wardship.owed, w.wardship.replies, w.wardship.relays = w.wardship.owed[:0], nil, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 )
 
 // WarmingUp describes what a node that has just started is still doing, or returns "" once it is done: having its
@@ -22,8 +23,10 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
 	var doing string
 	switch own := w.state.Own.p; {
+	case now.Mono < max(w.wardship.mergeFrom, w.originalEnds+mergeWait)+patience && slices.ContainsFunc(w.wardship.registers, (*register.Ward).Abstains):
+		doing = "starting: learning what other members have written, so as to be their witness again"
 	case now.Mono >= w.wardship.mergeFrom+patience:
-	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && w.rounds.unheld(own):
+	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && !w.paired() && w.rounds.unheld(own):
 		doing = storingPledge
 	case slices.ContainsFunc(w.state.Wards, unmerged):
 		doing = "starting: learning what silent members have written, from their other witnesses"

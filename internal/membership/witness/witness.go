@@ -40,6 +40,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
@@ -74,6 +75,11 @@ type Config struct {
 	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
 	Mirror      ed25519.PublicKey
 	MirrorLevel func() (level bool, saves uint64)
+	// FailOver allows the node to pair with its mirror, if MirrorPairs reports that the mirror can. Writing reports whether any
+	// write that Admit has let in is still waiting for other machines.
+	FailOver             bool
+	MirrorPairs, Writing func() bool
+	Register             *register.Machine
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store
@@ -98,22 +104,22 @@ type Config struct {
 //
 // It is safe for concurrent use. Only Tick and Close wait for a disk sync, and Committed if writes are not witnessed.
 type Witness struct {
-	cfg        Config
-	signer     signer
-	status     atomic.Pointer[Status]
-	lineage    atomic.Pointer[lineage] // as saved
-	inbox      inbox
-	gate       gate
-	reporter   reporter
-	rounds     rounds
-	pairing    pairing
-	mark       *mark
-	leasedFrom atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
-	shownFrom  time.Duration                 // set only by Open
-	counts     counters
-	doubted    atomic.Bool            // set by Doubt, and cleared by the next Tick
-	claimed    atomic.Bool            // see Claimed
-	warmingUp  atomic.Pointer[string] // see WarmingUp
+	cfg          Config
+	signer       signer
+	status       atomic.Pointer[Status]
+	lineage      atomic.Pointer[lineage] // as saved
+	inbox        inbox
+	gate         gate
+	reporter     reporter
+	rounds       rounds
+	mirrorLeases mirrorLeases
+	mark         *mark
+	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
+	shownFrom    time.Duration                 // set only by Open
+	counts       counters
+	doubted      atomic.Bool            // set by Doubt, and cleared by the next Tick
+	claimed      atomic.Bool            // see Claimed
+	warmingUp    atomic.Pointer[string] // see WarmingUp
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
@@ -129,6 +135,7 @@ type Witness struct {
 // Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
+	w.logged = cfg.Register.Status().Stance
 	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
 	w.rounds.w, w.inbox.budgets = w, map[wire.MachineID]ratelimit.Bucket{}
 	w.warmingUp.Store(new(storingPledge))
@@ -157,6 +164,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.logged = w.cfg.Register.Status().Stance
 	w.followRoster(now)
 	for _, in := range w.inbox.take() {
 		if in.at.Mono > now.Mono { // a quorum's age counts up to its last reply
@@ -177,12 +185,13 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	if w.lookAtWards(now); w.phase == checked {
 		w.dueBy(w.wardship.nextLook)
 	}
+	w.tendRegisters(now)
 	w.noteWarmUp(now)
 
 	err := w.save()
 	w.show(now, err)
 	if err != nil {
-		w.wardship.replies, w.wardship.relays = nil, nil // they are asked for again
+		w.wardship.replies, w.wardship.relays, w.wardship.reports = nil, nil, nil // they are asked for again
 		return retryMost
 	}
 	w.sendReplies(now)

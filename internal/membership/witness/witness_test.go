@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
@@ -101,8 +102,14 @@ func (n *testNode) open() {
 		Snapshot: func() manifest.Snapshot { return st.Snapshot() }, Entropy: rand.NewChaCha8([32]byte{}), Wake: nothing, WakeMaintain: nothing,
 	}, net.now)
 	chain := net.alliance.Chain(n.data)
+	key := net.alliance.Keys[n.id]
+	dormant, err := register.Open(register.Config{
+		Archive: register.Archive{First: register.KeyOf(rostertest.Public(key))}, Key: key, Log: st, Changed: nothing, Clock: func() clock.Instant { return net.now },
+	})
+	must(net.t, err)
 	n.Witness, err = Open(Config{
-		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: n.setting,
+		Register: dormant,
+		Self:     n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: n.setting,
 		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: wire.Over(n),
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, Changed: nothing, Announce: nothing,
 		Relay: func(*manifest.Manifest) {},
@@ -342,7 +349,7 @@ func TestALoneNodeWaitsToBeDialled(t *testing.T) {
 
 func TestAMachineThatGoesBackWithinOneTickShowsNoLowerIncarnation(t *testing.T) {
 	net := newNet(t, 1)
-	net.now.Wall = (incarnationEpoch + 1000*incarnationEvery) * 1e6
+	net.now.Wall = (register.FirstTick + 1000*register.TickSeconds) * 1e6
 	n := net.nodes[0]
 	home, data := n.home.Clone(), n.data.Clone()
 	for range 3 {
@@ -364,11 +371,11 @@ func TestAMemberThatGoesBackWithItsClockShowsNoVersionBeforeItsWitnessesHaveAnsw
 	net := newNet(t, 3)
 	n := net.nodes[0]
 	home, data := n.home.Clone(), n.data.Clone()
-	net.now.Wall = (incarnationEpoch + 1000*incarnationEvery) * 1e6
+	net.now.Wall = (register.FirstTick + 1000*register.TickSeconds) * 1e6
 	n.open()
 	net.run(time.Second)
 	before := n.Status().Incarnation
-	n.home, n.data, net.now.Wall = home, data, (incarnationEpoch+10*incarnationEvery)*1e6-1
+	n.home, n.data, net.now.Wall = home, data, (register.FirstTick+10*register.TickSeconds)*1e6-1
 	n.drops = func([]byte) bool { return true }
 	n.open()
 	for step := 0; !n.ShowsVersion(net.now); step++ {
@@ -385,10 +392,10 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 	net := newNet(t, 1)
 	n := net.nodes[0]
 	home, data := n.home.Clone(), n.data.Clone()
-	net.now.Wall = (incarnationEpoch + 1000*incarnationEvery) * 1e6
+	net.now.Wall = (register.FirstTick + 1000*register.TickSeconds) * 1e6
 	n.open()
 	before := n.Status().Incarnation
-	n.home, n.data, net.now.Wall = home, data, incarnationEpoch*1e6
+	n.home, n.data, net.now.Wall = home, data, register.FirstTick*1e6
 	if n.open(); n.Status().Incarnation > before {
 		t.Fatal("the version no longer dips, so docs/known-issues.md should not say that it does")
 	}

@@ -24,19 +24,21 @@ import (
 
 // Settings is the content of the settings file, whose comments explain each.
 type Settings struct {
-	Archive    string     `toml:"archive"`
-	Listen     string     `toml:"listen"`
-	PeerListen string     `toml:"peer_listen"`
-	Public     bool       `toml:"public"`
-	BaseURL    string     `toml:"base_url"`
-	TLSCert    string     `toml:"tls_cert"`
-	TLSKey     string     `toml:"tls_key"`
-	Pledge     string     `toml:"pledge"`
-	Places     string     `toml:"places"`
-	KeptMiB    int64      `toml:"kept_mib"`
-	Mirror     string     `toml:"mirror"`
-	MirrorKey  PublicKey  `toml:"mirror_key"`
-	LogLevel   slog.Level `toml:"log_level"`
+	Archive    string    `toml:"archive"`
+	Listen     string    `toml:"listen"`
+	PeerListen string    `toml:"peer_listen"`
+	Public     bool      `toml:"public"`
+	BaseURL    string    `toml:"base_url"`
+	TLSCert    string    `toml:"tls_cert"`
+	TLSKey     string    `toml:"tls_key"`
+	Pledge     string    `toml:"pledge"`
+	Places     string    `toml:"places"`
+	KeptMiB    int64     `toml:"kept_mib"`
+	Mirror     string    `toml:"mirror"`
+	MirrorKey  PublicKey `toml:"mirror_key"`
+	// FailOver lets either machine take writes without the other. It is off until it has passed its fault tests; see journal/register.md.
+	FailOver bool       `toml:"fail_over"`
+	LogLevel slog.Level `toml:"log_level"`
 	about.About
 }
 

@@ -49,7 +49,7 @@ func openRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) (*rig, error) 
 		Clock: func() clock.Instant { return r.now }, Lag: func() time.Duration { return 0 },
 		Pledge: pledge.Manifest, KeptBytes: 1 << 10, Cores: 1, Log: slog.New(slog.DiscardHandler),
 		Wake: func(Task) {}, Changed: func() {}, RosterChanged: func(*roster.Roster) {},
-		Restart: func(why string) { r.restarts = append(r.restarts, why) },
+		Restart: func(why error) { r.restarts = append(r.restarts, why.Error()) },
 		Failed:  func(err error) { r.failures = append(r.failures, err) },
 	})
 	return r, err

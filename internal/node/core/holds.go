@@ -18,6 +18,7 @@ type holds struct {
 func (w *Write) heldUntil() time.Duration { return max(w.searched, w.receipt.Held, w.leased) }
 
 func (w *Write) beginHolding() {
+	w.stopWaiting()
 	w.state = Holding
 	w.reviewAfter(w.now(), firstHoldPoll*time.Duration(1+len(w.deleted)/1000))
 }
@@ -45,12 +46,15 @@ func (w *Write) hold() time.Duration {
 
 // review asks both machines again how long searches hold the deleted records. What the mirror says counts in a later review.
 func (w *Write) review() {
-	m := w.member
+	m := w.at
 	now := m.cfg.Clock()
 	w.reviewAfter(now.Mono, 2*w.pause)
 	// Each estimate is safe by itself, and a later one may count searches for a record that was written again.
 	if w.searched > now.Mono {
 		w.searched = min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))
+	}
+	if w.proposed != nil && w.leased > now.Mono {
+		w.leased = w.proposed.Drain(w.deleted)
 	}
 	if w.shipped != nil {
 		if receipt := w.shipped.Receipt(nil); receipt != nil {
@@ -60,6 +64,6 @@ func (w *Write) review() {
 		}
 	}
 	if w.shipped == nil && w.receipt.Held-now.Mono > holdPoll {
-		w.shipped = m.Leader.Ship(w.deleted)
+		w.shipped = w.member.Leader.Ship(w.deleted)
 	}
 }

@@ -21,16 +21,18 @@ func (m *Member) openLeader() error {
 	m.Leader, err = mirror.NewLeader(mirror.LeaderConfig{
 		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, Acknowledged: acknowledged.Seq(),
 		Standing: m.standing, Met: m.Witness.MirrorMet, Roster: cfg.Chain.Current, Log: cfg.Log,
-		Wake:    func() { cfg.Wake(Mirroring) },
-		Changed: func() { cfg.Wake(Witnessing); m.changed() },
+		Mirrored: func() uint64 { return m.Register.Status().Mirrored },
+		Wake:     func() { cfg.Wake(Mirroring) },
+		Changed:  func() { cfg.Wake(Witnessing); m.changed() },
 		Stop: func(cause error) {
 			if errors.Is(cause, mirror.ErrBehind) {
-				cfg.Restart(cause.Error())
+				cfg.Restart(cause)
 			} else {
 				cfg.Stop(cause)
 			}
 		},
 	})
+	m.Leader.Serve(m.Register)
 	return err
 }
 
@@ -48,7 +50,8 @@ func (m *Member) lead() time.Duration {
 
 func (m *Member) standing() mirror.Standing {
 	status := m.Witness.Status()
-	return mirror.Standing{Checked: status.Answers, Second: status.Second, Named: status.MirrorNamed, WentBack: status.WentBack, Saves: m.Witness.Stats().Saves}
+	checked := status.Answers && (!status.Paired || m.Register.Status().State.Leads())
+	return mirror.Standing{Checked: checked, Paired: status.Paired, Second: status.Second, Named: status.MirrorNamed, WentBack: status.WentBack, Saves: m.Witness.Stats().Saves}
 }
 
 func (m *Member) mirrorLevel() (level bool, saves uint64) {

@@ -19,6 +19,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
@@ -62,7 +63,9 @@ type Config struct {
 	KeptBytes int64
 	// Mirror is the key of the mirror in the settings, or nil. The caller connects the Leader to it.
 	Mirror ed25519.PublicKey
-	Log    *slog.Logger
+	// FailOver lets the node pair with that mirror, so that either takes writes without the other.
+	FailOver bool
+	Log      *slog.Logger
 	// Release is the version of the program.
 	Release string
 	// About describes the archive to the other members.
@@ -85,7 +88,7 @@ type Config struct {
 	// RosterChanged is told of each newly stored roster.
 	RosterChanged func(*roster.Roster)
 	// Restart asks for the member to be closed and opened again, and says why. It must not block.
-	Restart func(why string)
+	Restart func(why error)
 	// Stop asks for the process to end, and says why. It must not block.
 	Stop func(error)
 	// Failed is told of errors that no caller is waiting for.
@@ -96,26 +99,22 @@ type Config struct {
 
 // Member is one node's state and logic. It is safe for concurrent use.
 type Member struct {
+	replica
 	Self      roster.Member
 	View      *view.Table
-	Store     *store.Store
-	Publisher *manifest.Publisher
 	Gossip    *gossip.Gossip
 	Witness   *witness.Witness
 	Planner   *planner.Planner
-	Answerer  *answer.Answerer
 	Admission *admission.Controller
 	Leader    *mirror.Leader // nil without a mirror
 
-	inFlight   atomic.Int64 // bytes of the records that are being written, if there is a mirror
-	turnedAway turnedAway
-	// gaveUp is when, on the monotonic clock, a write last ended its wait for the mirror or the witnesses in vain.
-	gaveUp atomic.Pointer[time.Duration]
+	inFlight atomic.Int64 // bytes of the records that are being written, if there is a mirror
+	writing  atomic.Int64 // writes outside a register that are admitted, and may yet wait for other machines
 
 	submitting sync.Mutex
-	cfg        Config
 	upkeep     upkeep
 	told       told
+	answeredAt atomic.Int64 // see pairReady
 	wasReady   atomic.Bool
 }
 
@@ -132,7 +131,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
-	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
+	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), replica: replica{cfg: cfg, archive: self.Archive}, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.Admission = admission.New(self.ID, func() int { return len(cfg.Chain.Current().Members) })
 	if err := mirror.FinishCopy(cfg.Data); err != nil {
 		return nil, fmt.Errorf("finishing a copy from the mirror: %w", err)
@@ -154,7 +153,9 @@ func Open(cfg Config) (_ *Member, err error) {
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
 		Snapshot: m.published,
-		MayVouch: func(now clock.Instant) bool { return m.Witness.Leased(now) },
+		MayVouch: func(now clock.Instant) bool {
+			return m.Witness.Leased(now) && (!m.paired() || m.Register.Status().Leased(now))
+		},
 		FirstEra: func() manifest.Era { return m.Witness.FirstEra() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	}, cfg.Clock())
@@ -166,11 +167,15 @@ func Open(cfg Config) (_ *Member, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)
 	}
+	if err := m.openRegister(self, newRand().Uint64()|1, memberLink{m}, cfg.Chain.Current, func(era, seq uint64) bool { return m.Witness.Holds(era, seq) }); err != nil {
+		return nil, err
+	}
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
-		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
+		Store: m.Store, Publisher: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
+		FailOver: cfg.FailOver, MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
 	}, cfg.Clock())
@@ -191,6 +196,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 		Showable: showable, WakeRelease: waker(Mirroring),
 	})
+	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
@@ -222,19 +228,17 @@ func seed(entropy io.Reader) (func() *rand.Rand, error) {
 // search for words while it is down. It must be called until it reports false, or patience ends.
 func (m *Member) Finishing() bool {
 	now := m.cfg.Clock()
-	return m.Witness.Finish(now) && m.Publisher.Finish(now)
+	defer m.Register.Refresh()
+	return m.Witness.Finish(now) && (!m.paired() || m.Register.Status().State.Leads()) && m.Publisher.Finish(now)
 }
 
 // Close saves what is kept lazily. No task may be running.
 func (m *Member) Close() error {
-	if m.Leader != nil {
+	if m.Register.Close(); m.Leader != nil {
 		m.Leader.Close()
 	}
 	return errors.Join(m.Witness.Close(), m.Store.Close())
 }
-
-// Reads returns nil while the member may read its own records.
-func (m *Member) Reads() error { return m.Witness.Reads(m.cfg.Clock()) }
 
 // Ready returns nil once the member answers for its records and has heard from the network.
 func (m *Member) Ready() error {
@@ -246,6 +250,9 @@ func (m *Member) Ready() error {
 	}
 	if doing := m.Witness.WarmingUp(); doing != "" {
 		return errors.New(doing)
+	}
+	if m.paired() {
+		return m.pairReady()
 	}
 	return m.mirrorReady()
 }
@@ -263,7 +270,9 @@ func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte)
 	case wire.Witness:
 		return m.Witness.Receive(now, sender, body)
 	case wire.Ask:
-		return m.Answerer.Receive(now, sender, body)
+		return m.gate.Receive(now, sender, body)
+	case wire.Register:
+		return m.receiveRegister(sender, body, func(other *register.Message) { m.Witness.ReceiveRegister(now, sender, other) })
 	case wire.Answer:
 		return m.Planner.Receive(now, from, body)
 	}
@@ -273,11 +282,6 @@ func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte)
 // LinkDown says that messages to a peer may have been lost.
 func (m *Member) LinkDown(peer wire.MachineID) { m.Planner.LinkDown(peer) }
 
-func (m *Member) changed() {
-	m.turnedAway.changed()
-	m.cfg.Changed()
-}
-
 func (m *Member) rosterChanged(r *roster.Roster) {
 	m.Witness.RosterChanged()
 	m.cfg.RosterChanged(r)
@@ -285,7 +289,7 @@ func (m *Member) rosterChanged(r *roster.Roster) {
 
 func (m *Member) holds(req *ask.Request) bool {
 	for _, w := range req.After {
-		if !m.Witness.Holds(w.Incarnation, w.Seq) {
+		if !m.Holds(w.Incarnation, w.Seq) {
 			return false
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
@@ -24,25 +25,29 @@ import (
 )
 
 // Mirror is the state and logic of an archive's second machine. It stores what its node ships, and answers
-// searches. It takes no writes, plans no search and is no witness. It is safe for concurrent use.
+// searches. Once the two are paired it can lead the archive too. It is no witness. It is safe for concurrent use.
 type Mirror struct {
 	Follower *mirror.Follower
 
-	cfg     Config
-	name    pledge.MirrorName
-	process uint64
-	seeds   *rand.Rand // only the Mirroring task uses it
-	chain   atomic.Pointer[roster.Chain]
-	replica atomic.Pointer[witness.Replica]
-	serving atomic.Pointer[serving]
-	upkeep  upkeep
+	cfg      Config
+	archive  string
+	name     pledge.MirrorName
+	process  uint64
+	seeds    *rand.Rand     // only the Mirroring task uses it
+	followed *roster.Roster // that the register was last told of; likewise
+	chain    atomic.Pointer[roster.Chain]
+	lineage  atomic.Pointer[witness.Replica]
+	serving  atomic.Pointer[serving]
+	upkeep   upkeep
 }
 
 // serving is a mirror's parts that last as long as one opening of its store. With no store, they turn every ask away.
 type serving struct {
-	store    *store.Store
-	answerer *answer.Answerer
+	replica  // which has a Publisher and a Register only if a steward has admitted the mirror
 	inquirer *witness.Inquirer
+	// self and node are the mirror's ID and its node's key, for which those were opened.
+	self wire.MachineID
+	node register.Archive
 }
 
 // OpenMirror reads a mirror's folder, apart from its data. Nothing happens until its tasks are run. Of the
@@ -53,7 +58,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	if err != nil {
 		return nil, err
 	}
-	m := &Mirror{cfg: cfg, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
+	m := &Mirror{cfg: cfg, archive: archive, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare,
@@ -93,23 +98,26 @@ func (m *Mirror) Self() (id wire.MachineID, admitted bool) {
 }
 
 // Store returns the store, or nil while it is closed. It may be closed at any moment.
-func (m *Mirror) Store() *store.Store { return m.serving.Load().store }
+func (m *Mirror) Store() *store.Store { return m.serving.Load().Store }
 
 // Answerer returns the one that serves the present store.
-func (m *Mirror) Answerer() *answer.Answerer { return m.serving.Load().answerer }
+func (m *Mirror) Answerer() *answer.Answerer { return m.serving.Load().Answerer }
 
 // Ready returns nil while the mirror knows that it holds every acknowledged write and, if the pledge names it, has a lease.
 func (m *Mirror) Ready() error {
 	s := m.serving.Load()
 	_, admitted := m.Self()
 	switch grant := s.inquirer.Grant(); {
+	case s.governed():
+		_, err := s.Register.Read(m.cfg.Clock())
+		return err
 	case grant.Outdated && !m.Follower.InStep():
 		return errors.New("the node's witnesses know of writes or a pledge that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
 	case !m.Follower.Current() && !grant.Checked:
 		return m.Follower.Problem()
 	case m.Chain() == nil:
 		return errors.New("this mirror could not store its node's roster, so it answers no search. Its log says why")
-	case admitted && m.replica.Load().Names(m.name) && !grant.Leased(m.cfg.Clock()):
+	case admitted && m.lineage.Load().Names(m.name) && !grant.Leased(m.cfg.Clock()):
 		return errors.New("too few of the node's witnesses answer this mirror, so it answers no search. Check the peer port both ways")
 	}
 	return nil
@@ -120,24 +128,34 @@ func (m *Mirror) inquire(s *serving) time.Duration {
 	if !admitted {
 		return Idle
 	}
-	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), m.Chain().Current().Version(), m.Follower.InStep())
+	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.lineage.Load(), m.Chain().Current().Version(), m.Follower.InStep())
 }
 
 // Run does one step of a task, and returns how long until its next step is due.
 func (m *Mirror) Run(task Task) time.Duration {
 	s := m.serving.Load()
 	if task != Answering {
-		s.answerer.Sweep(m.cfg.Clock().Mono)
+		s.Answerer.Sweep(m.cfg.Clock().Mono)
 	}
 	switch {
 	case task == Mirroring:
+		defer m.followRoster()
 		return m.Follower.Tick(m.cfg.Clock())
 	case task == Answering:
-		return m.upkeep.next("answering", s.answerer.Serve(), nil)
-	case task == Compacting && s.store != nil && m.Follower.Following():
-		return m.upkeep.compact(s.store)
-	case task == Witnessing && s.store != nil:
+		return m.upkeep.next("answering", s.Answerer.Serve(), nil)
+	case task == Compacting && s.Store != nil && (m.Follower.Following() || s.governed()):
+		return m.upkeep.compact(s.Store)
+	case task == Witnessing && s.Store != nil:
 		return m.inquire(s)
+	case s.Register == nil:
+	case task == Gossiping:
+		_, next := s.Publisher.Tick(m.cfg.Clock())
+		return next
+	case task == Summarising:
+		more, err := s.Publisher.Maintain(m.cfg.Clock())
+		return m.upkeep.next("summarising", more, err)
+	case task >= Talking && task <= Showing:
+		return s.runRegister(task)
 	}
 	return Idle
 }
@@ -146,10 +164,12 @@ func (m *Mirror) Run(task Task) time.Duration {
 func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) error {
 	switch s := m.serving.Load(); {
 	case kind == wire.Ask:
-		return s.answerer.Receive(m.cfg.Clock(), from, body)
-	case kind == wire.Witness && s.store != nil:
-		reached := s.store.Seq() // first, since the replica has the era of every write that the store shows
-		steps, err := s.inquirer.Receive(from.Machine, body, m.replica.Load(), reached)
+		return s.gate.Receive(m.cfg.Clock(), from, body)
+	case kind == wire.Register && s.Register != nil:
+		return s.receiveRegister(from, body, nil)
+	case kind == wire.Witness && s.Store != nil:
+		reached := s.Store.Seq() // first, since the replica has the era of every write that the store shows
+		steps, err := s.inquirer.Receive(from.Machine, body, m.lineage.Load(), reached)
 		if len(steps) > 0 {
 			_ = m.CatchUp(steps...) // a step that it cannot take is for its node to bring, or is sent again
 		}
@@ -163,6 +183,7 @@ func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) e
 func (m *Mirror) CatchUp(entries ...[]byte) error {
 	grew, err := m.Chain().Extend(entries...)
 	if grew {
+		m.cfg.Wake(Mirroring)
 		m.cfg.RosterChanged(m.Chain().Current())
 	}
 	return err
@@ -170,38 +191,55 @@ func (m *Mirror) CatchUp(entries ...[]byte) error {
 
 // holds reports whether the mirror may answer a request. Its planner has seen a pledge that names a mirror, which must be this one.
 func (m *Mirror) holds(s *serving, req *ask.Request) bool {
-	grant := s.inquirer.Grant()
-	if s.store == nil || req.Mirror != uint64(m.name) || req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) {
+	if s.Store == nil || req.Mirror != uint64(m.name) {
 		return false
 	}
-	if !m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed) {
+	if grant := s.inquirer.Grant(); s.governed() {
+		if !s.Register.Status().Leased(m.cfg.Clock()) {
+			return false
+		}
+	} else if req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) || !m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed) {
 		return false
 	}
-	reached, replica := s.store.Seq(), m.replica.Load()
 	for _, w := range req.After {
-		if !replica.Holds(w.Incarnation, w.Seq, reached) {
+		if !s.holdsEntry(w.Incarnation, w.Seq) && !m.holdsWrite(s, w.Incarnation, w.Seq) {
 			return false
 		}
 	}
 	return m.serving.Load() == s
 }
 
+// holdsWrite reports whether the store has a write that the node made outside a register.
+func (m *Mirror) holdsWrite(s *serving, era, seq uint64) bool {
+	reached := s.Store.Seq()
+	return m.lineage.Load().Holds(era, seq, reached)
+}
+
 // host is a Mirror as its Follower sees it.
 type host struct{ *Mirror }
 
 func (h host) Opened(opened *store.Store) {
-	cfg, s := &h.cfg, &serving{store: opened}
+	cfg, s := &h.cfg, &serving{replica: replica{cfg: h.cfg, archive: h.archive, Store: opened, catchUp: h.CatchUp}}
 	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, h.process, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
-	s.answerer = answer.New(answer.Config{
+	s.Answerer = answer.New(answer.Config{
 		Store: opened, Layers: noLayers{}, Net: cfg.Net, Clock: cfg.Clock, Lag: cfg.Lag,
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
 		Admission: admission.New(admission.Nobody, h.members),
 	})
-	if old := h.serving.Swap(s); old != nil {
-		old.answerer.Close()
+	s.gate = answer.NewGate(s.Answerer, s.pendingAtMirror, func() { cfg.Wake(Showing) })
+	old := h.serving.Load()
+	if old != nil && old.Register != nil {
+		old.Register.Close()
 	}
+	if err := h.pair(s); err != nil {
+		cfg.Failed(err)
+	}
+	if h.serving.Store(s); old != nil {
+		old.Answerer.Close()
+	}
+	h.instruct()
 	cfg.Wake(Witnessing)
 }
 
@@ -215,14 +253,14 @@ func (h host) members() int {
 func (h host) StateSaved() error {
 	replica, err := witness.ReadReplica(h.cfg.Data)
 	if err == nil {
-		h.replica.Store(replica)
+		h.lineage.Store(replica)
 		h.cfg.Wake(Witnessing)
 	}
 	return err
 }
 
 func (h host) Deleted(seq uint64, ids []string) time.Duration {
-	return h.serving.Load().answerer.Deleted(h.cfg.Clock(), seq, ids...)
+	return h.serving.Load().Answerer.Deleted(h.cfg.Clock(), seq, ids...)
 }
 
 func (h host) Roster() *roster.Roster {

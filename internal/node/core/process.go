@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
@@ -23,6 +24,7 @@ type Role interface {
 	// Run does one step of a task, and returns how long until its next step is due.
 	Run(Task) time.Duration
 	Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) error
+	NewWrite(ops []store.Op, lined time.Duration, wake func()) *Write
 	Ready() error
 	Close() error
 }
@@ -82,6 +84,7 @@ type Process struct {
 	restorer *restorer     // while Restoring
 	retryAt  time.Duration // while Stalled, or zero for never
 	role     io.Closer     // while Running
+	behind   bool          // the last role was closed to copy from the mirror
 }
 
 // NewProcess returns a Process whose first step is due.
@@ -137,7 +140,7 @@ func (p *Process) start() {
 		return
 	}
 	var err error
-	if p.restorer, err = newRestorer(&p.cfg); err != nil {
+	if p.restorer, err = newRestorer(&p.cfg, p.behind); err != nil {
 		p.enter(Exited, err)
 		return
 	}
@@ -193,5 +196,6 @@ func (p *Process) Close(cause error) {
 		return
 	}
 	p.cfg.Log.Warn(cause.Error())
+	p.behind = errors.Is(cause, mirror.ErrBehind)
 	p.enter(Starting, nil)
 }

@@ -15,7 +15,7 @@ type restorer struct {
 	leftBehind error // ends the process; see witness.Origin
 }
 
-func newRestorer(cfg *ProcessConfig) (*restorer, error) {
+func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 	acknowledged, err := witness.ReadAcknowledged(cfg.Home)
 	if err != nil {
 		return nil, err
@@ -31,7 +31,7 @@ func newRestorer(cfg *ProcessConfig) (*restorer, error) {
 	}
 	r := new(restorer)
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: cfg.Data, Acknowledged: lastWrite, Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
+		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
 		Witnessed: chain != nil && cfg.Pledge == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(cfg.Data),
 		Behind:    func(seq uint64) error { return witness.NoteBehind(cfg.Home, seq) },
 		Replacing: func() error {

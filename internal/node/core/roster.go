@@ -31,9 +31,9 @@ func (m *Member) restarts(old, next *roster.Roster) bool {
 	is, stays := next.ByID(m.Self.ID)
 	switch {
 	case !next.Keeps(old):
-		m.cfg.Restart(fmt.Sprintf("roster %d merges a fork, and gives members other IDs", next.Number))
+		m.cfg.Restart(fmt.Errorf("roster %d merges a fork, and gives members other IDs", next.Number))
 	case stays && is.Addr() != was.Addr() && !m.Witness.Claimed():
-		m.cfg.Restart(fmt.Sprintf("roster %d has moved this node to %s", next.Number, is.Addr()))
+		m.cfg.Restart(fmt.Errorf("roster %d has moved this node to %s", next.Number, is.Addr()))
 	default:
 		return false
 	}

@@ -23,8 +23,11 @@ const (
 	Summarising             // folding and rebuilding the manifest
 	Compacting              // flushes and merges; several may run at once
 	Mirroring               // shipping to the mirror, or on a mirror storing what was shipped
-	Answering               // the next ask; admission.Workers may run at once
-	Tasks                   // how many there are
+	Talking                 // the jobs of the archive's register, in the order of register.Job
+	Logging
+	Showing
+	Answering // the next ask; admission.Workers may run at once
+	Tasks     // how many there are
 )
 
 const (
@@ -52,6 +55,8 @@ func (m *Member) Run(task Task) time.Duration {
 		return m.upkeep.compact(m.Store)
 	case Mirroring:
 		return m.lead()
+	case Talking, Logging, Showing:
+		return m.runRegister(task)
 	default:
 		return m.upkeep.next("answering", m.Answerer.Serve(), nil)
 	}

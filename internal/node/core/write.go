@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/answer"
@@ -33,6 +34,9 @@ const (
 	AwaitingWitnesses
 	// AwaitingLeases lasts until it is known when any other process of the mirror, such as a copy of its folder, stops answering.
 	AwaitingLeases
+	// AwaitingRegister takes the place of all from Stored on, if the archive's machines are paired. Storing has then only proposed the
+	// entry. It lasts until that is shown.
+	AwaitingRegister
 	// Holding waits out those leases and, for a delete, the searches that hold its records on either machine. The outcome is final.
 	Holding
 	// Ended allows the reply.
@@ -44,7 +48,8 @@ func (s WriteState) Works() bool { return Admitting <= s && s <= Stored }
 
 // Write is one batch on its way to a reply. One goroutine at a time may use it.
 type Write struct {
-	member *Member
+	at     *replica
+	member *Member // nil at a second machine
 	state  WriteState
 	wake   func()
 	err    error
@@ -59,10 +64,11 @@ type Write struct {
 	queued bool
 
 	admitted
-	shipped   *mirror.Ticket  // nil unless the mirror has yet to reply
-	receipt   mirror.Receipt  // its last reply, with the longest Held
-	witnessed *witness.Ticket // nil unless writes are witnessed
-	quorum    bool            // a write quorum of witnesses have stored the write
+	shipped   *mirror.Ticket   // nil unless the mirror has yet to reply
+	receipt   mirror.Receipt   // its last reply, with the longest Held
+	witnessed *witness.Ticket  // nil unless writes are witnessed
+	proposed  *register.Ticket // nil outside a register
+	quorum    bool             // a write quorum of witnesses have stored the write
 	holds
 }
 
@@ -78,7 +84,13 @@ const opOverhead = 32
 // NewWrite returns a Write whose first step is due. Lined is how long the batch has stood in line behind others.
 // Wake says that a step is due early, and must not block.
 func (m *Member) NewWrite(ops []store.Op, lined time.Duration, wake func()) *Write {
-	w := &Write{member: m, state: Admitting, wake: wake, ops: ops, records: make([]*record.Record, 0, len(ops))}
+	w := m.newWrite(ops, lined, wake)
+	w.member = m
+	return w
+}
+
+func (r *replica) newWrite(ops []store.Op, lined time.Duration, wake func()) *Write {
+	w := &Write{at: r, state: Admitting, wake: wake, ops: ops, records: make([]*record.Record, 0, len(ops))}
 	for _, op := range ops {
 		if op.Kind == store.Delete {
 			w.deleted = append(w.deleted, op.ID)
@@ -108,7 +120,7 @@ func (w *Write) Step() (wait time.Duration) {
 	switch w.state {
 	case TurnedAway:
 		w.waited, w.state = w.now()-w.began, Admitting
-		w.member.turnedAway.remove(w)
+		w.at.turnedAway.remove(w)
 	case Admitting:
 		return w.admit()
 	case Storing:
@@ -121,6 +133,8 @@ func (w *Write) Step() (wait time.Duration) {
 		return w.awaitWitnesses()
 	case AwaitingLeases:
 		return w.awaitLeases()
+	case AwaitingRegister:
+		return w.awaitRegister()
 	case Holding:
 		return w.hold()
 	case Ended:
@@ -132,10 +146,13 @@ func (w *Write) Step() (wait time.Duration) {
 func (w *Write) Abandon() {
 	switch w.state {
 	case TurnedAway:
-		w.member.turnedAway.remove(w)
+		w.at.turnedAway.remove(w)
 		w.end(w.err)
 	case AwaitingMirror:
 		w.end(w.member.mirrorLate())
+	case AwaitingRegister:
+		w.proposed.Abandon()
+		w.end(witness.ErrUnwitnessed)
 	default:
 		if w.witnessed != nil {
 			w.witnessed.Abandon()
@@ -145,7 +162,10 @@ func (w *Write) Abandon() {
 }
 
 // end ends the write with no token.
-func (w *Write) end(err error) { w.state, w.err, w.token = Ended, err, planner.Token{} }
+func (w *Write) end(err error) {
+	w.stopWaiting()
+	w.state, w.err, w.token = Ended, err, planner.Token{}
+}
 
 // Ack is the outcome of a write that reached the store.
 type Ack struct {
@@ -172,7 +192,10 @@ func (a Ack) Hold() time.Duration {
 	return a.write.Step()
 }
 
+// Registered reports whether the write was last admitted to the archive's register.
+func (w *Write) Registered() bool { return w.registered }
+
 // Witnessed reports whether a write quorum of witnesses have stored the write.
 func (w *Write) Witnessed() bool { return w.quorum }
 
-func (w *Write) now() time.Duration { return w.member.cfg.Clock().Mono }
+func (w *Write) now() time.Duration { return w.at.cfg.Clock().Mono }

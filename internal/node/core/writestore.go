@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/datadir"
@@ -23,15 +24,24 @@ type admitted struct {
 	release  func() // ends the pledge's admission
 	widened  func() // tells the publisher that the store has the records, or never will
 	inFlight int64  // its part of Member.inFlight
+	counted  bool   // it is one of Member.writing
+	// registered says that it was admitted to the register, and has none of the others but changes.
+	registered bool
 }
 
 func (w *Write) admit() time.Duration {
 	m := w.member
-	w.changes = m.turnedAway.count()
+	w.changes = w.at.turnedAway.count()
+	if w.at.Register == nil {
+		return w.refuse(register.ErrRetired)
+	}
 	if len(w.records) > 0 {
-		if err := m.keepReserve(); err != nil {
+		if err := w.at.keepReserve(); err != nil {
 			return w.refuse(err)
 		}
+	}
+	if w.registered = m == nil || m.paired(); w.registered {
+		return w.admitToRegister()
 	}
 	var err error
 	if w.release, err = m.Witness.Admit(w.records); err != nil {
@@ -47,6 +57,8 @@ func (w *Write) admit() time.Duration {
 			return w.refuse(err)
 		}
 	}
+	m.writing.Add(1)
+	w.counted = true
 	w.token = planner.Token{Archive: m.Self.Archive, Incarnation: m.Witness.EraName()}
 	w.widened, w.state = m.Publisher.Widen(w.records), Storing
 	return 0
@@ -58,7 +70,18 @@ func (w *Write) leave() {
 	w.release()
 }
 
+// stopWaiting notes that the write needs no other machine any more.
+func (w *Write) stopWaiting() {
+	if w.counted {
+		w.counted = false
+		w.member.writing.Add(-1)
+	}
+}
+
 func (w *Write) store() time.Duration {
+	if w.registered {
+		return w.propose()
+	}
 	m := w.member
 	w.token.Seq, w.err = m.Store.Apply(w.ops)
 	w.widened()
@@ -76,14 +99,20 @@ func (w *Write) store() time.Duration {
 	return w.refuse(w.err)
 }
 
+// passing has the refusals that normally end in a moment.
+var passing = []error{
+	witness.ErrPending, witness.ErrCutOff, store.ErrNoHold, store.ErrWait,
+	register.ErrNotLeading, register.ErrFollowing, register.ErrUnpaired, register.ErrCutOff,
+}
+
 // refuse ends a write that has changed nothing or failed, unless it may be tried again.
 func (w *Write) refuse(err error) time.Duration {
-	passes := errors.Is(err, witness.ErrPending) || errors.Is(err, witness.ErrCutOff) || errors.Is(err, store.ErrNoHold)
+	passes := slices.ContainsFunc(passing, func(cause error) bool { return errors.Is(err, cause) })
 	if !passes || w.queued || !w.mayWait() {
 		w.end(err)
 		return 0
 	}
-	if w.state, w.err = TurnedAway, err; !w.member.turnedAway.add(w) {
+	if w.state, w.err = TurnedAway, err; !w.at.turnedAway.add(w) {
 		return 0
 	}
 	return linkPoll
@@ -108,11 +137,11 @@ func (w *Write) handOn() {
 	}
 }
 
-func (m *Member) keepReserve() error {
-	if m.cfg.Reserve == nil {
+func (r *replica) keepReserve() error {
+	if r.cfg.Reserve == nil {
 		return nil
 	}
-	return m.cfg.Reserve.Fill(datadir.ReserveSize(m.Store.SegmentBytes()))
+	return r.cfg.Reserve.Fill(datadir.ReserveSize(r.Store.SegmentBytes()))
 }
 
 // turnedAway is the writes that try again when the standing of the pledge or the mirror changes. It is safe for concurrent use.

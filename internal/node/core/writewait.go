@@ -48,7 +48,7 @@ func (w *Write) resumeWaiting() {
 
 // countsFrom returns now, unless another write has waited in vain since this one arrived. The time since was then such a wait too.
 func (w *Write) countsFrom() time.Duration {
-	if gaveUp := w.member.gaveUp.Load(); gaveUp != nil && w.arrived < *gaveUp {
+	if gaveUp := w.at.gaveUp.Load(); gaveUp != nil && w.arrived < *gaveUp {
 		return w.arrived
 	}
 	return w.now()
@@ -56,11 +56,11 @@ func (w *Write) countsFrom() time.Duration {
 
 // mayWait reports whether the write may go on waiting.
 func (w *Write) mayWait() bool {
-	now := w.member.cfg.Clock()
-	if waited := now.Mono - w.began; waited < WriteWait || w.long && waited < LongWriteWait && w.member.Witness.InTouch(now) {
+	now := w.at.cfg.Clock()
+	if waited := now.Mono - w.began; waited < WriteWait || w.long && waited < LongWriteWait && (w.member == nil || w.member.Witness.InTouch(now)) {
 		return true
 	}
-	w.member.gaveUp.Store(&now.Mono)
+	w.at.gaveUp.Store(&now.Mono)
 	return false
 }
 
@@ -78,7 +78,7 @@ func (w *Write) stay(wait time.Duration) time.Duration {
 
 // fail ends a wait that another machine has made vain.
 func (w *Write) fail(err error) time.Duration {
-	w.member.gaveUp.Store(new(w.now()))
+	w.at.gaveUp.Store(new(w.now()))
 	w.end(err)
 	return 0
 }
@@ -114,7 +114,7 @@ func (m *Member) mirrorLate() error {
 
 // commit tells the mark and the witnesses of the write. That follows the mirror, since a node that is restored from there must lack none that they know of.
 func (w *Write) commit() (err error) {
-	w.witnessed, err = w.member.Witness.Committed(w.member.cfg.Clock(), w.token.Seq)
+	w.witnessed, err = w.member.Witness.Committed(w.at.cfg.Clock(), w.token.Seq)
 	if w.state = AwaitingWitnesses; w.witnessed == nil {
 		w.state = AwaitingLeases
 	}
@@ -122,7 +122,7 @@ func (w *Write) commit() (err error) {
 }
 
 func (w *Write) awaitWitnesses() time.Duration {
-	now := w.member.cfg.Clock()
+	now := w.at.cfg.Clock()
 	switch wait, done, err := w.witnessed.Step(now, w.wake); {
 	case !done:
 		return w.stay(wait)

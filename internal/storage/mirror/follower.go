@@ -57,6 +57,7 @@ type Follower struct {
 	// current is set once the store holds every acknowledged write, inStep while
 	// the node of the present session says so, and following once it has been shipped to.
 	current, inStep, following atomic.Bool
+	wantsRefill                atomic.Bool
 	problem                    atomic.Pointer[error]
 	confirmed                  atomic.Uint64
 
@@ -67,7 +68,9 @@ type Follower struct {
 
 	conn    Conn
 	run     string
-	format  int // the node's
+	format  int  // the node's
+	pairs   bool // the node can keep a register
+	refill  bool // the next Welcome asks for its files
 	fetcher *fetcher
 	source  source
 	ships   []*ship // those that the next sync covers
@@ -113,6 +116,11 @@ func (f *Follower) Tick(now clock.Instant) time.Duration {
 		f.check(f.handle(now, e))
 	}
 	f.check(f.storeShips(now))
+	if f.wantsRefill.Swap(false) && f.Up() {
+		f.refill = true
+		hangUp(f.conn, errors.New("the mirror lacks writes that only a copy of the node's files can bring"))
+		f.end()
+	}
 	return idle
 }
 
@@ -138,6 +146,7 @@ func (f *Follower) check(err error) {
 }
 
 func (f *Follower) end() {
+	f.stopCarrying(f.conn)
 	f.fetcher.close()
 	f.source.close()
 	f.inStep.Store(false)
@@ -189,7 +198,7 @@ func (f *Follower) closeStore() error {
 func (f *Follower) handle(now clock.Instant, e event) error {
 	switch m := e.message; {
 	case m != nil && m.Hello != nil:
-		return f.greet(now, e.conn, m.Hello.Run, m.Format)
+		return f.greet(now, e.conn, m)
 	case f.conn == nil || e.conn != f.conn:
 	case e.err != nil:
 		f.cfg.Log.Info("the node has disconnected", "cause", e.err)
@@ -213,7 +222,8 @@ func (f *Follower) handle(now clock.Instant, e event) error {
 
 // greet begins a session, unless another process has one. No older process can then change anything more.
 // A session outlives its process only until the link notices, so a restart is not kept waiting for long.
-func (f *Follower) greet(now clock.Instant, conn Conn, run string, format int) error {
+func (f *Follower) greet(now clock.Instant, conn Conn, m *message) error {
+	run := m.Hello.Run
 	if f.found != nil {
 		if at := f.found.History.index(run); at >= 0 && at < len(f.found.History.Runs)-1 {
 			send(conn, message{Welcome: &welcome{Superseded: true}})
@@ -229,7 +239,7 @@ func (f *Follower) greet(now clock.Instant, conn Conn, run string, format int) e
 		f.conn.Close()
 		f.end()
 	}
-	f.conn, f.run, f.format = conn, run, format
+	f.conn, f.run, f.format, f.pairs = conn, run, m.Format, m.Pairs
 	return f.welcome(now)
 }
 
@@ -238,13 +248,14 @@ func (f *Follower) welcome(now clock.Instant) error {
 		return err
 	}
 	if f.store != nil {
-		f.found.Seq = f.store.Seq()
+		f.found.Seq, f.found.Log = f.store.Last(), surveyLog(f.store.Mark())
 		f.store.PeerReads(f.format)
 	}
 	f.found.Current = f.Current()
 	f.cfg.Log.Info("the node has connected", "write", f.found.Seq, "damage", f.found.Damage)
 	f.report(errors.New("waiting until the node knows its disk to be current, and has sent what this one lacks"))
-	w := &welcome{Survey: *f.found, Process: f.cfg.Process}
+	w := &welcome{Survey: *f.found, Process: f.cfg.Process, Refill: f.refill}
+	f.refill = false
 	if known := f.cfg.Host.Roster(); known != nil {
 		if w.Roster = known.Version(); f.run == "" {
 			w.RosterFile = known.File()
@@ -300,8 +311,10 @@ func (f *Follower) storeShips(now clock.Instant) error {
 		if s.State == nil && i+1 < len(ships) && ships[i+1].Runs == nil {
 			continue
 		}
-		if err := f.store.Follow(commits); err != nil {
-			return err
+		if len(commits) > 0 {
+			if err := f.store.Follow(commits); err != nil {
+				return err
+			}
 		}
 		if err := f.saveState(s.State); err != nil {
 			return err
@@ -363,7 +376,9 @@ func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 			*reply.Room = f.cfg.Data.Room()
 		}
 	}
-	send(f.conn, message{Stored: &reply})
+	if send(f.conn, message{Stored: &reply}); f.pairs {
+		f.carry(f.conn)
+	}
 	if !f.following.Swap(true) {
 		folder{f.cfg.Data}.dropStaged()
 		f.cfg.WakeStore()

@@ -25,6 +25,8 @@ type Standing struct {
 	Second bool
 	// Named says that the pledge names the mirror, or is about to.
 	Named bool
+	// Paired says that the register brings the mirror its entries. Checked then also says that the node leads.
+	Paired bool
 	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
 	WentBack bool
 	// Saves changes after each save of the witness file, before any write that rests on it.
@@ -41,6 +43,8 @@ type LeaderConfig struct {
 	Acknowledged uint64
 	Standing     func() Standing
 	Roster       func() *roster.Roster
+	// Mirrored returns the last entry of the register that is shown, and that the connected mirror has confirmed, or zero.
+	Mirrored func() uint64
 	// Met is told of the mirror's process before a session ships anything to it.
 	Met func(process uint64)
 	// Wake asks for a Tick, Changed says that Status has, and Stop asks for the node
@@ -58,6 +62,8 @@ type Status struct {
 	Level bool
 	// Saves is the Standing's, as of the last state that the mirror has stored.
 	Saves uint64
+	// Pairs says that the mirror can keep a register.
+	Pairs bool
 	// Problem says why the mirror is not storing writes as they come, or is nil.
 	Problem error
 }
@@ -79,6 +85,7 @@ type Leader struct {
 	// confirmed is the last batch that the mirror has said it stores, and named says that a Standing has been Named.
 	confirmed atomic.Uint64
 	named     atomic.Bool
+	paired    atomic.Bool // as the last Standing was
 
 	history History // as saved
 	state   *state  // the witness file as last read, or nil
@@ -94,7 +101,10 @@ func NewLeader(cfg LeaderConfig) (*Leader, error) {
 	l := &Leader{Port: Port{wake: cfg.Wake}, cfg: cfg, history: history}
 	l.status = Status{Awaited: history.Mirror != nil || cfg.Standing().Named, Problem: away(errConnecting)}
 	l.room.Store(math.MaxInt64)
-	cfg.Store.Shipped(0, l.status.Awaited)
+	l.followPairing()
+	if !l.paired.Load() {
+		cfg.Store.Shipped(0, l.status.Awaited)
+	}
 	cfg.Store.AskBeforeRecords(l.holdsRoom)
 	if err == nil {
 		err = l.recallMirror()
@@ -129,7 +139,7 @@ func (l *Leader) Status() Status {
 // Showable returns the last batch that a read at the node may show, so that no later read at the mirror lacks it. It rises only
 // in a Tick. While the mirror is away all may be shown, since the archive would otherwise be missing until that is back.
 func (l *Leader) Showable() uint64 {
-	if s := l.Status(); !s.Awaited || s.Problem != nil || !l.named.Load() && !l.cfg.Standing().Named {
+	if s := l.Status(); !s.Awaited || s.Problem != nil || l.paired.Load() || !l.named.Load() && !l.cfg.Standing().Named {
 		return math.MaxUint64
 	}
 	return l.confirmed.Load()
@@ -151,6 +161,7 @@ func (l *Leader) Tick(now clock.Instant) time.Duration {
 	if l.cfg.Standing().Named {
 		l.named.Store(true)
 	}
+	l.followPairing()
 	if err := l.recallMirror(); err != nil {
 		l.end(err)
 	}
@@ -192,6 +203,7 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 		return e.err
 	case m.Welcome != nil && !s.shipping:
 		l.cfg.Store.PeerReads(m.Format)
+		l.update(func(s *Status) { s.Pairs = m.Pairs })
 		return l.compare(m.Welcome)
 	case m.Stored != nil:
 		return l.confirm(now, m.Stored)
@@ -210,13 +222,24 @@ func (l *Leader) compare(w *welcome) error {
 	if w.Superseded {
 		return ErrSuperseded
 	}
-	ours, theirs := &survey{History: l.history, Seq: l.cfg.Store.Seq()}, &w.Survey
+	ours, theirs := &survey{History: l.history, Seq: l.cfg.Store.Last(), Log: surveyLog(l.cfg.Store.Mark())}, &w.Survey
 	behind, err := mirrorLeads(ours, theirs, l.cfg.Acknowledged)
+	after, _ := l.cfg.Store.Unshipped()
+	copies := theirs.Damage != "" || theirs.Seq < after || len(l.history.upTo(theirs.Seq)) == 0 || theirs.endsInRegister() && theirs.Seq != ours.Log.ClosedAt || theirs.Log.Open
+	if s.paired = l.paired.Load(); s.paired {
+		copies = theirs.Damage != "" || theirs.blank() || w.Refill
+	}
 	switch {
 	case err != nil:
 		return err
 	case theirs.Damage != "" && !l.cfg.Standing().Checked: // the damage may hide how much newer the mirror is
 		return fmt.Errorf("the mirror's data is damaged (%s), and is replaced only once this node's is known to be current", theirs.Damage)
+	case behind && (ours.Log.Open || theirs.endsInRegister()):
+		return ErrBehind
+	case copies && theirs.endsInRegister() && (!l.cfg.Standing().Checked || !ours.mayRefill(theirs)):
+		if copies = false; !s.paired {
+			return errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
+		}
 	case behind && ours.holds(theirs) && theirs.holds(ours):
 		l.history.Saves, l.state = theirs.History.Saves, nil // the witnesses have made up for an old state file
 	case behind && l.met:
@@ -224,13 +247,16 @@ func (l *Leader) compare(w *welcome) error {
 	case behind:
 		return ErrBehind
 	}
-	if after, _ := l.cfg.Store.Unshipped(); theirs.Damage != "" || theirs.Seq < after || len(l.history.upTo(theirs.Seq)) == 0 {
+	if copies {
 		l.cfg.Log.Info("copying files to the mirror", "write", ours.Seq, "mirror_write", theirs.Seq, "damage", theirs.Damage)
 		l.update(func(s *Status) { s.Problem = away(errors.New("copying to the mirror")) })
 		send(s.conn, message{Fetch: true})
 		return nil
 	}
 	s.shipping, s.sent, s.roster, s.process = true, theirs.Seq, w.Roster, w.Process
+	if s.paired && theirs.Log.Open {
+		s.sent = theirs.Log.Shown
+	}
 	l.cfg.Met(w.Process)
 	return nil
 }
@@ -250,6 +276,7 @@ func (l *Leader) drop(cause error) {
 	l.update(func(s *Status) { s.Level, s.Problem = false, away(cause) })
 	failed := l.takeWaiting()
 	if s := l.session; s != nil {
+		l.stopCarrying(s.conn)
 		hangUp(s.conn, cause)
 		s.source.abandon(l.cfg.Data, cause)
 		failed, l.session = append(failed, s.tickets()...), nil

@@ -27,6 +27,9 @@ type message struct {
 	Corrupt bool     `cbor:"11,keyasint,omitempty"` // beside a Problem that is damage
 	// Format, beside a Hello or a Welcome, is the latest store.Format that the sender reads. Release 0.3.0 sends none.
 	Format int `cbor:"20,keyasint,omitempty"`
+	// Pairs, beside a Hello or a Welcome, says that the sender can keep a register. Register is a message of that.
+	Pairs    bool   `cbor:"21,keyasint,omitempty"`
+	Register []byte `cbor:"22,keyasint,omitempty"`
 }
 
 type hello struct {
@@ -40,6 +43,8 @@ type welcome struct {
 	// RosterFile is that roster, for a Restorer. A mirror of an earlier release sends none.
 	RosterFile []byte `cbor:",omitempty"`
 	Process    uint64 // names the mirror's process
+	// Refill says that the register has found the mirror to be Behind.
+	Refill bool `cbor:",omitempty"`
 }
 
 // ship is a part of what the mirror lacks. It stores the parts in the order of the fields.

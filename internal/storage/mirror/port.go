@@ -22,6 +22,7 @@ type Conn interface {
 // Port is where a core learns of its connections. What it is told waits for the next Tick. It is safe for concurrent use.
 type Port struct {
 	wake func()
+	carrier
 
 	mu     sync.Mutex
 	events []event
@@ -50,13 +51,18 @@ func (p *Port) Received(conn Conn, body []byte) {
 		p.Closed(conn, damageRefusal{refusal(m.Problem)})
 	case m.Problem != "":
 		p.Closed(conn, refusal(m.Problem))
+	case m.Register != nil:
+		p.deliver(conn, m.Register)
 	default:
 		p.post(event{conn: conn, message: m})
 	}
 }
 
 // Closed says that a connection has ended or, if conn is nil, could not be made.
-func (p *Port) Closed(conn Conn, cause error) { p.post(event{conn: conn, err: cause}) }
+func (p *Port) Closed(conn Conn, cause error) {
+	p.stopCarrying(conn)
+	p.post(event{conn: conn, err: cause})
+}
 
 func (p *Port) post(e event) {
 	p.mu.Lock()
@@ -90,7 +96,7 @@ var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UT
 
 func send(conn Conn, m message) {
 	if m.Hello != nil || m.Welcome != nil {
-		m.Format = store.Format
+		m.Format, m.Pairs = store.Format, true
 	}
 	body, _ := cbor.Marshal(m) // fails only for a type that it cannot encode
 	conn.Send(body)

@@ -25,6 +25,8 @@ type RestorerConfig struct {
 	// Witnessed says that the node's witnesses know of every acknowledged write. A disk that
 	// looks sound may then be opened while the mirror is away, since they would find it out.
 	Witnessed bool
+	// Refill says that the register has found the node to be Behind.
+	Refill bool
 	// Chain holds the node's rosters, or is nil if they cannot be read, which then keeps the node from opening.
 	Chain *roster.Chain
 	// Overtaken, if set, is called when the mirror has met a later process of the node. An error keeps the folder as it is.
@@ -87,7 +89,8 @@ func (r *Restorer) Tick(now clock.Instant) time.Duration {
 			r.end(err)
 		}
 	}
-	if r.Problem() == nil || r.answered || !r.cfg.Witnessed || r.check() != nil || r.found.Damage != "" || r.found.blank() || r.found.Seq < r.cfg.Acknowledged {
+	if r.Problem() == nil || r.answered || r.check() != nil || r.found.Damage != "" || r.found.blank() ||
+		!r.found.Log.Open && (!r.cfg.Witnessed || r.found.Seq < r.cfg.Acknowledged) {
 		return idle
 	}
 	if r.goOnAt == 0 {
@@ -220,6 +223,7 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool
 	if err != nil {
 		return err
 	}
+	behind = behind || r.cfg.Refill && theirs.mayRefill(ours)
 	if otherAlliance && (behind || overtaken) {
 		return errOtherAlliance
 	}
@@ -233,7 +237,7 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool
 			return err
 		}
 	}
-	stateOnly := ours.Damage == "" && ours.holds(theirs) && theirs.holds(ours)
+	stateOnly := ours.Damage == "" && !theirs.Log.Open && ours.holds(theirs) && theirs.holds(ours)
 	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && !stateOnly && !knownEmpty {
 		if err := r.cfg.Replacing(); err != nil {
 			return err

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type session struct {
 	source   source
 	greeted  bool
 	shipping bool
+	paired   bool   // no more commits are shipped
+	begun    bool   // a round has been sent
 	process  uint64 // the mirror's
 
 	// What the mirror has been sent.
@@ -39,6 +42,7 @@ type session struct {
 // round brings the mirror level with the node as it was at one moment. All the writes that waited by then share it.
 type round struct {
 	seq     uint64
+	bare    bool   // it has no commits, since the machines are paired
 	saves   uint64 // the Standing's
 	last    ship   // what goes with its last commits
 	tickets []*Ticket
@@ -72,6 +76,10 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 		}
 		// A Ship holds the batches of one run, so the mirror's history is true wherever it stops.
 		runs, until := l.history.upTo(s.sent), s.round.seq
+		if s.round.bare {
+			l.shipBare(now)
+			continue
+		}
 		if len(runs) < len(l.history.Runs) {
 			until = min(until, l.history.Runs[len(runs)].Start)
 		}
@@ -97,12 +105,15 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 	s, r := l.session, &round{tickets: l.takeWaiting()}
 	standing, awaited := l.cfg.Standing(), l.Status().Awaited
+	if s.paired && !standing.Paired {
+		return r, errConnecting // to find out what the mirror has
+	}
 	if err := l.note(standing, awaited, len(r.tickets) > 0); err != nil {
 		return r, err // its writes are told when the session ends
 	}
 	r.saves = standing.Saves
 	r.last = ship{Current: standing.Checked && awaited, Unasked: standing.Checked && !standing.Named}
-	if l.state != s.state {
+	if l.state != s.state && (!standing.Paired || standing.Checked) {
 		r.last.State = l.state
 	}
 	if known := l.cfg.Roster(); known.Version() != s.roster {
@@ -114,14 +125,24 @@ func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 		}
 	}
 	r.seq = l.cfg.Store.Seq()
+	runs := l.history.Runs
+	if s.paired = s.paired || l.cfg.Standing().Paired; s.paired {
+		if r.seq, r.bare, runs = s.sent, true, s.runs; standing.Checked {
+			runs = l.history.upTo(max(s.sent, l.cfg.Mirrored()))
+			r.last.Runs = runs
+		}
+	}
 	same := r.last.State == nil && r.last.Roster == nil && r.last.Current == s.current && r.last.Unasked == s.unasked && r.saves == s.saves
-	hold := l.hold.wanted(now.Mono, l.cfg.Store.UnshippedOnDisk())
+	hold := s.hold
+	if !s.paired {
+		hold = l.hold.wanted(now.Mono, l.cfg.Store.UnshippedOnDisk())
+	}
 	same, s.hold = same && hold == s.hold, hold
 	polling := s.pollAt != 0 && now.Mono >= s.pollAt
-	if same && !polling && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, l.history.Runs) {
+	if s.begun && same && !polling && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, runs) {
 		return nil, nil
 	}
-	s.state, s.saves, s.current, s.unasked, s.pollAt = l.state, r.saves, r.last.Current, r.last.Unasked, 0
+	s.state, s.saves, s.current, s.unasked, s.pollAt, s.begun = cmp.Or(r.last.State, s.state), r.saves, r.last.Current, r.last.Unasked, 0, true
 	return r, nil
 }
 
@@ -158,7 +179,7 @@ func (l *Leader) note(standing Standing, awaited, writing bool) error {
 // confirm ends the rounds that the mirror has stored.
 func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 	s, waits := l.session, reply.Waits
-	if reply.Ships < 1 || reply.Ships > len(s.flights) || reply.Seq > s.sent {
+	if reply.Ships < 1 || reply.Ships > len(s.flights) || reply.Seq > s.sent && !s.paired {
 		return errOutOfTurn
 	}
 	l.noteRoom(now, reply)
@@ -185,7 +206,12 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 		s.flights[0] = flight{}
 		s.flights, s.inFlight = s.flights[1:], s.inFlight-f.bytes
 	}
-	l.cfg.Store.Shipped(reply.Seq, l.Status().Awaited)
+	if !l.paired.Load() {
+		l.cfg.Store.Shipped(reply.Seq, l.Status().Awaited)
+	}
+	if l.Status().Pairs {
+		l.carry(s.conn)
+	}
 	if last != nil {
 		l.advance(last)
 	}
@@ -217,7 +243,7 @@ func (l *Leader) advance(r *round) {
 		l.cfg.Log.Info("the mirror is in step", "write", r.seq)
 	}
 	l.update(func(s *Status) {
-		s.Awaited, s.Level, s.Problem = s.Awaited || backlog <= shipSize, s.Level || r.last.Current, nil
+		s.Awaited, s.Level, s.Problem = s.Awaited || backlog <= shipSize || r.bare, s.Level || r.last.Current, nil
 		s.Saves = r.saves
 	})
 }

@@ -23,6 +23,7 @@ type survey struct {
 	Reach  store.Reach // only if there is damage
 	// Current is set by a mirror that has held every acknowledged write since some moment of its present process.
 	Current bool
+	Log     logSurvey
 }
 
 // surveyMending has mend, unless it is nil, try any damage first. That spares a copy of every file. It returns no survey with an error.
@@ -63,6 +64,11 @@ func (f folder) verify(s *survey) (err error) {
 	if s.Seq, err = datadir.Check(f.fs, checkLimit); err != nil {
 		return err
 	}
+	mark, err := store.LastMark(vfs.Sub(f.fs, datadir.StoreDir))
+	if err != nil {
+		return err
+	}
+	s.Log = surveyLog(mark)
 	if start := s.History.last().Start; s.Seq < start {
 		return fmt.Errorf("the store ends at write %d of at least %d: %w", s.Seq, start, vfs.ErrCorrupt)
 	}
@@ -130,15 +136,24 @@ func (s *survey) canRepair(damaged survey, acknowledged uint64) bool {
 
 // mirrorLeads reports whether the node must copy from the mirror, and not the reverse.
 func mirrorLeads(node, mirror *survey, acknowledged uint64) (bool, error) {
+	registered := node.Log.Open || mirror.endsInRegister()
+	repairs := func(sound, damaged *survey) bool {
+		if registered {
+			return sound.Damage == "" && !sound.blank() && sound.Seq >= damaged.Seq && sound.related(damaged)
+		}
+		return sound.canRepair(*damaged, acknowledged)
+	}
 	switch {
-	case node.Damage != "" && !mirror.canRepair(*node, acknowledged):
+	case node.Damage != "" && !repairs(mirror, node):
 		return false, fmt.Errorf("the node's data is damaged (%s), and its mirror has no sound copy as new, so neither was changed. "+
 			"Restore a backup, or run `tidewater accept-loss`", node.Damage)
-	case mirror.Damage != "" && !node.canRepair(*mirror, acknowledged):
+	case mirror.Damage != "" && !repairs(node, mirror):
 		return false, fmt.Errorf("the mirror's data is damaged (%s), and the node has no copy as new, so neither was changed. "+
 			"Restore a backup, or move the mirror's data folder away", mirror.Damage)
 	case node.Damage != "" || mirror.Damage != "":
 		return node.Damage != "", nil
+	case registered && node.related(mirror):
+		return node.needsFilesOf(mirror), nil
 	}
 	switch nodeHolds, mirrorHolds := node.holds(mirror), mirror.holds(node); {
 	case nodeHolds && mirrorHolds:

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
 )
@@ -53,6 +54,13 @@ func LastWrite(dir vfs.FS) (seq uint64, err error) {
 	return p.seq, err
 }
 
+// LastMark is LastWrite for the store's mark.
+func LastMark(dir vfs.FS) (entry.Mark, error) {
+	p, err := pinLive(dir)
+	defer p.release()
+	return p.mark, err
+}
+
 // pinLive is pin for a store that is being written. A writer may remove a file before it is
 // opened, which looks like damage. But it never brings one back, so only real damage repeats.
 func pinLive(dir vfs.FS) (*pinned, error) {
@@ -74,6 +82,7 @@ func pinLive(dir vfs.FS) (*pinned, error) {
 // pinned is one consistent state of a store's files, which outlives their removal.
 type pinned struct {
 	seq      uint64
+	mark     entry.Mark
 	c        *catalogue // nil for an empty directory
 	logs     [][]byte
 	spilled  map[uint64]index.Bitmap
@@ -123,7 +132,7 @@ func pin(dir vfs.FS) (p *pinned, err error) {
 		}
 		return err
 	})
-	p.seq = max(r.last(), p.c.flushed)
+	p.seq, p.mark = max(r.last(), p.c.flushed), r.mark
 	return p, err
 }
 

@@ -92,6 +92,7 @@ func (f *follower) followLocked(entries ...*decoded) error {
 		f.beginRunLocked(entries[0])
 	}
 	f.noteForeignLocked(entries)
+	f.coverLocked(entries)
 	f.replaceLocked(entries[0].Seq, entries...)
 	last := entries[len(entries)-1]
 	if last.Epoch != 0 { // of a register that has since been closed

@@ -172,7 +172,7 @@ func (s *Store) replaceLocked(from uint64, entries ...*decoded) {
 // entryOverhead is about the most that a frame has for an entry beside its body.
 const entryOverhead = 80
 
-// Sync makes durable, as one frame, all that was proposed or added before the call. It may draw on the disk's reserve, since
+// Sync makes durable, as one frame, all that was proposed, added or shown before the call. It may draw on the disk's reserve, since
 // others may have those entries already. After an error they are still pending, and it may be called again.
 func (s *Store) Sync() error {
 	if err := s.enter(); err != nil {
@@ -182,7 +182,7 @@ func (s *Store) Sync() error {
 	if err := s.migrate(); err != nil {
 		return err
 	}
-	return s.sync(false)
+	return s.sync(true)
 }
 
 // sync writes a frame for nothing but the floor and what is shown only if forShown is set.

@@ -39,6 +39,13 @@ func (n *Node) auditSaved() {
 			allowed[v.id] = append(allowed[v.id], v.record)
 		}
 	}
+	for _, write := range n.writes {
+		for _, v := range write.values {
+			if write.registered {
+				allowed[v.id] = append(allowed[v.id], v.record)
+			}
+		}
+	}
 	for _, id := range n.ids {
 		if body := n.stored(id); !slices.ContainsFunc(allowed[id], sameRecord(body)) {
 			n.world.violate("%s did not save %s: it holds %q", n.Archive, id, body)
@@ -48,7 +55,7 @@ func (n *Node) auditSaved() {
 
 // lacks reports whether a write was acknowledged, is not on the node's disk, and has not been given up.
 func (n *Node) lacks(write *Write) bool {
-	return write.acked != never && !write.forgiven && !slices.Contains(n.disk.writes, write)
+	return write.acked != never && !write.forgiven && !n.has(write)
 }
 
 // auditCurrent checks a node that has just begun to answer. If it lacks acknowledged
@@ -62,7 +69,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 		if !n.disk.accepting && (write.marked || !write.traces.hidden(p)) {
 			w.violate("%s answers from a disk that lacks write %v", n.Archive, write.Token)
 		}
-		write.forgiven, write.forgivenAt = true, w.now
+		write.forgiven, write.forgivenAt, n.forgaveAt = true, w.now, w.now
 	}
 	// Three things show an earlier incarnation: the mark, the witnesses, and a clock that has reached it.
 	if incarnation <= n.incarnation {
@@ -83,7 +90,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	}
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
-		if write.acked != never && held != slices.Contains(n.disk.writes, write) {
+		if write.acked != never && !write.registered && held != slices.Contains(n.disk.writes, write) {
 			w.violate("%s says %v of holding write %v", n.Archive, held, write.Token)
 		}
 	}

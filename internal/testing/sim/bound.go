@@ -45,7 +45,7 @@ func (w *World) mendOld() {
 				if _, holds := t.holders[witness]; holds || witness == n || witness.process == nil || !slices.Contains(t.witnesses, witness) {
 					continue
 				}
-				if write.heardBy(witness.process) || slices.Contains(n.disk.writes, write) && w.spared(n, witness) || write.merged(witness) {
+				if write.heardBy(witness.process) || n.has(write) && w.spared(n, witness) || write.merged(witness) {
 					t.holders[witness] = w.now
 				}
 			}

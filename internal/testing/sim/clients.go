@@ -13,6 +13,7 @@ import (
 // clients write, delete and search at random. Most searches aim at a record that
 // was written lately, as that is where a wrong elimination would show.
 type clients struct {
+	eitherMachine bool // they write to mirrors too
 	*World
 	serial int
 	// recent holds the last few writes of each node, and places where each works.
@@ -105,7 +106,7 @@ func (c *clients) leap(n *Node) *Write {
 }
 
 func (c *clients) send(n *Node, ops ...store.Op) *Write {
-	write := n.Write(ops...)
+	write := c.machineOf(n).Write(ops...)
 	if write.began > 0 || !write.Done {
 		c.recent[n] = append(c.recent[n][max(len(c.recent[n])-3, 0):], write)
 	}

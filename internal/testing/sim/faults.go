@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 )
 
 // faults strikes at random. Each fault undoes itself after a while, unless calm comes first.
@@ -220,6 +221,8 @@ func (f *faults) attend(n *Node) {
 	problem := n.process.Witness.Status().Problem
 	taken, ok := f.current[n]
 	switch lost := strings.Contains(problem, "accept-loss"); {
+	case lost && n.process.Register.Status().State == register.Behind && n.Mirror != nil && !n.lostBoth: // it must refill by itself
+		return
 	case lost && !n.behind() && !n.lacksNote():
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):

@@ -7,7 +7,7 @@ import (
 )
 
 // Once a search has shown a write, no later one that its archive answers may lack it, even before the acknowledgement.
-// That is promised only while the archive's machines are undisturbed.
+// Outside a register, that is promised only while the archive's machines are undisturbed.
 
 // pairing is the processes that served an archive when a write began.
 type pairing struct{ node, mirror *process }
@@ -22,6 +22,9 @@ func (n *Node) pairing() pairing {
 // undisturbed reports whether the write has not failed, the same processes alone still serve its archive, and their link has not broken.
 func (write *Write) undisturbed() bool {
 	n := write.Node
+	if write.registered {
+		return n.acceptedAt < write.began && n.forgaveAt < write.began
+	}
 	return write.durable && write.Err == nil && n.process != nil && write.pairing == n.pairing() && n.process.mirrorAwayAt < write.began &&
 		!n.doubled && (n.Mirror == nil || n.Mirror.twin == nil)
 }

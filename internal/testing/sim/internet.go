@@ -115,7 +115,7 @@ func (p *process) followRoster() {
 	if _, admitted := n.machineIn(p.chain.Current()); !admitted {
 		return
 	}
-	node := link.Node{Key: n.key, Chain: p.chain, Log: noLog, Handle: p.handle, LinkDown: func(wire.MachineID) {}, CatchUp: func(entry []byte) error {
+	node := link.Node{Key: n.key, Chain: p.chain, Log: p.node.logger(), Handle: p.handle, LinkDown: func(wire.MachineID) {}, CatchUp: func(entry []byte) error {
 		p.reached = true
 		return p.catchUp(entry)
 	}}

@@ -101,7 +101,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	if !s.request.Archives.Has(n.Archive) {
 		return
 	}
-	if s.after != nil && s.after.Node == n && s.after.forgiven && s.after.forgivenAt < s.began && answered && !slices.Contains(n.disk.writes, s.after) {
+	if s.after != nil && s.after.Node == n && s.after.forgiven && s.after.forgivenAt < s.began && answered && !n.has(s.after) {
 		fail("%s answered although it has lost write %v", n.Archive, s.after.Token)
 	}
 	// A node that answered shows all that it had when the search began, and one that was ruled out or outranked all before as_of.

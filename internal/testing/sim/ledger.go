@@ -25,6 +25,7 @@ type ledger struct {
 	roamed     bool          // it has run with the setting anything
 	orphaned   bool          // see process.orphans
 	acceptedAt time.Duration // when its operator last accepted a loss
+	forgaveAt  time.Duration // when it last answered without an entry that it may have shown, and broke no promise
 	// notedAt is when its data last had to take something that changes no record: such a loss, or the empty
 	// batch by which a refused delete outnumbers a write that may have failed.
 	notedAt time.Duration
@@ -54,6 +55,7 @@ type Write struct {
 	began, acked time.Duration
 	shownAt      time.Duration // when the first search that showed it ended
 	pairing      pairing
+	registered   bool // it is an entry of a register, which either machine may take from the other or drop
 	durable      bool // the store has said so
 	marked       bool // the mark surely holds it, or shows that it is a copy
 	synced       bool // so it does after a loss of power, since no witness had to store the write

@@ -84,7 +84,18 @@ func (n *Node) mirrorIn(r *roster.Roster) *Node {
 	return &Node{ID: n.ID, world: n.world, of: n, key: n.world.alliance.Steward, stoppedAt: -time.Hour}
 }
 
-var noLog = slog.New(slog.DiscardHandler)
+// logger returns one that writes to the world's log.
+func (n *Node) logger() *slog.Logger {
+	if n.world.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(n.world.Log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Duration(n.Archive, n.world.now)
+		}
+		return a
+	}}))
+}
 
 // startMirror is Start for a mirror.
 func (n *Node) startMirror() {
@@ -108,7 +119,7 @@ func (n *Node) startMirror() {
 
 // level reports whether the node is running, and its mirror holds every write.
 func (n *Node) level() bool {
-	return n.Running() && n.process.Leader != nil && n.process.Leader.Status().Level
+	return n.Running() && n.process.Leader != nil && n.process.Leader.Status().Level && n.process.pairLevel()
 }
 
 // identity returns the public key of a node or a mirror.

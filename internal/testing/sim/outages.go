@@ -41,7 +41,7 @@ func (n *Node) single(since time.Duration) bool {
 // behind reports whether the node's disk lacks a write, even a refused one, that its operator has not given up.
 func (n *Node) behind() bool {
 	return (n.restored || n.doubled) && slices.ContainsFunc(n.writes, func(write *Write) bool {
-		return write.began >= n.acceptedAt && !slices.Contains(n.disk.writes, write)
+		return write.began >= n.acceptedAt && !n.has(write)
 	})
 }
 

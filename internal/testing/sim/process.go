@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
@@ -49,6 +50,7 @@ type Node struct {
 	names     int // counts its changes of host name
 	boots     int // counts its losses of power
 	removed   bool
+	pledged   []*Node // its witnesses, when it last answered
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
 	loyal                    []*Node // the members that reach this twin in place of the original
@@ -90,6 +92,7 @@ type process struct {
 	mirrorAwayAt time.Duration      // when its link to the mirror was last broken, or never while it is
 	alone        bool               // it was the only member then, and no other has changed its status or its pledge since
 	reached      bool               // a member that its roster lacks has got through to it
+	stance       register.Stance    // as last logged
 	tick         uint64             // the incarnation that the clock gave at its start
 	foundPledges [2]*pledge.Pledge  // the committed and the pending one on its disk then
 	versions     []manifest.Version // the highest that its view has shown, by ID
@@ -127,7 +130,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: lag, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
-		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,
+		Restart:  p.restart, Mirror: n.Mirror.public(), FailOver: n.world.FailOver, Log: n.logger(),
 		Stop: p.stop,
 	}
 }
@@ -156,7 +159,7 @@ func (n *Node) open(g *program) (_ io.Closer, err error) {
 	p.listen()
 	n.auditSaved()
 	for task := range core.Tasks {
-		if task != core.Mirroring { // its first connection wakes that
+		if task < core.Mirroring || task > core.Showing { // the first connection wakes the one, and the register its own
 			p.wake(task)
 		}
 	}
@@ -257,13 +260,15 @@ func (p *process) schedule(task core.Task, d time.Duration) {
 }
 
 func (p *process) changed() {
-	if p.dead || p.Member == nil {
+	if p.logRegister(); p.dead || p.Member == nil {
 		return
 	}
 	p.mirrorChanged()
 	w, status := p.node.world, p.Witness.Status()
-	w.logf("%s: %+v", p.node.Archive, status)
-	if status.Answers && !p.answered {
+	if w.logf("%s: %+v", p.node.Archive, status); status.Answers && p.node.original == nil {
+		p.node.pledged = p.witnesses()
+	}
+	if status.Answers && !p.answered && (!status.Paired || p.Register.Status().Answers) {
 		p.answered, p.answeredAt = true, w.now
 		p.node.auditCurrent(status.Incarnation)
 	}

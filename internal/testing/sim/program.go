@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ func (n *Node) newProgram() *program {
 	g := &program{node: n}
 	g.Process = core.NewProcess(core.ProcessConfig{
 		Key: n.world.alliance.Keys[n.ID], Roster: n.seed, Home: n.disk.home, Data: n.disk.data, Pledge: n.Setting, Mirrored: n.Mirror != nil,
-		Clock: n.newProcess().clock, Log: noLog, Wake: func() { g.stepAfter(n.world.upTo(taskDelay)) },
+		Clock: n.newProcess().clock, Log: n.logger(), Wake: func() { g.stepAfter(n.world.upTo(taskDelay)) },
 		Open: func() (io.Closer, error) { return g.node.open(g) },
 	})
 	return g
@@ -97,11 +98,11 @@ func (p *process) close(cause error) error {
 }
 
 // restart closes the member when it asks for that. The same program opens it again, or else its supervisor starts another.
-func (p *process) restart(why string) {
+func (p *process) restart(why error) {
 	w := p.node.world
 	w.logf("%s restarts: %s", p.node.Archive, why)
 	w.after(taskDelay, p, func() {
-		n, err := p.node, p.close(core.ErrRestart)
+		n, err := p.node, p.close(fmt.Errorf("%w: %w", core.ErrRestart, why))
 		if p.dead { // it lost power meanwhile
 			return
 		}

@@ -51,6 +51,9 @@ func RunOverPackets(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, packets)
 }
 
+// failOver lets the nodes of every run pair with their mirrors.
+var failOver bool
+
 type variant int
 
 const (
@@ -72,6 +75,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || kind == copying && i%2 == 0
 	})
+	w.FailOver = failOver
 	if w.Log, w.maxEvents = log, maxEvents; kind == packets {
 		w.connect(seed)
 	}
@@ -118,6 +122,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w.Advance(syncedWithin)
 	w.settleTraces()
 
+	c.eitherMachine = true
 	// Faults and clients dwell on a few nodes, so that they meet.
 	focus := []*Node{f.victim, pick(w, w.Nodes)}
 	node := func() *Node { return pick(w, pick(w, [][]*Node{focus, w.Nodes})) }
@@ -145,7 +150,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		}
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}
-	w.onWitness = nil
+	w.onWitness, c.eitherMachine = nil, false
 	withMirrors := kind == mirrored || kind == copying || kind == mixed
 	if f.end(); withMirrors || kind == packets {
 		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then

@@ -72,3 +72,5 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+func init() { flag.BoolVar(&failOver, "fail-over", false, "let nodes pair with their mirrors") }

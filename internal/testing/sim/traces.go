@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,13 +40,16 @@ type traces struct {
 }
 
 func (n *Node) resetIn(r *roster.Roster) uint64 {
-	if m, ok := r.ByKey(n.identity()); ok {
+	if m, ok := r.ByKey(cmp.Or(n.of, n).identity()); ok {
 		return m.WitnessReset
 	}
 	return 0
 }
 
 func (p *process) witnesses() (nodes []*Node) {
+	if p.Member == nil {
+		return p.node.of.pledged
+	}
 	own, _ := p.Witness.Pledges()
 	for _, id := range own.Witnesses {
 		if int(id) < len(p.node.world.Nodes) {

@@ -28,7 +28,8 @@ type World struct {
 	// Sites, if set, has the round trips between sites, beyond the weather's. Nodes are dealt to the sites in turn.
 	Sites [][]time.Duration
 	// Dawdle, if set, is the longest that a write's goroutine stands still between two steps, while the node's tasks run on.
-	Dawdle time.Duration
+	FailOver bool // lets nodes pair with their mirrors
+	Dawdle   time.Duration
 	// Log, if set, is told of faults, writes and searches.
 	Log io.Writer
 	// Unjudged turns off the judging of searches, for stores that were filled behind the model's back.

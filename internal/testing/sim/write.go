@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/core"
@@ -43,7 +45,7 @@ func putDated(id, text string, at *[2]float64, times string) store.Op {
 // Write sends the node a batch. The result is filled in as the world advances,
 // and is never Done if the node dies first.
 func (n *Node) Write(ops ...store.Op) *Write {
-	write := &Write{Node: n, acked: never, shownAt: never}
+	write := &Write{Node: cmp.Or(n.of, n), acked: never, shownAt: never}
 	if !n.Running() {
 		write.Err, write.Done = ErrNoReply, true
 		return write
@@ -52,7 +54,7 @@ func (n *Node) Write(ops ...store.Op) *Write {
 		write.values = append(write.values, idValue{op.ID, op.Record})
 	}
 	r := &request{process: n.process, write: write}
-	r.Write = n.process.NewWrite(ops, 0, func() { r.stepAfter(n.world.upTo(taskDelay)) })
+	r.Write = n.process.role.NewWrite(ops, 0, func() { r.stepAfter(n.world.upTo(taskDelay)) })
 	r.step()
 	return write
 }
@@ -70,7 +72,10 @@ func (r *request) stepAfter(wait time.Duration) { r.process.stepAfter(&r.due, wa
 func (r *request) step() {
 	p, w := r.process, r.process.node.world
 	for !p.dead && !r.write.Done {
-		state, seq := r.State(), p.Store.Seq()
+		state, seq := r.State(), uint64(0)
+		if p.Member != nil {
+			seq = p.Store.Seq()
+		}
 		if state == core.Ended {
 			r.reply()
 			return
@@ -103,6 +108,10 @@ func (r *request) noteStoring(before uint64) {
 	}
 	ack, err := r.Outcome()
 	w.logf("%s writes %v: %v, error %v", n.Archive, write.values, ack.Token, err)
+	if r.Registered() {
+		r.noteEntry(cmp.Or(n.of, archive), ack.Token)
+		return
+	}
 	if err != nil && p.Store.Seq() > before {
 		if n.disk.notedAt == archive.notedAt { // a new note does not bring back one that the data lacks
 			n.disk.notedAt = w.now
@@ -126,6 +135,7 @@ func (r *request) noteStoring(before uint64) {
 func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
 		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway,
+		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -146,7 +156,7 @@ func (r *request) reply() {
 	if write.synced = !r.Witnessed(); write.witnessed || !write.synced {
 		write.traces.promised = min(pledge.WriteQuorum(len(write.traces.witnesses)), len(write.traces.witnesses))
 	}
-	write.marked = write.Err == nil && p.node.original == nil // an original's mark is not its clone's
+	write.marked = write.Err == nil && p.node.original == nil && p.Member != nil // an original's mark is not its clone's
 	write.durable = true
 }
 

@@ -71,7 +71,7 @@ const (
 )
 
 // Offered is what every machine of this build offers above the link, which adds its own.
-const Offered Offers = 0
+const Offered Offers = OffersRegister
 
 // Has reports whether o includes all of wanted.
 func (o Offers) Has(wanted Offers) bool { return o&wanted == wanted }

@@ -78,7 +78,7 @@ func (m *machine) start() (err error) {
 		Key: key, Home: emptyDisk(), Place: witness.NewPlace(name, name, "key", ""), Machine: witness.MachineOf(name), System: witness.SystemOf(name),
 		Net: chargedNet{m.sockets.Net(), m}, Clock: m.clock, Lag: m.sockets.Lag, Entropy: entropy, Log: noLog, Cores: 1,
 		Wake: func(task core.Task) { m.schedule(task, 0) }, Changed: func() {}, RosterChanged: func(*roster.Roster) {},
-		Failed: m.fail, Stop: m.fail, Restart: func(why string) { m.fail(errors.New("it must restart: " + why)) },
+		Failed: m.fail, Stop: m.fail, Restart: func(why error) { m.fail(fmt.Errorf("it must restart: %w", why)) },
 		BadReply:    func(archive string, fault error) { m.fail(fmt.Errorf("the reply of %s: %w", archive, fault)) },
 		StopReading: func(id wire.MachineID, d time.Duration) { m.sockets.Links.StopReading(id, d) },
 	}

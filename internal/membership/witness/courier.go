@@ -1,0 +1,151 @@
+package witness
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// Courier is the register.Witnesses of either machine: it carries the register's requests, with the manifests that go with them.
+// At a node it is also the Witness's Publisher, since the two take turns at signing. It is safe for concurrent use.
+type Courier struct {
+	Publisher
+	net    wire.Net
+	roster func() *roster.Roster
+
+	mu       sync.Mutex
+	standing pledge.Standing // as the Witness last set it
+	// own is the pledge of the setup that the manifest names, and nil unless the register leads.
+	own   *pledge.Pledge
+	setup *register.Setup
+
+	manifest *manifest.Manifest // of the last Cover
+	signedAt time.Duration
+	sent     map[register.Key]delivery
+}
+
+// delivery is where the next delta for a witness starts: from have if that is set, and otherwise from base.
+type delivery struct {
+	base *manifest.Manifest
+	have []byte
+}
+
+// NewCourier returns one that signs nothing until Cover or Start.
+func NewCourier(publisher Publisher, net wire.Net, current func() *roster.Roster) *Courier {
+	return &Courier{Publisher: publisher, net: net, roster: current, sent: map[register.Key]delivery{}}
+}
+
+// SetStanding takes the Witness's part of the manifest.
+func (c *Courier) SetStanding(s pledge.Standing) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.standing = s
+	c.showLocked()
+}
+
+func (c *Courier) showLocked() {
+	s := c.standing
+	if c.own != nil {
+		s.Own = c.own
+	}
+	c.Publisher.SetStanding(s)
+}
+
+// Cover is as for register.Witnesses.
+func (c *Courier) Cover(now clock.Instant, epoch uint64, s *register.Setup) (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if starts := c.own == nil; c.setup != s {
+		c.own, c.setup = pairedPledge(s.Number, idsOf(c.roster(), s.Witnesses), s.Second[:]), s
+		if c.showLocked(); starts {
+			c.Start(epoch)
+		}
+	}
+	c.signedAt = now.Mono
+	c.manifest, err = c.Addendum(now)
+	return err
+}
+
+// idsOf is the reverse of keysOf.
+func idsOf(r *roster.Roster, keys []register.Key) []wire.NodeID {
+	const nobody = 1 << 29
+	ids := make([]wire.NodeID, len(keys))
+	for i := range keys {
+		if m, ok := r.ByKey(keys[i][:]); ok {
+			ids[i] = m.ID
+		} else {
+			ids[i] = wire.NodeID(nobody + i)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Outdated is as for register.Witnesses.
+func (c *Courier) Outdated(now clock.Instant) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next, err := c.Addendum(now)
+	return err == nil && worthSending(c.roster(), c.manifest, next, now.Mono-c.signedAt)
+}
+
+// Resign is as for register.Witnesses.
+func (c *Courier) Resign() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.own != nil {
+		c.own, c.setup, c.manifest = nil, nil, nil
+		c.Halt()
+		c.showLocked()
+		clear(c.sent)
+	}
+}
+
+// Send is as for register.Witnesses.
+func (c *Courier) Send(to register.Key, m *register.Message) {
+	r := c.roster()
+	witness, member := r.ByKey(to[:])
+	if !member {
+		return
+	}
+	c.mu.Lock()
+	if last := c.sent[to]; m.Kind == register.Append && c.manifest != nil {
+		m.Head, m.Delta, c.sent[to] = c.manifest.Bytes(), deltaFor(c.manifest, last.have, last.base), delivery{base: c.manifest}
+	}
+	c.mu.Unlock()
+	m.Roster = r.Version()
+	c.net.Request(wire.Request{To: witness.ID.FirstMachine(), Purpose: wire.ForRegister, Within: quorumTime}, m.Encode())
+}
+
+// Path is as for register.Witnesses.
+func (c *Courier) Path(to register.Key) wire.Path {
+	if witness, member := c.roster().ByKey(to[:]); member {
+		return c.net.Path(witness.ID.FirstMachine())
+	}
+	return wire.Path{State: wire.Down}
+}
+
+// Deliver hands a witness's Report to the machine that asked for it.
+func (c *Courier) Deliver(to *register.Machine, from wire.MachineID, m *register.Message) {
+	r := c.roster()
+	witness, known := r.Machine(from)
+	if !known || m.Kind != register.Report {
+		return
+	}
+	key := register.KeyOf(witness.Key)
+	if m.Have != nil {
+		c.mu.Lock()
+		if _, asked := c.sent[key]; asked {
+			c.sent[key] = delivery{have: m.Have}
+		}
+		c.mu.Unlock()
+	}
+	to.HearWitness(key, m, r.Includes(m.Roster))
+}

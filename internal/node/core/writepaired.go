@@ -1,0 +1,96 @@
+package core
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"tidewater/internal/membership/register"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/store"
+)
+
+// The steps of a Write to an archive whose machines are paired.
+
+// takeOverWait is how long a write waits at a second machine for that to win the lead, beyond WriteWait.
+const takeOverWait = 2 * time.Second
+
+func (w *Write) admitToRegister() time.Duration {
+	r := w.at
+	if len(w.records) > 0 && (r.cfg.Sealed || w.member == nil && r.Register.Status().DeletesOnly) {
+		return w.refuse(witness.ErrSealed)
+	}
+	if w.member != nil && !w.member.Witness.Status().Writes {
+		return w.refuse(witness.ErrRecovering)
+	}
+	err := r.Register.Admit(int(w.bytes))
+	if w.member == nil && errors.Is(err, register.ErrNotLeading) {
+		w.began = max(w.began, min(w.now(), w.arrived+takeOverWait))
+	}
+	if err != nil {
+		return w.refuse(err)
+	}
+	w.state = Storing
+	return 0
+}
+
+// propose makes the write an entry of the log, which is sent and synced from then on.
+func (w *Write) propose() time.Duration {
+	r := w.at
+	batch, err := r.Store.Prepare(w.ops, math.MaxInt)
+	if err != nil {
+		return w.refuse(err)
+	}
+	defer batch.Release()
+	widened := r.Publisher.Widen(w.records)
+	w.proposed, err = r.Register.Propose(int(w.bytes), w.wake, func(epoch, process uint64) (seq uint64, err error) {
+		if seq, w.err = r.Store.Last(), nil; len(w.ops) > 0 {
+			seq, w.err = r.Store.Propose(batch, epoch, process)
+		}
+		if w.err != nil && !store.Refused(w.err) {
+			return 0, w.err
+		}
+		if w.err == nil && len(w.records) > 0 {
+			r.unshown.add(seq, widened)
+			widened = func() {}
+		}
+		run := r.Store.RunOf(seq)
+		w.token = planner.Token{Archive: r.archive, Incarnation: witness.RunName(run.Epoch, run.Process), Seq: seq}
+		return seq, nil
+	})
+	if widened(); err != nil {
+		return w.refuse(err)
+	}
+	if len(w.ops) > 0 && w.ops[0].Queued != nil {
+		w.ops[0].Queued()
+	}
+	w.began, w.state = w.countsFrom(), AwaitingRegister
+	return 0
+}
+
+func (w *Write) awaitRegister() time.Duration {
+	r := w.at
+	switch progress, err := w.proposed.Progress(); {
+	case err != nil:
+		return w.fail(err)
+	case progress == register.Committed && !w.quorum: // a lease may have to run out, which takes no longer than this wait
+		w.quorum, w.began = true, w.now()+time.Second
+		fallthrough
+	case progress != register.Done:
+		return w.stay(time.Second)
+	}
+	if w.quorum = true; w.member != nil {
+		if err := w.member.Witness.NoteEntry(r.Store.RunOf(w.token.Seq).Epoch, w.token.Seq); err != nil {
+			return w.fail(err)
+		}
+	}
+	if w.err != nil && !errors.Is(w.err, store.ErrNotFound) {
+		w.deleted = nil
+	}
+	if now := r.cfg.Clock(); len(w.deleted) > 0 {
+		w.searched, w.leased = now.Mono+r.Answerer.Deleted(now, w.token.Seq, w.deleted...), w.proposed.Drain(w.deleted)
+	}
+	w.beginHolding()
+	return 0
+}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+
+	"tidewater/internal/membership/register"
+	"tidewater/internal/node/core"
+	"tidewater/internal/search/planner"
+)
+
+// Either machine of a paired archive takes writes. The model does not follow which disk has which entry of a register. It
+// requires that a machine which answers has each that was acknowledged, and that no read goes back, whatever the faults.
+
+// machineOf returns the node, or now and then a process of its mirror.
+func (c *clients) machineOf(n *Node) *Node {
+	if m := n.Mirror; c.FailOver && m != nil && c.eitherMachine && c.chance(0.4) {
+		if m.twin != nil && m.twin.Running() && c.chance(0.5) {
+			return m.twin
+		}
+		return m
+	}
+	return n
+}
+
+// noteEntry is noteStoring for a write that was proposed to a register.
+func (r *request) noteEntry(archive *Node, token planner.Token) {
+	if r.State() != core.AwaitingRegister {
+		return
+	}
+	write, now := r.write, archive.world.now
+	write.Node, write.Token, write.began, write.traces.madeAt, write.registered, write.witnessed = archive, token, now, now, true, true
+	archive.add(write)
+	archive.writes = append(archive.writes, write)
+}
+
+// has reports whether the node's disk holds a write. Of an entry, only a running node can say that it does not.
+func (n *Node) has(write *Write) bool {
+	if write.registered {
+		return n.process == nil || n.process.Holds(write.Token.Incarnation, write.Token.Seq)
+	}
+	return slices.Contains(n.disk.writes, write)
+}
+
+// pairLevel reports whether a node is not paired, or leads a mirror that has every entry.
+func (p *process) pairLevel() bool {
+	s := p.Register.Status()
+	return !p.Witness.Status().Paired || s.State == register.Leading && s.InStep && s.Mirrored == p.Store.Seq()
+}
+
+func (p *process) register() *register.Machine {
+	switch {
+	case p.Member != nil:
+		return p.Register
+	case p.mirror != nil:
+		return p.mirror.Register()
+	}
+	return nil
+}
+
+func (p *process) logRegister() {
+	if r := p.register(); r != nil && p.node.world.Log != nil && r.Status().Stance != p.stance {
+		p.stance = r.Status().Stance
+		p.node.world.logf("%s: %+v", p.node.Archive, p.stance)
+	}
+}
