@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+
+	"tidewater/internal/search/coverage"
 )
 
 func newExplainCommand() *cobra.Command {
@@ -15,7 +20,7 @@ func newExplainCommand() *cobra.Command {
 		Use:   "explain ARCHIVE [WORD...]",
 		Short: "Say why a search does or does not ask an archive",
 		Long: `Run a search, and say why it did or did not ask the named archive,
-and how many archives each kind of proof ruled out. An archive that may have
+how many archives each kind of proof ruled out, and which requests were slowest. An archive that may have
 a match is still not needed if it is outranked: all that it has falls after the first page.`,
 		Example: `  tidewater explain a0007 erosion --place "Chesapeake Bay" --since 2022`,
 		Args:    cobra.MinimumNArgs(1),
@@ -48,5 +53,34 @@ func runExplain(ctx context.Context, o *searchFlags, limit int, archive string, 
 			r.Area, r.Time, r.Properties, r.Tags, r.Words, r.Pledge, r.Empty, r.Collections)
 	}
 	printCoverage(out, c)
-	return nil
+	return printRequests(out, archive, c.Requests)
+}
+
+// printRequests lists the requests to one archive, and the slowest of the others.
+func printRequests(out io.Writer, archive string, requests []coverage.Request) error {
+	const slowest = 5
+	if len(requests) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(requests, func(a, b coverage.Request) int { return cmp.Compare(b.WaitedMS, a.WaitedMS) })
+	fmt.Fprintf(out, "\nThe slowest requests, of %d, in milliseconds:\n", len(requests))
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "TO\tFOR\tSENT AT\tWAITED\tROUND TRIP\tOUTCOME")
+	for i, r := range requests {
+		if i >= slowest && r.Archive != archive {
+			continue
+		}
+		to, outcome := r.Archive, "no reply"
+		if r.Mirror {
+			to += "'s mirror"
+		}
+		if r.Relayed {
+			to += ", relayed"
+		}
+		if r.Replied {
+			outcome = "replied"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%.1f\t%.1f\t%.1f\t%s\n", printable(to), printable(r.For), r.SentMS, r.WaitedMS, r.RoundTripMS, printable(cmp.Or(string(r.Failure), outcome)))
+	}
+	return table.Flush()
 }

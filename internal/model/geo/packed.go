@@ -26,7 +26,7 @@ func (s Shape) AppendUnits(dst []int32) []int32 {
 	return dst
 }
 
-// AppendPacked appends a form of s for storage, which loses nothing. It is under
+// AppendPacked appends a form of s which loses nothing. It is under
 // half as long if no coordinate has more than seven decimals.
 //
 //	path ...:   | kind u8 | count uvarint | (east, north of the position before, in Units) varint ... |
@@ -66,4 +66,25 @@ func AppendUnpacked(dst Shape, packed []byte) Shape {
 		}
 	}
 	return dst
+}
+
+// SoundlyPacked reports whether bytes from a peer may be given to AppendUnpacked. The shape must still be checked.
+func SoundlyPacked(packed []byte) bool {
+	if len(packed) > 0 && packed[0] == 0 {
+		return true
+	}
+	for room := uint64(MaxVertices); len(packed) > 0; {
+		count, n := binary.Uvarint(packed[1:])
+		if n <= 0 || count == 0 || count > room {
+			return false
+		}
+		packed, room = packed[1+n:], room-count
+		for range 2 * count {
+			if _, n = binary.Varint(packed); n <= 0 {
+				return false
+			}
+			packed = packed[n:]
+		}
+	}
+	return true
 }

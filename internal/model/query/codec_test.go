@@ -36,6 +36,18 @@ func TestCodec(t *testing.T) {
 	}
 }
 
+func TestAPackedOutlineIsShorterAndLosesNothing(t *testing.T) {
+	for west, shorter := range map[float64]bool{10.1234567: true, 10.123456789: false} {
+		shape, _ := geo.BoxShape(west, 0, 11, 5)
+		region, _ := geo.NewRegion(shape)
+		plain, packed := Inside(region).Append(nil), Inside(region).AppendPacked(nil)
+		q, err := new(Decoder).Decode(packed)
+		if err != nil || string(q.Append(nil)) != string(plain) || shorter && 2*len(packed) > len(plain) {
+			t.Errorf("from %v: %d bytes for %d, %v", west, len(packed), len(plain), err)
+		}
+	}
+}
+
 func TestALaterReleasesConditionIsNeverSkipped(t *testing.T) {
 	node := func(op Op, fields ...[]byte) (b []byte) {
 		for _, field := range fields {
@@ -43,7 +55,7 @@ func TestALaterReleasesConditionIsNeverSkipped(t *testing.T) {
 		}
 		return wire.AppendBlob(nil, op.tag(), b)
 	}
-	id, word := AnyID("x").appendNode(nil), (&Query{Op: Word, Words: []string{"dune"}}).appendNode(nil)
+	id, word := AnyID("x").appendNode(nil, appendShape), (&Query{Op: Word, Words: []string{"dune"}}).appendNode(nil, appendShape)
 	hint, option := wire.AppendUint(nil, 11*wire.Field, 1), wire.AppendUint(nil, 11*wire.Field|wire.Required, 1)
 	for name, c := range map[string]struct {
 		data []byte
@@ -85,7 +97,7 @@ func TestReleasesAnswerEachOtherUnlessAQueryMeansSomethingElse(t *testing.T) {
 		if q.needsTokenizer() {
 			earlier = wire.AppendUint(nil, tagTokenizer, 2)
 		}
-		earlier = q.appendNode(earlier)
+		earlier = q.appendNode(earlier, appendShape)
 		_, errNow := new(Decoder).Decode(q.Append(nil))
 		if _, err := new(Decoder).Decode(earlier); errNow != nil || errors.Is(err, wire.ErrUnsupported) != differs || (string(earlier) != string(q.Append(nil))) != differs {
 			t.Errorf("%v: %v, and as an earlier release sends it %v", q, errNow, err)
@@ -117,6 +129,7 @@ func TestARequiredFieldInsideAPhraseIsUnsupported(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	mutate.Add(f, example().Append(nil))
+	mutate.Add(f, example().AppendPacked(nil))
 	mutate.Add(f, stemmedPhrase().Append(nil))
 	for op, name := range map[Op]string{Property: "a", ID: "", Archive: ""} {
 		edges := []property.Value{property.Text.First(), property.Text.End()}

@@ -166,7 +166,7 @@ func (a *Answerer) Serve() (more bool) {
 	if !again {
 		reply.Roster, reply.Rate, reply.Recalls = a.cfg.Roster(), a.rate.perSecond.Load(), a.recalls()
 		if reply.Status != ask.OK || !a.park(j, &reply, s.readAt) {
-			s.frame = reply.Append(s.frame[:0])
+			s.frame = reply.AppendFor(s.frame[:0], &j.Work)
 			a.reply(j, s.frame)
 		}
 	}

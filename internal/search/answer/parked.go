@@ -77,7 +77,7 @@ func (a *Answerer) Release(now time.Duration) (wait time.Duration, pending bool)
 		if now >= r.job.Deadline {
 			a.refuseParked(&r.Reply)
 		}
-		a.reply(r.job, r.Append(nil))
+		a.reply(r.job, r.AppendFor(nil, &r.job.Work))
 	}
 	return wait, pending
 }

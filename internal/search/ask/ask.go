@@ -61,6 +61,8 @@ type Request struct {
 	Released Released
 	// Asks are IDs of requests, for OpCancel and OpRecall.
 	Asks []uint64
+	// Compress says that the reply may be compressed, and that the way is slow enough for that to pay.
+	Compress bool
 	// Bid is the search's. An owner whose price is higher replies Busy.
 	Bid     admission.Bid
 	Report  admission.Report
@@ -93,6 +95,9 @@ const (
 	tagAsk     = 26*wire.Field | wire.Number // one for each
 	tagRecalls = 16*wire.Field | wire.Number
 
+	tagCompress = 17*wire.Field | wire.Number
+	tagPlain    = 18*wire.Field | wire.Number | wire.Required
+
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
 	tagRate   = 30*wire.Field | wire.Number
@@ -119,7 +124,7 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)
 	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
 	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
-	dst = wire.AppendFlag(dst, tagLinger, r.Linger)
+	dst = wire.AppendFlag(wire.AppendFlag(dst, tagLinger, r.Linger), tagCompress, r.Compress)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagPlanner, r.Released.Planner), tagBelow, r.Released.Below)
 	for _, id := range r.Asks {
 		dst = wire.AppendUint(dst, tagAsk, id)
@@ -177,6 +182,8 @@ func ParseRequest(body []byte) (r Request, err error) {
 			r.Pledge = f.Uint()
 		case tagLinger:
 			r.Linger = f.Flag()
+		case tagCompress:
+			r.Compress = f.Flag()
 		case tagPlanner:
 			r.Released.Planner = f.Uint()
 		case tagBelow:
@@ -233,6 +240,8 @@ type Reply struct {
 	Roster uint64
 	// Recalls says that the machine needs no OpCancel to end a Linger, until it sends an OpRecall.
 	Recalls bool
+	// Plain is zero, or the length of a compressed payload once it is expanded.
+	Plain   int
 	Payload []byte
 }
 
@@ -243,7 +252,7 @@ func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), 
 func (r *Reply) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
 	dst = wire.AppendUint(appendReport(wire.AppendUint(dst, tagLoad, r.Load), r.Report), tagRoster, r.Roster)
-	dst = wire.AppendFlag(dst, tagRecalls, r.Recalls)
+	dst = wire.AppendUint(wire.AppendFlag(dst, tagRecalls, r.Recalls), tagPlain, r.Plain)
 	return appendPayload(wire.AppendUint(dst, tagRate, r.Rate), r.Payload)
 }
 
@@ -261,6 +270,8 @@ func ParseReply(body []byte) (r Reply, err error) {
 			r.Rate = f.Uint()
 		case tagRecalls:
 			r.Recalls = f.Flag()
+		case tagPlain:
+			r.Plain = f.Bounded(math.MaxInt32)
 		case tagLoad:
 			r.Load = small
 		case tagRoster:

@@ -1,6 +1,8 @@
 package ask
 
 import (
+	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
@@ -31,6 +33,33 @@ func FuzzMessages(f *testing.F) {
 		roundTrip(t, data, ParseReply, (*Reply).Append)
 		roundTrip(t, data, ParseSearch, (*Search).Append)
 		roundTrip(t, data, func(b []byte) (Stats, error) { return ParseStats(b, 2) }, (*Stats).Append)
+	})
+}
+
+func TestAReplyIsCompressedOnlyIfItsRequestAllowsThatAndItPays(t *testing.T) {
+	records, noise := bytes.Repeat([]byte(`{"type":"Feature","id":"r"}`), 4000), make([]byte, 4000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	for _, c := range []struct {
+		payload          []byte
+		allowed, shrinks bool
+	}{{records, true, true}, {records[:300], true, true}, {records, false, false}, {noise, true, false}} {
+		reply, err := ParseReply((&Reply{Status: OK, Payload: c.payload}).AppendFor(nil, &Request{Compress: c.allowed}))
+		if err != nil || (len(reply.Payload) < len(c.payload)) != c.shrinks || (reply.Plain > 0) != c.shrinks || reply.Size() != len(c.payload) {
+			t.Fatalf("%d bytes became %d, which stand for %d: %v", len(c.payload), len(reply.Payload), reply.Plain, err)
+		}
+		if err := reply.Expand(); err != nil || !bytes.Equal(reply.Payload, c.payload) {
+			t.Errorf("%d bytes do not come back: %v", len(c.payload), err)
+		}
+	}
+}
+
+func FuzzAReplyExpandsToTheSizeThatItNames(f *testing.F) {
+	mutate.Add(f, (&Reply{Status: OK, Payload: bytes.Repeat([]byte("kelp "), 100)}).AppendFor(nil, &Request{Compress: true}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reply, err := ParseReply(data)
+		if size := reply.Size(); err == nil && reply.Expand() == nil && len(reply.Payload) != size {
+			t.Fatalf("%d bytes, not %d", len(reply.Payload), size)
+		}
 	})
 }
 

@@ -62,8 +62,14 @@ func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagBytes, s.Bytes), tagResumes, s.Resumes)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagUndeleted, s.Undeleted.Milliseconds()), tagETags, s.ETags)
-	return wire.AppendBlob(dst, tagQuery, s.Query)
+	if len(s.Query) == 0 {
+		return dst
+	}
+	return AppendQuery(dst, s.Query)
 }
+
+// AppendQuery completes a Search that was encoded with no Query.
+func AppendQuery(dst, query []byte) []byte { return wire.AppendBlob(dst, tagQuery, query) }
 
 // isPiece reports whether an encoded Search has its Bytes set.
 func isPiece(payload []byte) bool {

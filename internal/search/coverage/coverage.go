@@ -53,6 +53,23 @@ type Report struct {
 	RuledOut          *RuledOut         `json:"ruled_out,omitzero"`
 	Probes            int               `json:"probes,omitzero"`
 	Verdicts          map[string]string `json:"verdicts,omitzero"`
+	Requests          []Request         `json:"requests,omitzero"`
+}
+
+// Request is one that a search sent to one machine.
+type Request struct {
+	Archive string `json:"archive"`
+	Mirror  bool   `json:"mirror,omitzero"`
+	// For is ask, piece, probe or stats.
+	For string `json:"for"`
+	// SentMS counts from the start of the search. WaitedMS counts from then to the reply, or else to the end of the search.
+	SentMS   float64 `json:"sent_ms"`
+	WaitedMS float64 `json:"waited_ms"`
+	// RoundTripMS is the link's own, without the machine's work.
+	RoundTripMS float64 `json:"round_trip_ms"`
+	Relayed     bool    `json:"relayed,omitzero"`
+	Replied     bool    `json:"replied"`
+	Failure     Reason  `json:"failure,omitzero"`
 }
 
 // NoneAsked returns the report of a search that was refused before it was planned. Nobody was

@@ -14,7 +14,7 @@ const MissingSize = 48
 // AppendJSON appends what json.Marshal gives, with a list for Missing even if it is nil. All but an explained report is
 // written by hand. Marshal takes a hundredth of a busy node's CPU, and five times as long over a refusal's 1,000 archives.
 func (r *Report) AppendJSON(b []byte) []byte {
-	if r.EligibleArchives != nil || r.OutrankedArchives != nil || r.RuledOut != nil || r.Probes != 0 || r.Verdicts != nil {
+	if r.EligibleArchives != nil || r.OutrankedArchives != nil || r.RuledOut != nil || r.Probes != 0 || r.Verdicts != nil || r.Requests != nil {
 		listed := *r
 		listed.Missing = append([]Missing{}, r.Missing...)
 		encoded, _ := json.Marshal(&listed) // it holds nothing that cannot be encoded

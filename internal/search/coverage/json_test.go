@@ -9,7 +9,7 @@ import (
 )
 
 func TestCoverageIsWhatMarshalGives(t *testing.T) {
-	if reflect.TypeFor[Report]().NumField() != 15 || reflect.TypeFor[Missing]().NumField() != 3 {
+	if reflect.TypeFor[Report]().NumField() != 16 || reflect.TypeFor[Missing]().NumField() != 3 {
 		t.Fatal("teach AppendJSON and this test the new field")
 	}
 	asOf := time.UnixMicro(1_800_000_000_123_400).UTC()
@@ -19,6 +19,7 @@ func TestCoverageIsWhatMarshalGives(t *testing.T) {
 			{Archive: `a "stranger"`, Reason: Unreachable}, {Archive: "a0001", Reason: TimedOut, Stale: true},
 		}},
 		{EligibleArchives: []string{}, OutrankedArchives: []string{"a"}, RuledOut: &RuledOut{Area: 2}, Probes: 1},
+		{Requests: []Request{{Archive: "a", For: "ask", WaitedMS: 1.5}}},
 		{Verdicts: map[string]string{"missing": "asked"}, Missing: []Missing{{Archive: "a", Reason: Busy}}},
 	} {
 		listed := c

@@ -48,6 +48,14 @@ func (j *job) outbid(now time.Duration) bool {
 // affords returns how many members the search may ask in all.
 func (j *job) affords() int { return j.ticket.budget * admission.Overdraft }
 
+// mostAsks returns how many members admission and MaxFanout together allow.
+func (j *job) mostAsks() int {
+	if j.MaxFanout >= 0 {
+		return min(j.MaxFanout, j.affords())
+	}
+	return j.affords()
+}
+
 // margin returns how long this process may have to wait for a CPU before it can write a reply.
 func (j *job) margin(now time.Duration) time.Duration {
 	return j.ticket.control.Margin(now, max(j.lag, j.ownLag()))

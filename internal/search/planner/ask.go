@@ -45,9 +45,10 @@ type asker struct {
 
 	exchanges []*exchange // in the order of their first asks
 	outbox    []letter
-	// wave is the members of the latest wave that are expected to reply. The next wave waits for them until waveEnds.
-	wave     []*exchange
-	waveEnds time.Duration
+	waves
+	silence silence
+	dueAt   time.Duration // no target's latest time comes before this
+	proofs  int           // prober.resolved, when the bounds were last set
 
 	page page // over the exchanges that have answered, unless it is stale
 	// stale says that a reply has been dropped or replaced since the page was merged.
@@ -68,10 +69,13 @@ type letter struct {
 }
 
 func newAsker(now time.Duration, j *job, q *queue) *asker {
-	a := &asker{job: j, queue: q, times: schedule{job: j, began: now, ends: never}, page: page{limit: j.Page.Limit}}
+	a := &asker{job: j, queue: q, times: newSchedule(now, j), page: page{limit: j.Page.Limit}}
 	a.turn.wake, a.turnAt = j.wake, never
 	for _, p := range q.allowed()[:min(q.left(), looked)] {
 		a.times.slowest = max(a.times.slowest, j.net.route(p.id).RTT)
+	}
+	if a.proofs, a.silence.checkAt = j.prober.resolved, never; a.times.slowest <= cheapTrip {
+		a.dueAt = j.start.Mono + min(surveyAfter, j.Deadline/8)
 	}
 	return a
 }
@@ -81,29 +85,69 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 		a.net.giveUp(now)
 		return now, true
 	}
+	a.takeInProofs()
 	for a.work = 0; a.flush(now); {
-		early := now < a.times.fetchAt()
-		switch floor := a.floor(); {
-		case early && now < a.waveEnds && a.queue.offers(floor) && slices.ContainsFunc(a.wave, a.awaits):
-			a.leaveLine(now)
-			return min(a.waveEnds, a.times.fetchAt()), false
-		case early && !a.queue.offers(floor) && a.awaitsAny() && now < a.fetchAt():
-			a.leaveLine(now)
-			return a.fetchAt(), false
-		case !a.checkPage(&a.page, stepBytes, a.times.ends):
-		case a.queue.offers(floor):
-			a.beginWave(now, &a.page, a.times.size(now, a.queue, floor))
-		default:
-			flaws := a.page.flaws(a.exchanges, answered)
-			if len(flaws) == 0 && !a.awaitsAny() {
-				return now, true
-			}
-			if a.fetchPieces(now, a.repair(flaws)); !a.stale && len(a.outbox) == 0 && !a.askForWorst(now) {
-				return min(a.nextAlarm(now), a.turnAt), false
-			}
+		if next, done = a.advance(now); next > now || done {
+			return next, done
 		}
 	}
 	return now, false
+}
+
+// advance does the next thing that is due, and returns now. If nothing is, it returns when something will be.
+func (a *asker) advance(now time.Duration) (next time.Duration, done bool) {
+	floor := a.floor()
+	a.silence.prove(now, a.prober, a.unheard)
+	next = min(a.times.ends, a.silence.checkAt)
+	unasked := a.queue.offers(floor)
+	if unasked {
+		if next = min(next, a.dispatch(now, floor)); next <= now {
+			return now, false
+		}
+	}
+	waits := unasked || a.awaitsAny() || a.prober.proves(a.unheard)
+	if fetchAt := a.fetchAt(); waits && now < fetchAt {
+		a.leaveLine(now)
+		return min(next, fetchAt), false
+	}
+	if !a.checkPage(&a.page, stepBytes, a.times.ends) {
+		return now, false
+	}
+	flaws := a.page.flaws(a.exchanges, answered)
+	if len(flaws) == 0 && !waits {
+		return now, true
+	}
+	if a.fetchPieces(now, a.repair(flaws)); a.stale || len(a.outbox) > 0 || a.askForWorst(now) {
+		return now, false
+	}
+	return max(min(next, a.nextAlarm(now), a.turnAt), now+1), false
+}
+
+// takeInProofs sets the bounds anew if an inquiry has been resolved.
+func (a *asker) takeInProofs() {
+	if a.proofs == a.prober.resolved {
+		return
+	}
+	a.proofs, a.lateReady = a.prober.resolved, true
+	a.queue.update()
+	for _, e := range a.exchanges {
+		a.queue.rebound(&e.prospect)
+	}
+	a.resurvey()
+}
+
+// resurvey has the latest times worked out anew, if they have been at all.
+func (a *asker) resurvey() {
+	a.dueAt = min(a.dueAt, a.start.Mono+surveyAfter*time.Duration(one(a.times.slowest <= cheapTrip)))
+}
+
+// unheard yields the targets that were asked and have not answered, and that the floor does not outrank.
+func (a *asker) unheard(yield func(*target) bool) {
+	for _, e := range a.exchanges {
+		if !e.answered && !e.rejected && e.contends(a.page.floor()) && !yield(e.target) {
+			return
+		}
+	}
 }
 
 // nextAlarm returns when to step again if no reply arrives.
@@ -118,13 +162,20 @@ func (a *asker) nextAlarm(now time.Duration) time.Duration {
 func (a *asker) floor() int64 {
 	if a.stale {
 		a.page, a.stale, a.firstAwaited = mergeReplies(a.Page.Limit, a.exchanges, answered), false, 0
+		a.resurvey()
+		a.silence.checkAt = 0
 	}
 	return a.page.floor()
 }
 
 // awaits reports whether the page depends on a first reply that has yet to come.
 func (a *asker) awaits(e *exchange) bool {
-	return e.pending && !e.answered && e.bound >= a.page.floor()
+	return e.pending && !e.answered && e.contends(a.page.floor())
+}
+
+func (a *asker) wants(subject int) bool {
+	e := a.exchanges[subject]
+	return e.answered || e.contends(a.floor())
 }
 
 func (a *asker) awaitsAny() bool {
@@ -134,24 +185,26 @@ func (a *asker) awaitsAny() bool {
 	return a.firstAwaited < len(a.exchanges)
 }
 
-// beginWave prepares the first asks of up to n targets that a page does not outrank.
-func (a *asker) beginWave(now time.Duration, p *page, n int) {
-	first, floor := len(a.exchanges) == 0, p.floor()
-	taken := a.queue.take(floor, n)
-	exchanges := make([]exchange, len(taken))
-	a.wave, a.waveEnds = a.wave[:0], now
-	for i, t := range taken {
-		e, r := &exchanges[i], a.net.route(t.id)
-		e.prospect, e.subject, a.exchanges = t, len(a.exchanges), append(a.exchanges, e)
-		if a.times.slowest = max(a.times.slowest, r.RTT); !r.doubtful(now) {
-			a.wave, a.waveEnds = append(a.wave, e), max(a.waveEnds, now+a.times.patience(r.RTT))
-		}
-	}
+// askFirst prepares the first asks of some targets, under a page's floor. If they are in a wave, the next waits for
+// those that are expected to reply.
+func (a *asker) askFirst(now time.Duration, p *page, taken []prospect, inWave bool) {
+	floor, before, posted := p.floor(), len(a.exchanges), len(a.outbox)
 	if !p.more { // only replies without a floor can show that this page is the last
 		floor = noFloor
 	}
-	for i := range exchanges {
-		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor})
+	exchanges := make([]exchange, len(taken))
+	for i, t := range taken {
+		e, r := &exchanges[i], a.net.route(t.id)
+		e.prospect, e.subject, a.exchanges = t, len(a.exchanges), append(a.exchanges, e)
+		e.trip, a.times.slowest = max(r.RTT, 1), max(a.times.slowest, r.RTT)
+		a.silence.asked(now, &a.times, e.target, r)
+		if inWave && !r.doubtful(now) && now+r.RTT < a.times.ends {
+			a.wave, a.waveEnds = append(a.wave, e), max(a.waveEnds, now+a.patience(r.RTT))
+		}
+		a.post(e, terms{bodies: a.times.bodies(now, e.prospect, before == 0, len(taken)), floor: floor})
+	}
+	if a.times.slowest > cheapTrip { // the farthest have the least time to wait for the uplink
+		slices.SortStableFunc(a.outbox[posted:], func(x, y letter) int { return cmp.Compare(y.to.trip, x.to.trip) })
 	}
 }
 
@@ -162,7 +215,7 @@ func (a *asker) post(e *exchange, t terms) {
 	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
 		l.payload = a.outbox[n-1].payload
 	} else {
-		search := ask.Search{Undeleted: a.Undeleted, ETags: a.ETags, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
+		search := ask.Search{Undeleted: a.Undeleted, ETags: a.ETags, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t)}
 		if t.kept > 0 {
 			search.Resumes = e.first
 		}
@@ -176,7 +229,7 @@ func (a *asker) flush(now time.Duration) bool {
 	for ; len(a.outbox) > 0 && a.work < stepBytes; a.outbox = a.outbox[1:] {
 		l, e := a.outbox[0], a.outbox[0].to
 		e.asked, e.rounds = true, e.rounds+1
-		a.work += max(len(l.payload), stepBytes/stepAsks)
+		a.work += max(len(l.payload)+len(a.encoded), stepBytes/stepAsks)
 		a.net.send(now, e.id, e.subject, e.silent && e.manifest != nil && e.rounds == 1,
 			ask.Request{Op: ask.OpSearch, After: e.after, Linger: a.Linger, Payload: l.payload})
 	}
@@ -210,6 +263,7 @@ func (a *asker) onFailure(subject int, why coverage.Reason) {
 	e := a.exchanges[subject]
 	e.pending, e.reason = false, cmp.Or(e.reason, why)
 	a.oversize = a.oversize || why == coverage.OverBudget
+	a.silence.failed(e.target)
 }
 
 // drop discards a target's replies, and ignores any that come later. The page is then merged from the other targets
@@ -223,7 +277,7 @@ func (a *asker) drop(e *exchange, why coverage.Reason) {
 
 // reject drops the sender of a bad reply. Its manifest is no longer believed either, so it is missing and never outranked.
 func (a *asker) reject(e *exchange) {
-	e.reason, e.bound = coverage.Failed, unbounded
+	e.reason, e.bound, e.rejected = coverage.Failed, unbounded, true
 	a.drop(e, coverage.Failed)
 }
 
@@ -312,8 +366,8 @@ func (a *asker) askForWorst(now time.Duration) bool {
 	if large := a.repair(slices.DeleteFunc(worst.flaws(a.exchanges, isFinal), func(e *exchange) bool { return e.reason != "" })); len(large) > 0 {
 		a.fetchPieces(now, large)
 	}
-	if first && a.queue.offers(worst.floor()) {
-		a.beginWave(now, &worst, a.queue.left())
+	if first && worst.floor() < a.page.floor() && a.queue.offers(worst.floor()) {
+		a.askFirst(now, &worst, a.queue.take(worst.floor(), a.queue.left(), anyProspect), false)
 	}
 	return a.stale || len(a.outbox) > 0
 }
@@ -321,6 +375,8 @@ func (a *asker) askForWorst(now time.Duration) bool {
 // conclude makes the final page from the replies that have arrived, and gives every target its fate. If it is too late
 // to return records, no reply counts.
 func (a *asker) conclude(o *outcome, tooLate bool) {
+	a.prober.stop()
+	a.takeInProofs()
 	for _, e := range a.exchanges {
 		if tooLate {
 			a.drop(e, coverage.TimedOut)
@@ -333,7 +389,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 	a.queue.assignFates(floor)
 	o.more = a.page.more || slices.ContainsFunc(a.queue.waiting, func(p prospect) bool { return p.outranked })
 	for _, e := range a.exchanges {
-		if e.outranked = !e.answered && e.bound < floor; e.answered {
+		if e.outranked = !e.answered && e.bound < floor && !e.ruledOut(); e.answered {
 			o.count += e.hits.Count
 		}
 		o.more = o.more || e.outranked || e.answered && e.cut(a.Page.Limit, noFloor)

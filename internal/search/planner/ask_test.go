@@ -57,9 +57,10 @@ func ladder(t *testing.T, n int) *rig {
 	return g
 }
 
-func (g *rig) route(to wire.NodeID) route { return route{Path: g.owners[to].link} }
-func (g *rig) blame(wire.NodeID, error)   {}
-func (g *rig) giveUp(time.Duration)       {}
+func (g *rig) route(to wire.NodeID) route      { return route{Path: g.owners[to].link} }
+func (g *rig) routeTo(to wire.MachineID) route { return g.route(to.Member()) }
+func (g *rig) blame(wire.NodeID, error)        {}
+func (g *rig) giveUp(time.Duration)            {}
 
 func (g *rig) send(now time.Duration, to wire.NodeID, subject int, _ bool, req ask.Request) {
 	g.open = append(g.open, openAsk{now + g.owners[to].link.RTT, to, subject, req.Payload})
@@ -71,7 +72,8 @@ func pageOf(limit int) Request {
 
 func (g *rig) run(req Request) (r Result, took time.Duration) {
 	g.now, g.open = 0, nil
-	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, ticket: ticket{control: admission.New(admission.Nobody, nil), budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, clock: func() clock.Instant { return clock.Instant{} }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
+	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, prober: new(prober), ticket: ticket{control: admission.New(admission.Nobody, nil), budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, clock: func() clock.Instant { return clock.Instant{} }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
+	j.prober.job = j
 	p := &plan{closed: true}
 	for id, o := range g.owners {
 		p.targets, o.asks = append(p.targets, target{id: wire.NodeID(id), archive: o.archive}), 0

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/wire"
 )
 
 const (
@@ -26,12 +28,14 @@ const (
 // once, and a reply counts only if it is exact for every one of them.
 type counter struct {
 	*job
-	queue *queue
-	times schedule
+	queue   *queue
+	times   schedule
+	silence silence
 
 	members []countExchange
 	outbox  []int // the members whose asks are yet to be sent
 	pending int   // members whose last ask has had neither a reply nor a failure
+	proofs  int   // prober.resolved, when the members were last looked at
 	first   question
 	deeper  *question     // nil unless the members with cut replies have been asked for more buckets
 	fixed   *question     // nil until the keys are fixed
@@ -63,8 +67,8 @@ type countExchange struct {
 func (e *countExchange) cut() bool { return bucket.AnyCut(e.tables) }
 
 func newCounter(now time.Duration, j *job, q *queue) *counter {
-	c := &counter{job: j, queue: q, times: schedule{job: j, began: now, ends: never}, fixAt: never}
-	taken := q.take(noFloor, q.left())
+	c := &counter{job: j, queue: q, times: newSchedule(now, j), fixAt: never}
+	taken := q.take(noFloor, q.left(), anyProspect)
 	groupings := slices.Clone(j.Page.Groupings)
 	for i := range groupings {
 		groupings[i].Limit = min(max(firstBuckets/max(len(taken), 1), leastBuckets), groupings[i].Kind.Most())
@@ -72,14 +76,16 @@ func newCounter(now time.Duration, j *job, q *queue) *counter {
 	}
 	c.first, c.members = c.question(groupings), make([]countExchange, len(taken))
 	for i, p := range taken {
-		c.members[i].target, c.times.slowest = p.target, max(c.times.slowest, j.net.route(p.id).RTT)
+		r := j.net.route(p.id)
+		c.members[i].target, c.times.slowest = p.target, max(c.times.slowest, r.RTT)
+		c.silence.asked(now, &c.times, p.target, r)
 		c.post(i, &c.first)
 	}
 	return c
 }
 
 func (c *counter) question(groupings []bucket.Grouping) question {
-	search := ask.Search{Page: query.Page{Count: true, Floor: new(int64(math.MaxInt64)), Groupings: groupings}, Query: c.encoded}
+	search := ask.Search{Page: query.Page{Count: true, Floor: new(int64(math.MaxInt64)), Groupings: groupings}}
 	return question{groupings, search.Append(nil)}
 }
 
@@ -104,6 +110,7 @@ func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
 		c.net.giveUp(now)
 		return now, true
 	}
+	c.dropRuledOut()
 	next = c.times.ends
 	if c.fixed == nil && slices.ContainsFunc(c.members, func(e countExchange) bool { return e.cut() }) {
 		if c.pending == 0 && c.deeper == nil {
@@ -119,12 +126,39 @@ func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
 			return now, false
 		}
 		e := &c.members[c.outbox[0]]
-		e.asked, e.asks, work = true, e.asks+1, work+max(len(e.sent.payload), stepBytes/stepAsks)
+		e.asked, e.asks, work = true, e.asks+1, work+max(len(e.sent.payload)+len(c.encoded), stepBytes/stepAsks)
 		c.net.send(now, e.id, c.outbox[0]+e.asks*len(c.members), e.silent && e.manifest != nil && e.sent == &c.first,
 			ask.Request{Op: ask.OpSearch, After: e.after, Payload: e.sent.payload})
 	}
-	return next, c.pending == 0
+	c.silence.prove(now, c.prober, c.unheard)
+	return min(next, c.silence.checkAt), c.pending == 0 && !c.prober.proves(c.unheard)
 }
+
+// unheard yields the members that are eligible and have given no reply.
+func (c *counter) unheard(yield func(*target) bool) {
+	for i := range c.members {
+		if e := &c.members[i]; e.sent == &c.first && !e.answered && !e.cut() && !e.ruledOut() && !yield(e.target) {
+			return
+		}
+	}
+}
+
+// dropRuledOut stops waiting for the members that new proofs have ruled out, and ignores their replies.
+func (c *counter) dropRuledOut() {
+	if c.proofs == c.prober.resolved {
+		return
+	}
+	c.proofs = c.prober.resolved
+	c.outbox = slices.DeleteFunc(c.outbox, func(member int) bool { return c.members[member].ruledOut() })
+	for i := range c.members {
+		if e := &c.members[i]; e.pending && e.ruledOut() {
+			c.discard(e)
+			c.pending, e.pending, e.asks = c.pending-1, false, e.asks+1
+		}
+	}
+}
+
+func (c *counter) wants(subject int) bool { return c.members[subject%len(c.members)].pending }
 
 func (c *counter) askAgainIfCut(member int) {
 	if c.fixed != nil && c.members[member].cut() {
@@ -142,6 +176,7 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 	}
 	count, tables, err := ask.ParseCounts(reply.Payload, e.sent.groupings)
 	if err != nil {
+		e.rejected = !errors.Is(err, wire.ErrUnsupported)
 		return err
 	}
 	bytes := len(reply.Payload)
@@ -168,6 +203,7 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 func (c *counter) onFailure(subject int, why coverage.Reason) {
 	if e := c.settle(subject); e != nil && e.sent != c.deeper {
 		e.reason, c.oversize = cmp.Or(e.reason, why), c.oversize || why == coverage.OverBudget
+		c.silence.failed(e.target)
 	}
 }
 

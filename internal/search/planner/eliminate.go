@@ -20,8 +20,6 @@ type eliminator struct {
 	pruner *manifest.Pruner
 	sieve  *sieve
 	plan   *plan
-	// judged is called with the judgement of each other member's manifest that was opened.
-	judged func(j manifest.Judgement, records int64)
 
 	searched []bool                // by id: whether the search covers the member; nil if it covers all
 	watches  map[wire.NodeID]watch // for each member that a token names
@@ -47,7 +45,9 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 	}
 	el.readArchives()
 	el.readTokens()
-	for _, id := range el.sift(ids) {
+	rest := el.sift(ids)
+	p.targets = slices.Grow(p.targets, len(rest))
+	for _, id := range rest {
 		e := &el.state.Entries[id]
 		t := target{id: id, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(el.start)}
 		t.watch, t.watched = el.watches[id]
@@ -154,7 +154,7 @@ func (el *eliminator) judge(e *view.Entry, t *target) {
 		el.plan.oldest = max(el.plan.oldest, el.start.Age(asOf))
 	}
 	t.judgement = el.pruner.Judge(e.Manifest, el.cfg.Layers)
-	el.judged(t.judgement, t.records)
+	el.prober.learn(t.judgement.Evidence, t.records)
 }
 
 func (el *eliminator) readPledges() {

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
@@ -134,4 +136,19 @@ func (t *target) describe(order query.Order) string {
 		return "it was asked, and is missing: " + string(t.reason)
 	}
 	return "it was not asked: " + string(t.reason)
+}
+
+// explain lists the search's requests, in the order in which they were sent.
+func (cs *calls) explain(now time.Duration) []coverage.Request {
+	millis := func(d time.Duration) float64 { return float64(d/(100*time.Microsecond)) / 10 }
+	requests := make([]coverage.Request, len(cs.list))
+	for i := range cs.list {
+		c := &cs.list[i]
+		member, _ := cs.job.roster.ByID(c.to.Member())
+		requests[i] = coverage.Request{
+			Archive: member.Archive, Mirror: !c.to.IsFirst(), For: c.request.Purpose().String(), Relayed: c.path.Relayed, Replied: c.took > 0, Failure: c.why,
+			SentMS: millis(c.sent - cs.job.start.Mono), WaitedMS: millis(cmp.Or(c.took, now-c.sent)), RoundTripMS: millis(c.path.RTT),
+		}
+	}
+	return requests
 }

@@ -69,7 +69,7 @@ func newWorld(t testing.TB, n int, seed uint64) *world {
 	w := &world{t: t, now: clock.Instant{Wall: 1.8e15, Mono: time.Hour}, members: rostertest.New(n, 1), copies: map[wire.MachineID]*owner{}}
 	w.view = view.New(w.members.Roster)
 	for _, m := range w.members.Roster.Members {
-		w.owners = append(w.owners, &owner{archive: m.Archive, link: wire.Path{State: wire.Up, RTT: time.Millisecond}})
+		w.owners = append(w.owners, &owner{archive: m.Archive, link: wire.Path{State: wire.Up, RTT: time.Millisecond, Offers: wire.Offered}})
 	}
 	w.planner = New(Config{
 		View: w.view, Layers: keeper{w, 0}, Net: wire.Over(w), Rand: rand.New(rand.NewPCG(seed, 0)),
@@ -203,7 +203,7 @@ func (w *world) answer(l parcel) {
 		o.alter(req.Op, &reply)
 	}
 	if !o.paused {
-		must(w.t, w.planner.Receive(w.now, l.to, reply.Append(nil)))
+		must(w.t, w.planner.Receive(w.now, l.to, reply.AppendFor(nil, &req)))
 	}
 }
 

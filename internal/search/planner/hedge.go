@@ -2,7 +2,6 @@ package planner
 
 import (
 	"iter"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +15,10 @@ import (
 const (
 	// hedgeSlack is how long past its round trip and its queue a machine may take before it is overdue.
 	hedgeSlack = 40 * time.Millisecond
+	// lastSlack is the time before the deadline at which a last hedge is meant to be answered.
+	lastSlack = 60 * time.Millisecond
+	// pastBurst is the least time between a request and its hedge, so that one burst of loss does not take both.
+	pastBurst = 15 * time.Millisecond
 	// Each request to such an archive earns one credit, and hedging an overdue one spends asksPerHedge. Credit for up
 	// to hedgeBurst hedges can be saved. Without credit a request is hedged only after a third of the deadline, so
 	// slowness everywhere cannot double the load.
@@ -79,19 +82,30 @@ func (cs *calls) appendSpares(dst []wire.MachineID, c *call) []wire.MachineID {
 func (cs *calls) planHedge(now time.Duration, c *call) {
 	spares := cs.appendSpares(make([]wire.MachineID, 0, wire.MaxMachines), c)
 	c.spare = len(spares) > 0
-	if slices.ContainsFunc(spares, func(id wire.MachineID) bool { return cs.cfg.Net.Path(id).State != wire.Down }) {
-		c.hedgeAt = now + cs.routeTo(c.to).overdueAfter(now) + 6*cs.job.lag
+	r := cs.routeTo(c.to)
+	for _, id := range spares {
+		if other := cs.cfg.Net.Path(id); other.State != wire.Down {
+			c.hedgeAt, c.hedgeBy = now+r.overdueAfter(now)+6*cs.job.lag, now+cs.job.Deadline/3
+			// The last chance of a distant machine may come before the first is overdue.
+			if last := cs.job.deadline - other.RTT - lastSlack; other.RTT > cheapTrip && now+pastBurst < last+hedgeSlack {
+				c.hedgeBy = min(c.hedgeBy, max(last, now+pastBurst))
+				c.hedgeAt = min(c.hedgeAt, max(last, now+pastBurst))
+			}
+		}
 	}
 	cs.nextExpiry = min(cs.nextExpiry, c.hedgeAt)
 }
 
-// hedgeOverdue hedges an overdue call. Without credit, it puts that off until a third of the deadline has passed.
+// hedgeOverdue hedges an overdue call, unless its reply is not needed. Without credit, it puts that off until hedgeBy.
 func (cs *calls) hedgeOverdue(now time.Duration, c *call) {
-	if latest := c.sent + cs.job.Deadline/3; now < latest && !cs.credit.spend() {
-		c.hedgeAt = latest
-		return
+	switch {
+	case !cs.callerOf(c).wants(c.subject):
+		c.hedgeAt = now + turnaround // the floor may fall
+	case now < c.hedgeBy && !cs.credit.spend():
+		c.hedgeAt = c.hedgeBy
+	default:
+		cs.hedge(now, c)
 	}
-	cs.hedge(now, c)
 }
 
 // hedge sends a call's request to the cheapest machine that has not had it.

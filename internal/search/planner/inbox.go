@@ -17,6 +17,9 @@ const (
 	callMask = 1<<callBits - 1
 )
 
+// trayProofs is the most bytes of proofs whose memory is reused. It is enough for a search with an area.
+const trayProofs = 64 << 10
+
 // replied replaces the machine's id in inbox.awaited once its reply has come.
 const replied wire.MachineID = math.MaxUint32
 
@@ -34,16 +37,23 @@ type inbox struct {
 	wake   func()
 	memory *memory.Account
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	tray
+}
+
+// tray is an inbox's memory, which the next search reuses.
+type tray struct {
 	awaited []wire.MachineID // by the index of the request
+	probes  []bool           // by the same
 	events  []event
+	proofs  []byte // the payloads of the replies to probes. Those of others may outlive the search
 }
 
 // await notes who may answer the search's next request.
-func (in *inbox) await(from wire.MachineID) {
+func (in *inbox) await(from wire.MachineID, probe bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.awaited = append(in.awaited, from)
+	in.awaited, in.probes = append(in.awaited, from), append(in.probes, probe)
 }
 
 // awaits reports whether a request has had no reply.
@@ -63,12 +73,15 @@ func (in *inbox) postReply(from wire.MachineID, reply ask.Reply) bool {
 	}
 	e, payload := event{from: from, reply: reply}, reply.Payload
 	switch e.reply.Payload = nil; {
-	case len(payload) > ask.MaxHits: // no sound member sends so much
+	case reply.Size() > ask.MaxHits: // no sound member sends so much
 		e.reply.Status = ask.Failed
-	case in.memory.Take(len(payload)):
-		e.reply.Payload = bytes.Clone(payload)
-	default:
+	case !in.memory.Take(reply.Size()):
 		e.noRoom = true
+	case in.probes[index] && len(in.proofs)+len(payload) <= trayProofs:
+		in.proofs = append(in.proofs, payload...)
+		e.reply.Payload = in.proofs[len(in.proofs)-len(payload):]
+	default:
+		e.reply.Payload = bytes.Clone(payload)
 	}
 	in.awaited[index] = replied
 	in.postLocked(e)
@@ -76,10 +89,12 @@ func (in *inbox) postReply(from wire.MachineID, reply ask.Reply) bool {
 }
 
 // close makes the inbox take no more replies, so that its account is not charged once the search is over.
-func (in *inbox) close() {
+// It returns the emptied tray.
+func (in *inbox) close() (t tray) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.awaited = nil
+	t, in.tray = tray{in.awaited[:0], in.probes[:0], emptied(in.events), in.proofs[:0]}, tray{}
+	return t
 }
 
 func (in *inbox) postLinkDown(peer wire.MachineID) {
@@ -100,6 +115,6 @@ func (in *inbox) postLocked(e event) {
 func (in *inbox) take(spare []event) (events []event) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	events, in.events = in.events, spare[:0]
+	events, in.events = in.events, emptied(spare)
 	return events
 }

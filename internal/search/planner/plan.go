@@ -12,7 +12,7 @@ import (
 )
 
 // plan says, for one search, which members are eligible and why the others are not. The eliminator fills it in. After
-// that targets are only removed, by dropRuledOut once the prober is done, and later stages record each one's fate.
+// that targets are only removed, by dropRuledOut, and the stages record each one's fate.
 // Last, the weigher adds the bystanders that are missing.
 type plan struct {
 	// targets are the eligible members, in order of id.
@@ -52,14 +52,20 @@ func findTarget(targets []target, id wire.NodeID) (index int, found bool) {
 	return slices.BinarySearchFunc(targets, id, func(t target, id wire.NodeID) int { return cmp.Compare(t.id, id) })
 }
 
-// dropRuledOut removes the targets that keepers' proofs have ruled out.
-func (p *plan) dropRuledOut() {
-	p.targets = slices.DeleteFunc(p.targets, func(t target) bool {
-		if t.judgement.RuledOut() {
+// dropRuledOut removes the targets that keepers' proofs have ruled out, and returns how many of them had been asked.
+// It moves the others, so no pointer to one may be in use.
+func (p *plan) dropRuledOut() (asked int) {
+	kept := 0
+	for i := range p.targets {
+		if t := &p.targets[i]; t.ruledOut() {
 			p.ruledOut.byManifest(t.id, t.judgement.Cause)
+			asked += one(t.asked)
+		} else if kept++; kept <= i {
+			p.targets[kept-1] = *t
 		}
-		return t.judgement.RuledOut()
-	})
+	}
+	p.targets = slices.Delete(p.targets, kept, len(p.targets))
+	return asked
 }
 
 // target is an eligible member.
@@ -79,8 +85,23 @@ type target struct {
 	weighs    bool // it holds no match, and is eligible only since the weights of words lack its statistics
 	confirms  bool // it is counted in plan.confirmed
 
+	trip time.Duration // its round trip; zero until that is looked up
+
 	watch
+	proving
 	fate
+}
+
+// ruledOut reports whether a proof has made the target ineligible. A reply counts for more, be it sound or not.
+func (t *target) ruledOut() bool { return t.judgement.RuledOut() && !t.answered && !t.rejected }
+
+// proving is the state of a target's proofs.
+type proving struct {
+	claimed   manifest.KeySet // the keys that keepers have been asked about
+	provedBy  time.Duration   // when their proofs should have come
+	silentAt  time.Duration   // when to insist on its proofs, if it has been asked and has not answered
+	inquiries int16           // that are open, and have a claim about it
+	insisted  bool
 }
 
 // copies says on what terms a search may ask a member's machines other than its leader. By the zero value it may not.
@@ -95,6 +116,7 @@ type copies struct {
 // fate is what became of a target. At the end it has answered, or is outranked, or is missing for a reason.
 type fate struct {
 	asked, answered, outranked bool
+	rejected                   bool // it sent a bad reply, so its manifest is not believed either
 	reason                     coverage.Reason
 	sameRoster                 bool // a reply showed that the target has no roster newer than ours
 }

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -12,168 +11,88 @@ import (
 )
 
 const (
-	// probePays is how many asks a probe must be expected to save to be worth sending. A probe costs about as much as
-	// one ask, and delays the search by a round trip.
-	probePays = 2.5
-	// timesSave is the share of an ask that is saved by learning when, or where, an archive last had a word, less the
-	// cost of its proofs. More would save a few asks, and take more CPU (journal/spans.md).
-	timesSave = 0.2
-	// probeFrom is the fewest targets, for each group that keeps a word's filters, at which probing is considered.
-	probeFrom = 4
-	// hedgeAfter is how long past its round trip a keeper may take before another is asked.
-	hedgeAfter = 60 * time.Millisecond
+	// hedgeAfter is how long past its expected reply a keeper may take before another is asked.
+	hedgeAfter = 50 * time.Millisecond
 	maxKeepers = 3 // asked for one inquiry
-	// maxProbings bounds the rounds of probes. Each tries the keys most likely to be lacking.
-	maxProbings = 2
-	// near is a round trip so short that no nearer keeper is looked for. It is also the least gain for which one is
-	// preferred.
+	// near is a time so short that no quicker keeper is looked for. It is also the least gain for which one is preferred.
 	near = 5 * time.Millisecond
 )
 
-// inquiry is what one round wants proved by one group of keepers. It is sent as a probe to one keeper, and to another
-// if that one is late or fails. It is resolved by the first valid reply, or when no keeper is left to wait for.
+// inquiry is the claims about one key that one keeper is to prove. It is sent as a probe, and to another keeper of the
+// group if the first is late or fails. It is resolved by the first valid reply, or when no keeper is left to wait for.
 type inquiry struct {
-	group    int
-	claims   []manifest.Claim
-	saves    float64 // how many asks it is expected to save
-	payload  []byte
+	key, group int
+	targets    []*target // in order of id
+	claims     []manifest.Claim
+	payload    []byte
+
 	keepers  []wire.NodeID // asked so far
 	waiting  int           // of those, how many may still reply
-	hedgeAt  time.Duration // when to ask one more
+	transfer time.Duration // the time that its proofs take on the lines from the last of them
+	hedgeAt  time.Duration // when to ask one more, or to give up
 	resolved bool
 }
 
-// prober is the stage that asks keepers for proofs that targets lack the search's keys. It works in up to maxProbings
-// rounds, each with at most one inquiry for a group, and ends within two fifths of the deadline. Its only effect is to
-// add checked proofs to the targets' judgements, so a keeper that fails or lies can cost asks but cannot hide a match.
+// prober gets proofs from keepers, beside whichever stage is running. Stages say which targets they want proved
+// (buy.go). The prober's only effect is to add checked proofs to the targets' judgements, so a keeper that fails or
+// lies can cost asks but cannot hide a match.
 type prober struct {
 	*job
-	pruner  *manifest.Pruner
-	groups  *groups
-	layers  manifest.Layers
-	targets []target
-	odds    odds
-	own     *manifest.Manifest // until it has been counted in odds
+	pruner *manifest.Pruner
+	groups *groups
+	layers manifest.Layers
+	market
 
-	inquiries []inquiry // of every round
-	rounds    int
+	inquiries []*inquiry
 	open      int // inquiries that are not resolved
-	ends      time.Duration
-
-	sent int // probes, hedges included
+	// resolved counts the others. A stage that sees it change looks at its targets again.
+	resolved int
+	sent     int // probes, hedges included
 }
 
-func newProber(j *job, pruner *manifest.Pruner, g *groups, layers manifest.Layers) *prober {
-	return &prober{job: j, pruner: pruner, groups: g, layers: layers, odds: make(odds, len(pruner.Lengths())), ends: j.start.Mono + j.Deadline*2/5}
-}
-
-// learn adds to the odds what this node's filters showed of one archive, eligible or not.
-func (p *prober) learn(j manifest.Judgement, records int64) { p.odds.count(j.Evidence, records) }
-
-// begin takes the plan that the eliminator wrote, and this node's own manifest, which may be nil.
-func (p *prober) begin(plan *plan, own *manifest.Manifest) {
-	if !plan.refused {
-		p.targets, p.own = plan.targets, own
+// inquire sends an inquiry to its first keeper.
+func (p *prober) inquire(now time.Duration, q *inquiry, k keeperChoice) {
+	p.inquiries, p.open = append(p.inquiries, q), p.open+1
+	for _, t := range q.targets {
+		q.claims = append(q.claims, t.claim(q.key))
+	}
+	p.encode(q)
+	p.probe(now, len(p.inquiries)-1, k)
+	for _, t := range q.targets {
+		t.claimed, t.inquiries, t.provedBy = t.claimed|1<<q.key, t.inquiries+1, max(t.provedBy, q.hedgeAt)
 	}
 }
 
-func (p *prober) step(now time.Duration) (next time.Duration, done bool) {
-	for {
-		if next = p.hedge(now); p.open > 0 && now < p.ends {
-			return next, false
-		}
-		if left := p.left(); p.open > 0 || p.rounds == maxProbings || !p.beginRound(now, left) {
-			return now, true
-		}
-	}
+func (p *prober) probe(now time.Duration, index int, k keeperChoice) {
+	q := p.inquiries[index]
+	q.keepers, q.waiting, q.transfer = append(q.keepers, k.id), q.waiting+1, p.timeToProve(k.path, len(q.targets))
+	q.hedgeAt = now + k.path.RTT + k.path.RTT/4 + 2*q.transfer + hedgeAfter + 6*p.lag
+	p.sent++
+	p.net.send(now, k.id, index, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
 }
 
-// left returns how many targets are not ruled out.
-func (p *prober) left() (n int) {
-	for i := range p.targets {
-		n += one(!p.targets[i].judgement.RuledOut())
-	}
-	return n
-}
-
-// mayBeSpared reports whether a proof could rule out a silent target. Such a target is likely to be missing if it is
-// asked, so a probe for it is always worth sending.
-func mayBeSpared(t target) bool { return t.vouched && t.judgement.Open != 0 && !t.judgement.RuledOut() }
-
-// beginRound prepares an inquiry for each group in which a probe is likely to save more than it costs, and reports
-// whether there is any.
-func (p *prober) beginRound(now time.Duration, left int) bool {
-	// With more targets than MaxFanout, any proof may bring the search within that limit, so every probe is worth
-	// sending.
-	fanoutLimited := p.MaxFanout >= 0 && left > p.MaxFanout
-	if p.rounds++; !fanoutLimited && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) && !slices.ContainsFunc(p.targets, mayBeSpared) {
-		return false
-	}
-	round := slices.DeleteFunc(p.claims(), func(q inquiry) bool { return len(q.claims) == 0 || !fanoutLimited && q.saves < probePays })
-	if len(round) == 0 {
-		return false
-	}
-	for i := range round {
-		q := &round[i]
-		for _, claim := range q.claims {
-			claim.Judgement.Open &^= 1 << claim.Key
-		}
-		q.payload = p.pruner.AppendRequest(nil, q.claims)
-	}
-	p.inquiries, p.open = append(p.inquiries, round...), len(round)
-	return true
-}
-
-// claims returns, by group, the claims that are most likely to rule the targets out.
-func (p *prober) claims() []inquiry {
-	var byGroup []inquiry
-	var order []int
-	var last manifest.Evidence // most targets have the same
-	var wanted manifest.KeySet
-	for i := range p.targets {
-		t := &p.targets[i]
-		if t.judgement.Open == 0 || t.judgement.RuledOut() || t.id == p.self {
+// hedge puts each inquiry that is overdue to one more keeper, or gives it up.
+func (p *prober) hedge(now time.Duration) {
+	for i, q := range p.inquiries {
+		if q.resolved || now < q.hedgeAt {
 			continue
 		}
-		if byGroup == nil {
-			if p.own != nil {
-				p.odds.count(p.pruner.Weigh(p.own, p.layers), p.own.Records)
-			}
-			byGroup, order, p.own = make([]inquiry, len(p.groups.members)), p.odds.order(p.pruner.Lengths()), nil
-		}
-		if t.judgement.Evidence != last {
-			last, wanted = t.judgement.Evidence, p.pruner.Wanted(t.judgement.Evidence, order)
-		}
-		lacking := p.odds.ofLacking(wanted, t.records)
-		for key := range wanted.All() {
-			saves := lacking
-			if p.pruner.Timed(key) {
-				saves = max(saves, timesSave)
-			}
-			if t.vouched {
-				saves = probePays * float64(bits.OnesCount64(uint64(wanted)))
-			}
-			group := p.pruner.Keepers(t.manifest, key, len(byGroup))
-			q := &byGroup[group]
-			if q.claims == nil {
-				room := min(len(p.targets), 8+len(p.targets)/manifest.GroupsOfKey(len(byGroup)))
-				q.claims = make([]manifest.Claim, 0, room)
-			}
-			q.claims = append(q.claims, manifest.Claim{Manifest: t.manifest, Judgement: &t.judgement, Key: key})
-			q.group, q.saves = group, q.saves+saves/float64(bits.OnesCount64(uint64(wanted)))
+		switch k, found := p.chooseKeeper(now, q, len(q.targets)); {
+		case found && len(q.keepers) < maxKeepers:
+			p.stats.Hedges.Add(1)
+			p.probe(now, i, k)
+		case q.waiting > 0 && now < p.screeningEnds():
+			q.hedgeAt = p.screeningEnds()
+		default:
+			p.resolve(q)
 		}
 	}
-	return byGroup
 }
 
-// hedge puts each inquiry that is new or overdue to one more keeper, and returns when the next will be overdue.
-func (p *prober) hedge(now time.Duration) (next time.Duration) {
-	next = p.ends
-	for i := range p.inquiries {
-		q := &p.inquiries[i]
-		if !q.resolved && q.hedgeAt <= now {
-			p.askKeeper(now, i)
-		}
+// nextHedge returns when an inquiry will next be overdue.
+func (p *prober) nextHedge() time.Duration {
+	next := never
+	for _, q := range p.inquiries {
 		if !q.resolved {
 			next = min(next, q.hedgeAt)
 		}
@@ -181,63 +100,83 @@ func (p *prober) hedge(now time.Duration) (next time.Duration) {
 	return next
 }
 
-// askKeeper puts an inquiry to one more keeper, if any is left.
-func (p *prober) askKeeper(now time.Duration, index int) {
-	q := &p.inquiries[index]
-	keeper, rtt, ok := p.chooseKeeper(now, q)
-	// A probe, and an ask to somewhere as far, must both fit.
-	if !ok || len(q.keepers) == maxKeepers || now+rtt >= p.ends {
-		if q.hedgeAt = never; q.waiting == 0 {
-			p.resolve(q)
-		}
-		return
-	}
-	if len(q.keepers) > 0 {
-		p.stats.Hedges.Add(1)
-	}
-	q.keepers = append(q.keepers, keeper)
-	q.waiting++
-	q.hedgeAt = now + rtt + rtt/4 + hedgeAfter + 6*p.lag
-	p.sent++
-	p.net.send(now, keeper, index, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
+// keeperChoice is a keeper, and how long its proofs are expected to take.
+type keeperChoice struct {
+	id    wire.NodeID
+	path  wire.Path
+	takes time.Duration
 }
 
-// chooseKeeper picks the nearest, least busy keeper not yet asked. It starts
-// from a random one, so that planners spread over those that are as good.
-func (p *prober) chooseKeeper(now time.Duration, q *inquiry) (best wire.NodeID, rtt time.Duration, ok bool) {
+// chooseKeeper picks the keeper, not yet asked, that should prove some claims of an inquiry soonest. It starts from a
+// random one, so that planners spread over those that are as good.
+func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best keeperChoice, found bool) {
 	members := p.groups.members[q.group]
-	first, least := p.rand.IntN(max(len(members), 1)), never // removals can empty a group
-	for i := range members {
+	first := p.rand.IntN(max(len(members), 1)) // removals can empty a group
+	best.takes = never
+	for i := 0; i < len(members) && best.takes > near; i++ {
 		id := members[(first+i)%len(members)]
-		r := p.net.route(id)
-		if id == p.self || r.down() || slices.Contains(q.keepers, id) {
+		if id == p.self || slices.Contains(q.keepers, id) {
 			continue
 		}
-		cost := r.RTT + r.loadAt(now)
+		r := p.net.routeTo(leaderOf(id))
+		if r.down() || now+r.RTT >= p.deadline {
+			continue
+		}
+		transfer := p.timeToProve(r.Path, claims)
+		takes := r.RTT + r.loadAt(now) + transfer + p.backlog(id)
+		if r.Relayed { // the relay's lines carry it too
+			takes += transfer
+		}
 		if r.State == wire.Cold || r.doubtful(now) {
-			cost += time.Second
+			takes += time.Second
 		}
-		if cost+near < least {
-			best, rtt, ok, least = id, r.RTT, true, cost
-		}
-		if least <= near {
-			break
+		if takes+near < best.takes {
+			best, found = keeperChoice{id, r.Path, takes}, true
 		}
 	}
-	return best, rtt, ok
+	return best, found
+}
+
+// timeToProve returns the time that some claims and their proofs take on the lines to a keeper.
+func (p *prober) timeToProve(r wire.Path, claims int) time.Duration {
+	return p.transfer(r, claims*claimBytes, claims*p.proofBytes)
+}
+
+// backlog returns the time that the proofs take which a keeper owes this search.
+func (p *prober) backlog(keeper wire.NodeID) (sum time.Duration) {
+	for _, q := range p.inquiries {
+		if !q.resolved && q.keepers[len(q.keepers)-1] == keeper {
+			sum += q.transfer
+		}
+	}
+	return sum
 }
 
 func (p *prober) resolve(q *inquiry) {
-	q.resolved = true
-	p.open--
+	q.resolved, p.open, p.resolved = true, p.open-1, p.resolved+1
+	for _, t := range q.targets {
+		t.inquiries--
+	}
 }
 
+// stop gives up all inquiries.
+func (p *prober) stop() {
+	for _, q := range p.inquiries {
+		if !q.resolved {
+			p.resolve(q)
+		}
+	}
+}
+
+func (p *prober) wants(index int) bool { return !p.inquiries[index].resolved }
+
 func (p *prober) onReply(index int, reply *ask.Reply) error {
-	q := &p.inquiries[index]
+	defer p.Memory.Give(len(reply.Payload))
+	q := p.inquiries[index]
 	if q.resolved {
 		return nil
 	}
-	err := p.pruner.Check(q.claims, reply.Payload)
+	err := p.check(q, reply.Payload)
 	if err == nil {
 		p.resolve(q)
 	}
@@ -245,6 +184,6 @@ func (p *prober) onReply(index int, reply *ask.Reply) error {
 }
 
 func (p *prober) onFailure(index int, _ coverage.Reason) {
-	q := &p.inquiries[index]
+	q := p.inquiries[index]
 	q.waiting, q.hedgeAt = q.waiting-1, 0
 }

@@ -18,20 +18,33 @@ func manifestBound(t *target) int64 { return t.judgement.Bound() }
 // prospect is a target with its bound. It is outranked while that is strictly below the floor of the page.
 type prospect struct {
 	*target
-	bound int64
+	// bound is unbounded in a search that outranks nobody. hope is what it would otherwise be, and orders the targets.
+	bound, hope int64
 	// last sorts the target after all others. It is set for a member that is down, when not all targets can be asked.
 	last bool
-	// promise orders targets with equal bounds, the highest first. It starts as the number of records.
+	// place is how many targets were asked or ready with better bounds, at most, when this one was taken.
+	place int32
+	// promise orders targets with equal hopes, the highest first. It starts as the number of records.
 	promise float64
 }
 
+// contends reports whether the target may have a record for a page with some floor.
+func (p prospect) contends(floor int64) bool { return p.bound >= floor && !p.ruledOut() }
+
 // queue holds the targets that have not been asked, the best bound first, and limits how many may be. admit sets the
-// limit and the order, take removes targets for each wave, and assignFates records the fate of those that are left.
+// limit and the order, take removes targets to be asked, and assignFates records the fate of those that are left.
+// A target is ready unless a proof about it is on its way.
 type queue struct {
 	*job
-	waiting []prospect
-	best    int64 // the highest bound among them
-	slack   int   // how many targets may be missing at the coverage wanted; negative if it cannot be reached
+	boundOf  func(*target) int64
+	outranks bool // the search may leave out a target for its bound
+	waiting  []prospect
+	chosen   []prospect // what take last returned
+	best     int64      // the highest bound among the waiting
+	slack    int        // how many targets may be missing at the coverage wanted; negative if it cannot be reached
+	// ready is the share of all the plan's targets that were ready, asked or ruled out when the queue was last sorted.
+	ready   float64
+	targets int
 
 	taken int // how many targets take has returned
 	most  int // the limit on taken
@@ -43,27 +56,45 @@ type queue struct {
 
 // newQueue returns a queue of a plan's targets with their bounds, not yet sorted. It reuses room's memory.
 func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queue {
-	q := &queue{job: j, waiting: room[:0], most: len(p.targets), overloaded: p.refused}
-	if j.MaxFanout >= 0 {
+	q := &queue{job: j, boundOf: bound, outranks: !j.Page.Count && j.Page.Limit > 0, waiting: room[:0], targets: len(p.targets), overloaded: p.refused}
+	for i := range p.targets {
+		if t := &p.targets[i]; !t.ruledOut() {
+			q.waiting = append(q.waiting, prospect{target: t, promise: float64(t.records)})
+			q.rebound(&q.waiting[len(q.waiting)-1])
+		}
+	}
+	n := len(q.waiting)
+	if q.most = n; j.MaxFanout >= 0 {
 		q.most = min(q.most, j.MaxFanout)
 	}
-	for q.slack = len(p.targets); q.slack >= 0 && ratio(len(p.targets)-q.slack, p.eligible()) < j.MinCoverage; {
-		q.slack--
+	for q.slack < n && ratio(n-q.slack-1, n+len(p.strangers)) >= j.MinCoverage {
+		q.slack++
 	}
-	for i := range p.targets {
-		t := &p.targets[i]
-		q.waiting = append(q.waiting, prospect{target: t, bound: bound(t), promise: float64(t.records)})
-	}
+	q.slack -= one(ratio(n, n+len(p.strangers)) < j.MinCoverage)
 	return q
+}
+
+// rebound sets a prospect's bound by what has been proved so far.
+func (q *queue) rebound(p *prospect) {
+	if p.bound, p.hope = unbounded, q.boundOf(p.target); q.outranks && !p.rejected {
+		p.bound = p.hope
+	}
+}
+
+// update takes in the proofs that have come since the queue was sorted.
+func (q *queue) update() {
+	q.waiting = slices.DeleteFunc(q.waiting, func(p prospect) bool { return p.ruledOut() })
+	for i := range q.waiting {
+		q.rebound(&q.waiting[i])
+	}
+	q.most = min(q.most, q.taken+len(q.waiting))
+	q.sort()
 }
 
 // admit sets how many targets may be asked, from MaxFanout and the admission budget, and sorts the queue. The limit is
 // zero if MinCoverage could not be met even with every target outranked that can be.
 func (q *queue) admit(now time.Duration) {
-	certain := len(q.waiting)
-	if !q.Page.Count && q.Page.Limit > 0 {
-		certain = q.contenders(unbounded)
-	}
+	certain := q.contenders(unbounded)
 	switch need := certain - q.slack; {
 	case q.overloaded, q.slack < 0:
 		q.most = 0
@@ -74,18 +105,13 @@ func (q *queue) admit(now time.Duration) {
 	case q.most > q.affords():
 		q.most, q.rationed = q.affords(), true
 	}
-	if q.most > 0 {
-		q.sort(now)
+	if q.findBest(); q.most > 0 {
+		q.drawPromises(now)
+		q.sort()
 	}
-	if certain == len(q.waiting) { // no target may be outranked, so the bounds were needed only for the sort
-		for i := range q.waiting {
-			q.waiting[i].bound = unbounded
-		}
-	}
-	q.findBest()
 }
 
-func (q *queue) sort(now time.Duration) {
+func (q *queue) drawPromises(now time.Duration) {
 	for i := range q.waiting {
 		switch p := &q.waiting[i]; {
 		case p.watched:
@@ -96,22 +122,30 @@ func (q *queue) sort(now time.Duration) {
 			p.last, p.promise = r.down(), (p.promise+1)/(1+float64(r.loadAt(now))/float64(10*time.Millisecond))/q.rand.ExpFloat64()
 		}
 	}
+}
+
+func (q *queue) sort() {
+	q.findBest()
 	slices.SortFunc(q.waiting, func(a, b prospect) int {
 		switch {
 		case a.last != b.last:
 			return one(a.last) - one(b.last)
-		case a.bound != b.bound:
-			return cmp.Compare(b.bound, a.bound)
+		case a.hope != b.hope:
+			return cmp.Compare(b.hope, a.hope)
+		case a.promise != b.promise:
+			return cmp.Compare(b.promise, a.promise)
 		}
-		return cmp.Or(cmp.Compare(b.promise, a.promise), cmp.Compare(a.id, b.id))
+		return cmp.Compare(a.id, b.id)
 	})
 }
 
 func (q *queue) findBest() {
+	unready := 0
 	q.best = noFloor
 	for _, p := range q.waiting {
-		q.best = max(q.best, p.bound)
+		q.best, unready = max(q.best, p.bound), unready+one(q.prober.open > 0 && p.inquiries > 0)
 	}
+	q.ready = ratio(q.targets-unready, q.targets)
 }
 
 // allowed returns the targets that will be asked if none is outranked.
@@ -131,21 +165,28 @@ func (q *queue) contenders(floor int64) (n int) {
 	return n
 }
 
-// take removes and returns the first n targets that a floor does not outrank, or as many as the limit allows.
-func (q *queue) take(floor int64, n int) (taken []prospect) {
-	n = min(n, q.contenders(floor), q.left())
-	taken = make([]prospect, 0, n)
+// take removes and returns the first n targets that a floor does not outrank and that pass a test, or as many as the
+// limit allows. The test is told how many ready targets are ahead of each. The list is valid until the next call.
+func (q *queue) take(floor int64, n int, passes func(p prospect, ahead int) bool) []prospect {
+	n, q.chosen = min(n, q.left()), q.chosen[:0]
+	ahead := 0
 	q.waiting = slices.DeleteFunc(q.waiting, func(p prospect) bool {
-		if len(taken) == n || p.bound < floor {
+		if len(q.chosen) == n || p.bound < floor {
 			return false
 		}
-		taken = append(taken, p)
-		return true
+		p.place = int32(q.taken + ahead)
+		taken := passes(p, ahead)
+		if ahead += one(p.inquiries == 0); taken {
+			q.chosen = append(q.chosen, p)
+		}
+		return taken
 	})
-	q.taken += n
+	q.taken += len(q.chosen)
 	q.findBest()
-	return taken
+	return q.chosen
 }
+
+func anyProspect(prospect, int) bool { return true }
 
 // forfeit removes some of the allowed targets, which are then missing. No others are allowed in their place.
 func (q *queue) forfeit(targets map[*target]bool) {

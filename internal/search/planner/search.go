@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/summary/view"
 )
 
-// Search is one search in progress. Planner.Start eliminates members and sets up the prober. Step runs the current
+// Search is one search in progress. Planner.Start eliminates members and sets up the screener. Step runs the current
 // stage, and begins the next when that is done; no stage runs twice. Finish must be called exactly once, at any point,
 // and the Search must not be used afterwards. One goroutine at a time may use it.
 type Search struct {
@@ -27,7 +27,7 @@ type Search struct {
 
 	stage      stage // nil once the search is done
 	eliminator eliminator
-	prober     *prober
+	screener   screener
 	queue      *queue // this field and those below are nil until the search reaches their stage
 	weigher    *weigher
 	asker      *asker
@@ -38,9 +38,18 @@ type Search struct {
 // them.
 type scratch struct {
 	targets   []target
-	calls     []call
+	ledger    ledger
+	tray      tray
+	encoded   []byte
 	prospects []prospect
 	sieve     sieve
+	prober    prober
+}
+
+// emptied returns a list's memory, cleared so that it keeps nothing alive.
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -52,10 +61,11 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
 	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
-		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
-		self: p.cfg.Self.Member(), net: &s.calls, ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
+		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
+		self: p.cfg.Self.Member(), net: &s.calls, line: p.cfg.Net.Path(p.cfg.Self), prober: &s.scratch.prober,
+		ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
-	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
+	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory, tray: s.scratch.tray}, ledger: &s.scratch.ledger, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(now.Mono, s.calls.inbox, req.Linger)
 	if req.Linger {
 		s.calls.released = p.unreleased.released()
@@ -64,19 +74,17 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	s.plan.targets = s.scratch.targets
 
 	var groups *groups
-	var own *manifest.Manifest
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
 		e := &s.eliminator
 		*e = eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
-		s.prober = newProber(&s.job, s.pruner, groups, p.cfg.Layers)
-		e.judged = s.prober.learn
-		own = e.run(groups.ids)
+		s.job.prober.begin(&s.job, s.pruner, groups, p.cfg.Layers)
+		s.job.prober.own = e.run(groups.ids)
 	})
 	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets))
-	s.prober.begin(&s.plan, own)
-	s.stage = s.prober
+	s.screener = newScreener(&s.job, &s.plan)
+	s.stage = &s.screener
 	return s
 }
 
@@ -92,8 +100,10 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 		s.plan.refused = true
 		return 0, true
 	}
-	for s.calls.deliver(now.Mono, s.stage); s.stage != nil; s.stage = s.nextStage(now.Mono) {
+	s.calls.deliver(now.Mono)
+	for s.job.prober.hedge(now.Mono); s.stage != nil; s.stage = s.nextStage(now.Mono) {
 		if next, done := s.stage.step(now.Mono); !done {
+			next = min(next, s.job.prober.nextHedge())
 			return max(min(next, s.calls.nextExpiry, s.job.nextLook(now.Mono))-now.Mono, 0), false
 		}
 	}
@@ -104,12 +114,17 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 func (s *Search) nextStage(now time.Duration) stage {
 	s.calls.forget()
 	if s.queue == nil {
-		s.plan.dropRuledOut()
+		weighs := s.job.Page.Order == query.Relevance && len(s.job.Page.Weights.IDF) == 0
+		if weighs { // the targets that are ruled out become bystanders
+			s.job.prober.stop()
+			s.plan.dropRuledOut()
+		}
 		s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound)
 		s.scratch.prospects = s.queue.waiting
 		s.queue.admit(now)
-		if page := &s.job.Page; page.Order == query.Relevance && len(page.Weights.IDF) == 0 {
+		if weighs {
 			s.weigher = newWeigher(now, &s.job, s.queue.allowed(), s.bystanders)
+			s.calls.stage = s.weigher
 			return s.weigher
 		}
 	}
@@ -118,12 +133,14 @@ func (s *Search) nextStage(now time.Duration) stage {
 	}
 	if s.job.Aggregate {
 		s.counter = newCounter(now, &s.job, s.queue)
+		s.calls.stage = s.counter
 		return s.counter
 	}
 	if s.weigher != nil {
 		s.weigher.conclude(s.queue)
 	}
 	s.asker = newAsker(now, &s.job, s.queue)
+	s.calls.stage = s.asker
 	return s.asker
 }
 
@@ -145,8 +162,8 @@ func (s *Search) Finish(now clock.Instant) Result {
 		release = s.planner.releaser(now.Mono, &s.calls)
 	}
 	s.calls.cancel(now.Mono)
-	s.calls.inbox.close()
-	o := outcome{probes: s.prober.sent}
+	s.scratch.tray = s.calls.inbox.close()
+	o := outcome{probes: s.job.prober.sent}
 	if s.asker != nil {
 		s.asker.leaveLine(now.Mono)
 		s.asker.conclude(&o, s.overdue(now))
@@ -159,14 +176,17 @@ func (s *Search) Finish(now clock.Instant) Result {
 	if s.weigher != nil {
 		o.probes += s.weigher.report(&s.plan, &o)
 	}
+	o.probes += s.plan.dropRuledOut() // coverage counts only the asks to the eligible
 	o.overloaded = o.overloaded || s.plan.refused
 	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })
 	result.Release = release
+	if s.job.Explain {
+		result.Coverage.Requests = s.calls.explain(now.Mono)
+	}
 
-	clear(s.plan.targets)
-	clear(s.calls.list)
-	clear(s.scratch.prospects)
-	s.scratch.targets, s.scratch.calls, s.scratch.prospects = s.plan.targets[:0], s.calls.list[:0], s.scratch.prospects[:0]
+	s.job.prober.end()
+	s.calls.empty()
+	s.scratch.targets, s.scratch.prospects, s.scratch.encoded = emptied(s.plan.targets), emptied(s.scratch.prospects), s.job.encoded[:0]
 	scratches.Put(s.scratch)
 	return result
 }

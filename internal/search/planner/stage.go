@@ -15,21 +15,27 @@ import (
 // never is a time that does not come. Times are on the monotonic clock.
 const never = time.Duration(math.MaxInt64)
 
-// stage is a part of a search that sends requests and waits for their replies.
-// Each request gets one call of onReply or onFailure, unless the stage is done first.
+// stage is a part of a search that waits for replies.
 type stage interface {
 	// step does what is due. Unless the stage is done, it returns when to step again if nothing arrives.
 	step(now time.Duration) (next time.Duration, done bool)
+}
+
+// caller is the prober, or a stage that sends requests. Each request gets one call of onReply or onFailure, unless its
+// stage is done first.
+type caller interface {
 	// onReply takes a reply with the status OK. If it returns an error, onFailure follows.
 	onReply(subject int, reply *ask.Reply) error
 	onFailure(subject int, why coverage.Reason)
+	// wants reports whether a request's reply is needed, as far as is known.
+	wants(subject int) bool
 }
 
 // job is what all stages of one search share: the request, its times, and the means to reach other members. After
 // Planner.Start only Page.Weights changes, when the weigher is done.
 type job struct {
 	Request
-	encoded  []byte // the query
+	encoded  []byte // the query, with packed outlines
 	start    clock.Instant
 	deadline time.Duration
 	lag      time.Duration // how long messages waited to be read at the start
@@ -37,6 +43,8 @@ type job struct {
 	roster   *roster.Roster
 
 	net    network
+	line   wire.Path // this machine's own uplink
+	prober *prober
 	ticket ticket
 	ownLag func() time.Duration // how long messages wait to be read now
 	clock  clock.Clock          // as in Config, and within too
@@ -50,10 +58,12 @@ type job struct {
 // network is how a stage reaches other members.
 type network interface {
 	// send sends a request. Subject is a number of the stage's choice, which comes back in onReply or onFailure. Silent
-	// says that the member's beats have stopped, which shortens the wait for it.
+	// says that the member's beats have stopped, which shortens the wait for it. The network adds the query to the
+	// payload of an OpSearch or an OpStats, in a form that the machine reads.
 	send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request)
 	// route returns what is known of the machine that a request to a member would go to.
 	route(to wire.NodeID) route
+	routeTo(to wire.MachineID) route
 	// blame counts and reports a reply that no sound member would have sent.
 	blame(from wire.NodeID, fault error)
 	// giveUp fails every request that is still open.

@@ -1,10 +1,13 @@
 package planner
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 )
 
 // This file decides how many targets each wave asks, and for how many records.
@@ -46,7 +49,7 @@ func pageFactor(j *job) float64 { return math.Sqrt(max(float64(j.Page.Limit)/usu
 // firstWave returns how many of n targets are likely to fill the page and set a floor close to its last.
 func firstWave(j *job, n int) int {
 	size := 2 * math.Sqrt(float64(n))
-	if !j.Query.Has(query.Word, query.Phrase, query.Prefix, query.Tags, query.IDs) {
+	if !worded(j.Query) {
 		size = min(size, wordlessWave)
 	}
 	return min(int(math.Ceil(size*pageFactor(j))), n)
@@ -60,8 +63,19 @@ type schedule struct {
 	ends time.Duration
 	// slowest is the longest round trip to a target that has been looked at.
 	slowest time.Duration
-	// far is how many of the first wave were held back behind its near members.
-	far int
+	// worded says that the search has a word or tag, and tight that a target's best match is near its bound, once its keys are proved.
+	worded, tight bool
+}
+
+func newSchedule(now time.Duration, j *job) schedule {
+	s := schedule{job: j, began: now, ends: never, worded: worded(j.Query)}
+	s.tight = len(j.prober.odds) <= 1 && !j.Query.Has(query.Prefix, query.IDs, query.Not, query.Property, query.ID)
+	s.hasten(now)
+	return s
+}
+
+func worded(q *query.Query) bool {
+	return q.Has(query.Word, query.Phrase, query.Prefix, query.Tags, query.IDs)
 }
 
 // hasten moves ends earlier, to leave a little of the deadline for writing the reply, and more if this process has to
@@ -89,74 +103,173 @@ func (s *schedule) worstCaseAt() time.Duration {
 }
 
 // patience is how long the next wave waits for a member at a given round trip.
-func (s *schedule) patience(rtt time.Duration) time.Duration { return rtt + rtt/8 + waveWait + 3*s.lag }
+func (j *job) patience(rtt time.Duration) time.Duration { return rtt + rtt/8 + waveWait + 3*j.lag }
 
-// size returns how many targets the next wave asks, out of those that floor does not outrank.
-func (s *schedule) size(now time.Duration, q *queue, floor int64) int {
-	// Targets with no bound must be asked in any case. They are added on top of the wave's size, since many of them are
-	// down.
-	n, certain := q.contenders(floor), q.contenders(unbounded)
-	first, doubling := q.taken == 0, s.slowest+s.lag <= cheapTrip && now < s.began+doublingTime
-	var size int
+// waves is the part of an asker that sends its first asks. The targets with the best bounds form a window, all of which
+// are asked. When those have replied, the next wave widens it.
+type waves struct {
+	// wave is the members of the latest wave that are expected to reply. The next waits for them until waveEnds.
+	wave     []*exchange
+	waveEnds time.Duration
+	begun    int // how many waves
+	// held is how many far targets of the first wave were held back behind its near ones.
+	held int
+	// lateReady says that proofs have come since the latest wave began, so that more targets may belong in it.
+	lateReady bool
+}
+
+// dispatch prepares the first asks that are due, and returns now. If none is, it returns when to call it again.
+func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
+	// The members that are left need time too, and more if their records come in pieces.
+	waveEnds := min(a.waveEnds, a.times.ends-a.Deadline/3)
+	if a.anyFull {
+		waveEnds = min(waveEnds, a.fetchAt())
+	}
+	inWave := now < waveEnds && slices.ContainsFunc(a.wave, a.awaits)
+	widens := !inWave && (a.begun == 0 || a.queue.ready == 1)
 	switch {
+	case !widens && !a.lateReady && now < a.dueAt:
+		if inWave {
+			return min(waveEnds, a.dueAt)
+		}
+		return a.dueAt
+	case !a.checkPage(&a.page, stepBytes, a.times.ends): // a floor is sent only if its records are sound
+	case a.begun == 0 || a.lateReady && a.begun == 1 && a.held == 0:
+		a.begun, a.lateReady = 1, false
+		a.askFirst(now, &a.page, a.takeFirstWave(now, floor), true)
+	case widens:
+		a.lateReady = false
+		a.widen(now, floor)
+	case a.lateReady:
+		a.lateReady = false
+	default:
+		a.askFirst(now, &a.page, a.takeDue(now, floor), false)
+	}
+	return now
+}
+
+// takeFirstWave takes the ready targets that belong in the first wave. Keepers reply at different times, each for a
+// random part of the targets, so the wave is filled in proportion.
+func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
+	q := a.queue
+	if !q.outranks && q.ready == 1 && q.taken == 0 && a.buy(now, floor) {
+		return nil
+	}
+	n, certain := q.taken, 0
+	for _, p := range q.waiting {
+		ready := p.bound >= floor && (q.ready == 1 || p.inquiries == 0)
+		n, certain = n+one(ready), certain+one(ready && p.bound == unbounded)
+	}
+	size := a.times.firstSize(now, q, n, certain)
+	if q.taken == 0 && q.ready == 1 && certain < n && size < n && a.times.slowest > cheapTrip {
+		// The near ones reply quickly, and give a floor for the others.
+		near := q.take(floor, size, func(p prospect, ahead int) bool { return ahead < size && a.times.tripTo(p.target) <= cheapTrip })
+		if len(near) > 0 {
+			a.held, a.dueAt = size-len(near), now+a.patience(cheapTrip)
+			return near
+		}
+	}
+	return q.take(floor, size, func(p prospect, ahead int) bool {
+		for i := 0; i < len(a.exchanges) && ahead < size && size < n; i++ {
+			ahead += one(a.exchanges[i].hope >= p.hope && a.exchanges[i].inquiries == 0)
+		}
+		return ahead < size && p.inquiries == 0
+	})
+}
+
+// widen begins the next wave, unless it is cheaper to get more proofs first.
+func (a *asker) widen(now time.Duration, floor int64) {
+	if a.buy(now, floor) {
+		return
+	}
+	size := cmp.Or(a.held, a.times.nextSize(now, a.queue, floor))
+	a.wave, a.waveEnds, a.begun, a.held = a.wave[:0], now, a.begun+1, 0
+	a.askFirst(now, &a.page, a.queue.take(floor, size, anyProspect), true)
+}
+
+// buy gets the proofs that are worth having of the targets that a floor leaves, if there is time, and reports whether there are any.
+func (a *asker) buy(now time.Duration, floor int64) bool {
+	if now >= a.screeningEnds() {
+		return false
+	}
+	need := 1 - min(leaders*pageFactor(a.job)/float64(a.queue.contenders(floor)), 1)
+	for _, p := range a.queue.waiting {
+		if p.bound >= floor && need > 0 {
+			a.prober.consider(p.target, 1, need)
+		}
+	}
+	bought := a.prober.buy(now)
+	if bought {
+		a.queue.findBest()
+	}
+	return bought
+}
+
+// doubles reports whether round trips are cheap enough for many small waves.
+func (s *schedule) doubles(now time.Duration) bool {
+	return s.slowest+s.lag <= cheapTrip && now < s.began+doublingTime
+}
+
+// firstSize returns how many of n ready targets the first wave asks. Those that are certain have no bound, and must be
+// asked in any case. They are added on top of the wave's size, since many of them are down.
+func (s *schedule) firstSize(now time.Duration, q *queue, n, certain int) int {
+	switch {
+	case certain == n && n >= floorFrom && s.slowest <= distant/4 && q.ready == 1:
+		return s.fit(now, q, leaders, n, certain)
+	case !q.outranks:
+		return n
+	case s.doubles(now):
+		return s.fit(now, q, certain+int(leaders*pageFactor(s.job)), n, certain)
+	}
+	all := int(float64(n-certain) / max(q.ready, 0.01))
+	return s.fit(now, q, certain+int(math.Ceil(float64(firstWave(s.job, all))*q.ready)), n, certain)
+}
+
+// nextSize returns how many targets a later wave asks, out of those that floor does not outrank.
+func (s *schedule) nextSize(now time.Duration, q *queue, floor int64) int {
+	n, certain := q.contenders(floor), q.contenders(unbounded)
+	switch {
+	case !s.doubles(now):
+		return n
+	case floor == noFloor:
+		return s.fit(now, q, certain+max(hungryGrowth*q.taken, 1), n, certain)
+	}
+	return s.fit(now, q, certain+q.taken, n, certain)
+}
+
+// fit adjusts the size of a wave out of n targets to the time and the asks that are left.
+func (s *schedule) fit(now time.Duration, q *queue, size, n, certain int) int {
+	switch {
+	case n <= q.left() || certain == n:
 	case now+s.patience(s.slowest)+s.slowest+turnaround/2 > s.ends: // no other wave would fit
 		return n
-	case certain == n && first && n >= floorFrom && s.slowest <= distant/4:
-		size = leaders
-	case doubling && first:
-		size = certain + int(leaders*pageFactor(s.job))
-	case doubling && floor == noFloor:
-		size = certain + hungryGrowth*q.taken
-	case doubling:
-		size = certain + q.taken
-	case first:
-		size = certain + firstWave(s.job, n-certain)
-	case s.far > 0:
-		size, s.far = s.far, 0
-	default:
-		return n
-	}
-	switch {
-	case n > q.left() && certain < n: // each wave's floor may save asks for the next
+	default: // each wave's floor may save asks for the next
 		return min(size, (q.left()+1)/2)
-	case 2*n <= 3*size:
+	}
+	if 2*n <= 3*size {
 		return n
-	case first && !doubling && certain < n:
-		return s.nearFirst(q, size)
 	}
 	return size
 }
 
-// nearFirst moves the near members of a first wave to the front of the queue, and returns how many to ask now. They
-// reply quickly, and give a floor for the others, which form the next wave. If none is near, the wave stays whole.
-func (s *schedule) nearFirst(q *queue, size int) (near int) {
-	wave := q.waiting[:size]
-	for i, p := range wave {
-		if s.net.route(p.id).RTT <= cheapTrip {
-			copy(wave[near+1:i+1], wave[near:i])
-			wave[near], near = p, near+1
-		}
-	}
-	if near == 0 {
-		return size
-	}
-	s.far = size - near
-	return near
-}
-
-// bodies returns how many records the member at some place in a wave of n should send with its hits. A record costs its
-// owner about a tenth of what a second ask would.
-func (s *schedule) bodies(now time.Duration, first bool, place, n int) int {
-	limit, spare := s.Page.Limit, s.ends-now-2*s.slowest
+// bodies returns how many records a member of a wave of n should send with its hits. A record costs its owner about a
+// tenth of what a second ask would.
+func (s *schedule) bodies(now time.Duration, p prospect, first bool, n int) int {
+	limit, spare := s.Page.Limit, s.ends-now-2*p.trip
 	switch {
-	case spare < 0, n*limit <= hastyBodies && (spare < turnaround/2 || s.slowest > distant), n <= narrow && s.slowest > distant:
+	case p.trip > cheapTrip && p.bound == unbounded && p.hope < query.Newest.Rank(s.lately()) && s.Page.Order == query.Newest && !s.likely(p):
+		return 0 // it is asked only to be counted
+	case spare < 0, n*limit <= hastyBodies && (spare < p.trip+turnaround || p.trip > distant), n <= narrow && p.trip > distant:
 		return limit // a second ask would not fit, or would cost more than the bytes
 	case !first:
 		return min(limit, max(laterBodies/n, 1))
-	case place < leaders:
+	case p.place < leaders:
 		return limit
 	case n > narrow:
 		return 0
 	}
 	return min(limit, max(4*limit/n, 4))
 }
+
+// lately returns a time after which bounds say little, since manifests round it up to now.
+func (s *schedule) lately() record.Time { return record.Time(s.start.Add(-time.Hour).Wall) }

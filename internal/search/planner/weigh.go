@@ -40,7 +40,7 @@ type weighed struct {
 
 // newWeigher prepares the requests for statistics. bystanders is called only if there is anything to weigh.
 func newWeigher(now time.Duration, j *job, allowed []prospect, bystanders func() []target) *weigher {
-	w := &weigher{job: j, words: len(j.Query.ScoredWords()), times: schedule{job: j, began: now, ends: never}}
+	w := &weigher{job: j, words: len(j.Query.ScoredWords()), times: newSchedule(now, j)}
 	if len(allowed) == 0 || w.words == 0 || now >= j.deadline {
 		return w
 	}
@@ -88,8 +88,10 @@ func (w *weigher) step(now time.Duration) (next time.Duration, done bool) {
 func (w *weigher) ask(now time.Duration, member int) {
 	m := &w.members[member]
 	m.asked = true
-	w.net.send(now, m.id, member, m.silent && m.manifest != nil, ask.Request{Op: ask.OpStats, After: m.after, Payload: w.encoded})
+	w.net.send(now, m.id, member, m.silent && m.manifest != nil, ask.Request{Op: ask.OpStats, After: m.after})
 }
+
+func (w *weigher) wants(int) bool { return true }
 
 func (w *weigher) onReply(member int, reply *ask.Reply) error {
 	m := &w.members[member]

@@ -60,18 +60,17 @@ type Offers uint32
 
 // The offers.
 const (
-	OffersRetries           Offers = 1 << iota // takes retries by datagram
-	OffersCircuits                             // accepts connections through a relay
-	OffersRelay                                // relays for others
-	OffersRegister                             // speaks the register's protocol
-	OffersHeads                                // reads the short heads, their edits and the short beats
-	OffersTiers                                // keeps tiers, and proves from them
-	OffersPackedOutlines                       // reads an ask whose outline is packed
-	OffersCompressedRecords                    // reads a reply whose records are compressed
+	OffersRetries        Offers = 1 << iota // takes retries by datagram
+	OffersCircuits                          // accepts connections through a relay
+	OffersRelay                             // relays for others
+	OffersRegister                          // speaks the register's protocol
+	OffersHeads                             // reads the short heads, their edits and the short beats
+	OffersTiers                             // keeps tiers, and proves from them
+	OffersPackedOutlines                    // reads an ask whose outline is packed
 )
 
 // Offered is what every machine of this build offers above the link, which adds its own.
-const Offered Offers = OffersRegister
+const Offered Offers = OffersRegister | OffersPackedOutlines
 
 // Has reports whether o includes all of wanted.
 func (o Offers) Has(wanted Offers) bool { return o&wanted == wanted }

@@ -26,8 +26,9 @@ type request struct {
 // search is one that a client has sent.
 type search struct {
 	request
-	query  *mix.Query
-	result planner.Result
+	planner int // the number of its machine
+	query   *mix.Query
+	result  planner.Result
 }
 
 func (m *machine) search(s *search) {

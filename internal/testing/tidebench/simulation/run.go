@@ -51,7 +51,7 @@ func (r *run) each(p *arrivals, until time.Duration, arrive func(at time.Duratio
 func (r *run) send(until time.Duration) {
 	r.each(&r.searching, until, func(at time.Duration) {
 		m := r.planners[r.rand.IntN(len(r.planners))]
-		s := &search{request: request{sent: at}, query: r.corpus.Mix.Query(uint64(len(r.searches) % r.corpus.Searches))}
+		s := &search{request: request{sent: at}, planner: m.number, query: r.corpus.Mix.Query(uint64(len(r.searches) % r.corpus.Searches))}
 		r.searches = append(r.searches, s)
 		m.At(at, lockstep.Func(func() { m.search(s) }))
 	})
@@ -99,7 +99,7 @@ func (a *Alliance) Run(ctx context.Context, plan Plan) (*Result, error) {
 	}
 	log := driver.NewLog(driver.Plan{Mix: a.corpus.MixName, Seed: a.seed, Rate: plan.Rate, Writes: plan.Writes, Duration: plan.Duration})
 	log.Sent = result.Timed.Sent
-	result.Report = a.assess(log, from, searches, writes)
+	result.Report, result.Causes = a.assess(log, from, searches, writes), a.causes(searches)
 	return result, nil
 }
 

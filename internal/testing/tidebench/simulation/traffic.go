@@ -87,6 +87,8 @@ func (i Idling) String() string {
 // Result is the outcome of a Plan.
 type Result struct {
 	*driver.Report
+	// Causes counts the searches that were not good.
+	Causes map[string]int `json:"causes"`
 	// Readiness is as the searches began.
 	Readiness Readiness `json:"readiness"`
 	// Background is of the writes alone, at the end of their lead.
@@ -103,5 +105,8 @@ func (r *Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v\nWith writes alone, %v\n%v\n", r.Report, r.Readiness, r.Background)
 	fmt.Fprintf(&text, "\nWith the searches, each of which added %.1f KB on the wire:\n%v\n", r.WireBytes()/1e3, r.Timed)
+	if len(r.Causes) > 0 {
+		fmt.Fprintf(&text, "\nThe searches that were not good:%s\n", commonest(r.Causes, 12))
+	}
 	return text.String()
 }

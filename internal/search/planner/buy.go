@@ -1,0 +1,195 @@
+package planner
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/summary/manifest"
+)
+
+// This file decides which proofs to get. A stage names its targets by consider or insist, and then calls buy. That sends
+// the inquiries which cost less than the asks that they are expected to spare.
+const (
+	// atAnyCost is more asks than any inquiry costs.
+	atAnyCost = 1e6
+	// mostKeys is how many keys of a silent target are claimed, if any one of them could spare it.
+	mostKeys = 4
+	// An inquiry whose proofs would take over shareTime on the lines is shared among up to mostShares keepers.
+	shareTime, mostShares = 40 * time.Millisecond, 3
+)
+
+// spareChance is the chance that learning when and where an archive had a word spares an ask, by how many of its
+// words have been claimed before.
+var spareChance = [...]float64{0.6, 0.5, 0.3, 0.15, 0}
+
+// market is the part of a prober that collects claims, and prices them.
+type market struct {
+	odds       odds
+	own        *manifest.Manifest // until it has been counted in odds
+	order      []int              // of the keys, the commonest first; nil until one is claimed
+	proofBytes int
+	// wanted is the keys to claim for the evidence that was seen last. Most targets have the same.
+	evidence manifest.Evidence
+	wanted   manifest.KeySet
+
+	lots  []lot
+	spare []*inquiry // for reuse
+}
+
+// lot is an inquiry that may be sent, and how many asks it is expected to spare.
+type lot struct {
+	*inquiry
+	spares float64
+}
+
+// begin prepares a prober for a search. It keeps the memory of the last.
+func (p *prober) begin(j *job, pruner *manifest.Pruner, g *groups, layers manifest.Layers) {
+	p.job, p.pruner, p.groups, p.layers = j, pruner, g, layers
+	p.odds, p.proofBytes = make(odds, len(pruner.Lengths())), proofBytes
+	if j.Query.Has(query.Intersects, query.Within) {
+		p.proofBytes = placedProofBytes
+	}
+}
+
+// end forgets a search.
+func (p *prober) end() {
+	for _, q := range p.inquiries {
+		p.recycle(q)
+	}
+	*p = prober{inquiries: p.inquiries[:0], market: market{lots: p.lots, spare: p.spare}}
+}
+
+// learn adds to the odds what this node's filters showed of one archive, eligible or not.
+func (p *prober) learn(e manifest.Evidence, records int64) { p.odds.count(e, records) }
+
+// consider adds to the lots the claims that are most likely to spare a target an ask. Each of its tries is of keys that
+// could do so by themselves. need is the chance that it is otherwise asked.
+func (p *prober) consider(t *target, tries int, need float64) {
+	e := t.judgement.Evidence
+	if t.id == p.self || t.judgement.RuledOut() {
+		return
+	}
+	for claimed := t.claimed; tries > 0 && e.Open&^claimed != 0; tries-- {
+		e.Open &^= claimed
+		wanted := p.keysFor(e)
+		keys := bits.OnesCount64(uint64(wanted))
+		if keys == 0 {
+			return
+		}
+		lacking, chance := p.odds.ofLacking(wanted, t.records), 0.0
+		for key := range wanted.All() {
+			if chance = lacking; p.pruner.Timed(key) {
+				chance = max(chance, spareChance[min(bits.OnesCount64(uint64(claimed))/keys, len(spareChance)-1)])
+			}
+			l := p.lotOf(key, p.groupOf(t, key))
+			l.targets, l.spares = append(l.targets, t), l.spares+need*chance/float64(keys)
+		}
+		claimed, need = claimed|wanted, need*(1-min(chance, spareChance[0]))
+	}
+}
+
+// insist is consider for a target that is unlikely to answer, whose proofs are therefore worth any cost. It has an effect only once.
+func (p *prober) insist(t *target) {
+	if !t.insisted {
+		if t.insisted = true; t.inquiries == 0 {
+			t.claimed = 0 // another keeper may have what the last one lacked
+		}
+		p.consider(t, mostKeys, atAnyCost)
+	}
+}
+
+// keysFor returns the open keys that are most likely to spare a target.
+func (p *prober) keysFor(e manifest.Evidence) manifest.KeySet {
+	if p.order == nil {
+		if p.own != nil {
+			p.odds.count(p.pruner.Weigh(p.own, p.layers), p.own.Records)
+		}
+		p.order = p.odds.order(p.pruner.Lengths())
+	}
+	if e != p.evidence {
+		p.evidence, p.wanted = e, p.pruner.Wanted(e, p.order)
+	}
+	return p.wanted
+}
+
+func (m *market) lotOf(key, group int) *lot {
+	at, found := slices.BinarySearchFunc(m.lots, key<<16|group, func(l lot, name int) int { return (l.key<<16 | l.group) - name })
+	if !found {
+		m.lots = slices.Insert(m.lots, at, lot{inquiry: m.newInquiry(key, group)})
+	}
+	return &m.lots[at]
+}
+
+func (m *market) newInquiry(key, group int) (q *inquiry) {
+	if last := len(m.spare) - 1; last >= 0 {
+		q, m.spare = m.spare[last], m.spare[:last]
+	} else {
+		q = new(inquiry)
+	}
+	q.key, q.group = key, group
+	return q
+}
+
+func (m *market) recycle(q *inquiry) {
+	clear(q.targets)
+	clear(q.claims)
+	*q = inquiry{targets: q.targets[:0], claims: q.claims[:0], payload: q.payload[:0], keepers: q.keepers[:0]}
+	m.spare = append(m.spare, q)
+}
+
+// buy sends the lots that are worth their cost, and discards the others. It reports whether it sent any.
+func (p *prober) buy(now time.Duration) bool {
+	before := p.sent
+	for _, l := range p.lots {
+		if k, found := p.chooseKeeper(now, l.inquiry, len(l.targets)); found && p.pays(l, k) {
+			slices.SortFunc(l.targets, func(a, b *target) int { return cmp.Compare(a.id, b.id) })
+			p.share(now, l.inquiry, k)
+		} else {
+			p.recycle(l.inquiry)
+		}
+	}
+	p.lots = p.lots[:0]
+	return p.sent > before
+}
+
+// pays reports whether a lot costs less than the asks that it spares. The keeper's route stands for the targets'.
+func (p *prober) pays(l lot, k keeperChoice) bool {
+	n := len(l.targets)
+	cost := p.cost(probeCPU+time.Duration(n)*proofCPU, k.path, askBytes+n*claimBytes, emptyBytes+n*p.proofBytes)
+	return float64(cost) < l.spares*float64(p.askCost(k.path))
+}
+
+// share sends an inquiry to a keeper, or parts of it to several if its proofs then come sooner.
+func (p *prober) share(now time.Duration, q *inquiry, k keeperChoice) {
+	for shares := min(1+int(p.timeToProve(k.path, len(q.targets))/shareTime), mostShares, len(q.targets)); shares > 1; shares-- {
+		part, kept := p.newInquiry(q.key, q.group), len(q.targets)-len(q.targets)/shares
+		part.keepers = append(part.keepers, k.id) // so that another is chosen
+		other, found := p.chooseKeeper(now, part, len(q.targets)-kept)
+		if !found || other.takes+near >= k.takes {
+			p.recycle(part)
+			break
+		}
+		part.keepers, part.targets = part.keepers[:0], append(part.targets, q.targets[kept:]...)
+		q.targets = slices.Delete(q.targets, kept, len(q.targets))
+		k.takes -= p.timeToProve(k.path, len(part.targets))
+		p.inquire(now, part, other)
+	}
+	p.inquire(now, q, k)
+}
+
+// keepersAreNear reports whether a round of probes for the first lot takes so little time that another may follow it.
+func (p *prober) keepersAreNear(now time.Duration) bool {
+	k, _ := p.chooseKeeper(now, p.lots[0].inquiry, 0)
+	return k.path.RTT <= cheapTrip
+}
+
+// discard empties the lots.
+func (m *market) discard() {
+	for _, l := range m.lots {
+		m.recycle(l.inquiry)
+	}
+	m.lots = m.lots[:0]
+}

@@ -1,0 +1,68 @@
+package planner
+
+import (
+	"time"
+
+	"tidewater/internal/model/query"
+)
+
+// screener is the first stage. It buys the proofs that are worth having before anybody is asked, and waits for them. It
+// waits only briefly if the asker can begin without them.
+type screener struct {
+	*job
+	targets []target
+	// thorough says that the next stage needs all the proofs that there will be: it asks every target at once, or may not ask so many.
+	thorough bool
+	rounds   int
+	ends     time.Duration
+}
+
+// screeningEnds returns the latest time until which a search does nothing but wait for proofs.
+func (j *job) screeningEnds() time.Duration { return j.start.Mono + j.Deadline*2/5 }
+
+func newScreener(j *job, p *plan) screener {
+	s := screener{job: j, ends: j.screeningEnds()}
+	if !p.refused {
+		s.targets = p.targets
+	}
+	s.thorough = j.Aggregate || j.Page.Order == query.Relevance || len(s.targets) > j.mostAsks()
+	return s
+}
+
+func (s *screener) step(now time.Duration) (next time.Duration, done bool) {
+	if now >= s.ends || s.prober.open == 0 && (s.rounds > 0 && !s.thorough || !s.beginRound(now)) {
+		return now, true
+	}
+	return s.ends, false
+}
+
+// beginRound buys proofs for the targets that are left, and reports whether it bought any.
+func (s *screener) beginRound(now time.Duration) bool {
+	if s.rounds++; !s.thorough {
+		s.ends = min(s.ends, now+s.patience(0))
+	}
+	left := 0
+	for i := range s.targets {
+		left += one(!s.targets[i].judgement.RuledOut())
+	}
+	// Those that have the page are asked whatever is proved.
+	need := 1 - min(leaders*pageFactor(s.job)/float64(left), 1)
+	if s.MaxFanout >= 0 && left > s.MaxFanout { // any proof may bring the search within its limit
+		need = atAnyCost
+	}
+	if s.consider(1, need); len(s.prober.lots) > 0 && len(s.prober.odds) > 1 && !s.prober.keepersAreNear(now) {
+		s.prober.discard()
+		s.consider(2, need) // there may be no time for another round
+	}
+	return s.prober.buy(now)
+}
+
+func (s *screener) consider(tries int, need float64) {
+	for i := range s.targets {
+		if t := &s.targets[i]; t.vouched { // it is silent, and so would be missing
+			s.prober.consider(t, tries, atAnyCost)
+		} else if need > 0 {
+			s.prober.consider(t, tries, need)
+		}
+	}
+}
