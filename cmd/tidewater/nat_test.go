@@ -13,10 +13,10 @@ import (
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
-// Nobody listens at the roster's address of nodes 0 and 1, so they can dial and cannot be dialled, as behind NAT.
+// Nobody listens at the roster's address of nodes 0 and 1, so they can dial and cannot be dialled, as behind NAT. No member relays.
 func TestMembersBehindNATWriteAndAreSearchedThroughTheirMirrors(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t, cluster.Spec{Nodes: 5, Mirrors: true})
+	c := clustertest.New(t, cluster.Spec{Nodes: 5, Mirrors: true, Adjust: func(_ int, s *config.Settings) { s.RelayMbit = 0 }})
 	for i := range 2 {
 		settings, err := config.LoadSettings(c.Folder(i))
 		check(t, err)

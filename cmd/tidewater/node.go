@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 
 type nodeInitOptions struct {
 	dir, addr, alliance string
+	outboundOnly        bool
 	settings            config.Settings
 }
 
@@ -23,28 +25,44 @@ func newNodeCommand() *cobra.Command {
 	o := nodeInitOptions{settings: config.Defaults()}
 	cmd := &cobra.Command{
 		Use: "init", Short: "Make the folder of a new node: its key, write token, settings and card", Args: cobra.NoArgs,
-		Example: "  tidewater node init --dir harbor --archive harbor --addr harbor.example.org:7701",
+		Example: "  tidewater node init --dir harbor --archive harbor --addr harbor.example.org:7701\n  tidewater node init --dir skiff --archive skiff --outbound-only",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runNodeInit(o, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &o.dir, "the folder to make")
 	requiredFlag(cmd, &o.settings.Archive, "archive", "the archive's name, which cannot change later")
-	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which other members will reach the node")
+	o.addrFlags(cmd)
 	cmd.Flags().StringVar(&o.alliance, "alliance", "", "the id of the alliance that it will join, from a steward; members then know it to be empty until it starts")
 	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
 	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
 	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, sealed or anything, which cannot be undone")
 	card := &cobra.Command{
 		Use: "card", Short: "Write a node's card again, for a mirror or a new charter", Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runNodeCard(o.dir, o.addr, cmd.OutOrStdout()) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return runNodeCard(o, cmd.OutOrStdout()) },
 	}
 	dirFlag(card, &o.dir, "the node's folder")
-	requiredFlag(card, &o.addr, "addr", "HOST:PORT at which other members reach the node")
+	o.addrFlags(card)
 	return newGroupCommand("node", "Set up a node", cmd, card)
 }
 
+func (o *nodeInitOptions) addrFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.addr, "addr", "", "HOST:PORT at which other members reach the node (required, unless it is --outbound-only)")
+	cmd.Flags().BoolVar(&o.outboundOnly, "outbound-only", false, "nobody can dial the node, so it has no address")
+}
+
+func (o *nodeInitOptions) checkAddr() error {
+	switch {
+	case o.outboundOnly == (o.addr != ""):
+		return errors.New("give either --addr, or --outbound-only for a node that nobody can dial")
+	case o.outboundOnly:
+		return nil
+	}
+	return roster.CheckAddr(o.addr)
+}
+
 // runNodeCard never calls the node unused, since nothing shows that it has not run.
-func runNodeCard(dir, addr string, out io.Writer) error {
-	if err := roster.CheckAddr(addr); err != nil {
+func runNodeCard(o nodeInitOptions, out io.Writer) error {
+	dir := o.dir
+	if err := o.checkAddr(); err != nil {
 		return misuse(err)
 	}
 	settings, err := config.LoadSettings(dir)
@@ -55,8 +73,8 @@ func runNodeCard(dir, addr string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, steward.CardFile)
-	if err := (steward.Card{Archive: settings.Archive, Key: key.Public().(ed25519.PublicKey), Addr: addr}).Write(path); err != nil {
+	path, public := filepath.Join(dir, steward.CardFile), key.Public().(ed25519.PublicKey)
+	if err := (steward.Card{Archive: settings.Archive, Key: public, Addr: cmp.Or(o.addr, roster.NoAddr(public))}).Write(path); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "Wrote %s. It holds no secret.\n", path)
@@ -64,8 +82,8 @@ func runNodeCard(dir, addr string, out io.Writer) error {
 }
 
 func runNodeInit(o nodeInitOptions, out io.Writer) error {
-	o.settings.PeerListen = cmp.Or(o.settings.PeerListen, config.ListenFor(o.addr))
-	if err := cmp.Or(roster.CheckAddr(o.addr), o.settings.Check()); err != nil {
+	o.settings.PeerListen = cmp.Or(o.settings.PeerListen, config.ListenFor(cmp.Or(o.addr, ":0"))) // any free port serves a node that is not dialled
+	if err := cmp.Or(o.checkAddr(), o.settings.Check()); err != nil {
 		return misuse(err)
 	}
 	alliance, err := roster.ParseAllianceID(o.alliance)
@@ -76,7 +94,7 @@ func runNodeInit(o nodeInitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	card, path := steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr, Unused: true}, filepath.Join(o.dir, steward.CardFile)
+	card, path := steward.Card{Archive: o.settings.Archive, Key: key, Addr: cmp.Or(o.addr, roster.NoAddr(key)), Unused: true}, filepath.Join(o.dir, steward.CardFile)
 	if alliance != "" {
 		err = card.Bind(o.dir, alliance)
 	} else {

@@ -90,7 +90,7 @@ func silentMirrors(ctx context.Context, node client.Client, network schema.Netwo
 
 func printNetwork(out io.Writer, network schema.Network, silentMirrors []string) {
 	table := newTable(out)
-	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED")
+	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED", "ROUND TRIP")
 	var fresh, forked, records int64
 	var apart, unsearched, onceAlone []string
 	for _, m := range network.Members {
@@ -123,10 +123,11 @@ func printNetwork(out io.Writer, network schema.Network, silentMirrors []string)
 		if m.OnceAlone && len(network.Members) > pledge.MinWitnesses && mirror != "answers" {
 			onceAlone = append(onceAlone, printable(m.Archive))
 		}
-		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, mirror, m.Version, vouched)
+		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, mirror, m.Version, vouched, describeRoundTrip(m))
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)
+	printLinks(out, network)
 	if len(apart) > 0 {
 		fmt.Fprintf(out, "%s has no link to these members, though they are running: %s.\n", printable(network.Archive), strings.Join(apart, ", "))
 	}
@@ -176,10 +177,12 @@ func statusJSON(network schema.Network) any {
 		Unsupported           bool
 		Unreachable           bool    `json:"unreachable,omitzero"`
 		Mirror                *mirror `json:"mirror,omitzero"`
+		RoundTripMS           float64 `json:"round_trip_ms,omitzero"`
+		schema.Line
 	}
 	members := make([]member, len(network.Members))
 	for i, m := range network.Members {
-		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil}
+		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil, m.RoundTripMS, m.Line}
 		if m.Mirror != nil {
 			members[i].Mirror = &mirror{m.Mirror.Named, m.Mirror.Link}
 		}

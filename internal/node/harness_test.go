@@ -207,6 +207,8 @@ func (l carrier) Path(to wire.MachineID) wire.Path {
 	return wire.Path{State: wire.Up, Offers: wire.Offered, RTT: 2 * oneWay}
 }
 
+func (links) RelayOf(wire.MachineID) (wire.MachineID, bool) { return 0, false }
+
 // Run hands over messages on several goroutines, and so out of order. It spoils each body afterwards, as a real mesh would.
 func (l links) Run(ctx context.Context) error {
 	var readers sync.WaitGroup

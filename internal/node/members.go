@@ -43,8 +43,9 @@ type Member struct {
 	// ManifestBytes is what the manifest takes here, without its kept filters.
 	ManifestBytes int
 
-	Link wire.Path
-	Load time.Duration // the wait in its queue, as last reported to this node
+	Link  wire.Path
+	Relay string        // the archive through which the link passes, if any
+	Load  time.Duration // the wait in its queue, as last reported to this node
 	// Unreachable says that the member has vouched for its manifest since the link went down, so both ends are running.
 	Unreachable bool
 
@@ -84,6 +85,11 @@ func (n *Node) Members() []Member {
 					m.Pledge = own.Kind
 				}
 			}
+			if relay, ok := n.mesh.RelayOf(rm.ID.FirstMachine()); ok {
+				if through, stays := state.Roster.ByID(relay.Member()); stays {
+					m.Relay = through.Archive
+				}
+			}
 			m.Roster = max(m.Roster, n.leaving.rosterOf(rm.ID))
 			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
 			if rm.Mirror().Key != nil {
@@ -93,7 +99,7 @@ func (n *Node) Members() []Member {
 			if rm.ID == self {
 				m.Properties = n.member.Publisher.Properties()
 				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
-				m.Link, m.Load = wire.Path{State: wire.Up}, n.member.Answerer.Load()
+				m.Link.State, m.Load = wire.Up, n.member.Answerer.Load()
 			}
 			m.Version += rm.EarlierKeys << manifest.VersionBits
 			members[i] = m

@@ -127,6 +127,12 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter("link_exchanges_total", links.Exchanged)
 	s.counter("link_chased_total", links.Chased)
 	s.counter("link_lost_total", links.Lost)
+	s.counter("link_retried_total", links.Retried)
+	s.counter("link_late_total", links.Late)
+	s.gauge("link_uplink_bytes_per_second", float64(links.Uplink))
+	s.gauge("links_relayed", float64(links.Relayed))
+	s.gauge("relay_circuits", float64(links.Carried))
+	s.counter("relay_refused_total", links.RelayRefused)
 	s.sent(links.Sent)
 
 	g := n.member.Gossip.Stats()

@@ -68,6 +68,7 @@ type mesh interface {
 	SetRoster(*roster.Roster)
 	Part(context.Context, *roster.Member, []byte) (uint64, error)
 	Introduced() bool
+	RelayOf(wire.MachineID) (wire.MachineID, bool)
 	DownFor(wire.MachineID) time.Duration
 	StopReading(wire.MachineID, time.Duration)
 	Lag() time.Duration
@@ -118,7 +119,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
 	n.mesh, err = connect(peer.Config{Listen: cfg.PeerListen, GiveWay: n.giveWay, Node: link.Node{
-		Key: cfg.Key, Chain: n.chain, Log: log,
+		Key: cfg.Key, Chain: n.chain, Log: log, Limits: cfg.Limits(),
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
 		Handle:  n.receive, LinkDown: func(id wire.MachineID) { n.member.LinkDown(id) },

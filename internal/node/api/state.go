@@ -30,7 +30,7 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 		out := schema.Member{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
 			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked, OnceAlone: m.OnceAlone,
-			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About,
+			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About, Line: lineOf(m.Link, m.Relay),
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}
 		if m.Mirror != nil {

@@ -32,7 +32,7 @@ func write(t *testing.T, dir, name, content string) {
 
 func TestSettingsSurviveTheFile(t *testing.T) {
 	want := Settings{Archive: "harbor", Listen: ":1", PeerListen: "[::1]:2", Public: true, BaseURL: "https://example.org/coast/", TLSCert: "/c", TLSKey: `/k "é"`,
-		Pledge: "sealed", Places: "bays.json", KeptMiB: 3, LogLevel: slog.LevelWarn}
+		Pledge: "sealed", Places: "bays.json", KeptMiB: 3, LogLevel: slog.LevelWarn, Line: Line{UplinkMbit: 2.5}}
 	dir := newFolder(t, want)
 	want.Places = filepath.Join(dir, "bays.json")
 	c, err := LoadSettings(dir)

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 )
 
 // Settings is the content of the settings file, whose comments explain each.
@@ -39,6 +40,7 @@ type Settings struct {
 	// FailOver lets either machine take writes without the other. It is off until it has passed its fault tests; see journal/register.md.
 	FailOver bool       `toml:"fail_over"`
 	LogLevel slog.Level `toml:"log_level"`
+	Line
 	about.About
 }
 
@@ -47,7 +49,10 @@ const DefaultPort = 7700
 
 // Defaults returns the settings of a node that chose none.
 func Defaults() Settings {
-	return Settings{Listen: fmt.Sprint("127.0.0.1:", DefaultPort), PeerListen: fmt.Sprint(":", DefaultPort+1), Pledge: pledge.Manifest.String(), KeptMiB: 16}
+	return Settings{
+		Listen: fmt.Sprint("127.0.0.1:", DefaultPort), PeerListen: fmt.Sprint(":", DefaultPort+1), Pledge: pledge.Manifest.String(), KeptMiB: 16,
+		Line: Line{RelayMbit: link.DefaultRelayLimit / Mbit},
+	}
 }
 
 // KeptBytes is the budget for keeping other members' word filters.
@@ -94,7 +99,7 @@ func (s *Settings) Check() error {
 	if s.KeptMiB < 0 || s.KeptMiB > 1<<30 {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
-	return errors.Join(s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(s.checkLine(), s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
 }
 
 func checkBaseURL(text string) error {
@@ -152,6 +157,6 @@ var settingsForm string
 // encode fills in the commented settings file.
 func (s *Settings) encode() []byte {
 	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
-		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen,
+		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen, optional("uplink_mbit", s.UplinkMbit, 0), optional("relay_mbit", s.RelayMbit, Defaults().RelayMbit),
 		s.Pledge, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

@@ -47,6 +47,18 @@ type Member struct {
 	Unreachable bool        `json:"unreachable,omitzero"`
 	Mirror      *Mirror     `json:"mirror,omitzero"`
 	About       about.About `json:"about,omitzero"`
+	Line
+}
+
+// Line is what a node knows of a member's connection to the Internet.
+type Line struct {
+	// OutboundOnly says that the member cannot be dialled.
+	OutboundOnly bool `json:"outbound_only,omitzero"`
+	// Relay is the archive through which this node's link to it passes, if any.
+	Relay string `json:"relay,omitzero"`
+	// UplinkMbit is the rate that the member has found or set, if it has met a limit, and UplinkUsed the share of it that it last said it was using.
+	UplinkMbit float64 `json:"uplink_mbit,omitzero"`
+	UplinkUsed float64 `json:"uplink_used,omitzero"`
 }
 
 // Mirror is a member's mirror as a node sees it.

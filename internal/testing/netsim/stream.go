@@ -21,8 +21,8 @@ var (
 // A TLS record has at most maxRecord bytes of data, and recordOverhead more on the wire.
 const maxRecord, recordOverhead = 1 << 14, 22
 
-// flights has the bytes of the three flights of a mutual TLS 1.3 handshake with Ed25519 keys. The dialler sends the first.
-var flights = [...]int{230, 730, 480}
+// Flights has the bytes of the three flights of a mutual TLS 1.3 handshake with Ed25519 keys. The dialler sends the first.
+var Flights = [...]int{230, 730, 480}
 
 // Stream is one end of a TCP connection under TLS. Millions may be idle, so it holds little until it has something to send.
 type Stream struct {
@@ -206,7 +206,7 @@ func (s *Stream) hear(n *Notice) bool {
 		return true
 	}
 	s.flights++
-	if s.sendFlight(); int(s.flights) < len(flights) {
+	if s.sendFlight(); int(s.flights) < len(Flights) {
 		return false
 	}
 	s.use, n.Kind = open, Opened
@@ -215,8 +215,8 @@ func (s *Stream) hear(n *Notice) bool {
 
 // sendFlight sends the next of the handshake, if there is one.
 func (s *Stream) sendFlight() {
-	if int(s.flights) < len(flights) && s.state == established {
-		s.queue(chunk{kind: handshake, size: flights[s.flights]})
+	if int(s.flights) < len(Flights) && s.state == established {
+		s.queue(chunk{kind: handshake, size: Flights[s.flights]})
 		s.flights++
 		s.transmit()
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"tidewater/internal/testing/links"
@@ -96,7 +95,7 @@ func (r *reading) Fire() {
 	case n.Kind != netsim.Datagram:
 		s.ownerOf(n.Stream).hear(n)
 	case s.Links != nil:
-		s.Links.ReceiveDatagram(n.Data, s.process.Now()-n.Arrived)
+		s.Links.ReceiveDatagram(n.Data, n.From, n.Arrived)
 	}
 }
 
@@ -165,8 +164,8 @@ type port struct{ kernel *netsim.Process }
 func (p port) Unread() bool { return p.kernel.Datagrams() > 0 }
 func (p port) Buffer() int  { return netsim.DatagramBuffer }
 
-func (p port) Send(_ netip.Addr, to netip.AddrPort, b []byte, size int) (sent int) {
-	for datagram := range slices.Chunk(b, size) {
+func (p port) Send(_ netip.Addr, to netip.AddrPort, datagrams [][]byte) (sent int) {
+	for _, datagram := range datagrams {
 		if p.kernel.Send(to, datagram) {
 			sent++
 		}

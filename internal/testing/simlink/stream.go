@@ -98,12 +98,14 @@ func (s *stream) receive(n netsim.Notice) {
 	}
 }
 
+// unreadPoll is how often a stream that is left unread looks whether that wait has been cut short.
+const unreadPoll = 100 * time.Millisecond
+
 // holdIfWanted leaves the stream unread for as long as the core says.
 func (s *stream) holdIfWanted() {
-	const poll = 100 * time.Millisecond // since the wait can be cut short
 	wait := s.conn.UnreadFor()
 	if s.kernel.Hold(wait > 0); wait > 0 {
-		s.sockets.after(min(wait, poll), s.holdIfWanted)
+		s.sockets.after(min(wait, unreadPoll), s.holdIfWanted)
 	}
 }
 
@@ -146,7 +148,10 @@ func (s *stream) Addrs() (local, remote netip.Addr) {
 	return s.kernel.Local().Addr(), s.kernel.Remote().Addr()
 }
 
-func (s *stream) Cipher() (cipher.AEAD, error) { return plain(s.kernel.Serial()), nil }
+// KeepAlive holds for all of the process's streams. The core sets them all alike.
+func (s *stream) KeepAlive(idle time.Duration) { s.sockets.kernel.KeepAlive = idle }
+
+func (s *stream) Cipher(string, []byte) (cipher.AEAD, error) { return plain(s.kernel.Serial()), nil }
 
 // plain is a cipher that hides nothing. Its tag names the stream, so that a datagram of any other does not open.
 type plain uint32

@@ -20,9 +20,9 @@ const (
 	// So is an answer behind up to answerLimit of others. A page may take megabytes, and
 	// losing one costs its search the whole deadline; a paused peer asks for no more.
 	answerLimit = wire.MaxBody
-	// So is a note behind up to noteLimit of others, which is more than a sound pair's open exchanges can need.
-	// A note that finds no room ends the connection.
-	noteLimit = 3 * windowSize * maxLetter
+	// So is a message of the link's own behind up to ownLimit of others. One that finds no room ends the connection.
+	// A circuit's data may take half of that, and beyond it only the circuit ends.
+	ownLimit = 32 << 20
 	// messageCost is charged on top of a body, so that empty ones count too.
 	messageCost = 64
 )
@@ -39,11 +39,21 @@ type waiting struct {
 	cost  int
 }
 
-// late reports whether it is a request that has passed its deadline.
+// late reports whether it is a request or a reply that has passed its deadline.
 func (w *waiting) late(now time.Duration) bool { return w.within != 0 && now-w.since >= w.within }
 
-// account is the kind, but that notes take the place of zero, which no message has.
-func account(kind wire.Kind) wire.Kind { return kind % noteKind }
+// account is the kind, but that the link's own share the place of zero, which no message has.
+func account(kind wire.Kind) wire.Kind {
+	if kind >= circuitKind {
+		return 0
+	}
+	return kind
+}
+
+// takesData says whether a chunk of a circuit's data may wait.
+func (b *backlog) takesData(total int64) bool {
+	return b == nil || b.held[account(circuitKind)] <= ownLimit/2 && total <= hardLimit/2
+}
 
 // hasRoom says whether a message may wait, given the bytes queued on all links.
 func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
@@ -53,7 +63,7 @@ func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 	}
 	cost := length + messageCost
 	total += int64(cost)
-	anySize := held == 0 || kind == wire.Answer && held <= answerLimit || kind == noteKind && held <= noteLimit
+	anySize := held == 0 || kind == wire.Answer && held <= answerLimit || account(kind) == 0 && held <= ownLimit
 	return held+cost <= queueReserve || held+cost <= queueLimit && total <= sharedLimit || anySize && total <= hardLimit
 }
 

@@ -47,7 +47,7 @@ func (c *Conn) takeRoster(b []byte) error {
 func (c *Conn) takeRefusal() error {
 	h := c.handshake
 	h.roster = c.link.core.cfg.Chain.Current().Number
-	if p := h.dial.parting; p != nil && c.peer.process >= h.roster {
+	if p := h.dial.errand; p != nil && c.peer.process >= h.roster {
 		p.version, p.taken = c.peer.roster, true
 	}
 	c.greet(greeting{process: h.roster, ticket: refusal})

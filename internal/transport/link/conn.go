@@ -14,17 +14,25 @@ import (
 type Conn struct {
 	link    *link
 	stream  Stream
-	dialled bool // by this end
-	peer    greeting
+	dialled bool     // by this end
+	circuit *Circuit // that it runs over, or nil
+	version int
+	peer    greeting // link.mu guards its standing, once the connection is the link's
+	// session is set when it becomes the link's, unless it speaks version 3.
+	session *session
 	// handshake is nil once the connection is the link's. Receive changes it, under link.mu.
 	handshake *handshake
 	partial   *assembly // used only by Receive and Closed; nil between messages
 
 	// Guarded by link.mu.
-	busy      bool       // the stream will call Refill, so messages must join the backlog
-	sends     uint8      // counts towards the next reading of the round trip
-	cause     error      // why it was given up
-	exchanges *exchanges // nil before the first, and once it is given up
+	busy       bool          // the stream will call Refill, so messages must join the backlog
+	sends      uint8         // counts towards the next reading of the round trip
+	cause      error         // why it was given up
+	since      time.Duration // when it became the link's
+	turn       time.Duration // when its backlog is due in the pacer, or zero if it has no turn there
+	said       *standing     // what the peer has been told
+	straighten Timer         // see straightenLocked
+	exchanges  *exchanges    // of version 3; nil before the first, and once it is given up
 
 	ended atomic.Bool // cause is set
 }
@@ -73,6 +81,9 @@ func (c *Conn) Closed(cause error) {
 	l.mu.Unlock()
 	if c.partial != nil {
 		m.assembling.Add(-int64(c.partial.size))
+	}
+	if c.session != nil {
+		c.session.endLegs()
 	}
 	if h == nil {
 		l.reportDown(cause)

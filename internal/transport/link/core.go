@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Node is what the links serve. Every field but Parted is required.
+// Node is what the links serve. Every field but Parted and the limits is required.
 // Its functions are called from a Host's events, with no lock held.
 type Node struct {
 	Key ed25519.PrivateKey
@@ -31,6 +31,15 @@ type Node struct {
 	// and from that peer may be lost. It never runs inside a call of wire.Net.
 	LinkDown func(wire.MachineID)
 	Log      *slog.Logger
+	Limits
+}
+
+// Limits are what an operator can set, in bytes a second.
+type Limits struct {
+	// Uplink caps what the links send. With zero they send as fast as the line is found to carry.
+	Uplink int64
+	// RelayLimit caps what is relayed for others. It may be zero for the default, or NoRelay.
+	RelayLimit int64
 }
 
 // Config is what a Core needs.
@@ -61,19 +70,27 @@ type Core struct {
 	handshakes handshakes
 	warmer     warmer
 
-	requests sync.Pool // of *request, each with its timer
-	replies  replies
-	awaited  atomic.Int64 // open requests that are not overdue
+	pacer   pacer
+	retries retries
+	replies replies
+	awaited atomic.Int64 // open requests
+
+	reach       reach
+	homes       homes
+	standing    atomic.Pointer[standing] // as last announced
+	relayBudget relayBudget
+	alarms      []*alarm
 
 	lag ratelimit.Mean
 	counters
 }
 
-// table is immutable. links is indexed by MachineID.Index. A node has one to every other
-// member's node and to every mirror, and a mirror has one to every node. The rest are nil.
+// table is immutable. links is indexed by MachineID.Index. There is one to every other machine, and the rest are nil.
 type table struct {
 	roster *roster.Roster
 	links  []*link
+	// unlisted says that the roster has no address for this machine.
+	unlisted bool
 }
 
 // OwnID returns the ID of the machine that has key.
@@ -94,11 +111,17 @@ func New(cfg Config) (*Core, error) {
 	}
 	m := &Core{
 		cfg: cfg, self: self, speaks: spoken, process: cfg.Random.Uint64(), random: random{source: cfg.Random},
-		requests: sync.Pool{New: func() any { return new(request) }}, lag: ratelimit.Mean{Memory: lagMemory},
+		lag: ratelimit.Mean{Memory: lagMemory},
 	}
 	m.warmer.init(m)
+	m.pacer.init(m)
+	m.retries.init(m)
+	m.reach.init(m)
+	m.homes.core, m.homes.alarm = m, m.newAlarm(m.homes.ring)
+	m.standing.Store(&standing{})
 	m.table.Store(&table{})
 	m.SetRoster(r)
+	m.announce(m.reach.verdict() == OutboundOnly, nil)
 	return m, nil
 }
 
@@ -118,6 +141,9 @@ func (m *Core) Close() {
 		l.retire()
 	}
 	m.handshakes.close()
+	for _, a := range m.alarms {
+		a.stop()
+	}
 }
 
 // SetRoster lets in new members, cuts off removed ones and redials those that
@@ -138,7 +164,7 @@ func (m *Core) SetRoster(r *roster.Roster) {
 			id := member.Machine(ordinal)
 			l := &links[id.Index()]
 			machine, ok := r.Machine(id)
-			if wanted := ok && stays && id != m.self && (id.IsFirst() || m.self.IsFirst()); !wanted || *l != nil && rekeyed(old.roster, machine) {
+			if wanted := ok && stays && id != m.self; !wanted || *l != nil && rekeyed(old.roster, machine) {
 				(*l).retire()
 				if *l = nil; !wanted {
 					continue
@@ -150,7 +176,13 @@ func (m *Core) SetRoster(r *roster.Roster) {
 			(*l).move(machine.Addr())
 		}
 	}
-	m.table.Store(&table{r, links})
+	self, _ := r.Machine(m.self)
+	m.table.Store(&table{r, links, roster.IsNoAddr(self.Addr())})
+	if old.roster != nil {
+		if was, _ := old.roster.Machine(m.self); stays && was.Addr() != self.Addr() {
+			m.reach.doubt(m.now())
+		}
+	}
 	m.warmer.rosterChanged()
 }
 
@@ -160,14 +192,55 @@ func rekeyed(old *roster.Roster, is roster.Machine) bool {
 	return !is.ID.IsFirst() && !was.Key.Equal(is.Key)
 }
 
-// Path reports what is known of the way to a peer. It takes no lock.
+// Path reports what is known of the way to a peer, for which it takes no lock, or of this machine's own line.
 func (m *Core) Path(to wire.MachineID) wire.Path {
 	l := m.linkTo(to)
 	if l == nil {
-		return wire.Path{State: wire.Down}
+		p := wire.Path{State: wire.Down}
+		if to == m.self {
+			p.Offers, p.OutboundOnly = m.offers(), m.standing.Load().outboundOnly
+			p.Rate, p.Used = m.pacer.load(m.now())
+		}
+		return p
 	}
-	state := l.state()
-	return wire.Path{State: state, RTT: l.roundTrip(), Offers: wire.Offers(l.offers.Load()), Unsupported: state != wire.Up && l.unsupported.Load()}
+	state, uplink := l.state(), load(l.uplink.Load())
+	p := wire.Path{
+		State: state, RTT: l.roundTrip(), Rate: uplink.rate(), Offers: wire.Offers(l.offers.Load()),
+		Unsupported: state != wire.Up && l.unsupported.Load(), Relayed: state == wire.Up && l.relayed.Load(), OutboundOnly: l.outboundOnly.Load(),
+	}
+	if p.Rate != 0 {
+		p.Used = uplink.used(m.now())
+	}
+	return p
+}
+
+// offers returns what this machine's greetings say. A mirror is seldom connected to other mirrors, so it is no relay.
+func (m *Core) offers() wire.Offers {
+	offers := wire.Offered | wire.OffersRetries | wire.OffersCircuits
+	if m.cfg.RelayLimit != NoRelay && m.self.IsFirst() {
+		offers |= wire.OffersRelay
+	}
+	return offers
+}
+
+// RelayOf returns the machine through which the connection to a peer passes, if any does.
+func (m *Core) RelayOf(id wire.MachineID) (relay wire.MachineID, ok bool) {
+	m.linkTo(id).withSession(func(s *session) {
+		if c := s.conn.circuit; c != nil {
+			relay, ok = c.session.link.id, true
+		}
+	})
+	return relay, ok
+}
+
+// linksThat returns a new list.
+func (m *Core) linksThat(suit func(*link) bool) (found []*link) {
+	for _, l := range m.table.Load().links {
+		if l != nil && suit(l) {
+			found = append(found, l)
+		}
+	}
+	return found
 }
 
 func (m *Core) linkTo(id wire.MachineID) *link {

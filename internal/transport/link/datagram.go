@@ -2,9 +2,8 @@ package link
 
 import (
 	"crypto/cipher"
-	"crypto/subtle"
 	"encoding/binary"
-	"math/bits"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -12,216 +11,187 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A letter is a request or a reply as it travels outside the stream:
+// A datagram is a run of chunks, encrypted by AES-GCM. Its numbers are little endian.
 //
-//	| kind u8 | held u32 | body |    (all numbers here are little endian)
+//	| sender u32 | packet (39 bits), dialler (1 bit) | chunks | tag (16) |
 //
-// held is the microseconds between the arrival of a request and its reply, and zero in a request.
-// A letter is cut into pieces of one size, the last padded with zeros, and each piece is a datagram:
-//
-//	| sender u32 | number u40 | dialler (1 bit), reply (1 bit), index (6 bits) | letter's length u16 | piece | tag (16) |
-//
-// The first twelve bytes are the nonce under which AES-GCM encrypts the piece. The key is exported from
-// the pair's TLS connection and ends with it. dialler says which end encrypted, so the ends share no nonce.
-// A reply has the number of its request. The pieces are dealt in turn into groups of up to groupSize,
-// and may be followed by one more for each group: the exclusive or of its pieces, called its parity.
+// The nonce is the first nine bytes and three zeros. packet counts the datagrams of one end of a connection, and dialler says which end,
+// so no nonce is used twice. The key is exported from the pair's TLS connection, and changes after 2^epochBits packets.
 const (
-	letterHead = 5
-	headerSize = 12
-	overhead   = headerSize + 16
+	headerSize = 9
+	tagSize    = 16
+	overhead   = headerSize + tagSize
+	diallerBit = 1 << 39
+	epochBits  = 23
+	keyLabel   = "EXPORTER-tidewater-datagrams-2"
 
-	diallerFlag = 0x80
-	replyFlag   = 0x40
-	indexMask   = 0x3f
-	maxNumber   = 1<<40 - 1
+	// envelopeRoom is what a datagram grows by in an envelope, and loadRoom the most that a load chunk takes.
+	envelopeRoom = overhead + 9
+	loadRoom     = 8
+	// pieceOverhead is the most that a datagram takes beyond one piece.
+	pieceOverhead = overhead + envelopeRoom + loadRoom + pieceHead
 
-	// A letter goes out at once, with no regard for congestion, so it is no longer than a page of 100 short records.
-	maxLetter = 48 << 10
-	maxPiece  = 16 << 10
-	maxPieces = 48
-	groupSize = 4
-	// MaxDatagrams is the most that one letter takes, parities included.
-	MaxDatagrams = maxPieces + maxPieces/groupSize
 	// MaxDatagram is the size of the longest.
-	MaxDatagram = overhead + maxPiece
+	MaxDatagram = maxPiece + pieceOverhead
+	// MaxDatagrams is the most that a Port is given at once.
+	MaxDatagrams = 64
+	// batchSize is the bytes from which a batch takes no further datagram.
+	batchSize = 64 << 10
 )
 
-type letter struct {
-	kind wire.Kind // zero in a trial and its reply
-	held time.Duration
-	body []byte
-}
-
-func parseLetter(b []byte) letter {
-	return letter{wire.Kind(b[0]), time.Duration(binary.LittleEndian.Uint32(b[1:])) * time.Microsecond, b[letterHead:]}
-}
-
-// label names a letter on its connection.
-type label struct {
-	number uint64
-	reply  bool
-}
-
 type header struct {
-	label
-	from          wire.MachineID
-	dialler       bool
-	index, length int
+	from    wire.MachineID
+	packet  uint64
+	dialler bool
 }
 
-func (h header) append(dst []byte) []byte {
-	flags := uint64(h.index)
-	if h.dialler {
-		flags |= diallerFlag
-	}
-	if h.reply {
-		flags |= replyFlag
-	}
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(h.from))
-	return binary.LittleEndian.AppendUint64(dst, h.number|flags<<40|uint64(h.length)<<48)
-}
-
-// parseHeader reports false for a datagram that no member would send.
+// parseHeader reports false for a datagram that is too short. The sender's place is the same in every version.
 func parseHeader(datagram []byte) (h header, ok bool) {
-	size := len(datagram) - overhead
-	if size <= 0 {
+	if len(datagram) <= overhead {
 		return h, false
 	}
-	rest, flags := binary.LittleEndian.Uint64(datagram[4:]), datagram[9]
-	h = header{
-		label: label{rest & maxNumber, flags&replyFlag != 0}, from: wire.MachineID(binary.LittleEndian.Uint32(datagram)),
-		dialler: flags&diallerFlag != 0, index: int(flags & indexMask), length: int(rest >> 48),
-	}
-	count := divideUp(h.length, size)
-	return h, h.length >= max(size, letterHead) && h.length <= maxLetter && count <= maxPieces && h.index < count+divideUp(count, groupSize)
+	rest := binary.LittleEndian.Uint64(datagram[4:])
+	return header{wire.MachineID(binary.LittleEndian.Uint32(datagram)), rest % diallerBit, rest&diallerBit != 0}, true
 }
 
-func divideUp(a, b int) int { return (a + b - 1) / b }
-
-// packet is scratch space for one letter.
-type packet struct {
-	plain []byte
-	// encrypted holds the datagrams end to end, each of the given size.
-	encrypted []byte
-	size      int
+// batch is scratch space for the datagrams of one system call. Each has room for its header and its tag.
+type batch struct {
+	datagrams [][]byte
+	bytes     []byte // the datagrams end to end, and then the one that is being made. It never outgrows its array
+	start     int    // of that one
+	nonce     [12]byte
 }
 
-var packets = sync.Pool{New: func() any { return new(packet) }}
+var batches = sync.Pool{New: func() any { return &batch{bytes: make([]byte, 0, batchSize+MaxDatagram)} }}
 
-// encrypt cuts a letter into datagrams of at most limit bytes, and reports false if it is too long.
-// With parity, the receiver can do without any one of each group.
-func (p *packet) encrypt(aead cipher.AEAD, h header, l letter, limit int, parity bool) bool {
-	room := min(limit-overhead, maxPiece)
-	if h.length = letterHead + len(l.body); h.length > min(maxLetter, maxPieces*room) {
-		return false
-	}
-	size := divideUp(h.length, divideUp(h.length, room))
-	count := divideUp(h.length, size)
-	p.plain = binary.LittleEndian.AppendUint32(append(p.plain[:0], byte(l.kind)), uint32(l.held.Microseconds()))
-	p.plain = append(p.plain, l.body...)
-	p.plain = append(p.plain, make([]byte, count*size-h.length)...)
-	if parity {
-		groups := divideUp(count, groupSize)
-		p.plain = append(p.plain, make([]byte, groups*size)...)
-		for g := range groups {
-			restore(p.plain, size, group(count, g), count+g)
+func newBatch() *batch {
+	b := batches.Get().(*batch)
+	b.datagrams, b.bytes = b.datagrams[:0], b.bytes[:0]
+	return b
+}
+
+// begin starts a datagram, whose chunks the caller appends to bytes.
+func (b *batch) begin() { b.start, b.bytes = len(b.bytes), b.bytes[:len(b.bytes)+headerSize] }
+
+func (b *batch) end() {
+	b.bytes = b.bytes[:len(b.bytes)+tagSize]
+	b.datagrams = append(b.datagrams, b.bytes[b.start:])
+}
+
+func (b *batch) full() bool {
+	return len(b.bytes) >= batchSize-MaxDatagrams*envelopeRoom || len(b.datagrams) == MaxDatagrams
+}
+
+// add makes a datagram of one chunk.
+func (b *batch) add(t chunkType, tail []byte, numbers ...uint64) {
+	b.begin()
+	b.bytes = appendChunk(b.bytes, t, tail, numbers...)
+	b.end()
+}
+
+// key is that of the packets of one epoch.
+type key struct {
+	epoch uint64
+	aead  cipher.AEAD
+}
+
+func deriveKey(s Stream, epoch uint64) (key, error) {
+	aead, err := s.Cipher(keyLabel, binary.LittleEndian.AppendUint16(nil, uint16(epoch)))
+	return key{epoch, aead}, err
+}
+
+// outlet encrypts and sends one connection's datagrams. It has a lock of its own, so that other links can send envelopes through it.
+type outlet struct {
+	conn   *Conn
+	from   netip.Addr
+	listed netip.AddrPort // the connection's remote address, with the roster's port
+
+	mu     sync.Mutex
+	key    key
+	packet uint64
+	// port is where the peer's highest packet came from, at heard. A router may have chosen it. It is zero before the first.
+	port  uint16
+	heard time.Duration
+}
+
+// mappingLife is how long a router is trusted to remember an idle flow of datagrams.
+const mappingLife = 20 * time.Second
+
+// seal encrypts a batch in place, and returns where it should go. It reports false if there is no key for it.
+func (o *outlet) seal(b *batch, now time.Duration) (to netip.AddrPort, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	binary.LittleEndian.PutUint32(b.nonce[:], uint32(o.conn.link.core.self))
+	for _, d := range b.datagrams {
+		if o.packet++; o.packet>>epochBits != o.key.epoch {
+			next, err := deriveKey(o.conn.stream, o.packet>>epochBits)
+			if err != nil || o.packet >= diallerBit {
+				return to, false
+			}
+			o.key = next
 		}
+		binary.LittleEndian.PutUint64(b.nonce[4:], o.packet|diallerBit*bit(o.conn.dialled))
+		copy(d, b.nonce[:headerSize])
+		o.key.aead.Seal(d[:headerSize], b.nonce[:], d[headerSize:len(d)-tagSize], nil)
 	}
-	p.encrypted, p.size = p.encrypted[:0], size+overhead
-	for piece := range slices.Chunk(p.plain, size) {
-		p.encrypted = h.append(p.encrypted)
-		p.encrypted = aead.Seal(p.encrypted, p.encrypted[len(p.encrypted)-headerSize:], piece, nil)
-		h.index++
+	if o.mappedLocked(now) {
+		return netip.AddrPortFrom(o.listed.Addr(), o.port), true
 	}
-	return true
+	return o.listed, true
 }
 
-// group returns a bit for each piece of group g, its parity included.
-func group(count, g int) (members uint64) {
-	for i := g; i < count; i += divideUp(count, groupSize) {
-		members |= 1 << i
-	}
-	return members | 1<<(count+g)
+func (o *outlet) mappedLocked(now time.Duration) bool {
+	return o.port != 0 && now-o.heard < mappingLife
 }
 
-// restore makes one piece of a group, which must be all zeros, the exclusive or of the others.
-func restore(pieces []byte, size int, members uint64, index int) {
-	missing := pieces[index*size:][:size]
-	for others := members &^ (1 << index); others != 0; others &= others - 1 {
-		subtle.XORBytes(missing, missing, pieces[bits.TrailingZeros64(others)*size:][:size])
-	}
+// mapped reports whether a datagram has come straight from the peer so lately that its router would let one in.
+func (o *outlet) mapped(now time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.mappedLocked(now)
 }
 
-// maxUnfinished is the letters of one connection that may lack pieces at once.
-const maxUnfinished = 4
-
-// unfinished holds the letters of which some pieces have come, oldest first.
-type unfinished []draft
-
-type draft struct {
-	label
-	length, size int
-	got          uint64 // a bit for each index
-	pieces       []byte // with room for the parities
+func (o *outlet) observe(port uint16, now time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.port, o.heard = port, now
 }
 
-// add takes a piece that has been opened, and returns its letter if that is now whole.
-func (u *unfinished) add(h header, piece []byte) []byte {
-	size := len(piece)
-	count := divideUp(h.length, size)
-	if count == 1 {
-		return piece
+// send reports whether the socket took all of a batch.
+func (o *outlet) send(b *batch, now time.Duration) bool {
+	l := o.conn.link
+	to, ok := o.seal(b, now)
+	l.core.pacer.spend(l, now, len(b.bytes)+len(b.datagrams)*datagramHeaders)
+	return ok && l.core.cfg.Port.Send(o.from, to, b.datagrams) == len(b.datagrams)
+}
+
+// inlet decrypts one connection's datagrams.
+type inlet struct {
+	packets window
+	keys    []key // of the epochs next to that of the highest packet, as far as they have been needed
+	nonce   [12]byte
+}
+
+// open decrypts a datagram in place, and returns its chunks, unless it is forged or has come before.
+func (in *inlet) open(s Stream, packet uint64, datagram []byte) (chunks []byte, ok bool) {
+	epoch, current := packet>>epochBits, in.packets.top>>epochBits
+	if in.packets.has(packet) || epoch > current+1 {
+		return nil, false
 	}
-	groups := divideUp(count, groupSize)
-	i := slices.IndexFunc(*u, func(d draft) bool { return d.label == h.label })
+	i := slices.IndexFunc(in.keys, func(k key) bool { return k.epoch == epoch })
 	if i < 0 {
-		if len(*u) == maxUnfinished {
-			u.drop((*u)[0].label)
+		next, err := deriveKey(s, epoch)
+		if err != nil {
+			return nil, false
 		}
-		i, *u = len(*u), append(*u, draft{label: h.label, length: h.length, size: size, pieces: make([]byte, (count+groups)*size)})
+		in.keys = append(slices.DeleteFunc(in.keys, func(k key) bool { return k.epoch+1 < current }), next)
+		i = len(in.keys) - 1
 	}
-	d := &(*u)[i]
-	if d.length != h.length || d.size != size {
-		return nil
+	copy(in.nonce[:], datagram[:headerSize])
+	sealed := datagram[headerSize:]
+	chunks, err := in.keys[i].aead.Open(sealed[:0], in.nonce[:], sealed, nil)
+	if err == nil {
+		in.packets.add(packet)
 	}
-	copy(d.pieces[h.index*size:], piece)
-	d.got |= 1 << h.index
-	for g := range groups {
-		if bits.OnesCount64(group(count, g)&^d.got) > 1 {
-			return nil
-		}
-	}
-	for g := range groups {
-		if missing := bits.TrailingZeros64(group(count, g) &^ d.got); missing < count {
-			restore(d.pieces, size, group(count, g), missing)
-		}
-	}
-	whole := d.pieces[:h.length]
-	u.drop(h.label)
-	return whole
-}
-
-func (u *unfinished) drop(l label) {
-	*u = slices.DeleteFunc(*u, func(d draft) bool { return d.label == l })
-}
-
-// windowSize bounds the span of the numbers of one connection's open requests.
-const windowSize = 64
-
-// window remembers which of a peer's requests have come, so that none is taken twice. The peer
-// numbers none windowSize beyond one that is open, so those below the window have all come.
-type window struct {
-	top  uint64
-	bits uint64 // bit i stands for top-i
-}
-
-func (w *window) has(number uint64) bool {
-	return number <= w.top && (w.top-number >= windowSize || w.bits>>(w.top-number)&1 != 0)
-}
-
-func (w *window) add(number uint64) {
-	if number > w.top {
-		w.top, w.bits = number, w.bits<<(number-w.top)
-	}
-	w.bits |= 1 << (w.top - number)
+	return chunks, err == nil
 }

@@ -29,7 +29,8 @@ const (
 type Dial struct {
 	link    *link
 	resolve resolve
-	parting *parting // nil unless it is for Part
+	errand  *errand    // nil if it is to connect the link
+	plan    []approach // those that are left, with the one under way first
 
 	began, reached time.Duration // reached is when TCP connected
 	// greeted says that the greeting has gone out. From then on the peer may be using the connection.
@@ -43,14 +44,14 @@ func (l *link) dialLocked(r resolve) bool {
 	if l.retired || l.conn != nil || l.dial != nil {
 		return false
 	}
-	l.startLocked(&Dial{resolve: r})
+	l.startLocked(&Dial{resolve: r, plan: l.planLocked()})
 	return true
 }
 
 func (l *link) startLocked(d *Dial) {
 	l.dial, d.link, d.began = d, l, l.core.now()
 	l.core.warmer.recent.add(d)
-	d.stopLocked = l.core.cfg.Host.Dial(l.addr, d)
+	d.approachLocked()
 }
 
 // finishLocked makes the dial count no more.
@@ -77,16 +78,18 @@ func (d *Dial) Secured(s Stream, peer Peer) error {
 		return errCancelled
 	case !d.wants(peer):
 		return fmt.Errorf("another node answers at %s", l.addr)
+	case d.errand != nil && d.errand.test:
+		return errTested
 	case peer.Unsupported:
 		return l.agree(0)
 	}
-	c, err := l.openLocked(s, &handshake{key: peer.Key, dial: d, next: (*Conn).takeAnswer}, d.reached+HandshakeTimeout-l.core.now())
+	c, err := l.openLocked(s, peer, &handshake{key: peer.Key, dial: d, next: (*Conn).takeAnswer}, d.reached+HandshakeTimeout-l.core.now())
 	if err != nil {
 		return err
 	}
-	own := l.core.nextGreeting()
-	if d.parting != nil {
-		own.parting = d.parting.body
+	own := c.nextGreetingLocked()
+	if d.errand != nil {
+		own.parting = d.errand.body
 	}
 	d.greeted, d.stopLocked = true, func() { c.endLocked(errCancelled) }
 	c.greetLocked(own)
@@ -94,8 +97,8 @@ func (d *Dial) Secured(s Stream, peer Peer) error {
 }
 
 func (d *Dial) wants(peer Peer) bool {
-	if d.parting != nil {
-		return d.parting.key.Equal(peer.Key)
+	if d.errand != nil {
+		return d.errand.key.Equal(peer.Key)
 	}
 	return d.link.core.identify(peer.Key) == d.link
 }
@@ -103,8 +106,8 @@ func (d *Dial) wants(peer Peer) bool {
 // Failed reports that the try is over.
 func (d *Dial) Failed(cause error) {
 	switch counts, down := d.fail(cause); {
-	case counts && d.parting != nil:
-		d.parting.finish(cause)
+	case counts && d.errand != nil:
+		d.errand.finish(cause)
 	case down:
 		d.link.reportDown(cause)
 	}
@@ -122,7 +125,14 @@ func (d *Dial) fail(cause error) (ended, down bool) {
 		d.retryLocked()
 		return false, false
 	}
-	if d.finishLocked(); d.parting != nil {
+	if d.nextApproachLocked() {
+		return false, false
+	}
+	if d.finishLocked(); d.errand != nil {
+		return true, false
+	}
+	if l.conn != nil {
+		l.straightenLocked(l.core.now())
 		return true, false
 	}
 	l.core.failedDials.Add(1)
@@ -144,7 +154,7 @@ func (d *Dial) retryLocked() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.dial == d {
-			d.stopLocked = l.core.cfg.Host.Dial(l.addr, d)
+			d.approachLocked()
 		}
 	})
 	d.stopLocked = func() { wait.Stop() }
@@ -162,7 +172,7 @@ func (c *Conn) takeAnswer(b []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case d.parting != nil: // the member dials back when this hangs up, and is then sent the steps
+	case d.errand != nil: // the member dials back when this hangs up, and is then sent the steps
 		return errors.New("the member does not know of the removal")
 	case c.peer.ticket == 0:
 		d.greeted = false
@@ -172,9 +182,6 @@ func (c *Conn) takeAnswer(b []byte) error {
 	}
 	d.finishLocked()
 	l.installLocked(c)
-	if l.conn == c {
-		c.tryAheadLocked()
-	}
 	l.core.warmer.noteHandshake(l.core.now()-d.reached, l.roundTrip())
 	return nil
 }

@@ -4,15 +4,22 @@
 // Each pair of machines has one link, which outlives its connections. A connection is a [Stream] of records, and
 // begins with a greeting each way. After that each record is a frame of a message, and three lanes let urgent
 // messages pass long ones. Short requests and their replies go as datagrams instead, where those get through.
-// An idle link has no timer and no buffer.
+// An idle link has no timer and no buffer. All links share one paced queue. Two machines that cannot dial each other
+// connect through a third, their relay.
 //
-//	host.go                                       what the core needs of its machine
-//	core.go, link.go                              the links of a roster, and the state of one
-//	dial.go, warm.go                              when and how to connect
-//	conn.go, handshake.go, greeting.go            a connection's life, and which of two is kept
-//	catchup.go, parting.go                        what passes between machines that have no link
-//	send.go, backlog.go, frame.go, receive.go     messages on the stream
-//	exchange.go, chase.go, datagram.go            requests and replies as datagrams
+//	host.go, alarm.go                                 what the core needs of its machine
+//	core.go, link.go                                  the links of a roster, and the state of one
+//	dial.go, detour.go, warm.go                       when and how to connect
+//	conn.go, handshake.go, greeting.go                a connection's life, and which of two is kept
+//	catchup.go, errand.go                             what passes between machines that have no link
+//	send.go, backlog.go, write.go, frame.go, receive.go   messages on the stream
+//	session.go, chunk.go, datagram.go, window.go      what the two ends say to each other, and its encryption
+//	request.go, retry.go, reply.go, kept.go           requests and replies as datagrams
+//	parcel.go, pieces.go, route.go, ping.go           how those are cut up, and which way they go
+//	pacer.go, gauge.go, sounding.go, history.go       the queue in front of the uplink, and its rate
+//	reach.go, homes.go                                whether this machine can be dialled, and which relays it uses
+//	call.go, circuit.go, relay.go                     a circuit at its ends, and at its relay
+//	v3_*.go                                           what only a member of 0.3.0 needs
 //
-// Locks are taken in this order: Core.changing, warmer.mu, link.mu, and then any one of the others.
+// Locks are taken in this order: Core.changing, warmer.mu or homes.mu, one link.mu, any one of the others, and alarm.mu or random.mu.
 package link

@@ -2,6 +2,7 @@ package link
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"tidewater/internal/transport/wire"
@@ -18,6 +19,8 @@ const (
 	// crypto/tls keeps, for each link, a buffer as large as the largest record
 	// that it has read. At this size that buffer stays within 2 KiB.
 	maxPayload = 1400
+	// MaxFrame is the size of the longest.
+	MaxFrame = 1 + maxPayload
 )
 
 // Lanes, from the most urgent.
@@ -77,7 +80,7 @@ func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, 
 	if lane.kind != 0 && lane.kind != kind || len(lane.body)+len(payload) > wire.MaxBody {
 		return nil, ErrBadFrame
 	}
-	lane.kind, lane.body = kind, append(lane.body, payload...)
+	lane.kind, lane.body = kind, appendDoubling(lane.body, payload)
 	a.size += len(payload)
 	if more {
 		return nil, nil
@@ -93,4 +96,12 @@ func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, 
 
 func (a *assembly) unfinished(kind wire.Kind) bool {
 	return a != nil && a.lanes[laneOf(kind)].kind != 0
+}
+
+// appendDoubling is append, but that a long array grows by more than a quarter. So filling it makes garbage of its own size, and not of four times that.
+func appendDoubling(dst, b []byte) []byte {
+	if len(dst)+len(b) > cap(dst) {
+		dst = slices.Grow(dst, max(len(b), len(dst), 4*maxPayload))
+	}
+	return append(dst, b...)
 }

@@ -1,7 +1,10 @@
 package link
 
 import (
+	"encoding/binary"
 	"errors"
+	"math"
+	"net/netip"
 
 	"tidewater/internal/transport/wire"
 )
@@ -11,7 +14,7 @@ import (
 type versions struct{ oldest, newest int }
 
 // spoken is what this build speaks.
-var spoken = versions{3, 3}
+var spoken = versions{3, 4}
 
 var errUnsupported = errors.New("the peer's release shares no version of the link with this one")
 
@@ -24,6 +27,41 @@ type greeting struct {
 	roster          uint64 // in an acceptor's refusal, the version of its roster
 	parting         string // in a removed node's greeting; see parting.go
 	offers          wire.Offers
+	seen            netip.Addr // where the receiver's connection comes from
+	uplink          uint32     // the sender's bytes a second, or zero
+	standing
+}
+
+// standing is the part of a greeting that can change, and that a notice then repeats. It is immutable.
+type standing struct {
+	outboundOnly bool
+	homes        []wire.MachineID // that pass envelopes on to a machine that is outboundOnly
+}
+
+func (s *standing) append(dst []byte) []byte {
+	var homes []byte
+	for _, id := range s.homes {
+		homes = binary.AppendUvarint(homes, uint64(id))
+	}
+	if homes != nil {
+		dst = wire.AppendBlob(dst, tagHomes, homes)
+	}
+	return wire.AppendFlag(dst, tagOutboundOnly, s.outboundOnly)
+}
+
+func (s *standing) read(f *wire.Fields) {
+	switch f.Tag {
+	case tagHomes:
+		r := wire.NewReader(f.Blob())
+		for r.Len() > 0 && len(s.homes) < maxHomes {
+			s.homes = append(s.homes, readMachine(&r))
+		}
+		f.Check(r.Err())
+	case tagOutboundOnly:
+		s.outboundOnly = f.Flag()
+	default:
+		f.Unknown()
+	}
 }
 
 const (
@@ -34,13 +72,21 @@ const (
 )
 
 const (
-	tagRoster  = 5*wire.Field | wire.Number
-	tagParting = 6*wire.Field | wire.Blob
-	tagOffers  = 7*wire.Field | wire.Number
+	tagRoster       = 5*wire.Field | wire.Number
+	tagParting      = 6*wire.Field | wire.Blob
+	tagOffers       = 7*wire.Field | wire.Number
+	tagSeen         = 8*wire.Field | wire.Blob
+	tagHomes        = 9*wire.Field | wire.Blob
+	tagUplink       = 10*wire.Field | wire.Number
+	tagOutboundOnly = 11*wire.Field | wire.Number
 )
 
-func (m *Core) nextGreeting() greeting {
-	return greeting{process: m.process, ticket: m.tickets.Add(1), offers: wire.Offered}
+func (c *Conn) nextGreetingLocked() greeting {
+	m := c.link.core
+	_, seen := c.stream.Addrs()
+	c.said = m.standing.Load()
+	rate, _ := m.pacer.load(m.now())
+	return greeting{process: m.process, ticket: m.tickets.Add(1), offers: m.offers(), seen: seen.Unmap(), uplink: rate, standing: *c.said}
 }
 
 func (c *Conn) greet(g greeting) {
@@ -58,6 +104,10 @@ func (g greeting) encode(speaks versions) []byte {
 	b = wire.AppendUint(b, tagNewest, speaks.newest)
 	b = wire.AppendUint(b, tagRoster, g.roster)
 	b = wire.AppendUint(b, tagOffers, g.offers)
+	b = g.append(wire.AppendUint(b, tagUplink, g.uplink))
+	if g.seen.IsValid() {
+		b = wire.AppendBlob(b, tagSeen, g.seen.AsSlice())
+	}
 	if g.parting != "" {
 		b = wire.AppendBlob(b, tagParting, []byte(g.parting))
 	}
@@ -86,8 +136,12 @@ func (c *Conn) readGreeting(b []byte) error {
 			c.peer.parting = string(f.Blob())
 		case tagOffers:
 			c.peer.offers = wire.Offers(f.Uint())
+		case tagSeen:
+			c.peer.seen, _ = netip.AddrFromSlice(f.Blob())
+		case tagUplink:
+			c.peer.uplink = uint32(f.Bounded(math.MaxUint32))
 		default:
-			f.Unknown()
+			c.peer.read(&f)
 		}
 	}
 	version := min(theirs.newest, speaks.newest)
@@ -97,6 +151,7 @@ func (c *Conn) readGreeting(b []byte) error {
 	case err != nil || version < max(theirs.oldest, speaks.oldest):
 		version = 0
 	}
+	c.version = version
 	return c.link.agree(version)
 }
 

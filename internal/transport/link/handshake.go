@@ -47,12 +47,12 @@ func (m *Core) Accept(s Stream, peer Peer) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, err := l.openLocked(s, h, HandshakeTimeout)
+	_, err := l.openLocked(s, peer, h, HandshakeTimeout)
 	return err
 }
 
-func (l *link) openLocked(s Stream, h *handshake, within time.Duration) (*Conn, error) {
-	c := &Conn{link: l, stream: s, dialled: h.dial != nil, handshake: h}
+func (l *link) openLocked(s Stream, peer Peer, h *handshake, within time.Duration) (*Conn, error) {
+	c := &Conn{link: l, stream: s, dialled: h.dial != nil, circuit: peer.Circuit, handshake: h}
 	if h.place = l.core.handshakes.add(func() { c.interrupt(h, errRetired) }); h.place == nil {
 		return nil, errRetired
 	}
@@ -147,7 +147,7 @@ func (c *Conn) takeGreeting(b []byte) error {
 		c.greetLocked(greeting{})
 		c.hangUpLocked(errDeclined)
 	default:
-		if c.greetLocked(l.core.nextGreeting()); c.cause == nil {
+		if c.greetLocked(c.nextGreetingLocked()); c.cause == nil {
 			l.installLocked(c)
 		}
 	}
@@ -162,8 +162,8 @@ func (c *Conn) takeGreeting(b []byte) error {
 // ticket. Any other greeting means that the peer has lost the connection that
 // we hold, or has restarted, so it replaces ours at once.
 func (l *link) declinesLocked(g greeting) bool {
-	if l.conn != nil {
-		return g.process == l.conn.peer.process && g.ticket < l.conn.peer.ticket
+	if l.conn != nil && g.process == l.conn.peer.process && g.ticket < l.conn.peer.ticket {
+		return true
 	}
 	return l.dial != nil && l.dial.greeted && l.core.self < l.id
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -36,6 +37,8 @@ type world struct {
 	machines       map[netip.Addr]*machine
 	trace          uint64 // of all that was sent, and when
 	bytes          uint64 // of that, encrypted
+	datagrams      int
+	speaks         versions // of each machine that starts
 }
 
 func addrOf(id int) string {
@@ -49,7 +52,7 @@ func newWorld(t testing.TB, members int, seed uint64) *world {
 	}
 	return &world{
 		TB: t, Alliance: rostertest.NewAt(addrs, 1), random: rand.New(rand.NewPCG(seed, 0)),
-		oneWay: time.Millisecond, window: 64 << 10, machines: map[netip.Addr]*machine{},
+		speaks: spoken, oneWay: time.Millisecond, window: 64 << 10, machines: map[netip.Addr]*machine{},
 	}
 }
 
@@ -108,7 +111,7 @@ func (w *world) until(what string, holds func() bool) {
 	}
 }
 
-type delivery struct {
+type handed struct {
 	from wire.ReturnAddress
 	kind wire.Kind
 	body []byte
@@ -118,13 +121,14 @@ type delivery struct {
 type machine struct {
 	*world
 	*Core
-	addr  netip.Addr
-	inbox []delivery
-	downs []wire.MachineID
-	dials int
+	addr     netip.Addr
+	inbox    []handed
+	downs    []wire.MachineID
+	dials    int
+	circuits []*Circuit // that it has accepted
 	// paused says that it reads no stream, and leaves datagrams in its port.
 	paused bool
-	unread [][]byte
+	unread []func()
 	// meddle, if set, gets each datagram that it sends, and forwards what it likes.
 	meddle func(datagram []byte, forward func([]byte))
 }
@@ -137,7 +141,7 @@ func (w *world) start(id int, adjust ...func(*Core)) *machine {
 	m.Core, err = New(Config{Host: m, Port: port{m}, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Node: Node{
 		Key: w.Keys[id], Chain: chain, Log: slog.New(slog.DiscardHandler),
 		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
-			m.inbox = append(m.inbox, delivery{from, kind, bytes.Clone(body)})
+			m.inbox = append(m.inbox, handed{from, kind, bytes.Clone(body)})
 		},
 		LinkDown: func(id wire.MachineID) { m.downs = append(m.downs, id) },
 		CatchUp: func(entry []byte) error {
@@ -149,6 +153,7 @@ func (w *world) start(id int, adjust ...func(*Core)) *machine {
 	if err != nil {
 		w.Fatal(err)
 	}
+	m.Core.speaks = w.speaks
 	for _, change := range adjust {
 		change(m.Core)
 	}
@@ -166,9 +171,9 @@ func (m *machine) ask(to wire.MachineID, body []byte) bool {
 	return m.Request(wire.Request{To: to, Purpose: wire.ForAsk}, body)
 }
 
-func (m *machine) answer(ask delivery, body []byte) bool { return m.Reply(ask.from, wire.ForAsk, body) }
+func (m *machine) answer(ask handed, body []byte) bool { return m.Reply(ask.from, wire.ForAsk, body) }
 
-func (m *machine) next() delivery {
+func (m *machine) next() handed {
 	m.Helper()
 	m.until("a message arrives", func() bool { return len(m.inbox) > 0 })
 	got := m.inbox[0]
@@ -214,38 +219,50 @@ func (m *machine) Dial(addr string, d *Dial) (cancel func()) {
 	return func() { wait.Stop() }
 }
 
+// Secure leaves links through relays to the tests of package simlink, which has routers.
+func (m *machine) Secure(c *Circuit, d *Dial) {
+	if c.Service() == OtherService {
+		m.circuits = append(m.circuits, c)
+	} else if c.Close(); d != nil {
+		m.AfterFunc(0, func() { d.Failed(errNoWay) })
+	}
+}
+
 type port struct{ *machine }
 
 func (p port) Buffer() int  { return 4 << 20 }
 func (p port) Unread() bool { return len(p.unread) > 0 }
 
-func (p port) Send(_ netip.Addr, to netip.AddrPort, b []byte, size int) int {
-	p.trace = xxh3.HashSeed(b, p.trace+uint64(p.world.now))
-	p.bytes += uint64(len(b))
+func (p port) Send(_ netip.Addr, to netip.AddrPort, datagrams [][]byte) int {
+	from := netip.AddrPortFrom(p.addr, to.Port())
 	forward := func(d []byte) {
 		d = bytes.Clone(d)
 		p.AfterFunc(p.oneWay, func() {
 			if m := p.machines[to.Addr()]; m != nil && m.paused {
-				m.unread = append(m.unread, d)
+				arrived := p.world.now
+				m.unread = append(m.unread, func() { m.ReceiveDatagram(d, from, arrived) })
 			} else if m != nil {
-				m.ReceiveDatagram(d, 0)
+				m.ReceiveDatagram(d, from, p.world.now)
 			}
 		})
 	}
-	for d := range slices.Chunk(b, size) {
+	for _, d := range datagrams {
+		p.trace = xxh3.HashSeed(d, p.trace+uint64(p.world.now))
+		p.bytes += uint64(len(d))
+		p.datagrams++
 		if p.meddle != nil {
 			p.meddle(bytes.Clone(d), forward)
 		} else {
 			forward(d)
 		}
 	}
-	return len(b) / size
+	return len(datagrams)
 }
 
 func (m *machine) resume() {
 	m.paused = false
-	for _, d := range m.unread {
-		m.ReceiveDatagram(d, 0)
+	for _, read := range m.unread {
+		read()
 	}
 	m.unread = nil
 }
@@ -267,13 +284,16 @@ func (s *stream) RoundTrip() time.Duration          { return 2 * s.machine.oneWa
 func (s *stream) SegmentSize() int                  { return 1448 }
 func (s *stream) Addrs() (local, remote netip.Addr) { return s.machine.addr, s.other.machine.addr }
 
-func (s *stream) Cipher() (cipher.AEAD, error) {
-	block, _ := aes.NewCipher(s.key)
+func (*stream) KeepAlive(time.Duration) {}
+
+func (s *stream) Cipher(label string, context []byte) (cipher.AEAD, error) {
+	key := sha256.Sum256(slices.Concat(s.key, []byte(label), context))
+	block, _ := aes.NewCipher(key[:16])
 	return cipher.NewGCM(block)
 }
 
 func (s *stream) Write(records [][]byte, more bool) (busy bool, err error) {
-	if s.busy || s.closed {
+	if s.busy || s.conn.cause != nil {
 		s.machine.Fatalf("a write to a stream that is busy (%v) or closed", s.busy)
 	}
 	err = s.take(records)

@@ -20,6 +20,9 @@ type Host interface {
 	// Dial connects to a host and port, and runs the TLS handshake. It reports to d, and ends with Secured or Failed.
 	// It allows ConnectTimeout and then HandshakeTimeout. After cancel it need report nothing more.
 	Dial(addr string, d *Dial) (cancel func())
+	// Secure takes over a circuit. For LinkService it runs the TLS handshake within HandshakeTimeout: as the caller, and
+	// then it reports to d like Dial, or with a nil d as the acceptor, and then it calls Core.Accept.
+	Secure(c *Circuit, d *Dial)
 }
 
 const (
@@ -32,7 +35,9 @@ const (
 	AckTimeout = 6 * time.Second
 	// KeepAlive is how long a dialled stream may be idle before the host sends a probe. A node behind NAT cannot be
 	// dialled, so it must keep the router from forgetting its connections, and find those whose other end has gone.
-	KeepAlive = time.Minute
+	// Some routers forget after 30 s. Once a machine knows that it can be dialled, it waits for dialableKeepAlive.
+	KeepAlive         = 25 * time.Second
+	dialableKeepAlive = time.Minute
 	// UnsentLimit is how many bytes a stream's socket takes beyond those in flight. It keeps a backlog in the lanes,
 	// where urgent messages can pass it.
 	UnsentLimit = 64 << 10
@@ -49,6 +54,8 @@ type Peer struct {
 	Key ed25519.PublicKey
 	// Unsupported says that its release is from before greetings had versions.
 	Unsupported bool
+	// Circuit is what the stream runs over, or nil for a connection of its own.
+	Circuit *Circuit
 }
 
 // Stream is a connection that has finished its TLS handshake. It carries records, whole and in order.
@@ -61,6 +68,8 @@ type Stream interface {
 	Write(records [][]byte, more bool) (busy bool, err error)
 	// Close leads to Conn.Closed. What has entered the socket is still sent.
 	Close()
+	// KeepAlive replaces the constant of that name, for a stream that was dialled.
+	KeepAlive(idle time.Duration)
 
 	// RoundTrip is the estimate that TCP has made. It is never zero.
 	RoundTrip() time.Duration
@@ -68,8 +77,9 @@ type Stream interface {
 	SegmentSize() int
 	// Addrs returns the addresses of the two ends, as this one sees them.
 	Addrs() (local, remote netip.Addr)
-	// Cipher returns one for datagrams, with a nonce of 12 bytes and a tag of 16. Only the two ends have its key.
-	Cipher() (cipher.AEAD, error)
+	// Cipher returns one for datagrams, with a nonce of 12 bytes and a tag of 16. Its key is exported from TLS
+	// (RFC 8446, section 7.5), so only the two ends have it. This call may overlap others.
+	Cipher(label string, context []byte) (cipher.AEAD, error)
 }
 
 const (
@@ -81,9 +91,9 @@ const (
 
 // Port is the UDP socket that all links share.
 type Port interface {
-	// Send cuts b into at most MaxDatagrams datagrams of the given size, and returns how many of them the socket took.
-	// None is fragmented, and b is valid only during the call.
-	Send(from netip.Addr, to netip.AddrPort, b []byte, size int) int
+	// Send takes at most MaxDatagrams, and returns how many of them the socket took.
+	// None is fragmented, and they are valid only during the call.
+	Send(from netip.Addr, to netip.AddrPort, datagrams [][]byte) int
 	// Unread reports whether a datagram has arrived that has not been passed to the core.
 	Unread() bool
 	// Buffer is how many bytes of those the socket holds.

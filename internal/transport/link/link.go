@@ -2,10 +2,12 @@ package link
 
 import (
 	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/transport/wire"
 )
 
@@ -23,10 +25,20 @@ var (
 type link struct {
 	core *Core
 	id   wire.MachineID
-	// status and rtt are written under mu, and read without it.
+	// The atomic fields are written under mu, and read without it.
 	status atomic.Uint32
 	rtt    atomic.Int64
 	offers atomic.Uint32
+	uplink atomic.Uint64 // a load
+	// relayed and outboundOnly are as in wire.Path, for the last connection. reachable says
+	// that the link has a session that is neither.
+	relayed, outboundOnly, reachable atomic.Bool
+	// proven says that datagrams get through; see trials.
+	proven atomic.Bool
+	// outlet is that of the connection, unless it is relayed.
+	outlet atomic.Pointer[outlet]
+	// envelopes limits what is relayed from the peer. relayBudget.mu guards it.
+	envelopes ratelimit.Bucket
 	// unsupported says that the last handshake found no version that both ends speak.
 	unsupported atomic.Bool
 	// readFrom is the time until which the connection is left unread, or zero.
@@ -36,12 +48,16 @@ type link struct {
 	mu      sync.Mutex
 	conn    *Conn    // nil until both greetings have passed
 	backlog *backlog // nil when nothing waits
-	dial    *Dial    // the one under way; nil while conn is set
+	dial    *Dial    // the one under way; nil while conn is set, unless that is relayed
 	outage  *outage  // nil unless Down
 	addr    string
 	retired bool
 	// connections counts those that it has had, and may wrap.
 	connections uint16
+	// seenAs is this machine's address, as the peer saw it at their last connection.
+	seenAs netip.Addr
+	// These are the earliest times for a detour that is unlikely to help, and for a dial that tests the peer's reach.
+	nextDetour, nextDialBack time.Duration
 }
 
 // outage paces the redials of a link that is down.
@@ -75,19 +91,78 @@ func (l *link) installLocked(c *Conn) {
 	c.endHandshake()
 	l.conn, c.handshake = c, nil
 	l.connections++
+	m, now := l.core, l.core.now()
+	if c.since = now; c.version > 3 {
+		c.session = newSession(c)
+	} else {
+		c.peer.offers &^= wire.OffersRetries | wire.OffersCircuits | wire.OffersRelay
+	}
 	l.offers.Store(uint32(c.peer.offers))
-	l.status.Store(uint32(wire.Up))
+	l.uplink.Store(uint64(newLoad(c.peer.uplink, 0, now)))
 	l.rtt.Store(int64(c.stream.RoundTrip()))
-	l.core.connected.Add(1)
+	l.publishLocked(now)
+	l.status.Store(uint32(wire.Up))
+	m.connected.Add(1)
+	if seen := c.peer.seen; seen.IsValid() && c.dialled {
+		if l.seenAs.IsValid() && l.seenAs != seen {
+			m.reach.seenElsewhere(seen, now)
+		}
+		l.seenAs = seen
+	}
 	if l.backlog != nil && !c.busy {
 		c.writeLocked(nil, true)
 	}
+	if c.cause == nil {
+		c.beginLocked(now)
+	}
+}
+
+// beginLocked does what a connection does unasked, once it is the link's.
+func (c *Conn) beginLocked(now time.Duration) {
+	m, s := c.link.core, c.session
+	if s == nil {
+		if c.dialled {
+			c.tryAheadLocked()
+		}
+		return
+	}
+	if c.circuit == nil {
+		c.link.outlet.Store(s.out)
+	}
+	if m.reach.connectedLocked(c, now); m.reach.verdict() == Dialable {
+		s.keepAliveLocked()
+	}
+	if s.told = now * time.Duration(bit(m.pacer.rate.Load() != 0)); c.dialled {
+		s.tryLocked(now)
+	}
+	s.noticeLocked()
+}
+
+// publishLocked follows the peer's greeting, and each notice.
+func (l *link) publishLocked(now time.Duration) {
+	c := l.conn
+	l.relayed.Store(c.circuit != nil)
+	l.outboundOnly.Store(c.peer.outboundOnly)
+	l.reachable.Store(c.session != nil && c.circuit == nil && !c.peer.outboundOnly)
+	l.straightenLocked(now)
 }
 
 // disconnectLocked gives up the connection and all that waits for it. LinkDown follows once its stream has closed.
 func (l *link) disconnectLocked(cause error) {
 	l.conn.endLocked(cause)
 	l.conn.endExchangesLocked()
+	if s := l.conn.session; s != nil {
+		s.endLocked()
+	}
+	if l.conn.straighten != nil {
+		l.conn.straighten.Stop()
+	}
+	if l.nextDetour = 0; l.conn.circuit == nil {
+		l.nextDetour = l.core.now() + l.core.random.within(l.core.longestIdleWait())
+	}
+	l.outlet.Store(nil)
+	l.reachable.Store(false)
+	l.proven.Store(false)
 	l.conn = nil
 	l.dropBacklogLocked()
 }
@@ -106,7 +181,11 @@ func (l *link) markDownLocked() {
 	if doublings > 0 {
 		o.quietUntil = now + min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond))
 	}
-	l.redialLocked(o, min(firstIdleWait<<doublings, max(members*idleWaitPerMember, time.Second)))
+	l.redialLocked(o, min(firstIdleWait<<doublings, l.core.longestIdleWait()))
+}
+
+func (m *Core) longestIdleWait() time.Duration {
+	return max(time.Duration(m.table.Load().roster.Slots())*idleWaitPerMember, time.Second)
 }
 
 // redialLocked dials within wait, though nothing needs the link yet. Like the warmer it gives way to

@@ -21,7 +21,6 @@ func (c *Conn) receiveFrame(frame []byte) error {
 	if len(frame) == 0 {
 		return ErrBadFrame
 	}
-	m := c.link.core
 	kind, more, body := wire.Kind(frame[0]&^moreFlag), frame[0]&moreFlag != 0, frame[1:]
 	if kind == 0 || more && len(body) == 0 {
 		return ErrBadFrame
@@ -32,15 +31,26 @@ func (c *Conn) receiveFrame(frame []byte) error {
 			return err
 		}
 	}
-	if kind != noteKind {
-		m.deliver(wire.ReturnAddress{Machine: c.link.id}, kind, body)
-	} else if err := c.receiveNote(body); err != nil {
+	if err := c.receiveMessage(kind, body); err != nil {
 		return err
 	}
 	if c.partial != nil && c.partial.size == 0 {
 		assemblies.Put(c.partial)
 		c.partial = nil
 	}
+	return nil
+}
+
+func (c *Conn) receiveMessage(kind wire.Kind, body []byte) error {
+	m := c.link.core
+	switch {
+	case c.session != nil && holdsChunks(kind):
+		now := m.now()
+		return c.session.receive(body, &arrival{way: byStream, at: now, now: now})
+	case kind == noteKind:
+		return c.receiveNote(body)
+	}
+	m.deliver(wire.ReturnAddress{Machine: c.link.id}, kind, body)
 	return nil
 }
 

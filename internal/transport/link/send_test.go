@@ -18,7 +18,7 @@ func TestAReplyAnswersItsOwnRequestAndNoOther(t *testing.T) {
 	owner.Send(0, wire.ForRelease, nil) // no reply at all
 	owner.answer(quick, nil)
 	w.run(10 * w.oneWay)
-	if open := asker.linkTo(1).conn.exchanges.open; len(open) != 1 || string(open[0].body) != "slow" || len(asker.inbox) != 2 {
+	if open := asker.linkTo(1).conn.session.open; len(open) != 1 || string(open[0].body) != "slow" || len(asker.inbox) != 2 {
 		t.Fatalf("%d requests are open, and %d messages came", len(open), len(asker.inbox))
 	}
 	owner.answer(slow, nil)
@@ -91,7 +91,8 @@ func TestEveryByteThatIsSentIsCountedByItsPurpose(t *testing.T) {
 		bytes += sent.Bytes
 	}
 	delete(messages, "handshake") // dials may cross
-	want := map[string]uint64{"ask": 2, "ask_reply": 2, "layer": 1, "chase": 2, "trial": 4, "parity": 4 + 3}
+	delete(messages, "trial")     // which soundings add to
+	want := map[string]uint64{"ask": 2, "ask_reply": 2, "layer": 1, "chase": 2, "retry": 1, "parity": 1}
 	if diff := cmp.Diff(want, messages); diff != "" || bytes != w.bytes {
 		t.Errorf("%d bytes were counted of %d\n%s", bytes, w.bytes, diff)
 	}

@@ -28,26 +28,39 @@ type Stats struct {
 	Refused uint64
 	// Violations counts the connections closed for bad framing or for taking too much memory.
 	Violations uint64
-	// Exchanged counts the requests sent as datagrams, Chased those whose reply was overdue,
-	// and Lost those that, or whose reply, first came by the stream.
-	Exchanged, Chased, Lost uint64
+	// Exchanged counts the requests sent as datagrams, Retried their further tries as datagrams, and Chased those
+	// that were repeated on the stream. Lost counts those whose first try, or its reply, did not come.
+	Exchanged, Retried, Chased, Lost uint64
+	// Late counts the requests and replies that the pacer dropped, since they would have missed their deadlines.
+	Late uint64
+	// Uplink is the bytes a second at which the pacer sends, or zero for no limit.
+	Uplink int64
+
+	// Reach says whether this machine can be dialled. If not, Homes are the relays that take datagrams for it.
+	Reach Reach
+	Homes []wire.MachineID
+	// Relayed counts those of Up whose connections pass through a relay, and Carried the circuits that this machine relays.
+	Relayed, Carried int
+	// RelayRefused counts the envelopes and circuits that it turned away for its limit.
+	RelayRefused uint64
 }
 
 type counters struct {
 	sent                                                          traffic
-	queued, assembling                                            atomic.Int64
+	queued, assembling, hops                                      atomic.Int64
 	received                                                      [wire.LastKind + 1]atomic.Uint64
 	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
-	exchanged, chased, lost                                       atomic.Uint64
+	exchanged, retried, chased, lost, late, relayRefused          atomic.Uint64
 }
 
 // Stats reads the gauges and counters.
 func (m *Core) Stats() Stats {
 	s := Stats{
-		Sent: m.sent.read(), Handshakes: m.handshakes.count(), QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
+		Sent: m.sent.read(), Handshakes: m.handshakes.count(), QueuedBytes: m.queued.Load() + m.pacer.parcels.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
 		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
-		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(),
+		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(), Retried: m.retried.Load(), Late: m.late.Load(), Uplink: m.pacer.rate.Load(),
+		Reach: m.reach.verdict(), Homes: m.standing.Load().homes, Carried: int(m.hops.Load() / 2), RelayRefused: m.relayRefused.Load(),
 	}
 	for kind := range s.Received {
 		s.Received[kind] = m.received[kind].Load()
@@ -59,6 +72,7 @@ func (m *Core) Stats() Stats {
 		switch l.state() {
 		case wire.Up:
 			s.Up++
+			s.Relayed += int(bit(l.relayed.Load()))
 		case wire.Down:
 			s.Down++
 		case wire.Cold:

@@ -13,9 +13,13 @@ const firstReplyUse = use(wire.Purposes)
 
 const (
 	forHandshake = 2*firstReplyUse + iota // greetings and steps of the roster
-	forTrial
+	forTrial                              // pings and pongs
 	forParity
-	forChase // notes, with the requests and replies that they repeat
+	forRetry    // datagrams that repeat a request or a reply, or ask after one
+	forChase    // the same on the stream
+	forEnvelope // what passing through a relay adds to this machine's own datagrams and frames
+	forCircuit  // its circuits of OtherService
+	forRelay    // what it carries for others
 	uses
 )
 
@@ -28,12 +32,12 @@ func (u use) String() string {
 	case u < forHandshake:
 		return wire.Purpose(u-firstReplyUse).String() + "_reply"
 	}
-	return [...]string{"handshake", "trial", "parity", "chase"}[u-forHandshake]
+	return [...]string{"handshake", "trial", "parity", "retry", "chase", "envelope", "circuit", "relay"}[u-forHandshake]
 }
 
 // Traffic is what has been sent for one purpose.
 type Traffic struct {
-	// Purpose is the name of a wire.Purpose, that with "_reply" after it, "handshake", "trial", "parity" or "chase".
+	// Purpose is the name of a wire.Purpose, that with "_reply" after it, or of one of the link's own uses.
 	Purpose string
 	// Messages counts those that have left whole, or for parity its datagrams. Bytes is what they took in the sockets, with framing
 	// and encryption. The headers of IP, TCP and UDP, what TCP sends again and TLS's handshake are left out.

@@ -140,7 +140,7 @@ func (w *warmer) stepLocked() time.Duration {
 
 // beginLocked begins a pass, which dials each cold link once. Its order is random, so that few dials cross.
 func (w *warmer) beginLocked(pass phase) (wait time.Duration) {
-	w.phase, w.left = pass, slices.DeleteFunc(slices.Clone(w.core.table.Load().links), func(l *link) bool { return l == nil || !l.cold() })
+	w.phase, w.left = pass, w.core.linksThat((*link).cold)
 	w.core.random.shuffle(w.left)
 	return 0
 }
@@ -197,7 +197,11 @@ func (m *Core) anyLink(is func(*link) bool) bool {
 	return slices.ContainsFunc(m.table.Load().links, func(l *link) bool { return l != nil && is(l) })
 }
 
-func (l *link) cold() bool    { return l.state() == wire.Cold }
+// cold reports whether the warmer has yet to connect a link. One between two mirrors waits for its first message.
+func (l *link) cold() bool {
+	return l.state() == wire.Cold && (l.id.IsFirst() || l.core.self.IsFirst())
+}
+
 func (l *link) distant() bool { return l.roundTrip() >= distantTrip }
 
 func (l *link) dialing() bool {

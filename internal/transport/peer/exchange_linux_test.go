@@ -102,7 +102,7 @@ func TestDatagramsLeaveFromTheAddressOfTheConnection(t *testing.T) {
 			t.Fatal(err)
 		}
 		_ = peer.SetDeadline(time.Now().Add(patience))
-		sent := p.Send(netip.MustParseAddr("127.0.0.9"), peer.LocalAddr().(*net.UDPAddr).AddrPort(), []byte("ab"), 1)
+		sent := p.Send(netip.MustParseAddr("127.0.0.9"), peer.LocalAddr().(*net.UDPAddr).AddrPort(), [][]byte{{1}, {2}})
 		if _, from, err := peer.ReadFromUDP(make([]byte, 8)); sent != 2 || err != nil || from.String() != "127.0.0.9:"+port {
 			t.Errorf("listening on %s, sent %d from %v: %v", listen, sent, from, err)
 		}

@@ -112,6 +112,10 @@ func (m *Mesh) secure(ctx context.Context, tcp net.Conn, side func(net.Conn, *tl
 		return nil, link.Peer{}, errors.Join(ctx.Err(), err)
 	}
 	raw.endHandshake()
-	state := s.tls.ConnectionState()
-	return s, link.Peer{Key: mtls.Key(state), Unsupported: state.NegotiatedProtocol != m.tls.NextProtos[0]}, nil
+	return s, m.peerOf(s.tls), nil
+}
+
+func (m *Mesh) peerOf(conn *tls.Conn) link.Peer {
+	state := conn.ConnectionState()
+	return link.Peer{Key: mtls.Key(state), Unsupported: state.NegotiatedProtocol != m.tls.NextProtos[0]}
 }

@@ -45,8 +45,8 @@ type detour struct {
 	to atomic.Pointer[netip.AddrPort]
 }
 
-func (d *detour) Send(from netip.Addr, to netip.AddrPort, b []byte, size int) int {
-	return d.Port.Send(from, *cmp.Or(d.to.Load(), &to), b, size)
+func (d *detour) Send(from netip.Addr, to netip.AddrPort, datagrams [][]byte) int {
+	return d.Port.Send(from, *cmp.Or(d.to.Load(), &to), datagrams)
 }
 
 func (n *testNode) store(entry []byte) error {

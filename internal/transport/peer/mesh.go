@@ -29,6 +29,8 @@ type Config struct {
 	TwinUnchecked bool
 	// GiveWay, if set, comes before each step of a handshake, and may wait for more urgent work.
 	GiveWay func()
+	// AcceptCircuit, if set, gets each connection that a member makes by DialCircuit, on a goroutine that Run waits for.
+	AcceptCircuit func(net.Conn)
 }
 
 // Mesh is one machine's links to all others. Run starts and closes its core.
@@ -112,7 +114,7 @@ func Listen(addr string) (net.Listener, error) {
 func (m *Mesh) Run(ctx context.Context) error {
 	m.tasks.Go(m.acceptAll)
 	if m.port != nil {
-		m.tasks.Go(func() { m.port.receive(m.ReceiveDatagram) })
+		m.tasks.Go(func() { m.port.receive(m.began, m.ReceiveDatagram) })
 	}
 	err := m.checkAloneLate(ctx)
 	if err == nil {

@@ -25,6 +25,6 @@ func TestAMirrorIsLinkedWhileTheRosterHasItsKey(t *testing.T) {
 	}
 	mirrors[0].await(t, 0, wire.Down)
 	if mirrors[1].Self() != id || mirrors[1].ask(wire.NodeID(0).Machine(1), nil) {
-		t.Errorf("the mirror is %d, or sends to another mirror", mirrors[1].Self())
+		t.Errorf("the mirror is %d, or sends to a mirror that is in no roster", mirrors[1].Self())
 	}
 }

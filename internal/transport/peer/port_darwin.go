@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net"
+	"net/netip"
 	"time"
 
 	"tidewater/internal/transport/link"
@@ -12,6 +13,6 @@ type port struct{ link.Port }
 
 func openPort(*net.TCPAddr) (*port, error) { return nil, nil } //nolint:nilnil // having none is no fault
 
-func (*port) close()                              {}
-func (*port) receive(func([]byte, time.Duration)) {}
-func (*socket) SegmentSize() int                  { return 0 }
+func (*port) close()                                                         {}
+func (*port) receive(time.Time, func([]byte, netip.AddrPort, time.Duration)) {}
+func (*socket) SegmentSize() int                                             { return 0 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -101,21 +102,29 @@ type mmsghdr struct {
 	length uint32
 }
 
-func (p *port) Send(from netip.Addr, to netip.AddrPort, b []byte, size int) int {
-	var r route
-	p.route(&r, from, to)
-	var vectors [link.MaxDatagrams]unix.Iovec
-	var headers [len(vectors)]mmsghdr
-	count := len(b) / size
-	for i := range count {
-		vectors[i].Base = &b[i*size]
-		vectors[i].SetLen(size)
-		headers[i].Msghdr = unix.Msghdr{
-			Name: (*byte)(unsafe.Pointer(&r.to)), Namelen: unix.SizeofSockaddrInet6, Iov: &vectors[i], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&r.source)),
+// outgoing is the arguments of one send. They are pooled, since on the stack all 5 KB would be cleared for each lone datagram.
+type outgoing struct {
+	route   route
+	headers [link.MaxDatagrams]mmsghdr
+	vectors [link.MaxDatagrams]unix.Iovec
+}
+
+var outgoings = sync.Pool{New: func() any { return new(outgoing) }}
+
+func (p *port) Send(from netip.Addr, to netip.AddrPort, datagrams [][]byte) int {
+	o := outgoings.Get().(*outgoing)
+	defer outgoings.Put(o)
+	o.route = route{}
+	p.route(&o.route, from, to)
+	for i, d := range datagrams {
+		o.vectors[i].Base = &d[0]
+		o.vectors[i].SetLen(len(d))
+		o.headers[i].Msghdr = unix.Msghdr{
+			Name: (*byte)(unsafe.Pointer(&o.route.to)), Namelen: unix.SizeofSockaddrInet6, Iov: &o.vectors[i], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&o.route.source)),
 		}
-		headers[i].SetControllen(int(r.source.Len))
+		o.headers[i].SetControllen(int(o.route.source.Len))
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, p.fd, uintptr(unsafe.Pointer(&headers)), uintptr(count), 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, p.fd, uintptr(unsafe.Pointer(&o.headers)), uintptr(len(datagrams)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -126,6 +135,7 @@ func (p *port) Send(from netip.Addr, to netip.AddrPort, b []byte, size int) int 
 type batch struct {
 	headers    [readBatch]mmsghdr
 	vectors    [readBatch]unix.Iovec
+	sources    [readBatch]unix.RawSockaddrInet6 // or the shorter RawSockaddrInet4
 	timestamps [readBatch]struct {
 		unix.Cmsghdr
 		unix.Timeval
@@ -133,15 +143,24 @@ type batch struct {
 	data [readBatch][link.MaxDatagram]byte
 }
 
-// receive passes on each datagram, with how long it waited, until the port is closed.
+func sourceOf(six *unix.RawSockaddrInet6) netip.AddrPort {
+	addr := netip.AddrFrom16(six.Addr)
+	if six.Family == unix.AF_INET {
+		addr = netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(six)).Addr)
+	}
+	return netip.AddrPortFrom(addr, binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&six.Port))[:]))
+}
+
+// receive passes on each datagram, with its source and how long after began it arrived, until the port is closed.
 // Like a connection's watcher it stays inside one call of RawConn.Read. A batch that is not full has emptied the socket.
-func (p *port) receive(handle func(datagram []byte, waited time.Duration)) {
+func (p *port) receive(began time.Time, handle func(datagram []byte, from netip.AddrPort, arrived time.Duration)) {
 	b := new(batch)
 	for i := range b.headers {
 		h, v := &b.headers[i], &b.vectors[i]
 		v.Base = &b.data[i][0]
 		v.SetLen(len(b.data[i]))
 		h.Iov, h.Iovlen, h.Control = v, 1, (*byte)(unsafe.Pointer(&b.timestamps[i]))
+		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&b.sources[i])), unix.SizeofSockaddrInet6
 		h.SetControllen(int(unsafe.Sizeof(b.timestamps[i])))
 	}
 	for { // a full batch ends the call, so that a flood cannot keep the port open
@@ -150,8 +169,9 @@ func (p *port) receive(handle func(datagram []byte, waited time.Duration)) {
 			if errno != 0 {
 				return errno != unix.EAGAIN
 			}
+			now := time.Now()
 			for i := range n {
-				handle(b.data[i][:b.headers[i].length], waitedSince(b.timestamps[i].Nano()/1000))
+				handle(b.data[i][:b.headers[i].length], sourceOf(&b.sources[i]), now.Sub(began)-time.Duration(now.UnixNano()-b.timestamps[i].Nano()))
 			}
 			return n == readBatch
 		})

@@ -6,14 +6,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
 	"tidewater/internal/transport/link"
 )
-
-// datagramKeyLabel names the key that datagrams take from the TLS connection (RFC 8446, section 7.5).
-const datagramKeyLabel = "EXPORTER-tidewater-datagrams-1"
 
 // stream implements link.Stream. A watcher reads it (watch.go), and while it is busy a flusher writes it.
 type stream struct {
@@ -52,7 +50,7 @@ func (s *stream) flush(b *[]byte, written int) {
 // encrypt replaces the contents of b.
 func (s *stream) encrypt(b *[]byte, records [][]byte) error {
 	s.socket.followRoundTrip()
-	*b = (*b)[:0]
+	*b = slices.Grow((*b)[:0], len(records)*(link.MaxFrame+link.RecordOverhead))
 	for _, record := range records {
 		s.socket.encrypted.Store(b)
 		if _, err := s.tls.Write(record); err != nil {
@@ -73,9 +71,21 @@ func (s *stream) Addrs() (local, remote netip.Addr) {
 	return s.socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr(), s.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 }
 
-func (s *stream) Cipher() (cipher.AEAD, error) {
-	state := s.tls.ConnectionState()
-	key, err := state.ExportKeyingMaterial(datagramKeyLabel, nil, 16)
+// KeepAlive does nothing on a mesh that listens on loopback, and so sends no probes.
+func (s *stream) KeepAlive(idle time.Duration) {
+	if probes := s.mesh.dialer.TCP.KeepAliveConfig; probes.Enable {
+		probes.Idle = idle
+		_ = s.socket.Conn.(*net.TCPConn).SetKeepAliveConfig(probes) // fails only once closed
+	}
+}
+
+func (s *stream) Cipher(label string, context []byte) (cipher.AEAD, error) {
+	return exportCipher(s.tls, label, context)
+}
+
+func exportCipher(conn *tls.Conn, label string, context []byte) (cipher.AEAD, error) {
+	state := conn.ConnectionState()
+	key, err := state.ExportKeyingMaterial(label, context, 16)
 	if err != nil {
 		return nil, err
 	}

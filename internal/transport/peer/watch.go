@@ -26,9 +26,7 @@ func (s *stream) Start(c *link.Conn) {
 	var failure error
 	readable := func(fd uintptr) bool {
 		for failure = errUnread; errors.Is(failure, errUnread); {
-			for wait := c.UnreadFor(); wait > 0; wait = c.UnreadFor() { // it holds no reader meanwhile, so it delays no other link
-				time.Sleep(min(wait, unreadPoll))
-			}
+			awaitReading(c) // it holds no reader meanwhile, so it delays no other link
 			failure = s.mesh.readers.drain(s, fd)
 		}
 		return failure != nil
@@ -37,6 +35,12 @@ func (s *stream) Start(c *link.Conn) {
 		err := s.socket.raw.Read(readable)
 		s.finish(failure, err)
 	})
+}
+
+func awaitReading(c *link.Conn) {
+	for wait := c.UnreadFor(); wait > 0; wait = c.UnreadFor() {
+		time.Sleep(min(wait, unreadPoll))
+	}
 }
 
 func (s *stream) finish(failure, pollErr error) {

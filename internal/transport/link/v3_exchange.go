@@ -3,32 +3,17 @@ package link
 import (
 	"cmp"
 	"crypto/cipher"
-	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	"tidewater/internal/transport/wire"
 )
 
-// An exchange is a request and a reply that go as datagrams. The reply is the request's only
-// acknowledgement and has none itself, so an exchange wakes each end once. Nothing is sent twice as a
-// datagram: a request whose reply is overdue is chased over the stream, which resolves it (chase.go).
-// journal/datagrams.md has the measurements.
-const (
-	// A reply is overdue after a round trip and replySlack, but no sooner than minPatience. Chasing
-	// a peer that is merely busy adds to its work, and near peers seldom lose anything.
-	replySlack  = 30 * time.Millisecond
-	minPatience = 150 * time.Millisecond
-	// From farTrip on, letters carry parity, since a search has no time for a second try.
-	farTrip = 20 * time.Millisecond
-	// The wait between trials of a path that loses datagrams doubles up to 2^maxFailures times firstTrialWait.
-	firstTrialWait = 250 * time.Millisecond
-	maxFailures    = 8
-	// replyRoom is the part of the socket's buffer that is reckoned for each awaited reply.
-	replyRoom = 8 << 10
-)
+// The files whose names begin with v3 are the exchanges of version 3, which only a member of 0.3.0 needs. Nothing is sent
+// twice as a datagram there: a request whose reply is overdue is chased over the stream, which resolves it.
+
+const oldKeyLabel = "EXPORTER-tidewater-datagrams-1"
 
 // exchanges is one connection's part in exchanges, in both directions. link.mu guards it.
 type exchanges struct {
@@ -45,25 +30,25 @@ type exchanges struct {
 	trial     uint64 // the number of the last one
 	nextTrial time.Duration
 
-	last    uint64     // the number of our latest request
-	open    []*request // not yet resolved, oldest first
-	overdue int        // how many of them are being chased
+	last    uint64        // the number of our latest request
+	open    []*oldRequest // not yet resolved, oldest first
+	overdue int           // how many of them are being chased
 	// held and trip are what the last reply showed of the peer's delay and of the path's.
 	held, trip time.Duration
 
 	seen   window
-	owed   []debt // oldest first
+	owed   []oldDebt // oldest first
 	drafts unfinished
 }
 
 // debt is a peer's request whose sender waits for a datagram.
-type debt struct {
+type oldDebt struct {
 	number  uint64
 	arrived time.Duration
 }
 
 // request is one of ours. Its timer runs until it is resolved or overdue.
-type request struct {
+type oldRequest struct {
 	conn     *Conn
 	number   uint64
 	kind     wire.Kind
@@ -74,26 +59,23 @@ type request struct {
 	extended bool // its timer has been set a second time
 }
 
-// exchangesLocked returns nil if the connection can have none. They use the connection's own
-// two addresses, so that a firewall rule which cuts one cuts the other, and the ports of the roster.
+// exchangesLocked returns nil if the connection can have none.
 func (c *Conn) exchangesLocked() *exchanges {
 	if c.exchanges != nil || c.link.core.cfg.Port == nil {
 		return c.exchanges
 	}
-	aead, err := c.stream.Cipher()
+	aead, err := c.stream.Cipher(oldKeyLabel, nil)
 	if err != nil {
 		return nil
 	}
-	_, service, _ := net.SplitHostPort(c.link.addr)
-	number, _ := strconv.Atoi(service) // the roster has checked it
-	local, remote := c.stream.Addrs()
-	c.exchanges = &exchanges{aead: aead, from: local, to: netip.AddrPortFrom(remote, uint16(number))}
+	c.exchanges = &exchanges{aead: aead}
+	c.exchanges.from, c.exchanges.to = c.datagramAddrsLocked()
 	return c.exchanges
 }
 
-// exchangeLocked sends a message as a request or a reply, or reports that it must take the stream.
+// oldExchangeLocked sends a message as a request or a reply, or reports that it must take the stream.
 // The connection may have broken by then.
-func (c *Conn) exchangeLocked(out message) bool {
+func (c *Conn) oldExchangeLocked(out message) bool {
 	if out.role == isRequest {
 		return c.requestLocked(out)
 	}
@@ -110,20 +92,15 @@ func (c *Conn) requestLocked(out message) bool {
 		return false
 	}
 	now := m.now()
-	if m.awaited.Load() >= int64(m.cfg.Port.Buffer()/replyRoom) {
+	if m.awaited.Load() >= int64(m.cfg.Port.Buffer()/replyRoom) || m.pacer.room(c.link, now) <= 0 {
 		return false
 	}
-	if x.last++; !c.postLocked(label{number: x.last}, letter{kind: out.kind, body: out.body}, out.use) {
+	if x.last++; !c.postLocked(label{number: x.last}, oldLetter{kind: out.kind, body: out.body}, out.use) {
 		return false
 	}
-	r := m.requests.Get().(*request)
-	r.conn, r.number, r.kind, r.body, r.sent, r.extended = c, x.last, out.kind, append(r.body[:0], out.body...), now, false
+	r := &oldRequest{conn: c, number: x.last, kind: out.kind, body: slices.Clone(out.body), sent: now}
 	rtt := c.link.roundTrip()
-	if patience := max(rtt+rtt/8+replySlack+2*x.held, minPatience); r.timer == nil {
-		r.timer = m.cfg.Host.AfterFunc(patience, r.chase)
-	} else {
-		r.timer.Reset(patience)
-	}
+	r.timer = m.cfg.Host.AfterFunc(max(rtt+rtt/8+replySlack+2*x.held, minPatience), r.chase)
 	x.open = append(x.open, r)
 	m.awaited.Add(1)
 	m.exchanged.Add(1)
@@ -132,7 +109,7 @@ func (c *Conn) requestLocked(out message) bool {
 
 // hasRoom reports whether another request may be numbered.
 func (x *exchanges) hasRoom() bool {
-	return x.overdue == 0 && x.last < maxNumber && (len(x.open) == 0 || x.last+1-x.open[0].number < windowSize)
+	return x.overdue == 0 && x.last < maxNumber && (len(x.open) == 0 || x.last+1-x.open[0].number < oldWindow)
 }
 
 // tryLocked sends a trial if one is needed and due.
@@ -142,7 +119,7 @@ func (c *Conn) tryLocked() {
 		x.nextTrial, x.failures = now+firstTrialWait<<x.failures, min(x.failures+1, maxFailures)
 		x.last++
 		x.trial = x.last
-		c.postLocked(label{number: x.trial}, letter{}, forTrial)
+		c.postLocked(label{number: x.trial}, oldLetter{}, forTrial)
 	}
 }
 
@@ -153,22 +130,17 @@ func (c *Conn) tryAheadLocked() {
 	}
 }
 
-// exchangeName is the Exchange of the return address of a request with this number. Each connection counts from one,
-// so the name also says which connection is meant.
-func (l *link) exchangeName(number uint64) uint64 {
-	return uint64(l.connections)*(maxNumber+1) + number
-}
-
 func (c *Conn) replyLocked(out message) bool {
 	m, x := c.link.core, c.exchanges
-	i := slices.IndexFunc(x.owed, func(d debt) bool { return c.link.exchangeName(d.number) == out.name })
+	i := slices.IndexFunc(x.owed, func(d oldDebt) bool { return c.link.exchangeName(d.number) == out.name })
 	if i < 0 {
 		return false
 	}
 	d, now := x.owed[i], m.now()
 	x.owed = slices.Delete(x.owed, i, i+1)
-	reply := letter{out.kind, now - d.arrived, out.body}
-	if len(out.body) < maxLetter && m.replies.keep(now, x, d.number, reply) && c.postLocked(label{d.number, true}, reply, out.use) {
+	reply := oldLetter{out.kind, now - d.arrived, out.body}
+	if len(out.body) < oldMaxLetter && m.pacer.room(c.link, now) > 0 &&
+		m.replies.keep(keptReply{to: c, number: d.number, sent: now, kind: out.kind}, out.body) && c.postLocked(label{d.number, true}, reply, out.use) {
 		return true
 	}
 	c.noteLocked(note{verb: hadCome, number: d.number})
@@ -177,7 +149,7 @@ func (c *Conn) replyLocked(out message) bool {
 
 // postLocked reports whether the kernel took enough datagrams for the letter to arrive.
 // A label may be posted only once, whatever the outcome, since it makes the nonces.
-func (c *Conn) postLocked(name label, l letter, u use) bool {
+func (c *Conn) postLocked(name label, l oldLetter, u use) bool {
 	m, x := c.link.core, c.exchanges
 	if x.limit == 0 {
 		x.limit = c.stream.SegmentSize()
@@ -185,11 +157,12 @@ func (c *Conn) postLocked(name label, l letter, u use) bool {
 	p := packets.Get().(*packet)
 	defer packets.Put(p)
 	far := c.link.roundTrip() >= farTrip
-	if !p.encrypt(x.aead, header{label: name, from: m.self, dialler: c.dialled}, l, x.limit, far) {
+	if !p.encrypt(x.aead, oldHeader{label: name, from: m.self, dialler: c.dialled}, l, x.limit, far) {
 		return false
 	}
-	whole := divideUp(letterHead+len(l.body), p.size-overhead)
-	took := m.cfg.Port.Send(x.from, x.to, p.encrypted, p.size)
+	whole := divideUp(letterHead+len(l.body), p.size-oldOverhead)
+	took := m.cfg.Port.Send(x.from, x.to, p.datagrams)
+	m.pacer.spend(c.link, m.now(), took*(p.size+datagramHeaders))
 	if took < whole {
 		m.sent.add(u, 0, took*p.size)
 		x.limit = 0 // the path may have narrowed
@@ -216,15 +189,12 @@ func (c *Conn) closeLocked(number uint64) bool {
 		return true
 	}
 	c.link.core.awaited.Add(-1)
-	if r.timer.Stop() { // otherwise chase is about to look at it
-		r.conn = nil
-		c.link.core.requests.Put(r)
-	}
+	r.timer.Stop()
 	return true
 }
 
 func (x *exchanges) find(number uint64) int {
-	return slices.IndexFunc(x.open, func(r *request) bool { return r.number == number })
+	return slices.IndexFunc(x.open, func(r *oldRequest) bool { return r.number == number })
 }
 
 // endExchangesLocked goes with the end of the connection, whose LinkDown covers them.
@@ -237,38 +207,35 @@ func (c *Conn) endExchangesLocked() {
 	}
 }
 
-// ReceiveDatagram takes whatever came to the port, and how long it waited there. It changes the datagram, and keeps none of it.
-func (m *Core) ReceiveDatagram(datagram []byte, waited time.Duration) {
-	h, ok := parseHeader(datagram)
-	l := m.linkTo(h.from)
-	if !ok || l == nil {
+func (l *link) receiveOldDatagram(datagram []byte, in *arrival) {
+	h, ok := parseOldHeader(datagram)
+	if !ok {
 		return
 	}
-	now := m.now()
-	if got, exchange, ok := l.open(h, datagram, now-min(max(waited, 0), AckTimeout)); ok {
-		m.noteWait(now, waited)
-		m.deliver(wire.ReturnAddress{Machine: l.id, Exchange: exchange}, got.kind, got.body)
+	if got, exchange, ok := l.open(h, datagram, in.at); ok {
+		l.core.noteWait(in.now, in.now-in.at)
+		l.core.deliver(wire.ReturnAddress{Machine: l.id, Exchange: exchange}, got.kind, got.body)
 	}
 }
 
 // open returns the letter that a datagram completes, unless it is forged or has come before. For a request it also returns its exchangeName.
-func (l *link) open(h header, datagram []byte, arrived time.Duration) (got letter, exchange uint64, ok bool) {
+func (l *link) open(h oldHeader, datagram []byte, arrived time.Duration) (got oldLetter, exchange uint64, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := l.conn
-	if c == nil || h.dialler == c.dialled {
+	if c == nil || c.session != nil || h.dialler == c.dialled {
 		return got, 0, false
 	}
 	x := c.exchangesLocked()
 	if x == nil || !x.awaits(h.label) {
 		return got, 0, false
 	}
-	encrypted := datagram[headerSize:]
-	piece, err := x.aead.Open(encrypted[:0], datagram[:headerSize], encrypted, nil)
+	encrypted := datagram[oldHeaderSize:]
+	piece, err := x.aead.Open(encrypted[:0], datagram[:oldHeaderSize], encrypted, nil)
 	if err != nil {
 		return got, 0, false
 	}
-	whole := x.drafts.add(h, piece)
+	whole := x.drafts.addOld(h, piece)
 	if whole == nil {
 		return got, 0, false
 	}
@@ -291,14 +258,14 @@ func (x *exchanges) awaits(l label) bool {
 func (c *Conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Duration) {
 	x := c.exchanges
 	if x.seen.add(number); !knownKind(kind) {
-		c.postLocked(label{number, true}, letter{}, forTrial)
+		c.postLocked(label{number, true}, oldLetter{}, forTrial)
 		c.tryAheadLocked()
 		return
 	}
-	if len(x.owed) == windowSize { // no sound peer has so many open
+	if len(x.owed) == oldWindow { // no sound peer has so many open
 		x.owed = slices.Delete(x.owed, 0, 1)
 	}
-	x.owed = append(x.owed, debt{number, arrived})
+	x.owed = append(x.owed, oldDebt{number, arrived})
 }
 
 // takeReplyLocked also measures the round trip, since the stream may now be too quiet to. It takes the

@@ -1,0 +1,13 @@
+package api
+
+import (
+	"math"
+
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/schema"
+	"tidewater/internal/transport/wire"
+)
+
+func lineOf(p wire.Path, relay string) schema.Line {
+	return schema.Line{OutboundOnly: p.OutboundOnly, Relay: relay, UplinkMbit: math.Round(float64(p.Rate)/config.Mbit*100) / 100, UplinkUsed: float64(p.Used) / 100}
+}

@@ -1,0 +1,147 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// sounding is one pair of pings, by which the gauge learns of the queue in front of the uplink.
+type sounding struct {
+	at, took time.Duration // took is how long the sending did, or never until that is known
+	total    int64         // of the history, then
+	awaited  [2]*link      // whose pongs have yet to come
+	wait     time.Duration // the least so far
+}
+
+// count notes bytes that leave, and has a sounding taken if it would show something.
+func (g *gauge) count(now time.Duration, bytes int, queued bool) {
+	g.sent.add(now, bytes)
+	last, recent := &g.soundings[0], g.sent.within(now, burstTime)
+	isBurst := queued || recent >= minBurst && float64(recent) > g.carried*burstTime.Seconds()
+	if isBurst {
+		g.burstAt = now
+	}
+	since := now - last.at
+	if isBurst && since >= burstTime && g.sent.total-last.total >= minBurst ||
+		since >= routineEvery && (recent >= minBurst || g.burstAt != 0 && now-g.burstAt < activeFor) {
+		g.alarm.by(now, now+time.Millisecond) // by when the rest of the burst has left
+	}
+}
+
+// sound takes a sounding.
+func (p *pacer) sound(now time.Duration) {
+	g := &p.gauge
+	p.mu.Lock()
+	blind := g.isBlind(now)
+	if blind {
+		sent := g.sent.within(now, time.Second)
+		g.floor = 0
+		g.lower(now, 0, float64(sent), sent, deepestCut)
+		p.applyLocked()
+	}
+	if age := now - g.chosenAt; g.chosenAt == 0 || blind || age >= referencesFor || age >= routineEvery && (len(g.references) < 2 || g.halfAnswered > recentSoundings) {
+		if fresh := p.core.nearest(2, (*link).isReference); len(fresh) > 0 {
+			g.references = fresh
+		}
+		g.chosenAt, g.halfAnswered = now, 0
+	}
+	now = p.core.now().Truncate(time.Microsecond)
+	copy(g.soundings[1:], g.soundings[:])
+	g.soundings[0] = sounding{at: now, took: never, total: g.sent.total, wait: never}
+	copy(g.soundings[0].awaited[:], g.references)
+	references := g.references
+	if now-g.burstAt < burstTime && len(references) > 0 { // the queue may be too full for this one
+		g.alarm.by(now, now+burstTime)
+	}
+	p.mu.Unlock()
+
+	for _, l := range references {
+		l.withSession(func(s *session) { s.pingLocked(now) })
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := g.soundingAt(now); s != nil {
+		s.took = p.core.now() - now
+	}
+}
+
+func (l *link) isReference() bool {
+	return l.roundTrip() >= nearTrip && l.reachable.Load() && l.proven.Load()
+}
+
+func (s sounding) complete() bool { return s.awaited == [2]*link{} }
+
+func (s sounding) unanswered() bool { return s.wait == never && !s.complete() }
+
+func (g *gauge) soundingAt(at time.Duration) *sounding {
+	if i := slices.IndexFunc(g.soundings[:], func(s sounding) bool { return s.at == at }); i >= 0 {
+		return &g.soundings[i]
+	}
+	return nil
+}
+
+// takeReading takes the wait of a ping, which may be of a sounding.
+func (p *pacer) takeReading(now time.Duration, from *link, sent, wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g := &p.gauge
+	s := g.soundingAt(sent)
+	if s == nil || s.took > calmWait || !slices.Contains(s.awaited[:], from) || now-sent > historyTime-lookBack {
+		return
+	}
+	s.awaited[slices.Index(s.awaited[:], from)], s.wait = nil, min(s.wait, wait)
+	if s.wait < calmWait || g.lossesBefore(s).last { // either shows the uplink itself
+		s.awaited = [2]*link{}
+	}
+	if s.complete() {
+		// A long queue is left to empty. The next soundings then show the least delay, and count no bytes that were dropped.
+		if g.judge(now, s); g.cutAt == now && p.busyUntil > now && (s.wait >= 2*queuedWait || s.wait < queuedWait) {
+			p.busyUntil += min(max(s.wait, 2*queuedWait), lookBack/2)
+			g.emptyAt = p.busyUntil - headStart
+		}
+		p.applyLocked()
+		g.halfAnswered = 0
+	} else {
+		g.halfAnswered++
+	}
+}
+
+func (p *pacer) applyLocked() {
+	limit, found := p.core.cfg.Uplink, int64(p.gauge.found)
+	p.rate.Store(min(cmp.Or(limit, found), cmp.Or(found, limit)))
+}
+
+// isBlind reports whether many soundings since the last cut have long had no answer, and no later one has had any.
+func (g *gauge) isBlind(now time.Duration) bool {
+	lost := 0
+	for _, s := range g.soundings {
+		if !s.unanswered() || s.at <= g.cutAt || now-s.at > historyTime {
+			break
+		}
+		lost += int(bit(now-s.at > s.awaited[0].roundTrip()+lookBack))
+	}
+	return lost >= recentSoundings
+}
+
+// losses is what the soundings shortly before one show. Their pongs would have come before its own.
+type losses struct {
+	runs     int     // of those with no answer
+	last     bool    // the very last is among them
+	answered float64 // the share that had one
+}
+
+func (g *gauge) lossesBefore(s *sounding) (l losses) {
+	seen, lost, inRun := 0, 0, false
+	for _, earlier := range g.soundings {
+		if earlier.at >= s.at || earlier.at <= g.cutAt || s.at-earlier.at > historyTime || seen == recentSoundings {
+			continue
+		}
+		if earlier.unanswered() {
+			l.runs, l.last, lost = l.runs+int(bit(!inRun)), l.last || seen == 0, lost+1
+		}
+		inRun, seen = earlier.unanswered(), seen+1
+	}
+	l.answered = 1 - float64(lost)/float64(max(seen+1, recentSoundings/2))
+	return l
+}
