@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -18,7 +19,6 @@ type loadOptions struct {
 	common
 	load.Options
 	spec  corpus.Spec
-	host  string
 	quiet bool
 }
 
@@ -37,7 +37,7 @@ func newLoadCommand() *cobra.Command {
 	flags.StringVar(&o.spec.Name, "corpus", corpus.Field, "field, with the traits of real collections, the tidier standard, or measured, which adds properties to field")
 	flags.Int64Var(&o.spec.Most, "most", 0, "cap each archive near this many records, such as what one disk holds")
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
-	flags.StringVar(&o.host, "host", "", "load only the nodes whose url names this host")
+	flags.StringVar(&o.Host, "host", "", "load only the nodes and shelves whose url names this host")
 	flags.IntVar(&o.Batch, "batch", 0, "records a request (default 2000, or 40000 for an archive that is sorted)")
 	flags.BoolVar(&o.AsArrived, "as-arrived", false, "do not sort the records of large archives by region and time first")
 	flags.IntVar(&o.AtOnce, "at-once", (runtime.GOMAXPROCS(0)+2)/3, "archives being loaded at one time; 0 is all, which is slower")
@@ -63,8 +63,8 @@ func (r loadResult) String() string {
 }
 
 func (o *loadOptions) run(cmd *cobra.Command) error {
-	if min(o.Batch, o.Connections, o.PerArchive) < 1 || o.AtOnce < 0 {
-		return errors.New("--batch, --connections and --per-archive must be at least 1, and --at-once at least 0")
+	if min(o.Connections, o.PerArchive) < 1 || min(o.Batch, o.AtOnce) < 0 {
+		return errors.New("--connections and --per-archive must be at least 1, and --batch and --at-once at least 0")
 	}
 	cluster, err := testbed.Open(o.dir)
 	if err != nil {
@@ -75,13 +75,18 @@ func (o *loadOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	o.Archives = archivesOn(cluster, o.host)
+	here := func(n testbed.Node) bool { return o.Host == "" || n.Host() == o.Host }
+	for number, node := range cluster.Nodes {
+		if here(node) || !o.AsArrived && slices.ContainsFunc(node.Shelves, here) {
+			o.Archives = append(o.Archives, number)
+		}
+	}
 	result := loadResult{Nodes: len(o.Archives)}
 	for _, number := range o.Archives {
 		result.Records += c.Members[number].Size
 	}
 	if result.Nodes == 0 {
-		return fmt.Errorf("no node's url names the host %s", o.host)
+		return fmt.Errorf("no node's url names the host %s", o.Host)
 	}
 	bar := progressbar.NewOptions64(result.Records, progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionShowCount(),
 		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(!o.quiet))

@@ -65,7 +65,7 @@ type Held struct {
 	Stamp uint64
 	// Damaged says that a page has failed its checksum, and Outdated that another release made the segment.
 	Damaged, Outdated bool
-	// Load is the name of the layout.Load that offers the file, until the archive has adopted it.
+	// Load is set if a load has offered the file. It is as in layout.Change.
 	Load string
 }
 

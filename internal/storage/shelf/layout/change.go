@@ -37,7 +37,7 @@ const (
 	BeginPurge
 	// EndPurge says that no shelf has an earlier file. Outline is that of the new segments alone.
 	EndPurge
-	// Adopt adds segments of the named Load. Outline is the new one.
+	// Adopt adds one piece of a load. Load is the load's name, a dot, and the piece's. Outline is the new one.
 	Adopt
 	// Lose gives up Removed and their records, on the operator's word.
 	Lose
@@ -149,13 +149,10 @@ func (p *Placement) take(c *Change, seq uint64) error {
 		}
 		p.PurgeDone, p.Outline = p.PurgeBegun, c.Outline
 	case Adopt:
-		p.Outline, p.Load = c.Outline, Load{c.Load, slices.Clip(p.Load.Adopted)}
-		for _, a := range c.Added {
-			if slices.Contains(p.Load.Adopted, a.Digest.Name()) {
-				return misfit("the segment was adopted before")
-			}
-			p.Load.Adopted = append(p.Load.Adopted, a.Digest.Name())
+		if p.Load.Has(c.Load) {
+			return misfit("the piece was adopted before")
 		}
+		p.Outline, p.Load = c.Outline, Load{LoadOf(c.Load), append(slices.Clip(p.Load.Adopted), pieceHash(c.Load))}
 	case Outline:
 		p.Outline = c.Outline
 	case Merge, Forget, Lose:

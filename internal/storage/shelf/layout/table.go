@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"tidewater/internal/storage/index"
 )
@@ -124,8 +125,19 @@ func (d Deletions) With(docs []uint32) Deletions {
 type Load struct {
 	// Name is empty once the archive has other records on its shelves. It then takes no more of the load.
 	Name string
-	// Adopted lists all such segments that the archive has ever taken, so that none is taken twice.
+	// Adopted has a hash of the name of each piece that the archive has ever taken. So none is taken twice, even if it is built again.
 	Adopted []Name
+}
+
+func pieceHash(piece string) Name { return Digest(sha256.Sum256([]byte(piece))).Name() }
+
+// Has reports whether a piece, which is named as in Change, has been adopted.
+func (l *Load) Has(piece string) bool { return slices.Contains(l.Adopted, pieceHash(piece)) }
+
+// LoadOf returns the name of the load that a piece belongs to.
+func LoadOf(piece string) string {
+	name, _, _ := strings.Cut(piece, ".")
+	return name
 }
 
 // Placement is the part of a Table that only a Change alters.

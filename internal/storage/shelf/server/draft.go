@@ -100,16 +100,16 @@ func (s *Server) install(d *draft) (*shelf.Description, error) {
 	return described, err
 }
 
-var loadName = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
+var loadName = regexp.MustCompile(`^[a-z0-9-]{1,64}\.[a-z0-9-]{1,32}$`)
 
 // Offer writes a segment into the data folder of a shelf, which may be running, for the archive to adopt as part of a
-// layout.Load. So a load can be built on all the shelves at once, and none of it passes through the head. Part names the
-// segment within the load.
-func Offer(data vfs.FS, load string, part int, fill func(io.Writer) error) error {
+// layout.Load. So a load can be built on all the shelves at once, and none of it passes through the head. Load is
+// the load's name, a dot, and the name of this piece.
+func Offer(data vfs.FS, load string, fill func(io.Writer) error) error {
 	if !loadName.MatchString(load) {
-		return fmt.Errorf("%q cannot name a load: use up to 64 small letters, digits and hyphens", load)
+		return fmt.Errorf("%q cannot name a load and a piece: use small letters, digits and hyphens", load)
 	}
-	d, err := newDraft(data, fmt.Sprintf("%s.%d%s", load, part, vfs.DraftSuffix))
+	d, err := newDraft(data, load+vfs.DraftSuffix)
 	if err != nil {
 		return err
 	}

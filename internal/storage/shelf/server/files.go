@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// A segment's file is DIGEST.seg, or DIGEST.LOAD.seg if a load has offered it. A draft ends in draftSuffix.
+// A segment's file is DIGEST.seg, or DIGEST.LOAD.PIECE.seg if a load has offered it. A draft ends in draftSuffix.
 const (
 	segmentSuffix = ".seg"
 	draftSuffix   = ".draft"

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
@@ -18,13 +19,15 @@ const (
 	mostLeaving = 8 * index.MaxDocs
 	// Segments are so large that each shelf is the first copy of segmentsPerShelf, within leastDocs and index.MaxDocs.
 	segmentsPerShelf, leastDocs = 4, 64
+	// buildTime is more than a load takes for each record of a piece.
+	buildTime = 40 * time.Microsecond
 
 	handingOver = "handing records over"
 )
 
-// segmentDocs returns how large segments should be once so many records are shelved.
-func segmentDocs(setup *layout.Setup, records int64) int {
-	return int(min(max(records/int64(segmentsPerShelf*max(setup.Count(layout.Active), 1)), leastDocs), index.MaxDocs))
+// SegmentDocs returns how large segments should be once so many shelves have so many records.
+func SegmentDocs(shelves int, records int64) int {
+	return int(min(max(records/int64(segmentsPerShelf*max(shelves, 1)), leastDocs), index.MaxDocs))
 }
 
 // handOver moves the head's oldest records to shelves once it has a quarter too many. It leaves a quarter too few.
@@ -97,7 +100,7 @@ func regions(t *layout.Table, most int, more ...*index.Bounds) *index.Regions {
 
 // deal writes the records that leave as new segments, straight onto shelves. Moved is as in index.Cut.
 func (j *job) deal(leaving *store.Leaving) (pieces []piece, moved [][]uint32, err error) {
-	most := min(segmentDocs(&j.base.Setup, j.base.Records+leaving.Records), leaving.MostDocs)
+	most := min(SegmentDocs(j.base.Count(layout.Active), j.base.Records+leaving.Records), leaving.MostDocs)
 	cut, err := index.NewCut(leaving.Parts, regions(j.base, most, leaving.Bounds...), most, j.stopped)
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +138,7 @@ func (p *plan) adopt() {
 		for _, name := range slices.Sorted(maps.Keys(w.files)) {
 			held := w.files[name]
 			if p.offered(held) && w.hasSound(name) && p.Shelves[at].Service == layout.Active && p.canPlace() {
-				name := fmt.Sprintf("adopting the load %s at %s", held.Load, p.Shelves[at].Addr)
+				name := fmt.Sprintf("adopting the load %s at %s", layout.LoadOf(held.Load), p.Shelves[at].Addr)
 				p.assign(p.start(name, nil, func(j *job) error { return j.adopt(at, held) }), at, 0)
 			}
 		}
@@ -144,12 +147,12 @@ func (p *plan) adopt() {
 
 // offered reports whether a file waits to be adopted.
 func (p *plan) offered(held shelf.Held) bool {
-	return held.Load != "" && !slices.Contains(p.Load.Adopted, held.Digest.Name())
+	return held.Load != "" && !p.Load.Has(held.Load)
 }
 
 // takesLoad returns nil if the archive has no records but those of a load. Nothing has compared its ids with any others.
 func takesLoad(t *layout.Table, own int64, load string) error {
-	if own > 0 || t.Records > 0 && t.Load.Name != load {
+	if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {
 		return errors.New("the archive has other records, and only one that has none can adopt a load")
 	}
 	return nil
@@ -171,6 +174,9 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	if err != nil {
 		return err
 	}
+	j.mu.Lock()
+	j.loadingUntil = max(j.loadingUntil, j.cfg.Host.Now()+time.Duration(described.Bounds.Docs)*buildTime)
+	j.mu.Unlock()
 	defer j.cfg.Widen(outline)()
 	_, err = j.log(func(snap *store.Snapshot) (*layout.Change, error) {
 		t, seg := snap.Shelved(), layout.Segment{File: described.File, Copies: copies, Newest: snap.Seq() + 1}

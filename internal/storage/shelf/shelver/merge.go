@@ -31,7 +31,7 @@ type merging struct {
 // merge starts the rewrites, merges and cuts that are due. Each shelf does one at a time.
 func (p *plan) merge() {
 	var empty, small, full []int
-	most, placeable, deadest := segmentDocs(&p.Setup, p.Records), p.canPlace(), 0
+	most, placeable, deadest := SegmentDocs(p.Count(layout.Active), p.Records), p.canPlace(), 0
 	for _, d := range p.Deleted {
 		deadest = max(deadest, len(d.Docs))
 	}

@@ -68,6 +68,8 @@ type Shelver struct {
 	// balanced is the last in which no copy was worth moving, as of balancedAt.
 	balanced   *layout.Placement
 	balancedAt time.Duration
+	// loadingUntil is when the next piece of a load should have come. Merges and moves wait, since it may undo their reasons.
+	loadingUntil time.Duration
 	// made is the files that this process's jobs last put on shelves. It explains those that a failed job has left.
 	made []layout.Name
 }
@@ -126,8 +128,10 @@ func (s *Shelver) round() {
 		p.adopt()
 		p.handOver()
 		p.purge()
-		p.merge()
-		p.balance()
+		if p.now >= p.loadingUntil {
+			p.merge()
+			p.balance()
+		}
 		p.forget()
 	}
 	p.survey(heads)

@@ -321,7 +321,7 @@ func (r *rig) offer(i int, load string) []store.Op {
 		records = append(records, r.record(fmt.Sprint("r", r.serial), ""))
 		ops = append(ops, store.Op{Record: records[len(records)-1]})
 	}
-	r.must(server.Offer(r.shelves[i].data, load, r.serial, func(w io.Writer) error {
+	r.must(server.Offer(r.shelves[i].data, fmt.Sprint(load, ".", r.serial), func(w io.Writer) error {
 		_, err := index.Write(w, records, nil)
 		return err
 	}))

@@ -25,12 +25,13 @@ import (
 
 // Options tune a load.
 type Options struct {
-	Archives    []int // the numbers of those to load
-	Batch       int   // records a request, or 0 for what suits each archive
-	AsArrived   bool  // no archive is sorted first
-	AtOnce      int   // the most archives being loaded at one time, or 0 for all
-	Connections int   // in all
-	PerArchive  int   // the most connections to one node
+	Archives    []int  // the numbers of those to load
+	Host        string // unless it is empty, the only one whose shelves are loaded
+	Batch       int    // records a request, or 0 for what suits each archive
+	AsArrived   bool   // no archive is sorted first, or built on its shelves
+	AtOnce      int    // the most archives being loaded at one time, or 0 for all
+	Connections int    // in all
+	PerArchive  int    // the most connections to one node
 	// Progress is told of each acknowledged batch, by many goroutines at once.
 	Progress func(records int)
 }
@@ -108,12 +109,18 @@ func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ err
 	if l.AsArrived || l.corpus.Members[archive].Size < sortedRecords {
 		return int64(cmp.Or(l.Batch, usualBatch)), func(n int64) uint64 { return uint64(n) }, nil
 	}
-	pieces, err := sorted.Share{Corpus: l.corpus, Archive: archive, Parts: 1, PieceRecords: index.MaxDocs}.Pieces()
-	all := slices.Concat(pieces...)
+	pieces, err := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: index.MaxDocs}.Pieces()
+	var all []uint32
+	for _, p := range pieces {
+		all = append(all, p.Records...)
+	}
 	return int64(cmp.Or(l.Batch, sortedBatch)), func(n int64) uint64 { return uint64(all[n]) }, err
 }
 
 func (l *loader) loadArchive(ctx context.Context, archive int) error {
+	if l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived {
+		return l.loadShelves(ctx, archive)
+	}
 	batch, at, err := l.order(archive)
 	if err != nil {
 		return err

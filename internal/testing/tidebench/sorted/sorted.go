@@ -24,19 +24,26 @@ const (
 	chunkRecords   = 1 << 20
 )
 
-// Share is the Part'th of so many Parts of an archive. The pieces are dealt to the parts in turn, so that each has a
-// like share of the busy regions. Any machine works out the same shares.
+// Share is some of the pieces of an archive. Any machine works out the same pieces, and numbers them alike.
 type Share struct {
-	Corpus      *corpus.Corpus
-	Archive     int
-	Part, Parts int
+	Corpus  *corpus.Corpus
+	Archive int
+	// Takes says which numbers the share has, or is nil for all.
+	Takes func(number int) bool
 	// PieceRecords is the most records in a piece, up to index.MaxDocs.
 	PieceRecords int
 }
 
-// Pieces returns the indexes of the records of each final segment, in ascending order. It locates every record of the
+// Piece is one final segment.
+type Piece struct {
+	// Number is its place in the order by region and time. If that has too many records, Rest numbers the pieces that share it.
+	Number, Rest int
+	Records      []uint32 // their indexes, in ascending order
+}
+
+// Pieces returns those of the share. It locates every record of the
 // archive, on all cores, and holds up to eight bytes for each one of the share.
-func (s Share) Pieces() (pieces [][]uint32, _ error) {
+func (s Share) Pieces() (pieces []Piece, _ error) {
 	size := int(s.Corpus.Members[s.Archive].Size)
 	if size > math.MaxUint32 {
 		return nil, fmt.Errorf("an archive of %d records is too large to sort", size)
@@ -44,8 +51,10 @@ func (s Share) Pieces() (pieces [][]uint32, _ error) {
 	division := s.divide(size)
 	found := make([][][]uint32, division.Pieces()) // by piece and chunk
 	chunks := (size + chunkRecords - 1) / chunkRecords
-	for piece := s.Part; piece < len(found); piece += s.Parts {
-		found[piece] = make([][]uint32, chunks)
+	for piece := range found {
+		if s.Takes == nil || s.Takes(piece) {
+			found[piece] = make([][]uint32, chunks)
+		}
 	}
 	_ = onAllCores(chunks, func(chunk int) error {
 		m := maker{Share: s}
@@ -57,7 +66,10 @@ func (s Share) Pieces() (pieces [][]uint32, _ error) {
 		return nil
 	})
 	for piece := range found {
-		pieces, found[piece] = slices.AppendSeq(pieces, slices.Chunk(slices.Concat(found[piece]...), s.PieceRecords)), nil
+		for rest, records := range slices.Collect(slices.Chunk(slices.Concat(found[piece]...), s.PieceRecords)) {
+			pieces = append(pieces, Piece{piece, rest, records})
+		}
+		found[piece] = nil
 	}
 	return pieces, nil
 }
@@ -73,14 +85,14 @@ func (s Share) divide(size int) *index.Division {
 }
 
 // Write makes the share's final segments, on all cores, each of which takes about a gigabyte for a full one. For each it
-// calls create, which calls fill with a new file, and is told how many records that will have.
-func (s Share) Write(create func(records int, fill func(io.Writer) error) error) error {
+// calls create, which calls fill with a new file.
+func (s Share) Write(create func(p Piece, fill func(io.Writer) error) error) error {
 	pieces, err := s.Pieces()
 	if err != nil {
 		return err
 	}
 	return onAllCores(len(pieces), func(n int) error {
-		return create(len(pieces[n]), func(w io.Writer) error { return s.WritePiece(w, pieces[n]) })
+		return create(pieces[n], func(w io.Writer) error { return s.WritePiece(w, pieces[n].Records) })
 	})
 }
 

@@ -25,7 +25,7 @@ func TestTheSharesHoldEveryRecordOnceInSegmentsThatDoNotOverlap(t *testing.T) {
 	c, disk := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: 3, Archives: 1, Records: records})), vfs.NewMem()
 	var files atomic.Int64
 	for part := range 3 {
-		must(0, Share{Corpus: c, Part: part, Parts: 3, PieceRecords: most}.Write(func(_ int, fill func(io.Writer) error) error {
+		must(0, Share{Corpus: c, Takes: func(n int) bool { return n%3 == part }, PieceRecords: most}.Write(func(_ Piece, fill func(io.Writer) error) error {
 			return fill(must(disk.Create(fmt.Sprint(files.Add(1)))))
 		}))
 	}

@@ -20,6 +20,7 @@ import (
 type Node struct {
 	Archive, URL, Token, Dir string
 	MirrorURL                string `json:"mirror_url"`
+	Shelves                  []Node // each has only its URL and Dir
 }
 
 // Host returns the host that the node's URL names, or "" if that is not valid.
@@ -71,6 +72,9 @@ func (c *Cluster) Archives() []string {
 	}
 	return names
 }
+
+// DataDir returns the data folder of a node or a shelf.
+func (c *Cluster) DataDir(n Node) string { return filepath.Join(c.dir, n.Dir, "data") }
 
 // Path returns the place of one of the kit's own files.
 func (c *Cluster) Path(name string) string { return filepath.Join(c.dir, "bench", name) }

@@ -16,13 +16,15 @@ type Usage struct {
 // Processes holds the Usage of processes, by id.
 type Processes map[string]Usage
 
-// Processes reads the usage of the nodes that run on this machine, which must have Linux's /proc.
+// Processes reads the usage of the nodes and shelves that run on this machine, which must have Linux's /proc.
 func (c *Cluster) Processes() Processes {
 	all := Processes{}
 	for _, node := range c.Nodes {
-		pid := strconv.Itoa(c.pid(node))
-		if usage, ok := ReadUsage(pid); ok {
-			all[pid] = usage
+		for _, process := range append([]Node{node}, node.Shelves...) {
+			pid := strconv.Itoa(c.pid(process))
+			if usage, ok := ReadUsage(pid); ok {
+				all[pid] = usage
+			}
 		}
 	}
 	return all

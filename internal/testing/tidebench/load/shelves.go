@@ -1,0 +1,68 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/node/schema"
+	"tidewater/internal/storage/shelf/server"
+	"tidewater/internal/storage/shelf/shelver"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/tidebench/engine"
+	"tidewater/internal/testing/tidebench/sorted"
+)
+
+// loadShelves builds final segments in the folders of an archive's shelves on this host, and waits until the archive has
+// adopted those of all its shelves. No record passes through its node.
+func (l *loader) loadShelves(ctx context.Context, archive int) error {
+	shelves, size := l.cluster.Nodes[archive].Shelves, l.corpus.Members[archive].Size
+	share := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: shelver.SegmentDocs(len(shelves), size)}
+	// The pieces are dealt in turn, so that each shelf has a like share of the busy regions.
+	share.Takes = func(number int) bool { return l.Host == "" || shelves[number%len(shelves)].Host() == l.Host }
+	name := fmt.Sprintf("tidebench-%016x", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, share.PieceRecords)))
+	err := share.Write(func(p sorted.Piece, fill func(io.Writer) error) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		defer l.Progress(len(p.Records))
+		return server.Offer(vfs.OS(l.cluster.DataDir(shelves[p.Number%len(shelves)])), fmt.Sprintf("%s.%d-%d", name, p.Number, p.Rest), fill)
+	})
+	if err != nil {
+		return err
+	}
+	return l.awaitAdoption(ctx, archive)
+}
+
+func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
+	const stalled = 30 * time.Minute
+	var network struct {
+		Archive string
+		Shelves *schema.Shelves
+	}
+	for adopted, since := int64(0), time.Now(); clock.Sleep(ctx, time.Second/2); {
+		err := l.insist(ctx, archive, engine.Request{Method: http.MethodGet, Path: "/network"}, func(status int, reply []byte) bool {
+			return status == http.StatusOK && json.Unmarshal(reply, &network) == nil && network.Shelves != nil
+		})
+		if err != nil {
+			return err
+		}
+		switch s, size := network.Shelves, l.corpus.Members[archive].Size; {
+		case s.ShelvedRecords >= size && s.Offered == 0:
+			return nil
+		case s.ShelvedRecords > adopted:
+			adopted, since = s.ShelvedRecords, time.Now()
+		case s.HeadRecords > 0 || time.Since(since) > stalled:
+			return fmt.Errorf("%s has adopted %d of %d records, and has %d others. It must have none, and the load must run on the host of each shelf. %s",
+				network.Archive, s.ShelvedRecords, size, s.HeadRecords, strings.Join(s.Problems, ". "))
+		}
+	}
+	return ctx.Err()
+}
