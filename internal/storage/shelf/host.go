@@ -9,6 +9,7 @@ package shelf
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -37,12 +38,15 @@ type Signal interface {
 }
 
 // Isolated returns a Host on which every call fails at once.
-func Isolated() Host { return isolated{} }
+func Isolated() Host { return isolated{ErrUnreachable} }
 
-type isolated struct{}
+// IsolatedBy is Isolated with a cause.
+func IsolatedBy(cause error) Host { return isolated{fmt.Errorf("%w: %w", ErrUnreachable, cause)} }
 
-func (isolated) Call(_ *layout.Shelf, _ Lane, _ []byte, done func([]byte, error)) func() {
-	done(nil, ErrUnreachable)
+type isolated struct{ err error }
+
+func (i isolated) Call(_ *layout.Shelf, _ Lane, _ []byte, done func([]byte, error)) func() {
+	done(nil, i.err)
 	return func() {}
 }
 func (isolated) Go(f func())             { f() }

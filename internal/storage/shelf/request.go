@@ -21,7 +21,7 @@ const (
 	OpBodies               // Parts, Data (places), Fetch.Bytes; the bodies of the first of those places, at least one
 	OpFind                 // Parts, Data (ids); for each live one: its index uvarint | place
 	OpStats                // Parts, Data (words); the length of the live docs, and how many have each word, as uvarints
-	OpSurvey               // Epoch, Keys, Names; an Inventory. With no Epoch it tells the shelf nothing
+	OpSurvey               // Epoch, Keys, Names, Afresh; an Inventory. With no Epoch it tells the shelf nothing
 
 	OpRead    // Digest, At; the piece of the file with that number
 	OpEntries // Transfer, Digest, At (how many it has had); the next run of the entries of its summary, or nothing after the last
@@ -70,6 +70,7 @@ type Request struct {
 	// Written is the index.Part.Written of each of Parts.
 	Written []uint64
 	// Afresh has a merge take nothing from its inputs but their live records. It then has one output.
+	// A survey has the shelf give up all uploads, whoever began them.
 	Afresh bool
 }
 

@@ -55,6 +55,7 @@ func (c *Client) NewUpload(to *layout.Shelf, stop func() bool) *Upload {
 }
 
 func (u *Upload) Write(data []byte) (n int, err error) {
+	u.sum.Write(data)
 	for n < len(data) && err == nil {
 		taken := min(len(data)-n, putBytes-len(u.next.Data))
 		if u.next.Data, n = append(u.next.Data, data[n:n+taken]...), n+taken; len(u.next.Data) == putBytes {
@@ -65,18 +66,20 @@ func (u *Upload) Write(data []byte) (n int, err error) {
 }
 
 func (u *Upload) put() error {
-	u.sum.Write(u.next.Data)
 	_, err := Do(u.host, u.to, &u.next, u.stop)
 	u.next.At, u.next.Data = u.next.At+uint64(len(u.next.Data)), u.next.Data[:0]
 	return err
 }
+
+// Digest returns that of all that has been written.
+func (u *Upload) Digest() layout.Digest { return layout.Digest(u.sum.Sum(nil)) }
 
 // Seal returns once the shelf has checked the whole file against what was written, and synced it.
 func (u *Upload) Seal() (Description, error) {
 	if err := u.put(); err != nil {
 		return Description{}, err
 	}
-	return Describe(u.host, u.to, &Request{Op: OpSeal, Transfer: u.next.Transfer, Digest: layout.Digest(u.sum.Sum(nil))}, u.stop)
+	return Describe(u.host, u.to, &Request{Op: OpSeal, Transfer: u.next.Transfer, Digest: u.Digest()}, u.stop)
 }
 
 // Abandon has the shelf remove what it has of an upload that is not sealed. It does not wait.

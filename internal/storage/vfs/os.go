@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -147,6 +148,24 @@ func Evict(f File) error {
 		dropCache(int(onDisk.Fd()))
 	}
 	return err
+}
+
+// Uncached returns a writer to a file that leaves only a few megabytes of it in memory at a time. More would push out the
+// pages that searches use.
+func Uncached(f File) io.Writer { return &uncached{file: f} }
+
+type uncached struct {
+	file   File
+	cached int
+}
+
+func (u *uncached) Write(data []byte) (int, error) {
+	const most = 4 << 20
+	n, err := u.file.Write(data)
+	if u.cached += n; err == nil && u.cached >= most {
+		u.cached, err = 0, Evict(u.file)
+	}
+	return n, err
 }
 
 type osFile struct{ *os.File }

@@ -13,30 +13,25 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// syncBytes is how much of a draft may wait in memory for the disk. More would push out the pages that searches use, and stall the last sync.
-const syncBytes = 16 << 20
-
 // draft is a file that is being written, and is named by its digest once it is whole.
 type draft struct {
 	dir  vfs.FS
 	name string
 	file vfs.File // nil once it is closed
+	out  io.Writer
 	sum  hash.Hash
 	size uint64
 }
 
 func newDraft(dir vfs.FS, name string) (*draft, error) {
 	f, err := dir.Create(name)
-	return &draft{dir: dir, name: name, file: f, sum: sha256.New()}, err
+	return &draft{dir: dir, name: name, file: f, out: vfs.Uncached(f), sum: sha256.New()}, err
 }
 
 func (d *draft) Write(data []byte) (int, error) {
-	n, err := d.file.Write(data)
+	n, err := d.out.Write(data)
 	d.sum.Write(data[:n])
-	before := d.size
-	if d.size += uint64(n); err == nil && d.size/syncBytes != before/syncBytes {
-		err = vfs.Evict(d.file)
-	}
+	d.size += uint64(n)
 	return n, err
 }
 

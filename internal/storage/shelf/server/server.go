@@ -54,9 +54,10 @@ type Server struct {
 
 	changing sync.Mutex // held while a file's name or the orders change on the disk
 
-	mu     sync.Mutex
-	files  map[layout.Name]*file
-	orders orders
+	mu       sync.Mutex
+	files    map[layout.Name]*file
+	orders   orders
+	sessions []*Session
 	// wanted is the segments that the leader last said this shelf is to have, once told is set.
 	wanted []layout.Name
 	told   bool
@@ -189,6 +190,9 @@ func (s *Server) survey(req *shelf.Request) ([]byte, error) {
 		s.mu.Lock()
 		s.wanted, s.told = req.Names, true
 		s.mu.Unlock()
+		if req.Afresh {
+			s.endUploads()
+		}
 	}
 	if err := s.scan(); err != nil {
 		return nil, err

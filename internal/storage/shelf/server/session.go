@@ -3,6 +3,8 @@ package server
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,15 +28,43 @@ type transfer struct {
 }
 
 // Connect starts a session, which the caller closes.
-func (s *Server) Connect() *Session { return &Session{Server: s, transfers: map[uint64]transfer{}} }
+func (s *Server) Connect() *Session {
+	c := &Session{Server: s, transfers: map[uint64]transfer{}}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sessions = append(s.sessions, c)
+	return c
+}
+
+// endUploads gives up those of all sessions, but for any that is being written now.
+func (s *Server) endUploads() {
+	s.mu.Lock()
+	sessions := slices.Clone(s.sessions)
+	s.mu.Unlock()
+	for _, c := range sessions {
+		c.mu.Lock()
+		c.endLocked(func(t transfer) bool { return t.draft != nil })
+		c.mu.Unlock()
+	}
+}
+
+func (c *Session) endLocked(which func(transfer) bool) {
+	for _, id := range slices.Sorted(maps.Keys(c.transfers)) {
+		if t := c.transfers[id]; which(t) {
+			t.close()
+			delete(c.transfers, id)
+		}
+	}
+}
 
 // Close gives up the session's transfers.
 func (c *Session) Close() {
+	c.Server.mu.Lock()
+	c.sessions = slices.DeleteFunc(c.sessions, func(other *Session) bool { return other == c })
+	c.Server.mu.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, t := range c.transfers {
-		t.close()
-	}
+	c.endLocked(func(transfer) bool { return true })
 	c.transfers = nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/storage/shelf"
@@ -32,6 +33,8 @@ type Host struct {
 	ctx     context.Context
 	hangUp  context.CancelFunc
 	running sync.WaitGroup
+	work    chan func() // to one of the idle goroutines
+	idle    atomic.Int32
 
 	mu    sync.RWMutex
 	lines map[route]*line
@@ -45,7 +48,7 @@ type route struct {
 
 // NewHost returns a host that calls under a key. The caller closes it.
 func NewHost(key ed25519.PrivateKey) *Host {
-	h := &Host{key: key, began: time.Now(), lines: map[route]*line{}}
+	h := &Host{key: key, began: time.Now(), work: make(chan func()), lines: map[route]*line{}}
 	h.dialer.TCP = net.Dialer{Timeout: handshakeTime, KeepAliveConfig: keepAlive}
 	h.ctx, h.hangUp = context.WithCancel(context.Background())
 	return h
@@ -59,8 +62,27 @@ func (h *Host) Close() {
 	h.running.Wait()
 }
 
-// Go implements shelf.Host.
-func (h *Host) Go(f func()) { h.running.Go(f) }
+// Go implements shelf.Host. It reuses some goroutines, since each ask would otherwise grow a new stack.
+func (h *Host) Go(f func()) {
+	select {
+	case h.work <- f:
+	default:
+		h.running.Go(func() { h.runAll(f) })
+	}
+}
+
+func (h *Host) runAll(f func()) {
+	const mostIdle = 32
+	for f(); h.idle.Add(1) <= mostIdle; f() {
+		select {
+		case f = <-h.work:
+			h.idle.Add(-1)
+		case <-h.ctx.Done():
+			return
+		}
+	}
+	h.idle.Add(-1)
+}
 
 // NewSignal implements shelf.Host.
 func (*Host) NewSignal() shelf.Signal { return make(signal, 1) }

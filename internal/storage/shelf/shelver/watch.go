@@ -72,6 +72,7 @@ func (p *plan) survey(heads []layout.Key) {
 		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.epoch}
 		if w.surveyAt = never; p.epoch != 0 {
 			req.Keys, req.Names = callers, placedOn(p.Table, at)
+			req.Afresh = w.sweep.drafted && p.PurgeDone < p.PurgeBegun && !p.busy(at)
 		}
 		p.due = append(p.due, func() {
 			v, err := p.cfg.Store.Shelves().Survey(to, req, p.closed.Load)
