@@ -34,8 +34,8 @@ func (s *Store) Propose(b *Batch, epoch, process uint64) (seq uint64, err error)
 
 // decideLocked returns the entry that a batch would be as the next one. It changes nothing.
 func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
-	e, pending := s.emptyEntryLocked(), s.tail.pending
-	if len(pending) > 0 && (b.own != nil || slices.ContainsFunc(s.ahead.others, func(e *decoded) bool { return e.seg == nil })) {
+	e := s.emptyEntryLocked()
+	if s.mustWaitLocked(b) {
 		return nil, ErrWait
 	}
 	if b.own != nil {
@@ -99,6 +99,9 @@ type stagedDoc struct {
 
 func (d *decision) lookInStaged() error {
 	for _, e := range d.ahead.others {
+		if e.seg == nil {
+			continue
+		}
 		if d.inStaged == nil {
 			d.inStaged = map[int]stagedDoc{}
 		}
@@ -186,6 +189,8 @@ func (e *decoded) findReplacing() error {
 type ahead struct {
 	records map[string]pendingRecord // the last change of each id
 	others  []*decoded               // staged writes, and entries with an effect, in order
+	// yieldUntil is when writes stop giving way to an EntryOp, or zero.
+	yieldUntil time.Duration
 }
 
 type pendingRecord struct {

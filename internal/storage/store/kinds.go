@@ -1,6 +1,11 @@
 package store
 
-import "tidewater/internal/storage/entry"
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/storage/entry"
+)
 
 // The kinds of entry that write and delete records.
 const (
@@ -22,10 +27,31 @@ func knows(kind entry.Kind) bool { return kind == entry.Setup || effects[kind] !
 type ownEntry struct {
 	kind entry.Kind
 	body func(*Snapshot) ([]byte, error)
+	// beside says that the entry has nothing to do with writes, which may then be pending before and after it.
+	beside bool
 }
 
 // EntryOp returns an op that appends an entry of one of the store's other kinds. It is written alone. Body is called
 // with the turn, when the snapshot shows every earlier entry, and no later one is decided until this one is shown.
 func EntryOp(kind entry.Kind, body func(*Snapshot) ([]byte, error)) Op {
-	return Op{Kind: Entry, own: &ownEntry{kind, body}}
+	return Op{Kind: Entry, own: &ownEntry{kind: kind, body: body}}
+}
+
+// mustWaitLocked reports whether a batch gets ErrWait. Steady writes would keep an EntryOp waiting for ever, so they give
+// way for as long as one keeps trying.
+func (s *Store) mustWaitLocked(b *Batch) bool {
+	const retriesWithin = 250 * time.Millisecond
+	switch own := b.own; {
+	case own == nil:
+		if s.ahead.yieldUntil != 0 && s.cfg.Clock().Mono >= s.ahead.yieldUntil {
+			s.ahead.yieldUntil = 0
+		}
+		return s.ahead.yieldUntil != 0 || slices.ContainsFunc(s.ahead.others, func(e *decoded) bool { return e.seg == nil && !stepOf(e.Entry).LeavesRecords() })
+	case own.beside:
+		return slices.ContainsFunc(s.ahead.others, func(e *decoded) bool { return e.seg == nil })
+	}
+	if s.ahead.yieldUntil = 0; len(s.tail.pending) > 0 && s.cfg.Clock != nil {
+		s.ahead.yieldUntil = s.cfg.Clock().Mono + retriesWithin
+	}
+	return len(s.tail.pending) > 0
 }

@@ -35,13 +35,14 @@ func (s *Store) Shelves() *shelf.Client { return s.shelves }
 // OwnRecords returns how many live records are not on shelves.
 func (s *Store) OwnRecords() int64 { return s.current.Load().ownRecords() }
 
-// ShelvingOp returns an EntryOp for the change that decide makes.
-func ShelvingOp(decide func(*Snapshot) (*layout.Change, error)) Op {
-	return EntryOp(kindShelving, func(snap *Snapshot) ([]byte, error) {
+// ShelvingOp returns an EntryOp for one step, whose change decide makes. Its snapshot may lack pending writes if the step LeavesRecords.
+func ShelvingOp(step layout.Step, decide func(*Snapshot) (*layout.Change, error)) Op {
+	op := EntryOp(kindShelving, func(snap *Snapshot) ([]byte, error) {
 		c, err := decide(snap)
 		if err != nil {
 			return nil, err
 		}
+		c.Step = step
 		before := snap.Shelved()
 		after, err := before.Apply(c, snap.seq+1) // an entry that cannot be shown would stop the archive
 		if err == nil && c.Step == layout.Merge && after.Records != before.Records {
@@ -49,6 +50,16 @@ func ShelvingOp(decide func(*Snapshot) (*layout.Change, error)) Op {
 		}
 		return c.Append(nil), err
 	})
+	op.own.beside = step.LeavesRecords()
+	return op
+}
+
+// stepOf returns zero for an entry of another kind.
+func stepOf(e entry.Entry) layout.Step {
+	if e.Kind != kindShelving {
+		return 0
+	}
+	return layout.StepOf(e.Body)
 }
 
 func parseShelving(e entry.Entry) (*layout.Change, error) {

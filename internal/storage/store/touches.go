@@ -31,7 +31,7 @@ func (s *Store) Touches(q *query.Query) bool {
 		if e.Seq <= snap.seq {
 			continue
 		}
-		if effects[e.Kind] != nil || e.seg != nil && (len(e.replacing) > 0 || e.unsought || snap.mayMatch(e.parts(), q)) {
+		if effects[e.Kind] != nil && !stepOf(e.Entry).LeavesAnswers() || e.seg != nil && (len(e.replacing) > 0 || e.unsought || snap.mayMatch(e.parts(), q)) {
 			return true
 		}
 		if slices.ContainsFunc(e.shelved, func(d layout.Doc) bool { return snap.mayMatchShelved(d.Segment, q) }) {

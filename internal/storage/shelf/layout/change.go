@@ -47,6 +47,12 @@ const (
 	lastStep = Outline
 )
 
+// LeavesRecords reports whether each record stays in its segment, so that a write can be decided on either side of the step.
+func (s Step) LeavesRecords() bool { return s.LeavesAnswers() && s != HandOver && s != Merge }
+
+// LeavesAnswers reports whether the archive has the same records after the step.
+func (s Step) LeavesAnswers() bool { return s >= SetUp && s <= lastStep && s != Adopt && s != Lose }
+
 // Change is the body of an entry of the log that concerns shelves.
 type Change struct {
 	Step    Step

@@ -186,6 +186,14 @@ func (c *Change) Append(dst []byte) []byte {
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendInt(dst, tagUntil, c.Until), tagOutline, c.Outline), tagLoad, c.Load)
 }
 
+// StepOf returns the step of an encoded change, or zero.
+func StepOf(data []byte) Step {
+	if f := wire.NewFields(data); f.Next() && f.Tag == tagStep {
+		return Step(min(f.Uint(), math.MaxUint8))
+	}
+	return 0
+}
+
 // ParseChange reads what Change.Append wrote. The result shares no memory with data.
 func ParseChange(data []byte) (*Change, error) {
 	c, f := new(Change), wire.NewFields(data)

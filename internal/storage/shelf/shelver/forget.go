@@ -63,13 +63,13 @@ func (p *plan) needless(at int, held shelf.Held, since time.Duration) bool {
 }
 
 func (j *job) forget(files []unused) (err error) {
-	seq, err := j.log(func(snap *store.Snapshot) (*layout.Change, error) {
+	seq, err := j.log(layout.Forget, func(snap *store.Snapshot) (*layout.Change, error) {
 		for _, f := range files {
 			if slices.Contains(placedOn(snap.Shelved(), f.shelf), f.Digest.Name()) {
 				return nil, store.ErrMovedOn
 			}
 		}
-		return &layout.Change{Step: layout.Forget}, nil
+		return &layout.Change{}, nil
 	})
 	if err == nil {
 		err = j.await(func() bool { _, _, floor := j.cfg.Authority(); return floor >= seq })

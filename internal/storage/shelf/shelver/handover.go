@@ -43,7 +43,7 @@ func (p *plan) handOver() {
 func (j *job) lift() error { return j.logAsIs(layout.Change{Step: layout.Lift}) }
 
 func (j *job) handOver() (err error) {
-	fence, err := j.log(func(*store.Snapshot) (*layout.Change, error) { return &layout.Change{Step: layout.Fence}, nil })
+	fence, err := j.log(layout.Fence, func(*store.Snapshot) (*layout.Change, error) { return &layout.Change{}, nil })
 	if err != nil {
 		return err
 	}
@@ -67,8 +67,8 @@ func (j *job) handOver() (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = j.log(func(snap *store.Snapshot) (*layout.Change, error) {
-		c := &layout.Change{Step: layout.HandOver, Fence: fence, Until: leaving.Until}
+	_, err = j.log(layout.HandOver, func(snap *store.Snapshot) (*layout.Change, error) {
+		c := &layout.Change{Fence: fence, Until: leaving.Until}
 		late, err := leaving.Late(snap, moved, len(pieces))
 		if err != nil {
 			return nil, err
@@ -178,12 +178,17 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	j.loadingUntil = max(j.loadingUntil, j.cfg.Host.Now()+time.Duration(described.Bounds.Docs)*buildTime)
 	j.mu.Unlock()
 	defer j.cfg.Widen(outline)()
-	_, err = j.log(func(snap *store.Snapshot) (*layout.Change, error) {
+	_, err = j.log(layout.Adopt, func(snap *store.Snapshot) (*layout.Change, error) {
 		t, seg := snap.Shelved(), layout.Segment{File: described.File, Copies: copies, Newest: snap.Seq() + 1}
 		seg.Purge = t.PurgeBegun // none of its records has been deleted
 		joined, err := shelf.JoinOutlines(t.Outline, described.Outline)
-		c := &layout.Change{Step: layout.Adopt, Load: held.Load, Added: []layout.Added{{Segment: seg}}, Outline: joined}
+		c := &layout.Change{Load: held.Load, Added: []layout.Added{{Segment: seg}}, Outline: joined}
 		return c, errors.Join(err, takesLoad(t, snap.Records()-t.Records, held.Load))
 	})
+	// An entry that has failed may still be pending, and the summary must cover it for as long as it can be shown.
+	last, pause := j.cfg.Store.Last(), j.cfg.Host.NewSignal()
+	for err != nil && !j.closed.Load() && j.cfg.Store.Seq() < min(last, j.cfg.Store.Last()) {
+		pause.Wait(roundEvery / 4)
+	}
 	return err
 }

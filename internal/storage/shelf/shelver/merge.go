@@ -156,8 +156,8 @@ func (j *job) merge(m merging, builder int) error {
 		}
 		outputs = append(outputs, layout.Added{Segment: like})
 	}
-	_, err = j.log(func(snap *store.Snapshot) (*layout.Change, error) {
-		now, c := snap.Shelved(), &layout.Change{Step: layout.Merge, Removed: j.claims, Added: outputs}
+	_, err = j.log(layout.Merge, func(snap *store.Snapshot) (*layout.Change, error) {
+		now, c := snap.Shelved(), &layout.Change{Removed: j.claims, Added: outputs}
 		late := make([][]uint32, len(outputs))
 		for i, segment := range m.segments {
 			at, ok := now.Find(j.claims[i])

@@ -88,12 +88,12 @@ func (j *job) outline(step layout.Step) error {
 		if union != nil && !shelf.Readable(union) {
 			return errors.New("the node and its shelves are of different releases")
 		}
-		_, err := j.log(func(snap *store.Snapshot) (*layout.Change, error) {
+		_, err := j.log(step, func(snap *store.Snapshot) (*layout.Change, error) {
 			t := snap.Shelved()
 			if t.PurgeBegun != j.base.PurgeBegun || slices.ContainsFunc(t.Segments, func(seg layout.Segment) bool { return !covered[seg.File] }) {
 				return nil, store.ErrMovedOn
 			}
-			return &layout.Change{Step: step, Outline: union}, nil
+			return &layout.Change{Outline: union}, nil
 		})
 		if !errors.Is(err, store.ErrMovedOn) || j.table().PurgeBegun != j.base.PurgeBegun {
 			return err

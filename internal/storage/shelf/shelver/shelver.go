@@ -44,6 +44,7 @@ type Config struct {
 
 const (
 	roundEvery = time.Second
+	never      = time.Duration(1 << 62)
 	// A job that has failed is tried again after firstRetry, and then ever later, up to lastRetry.
 	firstRetry, lastRetry = time.Second, 5 * time.Minute
 )
@@ -61,6 +62,7 @@ type Shelver struct {
 	watches     map[layout.Key]*watch
 	jobs        []*job
 	setbacks    map[string]setback // by the name of the job
+	logAt       time.Duration      // when the next job may log its change
 	// swept is when the purge that began at sweptPurge was found to have replaced all segments.
 	swept      time.Duration
 	sweptPurge uint64
@@ -271,12 +273,33 @@ func (j *job) await(done func() bool) error {
 	return nil
 }
 
-// log appends the change that decide makes of the archive's latest state, and returns its sequence.
-func (j *job) log(decide func(*store.Snapshot) (*layout.Change, error)) (seq uint64, err error) {
+// log appends the change that decide makes of the archive's latest state, and returns its sequence. Jobs take turns. After a
+// step that holds writes up, those get twice as long to themselves.
+func (j *job) log(step layout.Step, decide func(*store.Snapshot) (*layout.Change, error)) (seq uint64, err error) {
+	err = j.await(func() bool {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		free := j.cfg.Host.Now() >= j.logAt
+		if free {
+			j.logAt = never
+		}
+		return free
+	})
+	if err != nil {
+		return 0, err
+	}
+	began := j.cfg.Host.Now()
+	defer func() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		if j.logAt = j.cfg.Host.Now(); step == layout.HandOver || step == layout.Merge {
+			j.logAt += 2 * min(j.logAt-began, time.Second)
+		}
+	}()
 	if j.stopped() {
 		return 0, index.ErrStopped
 	}
-	if seq, err = j.cfg.Write(store.ShelvingOp(decide), j.stopped); err != nil {
+	if seq, err = j.cfg.Write(store.ShelvingOp(step, decide), j.stopped); err != nil {
 		return 0, fmt.Errorf("logging it: %w", err)
 	}
 	return seq, nil
@@ -284,7 +307,7 @@ func (j *job) log(decide func(*store.Snapshot) (*layout.Change, error)) (seq uin
 
 // logAsIs appends a change that depends on no write.
 func (j *job) logAsIs(c layout.Change) error {
-	_, err := j.log(func(*store.Snapshot) (*layout.Change, error) { return &c, nil })
+	_, err := j.log(c.Step, func(*store.Snapshot) (*layout.Change, error) { return &c, nil })
 	return err
 }
 

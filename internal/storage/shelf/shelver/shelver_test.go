@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
@@ -350,5 +352,39 @@ func TestOnlyAnArchiveWithNoOtherRecordsAdoptsALoadAndOnlyOnce(t *testing.T) {
 		if r.compare(30); r.shelver.Status().Offered != 2 || len(r.shelver.Status().Problems) != 2 {
 			r.Errorf("%+v", *r.shelver.Status())
 		}
+	})
+}
+
+func TestWritesGiveWayOnlyToAStepThatMovesRecords(t *testing.T) {
+	inRig(t, 2, 100, func(r *rig) {
+		r.fill(1)
+		r.shelver.Close()
+		s := r.open(store.Config{FS: r.disks[0].Clone(), Clock: func() clock.Instant { return clock.Instant{Mono: r.Now()} }})
+		want := func(op store.Op, wanted error) {
+			r.Helper()
+			batch, err := s.Prepare([]store.Op{op}, math.MaxInt)
+			r.must(err)
+			if _, err = s.Propose(batch, 1, 1); !errors.Is(err, wanted) {
+				r.Fatalf("got %v, want %v", err, wanted)
+			}
+		}
+		step := func(step layout.Step) store.Op {
+			return store.ShelvingOp(step, func(*store.Snapshot) (*layout.Change, error) { return &layout.Change{}, nil })
+		}
+		write := store.Op{Record: r.record("r", "")}
+		want(write, nil)
+		want(step(layout.Move), nil)
+		want(write, nil)
+		if want(step(layout.Forget), store.ErrWait); s.TouchesID("other") {
+			r.Error("a move holds reads up")
+		}
+		want(step(layout.Merge), store.ErrWait)
+		r.must(errors.Join(s.Sync(), s.Show(s.Last())))
+		want(write, store.ErrWait)
+		time.Sleep(time.Second) // the merge has given up
+		want(write, nil)
+		r.must(errors.Join(s.Sync(), s.Show(s.Last())))
+		want(step(layout.Merge), nil)
+		want(write, store.ErrWait)
 	})
 }

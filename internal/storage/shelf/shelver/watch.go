@@ -57,7 +57,6 @@ func (p *plan) lost(at int) bool {
 
 // survey asks each shelf that is due what it has. A leader also tells it who may call it, and what it is to have.
 func (p *plan) survey(heads []layout.Key) {
-	const never = 1 << 62
 	callers := heads
 	for _, known := range p.Shelves {
 		if known.Service != layout.Retired {
