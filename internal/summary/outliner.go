@@ -6,34 +6,46 @@ import (
 	"tidewater/internal/model/record"
 )
 
+// OutlineOf returns the summary of some records.
+func OutlineOf(records []*record.Record) *Summary {
+	o := &Outliner{Summary{Outline{Properties: property.CensusOf(records)}}}
+	for _, r := range records {
+		o.AddRow(r)
+		for _, tag := range r.Tags {
+			o.AddTerm(tag)
+		}
+	}
+	return o.Outline()
+}
+
 // Outliner makes an outline from the rows and tags of an index, and reads no record for it.
 type Outliner struct{ s Summary }
 
 // AddRow covers a record's footprint and times. It uses no other field of r.
-func (o *Outliner) AddRow(r *record.Record) { o.add(r, func(geo.Box, record.Span) {}) }
-
-func (o *Outliner) add(r *record.Record, each func(geo.Box, record.Span)) {
+func (o *Outliner) AddRow(r *record.Record) {
 	const mostSteps = 1 << 14
-	o.s.outline(r, each)
-	if last := len(o.s.Steps) - 1; last >= mostSteps {
+	times, placed := r.Span.Union(record.Span{Start: r.Sort, End: r.Sort}), false
+	r.Shape.Boxes(func(box geo.Box) bool {
+		placed = true
+		o.s.Cells.Add(box, times)
+		return true
+	})
+	if !placed {
+		o.s.Cells.AddUnplaced(times)
+	}
+	if o.s.Steps = append(o.s.Steps, stepOf(r)); len(o.s.Steps) > mostSteps {
 		o.s.Steps = o.s.Steps.normalize()
 	}
 }
 
 // AddTerm covers a term, if it is a tag that an outline lists.
-func (o *Outliner) AddTerm(term string) {
-	for gap, tags := range o.s.tags {
-		if ListOf(term) == gap && len(*tags) <= MaxTags {
-			*tags = append(*tags, TermKey(term))
-		}
-	}
-}
+func (o *Outliner) AddTerm(term string) { o.s.addTag(term) }
 
 // AddCensus covers some properties.
 func (o *Outliner) AddCensus(c property.Census) { o.s.Properties = o.s.Properties.With(c) }
 
-// Outline returns a summary with no keys.
+// Outline returns the summary of all that was added. Nothing may be added afterwards.
 func (o *Outliner) Outline() *Summary {
 	o.s.normalize()
-	return o.s.Keyless()
+	return &o.s
 }

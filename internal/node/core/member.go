@@ -237,6 +237,7 @@ func (m *Member) Close() error {
 	if m.Register.Close(); m.Leader != nil {
 		m.Leader.Close()
 	}
+	m.Gossip.Close()
 	return errors.Join(m.Witness.Close(), m.Store.Close())
 }
 

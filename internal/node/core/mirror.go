@@ -20,7 +20,7 @@ import (
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -293,4 +293,4 @@ func (h host) TakeRoster(file []byte) error {
 // noLayers is the word filters that a mirror keeps for others.
 type noLayers struct{}
 
-func (noLayers) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }
+func (noLayers) Held(wire.NodeID, int) []*tier.Slice { return nil }

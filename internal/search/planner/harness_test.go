@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
 )
@@ -131,14 +132,11 @@ type keeper struct {
 	id wire.NodeID
 }
 
-func (k keeper) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
-	o, groups := k.owners[owner], manifest.Groups(k.members.Roster)
-	for l := range o.manifest.Layers {
-		if l.Root == root && (owner == k.id || manifest.SliceGroup(owner, l.Slice, groups) == manifest.Group(k.id, groups)) {
-			return o.pub.Layer(owner, root)
-		}
+func (k keeper) Held(owner wire.NodeID, slice int) []*tier.Slice {
+	if groups := manifest.Groups(k.members.Roster); owner != k.id && manifest.SliceGroup(owner, slice, groups) != manifest.Group(k.id, groups) {
+		return nil
 	}
-	return nil
+	return k.owners[owner].pub.Held(owner, slice)
 }
 
 // copy gives a member one more machine, with the same records, and returns that.

@@ -17,7 +17,9 @@ func (p *prober) groupOf(t *target, key int) int {
 }
 
 // encode sets the payload of an inquiry's probes.
-func (p *prober) encode(q *inquiry) { q.payload = p.pruner.AppendRequest(q.payload[:0], q.claims) }
+func (p *prober) encode(q *inquiry) {
+	q.payload = p.pruner.AppendRequest(q.payload[:0], q.claims, manifest.NoFloor)
+}
 
 // check adds what a keeper's reply proves to the judgements of an inquiry's targets.
 func (p *prober) check(q *inquiry, reply []byte) error { return p.pruner.Check(q.claims, reply) }

@@ -38,10 +38,10 @@ func BenchmarkColumns(b *testing.B) {
 		rich[i] = withProperties(line, rng)
 	}
 	defer func(all []Section) { derived = all }(derived)
-	for _, sections := range [][]Section{{summarySection}, {summarySection, columnsSection}} {
+	for _, sections := range [][]Section{nil, {columnsSection}} {
 		for i, lines := range [][][]byte{plain, rich} {
 			derived = sections
-			name := fmt.Sprintf("properties=%d/columns=%v", 6*i, len(sections) > 1)
+			name := fmt.Sprintf("properties=%d/columns=%v", 6*i, len(sections) > 0)
 			var parts []Part
 			b.Run(name+"/ingest", func(b *testing.B) {
 				size := 0

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
+	keys "tidewater/internal/summary/entry"
 )
 
 // restricted returns records of which some have a visibility or an embargo. Each of those has a keyword and a property
@@ -56,7 +57,7 @@ func TestEachAudienceHasAnOutlineOfItsOwnDocsAlone(t *testing.T) {
 		for audience, name := range []string{"public", "members", "own"} {
 			o := must(ReadOutlines(must(s.Outlines()))).Of[audience]
 			others := slices.ContainsFunc(o.Properties.Listed, func(e property.Entry) bool { return e.Name != name && !strings.HasPrefix(e.Name, "tidewater:") })
-			if others || len(o.Properties.Listed) == 0 || !slices.Equal(o.Keywords, []summary.Key{summary.TermKey(record.KeywordTerm(name))}) {
+			if others || len(o.Properties.Listed) == 0 || !slices.Equal(o.Keywords, []keys.Key{summary.Shortened(keys.WordKey(record.KeywordTerm(name)))}) {
 				t.Errorf("the outline for %s has the keywords %x and the properties %v", name, o.Keywords, o.Properties.Listed)
 			}
 		}

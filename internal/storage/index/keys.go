@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/property"
 	"tidewater/internal/summary"
+	keys "tidewater/internal/summary/entry"
 	"tidewater/internal/transport/wire"
 )
 
@@ -55,7 +56,7 @@ func (s *reader) scanTerms(t *text, wanted docSet, to summary.Scanner) {
 	var c cursor
 	for terms := s.termsFrom(0, nil); terms.next(); {
 		if !isTag(terms.term) {
-			mark := byte(1 + bits.TrailingZeros64(uint64(summary.Before(summary.TermKey(wire.Lent(terms.term))))))
+			mark := byte(1 + bits.TrailingZeros64(uint64(keys.Before(keys.WordKey(wire.Lent(terms.term))))))
 			for c.reset(s, terms.list); c.load(0); {
 				t.note(&c, mark)
 			}
@@ -63,9 +64,9 @@ func (s *reader) scanTerms(t *text, wanted docSet, to summary.Scanner) {
 	}
 	var docs []uint32
 	for terms := s.termsFrom(0, nil); terms.next(); docs = docs[:0] {
-		word, neighbours := !isTag(terms.term), summary.Neighbours(0)
+		word, neighbours := !isTag(terms.term), keys.Neighbours(0)
 		for c.reset(s, terms.list); c.load(0); {
-			if word && neighbours != summary.AllNeighbours {
+			if word && neighbours != keys.AllNeighbours {
 				neighbours |= t.neighbours(&c)
 			}
 			for _, doc := range c.docs[:c.n] {
@@ -120,8 +121,8 @@ func (t *text) note(c *cursor, mark byte) {
 	})
 }
 
-func (t *text) neighbours(c *cursor) (all summary.Neighbours) {
-	bitsOf := func(spot byte) summary.Neighbours {
+func (t *text) neighbours(c *cursor) (all keys.Neighbours) {
+	bitsOf := func(spot byte) keys.Neighbours {
 		if spot == sharedSpot {
 			return 1<<32 - 1
 		}
@@ -129,7 +130,7 @@ func (t *text) neighbours(c *cursor) (all summary.Neighbours) {
 	}
 	t.each(c, func(room []byte, at int) {
 		if at >= len(room)-1 || room[at] == sharedSpot {
-			all = summary.AllNeighbours
+			all = keys.AllNeighbours
 		} else {
 			all |= bitsOf(room[at-1]) | bitsOf(room[at+1])<<32
 		}

@@ -1,10 +1,15 @@
 package index
 
 import (
+	"archive/zip"
+	"bytes"
+	"io/fs"
+	"reflect"
 	"testing"
 
 	"tidewater/internal/model/record"
-	"tidewater/internal/summary"
+	keys "tidewater/internal/summary/entry"
+	"tidewater/internal/summary/entry/entrytest"
 )
 
 func TestKeysFromPostingsCoverThoseOfTheLiveRecordsAndNoOthers(t *testing.T) {
@@ -19,23 +24,31 @@ func TestKeysFromPostingsCoverThoseOfTheLiveRecordsAndNoOthers(t *testing.T) {
 				live = append(live, r)
 			}
 		}
-		got := map[summary.Key]summary.Entry{}
-		_ = must(Part{Source: s, Deleted: without}.Summary().Load()).Keys(func(e summary.Entry) bool { got[e.Key] = e; return true })
-		_ = summary.Of(live).Keys(func(e summary.Entry) bool {
-			var have, want summary.Usage
-			mine, ok := got[e.Key]
-			if delete(got, e.Key); ok && e.Key.Kind() == summary.Term {
-				have.Set(mine.Uses)
-				want.Set(e.Uses)
+		var got map[keys.Key]*keys.Entry
+		source := Part{Source: s, Deleted: without}.Summary()
+		if err := source.Runs(0, func(run keys.Run) error { got = entrytest.Entries(run); return nil }); err != nil || source.Scan == nil {
+			t.Fatalf("seed %d: it was not scanned: %v", seed, err)
+		}
+		for key, want := range entrytest.Entries(entrytest.Run(live)) {
+			have := got[key]
+			if delete(got, key); have != nil {
 				want.Neighbours |= have.Neighbours // a word beside a shared position may have more
 			}
-			if !ok || mine.Time != e.Time || have != want {
-				t.Fatalf("seed %d: key %x is missing or differs", seed, e.Key)
+			if !reflect.DeepEqual(have, want) {
+				t.Fatalf("seed %d: got %+v, want %+v", seed, have, want)
 			}
-			return true
-		})
+		}
 		if len(got) > 0 {
 			t.Fatalf("seed %d: %d keys are of no live record", seed, len(got))
 		}
+	}
+}
+
+func TestTheSummaryThatAReleaseStoredIsDerivedByteForByte(t *testing.T) {
+	cluster := must(zip.OpenReader("../../../cmd/tidewater/testdata/releases/0.3.0-dev.2.zip"))
+	defer cluster.Close()
+	s := must(openBytes(must(fs.ReadFile(cluster, "a0000/data/store/00000003.seg"))))
+	if got, want := must(s.derive(summarySection)), must(readAll(s.Section(summarySection.Name, summarySection.Version))); !bytes.Equal(got, want) {
+		t.Errorf("%d bytes were derived from %d records, which differ from the %d stored", len(got), s.Len(), len(want))
 	}
 }

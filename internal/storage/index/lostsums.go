@@ -2,8 +2,10 @@ package index
 
 import (
 	"bytes"
+	"errors"
 	"io"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 )
 
@@ -73,6 +75,20 @@ func (s *Segment) deriveLastPage(fromParity []byte) []byte {
 		return content[extra:]
 	}
 	return nil
+}
+
+// summarySection is what earlier releases have in place of the section "outline". It can be derived, but not merged.
+var summarySection = Section{Name: summary.SectionName, Version: summary.SectionVersion, Start: func(int) SectionWriter { return new(summaryWriter) }}
+
+type summaryWriter struct{ records []*record.Record }
+
+func (w *summaryWriter) Add(_ uint32, r *record.Record) { w.records = append(w.records, r) }
+
+func (*summaryWriter) Merge(*io.SectionReader, []uint32) error { return errors.ErrUnsupported }
+
+func (w *summaryWriter) Finish(out io.Writer) error {
+	_, err := out.Write(summary.AsReleased(w.records))
+	return err
 }
 
 // derive returns a section as it follows from all the records, whatever those hold.

@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary"
 	"tidewater/internal/transport/wire"
 )
 
@@ -33,7 +32,6 @@ type Segment struct {
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
 	heldTables   atomic.Pointer[tables]
 	lent         atomic.Pointer[coder] // once a new segment has borrowed the book
-	heldName     atomic.Pointer[summary.Name]
 	bounds       atomic.Pointer[Bounds]
 	memos        memos
 	tallies      tallies

@@ -289,6 +289,5 @@ func benchSummaries(b *testing.B, dir vfs.FS) {
 	for b.Loop() {
 		timed("naming", func() (*summary.Summary, error) { sources = snap.Summaries(); return nil, nil })
 		timed("outlines", func() (*summary.Summary, error) { return summary.UnionOfOutlines(sources) })
-		timed("whole", func() (*summary.Summary, error) { return summary.UnionOf(sources) })
 	}
 }

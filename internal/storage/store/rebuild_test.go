@@ -18,7 +18,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
 )
 
 // released returns a store that 0.2.0 wrote with smallLimits, and its records. It has listed segments, deletions, a
@@ -55,7 +55,7 @@ func checkWords(s *Store) error {
 			return err
 		}
 		for word := range r.Words() {
-			if !listed[summary.TermKey(word)] {
+			if !listed[terms.WordKey(word)] {
 				return fmt.Errorf("%q is not among the terms", word)
 			}
 		}

@@ -12,7 +12,8 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
+	"tidewater/internal/summary/entry/entrytest"
 )
 
 var seeds = flag.Int("seeds", 6, "number of seeds for the crash test")
@@ -142,7 +143,7 @@ func TestDeletingEverythingFreesTheSpace(t *testing.T) {
 func TestSummariesCoverEveryRecordAndShedTheDeleted(t *testing.T) {
 	r, disk := rand.New(rand.NewPCG(4, 0)), vfs.NewMem()
 	s := mustOpen(t, disk)
-	ever := map[summary.Key]bool{}
+	ever := map[terms.Key]bool{}
 	for m := (model{}); m.seq < 150; {
 		m.apply(t, s, randomBatch(r))
 		settle(t, s)
@@ -157,7 +158,7 @@ func TestSummariesCoverEveryRecordAndShedTheDeleted(t *testing.T) {
 			rec, err := record.ParseStored([]byte(body))
 			must(t, err)
 			for word := range rec.Words() {
-				if !keys[summary.TermKey(word)] || !keys[summary.IDKey(id)] {
+				if !keys[terms.WordKey(word)] || !keys[terms.IDKey(id)] {
 					t.Fatalf("batch %d: %s or its word %q is missing", m.seq, id, word)
 				}
 			}
@@ -178,13 +179,15 @@ func (snap *Snapshot) eachID(yield func(id []byte)) error {
 }
 
 // keys returns the keys of the snapshot's summaries.
-func (snap *Snapshot) keys() (map[summary.Key]bool, error) {
-	keys := map[summary.Key]bool{}
+func (snap *Snapshot) keys() (map[terms.Key]bool, error) {
+	keys := map[terms.Key]bool{}
 	for _, source := range snap.Summaries() {
-		s, err := source.Load()
-		if err == nil {
-			err = s.Keys(func(e summary.Entry) bool { keys[e.Key] = true; return true })
-		}
+		err := source.Runs(0, func(run terms.Run) error {
+			for key := range entrytest.Entries(run) {
+				keys[key] = true
+			}
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
 )
 
 // someQuery draws from few queries, so that they meet their own memos and tallies.
@@ -48,7 +48,7 @@ func (l *life) read(r *rand.Rand) {
 		var matches []*record.Record
 		for id, rec := range want {
 			for word := range rec.Words() {
-				if !keys[summary.TermKey(word)] || !keys[summary.IDKey(id)] {
+				if !keys[terms.WordKey(word)] || !keys[terms.IDKey(id)] {
 					return fmt.Errorf("%s or its word %q is missing from the summaries", id, word)
 				}
 			}

@@ -8,18 +8,18 @@ import (
 // Summaries returns a source for each part. Together they cover every live record.
 func (snap *Snapshot) Summaries() []summary.Source {
 	if snap.err != nil {
-		return []summary.Source{{Load: func() (*summary.Summary, error) { return nil, snap.err }}}
+		return []summary.Source{summary.FailedSource(snap.err)}
 	}
 	sources := make([]summary.Source, len(snap.parts))
 	for i := range snap.parts {
 		sources[i] = snap.written(i).Summary()
 	}
-	return sources
+	return append(sources, snap.shelves.Summaries(snap.Shelved())...)
 }
 
 // Purged is Removed, less the deleted records that segments still hold.
 func (snap *Snapshot) Purged() uint64 {
-	var held uint64
+	held := uint64(snap.Shelved().Dead)
 	for _, part := range snap.parts {
 		if _, ok := part.Source.(*index.Segment); ok {
 			held += uint64(part.Deleted.Len())
@@ -27,9 +27,6 @@ func (snap *Snapshot) Purged() uint64 {
 	}
 	return snap.removed - min(held, snap.removed)
 }
-
-// Rewritten counts the records that merges and cuts have written since the store was opened.
-func (snap *Snapshot) Rewritten() uint64 { return snap.rewritten }
 
 // Purges counts the purges that have ended since the store was opened.
 func (snap *Snapshot) Purges() int { return snap.purges }

@@ -2,7 +2,6 @@ package cells
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -30,7 +29,7 @@ func drawn(t *Table) *Raster {
 
 func finds(t *Table, raster *Raster, west, south, side float64, span record.Span) bool {
 	s := NewSearch(must(geo.NewRegion(must(geo.BoxShape(west, south, min(west+side, 180), min(south+side, 90))))), span)
-	return s.Find(t, Latest|Places).Then && raster.Then(&s, raster.There(&s)) != 0
+	return s.Find(t, Latest).Then && raster.Then(&s, raster.There(&s)) != 0
 }
 
 // both returns a table built at once, and one widened a record at a time.
@@ -182,39 +181,4 @@ func FuzzTable(f *testing.F) {
 			t.Error("found a record in an empty table")
 		}
 	})
-}
-
-func TestAPlaceListHasJustThePlacesOfItsBlocks(t *testing.T) {
-	rng := rand.New(rand.NewPCG(4, 0))
-	for range 2000 {
-		var list PlaceList
-		want := map[Place]bool{}
-		for range 1 + rng.IntN(4) {
-			x, y := 2020+rng.IntN(20), rng.IntN(20)
-			b := geo.Block{West: x, South: y, East: x + rng.IntN(9), North: y + rng.IntN(9)}
-			before := len(want)
-			for i := range (b.East - x + 1) * (b.North - y + 1) {
-				want[Place((y+i/(b.East-x+1))<<columnBits|(x+i%(b.East-x+1)))] = true
-			}
-			if list.Tiles() != nil && list.has(b) != (len(want) == before) {
-				t.Fatalf("%+v has %+v: %v", list, b, list.has(b))
-			}
-			list.add(b)
-		}
-		got, tiles := map[Place]bool{}, map[uint32]bool{}
-		for _, tile := range list.Tiles() {
-			for p := range list.In(tile) {
-				got[p] = p.Tile() == tile.Tile()
-			}
-		}
-		for p := range want {
-			tiles[p.Tile()] = true
-		}
-		if len(want) > maxPlaces || len(tiles) > MaxTiles {
-			clear(want)
-		}
-		if !maps.Equal(got, want) {
-			t.Fatalf("got %v, want %v", got, want)
-		}
-	}
 }

@@ -46,7 +46,6 @@ type Goal uint8
 const (
 	Latest   Goal = 1 << iota // Finding.Times.End
 	Earliest                  // Finding.Times.Start
-	Places                    // Finding.Places
 )
 
 // Finding is what a table's cells say of a search.
@@ -55,8 +54,6 @@ type Finding struct {
 	There, Then bool
 	// Times is around the times of such records, but only at the ends that were a goal.
 	Times record.Span
-	// Places are where such records may touch the region, if that was a goal.
-	Places PlaceList
 }
 
 // Find searches a table.
@@ -72,15 +69,13 @@ func (s *Search) Find(t *Table, goal Goal) (f Finding) {
 	times := cell{t0: math.MaxInt32, t1: math.MinInt32}
 	for _, box := range s.boxes {
 		t.find(box.window(), t.logNear(&s.places), func(c cell) bool {
-			during, newPlaces := s.during(c), goal&Places != 0 && !f.Places.has(overlap(c, box))
-			news := !f.Then || goal&Latest != 0 && c.t1 > times.t1 || goal&Earliest != 0 && c.t0 < times.t0 || newPlaces
+			during := s.during(c)
+			news := !f.Then || goal&Latest != 0 && c.t1 > times.t1 || goal&Earliest != 0 && c.t0 < times.t0
 			if !news || f.There && !during || !s.touches(c) {
 				return false
 			}
 			if f.There = true; during {
-				if f.Then, times = true, times.union(c); newPlaces {
-					f.Places.add(overlap(c, box))
-				}
+				f.Then, times = true, times.union(c)
 			}
 			return during && goal == 0
 		})

@@ -3,12 +3,15 @@ package entry_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/entry/entrytest"
@@ -116,5 +119,37 @@ func TestDamageToAnyByteOfARunIsFound(t *testing.T) {
 		if !errors.Is(err, entry.ErrDamaged) {
 			t.Fatalf("byte %d: %v", at, err)
 		}
+	}
+}
+
+func TestWordsOfAPhraseAreEachOthersNeighbours(t *testing.T) {
+	for text, phrases := range map[string]string{
+		"old sea wall\nkelp":   "old sea,sea wall",
+		"on Martha's Vineyard": "on marthas,on martha,martha s,s vineyard,marthas vineyard",
+		"O'Brien's l'érosion":  "obrien lerosion,briens erosion,o brien",
+		"漂砂":                   "漂 砂",
+	} {
+		var fields []string
+		for field := range strings.SplitSeq(text, "\n") {
+			fields = append(fields, string(words.Append(nil, field)))
+		}
+		keys := entrytest.Entries(entrytest.Run([]*record.Record{{Text: strings.Join(fields, "\n")}}))
+		neighbours := func(word string) entry.Neighbours { return keys[entry.WordKey(word)].Neighbours }
+		for phrase := range strings.SplitSeq(phrases, ",") {
+			if a, b, _ := strings.Cut(phrase, " "); neighbours(a)&entry.After(entry.WordKey(b)) == 0 || neighbours(b)&entry.Before(entry.WordKey(a)) == 0 {
+				t.Errorf("%q lacks %q", text, phrase)
+			}
+		}
+		if len(fields) > 1 && (neighbours("kelp") != 0 || neighbours("wall") != entry.Before(entry.WordKey("sea"))) {
+			t.Error("words of two fields are neighbours")
+		}
+	}
+}
+
+// Keys are in other members' tiers, so they may change only with the version.
+func TestKeysArePinned(t *testing.T) {
+	got := fmt.Sprintf("%d %x %x %x", entry.Version, entry.WordKey("erosion"), entry.PrefixKey("erosio"), entry.IDKey("r-1207"))
+	if want := "1 44b8bc81838be704 5351c49070779d59 19a75bf4a42e5dbe"; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }

@@ -1,15 +1,14 @@
 package keeper
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -18,10 +17,12 @@ import (
 const (
 	packName  = "%016x.layers"
 	tidyEvery = 10 * time.Second
-	// Under writes most small layers are soon replaced, so a shared pack is
+	// Under writes most small layers are soon replaced, so in a large alliance a shared pack is
 	// written only once in packEvery, unless heapBytes are waiting.
 	packEvery = time.Minute
-	heapBytes = 1 << 20
+	heapBytes = 2 << 20
+	// maxOnHeap is how many may wait at all. Only a failing disk lets it come to that.
+	maxOnHeap = 16 * heapBytes
 	// Packs are merged when more than maxSmallPacks are under smallPack.
 	smallPack     = 1 << 20
 	maxSmallPacks = 8
@@ -35,16 +36,16 @@ const (
 type disk struct {
 	packs    []*pack
 	lastPack uint64
-	// The bytes on the heap that wait for a pack, and those that never will.
+	// The bytes on the heap that wait for a pack, and those of layers that are not listed.
 	onHeap, transient int64
 	nextPack          time.Duration
-	leftover          map[entry]slot
+	leftover          map[layerID]slot
 }
 
 // scan opens the packs of an earlier run, and removes those that a crash tore.
 func (k *Keeper) scan() error {
 	names, err := k.cfg.FS.List(".")
-	k.leftover = map[entry]slot{}
+	k.leftover = map[layerID]slot{}
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, packName, &number); err != nil {
@@ -58,7 +59,7 @@ func (k *Keeper) scan() error {
 		}
 		k.packs = append(k.packs, p)
 		for _, s := range slots {
-			k.leftover[s.entry] = s
+			k.leftover[s.layerID] = s
 		}
 	}
 	return err
@@ -75,13 +76,13 @@ func (k *Keeper) check(err error) bool {
 
 func (k *Keeper) account(copies []copyOf, sign int64) {
 	for _, c := range copies {
-		size := sign * int64(c.ref.Size())
+		size := sign * int64(c.Top().Size())
 		k.stats.Layers += sign
 		k.stats.Bytes += size
 		switch {
 		case c.pack != nil:
 			c.pack.live += size
-		case c.lasting:
+		case c.until == 0:
 			k.onHeap += size
 		default:
 			k.transient += size
@@ -89,86 +90,63 @@ func (k *Keeper) account(copies []copyOf, sign int64) {
 	}
 }
 
-// restore holds a layer that an earlier run left, if it is sound.
-func (k *Keeper) restore(e entry) bool {
-	c, err := k.leftover[e].open()
-	delete(k.leftover, e)
-	if k.check(err) {
-		k.put(e.owner, c)
+// restore reports whether an earlier run left a sound copy of a layer, which is then held on top of those below.
+func (k *Keeper) restore(id layerID, below *tier.Name) bool {
+	s, left := k.leftover[id]
+	if !left {
+		return false
+	}
+	l, err := s.load()
+	if delete(k.leftover, id); k.check(err) {
+		k.put(id.owner, copyOf{Slice: manifest.SliceNamed(k, id.owner, id.slice, below).With(l), pack: s.pack})
 	}
 	return err == nil
 }
 
-// packWriter is a pack that is being written.
-type packWriter struct {
-	name string
-	vfs.File
-}
-
-func (k *Keeper) create(entries ...entry) (*packWriter, error) {
+// save writes and maps a pack. The next tidying removes it unless a layer in it is held.
+func (k *Keeper) save(layers ...ownedLayer) []slot {
 	k.lastPack++
 	name := fmt.Sprintf(packName, k.lastPack)
 	file, err := k.cfg.FS.Create(name)
-	if err != nil {
-		return nil, err
+	if !k.check(err) {
+		return nil
 	}
-	w := &packWriter{name, file}
-	if _, err := w.Write(appendDirectory(nil, entries)); err != nil {
-		k.discard(w)
-		return nil, err
-	}
-	return w, nil
-}
-
-func (k *Keeper) discard(w *packWriter) { k.check(errors.Join(w.Close(), k.cfg.FS.Remove(w.name))) }
-
-// closePack closes and maps a pack. The next tidying removes it unless a layer in it is held.
-func (k *Keeper) closePack(w *packWriter) ([]slot, bool) {
-	closed := k.check(w.Close())
-	if closed {
-		if p, slots, err := openPack(k.cfg.FS, w.name); k.check(err) {
+	if err := writePack(file, layers); k.check(errors.Join(err, file.Close())) {
+		if p, slots, err := openPack(k.cfg.FS, name); k.check(err) {
 			k.packs = append(k.packs, p)
-			return slots, true
+			return slots
 		}
 	}
-	k.check(k.cfg.FS.Remove(w.name))
-	return nil, false
+	k.check(k.cfg.FS.Remove(name))
+	return nil
 }
 
-// store adds a chunk to a fetch, and reports whether there was room for it.
-func (k *Keeper) store(f *fetch, data []byte) bool {
-	f.got += len(data)
-	if len(data) == f.ref.Size() {
-		f.heap = bytes.Clone(data)
-		return k.onHeap < 4*heapBytes // only a failing disk lets it come to that
-	}
-	var err error
-	if f.file == nil {
-		f.file, err = k.create(f.entry)
-	}
-	if err == nil {
-		_, err = f.file.Write(data)
-	}
-	return k.check(err)
-}
-
-// finish checks a layer that has all come, and reports whether it is now held.
-// An error says that it is not the layer that its owner signed.
-func (k *Keeper) finish(f *fetch) (held bool, err error) {
-	c := copyOf{ref: f.ref}
-	if f.file == nil {
-		c.layer, err = manifest.OpenLayer(f.ref, f.heap, nil)
-	} else {
-		slots, ok := k.closePack(f.file)
-		if f.file = nil; !ok {
-			return false, nil
+// hold takes the top of a slice, which has been fetched, and reports whether there was room for it.
+func (k *Keeper) hold(id wire.NodeID, s *tier.Slice) bool {
+	c := copyOf{Slice: s}
+	if s.Top().Size() > maxOffer {
+		slots := k.save(ownedLayer{id, s.Top()})
+		if slots == nil {
+			return false
 		}
-		c, err = slots[0].open()
+		l, err := slots[0].load()
+		if !k.check(err) {
+			return false
+		}
+		s.Layers[len(s.Layers)-1], c.pack = l, slots[0].pack
+	} else if k.onHeap > maxOnHeap {
+		return false
 	}
-	if err == nil {
-		k.put(f.owner, c)
-	}
-	return err == nil, err
+	k.put(id, c)
+	return true
+}
+
+// Save writes the layers that wait on the heap to the disk, for a node that is about to stop.
+func (k *Keeper) Save() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.nextPack = 0
+	k.repack(nil)
 }
 
 // tidy drops the copies whose time is up, fetches the damaged ones again, and moves
@@ -178,12 +156,16 @@ func (k *Keeper) tidy() {
 		k.leftover = nil
 	}
 	expired := func(c copyOf) bool { return c.until != 0 && c.until <= k.now }
-	damaged := func(c copyOf) bool { return c.layer.Damaged() }
+	damaged := func(c copyOf) bool { return slices.ContainsFunc(c.Layers, (*tier.Layer).Damaged) }
 	for i := range k.owners {
 		id := wire.NodeID(i)
 		k.drop(id, expired)
 		if k.drop(id, damaged) {
 			k.stats.Rejected++
+			k.pursue(id)
+		}
+		if o := &k.owners[i]; o.restsAt != 0 && o.restsAt <= k.now {
+			o.restsAt = 0
 			k.pursue(id)
 		}
 	}
@@ -199,15 +181,6 @@ func (k *Keeper) tidy() {
 		}
 		return p.live == 0
 	})
-}
-
-// drop forgets some of an owner's copies, and reports whether there were any.
-func (k *Keeper) drop(id wire.NodeID, unwanted func(copyOf) bool) bool {
-	found := slices.ContainsFunc(k.copies(id), unwanted)
-	if found {
-		k.edit(id, func(copies []copyOf) []copyOf { return slices.DeleteFunc(copies, unwanted) })
-	}
-	return found
 }
 
 func (k *Keeper) worthMerging() (merged []*pack) {
@@ -227,36 +200,25 @@ func (k *Keeper) repack(old []*pack) {
 	if k.onHeap == 0 && len(old) == 0 || k.onHeap <= heapBytes && k.now < k.nextPack {
 		return
 	}
-	var entries []entry
-	var copies []copyOf
+	var layers []ownedLayer
 	for i := range k.owners {
-		for _, c := range k.copies(wire.NodeID(i)) {
-			if c.pack == nil && c.lasting || slices.Contains(old, c.pack) {
-				entries, copies = append(entries, entry{wire.NodeID(i), c.ref}), append(copies, c)
+		for slice := range k.owners[i].held.all {
+			for _, c := range k.owners[i].copies(slice) {
+				if c.until == 0 && (c.pack == nil || slices.Contains(old, c.pack)) {
+					layers = append(layers, ownedLayer{wire.NodeID(i), c.Top()})
+				}
 			}
 		}
 	}
-	w, err := k.create(entries...)
-	if !k.check(err) {
+	if len(layers) == 0 {
 		return
 	}
-	var buf []byte
-	for _, c := range copies {
-		for at := 0; at < c.ref.Size(); at += chunkSize {
-			buf = c.layer.AppendChunk(buf[:0], at, chunkSize)
-			if _, err := w.Write(buf); !k.check(err) {
-				k.discard(w)
-				return
-			}
+	for i, s := range k.save(layers...) {
+		if l, err := s.load(); k.check(err) {
+			k.move(s.owner, layers[i].Layer, l, s.pack)
 		}
 	}
-	slots, closed := k.closePack(w)
-	if closed {
+	if !k.small.Load() {
 		k.nextPack = k.now + packEvery
-	}
-	for i, s := range slots {
-		if c, err := s.take(copies[i]); k.check(err) {
-			k.put(s.owner, c)
-		}
 	}
 }

@@ -3,31 +3,38 @@ package keeper
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
-// FirstMessage is the lowest first byte of a keeper's messages, which all take the bulk lane.
+// FirstMessage is the lowest first byte of a keeper's messages, which all take the bulk lane. Those of release 0.3.0
+// have the first four, and each release drops the other's. Numbers are varints.
 //
-//	msgGet   | owner | root (16) | offset
-//	msgChunk | owner | root (16) | offset | the next chunkSize bytes, or none if the sender lacks them or is busy
-//	msgOffer | a field for each layer that is sent unasked (offer.go): owner | pages | root (16) | all its bytes
-//	msgRelay | the same, from their owner, to be passed on as an offer
+//	msgGet     | owner | name (16) | a bit for each slice | offset in the first | name of the top of its stack (16)
+//	msgChunk   | owner | name (16) | offset | for each layer that the sender has of that tier and those above, up to chunkSize in all: label | its bytes | length | those from the offset
+//	msgOffer   | a field for each layer that is sent unasked (offer.go): owner | label | its bytes. And perhaps one that asks for a receipt
+//	msgRelay   | the same, from their owner, to be passed on as an offer
+//	msgReceipt | the number that was asked for
 const FirstMessage = 0x40
 
 const (
-	msgGet = FirstMessage + iota
+	msgGet = FirstMessage + 4 + iota
 	msgChunk
 	msgOffer
 	msgRelay
+	msgReceipt
 )
 
-const tagLayer = wire.Field | wire.Blob
+const (
+	tagLayer   = wire.Field | wire.Blob
+	tagReceipt = 2 * wire.Field
+)
 
 const (
 	chunkSize = 256 << 10
@@ -39,91 +46,80 @@ const (
 	timedBytes = chunkSize / 2
 	// quickTries is how many sources are tried before the waits begin to grow.
 	quickTries = 10
-	// After a failure, a layer of up to cheapBytes is asked of further sources at once.
+	// After a failure, up to cheapBytes are asked of further sources at once.
 	cheapBytes, maxExtraSources = 4 << 10, 2
 	maxBackoff                  = 30 * time.Second
-	// restoreBytes is how much of the disk one Tick checks, as beats wait for it.
-	restoreBytes = 8 << 20
+	// maxPartialBytes is how much of unfinished layers may be on the heap before no other large one is begun.
+	maxPartialBytes = 128 << 20
 )
 
 // A popular owner says that it is busy, and its keepers then ask each other.
 var (
 	serveOne = ratelimit.Limit{PerSecond: 16 << 20, Burst: 16 << 20}
-	relayOne = ratelimit.Limit{PerSecond: 64 << 10, Burst: 1 << 20}
+	relayOne = ratelimit.Limit{PerSecond: 64 << 10, Burst: 2 << 20}
 	serveAll = ratelimit.Limit{PerSecond: 32 << 20, Burst: 32 << 20}
 )
 
-// fetch is one layer on its way.
+// fetch is some layers of one tier on their way.
 type fetch struct {
-	entry
-	slice int
-	got   int         // bytes so far
-	heap  []byte      // holds them if the layer is one chunk
-	file  *packWriter // holds them otherwise
+	owner wire.NodeID
+	tier.Listed
+	top    tier.Name // of its stack. The layers up to that come too, if they fit
+	slices sliceSet
+	duty   bool
+	// got is the start of a layer that is longer than a chunk, and label says which.
+	got   []byte
+	label tier.Label
 
 	source   wire.NodeID
-	proven   bool // source has just served the owner's layer before this one
+	proven   bool // source has just served layers of the owner's
 	asking   bool
 	failures int           // since the last chunk that came
 	bad      int           // whole layers that could not be used
 	due      time.Duration // when the request times out, or the next may go
 }
 
-func (f *fetch) chunk() int { return min(f.ref.Size()-f.got, chunkSize) }
+// chunk returns about the bytes of the answer to the next request.
+func (f *fetch) chunk() int { return int(min(int64(f.LayerSize)*int64(f.slices.len()), chunkSize)) }
 
-func (k *Keeper) startFetch(id wire.NodeID, l manifest.ListedLayer) {
-	f := &fetch{entry: entry{id, l.LayerRef}, slice: l.Slice}
-	k.owners[id].fetch = f
-	if k.isDuty(id, f.ref) { // others rely on these
-		if l.Size() <= maxOffer {
-			f.due = k.owners[id].offeredBy
-		}
-		k.fetching = slices.Insert(k.fetching, 0, f)
-	} else {
-		k.fetching = append(k.fetching, f)
+func (k *Keeper) startFetch(id wire.NodeID, t *tier.Listed, lacking sliceSet) {
+	o := &k.owners[id]
+	o.fetch = &fetch{owner: id, Listed: *t, slices: lacking, duty: lacking&o.duties != 0}
+	if lists(o.stack, t.Name) {
+		o.fetch.top = o.stack[len(o.stack)-1].Name
 	}
+	if !o.fetch.duty {
+		k.fetching = append(k.fetching, o.fetch)
+		return
+	}
+	if t.LayerSize <= maxOffer {
+		o.fetch.due = o.offeredBy
+	}
+	k.fetching = slices.Insert(k.fetching, 0, o.fetch) // others rely on these
 }
 
+// endFetch takes one that may be nil.
 func (k *Keeper) endFetch(f *fetch) {
-	k.rewind(f)
-	k.owners[f.owner].fetch = nil
-	k.fetching = slices.DeleteFunc(k.fetching, func(other *fetch) bool { return other == f })
-}
-
-func (k *Keeper) rewind(f *fetch) {
-	if f.file != nil {
-		k.discard(f.file)
+	if f != nil {
+		k.owners[f.owner].fetch = nil
+		k.fetching = slices.DeleteFunc(k.fetching, func(other *fetch) bool { return other == f })
 	}
-	f.got, f.heap, f.file = 0, nil, nil
 }
 
 // fail puts off a fetch. The first few sources are tried in quick succession.
 func (k *Keeper) fail(f *fetch) {
 	f.asking, f.due = false, k.now
-	f.failures++
+	if f.failures++; f.failures > 2*quickTries {
+		f.got = nil
+	}
 	if n := f.failures + 3*f.bad - quickTries; n > 0 {
 		f.due += min(250*time.Millisecond<<min(n, 8), maxBackoff)
 	}
 }
 
-// pump takes from the disk what it can, and asks for the rest. It returns how soon there will be more to do.
+// pump asks for what is due, and returns how soon there will be more to do.
 func (k *Keeper) pump() (wait time.Duration) {
 	wait = idle
-	for i, restored := 0, 0; i < len(k.fetching) && len(k.leftover) > 0; i++ {
-		f := k.fetching[i]
-		if _, ok := k.leftover[f.entry]; !ok {
-			continue
-		}
-		if restored >= restoreBytes {
-			wait = 0
-			break
-		}
-		if restored += f.ref.Size(); k.restore(f.entry) {
-			k.endFetch(f)
-			k.pursue(f.owner)
-			i = -1
-		}
-	}
 	k.ask()
 	for _, f := range k.fetching {
 		if f.due > k.now && (f.asking || f.failures > 0) {
@@ -134,8 +130,9 @@ func (k *Keeper) pump() (wait time.Duration) {
 }
 
 func (k *Keeper) ask() {
-	requests, bytes := 0, 0
+	requests, bytes, partial := 0, 0, 0
 	for _, f := range k.fetching {
+		partial += len(f.got)
 		if f.asking && k.now >= f.due {
 			k.fail(f)
 		}
@@ -147,34 +144,36 @@ func (k *Keeper) ask() {
 		if requests >= maxAsking || bytes >= maxAskingBytes {
 			return
 		}
-		if _, onDisk := k.leftover[f.entry]; f.asking || k.now < f.due || onDisk {
+		if f.asking || k.now < f.due || partial > maxPartialBytes && f.got == nil && f.LayerSize > chunkSize {
 			continue
 		}
-		if f.got == 0 && !f.proven || f.failures > 0 {
+		if !f.proven || f.failures > 0 {
 			f.source = k.pickSource(f, 0)
 		}
 		slowness := 1 + f.chunk()*(1+min(f.failures, 9))/timedBytes + min(max(f.failures-quickTries, 0), 9)
 		f.asking, f.due = true, k.now+askTimeout*time.Duration(slowness)+2*k.cfg.Net.Path(f.source.FirstMachine()).RTT
 		requests, bytes = requests+1, bytes+f.chunk()
-		k.startMessage(msgGet, f.owner, f.ref.Root, f.got)
+		wanted := f.slices
+		if f.got != nil {
+			wanted = 1 << f.label.Slice
+		}
+		k.startMessage(msgGet, f.owner, &f.Name)
+		k.out = binary.AppendUvarint(binary.AppendUvarint(k.out, uint64(wanted)), uint64(len(f.got)))
+		k.out = append(k.out, f.top[:]...)
 		k.send(f.source, k.out)
-		for extra := min(f.failures, maxExtraSources); extra > 0 && f.ref.Size() <= cheapBytes; extra-- {
+		for extra := min(f.failures, maxExtraSources); extra > 0 && f.chunk() <= cheapBytes; extra-- {
 			k.send(k.pickSource(f, extra), k.out)
 		}
 	}
 }
 
-// pickSource takes turns between the owner and its keepers. Only those keepers,
-// or everyone in a small alliance, start with the owner.
+// pickSource takes turns between the owner and its keepers.
 func (k *Keeper) pickSource(f *fetch, later int) wire.NodeID {
 	turn := f.failures + f.bad + later
-	if !k.isDuty(f.owner, f.ref) && !k.small.Load() {
-		turn++
-	}
 	if turn%3 == 0 && k.reachable(f.owner) {
 		return f.owner
 	}
-	group := manifest.SliceGroup(f.owner, f.slice, k.groups)
+	group := manifest.SliceGroup(f.owner, bits.TrailingZeros32(uint32(f.slices)), k.groups)
 	if k.small.Load() && turn%3 == 2 { // any member is likely to have it
 		group = k.cfg.Rand.IntN(k.groups)
 	}
@@ -187,9 +186,8 @@ func (k *Keeper) pickSource(f *fetch, later int) wire.NodeID {
 	return f.owner
 }
 
-func (k *Keeper) startMessage(kind byte, id wire.NodeID, root manifest.Digest, offset int) {
-	k.out = binary.AppendUvarint(append(k.out[:0], kind), uint64(id))
-	k.out = binary.AppendUvarint(append(k.out, root[:]...), uint64(offset))
+func (k *Keeper) startMessage(kind byte, id wire.NodeID, name *tier.Name) {
+	k.out = append(binary.AppendUvarint(append(k.out[:0], kind), uint64(id)), name[:]...)
 }
 
 func (k *Keeper) send(to wire.NodeID, message []byte) {
@@ -214,87 +212,12 @@ func (k *Keeper) Receive(now time.Duration, from wire.NodeID, body []byte) (err 
 		err = k.receiveChunk(from, body)
 	case kind == msgOffer || kind == msgRelay:
 		err = k.receiveOffer(from, body)
+	case kind == msgReceipt:
+		err = k.receiveReceipt(from, body)
 	}
 	if err != nil {
 		k.stats.Rejected++
 		return fmt.Errorf("layer from member %d: %w", from, err)
-	}
-	return nil
-}
-
-// receiveChunk takes a request for a chunk, or the answer to one.
-func (k *Keeper) receiveChunk(from wire.NodeID, body []byte) error {
-	r := wire.NewReader(body)
-	var root manifest.Digest
-	kind, id := r.Byte(), r.NodeID()
-	copy(root[:], r.Take(len(root)))
-	offset := r.Int(filter.MaxBytes)
-	data := r.Take(min(r.Len(), chunkSize))
-	if err := r.Done(); err != nil || int(id) >= len(k.owners) {
-		return err
-	}
-	switch f := k.owners[id].fetch; {
-	case kind == msgGet:
-		k.serve(from, id, root, offset)
-	case f == nil || f.ref.Root != root || f.got != offset:
-	case f.asking && f.source == from:
-		defer k.ask()
-		return k.take(f, data)
-	case len(data) == f.ref.Size() && len(data) <= cheapBytes:
-		defer k.ask()
-		return k.accept(id, f.ref, data)
-	}
-	return nil
-}
-
-func (k *Keeper) serve(to, id wire.NodeID, root manifest.Digest, offset int) {
-	const messageCost = 2 << 10
-	if !serveOne.Take(&k.served[to], k.now, messageCost) {
-		return
-	}
-	k.startMessage(msgChunk, id, root, offset)
-	if layer := k.Layer(id, root); layer != nil && offset < layer.Ref().Size() {
-		n := min(layer.Ref().Size()-offset, chunkSize)
-		if serveOne.Has(k.served[to], k.now, int64(n+messageCost)) && serveAll.Take(&k.serving, k.now, int64(n)) {
-			serveOne.Spend(&k.served[to], k.now, int64(n))
-			k.out = layer.AppendChunk(k.out, offset, n)
-		}
-	}
-	k.send(to, k.out)
-}
-
-// take takes the answer to f's request.
-func (k *Keeper) take(f *fetch, data []byte) error {
-	if len(data) != f.chunk() {
-		if k.fail(f); len(data) > 0 {
-			return wire.ErrMalformed
-		}
-		return nil
-	}
-	f.asking, f.failures, f.due = false, 0, 0
-	stored := k.store(f, data)
-	if stored && f.got < f.ref.Size() {
-		return nil
-	}
-	var err error
-	if stored {
-		stored, err = k.finish(f)
-	}
-	if !stored {
-		k.rewind(f)
-		f.bad++
-		k.fail(f)
-		return err
-	}
-	k.stats.Fetched++
-	k.endFetch(f)
-	k.pursue(f.owner)
-	if next := k.owners[f.owner].fetch; next != nil {
-		next.source, next.proven = f.source, true
-	}
-	if len(k.leftover) > 0 || k.onHeap > heapBytes {
-		k.nextTidy = 0
-		k.cfg.Wake()
 	}
 	return nil
 }

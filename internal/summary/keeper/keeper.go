@@ -1,17 +1,16 @@
 // Package keeper holds other members' filter layers. A node keeps the slices that
 // fall to its group, and in a small alliance as many whole filters as its budget allows. It
-// is sent the small ones by their owners, fetches the rest by their roots from whoever
+// is sent the small ones by their owners, fetches the rest by their names from whoever
 // has them, checks them, and serves them in turn.
 //
-// Layers are a cache: they are never synced, and are checked against a signed
-// root each time they are read from disk. A lost one costs asks until it is
+// Layers are a cache: they are never synced. They are checked against a signed root as they come, and against their
+// checksums as they are read from disk. A lost one costs asks until it is
 // fetched again, and never an answer.
 package keeper
 
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,37 +50,11 @@ type Stats struct {
 // idle is what Tick returns when nothing is waited for.
 const idle = time.Minute
 
-// copyOf is one layer that is held.
-type copyOf struct {
-	ref   manifest.LayerRef
-	layer *manifest.Layer
-	pack  *pack // nil while it is on the heap
-	// until is when a layer that its owner no longer lists is dropped, or zero.
-	// Planners that hold the version before may name it until their lease ends.
-	until time.Duration
-	// lasting says that it is wanted and of a folded tier, and so worth writing to disk.
-	lasting bool
-}
-
-// owner is the keeper's account of one other member.
-type owner struct {
-	head *manifest.Manifest // in the view, which lists these layers:
-	// those that are this node's group's to keep, and the others that this node may keep.
-	duties, others      []manifest.ListedLayer
-	dutySize, otherSize int64
-	offeredBy           time.Duration // until then, its small layers may still come unasked
-	choice              choice
-	fetch               *fetch // of the first listed layer that is not held
-}
-
-// shelf is the copies of one owner's layers. It is replaced, never changed.
-type shelf = atomic.Pointer[[]copyOf]
-
 // Keeper is a core without network I/O. It is safe for concurrent use, but only
 // one Tick may run at a time.
 type Keeper struct {
 	cfg     Config
-	shelves atomic.Pointer[[]shelf] // by NodeID; read without a lock
+	shelves shelves
 
 	// inbox has a lock of its own, so that gossip never waits for the disk.
 	inbox struct {
@@ -102,7 +75,7 @@ type Keeper struct {
 	relay           relay
 	serving         ratelimit.Bucket
 	fetching        []*fetch
-	offered         *manifest.Manifest // this node's own, when its layers last changed
+	delivery        delivery
 	plan
 	disk
 	stock
@@ -115,7 +88,6 @@ type Keeper struct {
 // a manifest names them.
 func Open(cfg Config) (*Keeper, error) {
 	k := &Keeper{cfg: cfg}
-	k.shelves.Store(&[]shelf{})
 	if err := k.scan(); err != nil {
 		return nil, fmt.Errorf("list kept layers: %w", err)
 	}
@@ -123,49 +95,10 @@ func Open(cfg Config) (*Keeper, error) {
 	return k, nil
 }
 
-// Layer returns a layer that this node holds, or nil. It takes no lock.
-func (k *Keeper) Layer(id wire.NodeID, root manifest.Digest) *manifest.Layer {
-	if id == k.cfg.Self {
-		return k.cfg.Own.Layer(id, root)
-	}
-	copies := k.copies(id)
-	for i := range copies {
-		if copies[i].ref.Root == root {
-			return copies[i].layer
-		}
-	}
-	return nil
-}
-
-func (k *Keeper) copies(id wire.NodeID) []copyOf {
-	if shelves := *k.shelves.Load(); int(id) < len(shelves) {
-		if copies := shelves[id].Load(); copies != nil {
-			return *copies
-		}
-	}
-	return nil
-}
-
-// edit replaces an owner's copies with what change makes of a clone of them, and retires those that are not wanted.
-func (k *Keeper) edit(id wire.NodeID, change func([]copyOf) []copyOf) {
-	old := k.copies(id)
-	next := k.retire(change(append(make([]copyOf, 0, len(old)+1), old...)), k.owners[id].wanted())
-	k.account(old, -1)
-	k.account(next, 1)
-	(*k.shelves.Load())[id].Store(&next)
-}
-
-// put holds c, in place of any other copy of the same layer.
-func (k *Keeper) put(id wire.NodeID, c copyOf) {
-	k.edit(id, func(copies []copyOf) []copyOf {
-		return append(slices.DeleteFunc(copies, func(old copyOf) bool { return old.ref == c.ref }), c)
-	})
-}
-
 // Concerns reports whether this node may want any of the layers that a manifest lists.
 func (k *Keeper) Concerns(m *manifest.Manifest) bool {
 	groups := int(k.sharedGroups.Load())
-	return m.Owner == k.cfg.Self || k.small.Load() || manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner)
+	return m.Owner != k.cfg.Self && (k.small.Load() || manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner))
 }
 
 // Changed says that an owner's manifest in the view lists other layers than
@@ -174,7 +107,7 @@ func (k *Keeper) Changed(id wire.NodeID) bool {
 	k.inbox.Lock()
 	defer k.inbox.Unlock()
 	k.inbox.changed = append(k.inbox.changed, id)
-	return k.small.Load() || id == k.cfg.Self
+	return k.small.Load()
 }
 
 // Stats returns the counters.
@@ -199,11 +132,7 @@ func (k *Keeper) Tick(now time.Duration) time.Duration {
 	k.now = now
 	k.followRoster()
 	for _, id := range changed {
-		if id == k.cfg.Self {
-			k.offer()
-		} else {
-			k.relist(id)
-		}
+		k.relist(id)
 	}
 	wait := min(k.passOn(), k.replan(), k.pump())
 	if now >= k.nextTidy {
@@ -227,15 +156,11 @@ func (k *Keeper) followRoster() {
 	k.groups, k.group = len(k.members), manifest.Group(k.cfg.Self, len(k.members))
 	k.sharedGroups.Store(int64(k.groups))
 	k.small.Store(small)
+	known := len(k.owners)
 	k.owners = append(k.owners, make([]owner, r.Slots()-len(k.owners))...)
 	k.served = append(k.served, make([]ratelimit.Bucket, r.Slots()-len(k.served))...)
 	k.relayed = append(k.relayed, make([]ratelimit.Bucket, r.Slots()-len(k.relayed))...)
-	shelves, old := make([]shelf, r.Slots()), *k.shelves.Load()
-	for id := range old {
-		shelves[id].Store(old[id].Load())
-	}
-	k.shelves.Store(&shelves)
-	for id := range old {
+	for id := range known {
 		if _, ok := r.ByID(wire.NodeID(id)); !ok || regrouped {
 			k.relist(wire.NodeID(id))
 		}

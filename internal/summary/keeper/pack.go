@@ -1,51 +1,69 @@
 package keeper
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
+	"io"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
 const (
 	packMagic  = "TWKP"
-	packFormat = 2
+	packFormat = 3
 	packAlign  = 64 // a cache line
 )
 
-// entry names a layer.
-type entry struct {
+// layerID names a layer.
+type layerID struct {
 	owner wire.NodeID
-	ref   manifest.LayerRef
+	slice int
+	name  tier.Name
 }
 
-// appendDirectory starts a pack: an immutable file of layers. Each layer is
-// covered by its root, so the checksum is only of the directory.
+// ownedLayer is a layer with its owner.
+type ownedLayer struct {
+	owner wire.NodeID
+	*tier.Layer
+}
+
+// writePack writes an immutable file of stored layers. Each has checksums of its own, so the pack's is only of the directory.
 //
-//	"TWKP" | format | count | count × (owner | pages | bytes | root (16)) | xxh3 of all before, u64 LE
-//	zeros up to a multiple of 64 | the layers, in that order
+//	"TWKP" | format | count | count × (owner | bytes | name (16) | label) | xxh3 of all before, u64 LE
+//	for each of those layers: zeros up to a multiple of 64 | the layer
 //
 // Numbers are varints.
-func appendDirectory(dst []byte, entries []entry) []byte {
-	dst = binary.AppendUvarint(append(append(dst, packMagic...), packFormat), uint64(len(entries)))
-	for _, e := range entries {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.owner)), uint64(e.ref.Pages))
-		dst = append(binary.AppendUvarint(dst, uint64(e.ref.Bytes)), e.ref.Root[:]...)
+func writePack(file io.Writer, layers []ownedLayer) error {
+	directory := binary.AppendUvarint(append([]byte(packMagic), packFormat), uint64(len(layers)))
+	for _, l := range layers {
+		directory = binary.AppendUvarint(binary.AppendUvarint(directory, uint64(l.owner)), uint64(l.Size()))
+		directory = l.Append(append(directory, l.Name[:]...))
 	}
-	dst = binary.LittleEndian.AppendUint64(dst, xxh3.Hash(dst))
-	return append(dst, make([]byte, -len(dst)&(packAlign-1))...)
+	var zeros [packAlign]byte
+	out := bufio.NewWriterSize(file, 64<<10) // which keeps its first error
+	size, _ := out.Write(binary.LittleEndian.AppendUint64(directory, xxh3.Hash(directory)))
+	for _, l := range layers {
+		_, _ = out.Write(zeros[:-size&(packAlign-1)])
+		if err := l.Store(out); err != nil {
+			return err
+		}
+		size = l.Size()
+	}
+	return out.Flush()
 }
 
 // slot is the place of a layer in a pack.
 type slot struct {
-	entry
-	pack *pack
-	data []byte
+	layerID
+	label tier.Label
+	pack  *pack
+	data  []byte
 }
 
 // readPack returns the layers of a file, unchecked.
@@ -54,18 +72,21 @@ func readPack(file []byte) ([]slot, error) {
 	if string(r.Take(len(packMagic))) != packMagic || r.Byte() != packFormat {
 		r.Fail()
 	}
-	slots := make([]slot, r.Count(len(manifest.Digest{})))
+	slots := make([]slot, r.Count(packAlign))
+	sizes := make([]int, len(slots))
 	for i := range slots {
 		s := &slots[i]
-		s.owner, s.ref.Pages, s.ref.Bytes = r.NodeID(), uint32(r.Int(1<<32-1)), uint32(r.Int(1<<32-1))
-		copy(s.ref.Root[:], r.Take(len(s.ref.Root)))
+		s.owner, sizes[i] = r.NodeID(), r.Int(tier.MaxLayerSize)
+		copy(s.name[:], r.Take(len(s.name)))
+		s.label = tier.ReadLabel(&r)
+		s.slice = int(s.label.Slice)
 	}
 	if sum := xxh3.Hash(file[:len(file)-r.Len()]); r.Uint64() != sum {
 		r.Fail()
 	}
-	r.Take((r.Len() - len(file)) & (packAlign - 1))
 	for i := range slots {
-		slots[i].data = r.Take(slots[i].ref.Size())
+		r.Take((r.Len() - len(file)) & (packAlign - 1))
+		slots[i].data = r.Take(sizes[i])
 	}
 	if r.Done() != nil {
 		return nil, vfs.ErrCorrupt
@@ -110,19 +131,16 @@ func (p *pack) release() {
 	}
 }
 
-// open checks the slot's bytes against its root.
-func (s slot) open() (copyOf, error) {
+// load returns the slot's layer. It checks a small one at once. Damage to a large one is found as it is used.
+func (s slot) load() (*tier.Layer, error) {
 	s.pack.users.Add(1)
-	layer, err := manifest.OpenLayer(s.ref, s.data, s.pack.release)
-	return copyOf{ref: s.ref, layer: layer, pack: s.pack}, err
-}
-
-// take checks the slot's bytes against the copy that they were written from, and returns that copy in its new place.
-func (s slot) take(c copyOf) (_ copyOf, err error) {
-	s.pack.users.Add(1)
-	layer, ok := c.layer.Moved(s.data, s.pack.release)
-	if !ok {
+	l, err := tier.Load(s.label, s.data, s.pack.release)
+	switch {
+	case err != nil:
+	case l.Name != s.name:
 		err = vfs.ErrCorrupt
+	case len(s.data) <= smallPack:
+		err = l.Verify()
 	}
-	return copyOf{ref: s.ref, layer: layer, pack: s.pack, until: c.until}, err
+	return l, err
 }

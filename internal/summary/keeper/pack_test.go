@@ -2,49 +2,64 @@ package keeper
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/summary/entry/entrytest"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
-func samplePack() (file []byte, entries []entry) {
-	entries = []entry{
-		{owner: 7, ref: manifest.LayerRef{Root: manifest.Digest{1}, Pages: 1, Bytes: 80}},
-		{owner: 300, ref: manifest.LayerRef{Root: manifest.Digest{2}, Pages: 3, Bytes: 208}},
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
 	}
-	file = appendDirectory(nil, entries)
-	for i, e := range entries {
-		file = append(file, bytes.Repeat([]byte{byte(i + 1)}, e.ref.Size())...)
-	}
-	return file, entries
+	return v
 }
 
-func TestAPackReadsBackUnlessTornOrItsDirectoryIsDamaged(t *testing.T) {
-	file, entries := samplePack()
-	slots, err := readPack(file)
-	if err != nil || len(slots) != len(entries) {
-		t.Fatalf("%d layers, error %v", len(slots), err)
-	}
-	for i, s := range slots {
-		if s.entry != entries[i] || !bytes.Equal(s.data, bytes.Repeat([]byte{byte(i + 1)}, s.ref.Size())) {
-			t.Errorf("layer %d is %+v", i, s.entry)
+func someTier(salt uint64) *tier.Tier {
+	return must(tier.Build(entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(1, 1)), 10)), nil, tier.Options{Salt: salt}))
+}
+
+func samplePack() (_ []byte, layers []ownedLayer) {
+	var file bytes.Buffer
+	layers = []ownedLayer{{7, someTier(1).Slice(3).Top()}, {300, someTier(2).Slice(9).Top()}}
+	return must(&file, writePack(&file, layers)).Bytes(), layers
+}
+
+func TestAPackGivesBackItsOwnLayersOrNone(t *testing.T) {
+	file, layers := samplePack()
+	loaded := func(file []byte) (n int) {
+		slots, _ := readPack(file)
+		for i, s := range slots {
+			s.pack = new(pack)
+			s.pack.users.Store(1)
+			if l, err := s.load(); err == nil {
+				var got, want bytes.Buffer
+				if n++; errors.Join(l.Store(&got), layers[i].Store(&want)) != nil || got.String() != want.String() || s.owner != layers[i].owner || l.Name != layers[i].Name {
+					t.Fatalf("layer %d differs", i)
+				}
+			}
 		}
+		return n
 	}
-	for size := range file {
-		if _, err := readPack(file[:size]); err == nil {
-			t.Fatalf("read a pack torn at %d", size)
+	if n := loaded(file); n != len(layers) {
+		t.Fatalf("%d layers were read", n)
+	}
+	for at := range file {
+		if loaded(file[:at]) > 0 {
+			t.Fatalf("read a pack torn at %d", at)
 		}
-	}
-	for at := range len(bytes.TrimRight(appendDirectory(nil, entries), "\x00")) {
 		damaged := bytes.Clone(file)
 		damaged[at] ^= 4
-		if _, err := readPack(damaged); err == nil {
-			t.Errorf("read a pack damaged at %d", at)
-		}
+		loaded(damaged)
 	}
 }
 
@@ -54,33 +69,35 @@ func FuzzReadPack(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		slots, _ := readPack(file)
 		for _, s := range slots {
-			if len(s.data) != s.ref.Size() {
-				t.Errorf("%d bytes for %+v", len(s.data), s.ref)
+			if l, err := tier.Load(s.label, s.data, nil); err == nil && l.Size() != len(s.data) {
+				t.Errorf("%d bytes for a layer of %d", len(s.data), l.Size())
 			}
 		}
 	})
 }
 
-// FuzzReceive answers a fetch of a root that no bytes hash to.
+// FuzzReceive answers a fetch of a name that no layer has.
 func FuzzReceive(f *testing.F) {
-	members := rostertest.New(2, 1).Roster
-	ref := manifest.LayerRef{Pages: 1, Bytes: 80}
-	for _, kind := range []byte{msgGet, msgChunk} {
-		var k Keeper
-		k.startMessage(kind, 1, ref.Root, 0)
-		f.Add(k.out)
-		f.Add(append(k.out, make([]byte, ref.Size())...))
-	}
-	f.Add(wire.AppendBlob([]byte{msgRelay}, tagLayer, append([]byte{1, 1}, make([]byte, 96)...)))
+	members, real := rostertest.New(2, 1).Roster, someTier(1).Slice(0).Top()
+	listed := tier.Listed{Name: tier.Name{1}, LayerSize: 80}
+	sent, _ := real.AppendSent(nil, 0, real.SentSize())
+	var k Keeper
+	k.startMessage(msgGet, 1, &listed.Name)
+	f.Add(slices.Concat(k.out, []byte{1, 0}))
+	k.startMessage(msgChunk, 1, &listed.Name)
+	f.Add(wire.AppendBytes(binary.AppendUvarint(real.Append(append(k.out, 0)), uint64(len(sent))), sent))
+	f.Add(wire.AppendBlob([]byte{msgRelay}, tagLayer, append(real.Append([]byte{1}), sent...)))
+	f.Add([]byte{msgReceipt, 1})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if len(body) == 0 {
 			return
 		}
 		k := lonely(t, view.New(members))
-		k.startFetch(1, manifest.ListedLayer{LayerRef: ref})
+		k.owners[1].stack, k.owners[1].duties = []tier.Listed{listed}, allSlices
+		k.pursue(1)
 		k.ask()
 		_ = k.Receive(0, 1, body)
-		if k.Layer(1, ref.Root) != nil {
+		if manifest.SliceNamed(k, 1, 0, &listed.Name) != nil || k.owners[1].fetch == nil {
 			t.Error("a layer was taken")
 		}
 	})

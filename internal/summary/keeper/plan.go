@@ -43,16 +43,6 @@ func (k *Keeper) refetchLimit() ratelimit.Limit {
 	return ratelimit.Limit{PerSecond: 1 << 20, Burst: 8 * k.cfg.Budget}
 }
 
-// afford reports whether a layer that is wanted may be fetched, and pays for it.
-func (k *Keeper) afford(id wire.NodeID, ref manifest.LayerRef) bool {
-	_, onDisk := k.leftover[entry{id, ref}]
-	return onDisk || k.isDuty(id, ref) || k.refetchLimit().Take(&k.refetch, k.now, int64(ref.Size()))
-}
-
-func (k *Keeper) isDuty(id wire.NodeID, ref manifest.LayerRef) bool {
-	return lists(k.owners[id].duties, ref)
-}
-
 // reconsider makes the choices that cannot wait for the next plan, now that an owner's duties have grown by so much.
 func (k *Keeper) reconsider(id wire.NodeID, grown int64) {
 	o := &k.owners[id]
@@ -60,8 +50,8 @@ func (k *Keeper) reconsider(id wire.NodeID, grown int64) {
 		return
 	}
 	if k.duties += grown; grown > 0 && k.duties > k.cfg.MaxDuties {
-		o.choice, k.duties = nothing, k.duties-o.dutySize
-	} else if o.dutySize+o.otherSize > k.cfg.Budget {
+		o.choice, k.duties = nothing, k.duties-o.dutySize()
+	} else if o.dutySize()+o.otherSize() > k.cfg.Budget {
 		o.choice = dutiesOnly
 	}
 }
@@ -78,14 +68,14 @@ func (k *Keeper) replan() time.Duration {
 	k.stale, k.nextPlan = false, k.now+planEvery*time.Duration(len(k.roster.Members))
 	var ids []wire.NodeID
 	for id := range k.owners {
-		if o := &k.owners[id]; o.dutySize+o.otherSize > 0 {
+		if o := &k.owners[id]; o.dutySize()+o.otherSize() > 0 {
 			ids = append(ids, wire.NodeID(id))
 		}
 	}
 	slices.SortStableFunc(ids, func(a, b wire.NodeID) int { return cmp.Compare(k.owners[a].rank(), k.owners[b].rank()) })
 	fitting := 0
-	for k.duties = 0; fitting < len(ids) && k.duties+k.owners[ids[fitting]].dutySize <= k.cfg.MaxDuties; fitting++ {
-		k.duties += k.owners[ids[fitting]].dutySize
+	for k.duties = 0; fitting < len(ids) && k.duties+k.owners[ids[fitting]].dutySize() <= k.cfg.MaxDuties; fitting++ {
+		k.duties += k.owners[ids[fitting]].dutySize()
 	}
 	room := k.cfg.Budget - k.duties
 	for i, id := range ids {
@@ -93,11 +83,11 @@ func (k *Keeper) replan() time.Duration {
 		switch {
 		case i >= fitting:
 			next = nothing
-		case o.otherSize == 0 || o.otherSize > room:
+		case o.otherSize() == 0 || o.otherSize() > room:
 		case o.choice != everything && !k.refetchLimit().Has(k.refetch, k.now, k.missing(id)):
 			k.stale = true
 		default:
-			room, next = room-o.otherSize, everything
+			room, next = room-o.otherSize(), everything
 		}
 		if next != o.choice {
 			o.choice = next
@@ -109,7 +99,7 @@ func (k *Keeper) replan() time.Duration {
 
 // rank favours an owner that is kept already, so that two of like size do not take turns.
 func (o *owner) rank() int64 {
-	size := o.dutySize + o.otherSize
+	size := o.dutySize() + o.otherSize()
 	switch o.choice {
 	case everything:
 		return size * 3 / 4
@@ -121,9 +111,12 @@ func (o *owner) rank() int64 {
 
 // missing returns the bytes of an owner's layers beyond the duties that are not held.
 func (k *Keeper) missing(id wire.NodeID) (size int64) {
-	for _, l := range k.owners[id].others {
-		if k.Layer(id, l.Root) == nil {
-			size += int64(l.Size())
+	o := &k.owners[id]
+	for t := range tiersOf(o.stack, o.next) {
+		for slice := range o.others.all {
+			if manifest.SliceNamed(k, id, slice, &t.Name) == nil {
+				size += int64(t.LayerSize)
+			}
 		}
 	}
 	return size

@@ -6,7 +6,7 @@ import (
 
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
 )
@@ -14,9 +14,9 @@ import (
 // nowhere is a node with no layers of its own and no way to its peers.
 type nowhere struct{}
 
-func (nowhere) Carry(wire.MachineID, wire.Kind, []byte) bool       { return false }
-func (nowhere) Path(wire.MachineID) wire.Path                      { return wire.Path{} }
-func (nowhere) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }
+func (nowhere) Carry(wire.MachineID, wire.Kind, []byte) bool { return false }
+func (nowhere) Path(wire.MachineID) wire.Path                { return wire.Path{} }
+func (nowhere) Held(wire.NodeID, int) []*tier.Slice          { return nil }
 
 func lonely(t *testing.T, members *view.Table) *Keeper {
 	k, err := Open(Config{Own: nowhere{}, View: members, Net: wire.Over(nowhere{}), FS: vfs.NewMem(), Rand: rand.New(rand.NewPCG(1, 1)), Budget: 1 << 30, MaxDuties: MaxDuties, Wake: func() {}})
@@ -31,7 +31,7 @@ func TestTheLargestOwnersAreGivenUpPastTheLimitOnDuties(t *testing.T) {
 	check := func(when string) (kept int) {
 		var sum int64
 		for _, f := range k.fetching {
-			sum += int64(f.ref.Size())
+			sum += int64(f.LayerSize)
 		}
 		if sum > MaxDuties || sum < MaxDuties*9/10 {
 			t.Errorf("%s it means to hold %d bytes", when, sum)
@@ -40,8 +40,8 @@ func TestTheLargestOwnersAreGivenUpPastTheLimitOnDuties(t *testing.T) {
 	}
 	for id := wire.NodeID(999); id > 0; id-- { // the largest come first, and 10 GB in all
 		o, size := &k.owners[id], 20_000*uint32(id)
-		o.duties, o.dutySize = []manifest.ListedLayer{{LayerRef: manifest.LayerRef{Pages: 1, Bytes: size}}}, int64(size)
-		k.reconsider(id, o.dutySize)
+		o.stack, o.duties, o.sliceSize = []tier.Listed{{LayerSize: size}}, 1, int64(size)
+		k.reconsider(id, o.dutySize())
 		k.pursue(id)
 	}
 	check("before a plan")

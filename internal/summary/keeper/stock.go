@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -21,13 +22,13 @@ func (k *Keeper) SetStock(layers manifest.Layers) {
 }
 
 // borrow reports whether the stock had a layer, which is then held.
-func (k *Keeper) borrow(id wire.NodeID, ref manifest.LayerRef) bool {
+func (k *Keeper) borrow(id wire.NodeID, slice int, name *tier.Name) bool {
 	if k.atHand == nil {
 		return false
 	}
-	layer := k.atHand.Layer(id, ref.Root)
-	if layer != nil {
-		k.put(id, copyOf{ref: ref, layer: layer, pack: &k.borrowed})
+	s := manifest.SliceNamed(k.atHand, id, slice, name)
+	if s != nil {
+		k.put(id, copyOf{Slice: s, pack: &k.borrowed})
 	}
-	return layer != nil
+	return s != nil
 }

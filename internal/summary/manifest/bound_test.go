@@ -2,6 +2,7 @@ package manifest_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 )
 
 const (
@@ -92,12 +94,60 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatLacksAFreshTierStillProvesAWordAbsent(t *testing.T) {
+func TestAKeeperSendsOnlyTheProofsThatPassTheFloor(t *testing.T) {
 	o, m := harbour()
-	keeper := kept{}.fetch(m, o)
-	o.write([]*record.Record{dated("fresh", "erosion", 10, now)})
-	m = o.settle()
-	if j := proved(t, prunerOf(wordQuery("erosion")), m, keeper); !ruledOut(t, wordQuery("kelp"), m, keeper) || j.Bound() < int64(now) {
-		t.Errorf("the fresh word has the bound %d, or the absent one is not ruled out", j.Bound())
+	for _, c := range []struct {
+		text  string
+		floor int64
+		want  tier.Outcome
+	}{
+		{"erosion", 1e15, manifest.NotUnderFloor}, {"erosion", 1e15 + 1, manifest.Proved}, {"erosion", manifest.NoFloor, manifest.Proved},
+		{"erosion", math.MinInt64, manifest.NotUnderFloor}, {"kelp", math.MinInt64, manifest.Proved},
+		{"eros*", 1e15 + 1, manifest.NotUnderFloor}, {"erosion AND flooding", math.MinInt64, manifest.Proved},
+	} {
+		p := prunerOf(textQuery(c.text))
+		j, claims := claimsOf(p, m)
+		err := p.Check(claims, must(manifest.Prove(nil, p.AppendRequest(nil, claims, c.floor), o)))
+		if err != nil || claims[0].Outcome != c.want || (j.Open == 0) != (c.want == manifest.Proved) {
+			t.Errorf("%+v: outcome %d, %+v, %v", c, claims[0].Outcome, j, err)
+		}
+	}
+}
+
+func TestWordsThatAreProvedApartOrTwiceStillMeet(t *testing.T) {
+	o, m := harbour()
+	for text, want := range map[string]bool{"erosion AND flooding": true, "erosion AND tidewater": false} {
+		p := prunerOf(textQuery(text))
+		j, claims := claimsOf(p, m)
+		for _, i := range []int{1, 1, 0, 1} {
+			if err := p.Check(claims[i:i+1], must(manifest.Prove(nil, p.AppendRequest(nil, claims[i:i+1], manifest.NoFloor), o))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if j.RuledOut() != want {
+			t.Errorf("%s: %+v", text, j)
+		}
+	}
+}
+
+func TestBadgesTellRecordsOfOneSecondApart(t *testing.T) {
+	o := newOwner()
+	o.write([]*record.Record{note("a", "kelp otter"), note("b", "seal gull")})
+	if m := o.settle(); !ruledOut(t, textQuery("kelp AND seal"), m, o) || ruledOut(t, textQuery("gull AND seal"), m, o) {
+		t.Error("the words of two records meet, or those of one do not")
+	}
+}
+
+func TestTheEmptyWordBoundsAnAreaThatACellBlurs(t *testing.T) {
+	o := newOwner()
+	var records []*record.Record
+	for i := range 40_000 { // every other square has an old record
+		records = append(records, dated(fmt.Sprint("r", i), "", 0, now-year*record.Time(1+i%2*20)))
+		records[i].Shape = geo.Point(float64(i%200)/4+0.1, float64(i/200)/4+0.1)
+	}
+	o.write(records)
+	m, p := o.settle(), prunerOf(query.Intersecting(box(10.3, 10.05, 10.4, 10.2)))
+	if bare, j := p.Judge(m, kept{}), proved(t, p, m, o); !p.IsEmptyWord(0) || bare.Bound() < int64(now-year) || j.RuledOut() || j.Bound() > int64(now-18*year) {
+		t.Errorf("the bound goes from %v to %v", record.Time(bare.Bound()), record.Time(j.Bound()))
 	}
 }

@@ -1,112 +1,74 @@
 package manifest
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
-	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
-// The checkpoint lists the folded tiers, so that after a restart the owner builds none and keepers fetch none.
-// It names what they cover by content. So it is safe beside any store, even one that was rolled back or replaced.
+// The checkpoint lists the tiers that are in files, so that after a restart the owner builds none of those and keepers
+// fetch none. It names what they cover by position. So it is safe beside any store, even one that was rolled back or replaced.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = 4
+	checkpointFormat = 5
 )
 
-// fileName names the file that holds a tier's layers, one after another.
-func (t *tier) fileName() string { return fmt.Sprintf("%x.tier", filter.Sum(t[:])) }
+// CheckFormat returns vfs.ErrNewerFormat if a later version wrote a publisher's files, and no other error.
+func CheckFormat(dir vfs.FS) error { return vfs.CheckFormat(dir, checkpointName, checkpointFormat) }
 
-// save moves a new tier from the heap to a mapped file.
-func (p *Publisher) save(t *ownTier) error {
-	var data []byte
-	for _, l := range t.layers {
-		data = l.AppendChunk(data, 0, l.Ref().Size())
+func appendNumbers(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
 	}
-	if err := vfs.WriteFile(p.cfg.FS, t.fileName(), data); err != nil {
-		return err
-	}
-	return p.mapLayers(t)
-}
-
-func (p *Publisher) mapLayers(t *ownTier) error {
-	mapping, err := p.cfg.FS.Map(t.fileName())
-	if err != nil {
-		return err
-	}
-	var users atomic.Int32
-	users.Store(summary.Slices)
-	release := func() {
-		if users.Add(-1) == 0 {
-			_ = mapping.Close() // nobody is left to tell
-		}
-	}
-	r := wire.NewReader(mapping.Bytes())
-	for slice := range t.layers {
-		var failed error
-		t.layers[slice], failed = OpenLayer(t.layer(slice), r.Take(t.layer(slice).Size()), release)
-		err = errors.Join(err, failed)
-	}
-	return err
+	return dst
 }
 
 // checkpoint records which tiers are in use, and removes the other files. Numbers are varints.
 //
-//	owner | version of the summaries | purged when last narrowed
-//	for each tier: its name | keys | gaps | length | unkeyed cells | count | names of what it covers (16 each)
-func (p *Publisher) checkpoint(folded stack, purged uint64) error {
-	var body []byte
-	for _, n := range [...]uint64{uint64(p.cfg.Self), summary.SectionVersion, purged} {
-		body = binary.AppendUvarint(body, n)
-	}
-	inUse := []string{checkpointName}
-	for _, t := range folded {
-		body = append(binary.AppendUvarint(append(body, t.tier[:]...), uint64(t.keys)), byte(t.gaps))
-		body = binary.AppendUvarint(wire.AppendBytes(body, t.unkeyed), uint64(len(t.covers)))
-		for _, name := range t.covers {
-			body = append(body, name[:]...)
-		}
-		inUse = append(inUse, t.fileName())
-	}
-	err := vfs.Save(p.cfg.FS, checkpointName, checkpointFormat, body)
-	names, listErr := p.cfg.FS.List(".")
-	for _, name := range names {
-		if !slices.Contains(inUse, name) {
-			err = errors.Join(err, p.cfg.FS.Remove(name))
+//	version of the summaries | of the entries | purged when last narrowed
+//	for each tier: its file | records | bytes of its run | gaps | epoch | process | whether it has its run (1) | is partial (1) | name (16) | shape | the size of each layer
+func (p *Publisher) checkpoint(filed stack, purged uint64) error {
+	body := appendNumbers(nil, summary.SectionVersion, entry.Version, purged)
+	for _, t := range filed {
+		body = appendNumbers(body, t.file, uint64(t.records), uint64(t.bytes), uint64(t.gaps), t.at.Epoch, t.at.Process)
+		body = t.Shape.Append(append(wire.AppendBool(wire.AppendBool(body, t.hasRun), t.partial), t.Name[:]...))
+		for slice := range entry.Slices {
+			body = appendNumbers(body, uint64(t.Slice(slice).Top().Size()))
 		}
 	}
-	if err = errors.Join(err, listErr); err != nil {
+	if err := errors.Join(vfs.Save(p.files, checkpointName, checkpointFormat, body), p.files.sweep(filed)); err != nil {
 		return fmt.Errorf("save the manifest's checkpoint: %w", err)
 	}
 	return nil
 }
 
-// restore returns the tiers of the checkpoint, up to the first that cannot be read.
-func (p *Publisher) restore() (folded stack, purged uint64) {
-	body, err := vfs.Load(p.cfg.FS, checkpointName, checkpointFormat)
+// restore returns the tiers of the checkpoint, up to the first that cannot be read or is of another history than the store's.
+func (p *Publisher) restore(snap Snapshot) (filed stack, purged uint64) {
+	body, err := vfs.Load(p.files, checkpointName, checkpointFormat)
 	r := wire.NewReader(body)
-	if err != nil || r.NodeID() != p.cfg.Self || r.Uvarint() != summary.SectionVersion { // the data may have moved to a new key
+	if err != nil || r.Uvarint() != summary.SectionVersion || r.Uvarint() != entry.Version {
 		return nil, 0
 	}
-	for purged = r.Uvarint(); r.Len() > 0 && len(folded) < maxFolded; {
-		t := &ownTier{tier: new(tier)}
-		copy(t.tier[:], r.Take(tierSize))
-		t.keys, t.gaps, t.unkeyed = r.Int(1<<40), summary.Gaps(r.Byte()), r.Bytes()
-		t.covers = make([]summary.Name, r.Count(len(summary.Name{})))
-		for i := range t.covers {
-			copy(t.covers[i][:], r.Take(len(summary.Name{})))
+	for purged = r.Uvarint(); r.Len() > 0 && len(filed) < tier.MaxTiers-1; {
+		t := &ownTier{file: r.Uvarint(), weight: weight{int64(r.Uvarint()), int64(r.Uvarint())}, gaps: summary.Gaps(r.Uvarint())}
+		t.at.Epoch, t.at.Process, t.hasRun, t.partial = r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool()
+		name, shape := r.Take(len(tier.Name{})), tier.ReadShape(&r)
+		var sizes [entry.Slices]int
+		for slice := range sizes {
+			sizes[slice] = r.Int(tier.MaxLayerSize)
 		}
-		if r.Err() != nil || len(t.unkeyed)%cells.Size != 0 || p.mapLayers(t) != nil {
+		t.at.Seq, p.files.last = shape.Through, max(p.files.last, t.file)
+		if r.Err() != nil || !t.partial && !snap.Has(t.at) || p.files.mapTier(t, shape, sizes, filed.top()) != nil || !bytes.Equal(name, t.Name[:]) {
 			break
 		}
-		folded = append(folded, t)
+		filed = append(filed, t)
 	}
-	return folded, purged
+	return filed.whole(), purged
 }

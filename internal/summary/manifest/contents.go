@@ -7,12 +7,8 @@ import (
 	"tidewater/internal/model/property"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
 	"tidewater/internal/transport/wire"
 )
-
-// Digest names a filter layer by its content.
-type Digest = filter.Digest
 
 // The parts of a manifest. Each changes rarely or only near its end, so a delta is the last bytes of each.
 // A member holds and relays parts that it does not know, and a required one makes the archive match anything.
@@ -21,19 +17,19 @@ const (
 	partHeld                                                     // the pledges that it stores as a witness
 	partCells                                                    // the base of the table of cells
 	partLog                                                      // its log
-	partSteps                                                    // this and the next six are described in cover
+	partSteps                                                    // this, tags, newest and open are described in cover
 	partTags
 	partFolded
 	partNewest
 	partFresh
 	partOpen
 	partUnkeyed
-	partNext       = (iota+1)*wire.Field | wire.Blob // a folded tier that the next versions will use
+	partNext       = (iota+1)*wire.Field | wire.Blob // release 0.3.0 has this, partFolded, partFresh and partUnkeyed in place of the last two
 	partRelease                                      // the version of the owner's program
 	partProperties                                   // a census of the archive's properties; see cover
 	partAbout                                        // what the operator says about the archive
 	partStack                                        // the shapes and roots of the tiers
-	partNextTier                                     // a tier that will go on some of them
+	partNextTier                                     // the tiers that will go on some of them
 )
 
 // shapeOf returns the size of the items that a part is a list of, and how many it may have.
@@ -48,19 +44,15 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 	case partSteps:
 		return stepSize, summary.MaxSteps, true
 	case partTags:
-		return filter.ItemSize, 2 * summary.MaxTags, true
-	case partFolded:
-		return tierSize, maxFolded, true
+		return itemSize, 2 * summary.MaxTags, true
+	case partFolded, partFresh, partUnkeyed, partNext: // of release 0.3.0, which are only relayed
+		return 1, 8 << 10, true
+	case partStack, partNextTier:
+		return 1, maxStackPart, true
 	case partNewest:
-		return filter.ItemSize, maxNewest, true
-	case partFresh:
-		return tierSize, maxFresh, true
+		return itemSize, maxNewest, true
 	case partOpen:
 		return cells.Size, maxOpen, true
-	case partUnkeyed:
-		return cells.Size, maxUnkeyed, true
-	case partNext:
-		return tierSize, 1, true
 	case partProperties:
 		return 1, property.MaxPacked, true
 	case partAbout:
@@ -73,23 +65,29 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 
 // SameLayers reports whether two versions list the same layers, without reading the lists.
 func (m *Manifest) SameLayers(other *Manifest) bool {
-	return m.samePart(other, partFolded) && m.samePart(other, partNext) && m.samePart(other, partFresh)
+	return m.samePart(other, partStack) && m.samePart(other, partNextTier)
 }
 
 // SameFolds reports whether two manifests tell by the same filters which words their owner has.
 // Keepers let go of the filters that its newest version does not name.
 func (m *Manifest) SameFolds(other *Manifest) bool {
-	return m.samePart(other, partFolded) && m.signedGaps == other.signedGaps
+	return (m.listsAll && other.listsAll || m.samePart(other, partStack)) && m.gaps == other.gaps
 }
 
 // contentsLocked returns the parts of the live summary, in order of tag, and sets what a head says of that summary.
 func (p *Publisher) contentsLocked(h *Head) []content {
-	s := p.live.Load()
-	var next []byte
-	if p.draft != nil && p.draft.tier != nil {
-		next = p.draft.tier.tier[:]
+	s, words := p.live.Load(), p.words.listing
+	if settled := p.words.settled; h.Addendum > 0 && settled != nil && settled.gaps&summary.AnyWord == 0 {
+		words = settled
 	}
-	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps, s.lull
+	var next []byte
+	if d := p.draft; d.announces() && words == p.words.listing {
+		next = appendTiers([]byte{byte(d.kept)}, d.stack[d.kept:])
+	}
+	if top := words.stack.top(); top != nil {
+		h.Cap = top.Cap
+	}
+	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps|keyGaps, s.lull
 	return []content{
 		{partPledge, p.standing.Own.Part()},
 		{partHeld, pledge.Standing{Held: p.standing.Held, Site: p.standing.Site}.Append(nil)},
@@ -97,24 +95,25 @@ func (p *Publisher) contentsLocked(h *Head) []content {
 		{partLog, s.cells.Log()},
 		{partSteps, s.steps},
 		{partTags, s.tags},
-		{partFolded, s.folded},
-		{partNewest, s.newest},
-		{partFresh, s.fresh},
-		{partOpen, s.open},
-		{partUnkeyed, s.unkeyed},
-		{partNext, next},
+		{partNewest, words.newest},
+		{partOpen, words.open},
 		{partRelease, []byte(p.cfg.Release[:min(len(p.cfg.Release), maxRelease)])},
 		{partProperties, s.properties},
 		{partAbout, p.cfg.About.Append(nil)},
+		{partStack, words.stackPart()},
+		{partNextTier, next},
 	}
 }
 
 // announcedLocked is called once a version has been signed.
 func (p *Publisher) announcedLocked(now clock.Instant) {
 	if d := p.draft; d != nil && d.readyAt == whenAnnounced {
-		d.readyAt = now.Mono + p.spread + fetchTime
+		d.readyAt = now.Mono + p.spread + d.fetchTime()
 	}
 	if p.keptAt == whenAnnounced {
-		p.keptAt = now.Mono + p.spread + fetchTime
+		p.keptAt = now.Mono + p.spread + p.keptIn
+	}
+	if p.settledUntil == whenAnnounced {
+		p.settledUntil = now.Mono + DeliveryTime
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -12,173 +11,202 @@ import (
 	"tidewater/internal/summary"
 )
 
-// whenAnnounced is a draft's readyAt until a version has named its tier.
+// whenAnnounced is a draft's readyAt until a version has named its tiers.
 const whenAnnounced = forever
 
-// errUnsummarised puts a job off until the store has given an old segment its summary.
+// errUnsummarised puts a job off until the store has given an old segment its outline.
 var errUnsummarised = errors.New("a segment has no summary yet")
 
-// draft is a rebuilt outline or vocabulary on its way to replacing the live one. No write
-// is lost on the way: it was either in the snapshot that the draft was built from, or is in the backlog.
+// draft is a rebuilt outline or stack on its way to replacing the live one. No write
+// is lost on the way: it was either in what the draft was built from, or is in the backlog.
 type draft struct {
-	outline *outline // one of these two is nil
-	words   *vocabulary
-	tier    *ownTier // what is new to the keepers, if anything
+	outline *outline // nil in a draft of the keys
+	stack   stack
+	kept    int // how many of its tiers the live stack has too
 
 	readyAt time.Duration
 	took    time.Duration // to prepare, as the next call of Maintain finds
 	built   built
-	whole   bool // it owes nothing to the live summary
+	narrow  bool // its stack is rid of the records that were purged by then, or of enough of them
 }
 
-// backlog is the writes that may be missing from a draft's snapshot: those that were
-// unfinished just before it was taken, and those that began later.
+// announces reports whether keepers are to fetch the draft's tiers before they are used.
+func (d *draft) announces() bool { return d != nil && len(d.stack.filed()) > d.kept }
+
+// fetchTime returns how long keepers get for the draft's tiers, once they have heard of them.
+func (d *draft) fetchTime() time.Duration {
+	const layerRate, longest = 128 << 10, 2 * time.Minute
+	wait := fetchTime
+	for _, t := range d.stack[d.kept:] {
+		wait += time.Duration(t.LayerSize) * time.Second / layerRate
+	}
+	return min(wait, longest)
+}
+
+// backlog is the writes that may be missing from a draft: those that were unfinished as it was begun, and those that began later.
 type backlog struct {
-	keyed   bool // the draft needs their keys
-	writes  []*summary.Summary
-	records int
-	size    int // of all writes so far, as summary.Summary.Size counts it
+	outlines []*summary.Summary // for a draft of the outline
+	keyed    bool               // it is for a draft of the keys
+	entries  pile
+	lost     bool // some entries were given up
 }
 
-// maxBacklog is the most records whose keys a backlog holds. So many would overflow the newest keys anyway.
-const maxBacklog = 1 << 15
+// maxBacklog is the most entries that a backlog holds.
+var maxBacklog = weight{1 << 19, 96 << 20}
 
-// maxBacklogSize is 64 MiB. Past it, a backlog keeps only the union of the outlines of further writes.
-const maxBacklogSize = 1 << 22
-
-// prepare builds a draft and installs it.
-func (p *Publisher) prepare(next job, now clock.Instant) error {
-	b := &backlog{keyed: next != buildOutline}
-	p.mu.Lock()
-	p.backlog = b
-	var unfinished [][]*record.Record
-	for e := p.writing.Front(); e != nil; e = e.Next() {
-		w, _ := e.Value.(write)
-		if unfinished = append(unfinished, w.records); w.outline != nil {
-			b.add(w.outline, 0)
+func (b *backlog) add(s *summary.Summary, records []*record.Record, keyed bool) {
+	const mostOutlines = 64
+	switch {
+	case b == nil || b.lost:
+	case !b.keyed:
+		if b.outlines = append(b.outlines, s); len(b.outlines) > mostOutlines {
+			b.outlines = []*summary.Summary{summary.Union(b.outlines...)}
+		}
+	case !keyed || b.entries.weight().exceeds(maxBacklog):
+		b.entries, b.lost = pile{}, true
+	default:
+		for _, r := range records {
+			b.entries.add(r)
 		}
 	}
-	below, expected := p.words.folded.stack, p.words.expected()
+}
+
+// prepare builds a draft and installs it.
+func (p *Publisher) prepare(next job, now clock.Instant, before storeSize) error {
+	b := &backlog{keyed: next != buildOutline}
+	f := &fold{Publisher: p, narrows: next == narrowKeys, before: before.position}
+	p.mu.Lock()
+	p.backlog = b
+	var unfinished []write
+	for e := p.writing.Front(); e != nil; e = e.Next() {
+		w, _ := e.Value.(write)
+		unfinished = append(unfinished, w)
+	}
+	if b.keyed {
+		f.live, f.lost, f.pending, f.purges = p.words.stack, p.words.lost, p.words.pending.all(), p.keysBuilt.store.purges
+	}
 	p.mu.Unlock()
 	snap := p.cfg.Snapshot()
 	defer snap.Release()
-	for _, records := range unfinished {
-		for run := range summary.Batches(records, widenRun) {
+	for _, w := range unfinished {
+		for s, records := range w.batches {
 			p.mu.Lock()
-			keyed := b.wantsKeys()
-			p.mu.Unlock()
-			s := summarise(run, keyed)
-			p.mu.Lock()
-			b.add(s, len(run))
+			b.add(s, records, w.keyed)
 			p.mu.Unlock()
 		}
 	}
 
-	d, sources := &draft{built: built{now.Mono, measure(snap)}}, sources(snap.Summaries())
+	d := &draft{built: built{now.Mono, measure(snap)}}
 	var err error
-	switch next {
-	case buildOutline:
-		d.outline, err = p.buildOutline(sources)
-	case rebuildKeys:
-		err = p.fold(d, sources, nil, record.Time(now.Wall))
-	default:
-		err = p.fold(d, sources, below.survivors(expected, maxFolded), record.Time(now.Wall))
+	if b.keyed {
+		err = f.run(d, snap)
+	} else {
+		d.outline, err = p.buildOutline(snap.Summaries())
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild the manifest: %w", err)
 	}
 	p.change(func() urgency {
 		p.draft = d
-		p.serveLocked()
-		if d.tier == nil || !p.running || p.words.lost() {
+		p.serveLocked(now.Mono)
+		if !d.announces() || !p.running || p.words.lost {
 			return current
 		}
-		if d.readyAt = whenAnnounced; p.outrunsFoldLocked(now.Mono) {
-			return urgent
-		}
+		d.readyAt = whenAnnounced
 		return tidied
 	})
 	return nil
 }
 
-func summarise(records []*record.Record, keyed bool) *summary.Summary {
-	if keyed {
-		return summary.Of(records)
-	}
-	return summary.OutlineOf(records)
-}
-
-func (b *backlog) wantsKeys() bool {
-	return b != nil && b.keyed && b.records < maxBacklog && b.size < maxBacklogSize
-}
-
-func (b *backlog) add(s *summary.Summary, records int) {
-	if last := len(b.writes) - 1; b.size >= maxBacklogSize && last >= 0 {
-		s, b.writes = summary.Union(b.writes[last].Keyless(), s.Keyless()), b.writes[:last]
-	}
-	b.writes, b.records, b.size = append(b.writes, s), b.records+records, b.size+s.Size()
-}
-
-func (p *Publisher) buildOutline(from sources) (*outline, error) {
-	s, err := from.union(summary.UnionOfOutlines)
+func (p *Publisher) buildOutline(from []summary.Source) (*outline, error) {
+	s, err := summary.UnionOfOutlines(from)
 	if err != nil {
 		return nil, err
+	}
+	if s.Gaps&summary.AnyPlace != 0 {
+		return nil, errUnsummarised
 	}
 	return newOutline(p.cfg.Self, &s.Outline), nil
 }
 
-// adopt brings the draft up to date and makes it the live summary.
-func (p *Publisher) adopt(now time.Duration) error {
+// adopt brings the draft up to date and makes it the live outline or stack.
+func (p *Publisher) adopt(now time.Duration) (err error) {
+	var due urgency
 	d := p.draft // only Maintain changes it
-	for {
-		p.mu.Lock()
-		writes := p.backlog.writes
-		if len(writes) == 0 {
-			break
-		}
-		p.backlog.writes = nil
-		p.mu.Unlock()
-		for _, s := range writes {
-			if d.outline != nil {
-				d.outline.widen(&s.Outline)
-			} else {
-				d.words.widen(s)
-			}
-		}
-	}
-	// A write that the new summary passes by chance may be missing from the signed
-	// version, so that version must get no more beats, even though it is the wider.
-	due, before := tidied, p.words.folded.stack
-	if d.outline != nil && p.outline.gaps&summary.AnyPlace != 0 || d.words != nil && p.words.lost() {
-		due = urgent
-	}
-	if d.tier != nil && p.running {
-		if p.keptAt = cmp.Or(d.readyAt, whenAnnounced); p.keptAt == whenAnnounced {
-			due = urgent
-		}
-	}
+	p.mu.Lock()
+	filed := len(p.words.stack.filed()) + len(d.stack.filed())
 	if d.outline != nil {
-		p.outline, p.outlineBuilt = d.outline, d.built
-	} else {
-		p.retireLocked(now, slices.Concat(before, p.words.fresh), d.words.folded.stack)
-		p.rewrittenByFold, p.unnamed = d.built.store.rewritten, 0
-		if p.words, p.foldedAt, p.newestSince = d.words, now, d.built.at; d.whole {
-			p.keysBuilt = d.built
-		}
-		if d.words.lost() {
-			p.restUntil = now + min(restFactor*d.took, maxRest)
-		}
+		due = p.adoptOutlineLocked(d)
+	} else if due, err = p.adoptKeysLocked(d, now); err != nil {
+		p.mu.Unlock()
+		return fmt.Errorf("rebuild the manifest: %w", err)
 	}
 	p.draft, p.backlog = nil, nil
-	p.serveLocked()
+	p.serveLocked(now)
 	p.showLocked()
+	// A write that the new summary passes by chance may be missing from the signed
+	// version, so that version must get no more beats, even though it is the wider.
 	wake, purged := p.noteLocked(due), p.keysBuilt.store.purged
 	p.mu.Unlock()
 	if wake {
 		p.cfg.Wake()
 	}
-	if d.words == nil || d.tier == nil && len(before) == 0 {
+	if d.outline != nil || filed == 0 {
 		return nil // no file has come or gone
 	}
-	return p.checkpoint(d.words.folded.stack, purged)
+	return p.checkpoint(d.stack.filed(), purged)
+}
+
+// adoptOutlineLocked returns how soon a version is due. It lets go of the lock meanwhile.
+func (p *Publisher) adoptOutlineLocked(d *draft) urgency {
+	for len(p.backlog.outlines) > 0 {
+		writes := p.backlog.outlines
+		p.backlog.outlines = nil
+		p.mu.Unlock()
+		for _, s := range writes {
+			d.outline.widen(&s.Outline)
+		}
+		p.mu.Lock()
+	}
+	wide := p.outline.gaps&summary.AnyPlace != 0
+	if p.outline, p.outlineBuilt = d.outline, d.built; wide {
+		return urgent
+	}
+	return tidied
+}
+
+// adoptKeysLocked is likewise. The writes that came during the fold become one tier, and any that come while that is built another.
+func (p *Publisher) adoptKeysLocked(d *draft, now time.Duration) (urgency, error) {
+	b, next := p.backlog, d.stack
+	for round := 0; b.entries.weight().records > 0; round++ {
+		slow, runs := round < 3 && b.entries.weight().records > widenRun, b.entries.take()
+		o, err := p.optionsLocked(next.through())
+		if err != nil {
+			return current, err
+		}
+		if slow {
+			p.mu.Unlock()
+		}
+		if next, err = next.push(runs, o); slow {
+			p.mu.Lock()
+		}
+		if err != nil {
+			return current, err
+		}
+	}
+	due := tidied
+	if p.running && len(next) > d.kept {
+		p.keptAt, p.keptIn = cmp.Or(d.readyAt, whenAnnounced), d.fetchTime()
+	}
+	if p.words.lost && !b.lost || d.announces() && p.keptAt == whenAnnounced {
+		due = urgent
+	}
+	if p.words.replace(next); b.lost {
+		p.words.giveUp()
+		p.restUntil = now + min(restFactor*d.took, maxRest)
+	}
+	if p.settledUntil = whenAnnounced; d.narrow {
+		p.keysBuilt = d.built
+	}
+	return due, nil
 }

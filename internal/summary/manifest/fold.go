@@ -1,130 +1,161 @@
 package manifest
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/summary/entry"
 )
 
-// sources is the summaries of a snapshot's parts.
-type sources []summary.Source
+// fold replaces the upper tiers of a stack by one in a file. It merges their runs, and reads from the store only the records
+// that no run has. Versions go on meanwhile, on top of the old tiers.
+type fold struct {
+	*Publisher
+	// The vocabulary as the fold began, and a position that the store had before then.
+	live    stack
+	pending []entry.Run
+	lost    bool
+	before  summary.Position
 
-// beyond returns the union of the summaries that some tiers are not known to cover, and the names of those that are stored.
-func (from sources) beyond(below stack) (_ *summary.Summary, names []summary.Name, err error) {
-	covered := below.covered()
-	from = slices.DeleteFunc(slices.Clone(from), func(source summary.Source) bool { return covered[source.Name] })
-	for _, source := range from {
-		if source.Name != (summary.Name{}) {
-			names = append(names, source.Name)
-		}
-	}
-	all, err := from.union(summary.UnionOf)
-	return all, names, err
+	narrows bool // it is to be rid of deleted records
+	purges  int  // that the live stack has followed
+
+	inputs inputs
 }
 
-// unnamed returns about how many records are in the summaries that some tiers are not known to cover.
-func (from sources) unnamed(tiers stack) (records uint64) {
-	covered := tiers.covered()
-	for _, source := range from {
-		if !covered[source.Name] {
-			records += uint64(source.Records)
+// run sets the draft's stack. The snapshot was taken after the fold began.
+func (f *fold) run(d *draft, snap Snapshot) (err error) {
+	f.inputs.files = &f.files
+	defer func() {
+		if f.inputs.clear(); err != nil {
+			err = errors.Join(err, f.files.sweep(f.live.filed()))
+		}
+	}()
+	store := d.built.store
+	largest := largestTier(store.records)
+	// The tiers from kept up to merged give their runs. If that is not all there is, the store gives the rest.
+	kept, merged := f.choose(snap, store, largest)
+	for i, t := range f.live[kept:merged] {
+		if !f.inputs.addRunOf(t) {
+			merged = len(f.live[:kept+i].whole())
+			break
 		}
 	}
-	return records
-}
-
-// recognise adds to the first of some tiers the names of the stored summaries that it covers though no tier names
-// them, and reports whether there were any. Those are merges of segments that it was built from. Without this,
-// every later fold and start would read them again.
-func (from sources) recognise(owner wire.NodeID, tiers stack) (_ stack, found bool, err error) {
-	if len(tiers) == 0 {
-		return tiers, false, nil
+	d.kept, d.narrow = min(kept, merged), f.narrows || merged == 0
+	d.stack = f.live[:d.kept]
+	if merged == len(f.live) && !f.lost && !f.narrows {
+		f.inputs.runs = append(f.inputs.runs, f.pending...)
+		return f.finish(d, f.before, largest)
 	}
-	first, named := *tiers[0], tiers.covered()
-	f, unkeyed := finder{owner: owner, stack: tiers[:1]}, new(cells.Set)
-	none := func(summary.Entry) bool { return false }
-	present := map[summary.Name]bool{}
-	for _, source := range from {
-		if present[source.Name] = true; source.Name == (summary.Name{}) || named[source.Name] {
-			continue
-		}
-		s, err := source.Load()
+	sources := slices.SortedStableFunc(slices.Values(snap.Summaries()), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })
+	for _, source := range sources {
+		err := source.Runs(f.live[:merged].through(), func(run entry.Run) error {
+			if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
+				if err := f.file(d, &ownTier{partial: true, at: summary.Position{Seq: d.stack.through()}}); err != nil {
+					return err
+				}
+			}
+			return f.inputs.add(run)
+		})
 		if err != nil {
-			return nil, false, err
-		}
-		covered := s.Gaps&(summary.AnyWord|summary.AnyID)&^first.gaps == 0
-		if err := f.missing(s, first.gaps, none)(func(summary.Entry) bool { covered = false; return false }); err != nil {
-			return nil, false, err
-		}
-		if covered {
-			first.covers, found = append(slices.Clip(first.covers), source.Name), true
-			unkeyed.Merge(s.Unkeyed())
+			return err
 		}
 	}
-	if !found {
-		return tiers, false, nil
-	}
-	unkeyed.AddList(first.unkeyed)
-	unkeyed.Normalize()
-	first.unkeyed = unkeyed.List(maxUnkeyed)
-	first.covers = slices.DeleteFunc(first.covers, func(name summary.Name) bool { return !present[name] })
-	return append(stack{&first}, tiers[1:]...), true, nil
+	return f.finish(d, store.position, largest)
 }
 
-// union joins the summaries in one of the ways that package summary has.
-func (from sources) union(join func([]summary.Source) (*summary.Summary, error)) (*summary.Summary, error) {
-	all, err := join(from)
-	if err == nil && all.Gaps&summary.AnyPlace != 0 {
-		err = errUnsummarised
+// choose returns how many tiers stay, and up to which the others' runs may be used.
+func (f *fold) choose(snap Snapshot, store storeSize, largest weight) (kept, merged int) {
+	usable := f.live
+	if damaged := slices.IndexFunc(usable, func(t *ownTier) bool { return t.Damaged() }); damaged >= 0 {
+		usable, f.lost = usable[:damaged], true
 	}
-	return all, err
+	if f.narrows {
+		usable = usable[:usable.filed().clean(snap.Summaries(), store.records, store.purges > f.purges)]
+	}
+	filed := usable.filed().whole()
+	added := usable[len(filed):].weight().plus(weightOf(f.pending...))
+	if f.lost || f.narrows {
+		usable, added = filed, weight{records: max(store.records-filed.weight().records, 0)}
+	}
+	return min(filed.foldSurvivors(added, largest), maxFiled-1), len(usable)
 }
 
-// fold gives a draft the larger of some tiers, and one new tier with every key of a snapshot that those
-// do not cover. It holds no list of the keys: it reads them once to count them, and once more to add them.
-func (p *Publisher) fold(d *draft, from sources, below stack, now record.Time) error {
-	below, _, err := from.recognise(p.cfg.Self, below)
+// clean returns how many tiers are not worth rebuilding, since they have no more than a quarter of the deleted and replaced records.
+// If they must have none, it returns no more than are sure to.
+func (s stack) clean(sources []summary.Source, live int64, none bool) int {
+	sources = slices.Clone(sources)
+	for i := range sources {
+		if source := &sources[i]; source.Records == 0 && (source.Parse == nil || source.Parse(func(*record.Record, uint64) { source.Records++ }) != nil) {
+			return 0
+		}
+	}
+	allowed := (s.weight().records - live) / 4
+	if none {
+		allowed = 0
+	}
+	for s = s.whole(); len(s) > 0; s = s[:len(s)-1].whole() {
+		covered := live // no more than the tiers have of those
+		for _, source := range sources {
+			if source.Newest > s.through() {
+				covered -= int64(source.Records)
+			}
+		}
+		if s.weight().records-covered <= allowed {
+			break
+		}
+	}
+	return len(s)
+}
+
+// finish puts the last tier on the draft's stack, which then covers the writes up to a position.
+func (f *fold) finish(d *draft, at summary.Position, largest weight) error {
+	sum := weightOf(f.inputs.runs...)
+	if sum.exceeds(quickMerge) || len(f.inputs.mapped) > 0 || len(d.stack.whole()) < len(d.stack) {
+		// The bottom tier is merged only as the archive doubles, and the largest never. They have most of the records, and their runs are not worth the disk.
+		return f.file(d, &ownTier{at: at, hasRun: len(d.stack) > 0 && !sum.plus(sum).exceeds(largest)})
+	}
+	o, err := f.options(at.Seq)
+	if err == nil {
+		d.stack, err = d.stack.push(f.inputs.runs, o)
+	}
+	return err
+}
+
+// file completes a tier from the inputs, and puts it on the draft's stack.
+func (f *fold) file(d *draft, t *ownTier) error {
+	// Serial ids share their keys, so only random ones come to maxIDs. A tier's visits take about as much as the rest of it.
+	const maxIDs, leastVisits = 1 << 22, 1 << 21
+	defer f.inputs.clear()
+	o, err := f.options(t.at.Seq)
 	if err != nil {
 		return err
 	}
-	for {
-		s, names, err := from.beyond(below)
-		if err != nil {
-			return err
-		}
-		d.words, d.whole = newVocabulary(p.cfg.Self, below), len(below) == 0
-		keys := d.words.folded.missing(s, d.words.gaps, func(e summary.Entry) bool { return e.Key.Kind().Timed() && d.words.newer(e) })
-		c, err := count(keys, now)
-		if err != nil {
-			return err
-		}
-		if kept := below.survivors(c.keys, maxFolded); len(kept) < len(below) {
-			below = kept
-			continue
-		}
-		if d.whole && c.keys-c.placed <= foldAt/2 && c.keys <= maxFreshKeys/4 {
-			d.words.widen(s) // so few that every member can hold them all
-			return nil
-		}
-		if d.tier, err = c.build(p.cfg.Self, keys, false); err != nil {
-			return err
-		}
-		d.tier.covers, d.tier.gaps, d.tier.unkeyed = names, s.Gaps&summary.AnyID, s.Unkeyed().List(maxUnkeyed)
-		if err := p.save(d.tier); err != nil {
-			return err
-		}
-		d.words = newVocabulary(p.cfg.Self, below.with(d.tier))
-		return nil
+	t.file = f.files.next()
+	run, err := f.inputs.merge(t)
+	if err == nil {
+		err = touch(func() error {
+			t.weight = weightOf(run)
+			o.Lasting, o.NoIDs, o.MostVisits = true, run.Len() > maxIDs && idsIn(run) > maxIDs, max(leastVisits, t.records/4)
+			return f.files.writeTier(t, run, d.stack.top(), o)
+		})
 	}
+	if o.NoIDs {
+		t.gaps = summary.AnyID
+	}
+	d.stack = d.stack.with(t)
+	return err
 }
 
-// expected returns about how many keys the next fold will add.
-func (v *vocabulary) expected() int {
-	if v.lost() || v.spilled {
-		return maxNewest
+// idsIn returns about how many of a run's keys are those of ids.
+func idsIn(run entry.Run) (ids int) {
+	for c, _ := run.Slice(0); c.Next(); {
+		if c.Key.Kind() == entry.ID {
+			ids += entry.Slices
+		}
 	}
-	return max(v.newest.Len(), v.fresh.keys()/2)
+	return ids
 }

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
@@ -51,7 +51,7 @@ func TestProofsBindToOneVersion(t *testing.T) {
 
 func requestOf(p *manifest.Pruner, m *manifest.Manifest) []byte {
 	_, claims := claimsOf(p, m)
-	return p.AppendRequest(nil, claims)
+	return p.AppendRequest(nil, claims, manifest.NoFloor)
 }
 
 func answer(p *manifest.Pruner, m *manifest.Manifest, keeper manifest.Layers) []byte {
@@ -83,47 +83,44 @@ func TestAProofFromAnotherSliceIsRefused(t *testing.T) {
 	o := newOwner()
 	o.write(notes("w", 20_000))
 	m, p := o.settle(), prunerOf(wordQuery("w77"))
-	if len(folded(m)) != summary.Slices {
-		t.Fatalf("%d layers", len(folded(m)))
-	}
 	refused := 0
-	for _, ref := range folded(m) {
-		reply := answer(p, m, oneLayer{o.Layer(m.Owner, ref.Root)})
+	for slice := range entry.Slices {
+		reply := answer(p, m, oneSlice(o.Held(m.Owner, slice)))
 		if believes(p, m, reply) {
-			t.Errorf("layer %x hides the word", ref.Root)
+			t.Errorf("slice %d hides the word", slice)
 		}
 		if _, claims := claimsOf(p, m); p.Check(claims, reply) != nil {
 			refused++
 		}
 	}
-	if refused != summary.Slices-1 {
+	if refused != entry.Slices-1 {
 		t.Errorf("the proofs of %d slices were refused", refused)
 	}
 }
 
-func TestALayerWithAHugePageIsNotCopiedIntoProofs(t *testing.T) {
-	_, m := harbour()
-	b := filter.NewBuilder(m.Owner, 1)
-	for i := range 100_000 {
-		b.Add(summary.Key(i)<<(64-summary.PositionBits), filter.Top, nil)
-	}
-	huge := b.Finish()[0]
-	if reply := answer(prunerOf(textQuery("kelp")), m, oneLayer{huge}); huge.Ref().Size() < 100_000 || len(reply) > 100 {
-		t.Errorf("a layer of %d bytes gave a reply of %d", huge.Ref().Size(), len(reply))
+func TestAKeeperIsNotBlamedForLayersThatNoHeadHasNamed(t *testing.T) {
+	o, m := harbour()
+	p, key := prunerOf(wordQuery("erosion")), entry.WordKey("erosion")
+	right, wrong := o.Held(m.Owner, key.Slice()), o.Held(m.Owner, key.Slice()^1)
+	offered := tier.SliceOf(wrong[len(wrong)-1].Layers)
+	for want, held := range map[tier.Outcome]oneSlice{manifest.NotHeld: {offered}, manifest.Proved: {right[len(right)-1], offered}} {
+		if j, claims := claimsOf(p, m); p.Check(claims, answer(p, m, held)) != nil || j.RuledOut() || claims[0].Outcome != want {
+			t.Errorf("with %d layers: %+v, outcome %d", len(held), j, claims[0].Outcome)
+		}
 	}
 }
 
-// oneLayer is a keeper that answers from the same layer, whichever is named.
-type oneLayer struct{ held *manifest.Layer }
+// oneSlice is a keeper that answers from the same layers, whichever slice is named.
+type oneSlice []*tier.Slice
 
-func (l oneLayer) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return l.held }
+func (s oneSlice) Held(wire.NodeID, int) []*tier.Slice { return s }
 
 func FuzzProofs(f *testing.F) {
 	o, m := harbour()
 	absent := prunerOf(textQuery("kelp* OR (seal AND erosion)"))
 	mutate.Add(f, requestOf(absent, m))
 	mutate.Add(f, answer(absent, m, o))
-	present := prunerOf(textQuery("kelp* OR (flooding AND erosion)"))
+	present := prunerOf(textQuery("kelp* OR (tidewater AND erosion)"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		reply, _ := manifest.Prove(nil, b, o)
 		for _, reply := range [][]byte{reply, b} {

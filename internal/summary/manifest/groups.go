@@ -2,18 +2,18 @@ package manifest
 
 import (
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/transport/wire"
 )
 
 // minGroup is the fewest keepers that a group has on average, if there are several.
-const minGroup = 8
+const minGroup = 7
 
-// Groups returns the number of keeper groups: a power of two near twice the square root
+// Groups returns the number of keeper groups: a power of two near four times the square root
 // of the roster's size. When it doubles, each keeper needs half of what it had.
 func Groups(r *roster.Roster) int {
 	groups, members := 1, len(r.Members)
-	for groups*groups <= 2*members && 2*groups*minGroup <= members {
+	for groups*groups <= 8*members && 2*groups*minGroup <= members {
 		groups *= 2
 	}
 	return groups
@@ -32,22 +32,22 @@ func GroupMembers(r *roster.Roster) [][]wire.NodeID {
 // Group returns the group of keepers that a member is in.
 func Group(id wire.NodeID, groups int) int { return dealt(id) % groups }
 
-// dealt numbers each run of 64 members evenly, but from another starting point, so
+// dealt numbers each run of 128 members evenly, but from another starting point, so
 // that members dealt to machines in turn do not put a group on one machine.
-func dealt(id wire.NodeID) int { return int(id) + int(uint32(id/64)*0x9e3779b1>>22) }
+func dealt(id wire.NodeID) int { return int(id) + int(uint32(id/128)*0x9e3779b1>>22) }
 
 // SliceGroup returns the group that keeps one slice of an owner's keys. Every owner's slices start at a multiple
-// of their number, so all that is kept about one key is in one group of every sixteen, and the others need no probe.
+// of their number, so all that is kept about one key is in one group of every 32, and the others need no probe.
 func SliceGroup(owner wire.NodeID, slice, groups int) int {
-	return (summary.Slices*dealt(owner) + slice) % groups
+	return (entry.Slices*dealt(owner) + slice) % groups
 }
 
 // GroupsOfKey returns how many of the groups keep all there is about one key.
-func GroupsOfKey(groups int) int { return max(groups/summary.Slices, 1) }
+func GroupsOfKey(groups int) int { return max(groups/entry.Slices, 1) }
 
 // KeepsAny reports whether a group keeps any slice of an owner's keys.
 func KeepsAny(group, groups int, owner wire.NodeID) bool {
-	return SliceGroup(owner, group%summary.Slices, groups) == group
+	return SliceGroup(owner, group%entry.Slices, groups) == group
 }
 
 // Keepers returns the group that can prove what m's layers have of one of p's keys.

@@ -3,15 +3,15 @@ package manifest
 import (
 	"testing"
 
-	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/transport/wire"
 )
 
 func TestOneKeyNeedsFewGroups(t *testing.T) {
-	for groups, want := range map[int]int{1: 1, 4: 1, 16: 1, 64: 4, 256: 16} {
-		for slice := range summary.Slices {
+	for groups, want := range map[int]int{1: 1, 4: 1, 32: 1, 128: 4, 512: 16} {
+		for slice := range entry.Slices {
 			probed := map[int]bool{}
-			for owner := range wire.NodeID(200) {
+			for owner := range wire.NodeID(300) {
 				group := SliceGroup(owner, slice, groups)
 				if probed[group] = true; !KeepsAny(group, groups, owner) {
 					t.Fatalf("group %d of %d does not know that it keeps a slice of member %d", group, groups, owner)
@@ -24,17 +24,18 @@ func TestOneKeyNeedsFewGroups(t *testing.T) {
 	}
 }
 
-// An archive's words arrive a fold at a time, and none comes twice.
-func TestFoldsRebuildFewKeysForEachOneAdded(t *testing.T) {
+func TestFoldsMergeEachRecordFewTimesAndNeverAWholeLargeArchive(t *testing.T) {
+	const fold = 1 << 14
 	var s stack
-	added, rebuilt, tiers, folds := 0, 0, 0, 0
-	for ; added < 100e6; added, folds = added+foldAt, folds+1 {
-		kept := s.survivors(foldAt, maxFolded)
-		next := &ownTier{keys: foldAt + s[len(kept):].keys()}
-		s, rebuilt, tiers = kept.with(next), rebuilt+next.keys, tiers+len(kept)+1
+	var added, merged int64
+	for ; added < 3e9; added += fold {
+		kept := min(s.foldSurvivors(weight{fold, fold}, largestTier(added)), maxFiled-1)
+		next := &ownTier{weight: s[kept:].weight().plus(weight{fold, fold})}
+		if s, merged = s[:kept].with(next), merged+next.records; next.records > 300e6 {
+			t.Fatalf("a fold merges %d of %d records", next.records, added)
+		}
 	}
-	t.Logf("%.1f keys are built for each, in %.1f tiers on average", float64(rebuilt)/float64(added), float64(tiers)/float64(folds))
-	if rebuilt > 15*added {
-		t.Fail()
+	if merged > 10*added {
+		t.Errorf("each record is merged %d times", merged/added)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
 )
 
 // Cause is what ruled an archive out.
@@ -29,28 +28,25 @@ func (c Cause) String() string {
 	return [...]string{"none", "empty", "area", "time", "properties", "tags", "words"}[c]
 }
 
-// timedKeys is how many of a pruner's first keys can lower a bound. The others can only rule an archive out.
-const timedKeys = 8
+// never is before the time of every record.
+const never record.Time = math.MinInt64
 
 // Judgement is what one version of a manifest proves about a query. A keeper's
 // proofs can add to it. The zero value proves nothing.
 type Judgement struct {
 	// Cause is None if the archive may match, so a forgotten case costs an ask and loses no answer.
-	Cause Cause
+	Cause   Cause
+	bounded bool
 	Evidence
 
-	bounded bool
-	bound   int64
+	bound int64 // if bounded
 	// latest is the latest sort time that the cells and steps allow.
 	latest record.Time
-	// Of the records in the search's area and time, open is the time of the latest
-	// that no tier has, and unkeyed that of the latest that no tier has by place.
-	open, unkeyed record.Time
-	places        cells.PlaceList
-	// times has, for each of the first keys, the latest time of any such record with that key.
-	times [timedKeys]record.Time
-	// spans is nil, or has for some of those keys spans that cover each such record with that key.
-	spans *[timedKeys][]record.Span
+	// open is the time of the latest record in the search's area and time that no tier has.
+	open record.Time
+	// sightings has each tier that may have a match with one of the sighted keys. They are kept only while other words are Open.
+	sighted   KeySet
+	sightings []sighting
 }
 
 // Evidence is what is known of a pruner's keys in one version. A key that is in none of the sets says nothing about it.
@@ -86,24 +82,35 @@ func (p *Pruner) judge(c *cover, layers Layers) (j Judgement) {
 		return Judgement{Cause: Properties}
 	}
 	for key := range p.listed(c).All() {
-		if !c.tags.Has(filter.ItemOf(p.keys[key], c.owner)) {
+		if !c.tags.has(itemOf(p.keys[key], c.owner)) {
 			j.Lacks |= 1 << key
 		}
 	}
-	for i := range j.times {
-		j.times[i] = whenever
-	}
 	if keys := p.checkable(c) &^ j.Lacks; p.need.refute(j.Lacks) == 0 && p.need.refute(j.Lacks|keys) != 0 {
-		j.open, j.unkeyed = p.latestIn(c.open), whenever
-		if len(j.places.Tiles()) > 0 {
-			j.unkeyed = max(j.open, p.latestIn(c.unkeyed))
-		}
-		for key := range keys.All() {
-			p.weigh(c, &j, key, layers)
+		j.Open, j.Has, j.open = keys, keys&p.empty, p.latestIn(c.open)
+	}
+	if c.listsAll {
+		p.judgeList(c, &j)
+	}
+	if w := p.weigh(c, &j, layers); w != nil {
+		w.conclude(p, c, &j)
+		weighers.Put(w)
+	} else {
+		p.conclude(c, &j, nil)
+	}
+	return j
+}
+
+// judgeList learns which of the Open keys an archive has, from a list of all its keys.
+func (p *Pruner) judgeList(c *cover, j *Judgement) {
+	for key := range (j.Open &^ p.empty).All() {
+		bit := KeySet(1) << key
+		if !c.newest.has(itemOf(p.keys[key], c.owner)) {
+			j.Lacks, j.Open = j.Lacks|bit, j.Open&^bit
+		} else if j.Has |= bit; !p.Timed(key) {
+			j.Open &^= bit
 		}
 	}
-	p.conclude(c, &j)
-	return j
 }
 
 func (p *Pruner) judgeCells(c *cover, j *Judgement) Cause {
@@ -124,7 +131,7 @@ func (p *Pruner) judgeCells(c *cover, j *Judgement) Cause {
 		case !found.Then:
 			return Time
 		case i == 0:
-			j.latest, j.places = found.Times.End, found.Places
+			j.latest = found.Times.End
 			j.bounded, j.bound = p.order == query.Oldest, query.Oldest.Rank(found.Times.Start)
 		}
 	}
@@ -166,20 +173,27 @@ func (p *Pruner) checkable(c *cover) KeySet {
 	return keys
 }
 
-// conclude sets the cause and the bound by what is known of the keys.
-func (p *Pruner) conclude(c *cover, j *Judgement) {
-	if reason := p.need.refute(j.Lacks); reason != 0 {
-		if j.Cause = Tags; reason&^(p.instruments|p.keywords) != 0 {
-			j.Cause = Words
+// conclude sets the cause and lowers the bound, by what is known of the keys and the sightings of the sighted ones.
+func (p *Pruner) conclude(c *cover, j *Judgement, sightings []sighting) {
+	reason, sort := p.need.refute(j.Lacks), j.latest
+	if reason == 0 && j.sighted != 0 {
+		// The records that no tier has may have any keys that the archive has at all.
+		if sort = min(max(p.latestInTiers(j, sightings), j.open), j.latest); sort == never {
+			reason = j.sighted
 		}
-		return
 	}
-	// A match's sort time is in the spans of all its keys, and so is some time at which it overlaps the search's span.
-	sort := p.need.latest(j, j.latest)
-	if j.spans != nil && !p.span.Overlaps(record.Span{Start: sort, End: sort}) && (sort == never || p.need.latest(j, p.span.End) < p.span.Start) {
+	switch {
+	case reason&^(p.instruments|p.keywords|p.empty) != 0:
 		j.Cause = Words
-	} else if p.order == query.Newest {
-		j.bounded, j.bound = true, query.Newest.Rank(c.lull.tighten(sort))
+	case reason&^p.empty != 0:
+		j.Cause = Tags
+	case reason != 0 && p.span == record.AllTime:
+		j.Cause = Area
+	case reason != 0:
+		j.Cause = Time
+	case p.order == query.Newest:
+		j.bound = min(j.Bound(), query.Newest.Rank(c.lull.tighten(sort)))
+		j.bounded = true
 	}
 }
 

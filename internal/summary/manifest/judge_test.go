@@ -11,17 +11,16 @@ import (
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
 
-// harbour has "erosion" and "tidewater" in a layer, and "flooding" among its newest words.
+// harbour has "erosion" and "tidewater" in a tier on the disk, and "flooding" in one on the heap.
 func harbour() (*owner, *manifest.Manifest) {
 	o := newOwner()
 	first := note("survey-1207", "erosion at tidewater")
 	first.Tags = []string{record.InstrumentTerm("lidar"), record.KeywordTerm("report")}
-	o.write(append(notes("w", 5000), first))
+	o.write(append(notes("w", 9000), first))
 	o.settle()
 	o.write([]*record.Record{note("late", "flooding")})
 	return o, o.settle()
@@ -44,14 +43,14 @@ func TestWhatRulesOut(t *testing.T) {
 		}
 	}
 	for _, text := range []string{
-		"erosion", "flooding", "erosion OR kelp", "erosion AND flooding", `"erosion at tidewater"`, `NOT "tidewater erosion"`, "NOT erosion", "NOT kelp",
+		"erosion", "flooding", "erosion OR kelp", "erosion AND tidewater", `"erosion at tidewater"`, `NOT "tidewater erosion"`, "NOT erosion", "NOT kelp",
 		"kelp OR NOT erosion", "NOT (NOT kelp AND NOT erosion)", "NOT (kelp AND seal)", "xy*", "eros*", "erosion*",
 		"tidewater*", "flood*", "floodin*", strings.Join(absent, " OR "),
 	} {
 		check(text, textQuery(text), manifest.None)
 	}
 	for _, text := range []string{
-		"kelp", "kelp OR seal", "erosion AND kelp", `"erosion kelp"`, `"tidewater erosion"`, `"erosion tidewater"`, "kelp AND NOT erosion", "NOT (NOT kelp)",
+		"kelp", "kelp OR seal", "erosion AND kelp", "erosion AND flooding", `"erosion kelp"`, `"tidewater erosion"`, `"erosion tidewater"`, "kelp AND NOT erosion", "NOT (NOT kelp)",
 		"NOT (erosion OR NOT kelp)", "(erosion AND kelp) OR (flooding AND seal)", "kelp*", "erode*", "erosive*", "erosions*",
 		"kelp AND (" + strings.Repeat("erosion OR ", 70) + "seal)",
 	} {
@@ -128,19 +127,19 @@ func TestFewAbsentWordsPassAllLayersTogether(t *testing.T) {
 			passed++
 		}
 	}
-	if len(folded(m)) != 3*summary.Slices || passed > tries*15/10_000 {
-		t.Errorf("%d of %d absent words pass %d layers and the newest words", passed, tries, len(folded(m)))
+	if len(m.Stack()) != 3 || passed > tries*15/10_000 {
+		t.Errorf("%d of %d absent words pass %d tiers", passed, tries, len(m.Stack()))
 	}
 }
 
 func TestGroupsAreEvenAndSplitInPlace(t *testing.T) {
 	of := func(n int) *roster.Roster { return &roster.Roster{Members: make([]roster.Member, n)} }
-	for n, want := range map[int]int{1: 1, 15: 1, 16: 2, 100: 8, 1000: 64, 10_000: 256} {
+	for n, want := range map[int]int{1: 1, 13: 1, 14: 2, 100: 8, 1000: 128, 10_000: 512} {
 		if got := manifest.Groups(of(n)); got != want {
 			t.Errorf("%d members are in %d groups, want %d", n, got, want)
 		}
 	}
-	sizes, small, large := make([]int, 64), of(300), of(1000)
+	sizes, small, large := make([]int, 128), of(300), of(1000)
 	for id := range wire.NodeID(1000) {
 		group := manifest.Group(id, manifest.Groups(large))
 		sizes[group]++
@@ -148,7 +147,7 @@ func TestGroupsAreEvenAndSplitInPlace(t *testing.T) {
 			t.Fatalf("member %d left its group as the roster grew", id)
 		}
 	}
-	if slices.Min(sizes) < 15 || slices.Max(sizes) > 16 {
+	if slices.Min(sizes) < 7 || slices.Max(sizes) > 8 {
 		t.Errorf("groups of %v", sizes)
 	}
 }
@@ -195,5 +194,17 @@ func TestNothingIsRuledOutByTheCaseOfCherokee(t *testing.T) {
 	}
 	if !ruledOut(t, textQuery("ᏣᎳᎩ AND kelp"), m, o) {
 		t.Error("the other words rule nothing out")
+	}
+}
+
+func TestASmallArchiveIsRuledOutWithNoKeeper(t *testing.T) {
+	o := newOwner()
+	for i := range 3 { // the last is after a restart
+		if o.write(notes(fmt.Sprint("w", i, "x"), 100)); i == 2 {
+			o.open(2)
+		}
+		if m := o.settle(); !ruledOut(t, wordQuery("kelp"), m, kept{}) || ruledOut(t, wordQuery("w0x7"), m, kept{}) {
+			t.Errorf("wrong after %d writes", i+1)
+		}
 	}
 }

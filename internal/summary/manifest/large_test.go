@@ -14,7 +14,11 @@ import (
 // large is a snapshot that is too large for a start to fold.
 type large struct{ manifest.Snapshot }
 
-func (large) Records() int64 { return 50_000_000 }
+func (l large) Summaries() []summary.Source {
+	sources := l.Snapshot.Summaries()
+	sources[0].Records = 50_000_000
+	return sources
+}
 
 func TestALargeArchiveIsNarrowAtOnceFromItsCheckpoint(t *testing.T) {
 	o := newOwner()
@@ -40,12 +44,16 @@ type unreadable struct {
 }
 
 func (u unreadable) Summaries() []summary.Source {
-	return append(u.Snapshot.Summaries(), summary.Source{Load: func() (*summary.Summary, error) {
-		if *u.part == nil {
-			return nil, errors.New("damaged")
-		}
-		return *u.part, nil
-	}})
+	if *u.part == nil {
+		return append(u.Snapshot.Summaries(), summary.FailedSource(errors.New("damaged")))
+	}
+	return append(u.Snapshot.Summaries(), summary.Source{
+		LoadOutline: func() (*summary.Summary, error) { return *u.part, nil },
+		Parse: func(yield func(*record.Record, uint64)) error {
+			yield(note("mended", "seal"), 0)
+			return nil
+		},
+	})
 }
 
 func TestAPartWithoutASummaryMatchesAnythingUntilItHasOne(t *testing.T) {
@@ -61,7 +69,7 @@ func TestAPartWithoutASummaryMatchesAnythingUntilItHasOne(t *testing.T) {
 		if r, _ := o.Tick(o.now); ruledOut(t, absent, r.Manifest, o) {
 			t.Errorf("%s: it is ruled out", name)
 		}
-		part = summary.Of([]*record.Record{note("mended", "seal")})
+		part = summary.OutlineOf([]*record.Record{note("mended", "seal")})
 		if m := o.settle(); !ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("seal"), m, o) {
 			t.Errorf("%s: wrong once it has a summary", name)
 		}

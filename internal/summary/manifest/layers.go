@@ -1,61 +1,87 @@
 package manifest
 
 import (
-	"fmt"
-
 	"tidewater/internal/summary"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
-// LayerRef names a filter layer by its Merkle root.
-type LayerRef = filter.Ref
-
-// Layer is a whole, verified filter layer.
-type Layer = filter.Layer
-
-// ListedLayer is a layer that a manifest names.
-type ListedLayer struct {
-	LayerRef
-	Slice int
-	// Fresh says that it only lowers bounds, and will soon be replaced.
-	Fresh bool
+// Layers is the layers that a node holds.
+type Layers interface {
+	// Held returns the stacks of which it holds one slice of an owner's, the latest to come last. The caller must not change the list.
+	Held(owner wire.NodeID, slice int) []*tier.Slice
 }
 
-// HasLayers reports whether m lists any.
-func (m *Manifest) HasLayers() bool { return !m.later && !m.SameLayers(nothing) }
-
-// Layers yields the layers that keepers should hold between them, but none that could not exist.
-// A new fold is listed a
-// little before its first use, so that it leaves no gap in the proofs.
-func (m *Manifest) Layers(yield func(ListedLayer) bool) {
-	if m.later {
-		return
-	}
-	for _, tag := range [...]wire.Tag{partFolded, partNext, partFresh} {
-		for list, i := tiers(m.part(tag)), 0; i < list.len(); i++ {
-			for slice := range summary.Slices {
-				l := ListedLayer{list.at(i).layer(slice), slice, tag == partFresh}
-				if l.Valid() && (!l.Fresh || l.Size() <= maxFreshBytes) && !yield(l) {
-					return
-				}
-			}
+// SliceNamed returns a slice that a node holds, or nil.
+func SliceNamed(layers Layers, owner wire.NodeID, slice int, name *tier.Name) *tier.Slice {
+	held := layers.Held(owner, slice)
+	for i := len(held) - 1; i >= 0; i-- {
+		if held[i].Name == *name {
+			return held[i]
 		}
 	}
+	return nil
 }
 
-// Layers is the filter layers that a node keeps.
-type Layers interface {
-	// Layer returns nil for one that is not held.
-	Layer(owner wire.NodeID, root Digest) *Layer
-}
+// The parts that list tiers. A member of release 0.3.0 skips both, and goes by the head, whose gaps always have AnyWord.
+//
+//	stack:  version of the entries (1) | gaps of the keys, and listsAll (1) | each tier, the bottom first
+//	next:   how many of those stay (1) | each tier that will go on them
+const (
+	keyGaps      = summary.AnyWord | summary.AnyID
+	listsAll     = 1 << 7
+	maxStackPart = 256 * tier.MaxTiers
+)
 
-// OpenLayer verifies all of data, which it does not copy. release, if not nil,
-// runs once nothing can read data any more, so it may unmap it.
-func OpenLayer(ref LayerRef, data []byte, release func()) (*Layer, error) {
-	l, ok := filter.Open(ref, data, release)
-	if !ok {
-		return nil, fmt.Errorf("filter layer %x: %w", ref.Root, ErrForged)
+func appendTiers(dst []byte, tiers stack) []byte {
+	for _, t := range tiers {
+		dst = t.Append(dst)
 	}
-	return l, nil
+	return dst
 }
+
+func (l *listing) stackPart() []byte {
+	flags := byte(l.gaps)
+	if l.whole {
+		flags |= listsAll
+	}
+	return appendTiers(append(make([]byte, 0, 64*len(l.stack)+2), entry.Version, flags), l.stack)
+}
+
+// decodeStack sets the stack and the gaps of the keys. What it cannot read matches any word.
+func (m *Manifest) decodeStack(prev *Manifest) {
+	r := wire.NewReader(m.part(partStack))
+	version, gaps := r.Byte(), summary.Gaps(r.Byte())
+	if m.keepsTiers = r.Err() == nil; !m.samePart(prev, partStack) || m.stack == nil {
+		m.stack = tier.ReadStack(&r, nil)
+	}
+	if r.Err() != nil || version != entry.Version || m.placeVersion != summary.PlaceVersion || m.wordVersion != summary.WordVersion {
+		m.stack, gaps = nil, keyGaps
+	}
+	m.gaps, m.listsAll = m.gaps&^keyGaps|gaps&keyGaps, gaps&listsAll != 0
+}
+
+// KeepsTiers reports whether the owner's program can keep others' tiers, and prove what they have.
+func (m *Manifest) KeepsTiers() bool { return m.keepsTiers }
+
+// HasLayers reports whether m lists any.
+func (m *Manifest) HasLayers() bool { return len(m.stack) > 0 || len(m.NextStack()) > 0 }
+
+// Stack returns the tiers that keepers should hold between them, the bottom first. The caller must not change them.
+func (m *Manifest) Stack() []tier.Listed { return m.stack }
+
+// NextStack returns the stack that later versions will build on, or nil. It is listed a little before its first use, so that a
+// fold leaves no gap in the proofs.
+func (m *Manifest) NextStack() []tier.Listed {
+	r := wire.NewReader(m.part(partNextTier))
+	if next := tier.ReadStack(&r, m.stack[:r.Int(len(m.stack))]); r.Err() == nil && m.keepsTiers {
+		return next
+	}
+	return nil
+}
+
+// Provable reports whether true proofs about the stack lead to the cap in the head. If not, the owner is at fault.
+func (m *Manifest) Provable() bool { return len(m.stack) > 0 && m.cap().Fits(&m.stack[len(m.stack)-1]) }
+
+func (m *Manifest) cap() *tier.Cap { return (*tier.Cap)(&m.Cap) }

@@ -11,26 +11,26 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
 // cover is what a pruner is judged by. It is immutable. Planners read it with
 // cold caches, so what every judgement needs comes first, and is not behind a pointer.
 type cover struct {
-	gaps  summary.Gaps
-	owner wire.NodeID
-	lull  lull
-	cells cells.Table
-	// Every key is in a folded tier, or else in newest.
-	folded tiers
-	newest filter.List
-	// Unless open covers a record, each of its words has the record's span and its neighbours there in some tier.
-	// In each of the record's places the word has a time no earlier than the record's, unless unkeyed covers that too.
-	fresh         tiers
-	open, unkeyed cells.List
-	tags          filter.List
-	steps         steps
+	gaps       summary.Gaps
+	listsAll   bool // newest has the keys of the stack too
+	keepsTiers bool
+	owner      wire.NodeID
+	lull       lull
+	cells      cells.Table
+	// Unless open covers a record, one tier has all its words, each with the record's span, squares and neighbours. Each of
+	// its other keys, and every key of a record that open covers, is passed by some tier or by newest.
+	stack  []tier.Listed
+	newest keyList
+	open   cells.List
+	tags   keyList
+	steps  steps
 	// properties is empty if the records have none beyond the core, unless gaps has AnyProperty.
 	properties property.Packed
 }
@@ -87,8 +87,8 @@ func (m *Manifest) decode(prev *Manifest) error {
 			return fmt.Errorf("part %d: %w", tag/wire.Field, wire.ErrMalformed)
 		}
 	}
-	m.folded, m.newest, m.fresh = m.part(partFolded), m.part(partNewest), m.part(partFresh)
-	m.open, m.unkeyed, m.tags, m.steps = m.part(partOpen), m.part(partUnkeyed), m.part(partTags), m.part(partSteps)
+	m.decodeStack(prev)
+	m.newest, m.open, m.tags, m.steps = m.part(partNewest), m.part(partOpen), m.part(partTags), m.part(partSteps)
 	m.properties = m.part(partProperties)
 
 	if !m.samePart(prev, partCells) || !m.samePart(prev, partLog) && !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {

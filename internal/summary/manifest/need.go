@@ -4,8 +4,7 @@ import (
 	"iter"
 	"math/bits"
 
-	"tidewater/internal/model/record"
-	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 )
 
 // maxKeys is the most keys of one pruner. Conditions beyond them may hold.
@@ -79,25 +78,22 @@ func (n *need) refute(absent KeySet) KeySet {
 }
 
 // maxRetries bounds the work of latest, whatever the query and the spans.
-const maxRetries = 2 * summary.MaxSpans
+const maxRetries = 2 * entry.MaxSpans
 
-// latest returns the latest time, up to by, that a record which meets n can cover, by what is known of its keys.
-func (n *need) latest(j *Judgement, by record.Time) record.Time {
-	retries := 0
-	if j.spans != nil {
-		retries = maxRetries
-	}
-	return n.latestWithin(j, by, &retries)
+// latest returns the latest second, up to by, that a record of one tier which meets n can cover, by what is known of its keys.
+func (n *need) latest(t *inTier, by int64) int64 {
+	retries := maxRetries
+	return n.latestWithin(t, by, &retries)
 }
 
-func (n *need) latestWithin(j *Judgement, by record.Time, retries *int) record.Time {
+func (n *need) latestWithin(t *inTier, by int64, retries *int) int64 {
 	if n.any && !n.trivial() {
-		latest := never
+		latest := entry.Never
 		for key := range n.keys.All() {
-			latest = max(latest, j.latestWith(key, by))
+			latest = max(latest, t.latestWith(key, by))
 		}
 		for i := range n.kids {
-			latest = max(latest, n.kids[i].latestWithin(j, by, retries))
+			latest = max(latest, n.kids[i].latestWithin(t, by, retries))
 		}
 		return latest
 	}
@@ -105,26 +101,13 @@ func (n *need) latestWithin(j *Judgement, by record.Time, retries *int) record.T
 	for ; ; *retries-- {
 		before := by
 		for key := range n.keys.All() {
-			by = j.latestWith(key, by)
+			by = t.latestWith(key, by)
 		}
 		for i := range n.kids {
-			by = n.kids[i].latestWithin(j, by, retries)
+			by = n.kids[i].latestWithin(t, by, retries)
 		}
-		if by == before || by == never || *retries <= 0 {
-			return by
+		if by == before || by == entry.Never || *retries <= 0 || len(n.kids) == 0 {
+			return t.latestTogether(n.keys, by)
 		}
 	}
-}
-
-// latestWith is latest for one key.
-func (j *Judgement) latestWith(key int, by record.Time) record.Time {
-	switch {
-	case j.Lacks&(1<<key) != 0:
-		return never
-	case key >= timedKeys:
-		return by
-	case j.spans == nil || j.spans[key] == nil:
-		return min(by, j.times[key])
-	}
-	return latestIn(j.spans[key], min(by, j.times[key]))
 }

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/transport/wire"
 )
 
@@ -20,7 +20,7 @@ type outline struct {
 	gaps  summary.Gaps // AnyPlace, AnyInstrument, AnyKeyword and AnyProperty
 	cells cells.Table
 	steps summary.Steps
-	tags  filter.List
+	tags  keyList
 
 	census     property.Census
 	properties property.Packed // of census
@@ -57,14 +57,14 @@ func (o *outline) addProperties(s *summary.Outline) (changed bool) {
 // addTags stops listing keywords first, so that many of them do not crowd out the instruments.
 func (o *outline) addTags(s *summary.Outline) {
 	o.gaps |= s.Gaps & outlineGaps
-	add := func(keys []summary.Key, gap summary.Gaps, most int) {
+	add := func(keys []entry.Key, gap summary.Gaps, most int) {
 		for _, k := range keys {
-			switch item := filter.ItemOf(k, o.owner); {
-			case o.gaps&gap != 0 || o.tags.Has(item):
-			case o.tags.Len() >= most:
+			switch it := itemOf(k, o.owner); {
+			case o.gaps&gap != 0 || o.tags.has(it):
+			case o.tags.len() >= most:
 				o.gaps |= gap
 			default:
-				o.tags = o.tags.Append(item)
+				o.tags = o.tags.with(it)
 			}
 		}
 	}

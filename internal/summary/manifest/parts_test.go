@@ -3,6 +3,7 @@ package manifest
 import (
 	"bytes"
 	"crypto/ed25519"
+	"math/rand/v2"
 	"testing"
 
 	"tidewater/internal/membership/roster"
@@ -10,7 +11,9 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/entry/entrytest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -35,7 +38,7 @@ func ours() *Head {
 
 type noLayers struct{}
 
-func (noLayers) Layer(wire.NodeID, Digest) *Layer { return nil }
+func (noLayers) Held(wire.NodeID, int) []*tier.Slice { return nil }
 
 var anyProbe = NewPruner(query.All(
 	&query.Query{Op: query.Prefix, Words: []string{"erosion"}}, query.Overlapping(record.Span{Start: 1, End: 2}),
@@ -81,7 +84,7 @@ func TestOnlyWhatIsUnderstoodRulesOut(t *testing.T) {
 }
 
 func TestAnotherTokenizerIsRuledOutByTimeButNotByWords(t *testing.T) {
-	s, h := summary.Of([]*record.Record{{Sort: 1, Span: record.Span{Start: 1, End: 2}}}), ours()
+	s, h := summary.OutlineOf([]*record.Record{{Sort: 1, Span: record.Span{Start: 1, End: 2}}}), ours()
 	h.wordVersion++
 	m, err := signParts(h, nil, nil, content{partCells, s.Cells.List(2)}, content{partSteps, encodeSteps(s.Steps)})
 	if err != nil {
@@ -112,18 +115,18 @@ func TestOversizedPartsAreRefusedByTheirHead(t *testing.T) {
 }
 
 func FuzzSignedParts(f *testing.F) {
-	t := newTier(filter.NewBuilder(0, 3).Finish(), 0, 1<<64-1)
-	f.Add([]byte{0, 0}, bytes.Repeat([]byte{9}, 48), t[:], byte(0))
+	f.Add([]byte{0, 0}, bytes.Repeat([]byte{9}, 48), someTier(f).Append([]byte{entry.Version, 0}), byte(0))
 	f.Fuzz(func(t *testing.T, standing, items, layers []byte, gaps byte) {
 		h := ours()
 		h.signedGaps = summary.Gaps(gaps)
 		m, err := signParts(h, nil, nil, content{partPledge, standing}, content{partHeld, standing}, content{partCells, items},
-			content{partLog, items}, content{partSteps, items}, content{partTags, items}, content{partFolded, layers},
-			content{partNewest, items}, content{partFresh, layers}, content{partOpen, items}, content{partUnkeyed, items})
+			content{partLog, items}, content{partSteps, items}, content{partTags, items},
+			content{partNewest, items}, content{partOpen, items}, content{partStack, layers}, content{partNextTier, layers})
 		if err != nil {
 			return
 		}
 		new(Atlas).Draw(nil, m)
+		m.NextStack()
 		world, _ := geo.BoxShape(-180, -90, 180, 90)
 		region, _ := geo.NewRegion(world)
 		word := &query.Query{Op: query.Word, Words: []string{"kelp"}}
@@ -131,9 +134,9 @@ func FuzzSignedParts(f *testing.F) {
 			var claims []Claim
 			j := p.Judge(m, noLayers{})
 			for key := range j.Open.All() {
-				claims = append(claims, Claim{m, &j, key})
+				claims = append(claims, Claim{Manifest: m, Judgement: &j, Key: key})
 			}
-			reply, err := Prove(nil, p.AppendRequest(nil, claims), noLayers{})
+			reply, err := Prove(nil, p.AppendRequest(nil, claims, NoFloor), noLayers{})
 			if err != nil || p.Check(claims, reply) != nil {
 				t.Errorf("an owner's manifest makes an honest planner or keeper look bad: %v", err)
 			}
@@ -141,42 +144,30 @@ func FuzzSignedParts(f *testing.F) {
 	})
 }
 
-// heldLayers is a keeper that finds layers by their roots.
-type heldLayers []*Layer
-
-func (held heldLayers) Layer(_ wire.NodeID, root Digest) *Layer {
-	for _, l := range held {
-		if l.Ref().Root == root {
-			return l
-		}
+func someTier(t testing.TB) *tier.Tier {
+	built, err := tier.Build(entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(1, 1)), 50)), nil, tier.Options{})
+	if err != nil {
+		t.Fatal(err)
 	}
-	return nil
+	return built
 }
 
-func TestAWrongCountOfPagesSpoilsOnlyTheProofsAboutItsOwner(t *testing.T) {
-	layers := filter.NewBuilder(0, 3000).Finish()
-	right := newTier(layers, 0, 1<<64-1)
-	wrong := *right
-	wrong[0] += 4
-	p := NewPruner(&query.Query{Op: query.Word, Words: []string{"kelp"}}, query.Page{Count: true})
-	for _, listed := range [][]byte{wrong[:], append(right[:], wrong[:]...)} {
-		var claims []Claim
-		for _, folded := range [][]byte{listed, right[:]} {
-			h := ours()
-			h.Records, h.signedGaps = 1, summary.AnyPlace
-			m, err := signParts(h, nil, nil, content{partFolded, folded})
-			if err != nil {
-				t.Fatal(err)
-			}
-			j := p.Judge(m, noLayers{})
-			claims = append(claims, Claim{m, &j, 0})
+func TestACapThatDoesNotFitItsStackIsTheOwnersFault(t *testing.T) {
+	built := someTier(t)
+	for change := range byte(2) {
+		h := ours()
+		h.Cap = built.Cap
+		h.Cap[50] ^= change
+		if m, err := signParts(h, nil, nil, content{partStack, built.Append([]byte{entry.Version, 0})}); err != nil || m.Provable() != (change == 0) {
+			t.Errorf("changed by %d: %v", change, err)
 		}
-		reply, err := Prove(nil, p.AppendRequest(nil, claims), heldLayers(layers[:]))
-		if err == nil {
-			err = p.Check(claims, reply)
-		}
-		if err != nil || claims[0].Judgement.RuledOut() || !claims[1].Judgement.RuledOut() {
-			t.Errorf("%v; of the faulty owner %+v, and of the next %+v", err, claims[0].Judgement, claims[1].Judgement)
+	}
+}
+
+func TestAManifestWithNoStackThatCanBeReadMatchesAnyWord(t *testing.T) {
+	for _, part := range [][]byte{nil, {entry.Version + 1, 0}, {entry.Version, 0, 1}} {
+		if m, err := signParts(ours(), nil, nil, content{partStack, part}); err != nil || m.gaps&summary.AnyWord == 0 || m.KeepsTiers() != (part != nil) {
+			t.Errorf("%v: %v", part, err)
 		}
 	}
 }

@@ -1,123 +1,143 @@
 package manifest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 
-	"tidewater/internal/summary"
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
 const (
 	// maxClaims is the most claims in one request.
 	maxClaims = 4096
-	// proofRun is how many claims a keeper waits for memory for at once.
-	proofRun = 8
-	// proofRatio is about how many times longer a reply is than its request.
-	proofRatio = 12
-	// maxProofBytes is where a keeper stops proving and says nothing of the rest.
+	// maxProofBytes is where a keeper stops proving, and says that it does not hold the rest.
 	maxProofBytes = 1 << 20
 )
 
-// Claim asks what a manifest's layers have of one of a pruner's keys, which must be Open in the judgement.
+// Claim asks what a manifest's tiers have of one of a pruner's keys, which must have been Open in the judgement.
 type Claim struct {
 	Manifest  *Manifest
 	Judgement *Judgement
 	Key       int
+	Outcome   tier.Outcome // set by Check
 }
 
-// The fields of a request.
-//
-//	keys:    8 bytes each
-//	claims:  for each: owner | index of the key | folded tiers | all tiers | places | each place
-//	         for each tier: mask | root of its layer for the key (16), unless it is fresh and the mask is empty
-//	pages:   for each of those roots, the pages of its layer by the owner's manifest
-//
-// A root does not fix its layer's pages, and a proof can be read only with the right number. So a keeper says nothing of
-// a layer that has another number than the manifest gives. Without that field it goes by the root alone.
+// The outcomes of a claim.
 const (
-	tagKeys = (iota+1)*wire.Field | wire.Blob | wire.Required
-	tagClaims
-	tagPages = 3*wire.Field | wire.Blob
+	NotHeld       = tier.NotHeld
+	Proved        = tier.Proved
+	NotUnderFloor = tier.NotUnderFloor
 )
 
-// AppendRequest asks a keeper for the pages that would decide some claims.
-func (p *Pruner) AppendRequest(dst []byte, claims []Claim) []byte {
+// NoFloor asks for the proof of every claim.
+const NoFloor = math.MaxInt64
+
+// A request has a field for each series of claims of one key. A keeper of release 0.3.0 finds that field unsupported.
+// Numbers are varints unless a size is given.
+//
+//	probe:  key (8) | flags | area, floor and end date, as the flags say | for each claim: owner, less the one before | serial of its stack (2)
+//	reply:  for each claim: (length of its proof)<<2 + state | proof
+const tagProbe = 4*wire.Field | wire.Blob | wire.Required
+
+const (
+	wantsUses = 1 << iota
+	wantsArea
+	hasFloor
+	hasEnd
+	strictFloor
+	allFlags = 1<<iota - 1
+)
+
+// unconfirmed is the state of a proof from layers that the keeper has not seen a head name. The other states are outcomes.
+const unconfirmed = 3
+
+// AppendRequest asks a keeper for the proofs of some claims. Unless floor is NoFloor, it asks only for those that rule the
+// archive out or bring its bound under that rank, and for those of words that must meet others.
+func (p *Pruner) AppendRequest(dst []byte, claims []Claim, floor int64) []byte {
 	claims = claims[:min(len(claims), maxClaims)]
-	dst = wire.AppendNested(slices.Grow(dst, 80*len(claims)), tagKeys, func(dst []byte) []byte {
-		for _, k := range p.keys {
-			dst = binary.LittleEndian.AppendUint64(dst, uint64(k))
-		}
-		return dst
-	})
-	pages := make([]byte, 0, 4*len(claims))
-	dst = wire.AppendNested(dst, tagClaims, func(dst []byte) []byte {
-		var u lookUp
-		for _, c := range claims {
-			p.plan(&u, &c.Manifest.cover, c.Judgement, c.Key)
-			dst = append(binary.AppendUvarint(dst, uint64(c.Manifest.owner)), byte(c.Key), byte(u.folded), byte(u.tiers), byte(len(u.places)))
-			for _, place := range u.places {
-				dst = binary.AppendUvarint(dst, uint64(place))
-			}
-			for i, mask := range u.masks[:u.tiers] {
-				if dst = binary.AppendUvarint(dst, uint64(mask)); mask != 0 || i < u.folded {
-					ref := c.Manifest.tier(i).layer(u.key.Slice())
-					dst, pages = append(dst, ref.Root[:]...), binary.AppendUvarint(pages, uint64(ref.Pages))
+	for dst = slices.Grow(dst, 64+4*len(claims)); len(claims) > 0; {
+		dst = wire.AppendNested(dst, tagProbe, func(dst []byte) []byte {
+			key, before := claims[0].Key, int64(0)
+			for dst = p.appendWant(dst, key, floor); len(claims) > 0 && claims[0].Key == key; claims = claims[1:] {
+				if ahead := claims[min(8, len(claims)-1)].Manifest.stack; len(ahead) > 0 {
+					cpu.PrefetchAt(&ahead[len(ahead)-1].Shape)
 				}
+				m, serial := claims[0].Manifest, tier.Serial(0)
+				if len(m.stack) > 0 {
+					serial = m.stack[len(m.stack)-1].Serial()
+				}
+				dst, before = binary.LittleEndian.AppendUint16(binary.AppendVarint(dst, int64(m.owner)-before), uint16(serial)), int64(m.owner)
 			}
-		}
-		return dst
-	})
-	return wire.AppendBlob(dst, tagPages, pages)
+			return dst
+		})
+	}
+	return dst
 }
 
-// Prove is a keeper's side: it appends the reply to a request. For each claim:
-//
-//	the depth to which it looked (1) | a proof of each page on the way
+func (p *Pruner) appendWant(dst []byte, key int, floor int64) []byte {
+	w, from := p.want(key), p.span.Start
+	if floor != NoFloor && p.byAge {
+		from = max(from, record.Time(floor))
+	}
+	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(w.Key)), 0)
+	at := len(dst) - 1
+	flag := func(bit byte, set bool) bool {
+		if set {
+			dst[at] |= bit
+		}
+		return set
+	}
+	flag(wantsUses, w.Uses)
+	flag(strictFloor, floor != NoFloor && !p.meets(key))
+	if flag(wantsArea, w.Area != nil) {
+		dst = w.Area.Append(dst)
+	}
+	if flag(hasFloor, from > record.MinTime) {
+		dst = binary.AppendVarint(dst, entry.Ceiling(from))
+	}
+	if flag(hasEnd, w.Until != entry.Whenever) {
+		dst = binary.AppendVarint(dst, w.Until)
+	}
+	return dst
+}
+
+// prover answers requests. It keeps its memory from one to the next.
+type prover struct {
+	tier.Prover
+	want   tier.Want
+	floor  tier.Floor
+	area   cells.Area
+	proof  []byte
+	claims int // of this request so far
+	full   int // the length of the reply at which it stops proving
+}
+
+var provers = sync.Pool{New: func() any { return &prover{area: cells.Area{}} }}
+
+// Prove is a keeper's side: it appends the reply to a request.
 func Prove(dst, request []byte, layers Layers) ([]byte, error) {
-	var keys, claims []byte
-	var pages wire.Reader
+	p, _ := provers.Get().(*prover)
+	defer provers.Put(p)
+	p.claims, p.full = 0, len(dst)+maxProofBytes
 	f := wire.NewFields(request)
 	for f.Next() {
-		switch f.Tag {
-		case tagKeys:
-			keys = f.Blob()
-		case tagClaims:
-			claims = f.Blob()
-		case tagPages:
-			pages = wire.NewReader(f.Blob())
-		default:
+		if f.Tag != tagProbe {
 			f.Unknown()
+			continue
 		}
-	}
-	r, start := wire.NewReader(claims), len(dst)
-	dst = slices.Grow(dst, min(proofRatio*len(claims), maxProofBytes))
-	var run [proofRun]keptLookUp
-	var page []byte
-	for read := 0; r.Len() > 0 && f.Err() == nil; {
-		n := 0
-		for ; n < proofRun && r.Len() > 0; n++ {
-			run[n].read(&r, &pages, keys, layers)
-		}
-		if read += n; read > maxClaims || r.Err() != nil {
-			f.Fail()
-			break
-		}
-		for _, step := range [...]func(*Layer, int){(*Layer).PrefetchOffsets, (*Layer).PrefetchProof} {
-			for i := range run[:n] {
-				run[i].prefetch(step)
-			}
-		}
-		for i := range run[:n] {
-			d := noDepth
-			if len(dst)-start < maxProofBytes {
-				d = run[i].choose(&page)
-			}
-			dst = run[i].appendProofs(append(dst, byte(d)), d)
-		}
+		r := wire.NewReader(f.Blob())
+		p.readWant(&r)
+		dst = p.proveClaims(dst, &r, layers)
+		f.Check(r.Done())
 	}
 	if err := f.Err(); err != nil {
 		return nil, fmt.Errorf("request for proofs: %w", err)
@@ -125,107 +145,112 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 	return dst, nil
 }
 
-// keptLookUp is a claim as its keeper sees it.
-type keptLookUp struct {
-	lookUp
-	owner     wire.NodeID
-	placeRoom [cells.MaxTiles]cells.Place
-	layers    [maxTiers]*Layer // nil for one that is not held
-}
-
-func (u *keptLookUp) read(r, pages *wire.Reader, keys []byte, layers Layers) {
-	u.owner = r.NodeID()
-	if key := r.Int(maxKeys); 8*key+8 <= len(keys) {
-		u.key = summary.Key(binary.LittleEndian.Uint64(keys[8*key:]))
-	} else {
+func (p *prover) readWant(r *wire.Reader) {
+	key, flags := entry.Key(r.Uint64()), r.Int(allFlags)
+	p.want, p.floor = tier.Want{Key: key, Uses: flags&wantsUses != 0, Until: entry.Whenever}, tier.Floor{Time: entry.Never, Strict: flags&strictFloor != 0}
+	if flags&wantsArea != 0 {
+		p.area = cells.ReadArea(r, p.area)
+		p.want.Area = p.area
+	}
+	if flags&hasFloor != 0 {
+		p.floor.Time = r.Varint()
+	}
+	if flags&hasEnd != 0 {
+		p.want.Until = r.Varint()
+	}
+	if key.Kind() >= entry.Kinds {
 		r.Fail()
 	}
-	u.folded, u.tiers, u.places = r.Int(maxFolded), r.Int(maxTiers), u.placeRoom[:r.Int(cells.MaxTiles)]
-	for i := range u.places {
-		u.places[i] = cells.Place(r.Int(1<<cells.PlaceBits - 1))
-	}
-	u.overall, u.byPlace = false, len(u.places) > 0
-	for i := range u.tiers {
-		u.masks[i], u.layers[i] = uint16(r.Int(2<<len(u.places)-1)), nil
-		if u.overall = u.overall || u.masks[i]&1 != 0; u.masks[i] != 0 || i < u.folded {
-			var root Digest
-			copy(root[:], r.Take(len(root)))
-			named, listed := pages.Len() > 0, pages.Uvarint()
-			if l := layers.Layer(u.owner, root); l.Usable() && (!named || uint64(l.Ref().Pages) == listed) {
-				u.layers[i] = l
+}
+
+func (p *prover) proveClaims(dst []byte, r *wire.Reader, layers Layers) []byte {
+	var held [tier.WarmRun][]*tier.Slice
+	var serials [tier.WarmRun]tier.Serial
+	var run [tier.WarmRun]tier.LookUp
+	var sure [tier.WarmRun]bool
+	for owner := int64(0); r.Len() > 0; {
+		n := 0
+		for ; n < len(run) && r.Len() > 0; n++ {
+			owner += r.Varint()
+			serials[n] = tier.Serial(r.Byte())
+			serials[n] |= tier.Serial(r.Byte()) << 8
+			if p.claims++; owner < 0 || owner > math.MaxInt32 || p.claims > maxClaims {
+				r.Fail()
+				return dst
 			}
+			held[n] = layers.Held(wire.NodeID(owner), p.want.Key.Slice())
 		}
-	}
-}
-
-// prefetch brings one step of the way to each page into the cache.
-func (u *keptLookUp) prefetch(step func(l *Layer, page int)) {
-	visit := func(tier int, k summary.Key) bool {
-		if l := u.layers[tier]; l != nil {
-			step(l, filter.PageOf(k, l.Ref().Pages))
+		for i := range n {
+			run[i].Key = p.want.Key
+			run[i].Slice, sure[i] = bySerial(held[i], serials[i])
 		}
-		return true
-	}
-	if u.each(times, visit); !u.overall {
-		u.each(presence, visit)
-	}
-}
-
-// choose returns the depth whose proofs are worth sending. A key that the archive lacks needs no times.
-func (u *keptLookUp) choose(page *[]byte) depth {
-	lacks := func(tier int, k summary.Key) (sound bool) {
-		if l := u.layers[tier]; l != nil {
-			*page, sound = l.AppendPage((*page)[:0], filter.PageOf(k, l.Ref().Pages))
-		}
-		return sound && filter.Find(*page, u.owner, k) == filter.Absent
-	}
-	timed := u.timed() && u.each(times, func(tier int, _ summary.Key) bool { return u.layers[tier] != nil })
-	switch absent := u.each(presence, lacks); {
-	case absent && timed:
-		for tier := u.folded; tier < u.tiers; tier++ {
-			if u.layers[tier] != nil && !lacks(tier, u.key) {
-				return times // it is among the newest keys
+		tier.Warm(run[:n], true)
+		for i, u := range run[:n] {
+			state := NotHeld
+			if p.proof = p.proof[:0]; u.Slice != nil && len(dst) < p.full {
+				p.proof, state = p.Prove(p.proof, u.Slice, &p.want, p.floor)
 			}
+			if state == Proved && !sure[i] {
+				state = unconfirmed
+			}
+			dst = append(binary.AppendUvarint(dst, uint64(len(p.proof))<<2|uint64(state)), p.proof...)
 		}
-		return presence
-	case absent:
-		return presence
-	case timed:
-		return times
 	}
-	return noDepth
-}
-
-func (u *keptLookUp) appendProofs(dst []byte, d depth) []byte {
-	lastTier, lastAt := -1, 0
-	_ = d != noDepth && u.each(d, func(tier int, k summary.Key) bool {
-		if at := filter.PageOf(k, u.layers[tier].Ref().Pages); tier != lastTier || at != lastAt {
-			dst, lastTier, lastAt = u.layers[tier].AppendProof(dst, at), tier, at
-		}
-		return true
-	})
 	return dst
 }
 
-// Check reads a keeper's reply to AppendRequest for the same claims, and adds what it proves to their
-// judgements. An error means a bad keeper, but takes nothing from the proofs that came before it.
-func (p *Pruner) Check(claims []Claim, reply []byte) error {
-	r := wire.NewReader(reply)
-	proved := func(ref LayerRef, at int) ([]byte, bool) { return ref.ReadProof(&r, at) }
-	var u lookUp
-	for i, c := range claims[:min(len(claims), maxClaims)] {
-		warmClaims(claims[i:])
-		d := depth(r.Int(int(times)))
-		if d == noDepth {
+// bySerial returns the slice that a claim most likely means, if any, and whether it is signed and the only one that it could mean.
+func bySerial(held []*tier.Slice, serial tier.Serial) (found *tier.Slice, sure bool) {
+	for _, s := range held {
+		if s.Serial != serial {
 			continue
 		}
-		if p.plan(&u, &c.Manifest.cover, c.Judgement, c.Key); !p.learn(&c.Manifest.cover, c.Judgement, c.Key, &u, d, proved) {
-			return fmt.Errorf("proof about member %d: %w", c.Manifest.owner, ErrForged)
+		if sure = found == nil && s.Signed.Load(); found == nil || s.Signed.Load() || !found.Signed.Load() {
+			found = s
 		}
-		p.conclude(&c.Manifest.cover, c.Judgement)
 	}
-	if err := r.Done(); err != nil {
-		return fmt.Errorf("proofs: %w", err)
+	return found, sure
+}
+
+// Check reads a keeper's reply to AppendRequest for the same claims, adds what it proves to their judgements, and sets
+// their outcomes. An error means a bad keeper, but takes nothing from the proofs that passed.
+func (p *Pruner) Check(claims []Claim, reply []byte) (err error) {
+	w, r := newWeigher(), wire.NewReader(reply)
+	defer weighers.Put(w)
+	for i := range claims[:min(len(claims), maxClaims)] {
+		warmClaims(claims[i:])
+		c, head := &claims[i], r.Int(r.Len()<<2)
+		proof, state := wire.NewReader(r.Take(head>>2)), tier.Outcome(head&3)
+		if i == 0 || c.Key != claims[i-1].Key {
+			w.want = p.want(c.Key)
+		}
+		if c.Outcome = state; state != Proved && state != unconfirmed {
+			continue
+		}
+		if c.Outcome = w.check(p, c, &proof); c.Outcome != Proved && state == Proved && err == nil {
+			err = fmt.Errorf("proof about member %d: %w", c.Manifest.owner, ErrForged)
+		}
 	}
-	return nil
+	if r.Done() != nil {
+		err = cmp.Or(err, fmt.Errorf("proofs: %w", r.Done()))
+	}
+	return err
+}
+
+func (w *weigher) check(p *Pruner, c *Claim, proof *wire.Reader) tier.Outcome {
+	m := c.Manifest
+	if len(m.stack) == 0 {
+		return NotHeld
+	}
+	if c.Judgement.RuledOut() { // by another key, so the proof is not worth its hashes
+		return Proved
+	}
+	findings, ok := w.checker.Check(proof, m.stack, m.cap(), &w.want)
+	if !ok || proof.Done() != nil {
+		return NotHeld
+	}
+	w.begin(c.Judgement)
+	w.learn(p, &m.cover, c.Judgement, c.Key, findings)
+	w.conclude(p, &m.cover, c.Judgement)
+	return Proved
 }

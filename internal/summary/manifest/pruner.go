@@ -1,8 +1,11 @@
 package manifest
 
 import (
+	"cmp"
+	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -10,6 +13,8 @@ import (
 	"tidewater/internal/model/words"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 )
 
 // Pruner is a query prepared for judging many manifests: hashed and put on the
@@ -25,14 +30,18 @@ type Pruner struct {
 	// centres holds the centre of every match, unless it is nil. No cell need cover a centre, but the box around all cells does.
 	centres *geo.Region
 
-	keys       []summary.Key
-	neighbours []summary.Neighbours // that each key must have. A word of a phrase is another key than the word alone
-	together   bool                 // a match needs two timed keys at once, so it helps to know whether their spans meet
+	keys       []entry.Key
+	neighbours []entry.Neighbours // that each key must have. A word of a phrase is another key than the word alone
+	together   bool               // a match needs two timed keys at once, so it helps to know whether their spans meet
 	lengths    []int
 	need       need
 	properties *propertyNeed
 	// Which of the keys are of each sort.
-	instruments, keywords, ids, timed KeySet
+	instruments, keywords, ids, empty, timed KeySet
+
+	region   *geo.Region // of the first search
+	area     cells.Area  // of that, once findArea has run
+	findArea sync.Once
 }
 
 // NewPruner prepares the query for a page. Bounds are in the page's order, and relevance has none.
@@ -65,10 +74,48 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	case query.Oldest:
 		p.goal = cells.Earliest
 	}
-	if p.placed && p.timed != 0 {
-		p.goal |= cells.Places
+	if p.region = cmp.Or(q.Intersects, q.Within); p.placed && p.need.refute(p.timed) == 0 && (p.byAge || p.span != record.AllTime) {
+		p.addEmptyWord()
 	}
 	return p
+}
+
+// addEmptyWord gives a search that needs no word the one that every record has, whose visits are finer than cells. Every slice
+// has it, so the slice is chosen to spread searches over the keepers.
+func (p *Pruner) addEmptyWord() {
+	b := p.region.Bounds()
+	slice := entry.Key(entry.Key(math.Float64bits(b.West)).Mix(math.Float64bits(b.South))).Slice()
+	p.empty = p.addKey(entry.EmptyKey(slice), "", 0)
+	p.need = join(false, p.need, need{keys: p.empty})
+}
+
+// IsEmptyWord reports whether a key is that of the word which every record has. It tells only when an archive was last in the area.
+func (p *Pruner) IsEmptyWord(key int) bool { return p.empty&(1<<key) != 0 }
+
+// timedKeys is how many of a pruner's first keys can lower a bound. The others can only rule an archive out.
+const timedKeys = 16
+
+// meets reports whether it helps to compare the spans of a key with those of others. In an area, a tag's seldom do.
+func (p *Pruner) meets(key int) bool {
+	words := p.timed &^ (p.instruments | p.keywords | p.empty)
+	return p.together && (!p.placed || words&(1<<key) != 0 && words&^(1<<key) != 0)
+}
+
+// want returns what is worth learning of a key.
+func (p *Pruner) want(key int) tier.Want {
+	w := tier.Want{Key: p.keys[key], Until: entry.Whenever}
+	if p.timed&(1<<key) == 0 || key >= timedKeys {
+		return w
+	}
+	if p.placed {
+		p.findArea.Do(func() { p.area = cells.AreaOf(p.region) })
+		w.Area = p.area
+	}
+	if p.span.End < record.MaxTime {
+		w.Until = entry.Floor(p.span.End)
+	}
+	w.Uses = !p.IsEmptyWord(key) && (p.neighbours[key] != 0 || p.meets(key) || w.Until != entry.Whenever || !p.placed && p.Timed(key))
+	return w
 }
 
 // Lengths returns, for each key, the bytes of its word. The caller must not change it.
@@ -76,11 +123,11 @@ func (p *Pruner) Lengths() []int { return p.lengths }
 
 // Timed reports whether proofs about a key can tell when and where an archive has it, and that would help.
 func (p *Pruner) Timed(key int) bool {
-	return p.timed&(1<<key) != 0 && (p.placed || p.byAge || p.together || p.span != record.AllTime)
+	return p.timed&(1<<key) != 0 && key < timedKeys && (p.placed || p.byAge || p.together || p.span != record.AllTime)
 }
 
 // addKey returns no key if the pruner is full.
-func (p *Pruner) addKey(k summary.Key, text string, beside summary.Neighbours) KeySet {
+func (p *Pruner) addKey(k entry.Key, text string, beside entry.Neighbours) KeySet {
 	for i := range p.keys {
 		if p.keys[i] == k && p.neighbours[i] == beside {
 			return 1 << i
@@ -92,9 +139,9 @@ func (p *Pruner) addKey(k summary.Key, text string, beside summary.Neighbours) K
 	key := KeySet(1) << len(p.keys)
 	p.keys, p.neighbours, p.lengths = append(p.keys, k), append(p.neighbours, beside), append(p.lengths, len(text))
 	switch list := summary.ListOf(text); {
-	case k.Kind() == summary.ID:
+	case k.Kind() == entry.ID:
 		p.ids |= key
-	case k.Kind() == summary.Prefix:
+	case k.Kind() == entry.Prefix:
 	case list == summary.AnyInstrument:
 		p.instruments, p.timed = p.instruments|key, p.timed|key
 	case list == summary.AnyKeyword:
@@ -106,7 +153,7 @@ func (p *Pruner) addKey(k summary.Key, text string, beside summary.Neighbours) K
 }
 
 // addList adds a list of alternatives whole, or not at all.
-func (p *Pruner) addList(list []string, key func(string) summary.Key) need {
+func (p *Pruner) addList(list []string, key func(string) entry.Key) need {
 	n := need{any: true}
 	if len(p.keys)+len(list) <= maxKeys {
 		for _, item := range list {
@@ -130,21 +177,21 @@ func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 		return join((q.Op == query.Or) != negated, kids...)
 	case negated, q.Op != query.IDs && slices.ContainsFunc(q.Words, words.Recased): // see summary.WordVersion
 	case q.Op == query.Tags:
-		return p.addList(q.Words, summary.TermKey)
+		return p.addList(q.Words, entry.WordKey)
 	case q.Op == query.IDs:
-		return p.addList(q.Words, summary.IDKey)
-	case q.Op == query.Prefix && len(q.Words[0]) >= summary.MinPrefix:
-		n.keys = p.addKey(summary.PrefixKey(q.Words[0]), q.Words[0], 0)
+		return p.addList(q.Words, entry.IDKey)
+	case q.Op == query.Prefix && len(q.Words[0]) >= entry.MinPrefix:
+		n.keys = p.addKey(entry.PrefixKey(q.Words[0]), q.Words[0], 0)
 	case q.Op == query.Word || q.Op == query.Phrase:
 		for i, word := range q.Words {
-			var beside summary.Neighbours
+			var beside entry.Neighbours
 			if i > 0 {
-				beside = summary.Before(summary.TermKey(q.Words[i-1]))
+				beside = entry.Before(entry.WordKey(q.Words[i-1]))
 			}
 			if i+1 < len(q.Words) {
-				beside |= summary.After(summary.TermKey(q.Words[i+1]))
+				beside |= entry.After(entry.WordKey(q.Words[i+1]))
 			}
-			n.keys |= p.addKey(summary.TermKey(word), word, beside)
+			n.keys |= p.addKey(entry.WordKey(word), word, beside)
 		}
 	}
 	return n

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -25,8 +26,9 @@ type Snapshot interface {
 	Records() int64
 	// Purged counts the deleted and replaced records that Summaries no longer covers. It only decides when to narrow.
 	Purged() uint64
-	// Rewritten counts the records that merges have written since the store was opened. It only decides when to fold.
-	Rewritten() uint64
+	// Position names the last write, and Has reports whether the store's history has one that it gave before.
+	Position() summary.Position
+	Has(summary.Position) bool
 	// Purges counts the times that the store has been rid of all that was deleted. The outline and the keys must then follow.
 	Purges() int
 	// Summaries returns sources that together cover every live record.
@@ -63,11 +65,12 @@ type Config struct {
 // Publisher keeps its node's summary wider than its store, and signs and vouches
 // for versions of it. It is safe for concurrent use, but for two Maintains at once.
 type Publisher struct {
-	cfg Config
+	cfg   Config
+	files files
 
 	// These are written under mu and read without it.
 	live    atomic.Pointer[cover]
-	served  atomic.Pointer[stack]
+	served  atomic.Pointer[[]*tier.Slice] // each slice of serving in turn
 	version atomic.Uint64
 
 	// mu is never held across the disk.
@@ -76,8 +79,11 @@ type Publisher struct {
 	words     *vocabulary
 	writing   list.List // each write that is unfinished
 	draft     *draft
-	backlog   *backlog    // set from just before a draft's snapshot until its adoption
-	wall      record.Time // when the last version was gossiped
+	backlog   *backlog     // set from just before a draft's snapshot until its adoption
+	wall      record.Time  // when the last version was gossiped
+	clock     record.Time  // the latest that was read
+	serial    tier.Serial  // of the last tier
+	serving   []servedTier // those that are retired first, the oldest first
 	standing  pledge.Standing
 	roster    uint64
 	members   int
@@ -88,38 +94,39 @@ type Publisher struct {
 	upkeep
 }
 
-// foldAtOpen is the most records whose keys OpenPublisher folds before it returns, if the
-// checkpoint lacks them. A larger archive says that it may match any word until Maintain has.
+// foldAtOpen is the most records among which OpenPublisher seeks those that the checkpoint lacks, before it
+// returns. With more, the archive says that it may match any word until Maintain has.
 const foldAtOpen = 2_000_000
 
-// OpenPublisher prepares the summary of a store, from its segments' summaries and the checkpoint. What
+// OpenPublisher prepares the summary of a store, from its segments' outlines and the checkpoint. What
 // it cannot read leaves the summary wide, for Maintain to report. It signs nothing until Start.
 func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
-	p := &Publisher{cfg: cfg, wall: record.Time(now.Wall)}
+	p := &Publisher{cfg: cfg, files: files{FS: cfg.FS}, wall: record.Time(now.Wall)}
 	snap := cfg.Snapshot()
 	defer snap.Release()
-	from, store := sources(snap.Summaries()), measure(snap)
-	folded, purged := p.restore()
-	if more, found, _ := from.recognise(cfg.Self, folded); found {
-		folded, _ = more, p.checkpoint(more, purged) // a failure costs only the next start this work again
-	}
-	p.words, p.unnamed = newVocabulary(cfg.Self, folded), from.unnamed(folded)
+	from, store := snap.Summaries(), measure(snap)
+	filed, purged := p.restore(snap)
+	_ = p.files.sweep(filed) // the next checkpoint tries again, and reports it
+	p.words = &vocabulary{owner: cfg.Self, listing: newListing(filed)}
 	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
-	if len(folded) > 0 {
+	if len(filed) > 0 {
 		p.keysBuilt.store.purged = min(purged, store.purged)
 	}
 	var err error
 	if p.outline, err = p.buildOutline(from); err != nil {
 		p.outline = &outline{owner: cfg.Self, gaps: outlineGaps}
 	}
-	if s, _, err := from.beyond(folded); err == nil {
-		p.words.widen(s)
-	} else {
-		p.words.giveUp()
+	unread := 0
+	for _, source := range from {
+		if source.After(filed.through()) {
+			unread += source.Records
+			p.words.giveUp()
+		}
 	}
-	p.serveLocked()
+	p.observeLocked(now.Mono, store)
+	p.serveLocked(now.Mono)
 	p.showLocked()
-	for more := store.records <= foldAtOpen; more && p.words.lost(); {
+	for more := unread <= foldAtOpen; more && p.words.lost; {
 		if more, err = p.Maintain(now); err != nil {
 			p.retryAt = 0
 		}
@@ -131,68 +138,73 @@ func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
 // widenRun is how many records Widen takes at a time, so that a bulk load does not hold up beats.
 const widenRun = 256
 
-// Widen makes the summary cover records, and must come before they are applied.
-// If the signed version does not cover them, it gets no more beats. The caller
-// calls done once the store has applied them or failed to.
+// Widen makes the summary cover records, and must come before they are applied. The signed version then gets
+// no more beats. The caller calls done once snapshots of the store show them, or never will.
 func (p *Publisher) Widen(records []*record.Record) (done func()) {
-	bulk := len(records) >= bulkRecords
-	p.mu.Lock()
-	done = p.trackLocked(write{records: records}, bulk)
-	wake := bulk
-	for run := range summary.Batches(records, widenRun) {
-		// A backlog that begins later finds this write among the unfinished ones.
-		b := p.backlog
-		keyed := !p.words.lost() || b.wantsKeys()
-		p.mu.Unlock()
-		s := summarise(run, keyed)
-		p.mu.Lock()
-		if b != nil {
-			b.add(s, len(run))
-		}
-		if changed := p.outline.widen(&s.Outline); p.words.widen(s) || changed {
-			p.showLocked()
-			wake = p.noteLocked(widened) || wake
-		}
-	}
-	crowded := p.words.newest.Len() >= foldAt*5/4
-	p.mu.Unlock()
-	if wake {
-		p.cfg.Wake()
-	}
-	if crowded { // the next Tick may be too late
-		p.cfg.WakeMaintain()
-	}
-	return done
+	return p.widen(write{records: records})
 }
 
 // WidenBy is Widen for records that are not at hand, such as those of a whole segment. It needs only their outline.
 // The archive then matches any word, until a fold has read them from the store.
-func (p *Publisher) WidenBy(s *summary.Summary) (done func()) {
-	s = s.Keyless()
-	p.change(func() urgency {
-		done = p.trackLocked(write{outline: s}, true)
-		if p.backlog != nil {
-			p.backlog.add(s, 0)
-		}
-		p.outline.widen(&s.Outline)
-		p.words.giveUp()
-		p.showLocked()
-		return widened
-	})
-	return done
-}
+func (p *Publisher) WidenBy(s *summary.Summary) (done func()) { return p.widen(write{outline: s}) }
 
 // write is what one call of Widen or WidenBy was given.
 type write struct {
 	records []*record.Record
 	outline *summary.Summary
+	keyed   bool // its entries are wanted
+}
+
+// batches yields the records of a write a few at a time, with their outline.
+func (w write) batches(yield func(*summary.Summary, []*record.Record) bool) {
+	if w.outline != nil && !yield(w.outline, nil) {
+		return
+	}
+	for records := range summary.Batches(w.records, widenRun) {
+		if !yield(summary.OutlineOf(records), records) {
+			return
+		}
+	}
+}
+
+func (p *Publisher) widen(w write) (done func()) {
+	bulk := w.outline != nil || len(w.records) >= bulkRecords
+	p.mu.Lock()
+	w.keyed = w.outline == nil && p.load.affords(w.records)
+	done = p.trackLocked(w, bulk)
+	wake, b := bulk, p.backlog // a backlog that begins later finds this write among the unfinished ones
+	p.mu.Unlock()
+	for s, records := range w.batches {
+		p.mu.Lock()
+		if b == p.backlog {
+			b.add(s, records, w.keyed)
+		}
+		due, lost := widened, p.words.lost
+		if w.keyed {
+			p.words.widen(records, &s.Cells)
+		} else {
+			p.words.giveUp()
+		}
+		if p.words.crowded() {
+			due = urgent
+		}
+		if p.outline.widen(&s.Outline) || !lost {
+			p.showLocked()
+			wake = p.noteLocked(due) || wake
+		}
+		p.mu.Unlock()
+	}
+	if wake {
+		p.cfg.Wake()
+	}
+	return done
 }
 
 // trackLocked counts a write as unfinished until done is called.
 func (p *Publisher) trackLocked(w write, bulk bool) (done func()) {
 	unfinished := p.writing.PushBack(w)
 	p.beginWriteLocked()
-	if p.load.records += len(w.records); bulk {
+	if bulk {
 		p.load.writes++
 	}
 	return func() {
@@ -214,17 +226,27 @@ func (p *Publisher) showLocked() {
 	o, v := p.outline, p.words
 	p.live.Store(&cover{
 		owner: p.cfg.Self, gaps: o.gaps | v.gaps, lull: lullAfter(o.steps, p.wall), cells: o.cells, steps: encodeSteps(o.steps), tags: o.tags,
-		folded: v.names, newest: v.newest, fresh: v.freshNames, open: v.open, unkeyed: v.unkeyed, properties: o.properties,
+		stack: v.listed, listsAll: v.whole, newest: v.newest, open: v.open, properties: o.properties,
 	})
 }
 
-// gradeLocked moves the keys of the writes since the last gossiped version into a fresh tier, for the next to name.
+// gradeLocked moves the entries of the writes since the last gossiped version into a tier, for the next to name.
 func (p *Publisher) gradeLocked(now clock.Instant) {
-	if before := p.words.fresh; p.words.grade(record.Time(now.Wall)) {
-		p.retireLocked(now.Mono, before, p.words.fresh)
-		p.serveLocked()
+	p.wall, p.clock = record.Time(now.Wall), record.Time(now.Wall)
+	if v := p.words; v.pending.weight().records > 0 {
+		next := v.stack
+		o, err := p.optionsLocked(p.seq)
+		if err == nil {
+			next, err = next.push(v.pending.take(), o)
+		}
+		if err != nil { // the fold that follows mends the damage, or meets the error too and reports it
+			v.giveUp()
+		} else {
+			v.restack(next)
+			p.settledUntil = whenAnnounced
+			p.serveLocked(now.Mono)
+		}
 	}
-	p.wall = record.Time(now.Wall)
 	p.showLocked()
 }
 

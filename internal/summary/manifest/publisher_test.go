@@ -16,7 +16,9 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -191,25 +193,26 @@ func TestAnUpdateIsSmallAndCheap(t *testing.T) {
 func TestFoldsLeaveKeepersNoGapAndLittleToFetch(t *testing.T) {
 	o, keeper := among(1000), kept{}
 	o.write(notes("first", 40_000))
-	keeper.fetch(o.settle(), o)
-	base := folded(o.settle())[0]
-	for i := range 150 {
+	_, first := keeper.fetch(o.settle(), o).sent()
+	base, folds := o.settle().Stack()[0].Name, map[tier.Name]bool{}
+	for i := range 450 {
 		o.write(notes(fmt.Sprint("w", i, "x"), 30))
 		m := o.run(time.Second).Manifest
-		if !ruledOut(t, wordQuery("absent"), m, keeper) { // the keeper is always a second behind
-			t.Fatalf("after %d s the keeper cannot prove anything", i)
+		for _, listed := range m.Stack() { // the keeper is always a second behind, but for the layers that are offered
+			if folds[listed.Name] && manifest.SliceNamed(keeper, m.Owner, 0, &listed.Name) == nil {
+				t.Fatalf("after %d s the keeper lacks a fold that is in use", i)
+			}
 		}
-		keeper.fetch(m, o)
-		if folded(m)[0] != base || m.Size() > 10_000 {
-			t.Fatalf("after %d s: %d bytes, layers %v", i, m.Size(), folded(m))
+		if next := m.NextStack(); len(next) > 0 {
+			folds[next[len(next)-1].Name] = true
+		}
+		if keeper.fetch(m, o); !ruledOut(t, wordQuery("absent"), m, keeper) || m.Stack()[0].Name != base || m.Size() > 2000 {
+			t.Fatalf("after %d s: %d bytes, tiers %v", i, m.Size(), m.Stack())
 		}
 	}
-	fetched := 0
-	for _, l := range keeper {
-		fetched += l.Ref().Size()
-	}
-	if beyond := fetched - summary.Slices*base.Size(); beyond > 150*30*60 {
-		t.Errorf("%d bytes were fetched for each new record", beyond/(150*30))
+	_, fetched := keeper.sent()
+	if beyond := (fetched - first) / (450 * 30); beyond > 60 || !folds[o.settle().Stack()[1].Name] {
+		t.Errorf("%d bytes were fetched for each new record, in %d folds", beyond, len(folds))
 	}
 }
 
@@ -220,18 +223,18 @@ func TestABulkLoadIsSummarisedWhenItPauses(t *testing.T) {
 		keeper.fetch(o.run(500*time.Millisecond).Manifest, o)
 	}
 	m := o.run(1500 * time.Millisecond).Manifest
-	if keeper.fetch(m, o); len(keeper) != summary.Slices || !ruledOut(t, wordQuery("absent"), m, keeper) {
-		t.Errorf("%d layers were made, and the last version has %v", len(keeper), folded(m))
+	if layers, _ := keeper.fetch(m, o).sent(); layers != entry.Slices || !ruledOut(t, wordQuery("absent"), m, keeper) {
+		t.Errorf("%d layers were made, and the last version has %v", layers, m.Stack())
 	}
 }
 
 func TestDeletesNarrow(t *testing.T) {
-	o, far := among(10), notes("far", 3000)
+	o, far := among(10), notes("far", 5000)
 	var ids []string
 	for _, r := range far {
 		r.Shape, r.Tags, ids = geo.Point(-70, -30), []string{record.InstrumentTerm("sonar")}, append(ids, r.ID)
 	}
-	o.write(append(notes("near", 3000), far...))
+	o.write(append(notes("near", 5000), far...))
 	o.settle()
 	o.write(nil, ids...)
 	m := o.run(30 * time.Second).Manifest
@@ -244,13 +247,13 @@ func TestDeletesNarrow(t *testing.T) {
 			t.Errorf("the deleted records' %s is still there", name)
 		}
 	}
-	if files := must(o.cfg.FS.List(".")); len(files) != 2 || m.Records != 3000 {
+	if files := must(o.cfg.FS.List(".")); len(files) != 2 || m.Records != 5000 {
 		t.Errorf("%d records, files %v", m.Records, files)
 	}
 }
 
 func TestAPurgeDropsTheWordsOfEvenOneRecord(t *testing.T) {
-	o, records := among(10), notes("near", 3000)
+	o, records := among(10), notes("near", 9000)
 	o.write(records)
 	o.settle()
 	o.write(nil, records[7].ID)
@@ -270,9 +273,9 @@ func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	o, before := harbour()
 	o.open(2)
 	m := o.run(0).Manifest
-	if !slices.Equal(folded(m), folded(before)) || m.Version.Incarnation() != 2 || m.FirstBeat() == before.FirstBeat() ||
+	if m.Stack()[0].Name != before.Stack()[0].Name || m.Version.Incarnation() != 2 || m.FirstBeat() == before.FirstBeat() ||
 		!ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("flooding"), m, o) {
-		t.Errorf("after a restart: version %#x, layers %v", m.Version, folded(m))
+		t.Errorf("after a restart: version %#x, layers %v", m.Version, m.Stack())
 	}
 
 	// Another store with the same sequence number, beside the old checkpoint.
@@ -289,7 +292,7 @@ func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	}
 }
 
-// watched counts the stored summaries that are loaded.
+// watched counts the segments that are read for their entries.
 type watched struct {
 	manifest.Snapshot
 	loads *int
@@ -298,9 +301,9 @@ type watched struct {
 func (w watched) Summaries() []summary.Source {
 	sources := w.Snapshot.Summaries()
 	for i, source := range sources[:len(sources)-1] {
-		sources[i].Load = func() (*summary.Summary, error) {
+		sources[i].Entries = func(after uint64, emit func(entry.Run) error) error {
 			*w.loads++
-			return source.Load()
+			return source.Runs(after, emit)
 		}
 	}
 	return sources
@@ -311,14 +314,14 @@ func TestAFoldAfterARestartReadsOnlyWhatTheTiersLack(t *testing.T) {
 	o.write(notes("old", 60_000))
 	o.store.Merge(2)
 	o.settle()
-	o.write(notes("late", 1)) // only among the newest keys, which a restart forgets
+	o.write(notes("late", 1)) // only in a tier on the heap, which a restart forgets
 	loads := 0
 	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &loads} }
 	o.open(2)
-	o.write(notes("new", 2100))
+	o.write(notes("new", 9000))
 	m := o.settle()
-	if len(folded(m)) != 2*summary.Slices || loads != 1 { // the start needs its outline
-		t.Errorf("%d layers, after %d loads of the segment's summary", len(folded(m)), loads)
+	if len(m.Stack()) != 2 || loads != 0 {
+		t.Errorf("%d tiers, after %d readings of the segment", len(m.Stack()), loads)
 	}
 	for _, word := range []string{"old7", "late0", "new7"} {
 		if ruledOut(t, wordQuery(word), m, o) {
@@ -409,7 +412,7 @@ func TestTwoHistoriesOfOneIncarnationKeepApart(t *testing.T) {
 	}
 }
 
-func TestAMergeOfFoldedSegmentsIsReadOnlyOnce(t *testing.T) {
+func TestAMergeOfFoldedSegmentsIsNeverRead(t *testing.T) {
 	o := newOwner()
 	for _, stem := range []string{"a", "b"} {
 		o.write(notes(stem, 30_000))
@@ -426,7 +429,7 @@ func TestAMergeOfFoldedSegmentsIsReadOnlyOnce(t *testing.T) {
 		o.settle()
 	}
 	o.open(3)
-	if m := o.settle(); loads != 1 || ruledOut(t, wordQuery("a7"), m, o) { // the start needs its outline
+	if m := o.settle(); loads != 0 || ruledOut(t, wordQuery("a7"), m, o) {
 		t.Errorf("the merged segment was read %d more times, or its word is lost", loads)
 	}
 }

@@ -11,7 +11,9 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
 )
@@ -26,6 +28,7 @@ func TestNoMatchIsEliminated(t *testing.T) {
 	if testing.Short() {
 		*seeds = 4
 	}
+	t.Cleanup(manifest.Shrink())
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
@@ -72,18 +75,33 @@ func (r racing) Summaries() []summary.Source {
 	r.meanwhile()
 	sources := r.Snapshot.Summaries()
 	for i, source := range sources {
-		sources[i].Load = func() (*summary.Summary, error) {
+		sources[i].LoadOutline = func() (*summary.Summary, error) {
 			defer r.meanwhile()
-			return source.Load()
+			return source.LoadOutline()
+		}
+		sources[i].Entries = func(after uint64, emit func(entry.Run) error) error {
+			defer r.meanwhile()
+			return source.Runs(after, emit)
 		}
 	}
 	return sources
 }
 
+// racingDisk is one during whose writes other things happen.
+type racingDisk struct {
+	vfs.FS
+	meanwhile func()
+}
+
+func (r racingDisk) Create(name string) (vfs.File, error) {
+	r.meanwhile()
+	return r.FS.Create(name)
+}
+
 func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{owner: newOwner(), t: t, d: dice{rand.New(rand.NewPCG(seed, 1))}, ackedAt: map[*record.Record]time.Duration{}}
 	h.cfg.Snapshot = func() manifest.Snapshot { return racing{h.store.Snapshot(), h.meanwhile} }
-	h.backup, h.keeper = h.store.Clone(), kept{}
+	h.backup, h.keeper, h.cfg.FS = h.store.Clone(), kept{}, racingDisk{h.cfg.FS, h.meanwhile}
 	h.restart()
 	return h
 }
@@ -270,6 +288,10 @@ func (h *history) tick() {
 
 func (h *history) check() {
 	live := h.store.Records()
+	var addendum *manifest.Manifest
+	if h.d.IntN(8) == 0 {
+		addendum = must(h.Addendum(h.now))
+	}
 	for i := 0; i < 24 && len(live) > 0; i++ {
 		r := pick(h.d, live...)
 		if i%2 == 0 {
@@ -288,6 +310,9 @@ func (h *history) check() {
 			}
 		}
 		verify("the owner", h.JudgeSelf(pruner))
+		if addendum != nil {
+			verify("an addendum", proved(h.t, pruner, addendum, h.Publisher))
+		}
 		for i, held := range h.copies {
 			if m := held.Manifest; m != nil && h.ackedAt[r] < held.Vouched.Mono {
 				verify("the atlas", manifest.Judgement{Cause: pruner.Sift(&h.atlases[i], nil).Of(m.Owner)})

@@ -4,48 +4,47 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
-// retiredTier is one that planners with an older version may still name.
-type retiredTier struct {
-	*ownTier
-	at time.Duration
+// servedTier is one that keepers or planners may name.
+type servedTier struct {
+	*tier.Tier
+	until time.Duration // forever while it is in use
 }
 
-// retireLocked notes the tiers that next does not have, and forgets those that no lease can name any more.
-func (p *Publisher) retireLocked(now time.Duration, before, next stack) {
-	p.retired = slices.DeleteFunc(p.retired, func(t retiredTier) bool { return now-t.at > Lease })
-	for _, t := range before {
-		if !slices.ContainsFunc(next, func(kept *ownTier) bool { return kept.tier == t.tier }) {
-			p.retired = append(p.retired, retiredTier{&ownTier{tier: t.tier, layers: t.layers}, now})
+// serveLocked sets the tiers that Held returns: those in use, and those that a lease may still name.
+func (p *Publisher) serveLocked(now time.Duration) {
+	inUse := p.words.stack
+	if p.draft != nil {
+		inUse = slices.Concat(p.draft.stack[p.draft.kept:], inUse)
+	}
+	p.serving = slices.DeleteFunc(p.serving, func(t servedTier) bool {
+		return t.until <= now || slices.ContainsFunc(inUse, func(used *ownTier) bool { return used.Tier == t.Tier })
+	})
+	for i := range p.serving {
+		p.serving[i].until = min(p.serving[i].until, now+Lease)
+	}
+	for _, t := range inUse {
+		p.serving = append(p.serving, servedTier{t.Tier, forever})
+	}
+	served := make([]*tier.Slice, 0, entry.Slices*len(p.serving))
+	for slice := range entry.Slices {
+		for _, t := range p.serving {
+			served = append(served, t.Slice(slice))
 		}
-	}
-}
-
-// serveLocked sets the tiers that Layer looks in, those in use first.
-func (p *Publisher) serveLocked() {
-	served := slices.Concat(p.words.folded.stack, p.words.fresh)
-	if p.draft != nil && p.draft.tier != nil {
-		served = append(served, p.draft.tier)
-	}
-	for _, t := range slices.Backward(p.retired) {
-		served = append(served, t.ownTier)
 	}
 	p.served.Store(&served)
 }
 
-// Layer returns one of the node's own layers, or nil.
-func (p *Publisher) Layer(owner wire.NodeID, root Digest) *Layer {
+// Held implements Layers, with the node's own.
+func (p *Publisher) Held(owner wire.NodeID, slice int) []*tier.Slice {
 	if owner != p.cfg.Self {
 		return nil
 	}
-	for _, t := range *p.served.Load() {
-		for slice, l := range t.layers {
-			if t.layer(slice).Root == root {
-				return l
-			}
-		}
-	}
-	return nil
+	served := *p.served.Load()
+	tiers := len(served) / entry.Slices
+	return served[slice*tiers:][:tiers]
 }

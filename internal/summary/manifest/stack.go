@@ -1,125 +1,163 @@
 package manifest
 
 import (
+	"encoding/binary"
+	"fmt"
+	"io"
 	"slices"
 
-	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 )
 
 // ownTier is a tier as its owner knows it. It is immutable.
 type ownTier struct {
-	*tier
-	layers [summary.Slices]*Layer
-	keys   int
+	*tier.Tier
+	weight
+	gaps summary.Gaps // AnyID, or none
 
-	// A fresh tier keeps its keys, for the tier that will take it in.
-	entries summary.Run
+	// A tier on the heap has its run there too, for the tier that will take it in.
+	run entry.Run
 
-	// A folded tier and those below it cover the stored summaries that it names, but for these gaps and unkeyed cells.
-	covers  []summary.Name
-	gaps    summary.Gaps
-	unkeyed cells.List
+	// Any other has a file, and perhaps one for its run. It and those below cover the writes up to at, in a store that has
+	// that position. But a partial tier has only some of its range of writes, and those just above have the rest.
+	file            uint64
+	hasRun, partial bool
+	at              summary.Position
 }
 
-func (t *ownTier) damaged() bool { return slices.ContainsFunc(t.layers[:], (*Layer).Damaged) }
+// weight is how much went into a run.
+type weight struct{ records, bytes int64 }
 
-// keySource yields the same keys, in order, at each call.
-type keySource func(yield func(summary.Entry) bool) error
-
-// census is what must be known of a tier's keys before it is built.
-type census struct {
-	keys, placed int
-	uses         int         // bytes
-	epoch        record.Time // the latest time that is not in the future
-	tiles        uint64
+func weightOf(runs ...entry.Run) (w weight) {
+	for _, r := range runs {
+		w = w.plus(weight{r.Records(), int64(len(r))})
+	}
+	return w
 }
 
-// usesPerKey is how many bytes of a term's uses count as one more key when a tier is divided into pages.
-const usesPerKey = 16
+func (w weight) plus(o weight) weight { return weight{w.records + o.records, w.bytes + o.bytes} }
 
-func count(keys keySource, now record.Time) (c census, err error) {
-	c.epoch = record.MinTime
-	err = keys(func(e summary.Entry) bool {
-		c.keys, c.uses = c.keys+1, c.uses+len(e.Uses)
-		time, past := e.Time, false
-		switch e.Key.Kind() {
-		case summary.Term:
-			time, past = e.Uses.Latest(now + clockSlack)
-		case summary.Placed:
-			c.placed, c.tiles, past = c.placed+1, c.tiles|tileBit(e.Key.Place()), time <= now+clockSlack
-		}
-		if past {
-			c.epoch = max(c.epoch, time)
-		}
-		return true
-	})
-	return c, err
-}
+func (w weight) exceeds(most weight) bool { return w.records > most.records || w.bytes > most.bytes }
 
-// build makes a tier on the heap.
-func (c census) build(owner wire.NodeID, keys keySource, fresh bool) (*ownTier, error) {
-	b := filter.NewBuilder(owner, filter.PagesFor(c.keys+c.uses/usesPerKey))
-	var usage summary.Usage
-	var value []byte
-	err := keys(func(e summary.Entry) bool {
-		grade := filter.Top
-		switch e.Key.Kind() {
-		case summary.Term:
-			usage.Set(e.Uses)
-			value = appendValue(value[:0], &usage, c.epoch, fresh)
-		case summary.Placed:
-			grade = gradeOf(e.Time, c.epoch)
-		}
-		b.Add(e.Key, grade, value)
-		return true
-	})
-	layers := b.Finish()
-	return &ownTier{tier: newTier(layers, c.epoch, c.tiles), layers: layers, keys: c.keys}, err
-}
+// quickMerge is the most of older tiers that is merged as a version is signed. More takes a fold.
+var quickMerge = weight{3 << 10, 1 << 20}
 
-// stack is an owner's tiers of one kind, oldest and largest first. It is immutable.
+var largestRecords int64 = 1 << 28
+
+// largestTier returns the most that is merged into one tier of an archive with so many records. It bounds a fold, and
+// what keepers must fetch for it. It grows only once the tiers would be too many.
+func largestTier(records int64) weight { return weight{max(largestRecords, records/10), 16 << 30} }
+
+// stack is an owner's tiers, the bottom first. Those on the heap lie above those in files. It is immutable.
 type stack []*ownTier
 
-// tierRatio is the least that a tier is larger than the next. A higher one means
-// fewer proofs, and more for the owner to rebuild and for keepers to fetch.
-const tierRatio = 2
+// maxFiled is the most tiers in files, unless one fold must make more.
+const maxFiled = tier.MaxTiers * 3 / 4
 
-// survivors returns the tiers that stay when one of about this many keys is added to a stack of at most that height.
-func (s stack) survivors(keys, height int) stack {
-	for len(s) >= height || len(s) > 0 && s[len(s)-1].keys < tierRatio*keys {
-		keys, s = keys+s[len(s)-1].keys, s[:len(s)-1]
+// survivors returns how many tiers stay when one more is added. That takes in every tier down to the lowest that has been
+// outgrown by those above it, but no more than most of them.
+func (s stack) survivors(added, most weight) int {
+	kept, taken := len(s), weight{}
+	for i, t := range slices.Backward(s) {
+		above := added.plus(taken)
+		if taken = taken.plus(t.weight); taken.exceeds(most) {
+			break
+		}
+		if t.records <= above.records || 2*t.bytes <= above.bytes {
+			kept = i
+		}
+	}
+	return kept
+}
+
+// foldSurvivors is survivors for a fold that may make a tier of up to largest.
+func (s stack) foldSurvivors(added, largest weight) int {
+	return s.survivors(added, weight{largest.records - added.records, largest.bytes - added.bytes})
+}
+
+// filed returns the tiers that are in files.
+func (s stack) filed() stack {
+	for len(s) > 0 && s[len(s)-1].file == 0 {
+		s = s[:len(s)-1]
+	}
+	return s
+}
+
+// whole leaves out any partial tiers at the top.
+func (s stack) whole() stack {
+	for len(s) > 0 && s[len(s)-1].partial {
+		s = s[:len(s)-1]
 	}
 	return s
 }
 
 func (s stack) with(t *ownTier) stack { return append(slices.Clip(s), t) }
 
-func (s stack) keys() (sum int) {
+func (s stack) top() *tier.Tier {
+	if len(s) == 0 {
+		return nil
+	}
+	return s[len(s)-1].Tier
+}
+
+// through returns a write sequence up to which the stack covers every record.
+func (s stack) through() uint64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s.top().Through
+}
+
+func (s stack) weight() (sum weight) {
 	for _, t := range s {
-		sum += t.keys
+		sum = sum.plus(t.weight)
 	}
 	return sum
 }
 
-// covered returns the names of the stored summaries that the stack covers.
-func (s stack) covered() map[summary.Name]bool {
-	names := map[summary.Name]bool{}
-	for _, t := range s {
-		for _, name := range t.covers {
-			names[name] = true
+// push returns the stack with the entries of some runs in a new tier on the heap, which takes in the small ones that it outgrows.
+func (s stack) push(runs []entry.Run, o tier.Options) (_ stack, err error) {
+	added := weightOf(runs...)
+	if added.records == 0 {
+		return s, nil
+	}
+	kept := min(max(s.survivors(added, quickMerge), len(s.filed())), tier.MaxTiers-1)
+	for _, t := range s[kept:] {
+		runs = append(slices.Clip(runs), t.run)
+	}
+	t := &ownTier{run: runs[0]}
+	if len(runs) > 1 {
+		if t.run, err = entry.Join(runs...); err != nil {
+			return s, err
 		}
 	}
-	return names
+	if t.Tier, err = tier.Build(t.run, s[:kept].top(), o); err != nil {
+		return s, err
+	}
+	t.weight = weightOf(t.run)
+	return s[:kept].with(t), nil
 }
 
-func (s stack) names() tiers {
-	names := make(tiers, 0, len(s)*tierSize)
-	for _, t := range s {
-		names = append(names, t.tier[:]...)
+func (p *Publisher) options(through uint64) (tier.Options, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.optionsLocked(through)
+}
+
+// optionsLocked returns those of the next tier, whose records must have been written by now.
+func (p *Publisher) optionsLocked(through uint64) (tier.Options, error) {
+	var random [8]byte
+	if _, err := io.ReadFull(p.cfg.Entropy, random[:]); err != nil {
+		return tier.Options{}, fmt.Errorf("salt a tier: %w", err)
 	}
-	return names
+	salt := entry.Key(binary.LittleEndian.Uint64(random[:])).Mix(uint64(p.cfg.Self) ^ uint64(p.clock))
+	if p.serial++; p.serial == 1 { // each start counts from elsewhere
+		p.serial = tier.Serial(salt >> 48)
+	}
+	return tier.Options{
+		Salt: salt, Serial: p.serial, Through: through,
+		Present: entry.Ceiling(lullAfter(p.outline.steps, p.clock).from), Now: entry.Floor(p.clock + clockSlack),
+	}, nil
 }

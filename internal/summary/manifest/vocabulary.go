@@ -6,187 +6,192 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
 const (
-	// foldAt is how many of the newest keys call for a fold, give or take a quarter: 6 KiB at every member.
-	foldAt = 2048
-	// maxNewest leaves room for the writes that come during a fold. Past it the
-	// keys are given up until the next fold, which is what makes a bulk load cheap.
-	maxNewest = 4 * foldAt
-	// maxFreshKeys bounds the keys of the fresh tiers, which take about 20 bytes of their owner's heap each.
-	maxFreshKeys = 1 << 16
-	// maxFreshBytes is the largest layer of a fresh tier that is kept, and many times a sixteenth of that many keys.
-	maxFreshBytes = 4 * maxFreshKeys
+	// maxNewest is the most keys in no tier that a manifest lists. With more it matches any word.
+	maxNewest = 8192
+	// fewKeys is the most with which an archive lists them all, so that every member can rule it out with no keeper.
+	fewKeys = 1024
+	// maxOpen is the most cells of the records that are in no tier.
+	maxOpen = 64
 
 	knownKeys = 1 << 12
-
-	// The most cells of records that are not keyed by place, and of those that are in no tier yet.
-	maxUnkeyed = 384
-	maxOpen    = 64
 )
 
-// vocabulary is an owner's keys while they are being added to.
-//
-// Whether the archive has a key at all is told by the folded tiers and newest. When and where it has a word
-// is told by all the tiers and open. Only what the folded tiers do not cover is added to the
-// rest, and they cover some keys by chance. So the rest is good only with these tiers.
-type vocabulary struct {
-	owner  wire.NodeID
-	gaps   summary.Gaps // AnyWord and AnyID
-	folded finder
-	names  tiers       // of the folded tiers
-	epoch  record.Time // the latest of theirs
-	// known has some of the keys that folded or newest passes, each at its low bits of position. Most of a write's keys are common ones.
-	known [knownKeys]summary.Key
-	// waiting is the keys that admit has yet to look up. It is empty between calls of widen.
-	waiting []summary.Key
+// maxPending is the most that waits for the next version. Its tier is built while writes wait.
+var maxPending = weight{1 << 15, 8 << 20}
 
-	newest filter.List
-	// listed has a bit for the first 16 bits of each of newest, which spares a new key the scan.
-	listed [1 << 16 / 8]byte
-
-	fresh      stack
-	freshNames tiers
-	// pending is the keys for the next fresh tier, and open covers their records. Once they
-	// have been too many, spilled is set: no more are kept, and open grows until the next fold.
-	pending     []summary.Run
-	pendingKeys int // with repeats
-	open        cells.List
-	spilled     bool
-
-	unkeyed cells.List // covers the records whose words no tier keys by place
+// pile is entries that wait on the heap for a tier. The zero pile is empty.
+type pile struct {
+	builder entry.Builder
+	runs    []entry.Run
 }
 
-func newVocabulary(owner wire.NodeID, folded stack) *vocabulary {
-	v := &vocabulary{owner: owner, folded: finder{owner: owner, stack: folded}, names: folded.names(), epoch: never}
-	var unkeyed cells.Set
-	for _, t := range folded {
-		v.gaps, v.epoch = v.gaps|t.gaps, max(v.epoch, t.epoch())
-		unkeyed.AddList(t.unkeyed)
+// add is as for a Builder.
+func (p *pile) add(r *record.Record) []entry.Key {
+	const builderBytes = 4 << 20
+	if p.builder.Size() > builderBytes {
+		p.all()
 	}
-	unkeyed.Normalize()
-	v.unkeyed = unkeyed.List(maxUnkeyed * 2 / 3)
-	return v
+	return p.builder.Add(r)
 }
 
-func (v *vocabulary) lost() bool { return v.gaps&summary.AnyWord != 0 }
-
-// giveUp makes the archive match any word until the next fold.
-func (v *vocabulary) giveUp() {
-	v.gaps |= summary.AnyWord
-	v.newest, v.fresh, v.freshNames, v.pending, v.open = nil, nil, nil, nil, nil
+func (p *pile) weight() weight {
+	return weightOf(p.runs...).plus(weight{p.builder.Records(), int64(p.builder.Size())})
 }
 
-// widen covers a summary, and reports whether that changed anything.
-func (v *vocabulary) widen(s *summary.Summary) (changed bool) {
-	if v.lost() {
-		return false
+// all returns the entries.
+func (p *pile) all() []entry.Run {
+	if p.builder.Records() > 0 {
+		p.runs = append(p.runs, p.builder.Run())
 	}
-	gaps, listed, timed := v.gaps, len(v.newest), false
-	v.gaps |= s.Gaps & (summary.AnyWord | summary.AnyID)
-	var held summary.Run
-	err := s.Keys(func(e summary.Entry) bool {
-		kind := e.Key.Kind()
-		if kind != summary.Placed && (kind != summary.ID || v.gaps&summary.AnyID == 0) {
-			v.admit(e.Key)
+	return slices.Clip(p.runs)
+}
+
+// take is all, and makes the pile empty.
+func (p *pile) take() []entry.Run {
+	runs := p.all()
+	p.runs = nil
+	return runs
+}
+
+// listing is what a manifest says of its owner's keys: a stack, and the records written since that was built.
+// Only the keys that the stack does not pass are among the newest, and it passes some by chance. So they are good only with that stack.
+type listing struct {
+	stack  stack
+	listed []tier.Listed // of the stack
+	gaps   summary.Gaps  // AnyWord and AnyID
+	open   cells.List
+	newest keyList
+	whole  bool              // newest has the keys of the stack too
+	starts [1 << 14 / 8]byte // a bit for the first 14 of each of newest, which spares most new keys the scan
+}
+
+func newListing(s stack) *listing {
+	l := &listing{whole: len(s) == 0, stack: s, listed: make([]tier.Listed, len(s))}
+	for i, t := range s {
+		l.listed[i], l.gaps = t.Listed, l.gaps|t.gaps
+	}
+	return l
+}
+
+// admit makes sure that the stack or newest passes each of some keys.
+func (l *listing) admit(keys []entry.Key, owner wire.NodeID, prover *tier.Prover) {
+	var run [4 * tier.WarmRun]tier.LookUp
+	for keys := range slices.Chunk(keys, len(run)) {
+		if l.gaps&summary.AnyWord != 0 {
+			return
 		}
-		if kind.Timed() && (!v.spilled || !timed) && (v.newer(e) || !v.folded.covers(e)) {
-			if timed = true; !v.spilled && held.Add(e) && held.Len() > maxFreshKeys {
-				v.spill()
+		for i, k := range keys {
+			run[i] = tier.LookUp{Slice: l.stack.top().Slice(k.Slice()), Key: k}
+		}
+		tier.Warm(run[:len(keys)], false)
+		for _, u := range run[:len(keys)] {
+			if l.whole || !prover.Passes(u.Slice, u.Key) {
+				l.list(itemOf(u.Key, owner))
 			}
 		}
-		return !v.lost()
-	})
-	if v.admitWaiting(); err != nil || v.lost() { // the fold that follows meets the error too, and reports it
-		v.giveUp()
-		return true
-	}
-	open, unkeyed := v.open, v.unkeyed
-	if timed {
-		v.hold(held)
-		v.open = v.open.Widen(&s.Cells, maxOpen)
-	}
-	v.unkeyed = v.unkeyed.Widen(s.Unkeyed(), maxUnkeyed)
-	return v.gaps != gaps || len(v.newest) != listed || !slices.Equal(open, v.open) || !slices.Equal(unkeyed, v.unkeyed)
-}
-
-// newer reports whether an entry has a time after the epoch of every folded tier, as those of most writes do.
-// Such an entry is seldom covered, so it is not looked up.
-func (v *vocabulary) newer(e summary.Entry) bool {
-	if e.Key.Kind() == summary.Term {
-		e.Time, _ = e.Uses.Latest(whenever)
-	}
-	return e.Time > v.epoch
-}
-
-// admit makes sure that the folded tiers or newest pass a key, once admitWaiting has followed.
-func (v *vocabulary) admit(k summary.Key) {
-	known := &v.known[k>>(64-summary.PositionBits)%knownKeys]
-	if *known == k && k != 0 {
-		return
-	}
-	if *known, v.waiting = k, append(v.waiting, k); len(v.waiting) == warmKeys {
-		v.admitWaiting()
 	}
 }
 
-func (v *vocabulary) admitWaiting() {
-	for _, k := range v.folded.absent(v.waiting) {
-		v.list(filter.ItemOf(k, v.owner))
-	}
-	v.waiting = v.waiting[:0]
-}
-
-func (v *vocabulary) list(item filter.Item) {
-	switch at, bit := int(item[0])<<5|int(item[1]>>3), byte(1)<<(item[1]%8); {
-	case v.listed[at]&bit != 0 && v.newest.Has(item):
-	case v.newest.Len() >= maxNewest:
-		v.gaps |= summary.AnyWord
+func (l *listing) list(it item) {
+	switch at, bit := int(it[0])<<3|int(it[1]>>5), byte(1)<<(it[1]>>2%8); {
+	case l.starts[at]&bit != 0 && (item(l.newest[len(l.newest)-itemSize:]) == it || l.newest.has(it)):
+	case l.newest.len() >= maxNewest:
+		l.gaps |= summary.AnyWord
 	default:
-		v.newest = v.newest.Append(item)
-		v.listed[at] |= bit
+		l.newest = l.newest.with(it)
+		l.starts[at] |= bit
 	}
 }
 
-func (v *vocabulary) hold(keys summary.Run) {
-	if v.spilled {
+// vocabulary is an owner's keys while they are being added to.
+type vocabulary struct {
+	owner wire.NodeID
+	*listing
+	// settled is the listing with the stack before, until keepers have had time for the new one. It is widened too, and
+	// addenda use it. So an owner that dies as its layers leave has not named them in the manifest that its witnesses hold.
+	settled *listing
+	// pending has the entries of the records that the stack lacks, unless the vocabulary is lost. Then only the store
+	// has them, and the archive matches any word until a fold has read them from there.
+	pending pile
+	lost    bool
+
+	// known has some of the keys that the runs of the stack or pending have, each at its low bits. Most of a write's keys are common ones.
+	known   [knownKeys]entry.Key
+	unknown []entry.Key
+	prover  tier.Prover
+}
+
+// giveUp makes the vocabulary lost.
+func (v *vocabulary) giveUp() {
+	v.gaps |= summary.AnyWord
+	v.lost, v.settled, v.pending, v.newest, v.whole, v.open = true, nil, pile{}, nil, false, nil
+}
+
+// widen covers some records, which lie in those cells.
+func (v *vocabulary) widen(records []*record.Record, in *cells.Set) {
+	if v.lost {
 		return
 	}
-	if v.pending, v.pendingKeys = append(v.pending, keys), v.pendingKeys+keys.Len(); v.pendingKeys > 2*maxFreshKeys {
-		v.normalize()
+	for _, r := range records {
+		for _, k := range v.pending.add(r) {
+			if known := &v.known[k>>2%knownKeys]; *known != k || k == 0 {
+				*known, v.unknown = k, append(v.unknown, k)
+			}
+		}
+	}
+	for _, l := range [...]*listing{v.listing, v.settled} {
+		if l != nil {
+			l.admit(v.unknown, v.owner, &v.prover)
+			l.open = l.open.Widen(in, maxOpen)
+		}
+	}
+	if v.unknown = v.unknown[:0]; cap(v.unknown) > knownKeys {
+		v.unknown = nil
+	}
+	if v.pending.weight().exceeds(maxPending) {
+		v.giveUp()
 	}
 }
 
-func (v *vocabulary) spill() { v.pending, v.pendingKeys, v.spilled = nil, 0, true }
+// crowded reports whether the next version should not wait for its turn.
+func (v *vocabulary) crowded() bool {
+	w := v.pending.weight()
+	return v.newest.len() >= maxNewest*3/4 || w.plus(w).exceeds(maxPending)
+}
 
-// normalize leaves each pending key once, or none if they are too many.
-func (v *vocabulary) normalize() {
-	if len(v.pending) == 0 {
+// restack goes on from a stack that has every record so far.
+func (v *vocabulary) restack(s stack) {
+	if v.settled == nil && v.gaps&summary.AnyWord == 0 {
+		v.settled = v.listing
+	}
+	before := v.listing
+	if v.listing, v.lost = newListing(s), false; before.whole && before.newest.len() <= fewKeys {
+		v.whole, v.newest, v.starts = true, slices.Clone(before.newest), before.starts
+	}
+}
+
+// replace is restack for a stack that was not built from the vocabulary's own runs.
+func (v *vocabulary) replace(s stack) {
+	v.restack(s)
+	v.listing, v.pending, v.known = newListing(s), pile{}, [knownKeys]entry.Key{}
+	if len(s.filed()) > 0 {
 		return
 	}
-	all := summary.Join(v.pending...)
-	if v.pending, v.pendingKeys = []summary.Run{all}, all.Len(); v.fresh.keys()+all.Len() > maxFreshKeys {
-		v.spill()
+	whole := newListing(s)
+	for _, t := range s {
+		for slice := range entry.Slices {
+			for c, _ := t.run.Slice(slice); c.Next(); { // a run on the heap is sound
+				if whole.list(itemOf(c.Key, v.owner)); whole.newest.len() > fewKeys {
+					return
+				}
+			}
+		}
 	}
-}
-
-// grade turns the pending keys into a fresh tier, which takes in the smaller ones. It reports whether it did.
-func (v *vocabulary) grade(now record.Time) bool {
-	if v.normalize(); len(v.pending) == 0 {
-		return false
-	}
-	kept := v.fresh.survivors(v.pendingKeys, maxFresh)
-	for _, t := range v.fresh[len(kept):] {
-		v.pending = append(v.pending, t.entries)
-	}
-	entries := summary.Join(v.pending...)
-	c, _ := count(entries.Keys, now)
-	t, _ := c.build(v.owner, entries.Keys, true)
-	t.entries = entries
-	v.fresh, v.pending, v.pendingKeys, v.open = kept.with(t), nil, 0, nil
-	v.freshNames = v.fresh.names()
-	return true
+	v.listing, whole.whole = whole, true
 }

@@ -18,9 +18,6 @@ func (p *Pruner) Warm(ms []*Manifest, w *Warmer) {
 		if p.placed {
 			w.Add(&p.searches[0], &m.cells)
 		}
-		if len(p.keys) > 0 {
-			cpu.Prefetch(m.folded)
-		}
 	}
 	w.Warm(&p.searches[0])
 }
@@ -29,10 +26,17 @@ func (p *Pruner) Warm(ms []*Manifest, w *Warmer) {
 func warmClaims(claims []Claim) {
 	const near, far = 2, 4
 	if len(claims) > far {
-		cpu.PrefetchAt(&claims[far].Manifest.cover)
+		m := claims[far].Manifest
+		cpu.PrefetchAt(&m.lull)
+		cpu.PrefetchAt(&m.stack)
+		cpu.PrefetchAt(&m.Head)
+		cpu.PrefetchAt(claims[far].Judgement)
 	}
 	if len(claims) > near {
-		cpu.Prefetch(claims[near].Manifest.folded)
-		cpu.Prefetch(claims[near].Manifest.fresh)
+		m := claims[near].Manifest
+		cpu.PrefetchAt(&m.Cap)
+		for i := range m.stack {
+			cpu.PrefetchAt(&m.stack[i].Shape)
+		}
 	}
 }

@@ -17,6 +17,9 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
+
 	tokens "tidewater/internal/model/words"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
@@ -74,19 +77,39 @@ func (o *owner) run(d time.Duration) manifest.Release {
 func (o *owner) settle() *manifest.Manifest { return o.run(20 * time.Second).Manifest }
 
 // kept is a keeper's layers.
-type kept map[manifest.Digest]*manifest.Layer
+type kept map[[2]int][]*tier.Slice
 
-func (k kept) Layer(_ wire.NodeID, root manifest.Digest) *manifest.Layer { return k[root] }
+func (k kept) Held(owner wire.NodeID, slice int) []*tier.Slice { return k[[2]int{int(owner), slice}] }
 
 // fetch copies and verifies the layers of m that k lacks.
 func (k kept) fetch(m *manifest.Manifest, from manifest.Layers) kept {
-	for listed := range m.Layers {
-		ref := listed.LayerRef
-		if l := from.Layer(m.Owner, ref.Root); l != nil && k[ref.Root] == nil {
-			k[ref.Root] = must(manifest.OpenLayer(ref, l.AppendChunk(nil, 0, ref.Size()), nil))
+	for _, listed := range slices.Concat(m.Stack(), m.NextStack()) {
+		for slice := range entry.Slices {
+			own, at := manifest.SliceNamed(from, m.Owner, slice, &listed.Name), [2]int{int(m.Owner), slice}
+			if own == nil || manifest.SliceNamed(k, m.Owner, slice, &listed.Name) != nil {
+				continue
+			}
+			sent, _ := own.Top().AppendSent(nil, 0, own.Top().SentSize())
+			below := manifest.SliceNamed(k, m.Owner, slice, &own.Top().Below)
+			held := below.With(must(tier.Open(own.Top().Label, sent, below, int(listed.LayerSize))))
+			if held.Name != listed.Name {
+				panic("the owner's layer is not of the tier that it lists")
+			}
+			held.Signed.Store(true)
+			k[at] = append(k[at], held)
 		}
 	}
 	return k
+}
+
+// sent returns how many layers k was sent, and their bytes.
+func (k kept) sent() (layers, bytes int) {
+	for _, held := range k {
+		for _, s := range held {
+			layers, bytes = layers+1, bytes+s.Top().SentSize()
+		}
+	}
+	return layers, bytes
 }
 
 // pull brings a copy up to m through the bytes that gossip would carry.
@@ -100,15 +123,11 @@ func pull(held, m *manifest.Manifest) *manifest.Manifest {
 
 func prunerOf(q *query.Query) *manifest.Pruner { return manifest.NewPruner(q, query.Page{}) }
 
-func folded(m *manifest.Manifest) []manifest.ListedLayer {
-	return slices.DeleteFunc(slices.Collect(m.Layers), func(l manifest.ListedLayer) bool { return l.Fresh })
-}
-
 // proved returns the judgement of a planner that holds no layers, with a keeper's help.
 func proved(t *testing.T, p *manifest.Pruner, m *manifest.Manifest, keeper manifest.Layers) manifest.Judgement {
 	t.Helper()
 	j, claims := claimsOf(p, m)
-	if err := p.Check(claims, must(manifest.Prove(nil, p.AppendRequest(nil, claims), keeper))); err != nil {
+	if err := p.Check(claims, must(manifest.Prove(nil, p.AppendRequest(nil, claims, manifest.NoFloor), keeper))); err != nil {
 		t.Fatalf("an honest proof was refused: %v", err)
 	}
 	return *j

@@ -122,6 +122,15 @@ func (l *Layer) AppendSent(dst []byte, offset, n int) (_ []byte, ok bool) {
 	return dst, true
 }
 
+// Verify reads all of a layer, and returns ErrDamaged if it is.
+func (l *Layer) Verify() error {
+	r := reader{careful: true}
+	if !r.read([]*Layer{l}, func() { r.bytes(l, 0, l.sumsAt) }) {
+		return ErrDamaged
+	}
+	return nil
+}
+
 // Store writes the Size bytes that Load takes.
 func (l *Layer) Store(w io.Writer) (err error) {
 	const pieceBytes = 512 * summedBytes

@@ -264,3 +264,11 @@ func FuzzProof(f *testing.F) {
 		}
 	})
 }
+
+func TestAHugePageIsNotCopiedIntoProofs(t *testing.T) {
+	page := append([]byte{1}, make([]byte, maxPageBytes)...)
+	huge := must(Open(Label{Shape: Shape{depth: entry.SliceBits}}, wire.AppendBytes(nil, wire.AppendBytes(nil, page)), nil, MaxLayerSize))
+	if proof, outcome := new(Prover).Prove(nil, SliceOf([]*Layer{huge}), &Want{}, noFloor); len(proof) > 0 || outcome != NotHeld {
+		t.Errorf("a proof of %d bytes", len(proof))
+	}
+}

@@ -162,6 +162,9 @@ func (g *Gossip) Stats() Stats {
 // Tick does what is due, and returns how long it is until the next Tick.
 func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	release, wait := g.tickPublisher(now)
+	if held := g.deliver(now, release); held > 0 {
+		release, wait = manifest.Release{}, min(wait, held)
+	}
 
 	g.mu.Lock()
 	g.now = now
@@ -193,10 +196,22 @@ func (g *Gossip) tickPublisher(now clock.Instant) (manifest.Release, time.Durati
 	return g.cfg.Publisher.Tick(g.dated(now))
 }
 
+// deliver sends the new layers of this node's own version to their keepers, and returns how long it should still wait for them.
+func (g *Gossip) deliver(now clock.Instant, r manifest.Release) time.Duration {
+	if g.second() {
+		return 0
+	}
+	return g.keeper.Deliver(now.Mono, r.Manifest)
+}
+
+// Close saves what is kept lazily.
+func (g *Gossip) Close() { g.keeper.Save() }
+
 // Announce hands this node's newest version to its neighbours before it returns, so that the
 // version outlives this process. They pass it on at their own pace. It may run beside a Tick.
 func (g *Gossip) Announce(now clock.Instant) {
 	release, _ := g.tickPublisher(now)
+	g.deliver(now, release)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

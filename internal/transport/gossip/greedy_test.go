@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
@@ -23,7 +24,7 @@ func noticesOnly(h header, r *wire.Reader) []byte {
 	return out
 }
 
-// The owner signs with several publishers in turn, whose words differ, so that each version is large.
+// The owner signs with several publishers in turn, whose standings differ, so that each version is large.
 func TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget(t *testing.T) {
 	t.Parallel()
 	const lasts = 30 * time.Second
@@ -35,9 +36,11 @@ func TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget(t *testing.T) {
 			owner.store, owner.summary = manifesttest.Store{}, vfs.NewMem()
 			owner.start()
 			n.run(5 * time.Second)
-			for range 80 {
-				owner.write(25)
+			var standing pledge.Standing
+			for ward := range wire.NodeID(1600) {
+				standing.Held = append(standing.Held, pledge.Held{Owner: ward, Number: n.rand.Uint64()})
 			}
+			owner.pub.SetStanding(standing)
 			publishers[i] = owner.pub
 		}
 		owner.start()

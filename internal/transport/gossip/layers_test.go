@@ -9,10 +9,11 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/entry/entrytest"
 	"tidewater/internal/summary/keeper"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -46,31 +47,41 @@ func oneHuge(i int) int {
 	return 3000
 }
 
-// listed returns the layers of a's folded tiers that pass a test.
-func (a *node) listed(test func(slice int) bool) (refs []manifest.LayerRef) {
-	for l := range a.entry(a.id).Manifest.Layers {
-		if !l.Fresh && test(l.Slice) {
-			refs = append(refs, l.LayerRef)
+// listedLayer is one slice of a tier.
+type listedLayer struct {
+	name        tier.Name
+	slice, size int
+}
+
+// The first bytes of a keeper's request, of its offer, and of the receipt for one.
+const msgGetLayer, msgOfferLayer, msgReceipt = keeper.FirstMessage + 4, keeper.FirstMessage + 6, keeper.FirstMessage + 8
+
+// listed returns the layers of a's stack that pass a test.
+func (a *node) listed(test func(slice int) bool) (refs []listedLayer) {
+	for _, t := range a.entry(a.id).Manifest.Stack() {
+		for slice := range entry.Slices {
+			if test(slice) {
+				refs = append(refs, listedLayer{t.Name, slice, int(t.LayerSize)})
+			}
 		}
 	}
 	return refs
 }
 
-func (a *node) layers() []manifest.LayerRef { return a.listed(func(int) bool { return true }) }
+func (a *node) layers() []listedLayer { return a.listed(func(int) bool { return true }) }
 
-func (a *node) holds(owner *node, refs []manifest.LayerRef) bool {
-	for _, ref := range refs {
-		if a.Layers().Layer(owner.id, ref.Root) == nil {
-			return false
-		}
-	}
-	return len(refs) > 0
+func (a *node) held(owner *node, ref listedLayer) *tier.Slice {
+	return manifest.SliceNamed(a.Layers(), owner.id, ref.slice, &ref.name)
+}
+
+func (a *node) holds(owner *node, refs []listedLayer) bool {
+	return len(refs) > 0 && !slices.ContainsFunc(refs, func(ref listedLayer) bool { return a.held(owner, ref) == nil })
 }
 
 func (a *node) keeps(owner *node) bool { return a.holds(owner, owner.layers()) }
 
 // duties returns those of an owner's layers that fall to a's group.
-func (a *node) duties(owner *node) []manifest.LayerRef {
+func (a *node) duties(owner *node) []listedLayer {
 	groups := manifest.Groups(a.roster)
 	return owner.listed(func(slice int) bool {
 		return manifest.SliceGroup(owner.id, slice, groups) == manifest.Group(a.id, groups)
@@ -79,9 +90,15 @@ func (a *node) duties(owner *node) []manifest.LayerRef {
 
 func (a *node) layerBytes() (size int) {
 	for _, ref := range a.layers() {
-		size += ref.Size()
+		size += ref.size
 	}
 	return size
+}
+
+// offerOf returns the message in which an owner offers a layer.
+func offerOf(owner *node, l *tier.Layer) []byte {
+	layer, _ := l.AppendSent(l.Append([]byte{byte(owner.id)}), 0, l.SentSize())
+	return wire.AppendBlob([]byte{msgOfferLayer}, wire.Field|wire.Blob, layer)
 }
 
 func TestASmallAllianceKeepsEverythingInFewFiles(t *testing.T) {
@@ -100,7 +117,7 @@ func TestASmallAllianceKeepsEverythingInFewFiles(t *testing.T) {
 }
 
 func TestTheGroupIsKeptThenTheSmallestThatFit(t *testing.T) {
-	const budget = 500_000
+	const budget = 1_500_000
 	n := stocked(t, 32, budget, func(i int) int { return 1500 + 200*i })
 	n.run(manifest.Lease + 15*time.Second)
 	for _, a := range n.nodes {
@@ -205,7 +222,7 @@ func TestAForgedLayerIsRejectedAndFetchedElsewhere(t *testing.T) {
 	a, owner := n.nodes[1], n.nodes[0]
 	n.expectErrors = true
 	n.tamper = func(from, _ wire.NodeID, body []byte) []byte {
-		if from == owner.id && body[0] > keeper.FirstMessage && len(body) > 100 {
+		if from == owner.id && body[0] > msgGetLayer && len(body) > 100 {
 			return flipped(body, 90)
 		}
 		return body
@@ -287,9 +304,9 @@ func TestASmallNewLayerComesUnaskedAndIsFetchedIfThatIsLost(t *testing.T) {
 	n.delay = 100 * time.Millisecond
 	requests := make([]int, len(n.nodes))
 	n.tamper = func(from, to wire.NodeID, body []byte) []byte {
-		if body[0] == keeper.FirstMessage {
+		if body[0] == msgGetLayer {
 			requests[from]++
-		} else if body[0] > keeper.FirstMessage && to == unlucky.id && requests[to] == 0 {
+		} else if body[0] > msgGetLayer && to == unlucky.id && requests[to] == 0 {
 			return nil
 		}
 		return body
@@ -308,15 +325,14 @@ func TestLayersThatNoManifestListsAreFewAndSoonDropped(t *testing.T) {
 	n := stocked(t, 3, 16<<20, func(int) int { return 0 })
 	owner, a := n.nodes[0], n.nodes[2]
 	for i := range 100 {
-		b, key := filter.NewBuilder(owner.id, 1), summary.TermKey(fmt.Sprint(i))
-		b.Add(key, 0, nil)
-		l := b.Finish()[key.Slice()]
-		ref := l.Ref()
-		layer := l.AppendChunk(append([]byte{byte(owner.id), 1}, ref.Root[:]...), 0, ref.Size())
-		owner.Carry(a.id.FirstMachine(), wire.Bulk, wire.AppendBlob([]byte{keeper.FirstMessage + 2}, wire.Field|wire.Blob, layer))
+		built, err := tier.Build(entrytest.Run(nil), nil, tier.Options{Salt: uint64(i)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		owner.Carry(a.id.FirstMachine(), wire.Bulk, offerOf(owner, built.Slice(0).Top()))
 		n.run(10 * time.Millisecond)
 	}
-	if held := a.Stats().Kept.Layers; held != 3*summary.Slices {
+	if held := a.Stats().Kept.Layers; held != 8 {
 		t.Errorf("%d layers are held", held)
 	}
 	n.within(2*manifest.Lease, "dropping them", func() bool { return a.Stats().Kept.Layers == 0 })
@@ -327,9 +343,9 @@ func TestALargeAllianceGetsItsFreshLayersThroughRelays(t *testing.T) {
 	n.run(2 * time.Second)
 	offers, requests := 0, 0
 	n.tamper = func(_, _ wire.NodeID, body []byte) []byte {
-		if body[0] == keeper.FirstMessage {
+		if body[0] == msgGetLayer {
 			requests++
-		} else if body[0] > keeper.FirstMessage {
+		} else if body[0] > msgGetLayer && body[0] != msgReceipt {
 			offers++
 		}
 		return body
@@ -340,8 +356,49 @@ func TestALargeAllianceGetsItsFreshLayersThroughRelays(t *testing.T) {
 	}
 	n.run(time.Second)
 	n.within(10*time.Second, "the versions", n.converged)
-	keepers := len(writers) * summary.Slices * len(n.nodes) / manifest.Groups(n.nodes[0].roster)
+	keepers := len(writers) * entry.Slices * len(n.nodes) / manifest.Groups(n.nodes[0].roster)
 	if held := n.nodes[100].Stats().Kept.Layers; held < 10 || requests > 0 || offers > keepers/4 {
 		t.Errorf("%d layers went to %d keepers in %d messages and after %d requests", held, keepers, offers, requests)
 	}
+}
+
+// An owner's layers take longer than its gossip, as they do in the bulk lane. It dies as soon as anybody has its version.
+func TestAnOwnerThatDiesAsItsVersionLeavesHasNamedNoLayerThatIsLost(t *testing.T) {
+	n := stocked(t, 30, 16<<20, func(int) int { return 100 })
+	owner := n.nodes[0]
+	n.tamper = func(from, to wire.NodeID, body []byte) []byte {
+		if from != owner.id || body[0] < keeper.FirstMessage {
+			return body
+		}
+		body = slices.Clone(body)
+		n.after(300*time.Millisecond, func() {
+			if !owner.dead {
+				_ = n.nodes[to].deliver(owner, body)
+			}
+		})
+		return nil
+	}
+	before := owner.pub.Version()
+	owner.write(50)
+	n.observe = func(a *node) { owner.dead = owner.dead || a != owner && a.entry(owner.id).Version > before }
+	n.run(5 * time.Second)
+	for _, a := range n.nodes[1:] {
+		if !owner.dead || !a.holds(owner, a.duties(owner)) {
+			t.Fatalf("node %d lacks a layer of the last version", a.id)
+		}
+	}
+}
+
+func TestOnlyTheKeepersOfABusyOwnerFollowEachOfItsVersions(t *testing.T) {
+	n := stocked(t, 30, 16<<20, func(int) int { return 100 })
+	owner, a := n.nodes[0], n.nodes[1]
+	stop := n.keepWriting(n.nodes[:1], 200*time.Millisecond, 3)
+	n.run(time.Minute)
+	before, version := a.Stats().Kept.Fetched, owner.pub.Version()
+	n.run(time.Minute)
+	if got, duties := a.Stats().Kept.Fetched-before, uint64(owner.pub.Version()-version)*entry.Slices/4; got > duties*3/2 {
+		t.Errorf("it took in %d layers, of which %d were its duties", got, duties)
+	}
+	stop()
+	n.within(45*time.Second, "keeping all of the owner once it rests", func() bool { return n.converged() && a.keeps(owner) })
 }

@@ -168,7 +168,7 @@ func TestAgesAreNeverUnderestimated(t *testing.T) {
 					}
 				}
 				was := last[key]
-				if e.Version < was.Version || e.Newest < was.Newest || e.Vouched.Wall == was.Vouched.Wall && e.Vouched.Mono > was.Vouched.Mono {
+				if e.Version < was.Version || e.Newest < was.Newest || e.Version == was.Version && e.Vouched.Wall == was.Vouched.Wall && e.Vouched.Mono > was.Vouched.Mono {
 					t.Fatalf("seed %d: node %d went from %+v to %+v", seed, a.id, was, e)
 				}
 				last[key] = e

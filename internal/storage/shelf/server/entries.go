@@ -1,13 +1,14 @@
 package server
 
 import (
-	"bytes"
+	"errors"
 	"iter"
-	"slices"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
+	"tidewater/internal/transport/wire"
 )
 
 func outlineOf(seg *index.Segment) ([]byte, error) {
@@ -18,20 +19,22 @@ func outlineOf(seg *index.Segment) ([]byte, error) {
 	return shelf.EncodeOutline(s)
 }
 
-// entriesOf yields the runs of a segment's entries, and then any error.
+// entriesOf yields the runs of a segment's entries in pieces, and then any error.
 func entriesOf(seg *index.Segment) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		var stored bytes.Buffer
-		s, err := index.Part{Source: seg}.Summary().Load()
-		if err == nil {
-			err = s.Write(&stored)
-		}
-		for run := range slices.Chunk(stored.Bytes(), 4<<20) {
-			if err == nil && !yield(run, nil) {
-				return
+		source := index.Part{Source: seg}.Summary()
+		err := source.Runs(0, func(run terms.Run) error {
+			for rest := []byte(run); len(rest) > 0; {
+				piece := rest[:min(len(rest), 4<<20)]
+				if rest = rest[len(piece):]; !yield(append(wire.AppendBool(nil, len(rest) == 0), piece...), nil) {
+					return errNoTransfer
+				}
 			}
+			return nil
+		})
+		if !errors.Is(err, errNoTransfer) {
+			yield(nil, err)
 		}
-		yield(nil, err)
 	}
 }
 
@@ -56,7 +59,6 @@ func (c *Session) nextEntries(req *shelf.Request, stop func() bool) ([]byte, err
 		t.close()
 		return nil, err
 	}
-	run = slices.Clone(run)
 	c.putBack(req.Transfer, t, stop)
 	return run, nil
 }

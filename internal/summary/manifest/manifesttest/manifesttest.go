@@ -2,12 +2,12 @@
 package manifesttest
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/ed25519"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
@@ -24,17 +24,22 @@ type Store struct {
 
 // part is the records of one write, or of several that were merged.
 type part struct {
-	records []*record.Record // those that live
-	stored  []byte           // their summary, which also covers some that do not; nil until Merge
-	segment *summary.Source  // where a real segment gives their summary, until Merge
+	records []*record.Record          // those that live
+	written map[*record.Record]uint64 // the sequence of each, if they differ
+	newest  uint64                    // the sequence of the last write
+	outline *summary.Summary          // which also covers some records that do not live; nil until Merge
+	segment *summary.Source           // where a real segment gives their summary, until Merge
 }
 
-// snapshot keeps its parts as a real store does: a delete narrows no stored summary.
+// snapshot keeps its parts as a real store does: a delete narrows no stored outline.
 type snapshot struct {
-	parts                  []part
-	seq, purged, rewritten uint64
-	purges                 int
+	parts   []part
+	history []uint64 // a number for each write, which no other write of any store has
+	purged  uint64
+	purges  int
 }
+
+var writes atomic.Uint64
 
 // Apply deletes some ids and inserts or replaces some records, as one write.
 func (s *Store) Apply(records []*record.Record, deleted ...string) {
@@ -55,14 +60,8 @@ func (s *Store) Apply(records []*record.Record, deleted ...string) {
 		}
 		s.now.purged += uint64(before - len(p.records))
 	}
-	s.now.parts, s.now.seq = append(parts, part{records: slices.Clone(records)}), s.now.seq+1
-}
-
-// CountRewrites has the store say that merges have written that many more records.
-func (s *Store) CountRewrites(records uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.now.rewritten += records
+	s.now.history = append(slices.Clip(s.now.history), writes.Add(1))
+	s.now.parts = append(parts, part{records: slices.Clone(records), newest: s.now.Seq()})
 }
 
 // Purge has every summary cover only live records.
@@ -71,7 +70,7 @@ func (s *Store) Purge() {
 	defer s.mu.Unlock()
 	s.now.parts = slices.Clone(s.now.parts)
 	for i, p := range s.now.parts {
-		s.now.parts[i] = part{records: p.records}
+		s.now.parts[i] = part{records: p.records, written: p.written, newest: p.newest}
 	}
 	s.now.purges++
 }
@@ -84,36 +83,28 @@ func (s *Store) Adopt(records []*record.Record, source summary.Source) {
 	s.now.parts[len(s.now.parts)-1].segment = &source
 }
 
-// Merge replaces up to n of the newest parts by one with a stored summary.
+// Merge replaces up to n of the newest parts by one with a stored outline.
 func (s *Store) Merge(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	kept := max(len(s.now.parts)-n, 0)
-	var merged part
-	var b summary.Builder
-	var stored bytes.Buffer
+	merged := part{written: map[*record.Record]uint64{}}
+	var outlines []*summary.Summary
 	for _, p := range s.now.parts[kept:] {
-		merged.records = append(merged.records, p.records...)
-		if p.stored != nil {
-			must(b.Merge(reader(p.stored)))
-			continue
+		merged.records, merged.newest = append(merged.records, p.records...), p.newest
+		p.each(func(r *record.Record, seq uint64) { merged.written[r] = seq })
+		if p.outline == nil {
+			p.outline = summary.OutlineOf(p.records)
 		}
-		for _, r := range p.records {
-			b.Add(0, r)
-		}
+		outlines = append(outlines, p.outline)
 	}
-	must(b.Summary().Write(&stored))
-	merged.stored = stored.Bytes()
+	merged.outline = summary.Union(outlines...)
 	s.now.parts = append(s.now.parts[:kept:kept], merged)
 }
 
-func reader(b []byte) *io.SectionReader {
-	return io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b)))
-}
-
-func must(err error) {
-	if err != nil {
-		panic(err)
+func (p part) each(yield func(*record.Record, uint64)) {
+	for _, r := range p.records {
+		yield(r, cmp.Or(p.written[r], p.newest))
 	}
 }
 
@@ -146,11 +137,10 @@ func (s *Store) Config(self wire.NodeID, key ed25519.PrivateKey) manifest.Config
 	}
 }
 
-func (s snapshot) Seq() uint64       { return s.seq }
-func (s snapshot) Purged() uint64    { return s.purged }
-func (s snapshot) Rewritten() uint64 { return s.rewritten }
-func (s snapshot) Purges() int       { return s.purges }
-func (s snapshot) Release()          {}
+func (s snapshot) Seq() uint64    { return uint64(len(s.history)) }
+func (s snapshot) Purged() uint64 { return s.purged }
+func (s snapshot) Purges() int    { return s.purges }
+func (s snapshot) Release()       {}
 
 func (s snapshot) Records() (n int64) {
 	for _, p := range s.parts {
@@ -159,20 +149,44 @@ func (s snapshot) Records() (n int64) {
 	return n
 }
 
-func (s snapshot) Summaries() (sources []summary.Source) {
-	var buffered []*record.Record
-	for _, p := range s.parts {
-		if p.segment != nil {
-			sources = append(sources, *p.segment)
-			continue
-		}
-		if p.stored == nil {
-			buffered = append(buffered, p.records...)
-			continue
-		}
-		name, err := summary.NameOf(reader(p.stored))
-		must(err)
-		sources = append(sources, summary.Source{Name: name, Load: func() (*summary.Summary, error) { return summary.Read(reader(p.stored)) }})
+func (s snapshot) Position() summary.Position {
+	if len(s.history) == 0 {
+		return summary.Position{}
 	}
-	return append(sources, summary.Source{Load: func() (*summary.Summary, error) { return summary.Of(buffered), nil }})
+	return summary.Position{Process: s.history[len(s.history)-1], Seq: s.Seq()}
+}
+
+func (s snapshot) Has(p summary.Position) bool {
+	return p.Seq == 0 || p.Seq <= s.Seq() && s.history[p.Seq-1] == p.Process
+}
+
+func (s snapshot) Summaries() (sources []summary.Source) {
+	var buffered []part
+	for _, p := range s.parts {
+		switch {
+		case p.segment != nil:
+			sources = append(sources, *p.segment)
+		case p.outline != nil:
+			source := sourceOf(p)
+			source.LoadOutline = func() (*summary.Summary, error) { return p.outline, nil }
+			sources = append(sources, source)
+		default:
+			buffered = append(buffered, p)
+		}
+	}
+	return append(sources, sourceOf(buffered...))
+}
+
+func sourceOf(parts ...part) (source summary.Source) {
+	for _, p := range parts {
+		source.Records, source.Newest = source.Records+len(p.records), p.newest
+	}
+	source.Parse = func(yield func(*record.Record, uint64)) error {
+		for _, p := range parts {
+			p.each(yield)
+		}
+		return nil
+	}
+	source.LoadOutline = source.OutlineByParsing
+	return source
 }

@@ -134,7 +134,7 @@ func (c *Corpus) read(number int, folder vfs.FS) error {
 }
 
 func (a *Archive) addRest(stored []byte) error {
-	source, err := Source(stored)
+	source, err := Source(stored, 1)
 	a.rest = append(a.rest, source)
 	return err
 }

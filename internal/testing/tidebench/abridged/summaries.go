@@ -2,13 +2,19 @@ package abridged
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/transport/wire"
 )
 
 // segmentRecords is how many of an archive's indexes one summary stands for.
@@ -20,7 +26,7 @@ func Record(c *corpus.Corpus, r *corpus.Record, v corpus.Version) (*record.Recor
 	return record.Parse(c.AppendJSON(make([]byte, 0, 1<<10), r))
 }
 
-// Summarise returns the stored summaries of an archive's wanted records, as its segments would have them.
+// Summarise returns the summaries of an archive's wanted records, as Stored makes them.
 // It holds a place in working for each one that it is making.
 func Summarise(c *corpus.Corpus, archive int, wanted func(index uint64) bool, working chan struct{}) ([][]byte, error) {
 	size := uint64(c.Members[archive].Size)
@@ -30,39 +36,64 @@ func Summarise(c *corpus.Corpus, archive int, wanted func(index uint64) bool, wo
 		working <- struct{}{}
 		group.Go(func() (err error) {
 			defer func() { <-working }()
-			var b summary.Builder
 			var made corpus.Record
-			for index := i * segmentRecords; index < min((i+1)*segmentRecords, size); index++ {
-				if !wanted(index) {
-					continue
+			stored[i], err = Stored(func(yield func(*record.Record)) error {
+				for index := i * segmentRecords; index < min((i+1)*segmentRecords, size); index++ {
+					if !wanted(index) {
+						continue
+					}
+					r, err := Record(c, &made, corpus.Version{Key: corpus.Key{Archive: archive, Index: index}})
+					if err != nil {
+						return err
+					}
+					yield(r)
 				}
-				r, err := Record(c, &made, corpus.Version{Key: corpus.Key{Archive: archive, Index: index}})
-				if err != nil {
-					return err
-				}
-				b.Add(0, r)
-			}
-			stored[i], err = Stored(b.Summary())
+				return nil
+			})
 			return err
 		})
 	}
 	return stored, group.Wait()
 }
 
-// Stored returns a summary as a segment stores it.
-func Stored(s *summary.Summary) ([]byte, error) {
-	var stored bytes.Buffer
-	err := s.Write(&stored)
-	return bytes.Clone(stored.Bytes()), err
+// Stored returns the outline of some records, after its length, and then the run of their entries.
+func Stored(records func(yield func(*record.Record)) error) ([]byte, error) {
+	var outliner summary.Outliner
+	var runs []entry.Run
+	source := summary.Source{Parse: func(yield func(*record.Record, uint64)) error {
+		return records(func(r *record.Record) {
+			outliner.AddRow(r)
+			for _, tag := range r.Tags {
+				outliner.AddTerm(tag)
+			}
+			if yield(r, 0); r.HasExtras {
+				outliner.AddCensus(property.CensusOf([]*record.Record{r}))
+			}
+		})
+	}}
+	err := source.Runs(0, func(run entry.Run) error {
+		runs = append(runs, run)
+		return nil
+	})
+	var outline bytes.Buffer
+	run, joinErr := entry.Join(runs...)
+	err = errors.Join(err, joinErr, outliner.Outline().Write(&outline))
+	return slices.Concat(wire.AppendBytes(nil, outline.Bytes()), run), err
 }
 
-// Source returns a stored summary as a publisher reads it.
-func Source(stored []byte) (summary.Source, error) {
-	r := io.NewSectionReader(bytes.NewReader(stored), 0, int64(len(stored)))
-	name, err := summary.NameOf(r)
+// Source returns the result of Stored as a publisher reads it, for records that were written up to a sequence.
+func Source(stored []byte, newest uint64) (summary.Source, error) {
+	r := wire.NewReader(stored)
+	outline := r.Bytes()
+	run, err := entry.CheckRun(r.Take(r.Len()))
+	if err != nil {
+		return summary.Source{}, fmt.Errorf("%w, or of an earlier format", err)
+	}
 	return summary.Source{
-		Name:        name,
-		Load:        func() (*summary.Summary, error) { return summary.Read(r) },
-		LoadOutline: func() (*summary.Summary, error) { return summary.ReadOutline(r) },
-	}, err
+		Records: int(run.Records()), Newest: newest,
+		LoadOutline: func() (*summary.Summary, error) {
+			return summary.ReadOutline(io.NewSectionReader(bytes.NewReader(outline), 0, int64(len(outline))))
+		},
+		Entries: func(_ uint64, emit func(entry.Run) error) error { return emit(run) },
+	}, nil
 }

@@ -9,7 +9,9 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/transport/wire"
@@ -25,10 +27,10 @@ const (
 // archive is one member's writes, and what it had published by their end.
 type archive struct {
 	writes   [][]corpus.Version
-	manifest *manifest.Manifest // nil if it is not in the sample
-	layers   []*manifest.Layer
-	stored   int // the bytes of its segments' summaries
-	sent     int // the bytes of the layers that it listed during the writes
+	manifest *manifest.Manifest          // nil if it is not in the sample
+	slices   [entry.Slices][]*tier.Slice // each of its stack, if it has one
+	stored   int                         // the bytes of its outlines and entries
+	sent     int                         // the bytes of the layers that it listed during the writes
 }
 
 // publish takes an archive through its load and its writes. It holds a place in summarising for each segment that it makes.
@@ -38,7 +40,7 @@ func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) e
 		return err
 	}
 	ar.stored = st.bytes
-	o := &owner{archive: ar, now: start.Add(-settling)}
+	o := &owner{archive: ar, now: start.Add(-settling), listed: map[tier.Name]bool{}}
 	o.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.NewMem(), Key: a.members.Keys[number], Self: wire.NodeID(number), Snapshot: func() manifest.Snapshot { return *st },
 		Entropy: rand.NewChaCha8([32]byte{}), Wake: func() { o.due = 0 }, WakeMaintain: func() {},
@@ -68,8 +70,8 @@ func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) e
 	if err := o.runUntil(a.now); err != nil {
 		return err
 	}
-	for l := range ar.manifest.Layers {
-		ar.layers = append(ar.layers, o.Layer(ar.manifest.Owner, l.Root))
+	for slice, stack := 0, ar.manifest.Stack(); slice < entry.Slices && len(stack) > 0; slice++ {
+		ar.slices[slice] = []*tier.Slice{manifest.SliceNamed(o, ar.manifest.Owner, slice, &stack[len(stack)-1].Name)}
 	}
 	return nil
 }
@@ -78,8 +80,9 @@ func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) e
 type owner struct {
 	*manifest.Publisher
 	*archive
-	now clock.Instant
-	due time.Duration // when it wants its next Tick
+	now    clock.Instant
+	due    time.Duration // when it wants its next Tick
+	listed map[tier.Name]bool
 }
 
 func (o *owner) runUntil(end clock.Instant) (err error) {
@@ -100,17 +103,15 @@ func (o *owner) runUntil(end clock.Instant) (err error) {
 }
 
 // list takes a new version, and counts the layers that its keepers must be sent.
-func (ar *archive) list(m *manifest.Manifest) {
-	var known []manifest.ListedLayer
-	if ar.manifest != nil {
-		known = slices.Collect(ar.manifest.Layers)
-	}
-	for l := range m.Layers {
-		if !slices.Contains(known, l) {
-			ar.sent += l.Size()
+func (o *owner) list(m *manifest.Manifest) {
+	for _, t := range slices.Concat(m.Stack(), m.NextStack()) {
+		for slice := 0; slice < entry.Slices && !o.listed[t.Name]; slice++ {
+			l := manifest.SliceNamed(o, m.Owner, slice, &t.Name).Top()
+			o.sent += len(l.Append(nil)) + l.SentSize()
 		}
+		o.listed[t.Name] = true
 	}
-	ar.manifest = m
+	o.manifest = m
 }
 
 // store keeps the summaries of an archive's segments, and no records but its buffer's. A copy is a snapshot.
@@ -132,7 +133,7 @@ func load(c *corpus.Corpus, number int, summarising chan struct{}) (*store, erro
 }
 
 func (st *store) addSegment(stored []byte) error {
-	source, err := abridged.Source(stored)
+	source, err := abridged.Source(stored, st.Seq())
 	st.segments, st.bytes = append(st.segments, source), st.bytes+len(stored)
 	return err
 }
@@ -141,7 +142,9 @@ func (st *store) add(records []*record.Record) error {
 	if st.buffer, st.records = append(st.buffer, records...), st.records+int64(len(records)); len(st.buffer) < bufferRecords {
 		return nil
 	}
-	stored, err := abridged.Stored(summary.Of(st.buffer))
+	stored, err := abridged.Stored(func(yield func(*record.Record)) error {
+		return st.parse(func(r *record.Record, _ uint64) { yield(r) })
+	})
 	if st.buffer = nil; err != nil {
 		return err
 	}
@@ -152,10 +155,21 @@ func (st store) Seq() uint64    { return uint64(st.records) }
 func (st store) Records() int64 { return st.records }
 func (st store) Purged() uint64 { return 0 }
 
-func (st store) Rewritten() uint64 { return 0 }
-func (st store) Purges() int       { return 0 }
-func (st store) Release()          {}
+func (st store) Position() summary.Position { return summary.Position{Seq: st.Seq()} }
+func (st store) Has(summary.Position) bool  { return true }
+func (st store) Purges() int                { return 0 }
+func (st store) Release()                   {}
+
+// parse yields the buffer's records. Each counts as one write.
+func (st store) parse(yield func(*record.Record, uint64)) error {
+	for i, r := range st.buffer {
+		yield(r, st.Seq()-uint64(len(st.buffer)-1-i))
+	}
+	return nil
+}
 
 func (st store) Summaries() []summary.Source {
-	return append(slices.Clip(st.segments), summary.Source{Load: func() (*summary.Summary, error) { return summary.Of(st.buffer), nil }})
+	buffer := summary.Source{Newest: st.Seq(), Parse: st.parse}
+	buffer.LoadOutline = buffer.OutlineByParsing
+	return append(slices.Clip(st.segments), buffer)
 }

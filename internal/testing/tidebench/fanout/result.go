@@ -19,7 +19,7 @@ const countShare = 0.1
 type Result struct {
 	Plan  Plan
 	Kinds []Kind // the first is of all searches
-	// Stored is a member's own segments' summaries, Manifest what everyone holds of it, and Kept its share of all layers.
+	// Stored is a member's own outlines and entries, Manifest what everyone holds of it, and Kept its share of all layers.
 	Stored, Manifest, Kept float64
 	// KeeperRate is the bytes of layers that a member is sent in each second of the writes.
 	KeeperRate float64
@@ -46,8 +46,10 @@ func (a *alliance) report(searches []search) *Result {
 			r.Stored, r.Manifest = r.Stored+float64(ar.stored)/sample, r.Manifest+float64(ar.manifest.Size())/sample
 			r.KeeperRate += keeps * float64(ar.sent) / max(a.Writing.Seconds(), 1)
 		}
-		for _, l := range ar.layers {
-			r.Kept += keeps * float64(l.Ref().Size())
+		for _, s := range slices.Concat(ar.slices[:]...) {
+			for _, l := range s.Layers {
+				r.Kept += keeps * float64(l.Size())
+			}
 		}
 	}
 	byKind := map[string][]costs{}

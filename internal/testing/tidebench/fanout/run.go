@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mixquery"
@@ -78,14 +79,10 @@ type layers struct {
 	member wire.NodeID
 }
 
-func (k layers) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
-	ar, groups := &k.archives[owner], manifest.Groups(k.members.Roster)
-	i := 0
-	for l := range ar.manifest.Layers {
-		if l.Root == root && (k.member == everyone || k.member == owner || manifest.SliceGroup(owner, l.Slice, groups) == manifest.Group(k.member, groups)) {
-			return ar.layers[i]
-		}
-		i++
+func (k layers) Held(owner wire.NodeID, slice int) []*tier.Slice {
+	groups := manifest.Groups(k.members.Roster)
+	if k.member == everyone || k.member == owner || manifest.SliceGroup(owner, slice, groups) == manifest.Group(k.member, groups) {
+		return k.archives[owner].slices[slice]
 	}
 	return nil
 }

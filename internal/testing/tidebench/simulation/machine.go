@@ -17,8 +17,10 @@ import (
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/cost"
 	"tidewater/internal/testing/simlink"
@@ -232,7 +234,8 @@ func (m *machine) restock(into stock) {
 		return
 	}
 	m.stocked = own
-	for l := range own.Layers {
-		into[stockKey{id, l.Root}] = m.member.Publisher.Layer(id, l.Root)
+	into[id] = new([entry.Slices][]*tier.Slice)
+	for slice := range into[id] {
+		into[id][slice] = m.member.Publisher.Held(id, slice)
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/wire"
 )
 
@@ -84,14 +86,12 @@ func (v *versions) assemble(head *manifest.Head, prev *manifest.Manifest, delta 
 }
 
 // stock is the layers that owners have listed. Keepers take them from here while the alliance is set up, which spares
-// the time and the memory of 16 copies of each. It changes only while no machine runs.
-type stock map[stockKey]*manifest.Layer
+// the time and the memory of 8 copies of each. It changes only while no machine runs.
+type stock map[wire.NodeID]*[entry.Slices][]*tier.Slice
 
-type stockKey struct {
-	owner wire.NodeID
-	root  manifest.Digest
-}
-
-func (s stock) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
-	return s[stockKey{owner, root}]
+func (s stock) Held(owner wire.NodeID, slice int) []*tier.Slice {
+	if held := s[owner]; held != nil {
+		return held[slice]
+	}
+	return nil
 }

@@ -1,0 +1,99 @@
+package manifest
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
+	"tidewater/internal/transport/wire"
+)
+
+// files is a publisher's folder. Only Maintain uses it, once the publisher is open.
+//
+// A tier's file has each of its stored layers in turn. The checkpoint has their sizes.
+type files struct {
+	vfs.FS
+	last uint64 // the highest number in use
+}
+
+func tierName(number uint64) string { return fmt.Sprintf("%08d.tier", number) }
+func runName(number uint64) string  { return fmt.Sprintf("%08d.run", number) }
+
+func (fs *files) next() uint64 {
+	fs.last++
+	return fs.last
+}
+
+// sweep removes all but the checkpoint and the files of some tiers.
+func (fs *files) sweep(filed stack) error {
+	names, err := fs.List(".")
+	for _, name := range names {
+		uses := func(t *ownTier) bool { return name == tierName(t.file) || t.hasRun && name == runName(t.file) }
+		if name != checkpointName && !slices.ContainsFunc(filed, uses) {
+			err = errors.Join(err, fs.Remove(name))
+		}
+	}
+	return err
+}
+
+// writeTier builds a tier into its file, holding one layer at a time, and maps it.
+func (fs *files) writeTier(t *ownTier, run entry.Run, below *tier.Tier, o tier.Options) error {
+	b, err := tier.NewBuilder(run, below, o)
+	if err != nil {
+		return err
+	}
+	var sizes [entry.Slices]int
+	err = vfs.Publish(fs, tierName(t.file), func(file vfs.File) error {
+		out := bufio.NewWriterSize(file, 64<<10)
+		for slice := range sizes {
+			l, err := b.Layer(slice)
+			if err != nil {
+				return err
+			}
+			if sizes[slice], err = l.Size(), l.Store(out); err != nil {
+				return err
+			}
+		}
+		return out.Flush()
+	})
+	if err != nil {
+		return err
+	}
+	return fs.mapTier(t, b.Shape, sizes, below)
+}
+
+// mapTier sets t.Tier from its file. It checks a small file at once. Damage to a large one is found as it is used.
+func (fs *files) mapTier(t *ownTier, shape tier.Shape, sizes [entry.Slices]int, below *tier.Tier) error {
+	const checkedBytes = 16 << 20
+	mapping, err := fs.Map(tierName(t.file))
+	if err != nil {
+		return err
+	}
+	var users atomic.Int32
+	users.Store(entry.Slices)
+	release := func() {
+		if users.Add(-1) == 0 {
+			_ = mapping.Close() // nobody is left to tell
+		}
+	}
+	var layers [entry.Slices]*tier.Layer
+	r := wire.NewReader(mapping.Bytes())
+	for slice, size := range sizes {
+		l, failed := tier.Load(tier.Label{Shape: shape, Slice: uint8(slice)}, r.Take(size), release)
+		if failed == nil && len(mapping.Bytes()) <= checkedBytes {
+			failed = l.Verify()
+		}
+		if layers[slice] = l; failed != nil {
+			err = failed
+		}
+	}
+	if err == nil {
+		t.Tier = tier.Crown(layers[:], below)
+	}
+	return err
+}

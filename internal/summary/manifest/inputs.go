@@ -1,0 +1,123 @@
+package manifest
+
+import (
+	"errors"
+
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/entry"
+)
+
+// heapInputBytes is how much of a fold's inputs stays on the heap.
+var heapInputBytes = 16 << 20
+
+// inputs is the runs that a fold will merge.
+type inputs struct {
+	files   *files
+	runs    []entry.Run
+	onHeap  int // bytes of those that were added
+	mapped  []vfs.Mapping
+	scratch []string // files to remove
+}
+
+// touch runs f, which reads mapped runs.
+func touch(f func() error) (err error) {
+	if !vfs.Touch(func() { err = f() }) {
+		return entry.ErrDamaged
+	}
+	return err
+}
+
+// add takes a run that is on the heap.
+func (in *inputs) add(run entry.Run) (err error) {
+	if in.onHeap+len(run) <= heapInputBytes {
+		in.onHeap += len(run)
+	} else if run, err = in.write(in.newScratch(), run); err != nil {
+		return err
+	}
+	in.runs = append(in.runs, run)
+	return nil
+}
+
+// addRunOf reports whether a tier has a sound run, which it then adds.
+func (in *inputs) addRunOf(t *ownTier) bool {
+	run := t.run
+	if t.hasRun {
+		run, _ = in.open(runName(t.file)) // the store has the same records
+	}
+	if run != nil {
+		in.runs = append(in.runs, run)
+	}
+	return run != nil
+}
+
+// merge returns one run of all the inputs. If the tier is to have its run, that is its file.
+func (in *inputs) merge(t *ownTier) (run entry.Run, err error) {
+	switch {
+	case t.hasRun:
+		return in.write(runName(t.file), in.runs...)
+	case len(in.runs) == 1:
+		return in.runs[0], nil
+	case weightOf(in.runs...).bytes > int64(heapInputBytes):
+		return in.write(in.newScratch(), in.runs...)
+	}
+	err = touch(func() (err error) {
+		run, err = entry.Join(in.runs...)
+		return err
+	})
+	return run, err
+}
+
+func (in *inputs) newScratch() string {
+	in.scratch = append(in.scratch, runName(in.files.next()))
+	return in.scratch[len(in.scratch)-1]
+}
+
+// write merges some runs into a file, and maps that. It does not sync: a run that a crash tore fails its checksums.
+func (in *inputs) write(name string, runs ...entry.Run) (entry.Run, error) {
+	file, err := in.files.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	err = touch(func() error {
+		if len(runs) != 1 {
+			return entry.Merge(file, runs...)
+		}
+		_, err := file.Write(runs[0])
+		return err
+	})
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return in.open(name)
+}
+
+// open maps a run, and checks all of it.
+func (in *inputs) open(name string) (run entry.Run, err error) {
+	mapping, err := in.files.Map(name)
+	if err != nil {
+		return nil, err
+	}
+	in.mapped = append(in.mapped, mapping)
+	err = touch(func() (err error) {
+		run, err = entry.CheckRun(mapping.Bytes())
+		for slice := 0; slice < entry.Slices && err == nil; slice++ {
+			_, err = run.Slice(slice)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return run, nil
+}
+
+// clear lets go of the inputs. The next sweep removes any file that it could not.
+func (in *inputs) clear() {
+	for _, mapping := range in.mapped {
+		_ = mapping.Close() // fails only for a range that is not mapped
+	}
+	for _, name := range in.scratch {
+		_ = in.files.Remove(name)
+	}
+	*in = inputs{files: in.files}
+}
