@@ -30,6 +30,7 @@ type builder struct {
 	boxes    []geo.Box     // likewise
 	leafIDs  []Key         // likewise, without their text; ids and idFilter take them once their lines have been fetched
 	ticks    []byte
+	pins     []byte
 	ids      table
 	idFilter idFilter
 
@@ -124,7 +125,7 @@ func (b *builder) closeLeaf() {
 	b.leafIDs = b.leafIDs[:0]
 	leaf := &b.leaves[(b.layout.Docs-1)>>leafBits]
 	if b.ticks = appendTicks(b.ticks, b.spans, leaf.spans); b.layout.packed() {
-		b.ticks = appendPins(b.ticks, b.boxes, leaf)
+		b.pins = appendPins(b.pins, b.boxes, leaf)
 	}
 	b.spans, b.boxes = b.spans[:0], b.boxes[:0]
 }
@@ -137,12 +138,14 @@ func (b *builder) startTerms() {
 		b.closeLeaf()
 	}
 	b.layout.Tree, b.bounds.envelopes = writeTree(&b.out, b.leaves, b.leaders.levels)
-	if b.layout.packed() {
+	if b.layout.packed() { // so that neither the ticks nor the pins of a leaf lie in two chunks
 		b.out.write(make([]byte, -b.out.offset()%chunkBytes))
+		b.ticks = append(b.ticks, make([]byte, len(b.ticks)%chunkBytes)...)
 	}
 	b.layout.Ticks = b.out.write(b.ticks)
+	b.layout.Ticks.Len += b.out.write(b.pins).Len
 	b.layout.IDs = b.out.write(b.ids)
-	b.coder, b.leaves, b.leaders, b.ticks, b.ids = nil, nil, nil, nil, nil
+	b.coder, b.leaves, b.leaders, b.ticks, b.pins, b.ids = nil, nil, nil, nil, nil, nil
 	b.endSection(recordsSection, uint64(fixedRecords+bit(b.layout.packed())))
 	b.out.align()
 	b.out.write(b.idFilter.finish())

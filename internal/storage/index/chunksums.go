@@ -1,12 +1,11 @@
 package index
 
 import (
+	"hash/maphash"
 	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
-
-	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/storage/vfs"
@@ -79,8 +78,11 @@ func (c *chunkSums) entry(address uint64) *atomic.Uint32 {
 	return &c.sums[c.row(address)][address/chunkBytes%pageChunks]
 }
 
+// chunkSeed may differ from one process to the next, since these checksums are never stored.
+var chunkSeed = maphash.MakeSeed()
+
 func chunkSum(chunk []byte, address uint64) uint32 {
-	return uint32((xxh3.Hash(chunk) + address*mixer) >> 32)
+	return uint32((maphash.Bytes(chunkSeed, chunk) + address*mixer) >> 32)
 }
 
 func (c *chunkSums) warm(address uint64) { cpu.PrefetchAt(c.entry(address)) }

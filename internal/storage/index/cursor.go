@@ -3,6 +3,8 @@ package index
 import (
 	"math/bits"
 	"slices"
+
+	"tidewater/internal/base/cpu"
 )
 
 // cursor reads a postings list, forwards only. It touches nothing until the
@@ -13,13 +15,15 @@ type cursor struct {
 	// skips is the offset of the list's skips, and blocks their number. They are 0 until the first seek.
 	skips  uint64
 	blocks int
-	next   int // the first block not yet passed; negative when there is none
+	last   uint32 // the list's last doc
+	next   int    // the first block not yet passed; negative when there is none
 
 	skipWindow, blockWindow window
 	shared                  *window // in place of blockWindow, for a long block
 	stream                  stream  // of the blocks
 
 	apart          bool   // the list's positions lie before its blocks
+	warmed         uint64 // the offset up to which blocks have been prefetched
 	first          uint64 // the offset of the first block
 	unread         extent // the positions of the block, until they are needed
 	positionWindow window
@@ -28,12 +32,11 @@ type cursor struct {
 	positions []byte // of docs[passed:n]
 	passed    int
 	docs      [maxBlockDocs]uint32
-	padded    [maxBlockDocs*docBits/8 + 8]byte
 }
 
 func (c *cursor) reset(s *reader, l list) {
 	c.stream, c.shared, c.apart, c.unread = stream{}, nil, s.layout.packed(), extent{}
-	c.pages, c.list, c.blocks, c.next, c.i, c.n = &s.pages, l, 0, 0, 0, 0
+	c.pages, c.list, c.blocks, c.next, c.i, c.n, c.warmed = &s.pages, l, 0, 0, 0, 0, 0
 }
 
 // warm prefetches what the first seek reads: the docs of a short list, or the skips of a longer one.
@@ -51,7 +54,11 @@ func (c *cursor) seek(doc uint32) uint32 {
 	if (c.n == 0 || c.docs[c.n-1] < doc) && !c.load(doc) {
 		return exhausted
 	}
+	const near = 8
 	i := c.i
+	if i+near < c.n && c.docs[i+near] < doc {
+		i = c.before(doc)
+	}
 	for c.docs[i] < doc {
 		i++
 	}
@@ -110,19 +117,28 @@ func (c *cursor) load(doc uint32) bool {
 		end := c.list.At + c.list.Len - 4
 		c.blocks = int(le.Uint32(c.pages.read(&c.skipWindow, end, 4)))
 		c.skips = end - uint64(c.blocks)*skipBytes
-		c.first = c.skips - uint64(c.end(c.blocks-1))
+		c.first, c.last = c.skips-uint64(c.end(c.blocks-1)), c.lastDoc(c.blocks-1)
 	}
 	block := c.findBlock(doc)
 	if block == c.blocks {
 		c.next = -1
 		return false
 	}
-	var floor, start uint32
-	if block > 0 {
-		floor, start = c.lastDoc(block-1)+1, c.end(block-1)
+	var floor, start, end uint32
+	if block == 0 {
+		end = c.end(0)
+	} else {
+		skips := c.pages.read(&c.skipWindow, c.skips+uint64(block-1)*skipBytes, 2*skipBytes)
+		floor, start, end = le.Uint32(skips)+1, le.Uint32(skips[4:]), le.Uint32(skips[skipBytes+4:])
 	}
 	c.pages.readAhead(&c.stream, c.first+uint64(start), c.skips)
-	c.decodeBlock(c.readBlock(c.first+uint64(start), uint64(c.end(block)-start)), floor)
+	if to := min(c.first+uint64(end)+2*chunkBytes, c.skips); to > c.warmed {
+		from := max(c.first+uint64(start), c.warmed)
+		c.pages.prefetch(extent{from, min(to-from, 4*chunkBytes)})
+		c.warmed = (to + chunkBytes - 1) &^ (chunkBytes - 1)
+	}
+	// Skips and terms follow the last block, so there is always more to read.
+	c.decodeBlock(c.readBlock(c.first+uint64(start), uint64(end-start)+cpu.GapSlack), floor)
 	c.next = block + 1
 	return true
 }
@@ -149,6 +165,18 @@ func (c *cursor) end(block int) uint32     { return le.Uint32(c.skip(block)[4:])
 // most seeks are short and each chunk of skips must be checked.
 func (c *cursor) findBlock(doc uint32) int {
 	low, high := c.next, c.next
+	if doc > c.last {
+		return c.blocks
+	}
+	// Most words are spread evenly, so a long seek first tries a little short of where it would then land.
+	if low < c.blocks && c.lastDoc(low) < doc {
+		reached := c.lastDoc(low)
+		ahead := int(uint64(doc-reached) * uint64(c.blocks-1-low) / uint64(c.last-reached))
+		if guess := low + ahead - ahead/64 - 1; ahead > chunkBytes/skipBytes && c.lastDoc(guess) < doc {
+			low = guess
+		}
+		low, high = low+1, low+1
+	}
 	for step := 1; high < c.blocks && c.lastDoc(high) < doc; step *= 4 {
 		low, high = high+1, min(high+step, c.blocks)
 	}
@@ -173,46 +201,21 @@ func (c *cursor) decodeShort() {
 	c.n, c.positions = int(c.list.docs), b
 }
 
+// decodeBlock takes a block with the cpu.GapSlack bytes that follow it.
 func (c *cursor) decodeBlock(block []byte, floor uint32) {
 	n, width := int(block[0]), uint(block[1]%32)
 	size := (uint(n)*width + 7) / 8
-	// Eight bytes to spare let every gap be read with one unconditional load.
 	packed := block[2:]
 	if c.apart {
 		c.unread.At, packed = uvarint(packed)
 		c.unread.Len, packed = uvarint(packed)
 	}
-	c.n, c.positions = n, packed[size:]
-	if uint(len(packed)) < size+8 {
-		copy(c.padded[:], packed)
-		packed = c.padded[:]
-	}
-	unpackGaps(c.docs[:n], packed, width, floor-1)
+	c.n, c.positions = n, packed[size:len(packed)-cpu.GapSlack]
+	cpu.UnpackGaps(&c.docs, n, packed, width, floor-1)
 }
 
-// unpackGaps fills docs from gaps of width bits each, counting on from doc. It is not inlined, so that its variables
-// stay in registers. One load serves four narrow gaps.
-//
-//go:noinline
-func unpackGaps(docs []uint32, packed []byte, width uint, doc uint32) {
-	width %= 32
-	at, mask := uint(0), uint32(1)<<width-1
-	for ; len(docs) >= 4 && width <= 14; docs, at = docs[4:], at+4*width {
-		gaps := le.Uint64(packed[at/8:at/8+8]) >> (at % 8)
-		a := doc + uint32(gaps)&mask + 1
-		gaps >>= width
-		b := a + uint32(gaps)&mask + 1
-		gaps >>= width
-		c := b + uint32(gaps)&mask + 1
-		doc = c + uint32(gaps>>width)&mask + 1
-		docs[0], docs[1], docs[2], docs[3] = a, b, c, doc
-	}
-	for i := range docs {
-		doc += uint32(le.Uint64(packed[at/8:at/8+8])>>(at%8))&mask + 1
-		docs[i] = doc
-		at += width
-	}
-}
+// before returns how many docs of the block in hand are less than doc.
+func (c *cursor) before(doc uint32) int { return cpu.CountBelow(&c.docs, c.n, doc) }
 
 // blockPositions returns the positions of the docs of the block that have not been passed.
 func (c *cursor) blockPositions() []byte {

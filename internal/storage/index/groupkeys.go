@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
 )
@@ -166,8 +167,8 @@ func (seg *reader) groupByTicks(slots *slots, calendar *bucket.Calendar, m leafM
 		before, after := uint64(allDocs), uint64(0)
 		if period.Next <= last {
 			end := tick(bucket.StartOf(period.Next), sum.spans)
-			if before, after = compareSteps((*[leafDocs]byte)(steps[:]), end); sum.traits&hasSpan != 0 {
-				before, _ = compareSteps((*[leafDocs]byte)(steps[leafDocs:]), end)
+			if before, after = cpu.CompareBytes((*[leafDocs]byte)(steps[:]), end); sum.traits&hasSpan != 0 {
+				before, _ = cpu.CompareBytes((*[leafDocs]byte)(steps[leafDocs:]), end)
 			}
 		}
 		if n := bits.OnesCount64(m.mask & before); n > 0 {

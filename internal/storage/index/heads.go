@@ -90,3 +90,9 @@ func (s *Segment) findRecordsByHeads() (found bool) {
 	})
 	return found
 }
+
+func (s *reader) warmHead(leaf uint32) {
+	if s.layout.packed() {
+		s.pages.warm(s.headAt(leaf<<leafBits/packedGroupDocs), groupHeadBytes)
+	}
+}

@@ -1,7 +1,7 @@
 package index
 
 import (
-	"slices"
+	"math/bits"
 
 	"tidewater/internal/model/query"
 )
@@ -13,7 +13,7 @@ const wholeAfter = 3
 // recallInside binds the search to the docs in its region, if those are known or now worth finding. It returns the
 // doubts that are left.
 func (s *searcher) recallInside(d doubts) doubts {
-	if s.inside = (Bitmap{}); d&doubtArea == 0 || s.boxed || !s.counting || s.collected != nil {
+	if s.inside = nil; d&doubtArea == 0 || s.boxed || !s.counting || s.collected != nil {
 		return d
 	}
 	m := s.segment.memoOf(s.query, false)
@@ -22,17 +22,18 @@ func (s *searcher) recallInside(d doubts) doubts {
 	}
 	if m.inside.Load() == nil && m.counts.Add(1) == wholeAfter {
 		if inside, ok := s.findInside(); ok {
-			m.inside.Store(&inside)
+			m.inside.Store(inside)
+			m.bytes.Add(inside.bytes())
 		}
 	}
 	if inside := m.inside.Load(); inside != nil {
-		s.inside, d = *inside, d&^doubtArea
+		s.inside, d = inside, d&^doubtArea
 	}
 	return d
 }
 
 // findInside returns the docs of the bound segment that are in the search's region, deleted or not.
-func (s *searcher) findInside() (_ Bitmap, ok bool) {
+func (s *searcher) findInside() (_ *regionDocs, ok bool) {
 	t, read := searchers.Get().(*searcher), beginReading()
 	defer read.end()
 	defer t.release()
@@ -41,44 +42,53 @@ func (s *searcher) findInside() (_ Bitmap, ok bool) {
 	t.part, t.deleted, t.collected = 0, Bitmap{}, make([]uint64, leaves(s.docs))
 	t.enter(t.parts[0].(*reader))
 	t.walkAll(t.allDoubts() & doubtArea)
-	inside := &bitmap{pages: make([]*bitmapPage, len(t.collected)/bitmapPageLeaves+1)}
+	inside := &regionDocs{places: make([]uint16, len(t.collected)/bitmapPageLeaves+1), pages: make([]bitmapPage, 1), held: make([]uint64, 1)}
 	for leaf, mask := range t.collected {
-		if page := &inside.pages[leaf/bitmapPageLeaves]; mask != 0 {
-			if *page == nil {
-				*page = new(bitmapPage)
-				s.segment.memoOf(s.query, true).bytes.Add(8 * bitmapPageLeaves)
+		if place := &inside.places[leaf/bitmapPageLeaves]; mask != 0 {
+			if *place == 0 {
+				*place, inside.pages, inside.held = uint16(len(inside.pages)), append(inside.pages, bitmapPage{}), append(inside.held, 0)
 			}
-			(*page)[leaf%bitmapPageLeaves] = mask
+			inside.pages[*place][leaf%bitmapPageLeaves] = mask
+			inside.held[*place] |= 1 << (leaf % bitmapPageLeaves)
 		}
 	}
-	return Bitmap{inside}, t.poll.err == nil
+	return inside, t.poll.err == nil
 }
 
-// nextLeaf returns the first leaf in [leaf, end) in which the set has a doc, or at least end.
-func (b Bitmap) nextLeaf(leaf, end uint32) uint32 {
-	for leaf < end && b.mask(leaf) == 0 {
-		if leaf++; b.pages[leaf/bitmapPageLeaves] == nil {
-			leaf = (leaf/bitmapPageLeaves + 1) * bitmapPageLeaves
+// regionDocs is the docs of a segment that are in one region. A nil one stands for all docs.
+type regionDocs struct {
+	places []uint16     // for each 64 leaves, their index in pages and held
+	pages  []bitmapPage // the first is empty
+	held   []uint64     // a bit for each leaf that has a doc
+}
+
+func (r *regionDocs) bytes() int64 {
+	return int64(2*cap(r.places) + 8*(1+bitmapPageLeaves)*cap(r.pages))
+}
+
+func (r *regionDocs) mask(leaf uint32) uint64 {
+	return r.pages[r.places[leaf/bitmapPageLeaves]][leaf%bitmapPageLeaves]
+}
+
+// nextLeaf returns the first leaf in [leaf, end) that has a doc, or at least end.
+func (r *regionDocs) nextLeaf(leaf, end uint32) uint32 {
+	for ; r != nil && leaf < end; leaf = leaf | (bitmapPageLeaves - 1) + 1 {
+		if held := r.held[r.places[leaf/bitmapPageLeaves]] >> (leaf % bitmapPageLeaves); held != 0 {
+			return leaf + uint32(bits.TrailingZeros64(held))
 		}
 	}
 	return leaf
 }
 
-// countInside counts the live docs of a list in [leaf, end) that are in the search's region.
-func (s *searcher) countInside(c *cursor, leaf, end uint32) {
-	for leaf = s.inside.nextLeaf(leaf, end); leaf < end && c.seek(leaf<<leafBits) < end<<leafBits && !s.poll.step(); {
-		docs := c.docs[c.i:c.n]
-		if docs[len(docs)-1] >= end<<leafBits {
-			n, _ := slices.BinarySearch(docs, end<<leafBits)
-			docs = docs[:n]
-		}
-		found, last := s.inside.countOf(docs), docs[len(docs)-1]
-		if s.deleted.anyNear(docs[0], last) {
-			for _, doc := range docs {
-				found -= int(bit(s.inside.Has(doc) && s.deleted.Has(doc)))
-			}
-		}
-		s.count += int64(found)
-		leaf = s.inside.nextLeaf(last>>leafBits+1, end)
+// keep returns those of docs that are in the region, in their memory.
+func (r *regionDocs) keep(docs []uint32) []uint32 {
+	if r == nil {
+		return docs
 	}
+	kept := 0
+	for _, doc := range docs {
+		docs[kept] = doc
+		kept += int(r.mask(doc>>leafBits) >> (doc % leafDocs) & 1)
+	}
+	return docs[:kept]
 }

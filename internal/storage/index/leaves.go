@@ -44,7 +44,7 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
 	}
 	if d&doubtArea != 0 && seg.layout.packed() {
-		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
+		seg.pages.warm(seg.pinsAt(leaf), pinBytes)
 	}
 	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
 	b.n, b.docs = b.n+1, b.docs+bits.OnesCount64(mask)
@@ -60,6 +60,11 @@ func (s *searcher) flush() {
 	pages, entries := &s.segment.pages, extent{}
 	for i := range pending {
 		if p := &pending[i]; s.screenLeaf(p) {
+			s.segment.warmHead(p.leaf)
+		}
+	}
+	for i := range pending {
+		if p := &pending[i]; p.mask != 0 {
 			p.rows.start(s.segment, p.leaf, &p.window)
 			entries = pages.warmInRun(entries, p.rows.entriesOf(p.mask))
 		}
@@ -102,14 +107,7 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 		open = s.screenTicks(p)
 	}
 	if p.doubts&doubtArea != 0 && p.mask != 0 && s.segment.layout.packed() && p.sum.traits&hasNull == 0 && !s.bounds.Contains(p.sum.box) {
-		maybe, sure := s.segment.pinned(p.leaf, &p.sum, s.bounds)
-		s.remember(p.leaf, ^maybe, 0)
-		if p.mask &= maybe; s.boxed && p.mask&^sure == 0 {
-			p.doubts &^= doubtArea
-		} else if s.boxed && !s.plan.root.hasPhrase {
-			s.countLive(p.leaf, p.mask&sure&^open)
-			p.mask &^= sure &^ open
-		}
+		s.screenPins(p, open)
 	}
 	if p.doubts&doubtArea != 0 && p.mask != 0 {
 		if p.doubts, ok = s.relate(&p.sum, p.doubts); !ok {

@@ -29,7 +29,7 @@ type memo struct {
 	pages  []atomic.Pointer[memoPage]
 	bytes  atomic.Int64
 	counts atomic.Int32 // until inside is known
-	inside atomic.Pointer[Bitmap]
+	inside atomic.Pointer[regionDocs]
 	used   uint64 // the value of memos.clock at its last use
 }
 

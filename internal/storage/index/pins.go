@@ -1,38 +1,33 @@
 package index
 
 import (
-	"math/bits"
-
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 )
 
-// Pins are to places what ticks are to times: the south-west corner of each doc's box, in 256 steps of the leaf's. They
-// decide most docs of a leaf that the side of a search's box runs through, or that is wider than the search, with no
-// entry read. They follow the leaf's ticks, and one chunk has both:
+// Pins are to places what ticks are to times: the sides of each doc's box, in 256 steps of the leaf's. They decide nearly
+// all docs of a leaf that the side of a search's box runs through, or that is wider than the search, with no entry read.
+// Those of all leaves follow the ticks, from a multiple of 256 bytes, so a leaf's are one chunk:
 //
-//	| ticks | west u8 × 64 | south u8 × 64 |
-//
-// The leaf's envelope has a number k in the top half of its traits: no box reaches 2^k steps or more beyond its pin.
-const pinBytes, pinShift = 2 * leafDocs, 4
+//	| west u8 × 64 | east u8 × 64 | south u8 × 64 | north u8 × 64 |
+const pinBytes = 4 * leafDocs
 
 // pin returns the step of a longitude or latitude that lies within a leaf's range. It never falls as v rises.
-func pin(v, low, high float64) int {
+func pin(v, low, high float64) byte {
 	if high <= low {
 		return 0
 	}
-	return min(int((v-low)*(256/(high-low))), 255)
+	return byte(min(int((v-low)*(256/(high-low))), 255))
 }
 
-// appendPins also sets k. The pins of a leaf in which some doc has no footprint mean nothing.
+// appendPins appends those of a leaf. They mean nothing if some doc has no footprint.
 func appendPins(dst []byte, docs []geo.Box, leaf *envelope) []byte {
 	var pins [pinBytes]byte
-	b, widest := storedBox(leaf.box), 0
+	b := storedBox(leaf.box)
 	for i := 0; i < len(docs) && leaf.traits&hasNull == 0; i++ {
-		west, south := pin(docs[i].West, b.West, b.East), pin(docs[i].South, b.South, b.North)
-		pins[i], pins[leafDocs+i] = byte(west), byte(south)
-		widest = max(widest, pin(docs[i].East, b.West, b.East)-west, pin(docs[i].North, b.South, b.North)-south)
+		pins[i], pins[leafDocs+i] = pin(docs[i].West, b.West, b.East), pin(docs[i].East, b.West, b.East)
+		pins[2*leafDocs+i], pins[3*leafDocs+i] = pin(docs[i].South, b.South, b.North), pin(docs[i].North, b.South, b.North)
 	}
-	leaf.traits |= byte(bits.Len(uint(widest))) << pinShift
 	return append(dst, pins[:]...)
 }
 
@@ -41,35 +36,61 @@ func storedBox(b geo.Box) geo.Box {
 	return geo.Box{West: float64(roundDown(b.West)), South: float64(roundDown(b.South)), East: -float64(roundDown(-b.East)), North: -float64(roundDown(-b.North))}
 }
 
-// pinned returns the docs of a leaf whose boxes may meet b, and those that surely lie in it. The leaf's must meet b.
-func (s *reader) pinned(leaf uint32, sum *envelope, b geo.Box) (maybe, sure uint64) {
-	pins := s.pages.read(&s.pages.ticks, s.ticksAt(leaf)+tickBytes, pinBytes)
-	reach := 1<<(sum.traits>>pinShift) - 1
-	maybe, sure = allDocs, allDocs
-	along := func(steps *[leafDocs]byte, from, to, low, high float64) {
-		if from > low {
-			step := pin(from, low, high)
-			maybe, sure = maybe&stepsFrom(steps, step-reach), sure&stepsFrom(steps, step+1)
-		}
-		if to < high {
-			step := pin(to, low, high)
-			maybe, sure = maybe&^stepsFrom(steps, step+1), sure&^stepsFrom(steps, step-reach)
-		}
-	}
-	if along((*[leafDocs]byte)(pins), b.West, b.East, sum.box.West, sum.box.East); maybe != 0 {
-		along((*[leafDocs]byte)(pins[leafDocs:]), b.South, b.North, sum.box.South, sum.box.North)
-	}
-	return maybe, sure
+func (s *Segment) pinsAt(leaf uint32) uint64 {
+	return s.layout.Ticks.At + s.layout.Ticks.Len - uint64(leaves(s.layout.Docs)-leaf)*pinBytes
 }
 
-// stepsFrom returns the docs whose step is at least that.
-func stepsFrom(steps *[leafDocs]byte, least int) uint64 {
-	if least > 255 {
-		return 0
+// pinned is what pins show of how the docs of a leaf lie to a box, or to one of its two ranges.
+type pinned struct {
+	mayMeet, mayFit uint64
+	vertexIn, allIn uint64 // surely
+}
+
+// pinned compares the docs of a leaf with b, which the leaf's box must meet.
+func (s *reader) pinned(leaf uint32, sum *envelope, b geo.Box) pinned {
+	pins := s.pages.read(&s.pages.pins, s.pinsAt(leaf), pinBytes)
+	x := pinnedAlong(pins, b.West, b.East, sum.box.West, sum.box.East)
+	y := pinnedAlong(pins[2*leafDocs:], b.South, b.North, sum.box.South, sum.box.North)
+	return pinned{x.mayMeet & y.mayMeet, x.mayFit & y.mayFit, x.vertexIn&y.allIn | x.allIn&y.vertexIn, x.allIn & y.allIn}
+}
+
+// pinnedAlong compares the two ends of each doc with [from, to], where the leaf's range is [low, high].
+func pinnedAlong(pins []byte, from, to, low, high float64) pinned {
+	starts, ends := (*[leafDocs]byte)(pins), (*[leafDocs]byte)(pins[leafDocs:])
+	var apart, beyond uint64
+	startIn, endIn := uint64(allDocs), uint64(allDocs)
+	if from > low {
+		step := pin(from, low, high)
+		beyond, startIn = cpu.CompareBytes(starts, step)
+		apart, endIn = cpu.CompareBytes(ends, step)
 	}
-	below, bound := uint64(0), uint64(max(least, 0))*eachByte
-	for i := leafDocs - 8; i >= 0; i -= 8 {
-		below = below<<8 | bytesBelow(le.Uint64(steps[i:]), bound)
+	if to < high {
+		step := pin(to, low, high)
+		startBefore, startAfter := cpu.CompareBytes(starts, step)
+		endBefore, endAfter := cpu.CompareBytes(ends, step)
+		apart, beyond, startIn, endIn = apart|startAfter, beyond|endAfter, startIn&startBefore, endIn&endBefore
 	}
-	return ^below
+	return pinned{^apart, ^beyond, startIn | endIn, startIn & endIn}
+}
+
+// screenPins drops the docs of a leaf that pins rule out. If the search's area is a box, it also counts those that
+// pins show to be in it, but for the open ones, of which more is in doubt.
+func (s *searcher) screenPins(p *pendingLeaf, open uint64) {
+	pins := s.segment.pinned(p.leaf, &p.sum, s.bounds)
+	maybe, sure := pins.mayMeet, pins.vertexIn
+	if s.query.Within != nil {
+		sure = pins.allIn
+	}
+	if s.query.Intersects == nil {
+		maybe = pins.mayFit
+	}
+	s.remember(p.leaf, ^maybe, 0)
+	switch p.mask &= maybe; {
+	case !s.boxed:
+	case p.mask&^sure == 0:
+		p.doubts &^= doubtArea
+	case !s.plan.root.hasPhrase:
+		s.countLive(p.leaf, p.mask&sure&^open)
+		p.mask &^= sure &^ open
+	}
 }

@@ -72,8 +72,9 @@ type searcher struct {
 	lens      geo.Lens
 	memo      *memo // nil if there is none, or it was not yet sought
 	sought    bool
-	inside    Bitmap   // the docs in the search's region, if they are known
-	collected []uint64 // if not nil, it gets the matches of each leaf
+	terms     []*condition // see listTerms
+	inside    *regionDocs  // the docs in the search's region, if they are known
+	collected []uint64     // if not nil, it gets the matches of each leaf
 	// Candidates so far that needed a test of area and had no memo, in this segment and in all.
 	near, nearInAll int
 	spacing         uint32 // the segment's docs, divided by the most that can have the right terms
@@ -217,7 +218,7 @@ func (s *searcher) release() {
 	clear(s.parts)
 	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
-	s.groups.counters, s.collected, s.inside = nil, nil, Bitmap{}
+	s.groups.counters, s.collected, s.inside = nil, nil, nil
 	searchers.Put(s)
 }
 

@@ -37,7 +37,7 @@ func (seg *reader) search(s *searcher) {
 // enter starts on a segment, and reports whether its terms and ids allow any match.
 func (s *searcher) enter(seg *reader) bool {
 	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
-	s.memo, s.sought, s.near, s.inside = nil, false, 0, Bitmap{}
+	s.memo, s.sought, s.near, s.inside = nil, false, 0, nil
 	if l := &seg.layout; !seg.searched.Load() && !seg.searched.Swap(true) {
 		seg.favour(extent{l.Tree.At, l.Tree.Len + l.Ticks.Len})
 	}
@@ -47,7 +47,9 @@ func (s *searcher) enter(seg *reader) bool {
 // walkAll searches the bound segment.
 func (s *searcher) walkAll(d doubts) {
 	seg := s.segment
-	d = s.recallInside(d)
+	if d = s.recallInside(d); s.counting {
+		s.listTerms()
+	}
 	s.spacing = seg.layout.Docs / max(s.plan.root.most, 1)
 	if s.order == query.Relevance {
 		s.bindScorers(seg)
@@ -64,14 +66,14 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 	// wanted.
 	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
 	shift := max(level, 0) * fanBits
-	sparse := level > 0 && s.inside.bitmap == nil && uint64(s.spacing)*sparseDocs >= leafDocs<<shift
+	sparse := level > 0 && s.inside == nil && uint64(s.spacing)*sparseDocs >= leafDocs<<shift
 	if level < 0 || above == 0 || (byPostings || sparse) && above&doubtArea == 0 {
 		return s.walkLeaves(leaf, end, above)
 	}
 	first := leaf >> shift >> fanBits << fanBits
 	n := (end-1)>>shift + 1 - first
 	near := uint(1)<<n - 1
-	if above&doubtArea != 0 {
+	if above&doubtArea != 0 || s.inside != nil {
 		near = s.segment.sift(level, first, n, s.reach)
 	}
 	near &= ^uint(0) << (leaf>>shift - first)
@@ -107,10 +109,8 @@ func (s *searcher) warmNode(level int, i uint32, byPostings bool, d doubts) {
 
 // walkNode is walk for one of the children.
 func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
-	if s.inside.bitmap != nil {
-		if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
-			return end
-		}
+	if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
+		return end
 	}
 	var sum envelope
 	shift := level * fanBits
@@ -135,20 +135,13 @@ func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
 
 func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 	root := s.plan.root
-	if d == 0 && root.op == opTerm && !s.groups.active() {
-		if s.inside.bitmap != nil {
-			s.countInside(&root.cursor, leaf, end)
-		} else {
-			s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
-		}
-		s.poll.spend(int(end - leaf))
+	if d == 0 && s.counting && len(s.terms) > 0 && !s.groups.active() {
+		s.countTerms(leaf, end)
 		return end
 	}
 	for ; leaf < end; leaf++ {
-		if s.inside.bitmap != nil {
-			if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
-				return end
-			}
+		if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
+			return end
 		}
 		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
 			break
@@ -157,7 +150,7 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 			root.seekAhead(end << leafBits)
 		}
 		mask, d := docsOfLeaf(s.segment.layout.Docs, leaf), d
-		if s.inside.bitmap != nil {
+		if s.inside != nil {
 			mask = s.inside.mask(leaf)
 		}
 		mask = root.mask(leaf, mask, nil)

@@ -86,6 +86,7 @@ type window struct {
 type windows struct {
 	tree                        [maxLevels]window
 	ticks, groups, entries, row window
+	pins                        window
 	table, terms, values        window
 	brief                       window // for bytes that are used up before the next read
 	page                        [pageBytes]byte
@@ -100,7 +101,7 @@ func (ws *windows) empty() {
 	for i := range ws.tree {
 		ws.tree[i].bytes = ws.tree[i].bytes[:0]
 	}
-	for _, w := range [...]*window{&ws.ticks, &ws.groups, &ws.entries, &ws.row, &ws.table, &ws.terms, &ws.values, &ws.brief} {
+	for _, w := range [...]*window{&ws.ticks, &ws.pins, &ws.groups, &ws.entries, &ws.row, &ws.table, &ws.terms, &ws.values, &ws.brief} {
 		w.bytes = w.bytes[:0]
 	}
 }
