@@ -11,6 +11,11 @@ func spareMerges() store.Spare {
 	const (
 		most      = 5
 		bytesEach = 2 << 30 // a merge takes a few hundred megabytes, and searches need the rest
+
+		widestCut, bytesPerInput = 64, 256 << 20
 	)
-	return store.Spare{Merges: max(min(cpu.Cores-2, int(memory.Physical()/bytesEach), most), 0), GiveWay: cpu.GiveWay}
+	return store.Spare{
+		Merges: max(min(cpu.Cores-2, int(memory.Physical()/bytesEach), most), 0), GiveWay: cpu.GiveWay,
+		CutSegments: min(int(memory.Physical()/bytesPerInput), widestCut),
+	}
 }

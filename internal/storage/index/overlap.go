@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// CutSegments is the most segments in one cut. The disk holds them twice until it ends.
+	// CutSegments is the most segments in one cut, unless there is memory for more. The disk holds them twice until it ends.
 	CutSegments = 6
 	// cutDepth is how many times over they must cover their stretch of the order, on average.
 	cutDepth = 2.5
@@ -37,9 +37,22 @@ func coversOf(candidates []Overlapping, regions *Regions) []cover {
 	return covers
 }
 
-// Deepest returns the indexes of the group of candidates that overlap most deeply, if they pass cutDepth and take at most room
-// bytes. It tries each with those most like it, of which the earlier come first.
+// CutLimit bounds the inputs of a cut.
+type CutLimit struct {
+	Least, Most int // segments
+	Bytes       int64
+	// Hopeful supposes that their terms and postings will not all fall in one piece. If they do, the cut is ErrTooLarge.
+	Hopeful bool
+}
+
+// Deepest is CutLimit.Deepest for a cut of the usual width, which is sure to fit its pieces.
 func Deepest(candidates []Overlapping, regions *Regions, room int64) (chosen []int) {
+	return CutLimit{Most: CutSegments, Bytes: room}.Deepest(candidates, regions)
+}
+
+// Deepest returns the indexes of the group of candidates that overlap most deeply, if they pass cutDepth and are within
+// the limit. It tries each with those most like it, of which the earlier come first.
+func (l CutLimit) Deepest(candidates []Overlapping, regions *Regions) (chosen []int) {
 	all := coversOf(candidates, regions)
 	best, like := float64(cutDepth), slices.Clone(all)
 	for _, first := range all {
@@ -50,14 +63,13 @@ func Deepest(candidates []Overlapping, regions *Regions, room int64) (chosen []i
 		var group []int
 		var bytes int64
 		from, to, covered, fullness := first.from, first.to, 0, 0.0
-		for _, s := range like[:min(len(like), CutSegments)] {
-			// All their terms and postings might fall in one piece.
-			if fullness, bytes = fullness+candidates[s.candidate].Fullness, bytes+candidates[s.candidate].Size; fullness > 1 || bytes > room {
+		for _, s := range like[:min(len(like), l.Most)] {
+			if fullness, bytes = fullness+candidates[s.candidate].Fullness, bytes+candidates[s.candidate].Size; fullness > 1 && !l.Hopeful || bytes > l.Bytes {
 				break
 			}
 			group, covered = append(group, s.candidate), covered+s.to-s.from
 			from, to = min(from, s.from), max(to, s.to)
-			if depth := float64(covered) / float64(to-from+1); depth > best {
+			if depth := float64(covered) / float64(to-from+1); depth > best && len(group) >= l.Least {
 				best, chosen = depth, group
 			}
 		}

@@ -5,6 +5,9 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
+
+	"tidewater/internal/base/cpu"
 )
 
 // A packed body is a run of symbols. Each is a prefix code for its class, and then the bits of its operand. The code
@@ -214,3 +217,10 @@ func (c *codes) decoder() *decoder {
 	}
 	return d
 }
+
+func (d *decoder) warm() {
+	cpu.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(&d.steps[0])), min(4*len(d.steps), warmSteps)))
+}
+
+// warmSteps is the most bytes of a decoder that are prefetched. The largest tables come first.
+const warmSteps = 48 << 10

@@ -140,6 +140,9 @@ func (s *reader) appendBody(dst []byte, doc uint32) []byte {
 	s.shape = r.shape
 	f := s.facts.of(r.id, r.sort, r.shape)
 	if d := s.tables().bodies; d != nil {
+		if s.phrases == nil { // each symbol would otherwise wait for its own cache miss
+			d.warm()
+		}
 		return s.book().unpack(dst, r.body, d, f)
 	}
 	return s.book().decode(dst, r.body, f)

@@ -2,15 +2,16 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"io"
 
 	"tidewater/internal/storage/index"
 )
 
-// A full segment is made of the records that arrived together, which may be of any era and place. A search must then
-// look in every one, so its cost grows with the archive. A cut rewrites some full segments that overlap as the same
-// number that do not (index.Cut). Its outputs are cut again when there are enough of their like, so a search looks in
-// about log(segments) of them for each era. Only speed depends on cuts, so they come after all other work.
+// A full segment is made of the records that arrived together, which may be of any time and place. A search must then
+// look in every one, so its cost grows with the archive. A cut rewrites some full segments that overlap as about the
+// same number that do not (index.Cut). Its outputs are cut again when there are enough of their like, so a search looks in
+// about log(segments) of them for each place and time. Only speed depends on cuts, so they come after all other work.
 
 // cutSteps is the most steps that write the pieces of one cut. Each reads all postings of the inputs, and may have a core of its own.
 const cutSteps = 8
@@ -25,14 +26,14 @@ type cutting struct {
 	err           error
 }
 
-// cut does one step of a cut, and reports whether it did.
-func (s *Store) cut() (bool, error) {
+// cut does one step of a cut, and reports whether it did. It begins none of fewer than least segments.
+func (s *Store) cut(least int) (bool, error) {
 	s.lock()
 	c := s.cutting
 	switch free := s.longPlaceFreeLocked(); {
 	case free && c == nil:
 		s.unlock()
-		return s.beginCut()
+		return s.beginCut(least)
 	case !free || c.plan == nil || c.err != nil || c.next == len(c.pieces):
 		s.unlock()
 		return false, nil
@@ -66,6 +67,10 @@ func (s *Store) endStep(c *cutting, err error) (bool, error) {
 		return true, nil
 	}
 	defer c.release()
+	if errors.Is(c.err, index.ErrTooLarge) && !s.narrowCuts.Swap(true) {
+		c.err = ErrStopped
+		s.wake()
+	}
 	var moved [][]uint32
 	if c.err == nil {
 		moved = c.plan.Moved
@@ -87,8 +92,8 @@ func (s *Store) abandonCut() {
 }
 
 // beginCut plans a cut if one is due, and reports whether it did.
-func (s *Store) beginCut() (bool, error) {
-	chosen, regions := s.pickCut()
+func (s *Store) beginCut(least int) (bool, error) {
+	chosen, regions := s.pickCut(least)
 	if len(chosen) == 0 {
 		return false, nil
 	}

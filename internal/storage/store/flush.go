@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/model/record"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
@@ -36,14 +35,15 @@ func (s *Store) flushFrozen() error {
 	}
 	view := input.Source.(*index.View)
 	if view.Bytes() >= s.limits.buffer {
-		s.loading.Store(false)
+		s.pace.Store(steady)
 	}
-	moved := make([]uint32, view.Len())
+	var moved []uint32
 	var seg *segment
 	if live(input) > 0 {
 		var err error
-		seg, err = s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) error {
-			return writeBuffer(w, view, input.Deleted, like, moved)
+		seg, err = s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) (err error) {
+			moved, err = view.Write(w, input.Deleted, like)
+			return err
 		})
 		if err != nil {
 			return err
@@ -163,21 +163,4 @@ func (s *Store) useLog(log *commitlog.Writer) {
 	}
 	s.log = log
 	s.logSize.Store(log.Size())
-}
-
-// writeBuffer writes the live records of view as a segment, and notes where each doc moved.
-func writeBuffer(w io.Writer, view *index.View, deleted index.Bitmap, like *index.Segment, moved []uint32) error {
-	var records []*record.Record
-	var from []int
-	for doc := range moved {
-		moved[doc] = index.Dropped
-		if !deleted.Has(uint32(doc)) {
-			records, from = append(records, view.Record(uint32(doc))), append(from, doc)
-		}
-	}
-	docs, err := index.Write(w, records, like)
-	for i, doc := range docs {
-		moved[from[i]] = doc
-	}
-	return err
 }

@@ -9,6 +9,8 @@ type Spare struct {
 	Merges int
 	// GiveWay is called again and again by those, and should pause while no core is idle.
 	GiveWay func()
+	// CutSegments is how many segments one cut may take. Each costs it 16 MiB of heap.
+	CutSegments int
 }
 
 // longMerge is the size above which a merge is long.

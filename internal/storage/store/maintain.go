@@ -21,17 +21,23 @@ const (
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
 // that the store finds is mended if it can be, and is reported once either way, as vfs.ErrCorrupt.
 func (s *Store) Maintain() (more bool, err error) {
-	if s.loading.Load() {
-		return s.maintain(max(growth, s.limits.loadGrowth))
+	switch s.pace.Load() {
+	case building:
+		return s.maintain(s.pickInBuild, s.widestCut())
+	case loading:
+		return s.maintain(s.pickInLoad, 0)
 	}
-	return s.maintain(growth)
+	return s.maintain(func(idle []candidate) []candidate { return s.pickTier(idle, growth) }, 0)
 }
 
 // Tidy is Maintain for when writes have paused: it merges far more readily, which
 // during a load would rewrite each record many times over.
-func (s *Store) Tidy() (more bool, err error) { return s.maintain(tidyGrowth) }
+func (s *Store) Tidy() (more bool, err error) {
+	return s.maintain(func(idle []candidate) []candidate { return s.pickTier(idle, tidyGrowth) }, 0)
+}
 
-func (s *Store) maintain(factor float64) (more bool, err error) {
+// maintain merges what pick chooses, and begins no cut of fewer than leastCut segments.
+func (s *Store) maintain(pick func(idle []candidate) []candidate, leastCut int) (more bool, err error) {
 	if s.enter() != nil {
 		return false, nil
 	}
@@ -43,9 +49,7 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		s.dropEmpty,
 		func() (bool, error) { return false, s.addSpares() },
 		func() (bool, error) { return false, s.mend() },
-		func() (bool, error) {
-			return s.merge(func(idle []candidate) []candidate { return s.pickTier(idle, factor) })
-		},
+		func() (bool, error) { return s.merge(pick) },
 		func() (bool, error) { return s.merge(s.pickWasteful) },
 		s.purge,
 		s.rebuild,
@@ -53,7 +57,7 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 			if vfs.NoRoom(err) { // a cut only takes room
 				return false, nil
 			}
-			return s.cut()
+			return s.cut(leastCut)
 		},
 	} {
 		did, failure := step()

@@ -10,11 +10,14 @@ import (
 // cutState is what the choice of a cut depends on.
 type cutState struct {
 	files uint64 // the sum of the numbers of the full segments, which changes with them since numbers only grow
+	least int    // segments in a cut
 	room  int64  // for how many of them
 }
 
+func (s *Store) widestCut() int { return max(s.cfg.Spare.CutSegments, index.CutSegments) }
+
 // pickCut returns the segments that a cut would do most for, if any are worth it and the disk has room.
-func (s *Store) pickCut() ([]*segment, *index.Regions) {
+func (s *Store) pickCut(least int) ([]*segment, *index.Regions) {
 	snap := s.Snapshot()
 	defer snap.Release()
 	var full []*segment
@@ -24,16 +27,16 @@ func (s *Store) pickCut() ([]*segment, *index.Regions) {
 			full, files = append(full, seg), files+seg.file
 		}
 	}
-	if len(full) < 2 {
+	if len(full) < max(least, 2) {
 		return nil, nil
 	}
 	room := s.cfg.FS.Room() / 3 * 2
-	state := &cutState{files, min(room/snap.lineup.largest, index.CutSegments)}
+	state := &cutState{files, least, min(room/snap.lineup.largest, int64(s.widestCut()))}
 	if last := s.uncut.Load(); last != nil && *last == *state {
 		return nil, nil
 	}
 	regions := s.regions(snap)
-	chosen := deepest(full, regions, room)
+	chosen := deepest(full, regions, index.CutLimit{Least: least, Most: s.widestCut(), Bytes: room, Hopeful: !s.narrowCuts.Load()})
 	if len(chosen) == 0 {
 		s.uncut.Store(state)
 	}
@@ -51,8 +54,8 @@ func (s *Store) regions(snap *Snapshot) *index.Regions {
 	return index.RegionsOf(all, s.limits.segment)
 }
 
-// deepest is index.Deepest for segments, the oldest first. It leaves out those whose bounds cannot be read.
-func deepest(full []*segment, regions *index.Regions, room int64) (chosen []*segment) {
+// deepest is index.CutLimit.Deepest for segments, the oldest first. It leaves out those whose bounds cannot be read.
+func deepest(full []*segment, regions *index.Regions, limit index.CutLimit) (chosen []*segment) {
 	var known []*segment
 	var candidates []index.Overlapping
 	slices.SortFunc(full, func(a, b *segment) int { return cmp.Compare(a.file, b.file) })
@@ -61,7 +64,7 @@ func deepest(full []*segment, regions *index.Regions, room int64) (chosen []*seg
 			known, candidates = append(known, seg), append(candidates, index.Overlapping{Bounds: b, Size: seg.Size(), Fullness: seg.Fullness()})
 		}
 	}
-	for _, i := range index.Deepest(candidates, regions, room) {
+	for _, i := range limit.Deepest(candidates, regions) {
 		chosen = append(chosen, known[i])
 	}
 	return chosen

@@ -125,6 +125,9 @@ func (s *Store) pickSmallest(idle []candidate) []candidate {
 	if len(idle) < manySegments || s.limits.full(idle[manySegments-1].size) {
 		return nil
 	}
+	if s.pace.Load() == building && s.limits.isRun(idle[manySegments-1]) {
+		return s.pickRuns(idle, 2)
+	}
 	chosen := idle[:2*growth]
 	for totalSize(chosen) > s.limits.segment {
 		chosen = chosen[:len(chosen)-1]

@@ -39,9 +39,10 @@ func (s *Store) outdated(part index.Part) bool {
 	return ok && seg.Outdated(s.segmentFormat())
 }
 
-// segmentFormat returns the format of new segments.
+// segmentFormat returns the format of new segments. Files go to the other machine as they are, so it is the released one
+// until that has announced more. A store never goes back, as it otherwise would from each start until they are linked.
 func (s *Store) segmentFormat() int {
-	if s.cfg.Mirrored {
+	if up := s.current.Load().lineup; s.PeerFormat() == ReleasedFormat && (up == nil || up.format < index.Version) {
 		return index.ReleasedVersion
 	}
 	return index.Version

@@ -72,7 +72,12 @@ func (s *Store) migrate() error {
 }
 
 // PeerReads notes the format that the other machine has announced. A released one announces none.
-func (s *Store) PeerReads(format int) { s.peerFormat.Store(int64(max(format, ReleasedFormat))) }
+func (s *Store) PeerReads(format int) {
+	format = max(format, ReleasedFormat)
+	if before := s.peerFormat.Swap(int64(format)); before == ReleasedFormat && format > ReleasedFormat {
+		s.wake() // segments may now be rebuilt
+	}
+}
 
 // PeerFormat returns the latest format that the other machine is known to read, or Format if there is no such machine.
 func (s *Store) PeerFormat() int { return int(s.peerFormat.Load()) }

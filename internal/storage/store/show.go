@@ -84,6 +84,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	}
 	for _, e := range entries {
 		found := e.ids.places
+		s.buffer.Begin(e.Seq)
 		for _, c := range e.changes {
 			if e.kills(c) {
 				old, changed := touched[c.id]
@@ -116,7 +117,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 	if err := e.ids.moveTo(s.current.Load()); err != nil {
 		return err
 	}
-	s.loading.Store(true)
+	s.noteBulk(e.seg)
 	next := s.draft()
 	if err := s.killShelved(next, e); err != nil {
 		return err

@@ -63,6 +63,7 @@ type limits struct {
 	perRecord int   // the buffer is this many bytes for each record of the archive, if that is more
 	backlog   int   // like buffer, at which writers wait, and it grows as much; a flush takes eight syncs whatever its size
 	bulk      int   // bytes of JSON from which a batch becomes a segment at once
+	build     int64 // bytes of such a segment from which it is part of a sorted build, or 0 for none
 	run       int   // words of a large batch that are indexed at a time
 	spill     int   // deletions from a segment that the catalogue carries itself
 	segment   int   // most records in a segment
@@ -74,7 +75,7 @@ type limits struct {
 }
 
 var standardLimits = limits{
-	buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, run: 1 << 20, spill: 4096,
+	buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, build: 1 << 20, run: 1 << 20, spill: 4096,
 	segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20, loadGrowth: 2 * growth,
 }
 
@@ -94,7 +95,8 @@ type Store struct {
 	full       atomic.Bool              // the last segment to be written found no room
 	longLed    atomic.Bool              // one of the long merges does not give way
 	uncut      atomic.Pointer[cutState] // the last in which no cut was due
-	loading    atomic.Bool              // a bulk batch has come since small ones last filled a buffer
+	pace       atomic.Int32             // of the writes: steady, loading or building
+	narrowCuts atomic.Bool              // a wide cut has put too many terms in one piece
 	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
 	retireUpTo atomic.Uint64
 	retireFrom atomic.Uint64 // a flush helps with that once this entry is shown

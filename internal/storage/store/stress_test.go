@@ -239,7 +239,7 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 }
 
 func (l *life) open(dir vfs.FS, what string) *Store {
-	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed, Spare: Spare{l.dice.IntN(3), pause}}, l.limits)
+	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed, Spare: Spare{Merges: l.dice.IntN(3), GiveWay: pause}}, l.limits)
 	if err != nil {
 		l.t.Fatalf("%s: %v", what, err)
 	}

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// A load in large batches is a sorted build. Each batch is written once, as a run: an ordinary segment, which is durable,
+// searched and mirrored like any other. While the load lasts, runs are merged only when they fill a whole segment, and
+// full segments are cut only when there are enough for the widest cut. So a record of an archive of 250 million is
+// rewritten twice, and is not parsed again. Once writes pause, Tidy merges and cuts what is left.
+
+// The paces of writes. The faster they come, the more segments wait for a merge.
+const (
+	steady   = iota // small batches have filled a buffer since the last bulk one
+	loading         // the last bulk batch was of ordinary size
+	building        // its segment had limits.build bytes
+)
+
+func (s *Store) noteBulk(seg *segment) {
+	if s.limits.build > 0 && seg.Size() >= s.limits.build {
+		s.pace.Store(building)
+	} else {
+		s.pace.Store(loading)
+	}
+}
+
+// runsPerSegment is the most runs that fill a segment. Smaller segments are merged as usual until they count as runs.
+const runsPerSegment = 256
+
+// isRun reports whether a segment is large enough to wait, during a load, until its like fill a whole one.
+func (l limits) isRun(c candidate) bool { return c.size >= max(l.segment/runsPerSegment, 16*l.tiny) }
+
+func (s *Store) pickInLoad(idle []candidate) []candidate {
+	return s.pickTier(idle, max(growth, s.limits.loadGrowth))
+}
+
+func (s *Store) pickInBuild(idle []candidate) []candidate {
+	small := sort.Search(len(idle), func(i int) bool { return s.limits.isRun(idle[i]) })
+	if chosen := s.pickInLoad(idle[:small]); len(chosen) > 0 || !s.mayStartLongLocked() {
+		return chosen
+	}
+	return s.pickRuns(idle, 1)
+}
+
+// pickRuns chooses the oldest runs that fit one segment, if the runs would fill more than so many. A file is often in
+// some order, so those that came together are likeliest to belong together.
+func (s *Store) pickRuns(idle []candidate, segments int) []candidate {
+	runs := slices.DeleteFunc(slices.Clone(idle), func(c candidate) bool { return !s.limits.isRun(c) || s.limits.full(c.size) })
+	if totalSize(runs) <= segments*s.limits.segment {
+		return nil
+	}
+	origins := s.current.Load().origins
+	slices.SortStableFunc(runs, func(a, b candidate) int { return cmp.Compare(origins[a.part].newest, origins[b.part].newest) })
+	for size := totalSize(runs); size > s.limits.segment; runs = runs[:len(runs)-1] {
+		size -= runs[len(runs)-1].size
+	}
+	return runs
+}

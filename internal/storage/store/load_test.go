@@ -1,0 +1,71 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+func TestASortedBuildRewritesEachRecordTwice(t *testing.T) {
+	r, disk, m := rand.New(rand.NewPCG(6, 0)), vfs.NewMem(), new(model)
+	s := mustOpen(t, disk)
+	s.limits.segment, s.limits.tiny, s.limits.build, s.cfg.Spare.CutSegments = 1000, 1, 1, 64
+	for i := range 480 {
+		m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 25))
+		settle(t, s)
+	}
+	for more := true; more; {
+		var err error
+		more, err = s.Tidy()
+		must(t, err)
+	}
+	if stats := s.Stats(); depth(s) > 1.2 || stats.Segments != 12 || stats.MergedRecords != 2*uint64(stats.Records) || stats.Stalls > 0 {
+		t.Errorf("depth %v, %+v", depth(s), stats)
+	}
+	snap := mustOpen(t, disk.Crash(1)).current.Load()
+	for id, want := range m.bodies {
+		if got, _, err := snap.Get(id); err != nil || string(got) != want {
+			t.Fatalf("%s is %s, %v", id, got, err)
+		}
+	}
+}
+
+func TestSegmentsStayInTheReleasedFormatUntilTheMirrorReadsMore(t *testing.T) {
+	r, m, s := rand.New(rand.NewPCG(7, 0)), new(model), mustOpen(t, vfs.NewMem())
+	for i, step := range [][2]int{{ReleasedFormat, index.ReleasedVersion}, {Format, index.Version}, {ReleasedFormat, index.Version}} {
+		s.PeerReads(step[0])
+		m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 150))
+		settle(t, s)
+		for _, seg := range s.current.Load().lineup.segments {
+			if seg.Format() != step[1] {
+				t.Errorf("step %d: a segment has format %d", i, seg.Format())
+			}
+		}
+	}
+	wantState(t, s, *m)
+}
+
+func TestEachRecordKeepsTheSequenceOfItsWrite(t *testing.T) {
+	r, s, want := rand.New(rand.NewPCG(8, 0)), mustOpen(t, vfs.NewMem()), map[string]uint64{}
+	for i := range 80 {
+		ops := upserts(r, fmt.Sprint(i%50, "-"), 1+r.IntN(30))
+		seq, err := s.Apply(ops)
+		for _, op := range ops {
+			want[op.Record.ID] = seq
+		}
+		must(t, err)
+		settle(t, s)
+	}
+	got := map[string]uint64{}
+	for _, source := range s.current.Load().Summaries() {
+		must(t, source.Parse(func(r *record.Record, seq uint64) { got[r.ID] = seq }))
+	}
+	if !maps.Equal(got, want) {
+		t.Errorf("the sequences are %v, want %v", got, want)
+	}
+}
