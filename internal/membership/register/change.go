@@ -26,11 +26,18 @@ func (m *Machine) nextStep(now clock.Instant) step {
 	case m.state == Settling:
 	case t.Ended == 0 && m.shown >= t.Changed:
 		return endChange
-	case !m.first || !t.ended(m.shown) || want.Number < newest.Number || want.Number == newest.Number && want.DeletesOnly == newest.DeletesOnly:
+	case !m.first || !t.ended(m.shown) || !m.wantsChange():
 	case m.agree([]*Setup{want}, toAppend, func(p *peer) (bool, Standing) { return p.receipt.fresh(now), Voting }) && m.leasedIn(now, want):
 		return beginChange // the new witnesses hold the log already, so neither a write nor the lease waits for them
 	}
 	return stay
+}
+
+// wantsChange reports whether the mandate wants another setup. A merged fork can give a pledge's IDs to other members.
+func (m *Machine) wantsChange() bool {
+	newest, want := m.terms.newest(), &m.mandate.Want
+	joins := func(key Key) bool { return m.witness(key) != nil && !slices.Contains(newest.Witnesses, key) }
+	return want.Number > newest.Number || want.Number == newest.Number && (want.DeletesOnly != newest.DeletesOnly || slices.ContainsFunc(want.Witnesses, joins))
 }
 
 // changeTerms appends an entry that changes the setups, if one is due. Only Logging calls it.

@@ -218,7 +218,10 @@ func (m *Machine) took(now clock.Instant, t *Tail, keep uint64) {
 
 // answer reports to the other machine, after a sync.
 func (m *Machine) answer(in *arrival) {
-	reply := &Message{Kind: Report, Archive: m.cfg.Archive.First, Process: m.cfg.Process, Nonce: in.Process, Sent: in.Sent, Standing: Voting, Lacks: in.lacks}
+	reply := &Message{Kind: Report, Archive: m.cfg.Archive.First, Process: m.cfg.Process, Nonce: in.Process, Sent: in.Sent, Standing: Abstaining, Lacks: in.lacks}
+	if m.wasLeased {
+		reply.Standing = Voting
+	}
 	if reply.Position, reply.Promised = m.own(), m.promised(); m.claim.Epoch == m.syncedPromise && m.claim.Epoch > m.epoch {
 		reply.PromisedTo = m.claim.Process
 	}

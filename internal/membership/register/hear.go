@@ -80,7 +80,7 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 		if p.sentTail != nil && r.Sent >= p.tailAt && !r.before(p.sentTail.Position) {
 			p.stored, p.retry, p.lacked = true, 0, 0
 		}
-		if r.Standing == Voting {
+		if r.Standing == Voting || p == &m.other {
 			p.receipt = by
 		}
 	}

@@ -13,6 +13,8 @@ import (
 type lessee struct {
 	// regrant says that the grants or the setups have changed since the Status was made.
 	regrant bool
+	// wasLeased says that this process has had a lease, so its folder is no old copy.
+	wasLeased bool
 	// dropping is set while the log drops entries.
 	dropping bool
 	// renewedAt is when a quorum were last asked, and sweptAt when all were.
@@ -134,7 +136,7 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 		age, ledAge = max(age, a), max(ledAge, b)
 	}
 	if age < leaseTime {
-		leased, m.vouchedAt = now.Add(-age), never
+		leased, m.vouchedAt, m.wasLeased = now.Add(-age), never, true
 	}
 	if ledAge < leaseTime && m.state.Leads() && m.state != Settling {
 		led = now.Add(-ledAge)

@@ -223,7 +223,7 @@ func (m *Machine) enter(now clock.Instant, next State) {
 // standDown ends a claim or a reign. The next claim waits a while.
 func (m *Machine) standDown(now clock.Instant, wait time.Duration) {
 	m.enter(now, Following)
-	m.claimAfter = max(m.claimAfter, now.Mono+wait)
+	m.claimAfter, m.tried = max(m.claimAfter, now.Mono+wait), nil
 }
 
 func (m *Machine) dueBy(at time.Duration) { m.due = min(m.due, at) }

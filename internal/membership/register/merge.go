@@ -29,7 +29,7 @@ func (w *Ward) Merge(now time.Duration, f *Footing, send func(to Key, m *Message
 	g, t := &w.merge, w.held.tail
 	blank := t == &noTail && len(g.fellows) > 0
 	switch {
-	case !f.Votes || !blank && (!w.Abstains() || t.newest().Number < f.LeastNumber):
+	case !f.Votes || !blank && (!w.abstains() || t.newest().Number < f.LeastNumber):
 		return never
 	case !f.ripe(now):
 		return f.Since + abstainTime
@@ -86,7 +86,7 @@ func (w *Ward) HearFellow(now time.Duration, f *Footing, from Key, m *Message) *
 	if m.Standing >= Abstaining && m.Epoch > 0 && !w.Position().before(m.Position) && !slices.Contains(g.counted, from) {
 		g.counted = append(g.counted, from)
 	}
-	w.caughtUp = w.Abstains() && w.held.whole() && !slices.ContainsFunc(w.held.tail.Setups, g.lacksQuorum)
+	w.caughtUp = w.abstains() && w.held.whole() && !slices.ContainsFunc(w.held.tail.Setups, g.lacksQuorum)
 	return nil
 }
 

@@ -87,8 +87,10 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 	case m.vouchedAt != never || m.mandate.GivesUp >= m.promised():
 		return longAgo
 	}
-	byOther, _ := of(&m.other)
-	return min(at, byOther)
+	if byOther, standing := of(&m.other); standing == Voting {
+		return min(at, byOther)
+	}
+	return at
 }
 
 // orphaned reports whether a roster's step may have left too few of a setup's witnesses to meet each quorum of the second

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -15,8 +16,10 @@ type round struct {
 	beganAt time.Duration
 
 	committed, free bool
-	committedAt     time.Duration
-	receipts        []receipt
+	// unwitnessed says that the other machine may have stood in for the witnesses, so planners may not hear of its entries.
+	unwitnessed bool
+	committedAt time.Duration
+	receipts    []receipt
 	// reached is the process of the other machine that has stored the tail, or zero.
 	reached uint64
 }
@@ -88,11 +91,12 @@ func (m *Machine) freeAt(r *round) time.Duration {
 func (m *Machine) tally(now clock.Instant) {
 	g := &m.reign
 	for i, r := range g.rounds {
-		if !r.committed && m.agree(r.setups, toAppend, func(p *peer) (bool, Standing) { return r.counts(now, &p.receipt), Voting }) {
+		if !r.committed && m.agree(r.setups, toAppend, func(p *peer) (bool, Standing) { return r.counts(now, &p.receipt), p.receipt.standing }) {
 			r.committed, r.committedAt, g.usual = true, now.Mono, smooth(g.usual, now.Mono-r.beganAt)
 			if g.waitingAt = never; i+1 < len(g.rounds) {
 				g.waitingAt = g.rounds[i+1].beganAt
 			}
+			r.unwitnessed = slices.ContainsFunc(r.setups, m.orphaned)
 			m.counts.rounds.Add(1)
 		}
 		if !r.committed {

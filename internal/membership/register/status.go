@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/base/clock"
@@ -30,6 +31,8 @@ type Stance struct {
 	// Paired says that the other machine has confirmed the register's first entry, and InStep that it is keeping up with a leader.
 	Paired, InStep bool
 	DeletesOnly    bool
+	// Alone says that no other process of the first machine has a lease at a quorum of the witnesses. It is kept only until this one may lead.
+	Alone bool
 	// Answers says that the machine had a lease, or needed none.
 	Answers bool
 	free    bool
@@ -48,6 +51,12 @@ func (m *Machine) publish(now clock.Instant) {
 	}
 	if newest != &noSetup && m.shown > newest.Seq {
 		next.Settled = terms.Setups[0].Number
+	}
+	if m.first && m.state != Dormant && !m.mandate.MayLead {
+		next.Alone = m.agree(m.judged(), toClaim, func(p *peer) (bool, Standing) {
+			runs := func(l Lease) bool { return !l.OfSecond && l.Age < leaseTime }
+			return p.heard.fresh(now) && !slices.ContainsFunc(p.heard.leases, runs), p.heard.standing
+		})
 	}
 	if m.regrant {
 		next.leased, next.led = m.leases(now)

@@ -159,7 +159,7 @@ func (m *Machine) eager(now clock.Instant) bool {
 		return true
 	case m.state.Leads():
 		m.dueBy(now.Mono + patience - age)
-		return m.reign.waitingAt != never && m.reached(now, m.reign.waitingAt+renewEvery) || m.mandate.Want.Number > m.terms.newest().Number
+		return m.reign.waitingAt != never && m.reached(now, m.reign.waitingAt+renewEvery) || m.wantsChange()
 	default:
 		m.dueBy(now.Mono + patience - age)
 		return !m.hearsLeader(now) && (m.wantsLead(now) || m.own().before(m.best.Position))

@@ -120,7 +120,9 @@ func (t *Ticket) Abandon() {
 }
 
 func (t *Ticket) finish() {
-	t.done = true
+	if t.done = true; t.err == nil && t.round.unwitnessed {
+		t.err = ErrCutOff
+	}
 	t.wake()
 }
 

@@ -61,8 +61,8 @@ func (w *Ward) Led(number uint64) bool {
 	return w.led && !newest.Final && newest.Number >= number
 }
 
-// Abstains reports whether the archive's register is open and names this witness, which has yet to catch up.
-func (w *Ward) Abstains() bool {
+// abstains reports whether the archive's register is open and names this witness, which has yet to catch up.
+func (w *Ward) abstains() bool {
 	return !w.caughtUp && !w.held.tail.newest().Final && w.held.tail.names(w.self)
 }
 

@@ -73,7 +73,7 @@ func (c *Courier) Cover(now clock.Instant, epoch uint64, s *register.Setup) (err
 	return err
 }
 
-// idsOf is the reverse of keysOf.
+// idsOf is the reverse of keysOf: a witness that was removed gets an ID that nobody has.
 func idsOf(r *roster.Roster, keys []register.Key) []wire.NodeID {
 	const nobody = 1 << 29
 	ids := make([]wire.NodeID, len(keys))

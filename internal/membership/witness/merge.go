@@ -80,7 +80,7 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 		}
 		ids := slices.Concat(w.mergeSets(d, member)...)
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-			if id != w.cfg.Self && !d.counts(id) {
+			if _, stays := w.roster.ByID(id); stays && id != w.cfg.Self && !d.counts(id) {
 				w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, m.encode())
 			}
 		}

@@ -56,6 +56,8 @@ type pairer struct {
 	leastSeq uint64
 	agreedTo *pledge.Pledge
 	given    terms
+	// outlasted says that this process has been Alone.
+	outlasted bool
 }
 
 // terms is all that the last Mandate was made of.
@@ -184,8 +186,9 @@ func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
 	}
 	if t != w.given {
 		w.given = t
-		w.cfg.Register.SetMandate(w.mandate(&t))
-		w.dueBy(now.Mono)
+		if w.cfg.Register.SetMandate(w.mandate(&t)); governs {
+			w.dueBy(now.Mono)
+		}
 	}
 }
 

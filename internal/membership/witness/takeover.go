@@ -101,9 +101,9 @@ func (w *Witness) mayStillRun(s stamp) bool {
 }
 
 // rivalled reports whether this process must wait, because another with its key may be running. accept-loss gives the
-// operator's word too. A register needs none, since its leases stop the other.
+// operator's word too. A node that stays paired needs none once its witnesses no longer hear the other, since leases stop that.
 func (w *Witness) rivalled() bool {
-	return w.rival && !w.vouched && !w.waives(w.lastRival) && !w.paired()
+	return w.rival && !w.vouched && !w.waives(w.lastRival) && (!w.outlasted || !w.paired())
 }
 
 // noteStop records in the mark that no process runs from this folder, so that a copy of it may start anywhere.

@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/register"
 )
 
 // WarmingUp describes what a node that has just started is still doing, or returns "" once it is done: having its
@@ -21,9 +20,10 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 		return
 	}
 	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
+	abstains := func(d *ward) bool { return d.Stamps[header].paired() && d.unconfirmed(w.cfg.Self) }
 	var doing string
 	switch own := w.state.Own.p; {
-	case now.Mono < max(w.wardship.mergeFrom, w.originalEnds+mergeWait)+patience && slices.ContainsFunc(w.wardship.registers, (*register.Ward).Abstains):
+	case now.Mono < max(w.wardship.mergeFrom, w.originalEnds+mergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains):
 		doing = "starting: learning what other members have written, so as to be their witness again"
 	case now.Mono >= w.wardship.mergeFrom+patience:
 	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && !w.paired() && w.rounds.unheld(own):

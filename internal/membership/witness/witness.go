@@ -165,6 +165,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.logged = w.cfg.Register.Status().Stance
+	w.outlasted = w.outlasted || w.logged.Alone && w.suitsPair()
 	w.followRoster(now)
 	for _, in := range w.inbox.take() {
 		if in.at.Mono > now.Mono { // a quorum's age counts up to its last reply

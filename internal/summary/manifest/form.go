@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -153,8 +154,14 @@ func VerifyAfter(held *Head, signed []byte, owner *roster.Member, alliance roste
 	default:
 		err = ErrForged
 	}
+	if errors.Is(err, ErrForged) && e.machine != 0 {
+		err = ErrOtherMirror
+	}
 	return e.head(signed, key, err)
 }
+
+// ErrOtherMirror is ErrForged for a head that names a mirror. Whoever passed it on may be sound, since a roster can replace that.
+var ErrOtherMirror = fmt.Errorf("%w, or by a mirror that this roster does not have", ErrForged)
 
 // ReadAuthenticated is [Verify] without the check, for bytes that the caller has proved to come from their owner.
 func ReadAuthenticated(signed []byte) (*Head, error) {

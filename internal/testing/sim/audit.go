@@ -97,6 +97,9 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	// A mirror may lack a write that was never acknowledged, so the node's store does not settle those.
 	// Nor does it while an original may show its own.
 	forgiven := slices.ContainsFunc(n.writes, func(write *Write) bool { return write.forgiven })
+	if p.Witness.Status().Paired && n.forgaveAt != w.now { // the store does not show the entries that are pending
+		return
+	}
 	beside := n.doubled && n.twin.process != nil
 	if forgiven && (n.restored || n.doubled) || n.restored && n.mirrors == nil && !beside {
 		if n.rebase(); beside {

@@ -221,9 +221,9 @@ func (f *faults) attend(n *Node) {
 	problem := n.process.Witness.Status().Problem
 	taken, ok := f.current[n]
 	switch lost := strings.Contains(problem, "accept-loss"); {
-	case lost && n.process.Register.Status().State == register.Behind && n.Mirror != nil && !n.lostBoth: // it must refill by itself
+	case lost && n.process.Register.Status().State == register.Behind && n.Mirror != nil && !n.bothWentBack(): // it must refill by itself
 		return
-	case lost && !n.behind() && !n.lacksNote():
+	case lost && !n.behind() && !n.lacksNote() && (!n.bothWentBack() || !n.process.Witness.Status().Paired):
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
 		n.Restore(taken.Disk, false)
@@ -252,7 +252,7 @@ func (f *faults) vouchIfTrue(n *Node, problem string) {
 		f.violate("%s needs its operator, though its machine was never rolled back, no member removed and no reset missed: %s", n.Archive, problem)
 	case !slices.ContainsFunc(n.writes, n.lacks):
 		n.Vouch()
-	case n.Mirror == nil || n.lostBoth:
+	case n.Mirror == nil || n.bothWentBack():
 		n.AcceptLoss()
 		delete(f.current, n)
 		n.Start()

@@ -41,6 +41,11 @@ func (n *Node) has(write *Write) bool {
 	return slices.Contains(n.disk.writes, write)
 }
 
+// bothWentBack reports whether the node and its mirror have had old disks at once. A clone of the node starts from one.
+func (n *Node) bothWentBack() bool {
+	return n.lostBoth || n.doubled && slices.ContainsFunc(n.mirrors, func(m *Node) bool { return m.restored })
+}
+
 // pairLevel reports whether a node is not paired, or leads a mirror that has every entry.
 func (p *process) pairLevel() bool {
 	s := p.Register.Status()

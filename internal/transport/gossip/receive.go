@@ -79,7 +79,9 @@ func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 				g.stats.Forged++
 			}
 			l.lacking.remove(it.origin) // what it listed is not to be had, so Heard must not wait for that
-			bad = cmp.Or(bad, fmt.Errorf("about member %d: %w", it.origin, err))
+			if !errors.Is(err, manifest.ErrOtherMirror) {
+				bad = cmp.Or(bad, fmt.Errorf("about member %d: %w", it.origin, err))
+			}
 			if !g.charge(from, wasteCost) {
 				return bad
 			}
