@@ -167,7 +167,7 @@ func (r *rig) start() {
 	r.head, r.mirror = head, mirror
 	r.epoch.Add(1)
 	r.shelver = New(Config{
-		Store: head, Host: r, Home: r.home, Log: slog.New(slog.NewTextHandler(r.Output(), nil)), Heads: func() []layout.Key { return nil },
+		Store: head, Host: r, Home: r.home, Log: slog.New(slog.NewTextHandler(r.Output(), nil)),
 		Authority: func() (bool, uint64, uint64) { return true, r.epoch.Load(), min(head.Seq(), r.floor.Load()) },
 		Write:     func(op store.Op, _ func() bool) (uint64, error) { return head.Apply([]store.Op{op}) },
 		Widen:     func(*summary.Summary) func() { return func() {} },

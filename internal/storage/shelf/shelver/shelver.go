@@ -33,8 +33,8 @@ type Config struct {
 	Home vfs.FS
 	// Authority says whether this machine leads the archive, in which epoch, and up to which sequence the log is final at both machines.
 	Authority func() (leads bool, epoch, floor uint64)
-	// Heads returns the keys of the archive's machines.
-	Heads func() []layout.Key
+	// Heads are the keys of the archive's machines.
+	Heads []layout.Key
 	// Write returns the sequence of an op once it is acknowledged, as any write is. It waits only through Host, and gives up once stop says so.
 	Write func(op store.Op, stop func() bool) (seq uint64, err error)
 	// Widen makes the archive's summary cover records that enter by no write.
@@ -49,12 +49,13 @@ const (
 	firstRetry, lastRetry = time.Second, 5 * time.Minute
 )
 
-// Shelver looks after one machine's view of the shelves. It is safe for concurrent use.
+// Shelver looks after one machine's view of the shelves. It is safe for concurrent use. A nil one does nothing.
 type Shelver struct {
 	cfg     Config
 	started atomic.Bool
 	closed  atomic.Bool
 	wake    shelf.Signal
+	readAt  time.Duration // when round next reads the settings
 
 	mu          sync.Mutex
 	settings    *Settings // nil if there are none
@@ -87,14 +88,14 @@ func New(cfg Config) *Shelver {
 
 // Start begins the shelver's work if the archive has shelves, or is to have some. It should be called every few seconds.
 func (s *Shelver) Start() {
-	if s.cfg.Host == nil || s.started.Load() {
+	if s == nil || s.cfg.Host == nil || s.started.Load() {
 		return
 	}
 	if _, err := LoadSettings(s.cfg.Home); errors.Is(err, fs.ErrNotExist) && len(s.table().Shelves) == 0 || s.started.Swap(true) {
 		return
 	}
 	s.cfg.Host.Go(func() {
-		for ; !s.closed.Load(); s.wake.Wait(roundEvery / 4) {
+		for ; !s.closed.Load(); s.wake.Wait(s.readAt - s.cfg.Host.Now()) {
 			s.round()
 		}
 	})
@@ -102,26 +103,22 @@ func (s *Shelver) Start() {
 
 // Close has all work end soon.
 func (s *Shelver) Close() {
-	s.closed.Store(true)
-	s.wake.Notify()
+	if s != nil {
+		s.closed.Store(true)
+		s.wake.Notify()
+	}
 }
 
 func (s *Shelver) table() *layout.Table { return s.cfg.Store.Shelved() }
 
 // round starts the surveys and the jobs that are due.
 func (s *Shelver) round() {
-	settings, err := LoadSettings(s.cfg.Home)
-	leads, epoch, _ := s.cfg.Authority()
-	heads := s.cfg.Heads()
-	s.mu.Lock()
-	if errors.Is(err, fs.ErrNotExist) {
-		s.settings, err = nil, nil
-	} else if err == nil {
-		s.settings = &settings
-	} else if s.settingsErr == nil {
-		s.cfg.Log.Error("cannot read the settings of the shelves, so they stay as they were", "error", err)
+	if now := s.cfg.Host.Now(); now >= s.readAt {
+		s.readAt = now + roundEvery
+		s.readSettings()
 	}
-	s.settingsErr = err
+	leads, epoch, _ := s.cfg.Authority()
+	s.mu.Lock()
 	p := s.newPlan()
 	if leads {
 		p.epoch = max(epoch, 1)
@@ -136,11 +133,25 @@ func (s *Shelver) round() {
 		}
 		p.forget()
 	}
-	p.survey(heads)
+	p.survey()
 	s.mu.Unlock()
 	for _, run := range p.due {
 		s.cfg.Host.Go(run)
 	}
+}
+
+func (s *Shelver) readSettings() {
+	settings, err := LoadSettings(s.cfg.Home)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		s.settings, err = nil, nil
+	} else if err == nil {
+		s.settings = &settings
+	} else if s.settingsErr == nil {
+		s.cfg.Log.Error("cannot read the settings of the shelves, so they stay as they were", "error", err)
+	}
+	s.settingsErr = err
 }
 
 // plan is one look at the archive, under the shelver's lock.

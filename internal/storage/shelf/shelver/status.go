@@ -11,7 +11,7 @@ import (
 
 // Status returns nil for an archive that has no shelves, and is to have none.
 func (s *Shelver) Status() *schema.Shelves {
-	if !s.started.Load() {
+	if s == nil || !s.started.Load() {
 		return nil
 	}
 	s.mu.Lock()

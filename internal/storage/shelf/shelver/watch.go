@@ -56,8 +56,8 @@ func (p *plan) lost(at int) bool {
 }
 
 // survey asks each shelf that is due what it has. A leader also tells it who may call it, and what it is to have.
-func (p *plan) survey(heads []layout.Key) {
-	callers := heads
+func (p *plan) survey() {
+	callers := slices.Clone(p.cfg.Heads)
 	for _, known := range p.Shelves {
 		if known.Service != layout.Retired {
 			callers = append(callers, known.Key)
@@ -78,7 +78,7 @@ func (p *plan) survey(heads []layout.Key) {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			before := w.state
-			if w.surveyAt, w.state, w.problem = p.now+roundEvery, down, err; err == nil {
+			if w.surveyAt, w.state, w.problem = p.now+roundEvery/2, down, err; err == nil {
 				w.take(v, p.now, p.cfg.Host.Now(), placedOn(p.table(), at))
 			}
 			if w.state != before && !p.closed.Load() {
