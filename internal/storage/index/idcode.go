@@ -17,13 +17,16 @@ import (
 type idSpelling struct {
 	stem, alphabet []byte
 	width          uint
+	near           [48]byte   // has the stem and the alphabet if they fit, which spares each search a cache miss
 	numbers        [256]uint8 // one more than the number of each character, or 0
 }
 
 const otherID = 255
 
 func newIDSpelling(stem, alphabet []byte) *idSpelling {
-	s := &idSpelling{stem: stem, alphabet: alphabet, width: uint(bits.Len(uint(max(len(alphabet), 1) - 1)))}
+	s := &idSpelling{width: uint(bits.Len(uint(max(len(alphabet), 1) - 1)))}
+	both := append(append(s.near[:0], stem...), alphabet...)
+	s.stem, s.alphabet = both[:len(stem)], both[len(stem):]
 	for i, c := range alphabet {
 		s.numbers[c] = uint8(i + 1)
 	}

@@ -43,7 +43,7 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 	if d&doubtTime != 0 || d&doubtPage != 0 && s.top.floor != noRank && s.order != query.Relevance {
 		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
 	}
-	if d&doubtArea != 0 && seg.layout.packed() {
+	if d&doubtArea != 0 && seg.worthPins(mask) {
 		seg.pages.warm(seg.pinsAt(leaf), pinBytes)
 	}
 	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
@@ -106,7 +106,7 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	} else if p.doubts&doubtTime != 0 || s.order != query.Relevance && !s.wantedSorts().Contains(p.sum.sorts) {
 		open = s.screenTicks(p)
 	}
-	if p.doubts&doubtArea != 0 && p.mask != 0 && s.segment.layout.packed() && p.sum.traits&hasNull == 0 && !s.bounds.Contains(p.sum.box) {
+	if p.doubts&doubtArea != 0 && s.segment.worthPins(p.mask) && p.sum.traits&hasNull == 0 && !s.bounds.Contains(p.sum.box) {
 		s.screenPins(p, open)
 	}
 	if p.doubts&doubtArea != 0 && p.mask != 0 {

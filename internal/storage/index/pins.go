@@ -1,6 +1,8 @@
 package index
 
 import (
+	"math/bits"
+
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 )
@@ -38,6 +40,11 @@ func storedBox(b geo.Box) geo.Box {
 
 func (s *Segment) pinsAt(leaf uint32) uint64 {
 	return s.layout.Ticks.At + s.layout.Ticks.Len - uint64(leaves(s.layout.Docs)-leaf)*pinBytes
+}
+
+// worthPins reports whether there are pins, and so many candidates in a leaf that those are less to read than their entries.
+func (s *Segment) worthPins(mask uint64) bool {
+	return s.layout.packed() && bits.OnesCount64(mask) >= tickDocs
 }
 
 // pinned is what pins show of how the docs of a leaf lie to a box, or to one of its two ranges.

@@ -132,6 +132,9 @@ func readCodes(b []byte) (c codes) {
 		for count, b = uvarint(b[2:]); count > 0; count, b = count-1, b[2:] {
 			c.tables[i][b[0]] = b[1]
 		}
+		if i >= maxTables || slices.Max(c.tables[i][:]) > maxCodeBits {
+			panic(malformed("a phrase book has too many tables, or too long a code"))
+		}
 	}
 	return c
 }
