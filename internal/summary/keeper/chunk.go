@@ -11,8 +11,8 @@ import (
 )
 
 // receiveChunk takes a request for a chunk, or the answer to one.
-func (k *Keeper) receiveChunk(from wire.NodeID, body []byte) error {
-	r := wire.NewReader(body)
+func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
+	r, from := wire.NewReader(body), sender.Member()
 	var name tier.Name
 	kind, id := r.Byte(), r.NodeID()
 	if copy(name[:], r.Take(len(name))); r.Err() != nil || int(id) >= len(k.owners) {
@@ -22,7 +22,7 @@ func (k *Keeper) receiveChunk(from wire.NodeID, body []byte) error {
 		var top tier.Name
 		wanted, offset := sliceSet(r.Uvarint()), r.Int(tier.MaxLayerSize)
 		if copy(top[:], r.Take(len(top))); r.Done() == nil {
-			k.serve(from, id, &name, &top, wanted, offset)
+			k.serve(sender, id, &name, &top, wanted, offset)
 		}
 		return r.Done()
 	}
@@ -52,9 +52,9 @@ func (k *Keeper) receiveChunk(from wire.NodeID, body []byte) error {
 }
 
 // serve answers with as many whole layers as fit in a chunk, or else with a part of the first. A busy node sends none.
-func (k *Keeper) serve(to, id wire.NodeID, name, top *tier.Name, wanted sliceSet, offset int) {
+func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, name, top *tier.Name, wanted sliceSet, offset int) {
 	const messageCost = 2 << 10
-	if !serveOne.Take(&k.served[to], k.now, messageCost) {
+	if !serveOne.Take(&k.served[to.Member()], k.now, messageCost) {
 		return
 	}
 	k.startMessage(msgChunk, id, name)
@@ -62,10 +62,10 @@ func (k *Keeper) serve(to, id wire.NodeID, name, top *tier.Name, wanted sliceSet
 	empty := len(k.out)
 	for _, l := range k.layersFrom(id, name, top, wanted) {
 		before, n := len(k.out), min(l.SentSize()-offset, chunkSize)
-		if n <= 0 || before > empty && (before+n > chunkSize || offset > 0) || !serveOne.Has(k.served[to], k.now, int64(n+messageCost)) || !serveAll.Take(&k.serving, k.now, int64(n)) {
+		if n <= 0 || before > empty && (before+n > chunkSize || offset > 0) || !serveOne.Has(k.served[to.Member()], k.now, int64(n+messageCost)) || !serveAll.Take(&k.serving, k.now, int64(n)) {
 			break
 		}
-		serveOne.Spend(&k.served[to], k.now, int64(n))
+		serveOne.Spend(&k.served[to.Member()], k.now, int64(n))
 		var sound bool
 		if k.out, sound = l.AppendSent(binary.AppendUvarint(binary.AppendUvarint(l.Append(k.out), uint64(l.SentSize())), uint64(n)), offset, n); !sound {
 			k.out = k.out[:before]

@@ -151,7 +151,7 @@ func (k *Keeper) ask() {
 			f.source = k.pickSource(f, 0)
 		}
 		slowness := 1 + f.chunk()*(1+min(f.failures, 9))/timedBytes + min(max(f.failures-quickTries, 0), 9)
-		f.asking, f.due = true, k.now+askTimeout*time.Duration(slowness)+2*k.cfg.Net.Path(f.source.FirstMachine()).RTT
+		f.asking, f.due = true, k.now+askTimeout*time.Duration(slowness)+2*k.cfg.Net.Path(k.machineOf(f.source, f.owner)).RTT
 		requests, bytes = requests+1, bytes+f.chunk()
 		wanted := f.slices
 		if f.got != nil {
@@ -160,9 +160,9 @@ func (k *Keeper) ask() {
 		k.startMessage(msgGet, f.owner, &f.Name)
 		k.out = binary.AppendUvarint(binary.AppendUvarint(k.out, uint64(wanted)), uint64(len(f.got)))
 		k.out = append(k.out, f.top[:]...)
-		k.send(f.source, k.out)
+		k.send(k.machineOf(f.source, f.owner), k.out)
 		for extra := min(f.failures, maxExtraSources); extra > 0 && f.chunk() <= cheapBytes; extra-- {
-			k.send(k.pickSource(f, extra), k.out)
+			k.send(k.machineOf(k.pickSource(f, extra), f.owner), k.out)
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (k *Keeper) ask() {
 // pickSource takes turns between the owner and its keepers.
 func (k *Keeper) pickSource(f *fetch, later int) wire.NodeID {
 	turn := f.failures + f.bad + later
-	if turn%3 == 0 && k.reachable(f.owner) {
+	if turn%3 == 0 && k.cfg.Net.Path(k.machineOf(f.owner, f.owner)).State != wire.Down {
 		return f.owner
 	}
 	group := manifest.SliceGroup(f.owner, bits.TrailingZeros32(uint32(f.slices)), k.groups)
@@ -190,30 +190,38 @@ func (k *Keeper) startMessage(kind byte, id wire.NodeID, name *tier.Name) {
 	k.out = append(binary.AppendUvarint(append(k.out[:0], kind), uint64(id)), name[:]...)
 }
 
-func (k *Keeper) send(to wire.NodeID, message []byte) {
+// machineOf returns the one to ask for an owner's layers at a source. Its own are with the machine that signed its manifest.
+func (k *Keeper) machineOf(source, owner wire.NodeID) wire.MachineID {
+	if m := k.owners[owner].manifest; source == owner && m != nil {
+		return owner.Machine(m.Machine)
+	}
+	return source.FirstMachine()
+}
+
+func (k *Keeper) send(to wire.MachineID, message []byte) {
 	const retained = 32 << 10
 	k.stats.BytesSent += uint64(len(message))
-	k.cfg.Net.Send(to.FirstMachine(), wire.ForLayer, message)
+	k.cfg.Net.Send(to, wire.ForLayer, message)
 	if cap(k.out) > retained {
 		k.out = nil
 	}
 }
 
 // Receive takes a message whose first byte is FirstMessage or more.
-func (k *Keeper) Receive(now time.Duration, from wire.NodeID, body []byte) (err error) {
+func (k *Keeper) Receive(now time.Duration, from wire.MachineID, body []byte) (err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.now = now
 	k.stats.MessagesReceived++
 	k.stats.BytesReceived += uint64(len(body))
 	switch kind := body[0]; {
-	case int(from) >= len(k.owners): // the two rosters differ
+	case int(from.Member()) >= len(k.owners): // the two rosters differ
 	case kind == msgGet || kind == msgChunk:
 		err = k.receiveChunk(from, body)
-	case kind == msgOffer || kind == msgRelay:
+	case (kind == msgOffer || kind == msgRelay) && !k.cfg.OwnOnly:
 		err = k.receiveOffer(from, body)
 	case kind == msgReceipt:
-		err = k.receiveReceipt(from, body)
+		err = k.receiveReceipt(from.Member(), body)
 	}
 	if err != nil {
 		k.stats.Rejected++

@@ -33,6 +33,8 @@ type Config struct {
 	Rand *rand.Rand
 	// Budget is the bytes of layers to hold. The slices of the node's group, its duties, are kept past it up to MaxDuties.
 	Budget, MaxDuties int64
+	// OwnOnly says that this is a member's second machine, which sends and serves its own layers, and keeps no others.
+	OwnOnly bool
 	// Wake asks for an early Tick. It must not block.
 	Wake func()
 }
@@ -98,7 +100,7 @@ func Open(cfg Config) (*Keeper, error) {
 // Concerns reports whether this node may want any of the layers that a manifest lists.
 func (k *Keeper) Concerns(m *manifest.Manifest) bool {
 	groups := int(k.sharedGroups.Load())
-	return m.Owner != k.cfg.Self && (k.small.Load() || manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner))
+	return !k.cfg.OwnOnly && m.Owner != k.cfg.Self && (k.small.Load() || manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner))
 }
 
 // Changed says that an owner's manifest in the view lists other layers than

@@ -134,7 +134,7 @@ func (k *Keeper) reachable(id wire.NodeID) bool {
 func (k *Keeper) sendToGroup(group int, except wire.NodeID, message []byte) {
 	for _, id := range k.members[group] {
 		if id != except && k.reachable(id) {
-			k.send(id, message)
+			k.send(id.FirstMachine(), message)
 		}
 	}
 }
@@ -153,7 +153,7 @@ func (k *Keeper) sendOffer(group, turn int, message []byte) {
 	d := &k.delivery
 	d.sent++
 	d.awaited = append(d.awaited, receipt{chosen, d.sent})
-	k.send(chosen, wire.AppendUint(message, tagReceipt, d.sent))
+	k.send(chosen.FirstMachine(), wire.AppendUint(message, tagReceipt, d.sent))
 }
 
 // chooseRelay returns the member of a group whose turn it is, or the next one if that is down or has a poor link.
@@ -195,12 +195,12 @@ func (k *Keeper) passOn() time.Duration {
 }
 
 // receiveOffer takes layers from their owner, or from a relay of this node's group.
-func (k *Keeper) receiveOffer(from wire.NodeID, body []byte) error {
-	f := wire.NewFields(body[1:])
+func (k *Keeper) receiveOffer(sender wire.MachineID, body []byte) error {
+	f, from := wire.NewFields(body[1:]), sender.Member()
 	relays := body[0] == msgRelay && relayOne.Take(&k.relayed[from], k.now, int64(len(body)))
 	for f.Next() {
 		if f.Tag == tagReceipt {
-			k.send(from, binary.AppendUvarint(append(k.out[:0], msgReceipt), f.Uint()))
+			k.send(sender, binary.AppendUvarint(append(k.out[:0], msgReceipt), f.Uint()))
 		}
 		if f.Tag != tagLayer {
 			continue // each layer stands alone

@@ -100,7 +100,7 @@ func (k *Keeper) relist(id wire.NodeID) {
 	o := &k.owners[id]
 	before := *o
 	o.manifest, o.stack, o.next, o.provable, o.sliceSize, o.duties, o.others = nil, nil, nil, false, 0, 0, 0
-	if m := k.manifest(id); m != nil && id != k.cfg.Self {
+	if m := k.manifest(id); m != nil && id != k.cfg.Self && !k.cfg.OwnOnly {
 		o.manifest, o.stack, o.next, o.provable, o.duties = m, m.Stack(), m.NextStack(), m.Provable(), k.dutiesOf(id)
 		for t := range tiersOf(o.stack, o.next) {
 			o.sliceSize += int64(t.LayerSize)

@@ -129,7 +129,7 @@ func New(cfg Config) (*Gossip, error) {
 	r := cfg.Chain.Current()
 	keeper, err := keeper.Open(keeper.Config{
 		Self: cfg.Self, Own: cfg.Publisher, View: cfg.View, Net: cfg.Net, FS: cfg.FS, Budget: cfg.KeptBytes, MaxDuties: keeper.MaxDuties,
-		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake,
+		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake, OwnOnly: cfg.Ordinal != 0,
 	})
 	if err != nil {
 		return nil, err
@@ -162,7 +162,7 @@ func (g *Gossip) Stats() Stats {
 // Tick does what is due, and returns how long it is until the next Tick.
 func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	release, wait := g.tickPublisher(now)
-	if held := g.deliver(now, release); held > 0 {
+	if held := g.keeper.Deliver(now.Mono, release.Manifest); held > 0 {
 		release, wait = manifest.Release{}, min(wait, held)
 	}
 
@@ -196,14 +196,6 @@ func (g *Gossip) tickPublisher(now clock.Instant) (manifest.Release, time.Durati
 	return g.cfg.Publisher.Tick(g.dated(now))
 }
 
-// deliver sends the new layers of this node's own version to their keepers, and returns how long it should still wait for them.
-func (g *Gossip) deliver(now clock.Instant, r manifest.Release) time.Duration {
-	if g.second() {
-		return 0
-	}
-	return g.keeper.Deliver(now.Mono, r.Manifest)
-}
-
 // Close saves what is kept lazily.
 func (g *Gossip) Close() { g.keeper.Save() }
 
@@ -211,7 +203,7 @@ func (g *Gossip) Close() { g.keeper.Save() }
 // version outlives this process. They pass it on at their own pace. It may run beside a Tick.
 func (g *Gossip) Announce(now clock.Instant) {
 	release, _ := g.tickPublisher(now)
-	g.deliver(now, release)
+	g.keeper.Deliver(now.Mono, release.Manifest)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -230,10 +222,7 @@ func (g *Gossip) Announce(now clock.Instant) {
 // message held something that no sound member would have made.
 func (g *Gossip) Receive(now clock.Instant, from wire.MachineID, body []byte) error {
 	if len(body) > 0 && body[0] >= keeper.FirstMessage {
-		if g.second() || !from.IsFirst() {
-			return nil
-		}
-		return g.keeper.Receive(now.Mono, from.Member(), body)
+		return g.keeper.Receive(now.Mono, from, body)
 	}
 	rosters, err := g.receive(now, from, body)
 	if err == nil && rosters != nil {

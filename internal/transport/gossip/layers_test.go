@@ -402,3 +402,23 @@ func TestOnlyTheKeepersOfABusyOwnerFollowEachOfItsVersions(t *testing.T) {
 	stop()
 	n.within(45*time.Second, "keeping all of the owner once it rests", func() bool { return n.converged() && a.keeps(owner) })
 }
+
+func TestASecondMachineThatSignsSendsAndServesItsLayers(t *testing.T) {
+	n := stocked(t, 8, 16<<20, func(int) int { return 3000 })
+	first := n.nodes[0]
+	n.second = &node{net: n, id: first.id, ordinal: 1, disk: vfs.NewMem(), summary: vfs.NewMem(), chain: first.chain}
+	n.second.start()
+	n.run(10 * time.Second)
+	first.dead = true
+	n.run(2 * manifest.Lease)
+	n.second.pub.Start(first.incarnation + 1)
+	for _, words := range []int{2000, 750_000} { // the second are too many to be offered
+		n.second.write(words)
+		n.run(10 * time.Second)
+		for _, a := range n.nodes[1:] {
+			if !a.keeps(n.second) || n.second.Stats().Kept.Layers > 0 {
+				t.Fatalf("after %d words node %d lacks a layer, or the second machine keeps others'", words, a.id)
+			}
+		}
+	}
+}

@@ -225,7 +225,9 @@ func (n *network) converged() bool {
 
 func (n *network) verify(held *manifest.Head, signed []byte, owner *roster.Member, alliance roster.Digest) (h *manifest.Head, err error) {
 	if h = n.heads[string(signed)]; h == nil {
-		if h, err = manifest.VerifyAfter(held, signed, owner, alliance); err == nil {
+		mirrored := *owner // its second machine has the same key
+		mirrored.Machines = []roster.Machine{{ID: owner.ID.Machine(1), Key: owner.Key}}
+		if h, err = manifest.VerifyAfter(held, signed, &mirrored, alliance); err == nil {
 			n.heads[string(signed)] = h
 		}
 	}
@@ -254,6 +256,7 @@ func (a *node) publisher() *manifest.Publisher {
 	cfg.Alliance = a.net.alliance.Roster.Alliance()
 	cfg.FS, cfg.Entropy = a.summary, rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", a.net.rand.Uint64())))
 	cfg.Wake, cfg.WakeMaintain = a.wake, func() { a.later(0, a.maintain) }
+	cfg.Ordinal = a.ordinal
 	p := manifest.OpenPublisher(cfg, a.clock())
 	if a.id%2 == 0 || *allRSA {
 		p.UseKey(manifesttest.RSAKey(int(a.id)))

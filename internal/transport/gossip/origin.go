@@ -191,7 +191,7 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
 		o.awaited = nil
 	}
-	concerned := !g.second() && g.keeper.Concerns(m)
+	concerned := g.keeper.Concerns(m)
 	g.cfg.View.Write(func(s *view.State) {
 		s.Set(m, vouched)
 		e := &s.Entries[m.Owner]
