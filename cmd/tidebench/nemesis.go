@@ -22,13 +22,15 @@ func newNemesisCommand() *cobra.Command {
 	var r recording
 	var faults nemesis.Config
 	var binary, earlier, keep string
-	spec := cluster.Spec{Adjust: func(node int, s *config.Settings) {
+	var spec cluster.Spec
+	spec = cluster.Spec{Adjust: func(node int, s *config.Settings) {
 		if earlier != "" {
 			s.Pledge = "area" // which every release knows
 		}
 		if nemesis.Roams(node) && !faults.TakeOver {
 			s.Pledge = "anything"
 		}
+		s.FailOver = spec.Mirrors && earlier == ""
 		if node%2 == 1 {
 			s.KeptMiB = 0 // so that it needs proofs from keepers
 		}
@@ -95,9 +97,12 @@ func newNemesisCommand() *cobra.Command {
 
 // dropEmptySettings removes from each node's settings those with no value, which an earlier release may not know.
 func dropEmptySettings(c *cluster.Cluster) error {
-	empty := regexp.MustCompile(`(?m)^\w+ = ""$`)
-	for _, node := range c.Nodes {
+	empty := regexp.MustCompile(`(?m)^\w+ = (""|false)$`)
+	for _, node := range c.Processes() {
 		path := filepath.Join(c.NodeDir(node), config.SettingsFile)
+		if config.IsMirror(c.NodeDir(node)) {
+			path = filepath.Join(c.NodeDir(node), config.MirrorSettingsFile)
+		}
 		settings, err := os.ReadFile(path)
 		if err == nil {
 			err = os.WriteFile(path, empty.ReplaceAll(settings, nil), 0o600)

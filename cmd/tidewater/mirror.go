@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/node/config"
 )
 
-type mirrorInitOptions struct{ dir, card, addr string }
+type mirrorInitOptions struct{ dir, card, addr, listen string }
 
 func newMirrorCommand() *cobra.Command {
 	var o mirrorInitOptions
@@ -29,6 +29,7 @@ Once a steward has admitted it, it answers searches too, even while the node is 
 	dirFlag(cmd, &o.dir, "the folder to make")
 	requiredFlag(cmd, &o.card, "card", "a copy of "+steward.CardFile+" from the node's folder")
 	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which the node and the other members will reach the mirror")
+	cmd.Flags().StringVar(&o.listen, "listen", "", "HOST:PORT at which to serve the same API as the node, such as 127.0.0.1:7703")
 	card := &cobra.Command{
 		Use: "card", Short: "Write the card by which a steward admits a mirror, for an older mirror or a new address", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -66,7 +67,7 @@ func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	key, err := config.CreateMirror(o.dir, config.Mirror{Archive: card.Archive, Listen: config.ListenFor(o.addr), NodeKey: config.PublicKey(card.Key)})
+	key, err := config.CreateMirror(o.dir, config.Mirror{Archive: card.Archive, Listen: config.ListenFor(o.addr), ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)})
 	if err != nil {
 		return err
 	}

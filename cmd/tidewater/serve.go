@@ -52,16 +52,14 @@ func newServeCommand() *cobra.Command {
 }
 
 func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Writer) error {
-	hangUps := make(chan os.Signal, 1) // a mirror has nothing to reload, and ignores them
+	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	defer signal.Stop(hangUps)
-	load := func(dir string, logTo io.Writer) (func(context.Context) error, error) {
-		return loadNode(dir, limits, hangUps, logTo)
-	}
+	load := loadNode
 	if config.IsMirror(dir) {
 		load = loadMirror
 	}
-	run, err := load(dir, logTo) // first, so that a folder which is neither is left as it is
+	run, err := load(dir, limits, hangUps, logTo) // first, so that a folder which is neither is left as it is
 	if err != nil {
 		return err
 	}

@@ -2,31 +2,39 @@ package main
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
-	"net/http"
+	"os"
 	"path/filepath"
 	"time"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/memory"
 	"tidewater/internal/node"
+	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
 )
 
 // loadMirror reads a mirror's folder, and returns what runs it.
-func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, err error) {
+func loadMirror(dir string, limits memory.Limits, hangUps <-chan os.Signal, logTo io.Writer) (run func(context.Context) error, err error) {
 	cfg, err := config.LoadMirror(dir)
 	if err != nil {
 		return nil, err
 	}
+	clients, err := cfg.ForClients(dir)
+	if err != nil {
+		return nil, err
+	}
+	clients.Memory = limits
 	log := slog.New(slog.NewTextHandler(logTo, nil)).With("mirror_of", cfg.Archive)
 	return func(ctx context.Context) error {
-		m, err := node.OpenMirror(dir, cfg, func() bool { return mend(dir, log) }, log)
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go reloadOn(ctx, hangUps, clients, log)
+		m, err := node.OpenMirror(dir, cfg, clients, func() bool { return mend(dir, log) }, log)
 		if err != nil {
 			return err
 		}
@@ -35,35 +43,27 @@ func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, e
 		return serveOver(ctx, func(ctx context.Context) error {
 			return m.Run(ctx, func(lastWrite uint64) { noteInStep(dir, lastWrite) })
 		},
-			func(ctx context.Context) error { return serveMirrorStatus(ctx, cfg.StatusListen, m) })
+			func(ctx context.Context) error { return serveMirrorClients(ctx, clients, m, stop, log) })
 	}, nil
 }
 
-// serveMirrorStatus serves a mirror's /readyz and /metrics at addr, unless that is empty, until ctx ends.
-func serveMirrorStatus(ctx context.Context, addr string, m *node.Mirror) error {
-	if addr == "" {
+// serveMirrorClients serves the API of a mirror that has an address for it, until ctx ends.
+func serveMirrorClients(ctx context.Context, cfg *config.Config, m *node.Mirror, failed func(), log *slog.Logger) error {
+	if cfg.Listen == "" {
 		<-ctx.Done()
 		return nil
 	}
-	listener, err := net.Listen("tcp", addr)
+	clients, err := api.Listen(cfg, vfs.OS(cfg.Dir), m.Ready, failed, log)
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { m.WriteMetrics(w) })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := m.Ready(); err != nil {
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusServiceUnavailable)
-			_ = json.NewEncoder(w).Encode(map[string]string{"code": "ServiceUnavailable", "description": err.Error()})
-		}
-	})
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	for m.Chain() == nil && clock.Sleep(ctx, 50*time.Millisecond) {
 	}
-	return nil
+	if m.Chain() != nil {
+		clients.Serve(m)
+	}
+	<-ctx.Done()
+	return clients.Close()
 }
 
 // dataOf returns the data folder of the node or mirror in dir.

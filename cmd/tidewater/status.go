@@ -54,6 +54,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	}
 	if !o.json {
 		printNetwork(out, network, silentMirrors(ctx, o.node, network))
+		printPair(out, network)
 	} else if err := json.NewEncoder(out).Encode(statusJSON(network)); err != nil {
 		return err
 	}

@@ -11,14 +11,14 @@ import (
 var errOverloaded = errors.New("this node is overloaded")
 
 // AdmitWrite returns when a write may go on, or says why it may not. Call it before reading the write, whose bytes are -1 if unknown.
-func (n *Node) AdmitWrite(bytes int64, arrived time.Time) error {
+func (n *front) AdmitWrite(bytes int64, arrived time.Time) error {
 	now, waited := n.clock().Mono, time.Since(arrived)
-	n.member.Admission.WriteWaited(now, waited)
+	n.plans.Admission.WriteWaited(now, waited)
 	write := admission.NewWrite(now-waited, bytes, rand.Float64()) //nolint:gosec // not a secret
 	try := func() admission.Verdict {
 		n.giveWay()
 		defer n.lendIfStarved()
-		return n.member.Admission.Try(n.clock().Mono, write)
+		return n.plans.Admission.Try(n.clock().Mono, write)
 	}
 	verdict := try()
 	if verdict == admission.Held {

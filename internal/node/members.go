@@ -64,15 +64,25 @@ type MemberMirror struct {
 
 // Members lists the roster.
 func (n *Node) Members() []Member {
-	var members []Member
-	now, self, covering := n.clock(), n.member.Self.ID, n.member.Publisher.Covering()
-	n.member.View.Read(func(state *view.State) {
+	covering := n.member.Publisher.Covering()
+	return n.members(func(id wire.NodeID, m *Member) {
+		if m.Roster = max(m.Roster, n.leaving.rosterOf(id)); id == n.member.Self.ID {
+			m.Properties = n.member.Publisher.Properties()
+			m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
+		}
+	})
+}
+
+// members lists the roster by the view. Complete adds what the machine knows better.
+func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) {
+	now, self := n.clock(), n.plans.Machine
+	n.plans.View.Read(func(state *view.State) {
 		members = make([]Member, len(state.Roster.Members))
 		for i, rm := range state.Roster.Members {
 			e := &state.Entries[rm.ID]
 			m := Member{
 				key: hex.EncodeToString(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
-				Link: n.mesh.Path(rm.ID.FirstMachine()), Load: n.member.Planner.Load(now.Mono, rm.ID.FirstMachine()),
+				Link: n.mesh.Path(rm.ID.FirstMachine()), Load: n.plans.Planner.Load(now.Mono, rm.ID.FirstMachine()),
 			}
 			if held := e.Manifest; held != nil {
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
@@ -90,17 +100,17 @@ func (n *Node) Members() []Member {
 					m.Relay = through.Archive
 				}
 			}
-			m.Roster = max(m.Roster, n.leaving.rosterOf(rm.ID))
-			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
+			m.Unreachable = m.Fresh && e.Manifest.Machine == 0 && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
 			if rm.Mirror().Key != nil {
 				id := rm.Mirror().ID
-				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Path(id), n.member.Planner.Load(now.Mono, id)}
+				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Path(id), n.plans.Planner.Load(now.Mono, id)}
 			}
-			if rm.ID == self {
-				m.Properties = n.member.Publisher.Properties()
-				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
-				m.Link.State, m.Load = wire.Up, n.member.Answerer.Load()
+			if self == rm.ID.FirstMachine() {
+				m.Link.State, m.Load = wire.Up, n.archive.Load()
+			} else if rm.ID == self.Member() && m.Mirror != nil {
+				m.Mirror.Link.State, m.Mirror.Load = wire.Up, n.archive.Load()
 			}
+			complete(rm.ID, &m)
 			m.Version += rm.EarlierKeys << manifest.VersionBits
 			members[i] = m
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"tidewater/internal/membership/register"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/transport/link"
@@ -22,9 +23,9 @@ type meters struct {
 }
 
 // Metrics returns the node's metrics.
-func (n *Node) Metrics() *metrics.Set { return n.metrics }
+func (n *host) Metrics() *metrics.Set { return n.metrics }
 
-func (n *Node) registerMetrics() {
+func (n *host) registerMetrics() {
 	set := metrics.NewSet()
 	n.metrics = set
 	n.meters = meters{
@@ -40,11 +41,24 @@ func (n *Node) registerMetrics() {
 		writeSeconds:   set.NewPrometheusHistogram("tidewater_write_seconds"),
 		witnessSeconds: set.NewPrometheusHistogram("tidewater_witness_seconds"),
 	}
-	set.RegisterMetricsWriter(func(w io.Writer) {
-		n.writeSearchMetrics(exposition{w})
-		n.writeNetworkMetrics(exposition{w})
-		n.writeStoreMetrics(exposition{w})
-	})
+}
+
+func (n *Node) writeMetrics(w io.Writer) {
+	s := exposition{w}
+	s.flag("ready", n.Ready() == nil)
+	n.writeSearchMetrics(s)
+	s.answerer(n.member.Answerer)
+	n.writeNetworkMetrics(s)
+	n.writeStoreMetrics(s)
+	s.pairing(n.Pairing())
+}
+
+func (s exposition) pairing(status *register.Status) {
+	if status != nil {
+		s.flag("leads", status.State.Leads())
+		s.flag("other_machine_in_step", status.InStep)
+		s.gauge("witness_backlog_bytes", float64(status.Backlog))
+	}
 }
 
 type exposition struct{ io.Writer }
@@ -62,10 +76,8 @@ func (s exposition) flag(name string, set bool) {
 	}
 }
 
-func (n *Node) writeSearchMetrics(s exposition) {
-	s.flag("ready", n.Ready() == nil)
-
-	plans := &n.member.Planner.Stats
+func (n *front) writeSearchMetrics(s exposition) {
+	plans := &n.plans.Planner.Stats
 	s.counter(`searches_total{status="complete"}`, plans.Complete.Load())
 	s.counter(`searches_total{status="partial"}`, plans.Partial.Load())
 	s.counter(`searches_total{status="refused"}`, plans.Refused.Load())
@@ -79,8 +91,7 @@ func (n *Node) writeSearchMetrics(s exposition) {
 	s.counter("search_releases_total", plans.Releases.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
 	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
-	s.gauge("admission_price", float64(n.member.Admission.Quote(n.clock().Mono)))
-	s.answerer(n.member.Answerer)
+	s.gauge("admission_price", float64(n.plans.Admission.Quote(n.clock().Mono)))
 }
 
 func (s exposition) answerer(a *answer.Answerer) {
@@ -135,7 +146,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter("relay_refused_total", links.RelayRefused)
 	s.sent(links.Sent)
 
-	g := n.member.Gossip.Stats()
+	g := n.plans.Gossip.Stats()
 	s.counter("gossip_sent_bytes_total", g.BytesSent)
 	s.counter("gossip_received_bytes_total", g.BytesReceived)
 	s.counter("gossip_received_messages_total", g.MessagesReceived)

@@ -15,7 +15,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/logs"
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
@@ -30,17 +31,15 @@ import (
 
 // Mirror is one running mirror. It is safe for concurrent use.
 type Mirror struct {
-	core   *core.Mirror
-	cfg    *config.Mirror
-	log    *slog.Logger
-	noisy  *slog.Logger
-	socket *peer.Shared
-	mesh   atomic.Pointer[peer.Mesh] // nil unless the roster has this mirror
+	*host
+	core    *core.Mirror
+	cfg     *config.Mirror
+	clients *config.Config
+	socket  *peer.Shared
+	front   atomic.Pointer[front] // nil unless the roster has this mirror
 	// twinUnchecked is as in peer.Config.
 	twinUnchecked bool
 
-	tasks         tasks
-	threads       threads
 	rosterChanged chan struct{}
 	stop          context.CancelCauseFunc // ends Run
 }
@@ -49,8 +48,8 @@ var errLeftBehind = errors.New("this mirror has moved")
 
 // OpenMirror reads the mirror in dir, and opens its socket. Run must follow.
 // Mend repairs what damage it can without the node, and reports whether it did.
-func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
+func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
+	m := &Mirror{host: newHost(vfs.OS(dir), log), cfg: cfg, clients: clients, rosterChanged: make(chan struct{}, 1)}
 	spare := spareMerges()
 	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2 + spare.Merges, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
@@ -59,7 +58,7 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: wire.Switch(m.network), Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
-		Wake: m.tasks.wake, Changed: func() {}, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
+		Wake: m.tasks.wake, Release: Release(), Within: work.Within, BadReply: m.badReply, Changed: func() {}, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend, background)
 	if err != nil {
 		return nil, err
@@ -71,6 +70,13 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 		}
 		m.twinUnchecked = !checked
 	}
+	m.archive = m.core
+	m.partner = newPartner(mirror.Keys{Own: cfg.Key, Other: cfg.NodeKey.Key()}, &m.core.Follower.Port, &m.core.Errands, func() {})
+	m.core.Errands.Handle(mirror.ShareTokens, func(body []byte, reply func([]byte, error)) { reply(nil, m.takeTokens(body)) })
+	m.metrics.RegisterMetricsWriter(m.writeMetrics)
+	if m.line, err = cpu.NewLine(); err != nil {
+		return nil, err
+	}
 	m.socket, err = peer.Share(cfg.Listen)
 	return m, err
 }
@@ -81,14 +87,10 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	defer m.stop(nil)
 	var running sync.WaitGroup
 	follower, noting := m.core.Follower, make(chan struct{}, 1)
-	server := &mirror.Link{Keys: mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, End: &follower.Port, Alive: func() { notify(noting) }}
-	running.Go(func() {
-		m.socket.Run(ctx, mirror.Preamble, func(conn net.Conn) {
-			if err := mirror.Serve(ctx, conn, server); err != nil {
-				m.noisy.Warn("refused a connection", "from", conn.RemoteAddr(), "error", err)
-			}
-		})
-	})
+	defer m.line.Close()
+	m.partner.entries.Alive = func() { notify(noting) }
+	running.Go(func() { m.socket.Run(ctx, mirror.Preamble, func(conn net.Conn) { m.servePartner(ctx, conn) }) })
+	running.Go(func() { m.partner.keep(ctx, (*mirror.Link).DialBack, dialFrom(m.cfg.Listen, m.nodeAddr)) })
 	running.Go(func() {
 		for ctx.Err() == nil {
 			if wait(ctx, noting, core.Idle) && follower.InStep() {
@@ -105,6 +107,16 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	return m.core.Close()
 }
 
+// nodeAddr returns where the roster has the mirror's node, or "".
+func (m *Mirror) nodeAddr() string {
+	if chain := m.Chain(); chain != nil {
+		if owner, member := chain.Current().ByArchive(m.cfg.Archive); member {
+			return owner.Addr()
+		}
+	}
+	return ""
+}
+
 func (m *Mirror) step(task core.Task) time.Duration {
 	if task == core.Compacting {
 		defer m.threads.lendIfLong()()
@@ -115,8 +127,9 @@ func (m *Mirror) step(task core.Task) time.Duration {
 // keepMesh links the mirror to the members' nodes whenever the roster has it.
 func (m *Mirror) keepMesh(ctx context.Context) {
 	for ctx.Err() == nil {
-		if _, admitted := m.core.Self(); admitted {
-			err := m.runMesh(ctx)
+		_, admitted := m.core.Self()
+		if plans, chain := m.core.Planning(); plans != nil && admitted {
+			err := m.runMesh(ctx, plans, chain)
 			if err == nil {
 				continue
 			}
@@ -127,12 +140,9 @@ func (m *Mirror) keepMesh(ctx context.Context) {
 }
 
 // runMesh returns once ctx has ended, or a roster needs another mesh.
-func (m *Mirror) runMesh(ctx context.Context) error {
-	chain := m.core.Chain()
-	known := chain.Current()
-	self, _ := m.core.Self()
+func (m *Mirror) runMesh(ctx context.Context, plans *core.Planning, chain *roster.Chain) error {
 	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), TwinUnchecked: m.twinUnchecked, Node: link.Node{
-		Key: m.cfg.Key, Chain: chain, Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.MachineID) {},
+		Key: m.cfg.Key, Chain: chain, Log: m.log, Limits: m.cfg.Limits(), CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: plans.LinkDown,
 		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
 				m.noisy.Warn("rejected a message", "member", from.Machine, "error", err)
@@ -142,10 +152,11 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.log.Info("the roster has this mirror, so members may search it", "roster", known.Number)
-	m.mesh.Store(mesh)
-	defer m.mesh.Store(nil)
+	m.log.Info("the roster has this mirror, so members may search it", "roster", chain.Current().Number)
+	m.front.Store(&front{m.host, plans, mesh, chain})
+	defer m.front.Store(nil)
 	m.tasks.wake(core.Witnessing)
+	m.tasks.wake(core.Gossiping)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -159,23 +170,18 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	running.Go(func() { stopForTwin(mesh.AwaitTwin(ctx, func() bool { return !m.core.Follower.InStep() })) })
 	for ctx.Err() == nil {
 		wait(ctx, m.rosterChanged, core.Idle)
-		next := chain.Current()
-		if id, admitted := m.core.Self(); !admitted || id != self || m.core.Chain() != chain || !next.Keeps(known) {
+		_, admitted := m.core.Self()
+		if now, _ := m.core.Planning(); now != plans || !admitted {
 			break
 		}
-		known = next
-		mesh.SetRoster(next)
+		mesh.SetRoster(chain.Current())
 	}
 	return nil
 }
 
-func (m *Mirror) failed(err error) {
-	m.noisy.Error("work failed", "error", err)
-}
-
 func (m *Mirror) lag() time.Duration {
-	if mesh := m.mesh.Load(); mesh != nil {
-		return mesh.Lag()
+	if f := m.front.Load(); f != nil {
+		return f.mesh.Lag()
 	}
 	return 0
 }
@@ -183,31 +189,37 @@ func (m *Mirror) lag() time.Duration {
 // Ready returns nil once the mirror holds every acknowledged write and, if the roster has it, has dialled the members.
 func (m *Mirror) Ready() error {
 	_, admitted := m.core.Self()
-	mesh := m.mesh.Load()
-	if err := m.core.Ready(); err != nil || !admitted || mesh != nil && mesh.Introduced() {
+	switch f, err := m.front.Load(), m.core.Ready(); {
+	case err != nil || !admitted:
 		return err
+	case f == nil || !f.mesh.Introduced():
+		return errors.New("connecting to the members")
+	case m.clients.Current().WriteToken == "" && m.partner.errands.Up():
+		return errors.New("waiting for the node's tokens")
 	}
-	return errors.New("connecting to the members")
+	return nil
 }
 
-// WriteMetrics writes those of a node's metrics that a mirror has too.
-func (m *Mirror) WriteMetrics(w io.Writer) {
+// writeMetrics writes those of a node's metrics that a mirror has too.
+func (m *Mirror) writeMetrics(w io.Writer) {
 	s := exposition{w}
 	s.flag("ready", m.Ready() == nil)
 	s.flag("mirror_connected", m.core.Follower.InStep())
+	s.pairing(m.Pairing())
 	s.answerer(m.core.Answerer())
 	if store := m.core.Store(); store != nil {
 		s.store(store)
 	}
-	if mesh := m.mesh.Load(); mesh != nil {
-		s.sent(mesh.Stats().Sent)
+	if f := m.front.Load(); f != nil {
+		f.writeSearchMetrics(s)
+		s.sent(f.mesh.Stats().Sent)
 	}
 }
 
 // network returns whichever mesh the mirror has.
 func (m *Mirror) network(wire.MachineID) wire.Net {
-	if mesh := m.mesh.Load(); mesh != nil {
-		return mesh
+	if f := m.front.Load(); f != nil {
+		return f.mesh
 	}
 	return wire.Nowhere()
 }

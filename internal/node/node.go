@@ -8,23 +8,22 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"runtime"
 	"time"
 
-	"github.com/VictoriaMetrics/metrics"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/bug"
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/logs"
 	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
@@ -33,30 +32,13 @@ import (
 
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
+	front
 	member *core.Member
 	unlock func() // see findPlace
-	mesh   mesh
-	chain  *roster.Chain
 	cfg    *config.Config
-	clock  clock.Clock
-	log    *slog.Logger
-	// noisy takes the log lines that a peer or a broken disk could cause without end.
-	noisy   *slog.Logger
-	metrics *metrics.Set
-	meters  meters
-
-	tasks   tasks
-	threads threads
-	// givingWay has one place.
-	givingWay chan struct{}
-	line      *cpu.Line
-	share     *cpu.Share
-	// longWrites has a place for each core, and one for a write that waits for the disk.
-	longWrites chan struct{}
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
-	shown       shownVersions
 	leaving     leaving
 }
 
@@ -79,7 +61,8 @@ type mesh interface {
 // A Process calls it, once the data is as new as any mirror's.
 func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	place, unlock := findPlace(dir, cfg.Key)
-	n, err := open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), place, listen, cfg, log)
+	connect := func(c peer.Config) (mesh, error) { return listen(c, cfg.Mirror != "") }
+	n, err := open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), place, connect, cfg, log)
 	if err != nil {
 		unlock()
 		return nil, err
@@ -89,29 +72,44 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 }
 
 // listen opens the node's peer port, unless another process is running with its key.
-func listen(cfg peer.Config) (mesh, error) {
+func listen(cfg peer.Config, mirrored bool) (mesh, error) {
 	checked, err := peer.CheckAlone(context.Background(), cfg.Key, cfg.Chain)
 	if err != nil {
 		return nil, err
 	}
 	cfg.TwinUnchecked = !checked
-	return peer.New(cfg)
+	if !mirrored {
+		return peer.New(cfg)
+	}
+	var shared sharedMesh
+	if shared.socket, err = peer.Share(cfg.Listen); err != nil {
+		return nil, err
+	}
+	cfg.Listener = shared.socket.Listener()
+	if shared.Mesh, err = peer.New(cfg); err != nil {
+		return nil, errors.Join(err, shared.socket.Close())
+	}
+	return shared, nil
 }
+
+// sharedMesh is a mesh whose port the node's mirror may dial too.
+type sharedMesh struct {
+	*peer.Mesh
+	socket *peer.Shared
+}
+
+func (s sharedMesh) Discard() error { return errors.Join(s.Mesh.Discard(), s.socket.Close()) }
 
 // open is Open on any disk and network.
 func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
-	n := &Node{clock: clock.System(), log: log, cfg: cfg, statusMoved: make(chan struct{}, 1), unlock: func() {}}
+	n := &Node{front: front{host: newHost(home, log)}, cfg: cfg, statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping, n.leaving.removed = make(chan error, 1), make(chan struct{}, 1)
-	n.givingWay, n.share = make(chan struct{}, 1), cpu.NewShare()
-	n.noisy = logs.Bounded(log)
 	cores, spare := runtime.GOMAXPROCS(0), spareMerges()
 	n.tasks = newTasks(map[core.Task]int{
 		core.Answering:  admission.Workers(cores),
 		core.Compacting: min(max(cores/2, 2), 4) + spare.Merges, // a flush, long merges and short ones
 	})
-	n.longWrites = make(chan struct{}, cores+1)
 
-	n.shown.home = home // which needs no reserve
 	reserve := vfs.NewReserve(data, datadir.ReserveFile)
 	home, data = datadir.Backed(home, data, reserve)
 	var err error
@@ -132,7 +130,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), FailOver: cfg.FailOver, Stop: n.stop, Log: log,
-		StopReading: n.mesh.StopReading,
+		StopReading: n.mesh.StopReading, Background: background,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Discard())
@@ -140,10 +138,13 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if n.line, err = cpu.NewLine(); err != nil {
 		return nil, errors.Join(err, n.member.Close(), n.mesh.Discard())
 	}
-	n.registerMetrics()
-	if err := n.shown.load(); err != nil {
-		n.failed(err)
+	n.archive, n.plans = n.member, &n.member.Planning
+	var port *mirror.Port
+	if n.member.Leader != nil {
+		port = &n.member.Leader.Port
 	}
+	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands))
+	n.metrics.RegisterMetricsWriter(n.writeMetrics)
 	return n, nil
 }
 
@@ -171,9 +172,15 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		}
 	})
-	if leader := n.member.Leader; leader != nil {
+	if shared, ok := n.mesh.(sharedMesh); ok {
 		group.Go(func() error {
-			dialMirror(ctx, n.cfg, &leader.Port)
+			shared.socket.Run(ctx, mirror.Preamble, func(conn net.Conn) { n.servePartner(ctx, conn) })
+			return nil
+		})
+	}
+	if n.member.Leader != nil {
+		group.Go(func() error {
+			n.partner.keep(ctx, (*mirror.Link).Dial, mirrorDialer(n.cfg))
 			return nil
 		})
 	}
@@ -234,12 +241,7 @@ func (n *Node) stop(cause error) {
 	}
 }
 
-func (n *Node) failed(err error) {
-	n.meters.failures.Inc()
-	n.noisy.Error("work failed", "error", err)
-}
-
-func (n *Node) badReply(archive string, fault error) {
+func (n *host) badReply(archive string, fault error) {
 	n.noisy.Warn("a member sent a bad reply; exclude_collections leaves it out", "from", archive, "error", fault)
 }
 

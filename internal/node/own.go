@@ -9,24 +9,25 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// Snapshot returns the node's own records, which the caller releases. It fails
+// Snapshot returns the archive's records, which the caller releases. It fails
 // while the disk is not known to hold every acknowledged write.
-func (n *Node) Snapshot() (*store.Snapshot, error) {
-	if err := n.awaitShown(); err != nil {
+func (n *host) Snapshot() (*store.Snapshot, error) {
+	records, err := n.awaitShown()
+	if err != nil {
 		return nil, fmt.Errorf("this node cannot answer for its records: %w", err)
 	}
-	return n.member.Store.Snapshot(), nil
+	return records.Snapshot(), nil
 }
 
-// awaitShown returns nil once the store shows all that any of the archive's machines has shown.
-func (n *Node) awaitShown() error {
+// awaitShown returns the store once it shows all that any of the archive's machines has shown.
+func (n *host) awaitShown() (*store.Store, error) {
 	const poll = 2 * time.Millisecond
-	pending, err := n.member.Pending()
-	for began := time.Now(); err == nil && n.member.Store.Seq() < min(pending, n.member.Store.Last()); err = n.member.Reads() {
+	records, pending, err := n.archive.Readable()
+	for began := time.Now(); err == nil && records.Seq() < min(pending, records.Last()); records, _, err = n.archive.Readable() {
 		if time.Since(began) > core.WriteWait {
-			return errors.New("a write is still in doubt")
+			return nil, errors.New("a write is still in doubt")
 		}
 		time.Sleep(poll)
 	}
-	return err
+	return records, err
 }

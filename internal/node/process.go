@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"sync"
 	"time"
@@ -14,7 +13,7 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/dial"
+	"tidewater/internal/transport/peer"
 )
 
 // Process steps a core.Process for real. The caller has claimed its folder.
@@ -69,8 +68,9 @@ func (p *Process) runPhase(ctx context.Context) {
 	defer cancel()
 	phase := p.core.Phase()
 	if phase == core.Restoring {
-		port := p.core.Port()
-		dialing.Go(func() { dialMirror(ctx, p.cfg, port) })
+		link := &mirror.Link{Keys: mirrorKeys(p.cfg), End: p.core.Port()}
+		dialing.Go(func() { link.Dial(ctx, mirrorDialer(p.cfg)) })
+		dialing.Go(func() { p.letMirrorDial(ctx, link) })
 	}
 	runTask(ctx, p.woken, func() time.Duration {
 		wait := p.core.Step()
@@ -84,13 +84,32 @@ func (p *Process) runPhase(ctx context.Context) {
 // Close closes the node that Start returned, once its Run has returned cause and no request uses it. Start then opens it again, or says how the process ends.
 func (p *Process) Close(cause error) { p.core.Close(cause) }
 
-// dialMirror keeps port connected to the node's mirror until ctx ends.
-// On one machine it dials from the loopback address that the node has for peers, so that a firewall rule can cut the two apart.
-func dialMirror(ctx context.Context, cfg *config.Config, port *mirror.Port) {
-	dialer := dial.Dialer{TCP: net.Dialer{Timeout: mirror.ConnectTimeout}}
-	if local, err := net.ResolveTCPAddr("tcp", cfg.PeerListen); err == nil && local.IP.IsLoopback() && config.IsLoopback(cfg.Mirror) {
-		dialer.TCP.LocalAddr = &net.TCPAddr{IP: local.IP}
+// letMirrorDial opens the peer port for the mirror alone, if the node has not reached that for a while.
+func (p *Process) letMirrorDial(ctx context.Context, link *mirror.Link) {
+	for clock.Sleep(ctx, 3*time.Second) && link.Up() {
 	}
-	connect := func(ctx context.Context) (net.Conn, error) { return dialer.Dial(ctx, cfg.Mirror) }
-	(&mirror.Link{Keys: mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}, End: port}).Dial(ctx, connect)
+	if ctx.Err() != nil {
+		return
+	}
+	listener, err := peer.Listen(p.cfg.PeerListen)
+	if err != nil {
+		return // which the opening of the node reports
+	}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		serving.Go(func() { _ = mirror.Serve(ctx, conn, link) }) // members dial too, and are refused
+	}
+}
+
+func mirrorKeys(cfg *config.Config) mirror.Keys {
+	return mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}
+}
+
+func mirrorDialer(cfg *config.Config) mirror.Dialer {
+	return dialFrom(cfg.PeerListen, func() string { return cfg.Mirror })
 }

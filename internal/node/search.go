@@ -8,14 +8,18 @@ import (
 )
 
 // Search plans and runs a search on the caller's goroutine. If ctx ends first, it gives up on whoever has not answered.
-func (n *Node) Search(ctx context.Context, req planner.Request) (result planner.Result) {
-	defer n.meters.searchSeconds.UpdateDuration(time.Now())
+func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	if n.member.Removed() {
 		return n.member.SearchRemoved(req, func() bool { return ctx.Err() != nil })
 	}
+	return n.search(ctx, req)
+}
+
+func (n *front) search(ctx context.Context, req planner.Request) (result planner.Result) {
+	defer n.meters.searchSeconds.UpdateDuration(time.Now())
 	wake := make(chan struct{}, 1)
 	start := n.clock()
-	search := n.member.Planner.Start(start, req, func() { notify(wake) })
+	search := n.plans.Planner.Start(start, req, func() { notify(wake) })
 	defer func() { result = search.Finish(n.clock()) }() // after a panic too, so that the search keeps no turn
 	n.meters.planSeconds.Update((n.clock().Mono - start.Mono).Seconds())
 	n.lendIfStarved()

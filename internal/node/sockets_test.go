@@ -29,7 +29,7 @@ func TestAMirrorAnswersForItsNodeAndThenRestoresIt(t *testing.T) {
 	for _, m := range c.Mirrors("") {
 		cfg, err := config.LoadMirror(c.NodeDir(m))
 		must(t, err)
-		mirror, err := OpenMirror(c.NodeDir(m), cfg, cannotMend, logOf(t, m.Archive))
+		mirror, err := OpenMirror(c.NodeDir(m), cfg, &config.Config{Dir: c.NodeDir(m), OfMirror: true}, cannotMend, logOf(t, m.Archive))
 		must(t, err)
 		inBackground(t, func(ctx context.Context) error { return mirror.Run(ctx, func(uint64) {}) })
 	}

@@ -75,20 +75,20 @@ func (t *threads) lendAWhile(l *loan, n int, length time.Duration) {
 
 // lendForAsks follows the answer to an ask, if more wait. The kernel shares cores equally between
 // threads, and without a loan the node that most searches need would get no more than any other.
-func (n *Node) lendForAsks() {
-	if n.member.Answerer.Load() >= longQueue {
+func (n *front) lendForAsks() {
+	if n.archive.Load() >= longQueue {
 		n.threads.lendAWhile(&n.threads.forQueue, 1, loanTime)
 	}
 	n.lendIfStarved()
 }
 
 // lendIfStarved follows the admission of a search or a write, and the answer to an ask.
-func (n *Node) lendIfStarved() {
+func (n *front) lendIfStarved() {
 	if !tuning.On() {
 		return
 	}
 	now := n.clock().Mono
-	if processWeight.follow(now); n.member.Admission.Starved(now) {
+	if processWeight.follow(now); n.plans.Admission.Starved(now) {
 		n.threads.lendAWhile(&n.threads.forStarved, admission.Loan, admission.LoanTime)
 	}
 }

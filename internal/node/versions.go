@@ -63,8 +63,11 @@ func (n *Node) ShowMembers(ctx context.Context) []Member {
 	const poll = 20 * time.Millisecond
 	for !n.member.Witness.ShowsVersion(n.clock()) && clock.Sleep(ctx, poll) {
 	}
-	members := n.Members()
-	if err := n.shown.settle(members, n.member.Self.Archive); err != nil {
+	return n.settled(n.Members(), n.member.Self.Archive)
+}
+
+func (n *host) settled(members []Member, self string) []Member {
+	if err := n.shown.settle(members, self); err != nil {
 		n.failed(fmt.Errorf("saving the members' versions, so /network shows earlier ones: %w", err))
 	}
 	return members

@@ -5,19 +5,19 @@ import "time"
 // giveWay comes before work that is no client's search. If the process is short of CPU, it lets all
 // that can run go first. Only one goroutine at a time does so, and the others are parked meanwhile, so that Go's
 // queue holds little but clients' requests. Nothing is held once it returns, so the work may block.
-func (n *Node) giveWay() {
+func (n *front) giveWay() {
 	if _, must := n.mustGiveWay(); !must {
 		return
 	}
 	n.givingWay <- struct{}{}
 	if from, must := n.mustGiveWay(); must {
 		n.line.GoToTheBack()
-		n.member.Admission.GaveWay(from, n.clock().Mono)
+		n.plans.Admission.GaveWay(from, n.clock().Mono)
 	}
 	<-n.givingWay
 }
 
-func (n *Node) mustGiveWay() (now time.Duration, must bool) {
+func (n *front) mustGiveWay() (now time.Duration, must bool) {
 	now = n.clock().Mono
-	return now, n.member.Admission.MustGiveWay(now, n.mesh.Lag(), n.share.At)
+	return now, n.plans.Admission.MustGiveWay(now, n.mesh.Lag(), n.share.At)
 }

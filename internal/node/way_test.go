@@ -37,11 +37,11 @@ func TestARequestInItsSocketGoesBeforeTheWorkThatWaits(t *testing.T) {
 	defer socket.Close()
 	defer client.Close()
 	var done atomic.Int64
-	n := &Node{
-		member: &core.Member{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{}, line: line, givingWay: make(chan struct{}, 1),
+	n := &front{plans: &core.Planning{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{}, host: &host{
+		line: line, givingWay: make(chan struct{}, 1),
 		share: &cpu.Share{Used: func() time.Duration { return 0 }},
 		clock: func() clock.Instant { return clock.Instant{Mono: time.Duration(done.Load()) * time.Millisecond} },
-	}
+	}}
 	var all sync.WaitGroup
 	var sent, read int64
 	all.Go(func() {
@@ -64,10 +64,10 @@ func TestARequestInItsSocketGoesBeforeTheWorkThatWaits(t *testing.T) {
 
 func TestANodeThatItsOwnWorkKeepsBusyMakesNoAskWait(t *testing.T) {
 	for used, want := range map[time.Duration]bool{100 * time.Millisecond: true, 900 * time.Millisecond: false} {
-		n := &Node{
-			member: &core.Member{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{},
+		n := &front{plans: &core.Planning{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{}, host: &host{
+
 			share: &cpu.Share{Used: func() time.Duration { return used }}, clock: func() clock.Instant { return clock.Instant{Mono: time.Second} },
-		}
+		}}
 		if _, must := n.mustGiveWay(); must != want {
 			t.Errorf("with %v of CPU in a second, giving way is %v", used, must)
 		}
@@ -82,11 +82,10 @@ func (crowded) Lag() time.Duration { return 100 * time.Millisecond }
 func TestACrowdedNodeReadsMessagesWhileOtherWorkGivesWay(t *testing.T) {
 	inAlliance(t, 1, func(t *testing.T, a *alliance) {
 		running := a.machines[0].node()
-		n := &Node{
-			member: running.member, mesh: crowded{}, givingWay: make(chan struct{}), // never free
-			share: &cpu.Share{Used: func() time.Duration { return 0 }}, clock: running.clock,
-			meters: running.meters, chain: running.chain, noisy: running.noisy,
-		}
+		n := &Node{member: running.member, front: front{plans: running.plans, mesh: crowded{}, chain: running.chain, host: &host{
+			givingWay: make(chan struct{}), // never free
+			share:     &cpu.Share{Used: func() time.Duration { return 0 }}, clock: running.clock, meters: running.meters, noisy: running.noisy,
+		}}}
 		if _, must := n.mustGiveWay(); !must {
 			t.Fatal("other work does not give way")
 		}

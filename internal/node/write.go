@@ -21,14 +21,14 @@ func WaitingSince(ctx context.Context, since time.Time) context.Context {
 
 // Write steps a batch on the caller's goroutine until its outcome is known, or ctx ends. The caller holds back its reply
 // as the Ack says, which may come with an error too.
-func (n *Node) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
+func (n *host) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
 	defer bug.Fatal()
 	began, woken := time.Now(), make(chan struct{}, 1)
 	var lined time.Duration
 	if since, ok := ctx.Value(sinceKey{}).(time.Time); ok {
 		lined = began.Sub(since)
 	}
-	w := n.member.NewWrite(ops, lined, func() { notify(woken) })
+	w := n.archive.NewWrite(ops, lined, func() { notify(woken) })
 	var stored time.Time // if it then waits for other machines
 	for w.State() < core.Holding {
 		var next time.Duration
@@ -53,7 +53,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
 
 // work takes a write's steps until it has to wait. Only a few long writes may do so at once: each that is runnable would
 // put a turn between every search and its reply.
-func (n *Node) work(w *core.Write, ops int) (next time.Duration) {
+func (n *host) work(w *core.Write, ops int) (next time.Duration) {
 	if ops >= core.LongWrite {
 		n.longWrites <- struct{}{}
 		defer func() { <-n.longWrites }()
@@ -65,11 +65,11 @@ func (n *Node) work(w *core.Write, ops int) (next time.Duration) {
 	return next
 }
 
-func (n *Node) countWrite(ack core.Ack, err error, ops int, began time.Time) {
+func (n *host) countWrite(ack core.Ack, err error, ops int, began time.Time) {
 	if ack.Wait > 0 {
 		n.meters.deletesHeld.Inc()
 	}
-	if errors.Is(err, mirror.ErrAway) || errors.Is(err, mirror.ErrFull) || errors.Is(err, store.ErrNoHold) || errors.Is(err, witness.ErrDropping) {
+	if errors.Is(err, mirror.ErrAway) || errors.Is(err, core.ErrAlone) || errors.Is(err, mirror.ErrFull) || errors.Is(err, store.ErrNoHold) || errors.Is(err, witness.ErrDropping) {
 		n.meters.mirrorRefusals.Inc()
 	}
 	if err != nil {

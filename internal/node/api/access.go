@@ -38,6 +38,16 @@ func (s *server) forReaders(next handler) handler {
 	}
 }
 
+// forMonitors is forReaders at a node. A mirror's metrics have never needed a token.
+func (s *server) forMonitors(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if port.NoWrite(r); s.cfg.OfMirror {
+			return next(w, r)
+		}
+		return s.forReaders(next)(w, r)
+	}
+}
+
 // forWriter lets in the holder of the write token, for this node's own archive. The URL may have no parameters but flags.
 func (s *server) forWriter(next handler, flags ...string) handler {
 	return s.forOperator(func(w http.ResponseWriter, r *http.Request) error {
@@ -48,7 +58,7 @@ func (s *server) forWriter(next handler, flags ...string) handler {
 			return err
 		}
 		defer port.EndWrite(r)
-		return s.admitUpload(w, r, next)
+		return s.admitUpload(w, r, s.atLeader(next))
 	})
 }
 

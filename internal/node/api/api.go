@@ -17,10 +17,12 @@ import (
 	"tidewater/internal/base/bug"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/writeorder"
 	"tidewater/internal/search/planner"
@@ -32,6 +34,9 @@ type Node interface {
 	Search(context.Context, planner.Request) planner.Result
 	AdmitWrite(bytes int64, arrived time.Time) error
 	Write(context.Context, []store.Op) (core.Ack, error)
+	AwaitLeader() (here bool, _ error)
+	Forwarder() *forward.Forwarder
+	Pairing() *register.Status
 	Snapshot() (*store.Snapshot, error)
 	Ready() error
 	Members() []node.Member
@@ -123,7 +128,7 @@ func (s *server) routes() map[string]methods {
 		"/map/{file...}":      {"GET": read(s.mapPage)},
 		"/places":             {"GET": read(s.places)},
 		"/network":            {"GET": read(s.network)},
-		"/metrics":            {"GET": read(s.metrics)},
+		"/metrics":            {"GET": s.forMonitors(s.metrics)},
 		"/roster":             {"GET": read(s.roster), "POST": s.extendRoster},
 		"/readyz":             {"GET": s.ready},
 		"/":                   nil,

@@ -30,7 +30,7 @@ type placeKey struct{}
 // withPlace gives a request its place in the order of writes, before its body is read.
 // Its context does not end when its client stops sending, since that client may still listen.
 func (s *server) withPlace(r *http.Request) (_ *http.Request, leave func()) {
-	p := s.order.Join(port.OriginOf(r))
+	p := s.order.Join(originOf(r))
 	return r.WithContext(context.WithValue(context.WithoutCancel(r.Context()), placeKey{}, p)), p.Leave
 }
 
@@ -96,6 +96,7 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 			}
 		}
 		if len(b.ops) > 0 {
+			b.ops[0].Age = func() time.Duration { return time.Since(placeIn(ctx).Arrived().Earliest) }
 			if b.ops[0].Queued = queued; b.ops[0].Kind == store.Delete {
 				endDelete = s.permits.BeginDelete()
 			}
@@ -152,6 +153,10 @@ func (s *server) refusal(r *http.Request, err error) error {
 		return noRecord(s.cfg.Archive, r.PathValue("id"))
 	case errors.Is(err, store.ErrChanged):
 		return problemf(http.StatusPreconditionFailed, "%v; read it again for its ETag", err)
+	case errors.Is(err, core.ErrAlone):
+		p, _ := errors.AsType[*problem](notAcknowledged(err))
+		p.MaxBytes = core.LoneWrite
+		return p
 	case errors.Is(err, witness.ErrSealed):
 		return problemf(http.StatusForbidden, "%v", err)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/geo"
@@ -27,9 +28,11 @@ import (
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/forward"
 	"tidewater/internal/node/port"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
@@ -252,3 +255,7 @@ const (
 	items = " /collections/a0000/items"
 	bulk  = "POST /collections/a0000/bulk"
 )
+
+func (*fakeNode) AwaitLeader() (bool, error)    { return true, nil }
+func (*fakeNode) Forwarder() *forward.Forwarder { return forward.New(new(mirror.Errands)) }
+func (*fakeNode) Pairing() *register.Status     { return nil }

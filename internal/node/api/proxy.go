@@ -5,12 +5,17 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"tidewater/internal/node/forward"
 )
 
 type baseKey struct{}
 
 // baseURL is the address by which clients reach this node, without a final slash.
 func baseURL(r *http.Request) string {
+	if forwarded := forward.Of(r); forwarded != nil {
+		return forwarded.Base
+	}
 	if base, ok := r.Context().Value(baseKey{}).(string); ok {
 		return base
 	}

@@ -14,6 +14,9 @@ import (
 
 // lastKnownChain returns the rosters by which a node that is not open words its refusals.
 func lastKnownChain(home vfs.FS, cfg *config.Config) (*roster.Chain, error) {
+	if cfg.OfMirror { // which is served as soon as it has any
+		return nil, nil
+	}
 	chain, err := roster.OpenChain(home, cfg.Roster)
 	if err != nil { // the stored roster may be what is damaged
 		return roster.OpenChain(vfs.NewMem(), cfg.Roster)
@@ -31,6 +34,9 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: %v", cmp.Or(why(), errors.New("opening the disk"))))
 	})
 	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
+		if chain == nil {
+			return problemf(http.StatusServiceUnavailable, "recovering: see /readyz")
+		}
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
 			return stillRecovering(chain.Current(), s.cfg.Archive, &asked.Request), nil
 		})
@@ -41,7 +47,7 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 	} {
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
 	}
-	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forReaders(s.metrics)}))
+	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forMonitors(s.metrics)}))
 	routed := underBase(s.cfg.BaseURL, mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")

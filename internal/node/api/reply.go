@@ -24,12 +24,13 @@ type problem struct {
 	status      int
 	Code        string `json:"code"`
 	Description string `json:"description"`
+	MaxBytes    int    `json:"max_bytes,omitzero"` // of a write that would be taken now
 }
 
 func (p *problem) Error() string { return p.Description }
 
 func problemf(status int, format string, args ...any) error {
-	return &problem{status, strings.ReplaceAll(http.StatusText(status), " ", ""), fmt.Sprintf(format, args...)}
+	return &problem{status: status, Code: strings.ReplaceAll(http.StatusText(status), " ", ""), Description: fmt.Sprintf(format, args...)}
 }
 
 func badRequest(format string, args ...any) error {
@@ -43,9 +44,9 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		if w.Header().Get("Content-Type") != "" { // its reply had begun
 			panic(http.ErrAbortHandler)
 		}
-		p = &problem{http.StatusInternalServerError, "InternalServerError", "the node failed; its log has the cause"}
+		p = &problem{status: http.StatusInternalServerError, Code: "InternalServerError", Description: "the node failed; its log has the cause"}
 		if errors.Is(err, vfs.ErrCorrupt) {
-			p = &problem{http.StatusServiceUnavailable, "ServiceUnavailable", "the node's disk is damaged where this request reads; try again once it is repaired"}
+			p = &problem{status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Description: "the node's disk is damaged where this request reads; try again once it is repaired"}
 		}
 	}
 	s.logProblem(r, p)

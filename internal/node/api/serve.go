@@ -71,7 +71,10 @@ func (p *Port) newServer(n Node) *server {
 }
 
 // Serve gives requests to a node that has just been opened.
-func (p *Port) Serve(n Node) { p.relay.Swap(p.newServer(n).handler()) }
+func (p *Port) Serve(n Node) {
+	p.relay.Swap(p.newServer(n).handler())
+	n.Forwarder().Serve(&p.relay)
+}
 
 // Withdraw refuses requests again, and returns once none uses the node, which is to be reopened.
 func (p *Port) Withdraw(n Node) {

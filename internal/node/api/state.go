@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/node"
+	"tidewater/internal/node/forward"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/schema"
 	"tidewater/internal/transport/wire"
@@ -26,6 +28,9 @@ var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	members := s.node.ShowMembers(r.Context())
 	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
+	if p := s.node.Pairing(); p != nil {
+		reply.Pair = &schema.Pair{Mirror: s.cfg.OfMirror, State: p.State.String(), Leads: p.State.Leads(), InStep: p.InStep, Epoch: p.Epoch, BacklogBytes: p.Backlog}
+	}
 	for _, m := range members {
 		out := schema.Member{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
@@ -76,6 +81,14 @@ func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	switch err := s.node.SubmitRoster(entry.Bytes()); {
+	case errors.Is(err, node.ErrNodeOnly):
+		arrived, _ := port.OriginOf(r)
+		reply, err := s.node.Forwarder().Send(&forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Body: entry.Bytes()}, arrived)
+		if err != nil {
+			return notAcknowledged(err)
+		}
+		s.sendForwarded(w, r, reply)
+		return nil
 	case errors.Is(err, roster.ErrForged):
 		return problemf(http.StatusForbidden, "%v", err)
 	case errors.Is(err, roster.ErrFork), errors.Is(err, roster.ErrGap), errors.Is(err, roster.ErrUnsettled):

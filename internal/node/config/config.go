@@ -37,6 +37,8 @@ const (
 type Config struct {
 	Settings
 	Dir string
+	// OfMirror says that this has only what a mirror's API needs.
+	OfMirror bool
 	// Memory is set by whoever runs the node.
 	Memory memory.Limits
 	Key    ed25519.PrivateKey
@@ -44,7 +46,8 @@ type Config struct {
 	Roster []byte
 	// Credentials are those read at the start. Current has any later ones.
 	Credentials
-	reloaded atomic.Pointer[Credentials]
+	reloaded      atomic.Pointer[Credentials]
+	tokensUnsaved atomic.Bool // see TakeTokens
 	// Exposed lists the secret files that other users of the machine can read.
 	Exposed []string
 }

@@ -39,7 +39,7 @@ func (c *Config) Reload() error {
 }
 
 func (c *Config) readCredentials() (read Credentials, err error) {
-	if read.WriteToken, err = ReadWriteToken(c.Dir); err != nil {
+	if read.WriteToken, err = ReadWriteToken(c.Dir); err != nil && (!c.OfMirror || !errors.Is(err, fs.ErrNotExist)) {
 		return read, err
 	}
 	readers := filepath.Join(c.Dir, ReaderTokensFile)
@@ -48,7 +48,9 @@ func (c *Config) readCredentials() (read Credentials, err error) {
 			return read, err
 		}
 	}
-	if opening := c.opening(); opening != "" && !c.Public && len(read.ReaderTokens) == 0 {
+	if c.OfMirror {
+		c.closeMirror(&read)
+	} else if opening := c.opening(); opening != "" && !c.Public && len(read.ReaderTokens) == 0 {
 		return read, fmt.Errorf("%s would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
 			opening, readers, SettingsFile)
 	}

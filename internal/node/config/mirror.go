@@ -60,9 +60,16 @@ func (s *Settings) checkMirror() error {
 type Mirror struct {
 	Archive      string             `toml:"archive"`
 	Listen       string             `toml:"listen"`
-	StatusListen string             `toml:"status_listen"`
+	ClientListen string             `toml:"client_listen"`
+	Public       bool               `toml:"public"`
+	BaseURL      string             `toml:"base_url"`
+	TLSCert      string             `toml:"tls_cert"`
+	TLSKey       string             `toml:"tls_key"`
+	Places       string             `toml:"places"`
+	StatusListen string             `toml:"status_listen"` // release 0.3.0's name for client_listen
 	NodeKey      PublicKey          `toml:"node_key"`
 	Key          ed25519.PrivateKey `toml:"-"`
+	Line
 }
 
 const mirrorForm = `# Settings of the mirror of one Tidewater node. They take effect at its next start.
@@ -72,8 +79,17 @@ archive = %q
 # Where the node connects, and the other members once a steward has admitted this mirror.
 listen = %q
 
-# Where to serve /readyz and /metrics, which need no token.
-%s
+# Where to serve the same API as the node, such as "127.0.0.1:7703". It takes the node's tokens, which the node sends.
+# Only /readyz and /metrics need none.
+client_listen = %q
+
+# These are as in a node's settings.
+public = %t
+base_url = ""
+tls_cert = ""
+tls_key = ""
+places = %q
+# uplink_mbit = 0
 
 # The node's public key. No other may send or copy records.
 node_key = %q
@@ -87,7 +103,7 @@ func IsMirror(dir string) bool {
 
 // LoadMirror reads and checks the folder of a mirror.
 func LoadMirror(dir string) (*Mirror, error) {
-	m := &Mirror{}
+	m := &Mirror{Line: Defaults().Line}
 	err := decode(filepath.Join(dir, MirrorSettingsFile), m, m.check)
 	if err == nil {
 		m.Key, err = ReadKey(filepath.Join(dir, MirrorKeyFile))
@@ -99,12 +115,12 @@ func (m *Mirror) check() error {
 	if m.NodeKey == (PublicKey{}) {
 		return errors.New("node_key is missing")
 	}
-	if m.StatusListen != "" {
-		if err := checkListen("status_listen", m.StatusListen); err != nil {
+	if m.Clients() != "" {
+		if err := checkListen("client_listen", m.Clients()); err != nil {
 			return err
 		}
 	}
-	return errors.Join(roster.CheckArchive(m.Archive), checkListen("listen", m.Listen))
+	return errors.Join(roster.CheckArchive(m.Archive), checkListen("listen", m.Listen), checkTLS(m.TLSCert, m.TLSKey), checkBaseURL(m.BaseURL), m.checkLine())
 }
 
 // CreateMirror makes the folder of a new mirror, with a fresh key. It never overwrites one.
@@ -119,11 +135,7 @@ func CreateMirror(dir string, m Mirror) (PublicKey, error) {
 	if err != nil {
 		return PublicKey{}, err
 	}
-	status := `# status_listen = "127.0.0.1:7703"`
-	if m.StatusListen != "" {
-		status = fmt.Sprintf("status_listen = %q", m.StatusListen)
-	}
-	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, status, m.NodeKey))
+	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, m.ClientListen, m.Public, m.Places, m.NodeKey))
 }
 
 // SaveSettings replaces the settings of the node in dir. Comments that were added are lost.

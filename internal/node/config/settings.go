@@ -68,12 +68,16 @@ func LoadSettings(dir string) (Settings, error) {
 	if err != nil {
 		return s, err
 	}
+	s.resolvePaths(dir)
+	return s, nil
+}
+
+func (s *Settings) resolvePaths(dir string) {
 	for _, file := range []*string{&s.TLSCert, &s.TLSKey, &s.Places} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(dir, *file)
 		}
 	}
-	return s, nil
 }
 
 // decode reads a settings file into v, and then calls check.
@@ -93,13 +97,17 @@ func decode(path string, v any, check func() error) error {
 
 // Check returns an error for a setting that no node can have.
 func (s *Settings) Check() error {
-	if (s.TLSCert == "") != (s.TLSKey == "") {
-		return errors.New("tls_cert and tls_key must be set together")
-	}
 	if s.KeptMiB < 0 || s.KeptMiB > 1<<30 {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
-	return errors.Join(s.checkLine(), s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(s.checkLine(), checkTLS(s.TLSCert, s.TLSKey), s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+}
+
+func checkTLS(cert, key string) error {
+	if (cert == "") != (key == "") {
+		return errors.New("tls_cert and tls_key must be set together")
+	}
+	return nil
 }
 
 func checkBaseURL(text string) error {
@@ -156,7 +164,11 @@ var settingsForm string
 
 // encode fills in the commented settings file.
 func (s *Settings) encode() []byte {
-	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
+	var trial []byte
+	if s.FailOver {
+		trial = []byte("fail_over = true\n")
+	}
+	return fmt.Appendf(trial, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
 		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen, optional("uplink_mbit", s.UplinkMbit, 0), optional("relay_mbit", s.RelayMbit, Defaults().RelayMbit),
 		s.Pledge, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

@@ -23,16 +23,13 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
-	"tidewater/internal/search/admission"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/search/ask"
-	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/gossip"
 	"tidewater/internal/transport/wire"
 )
@@ -79,6 +76,8 @@ type Config struct {
 	// Spare is how the store may use idle cores. Each of its Merges needs one more runner of Compacting.
 	Spare store.Spare
 
+	// Background, unless it is nil, starts a function on another goroutine.
+	Background func(func())
 	// Wake says that a task is due. It must not block.
 	Wake func(Task)
 	// LastingAsk, if not nil, says that an ask is keeping its worker for long. It must not block.
@@ -100,13 +99,12 @@ type Config struct {
 // Member is one node's state and logic. It is safe for concurrent use.
 type Member struct {
 	replica
-	Self      roster.Member
-	View      *view.Table
-	Gossip    *gossip.Gossip
-	Witness   *witness.Witness
-	Planner   *planner.Planner
-	Admission *admission.Controller
-	Leader    *mirror.Leader // nil without a mirror
+	Planning
+	// Errands is for the caller to connect to the mirror, like the Leader.
+	Errands mirror.Errands
+	Self    roster.Member
+	Witness *witness.Witness
+	Leader  *mirror.Leader // nil without a mirror
 
 	inFlight atomic.Int64 // bytes of the records that are being written, if there is a mirror
 	writing  atomic.Int64 // writes outside a register that are admitted, and may yet wait for other machines
@@ -131,8 +129,8 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
-	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), replica: replica{cfg: cfg, archive: self.Archive}, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
-	m.Admission = admission.New(self.ID, func() int { return len(cfg.Chain.Current().Members) })
+	m := &Member{Self: *self, Planning: newPlanning(self.ID.FirstMachine(), cfg.Chain), replica: replica{cfg: cfg, archive: self.Archive}, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
+	m.errands, m.stager = &m.Errands, mirror.NewStager(&m.Errands, func() *store.Store { return m.Store }, cfg.Background)
 	if err := mirror.FinishCopy(cfg.Data); err != nil {
 		return nil, fmt.Errorf("finishing a copy from the mirror: %w", err)
 	}
@@ -159,13 +157,9 @@ func Open(cfg Config) (_ *Member, err error) {
 		FirstEra: func() manifest.Era { return m.Witness.FirstEra() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	}, cfg.Clock())
-	m.Gossip, err = gossip.New(gossip.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, datadir.KeptDir),
-		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged, Restarts: m.restarts,
-		StopReading: cfg.StopReading,
-	})
+	err = m.openGossip(&m.cfg, gossip.Config{Chain: cfg.Chain, Publisher: m.Publisher, Rand: newRand(), RosterChanged: m.rosterChanged, Restarts: m.restarts})
 	if err != nil {
-		return nil, fmt.Errorf("opening the kept filters: %w", err)
+		return nil, err
 	}
 	if err := m.openRegister(self, newRand().Uint64()|1, memberLink{m}, cfg.Chain.Current, func(era, seq uint64) bool { return m.Witness.Holds(era, seq) }); err != nil {
 		return nil, err
@@ -189,7 +183,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	if m.Leader != nil {
 		showable = m.Leader.Showable
 	}
-	net := m.withLoopback(cfg.Net)
+	net := m.withLoopback(cfg.Net, m.Receive)
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
@@ -200,10 +194,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
-	m.Planner = planner.New(planner.Config{
-		Self: self.ID.FirstMachine(), View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
-		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: m.Admission, Clock: cfg.Clock, Within: cfg.Within,
-	})
+	m.openPlanner(&m.cfg, net, m.judgeSelf, newRand())
 	return m, nil
 }
 
@@ -262,12 +253,10 @@ func (m *Member) Ready() error {
 // peer sent something that no sound member would.
 func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte) error {
 	now, from := m.cfg.Clock(), sender.Machine
-	if kind == wire.Ask && ask.OpOf(body) == ask.OpRecall {
-		return m.Planner.Recall(from, body)
+	if taken, err := m.receive(now, from, kind, body); taken {
+		return err
 	}
 	switch kind {
-	case wire.Gossip, wire.Bulk:
-		return m.Gossip.Receive(now, from, body)
 	case wire.Witness:
 		return m.Witness.Receive(now, sender, body)
 	case wire.Ask:
@@ -279,9 +268,6 @@ func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte)
 	}
 	return fmt.Errorf("message of unknown kind %d", kind)
 }
-
-// LinkDown says that messages to a peer may have been lost.
-func (m *Member) LinkDown(peer wire.MachineID) { m.Planner.LinkDown(peer) }
 
 func (m *Member) rosterChanged(r *roster.Roster) {
 	m.Witness.RosterChanged()
@@ -302,25 +288,4 @@ func (m *Member) judgeSelf(p *manifest.Pruner) (manifest.Judgement, bool) {
 		return manifest.Judgement{}, false
 	}
 	return m.Publisher.JudgeSelf(p), true
-}
-
-// withLoopback returns a network on which a planner asks its own node like any other.
-func (m *Member) withLoopback(others wire.Net) wire.Net {
-	own := wire.Over(loopback{m})
-	return wire.Switch(func(to wire.MachineID) wire.Net {
-		if to == m.Self.ID.FirstMachine() {
-			return own
-		}
-		return others
-	})
-}
-
-type loopback struct{ member *Member }
-
-func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	return l.member.Receive(wire.ReturnAddress{Machine: to}, kind, body) == nil
-}
-
-func (loopback) Path(wire.MachineID) wire.Path {
-	return wire.Path{State: wire.Up, Offers: wire.Offered}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,10 +25,11 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Mirror is the state and logic of an archive's second machine. It stores what its node ships, and answers
+// Mirror is the state and logic of an archive's second machine. It stores what its node ships, and answers and plans
 // searches. Once the two are paired it can lead the archive too. It is no witness. It is safe for concurrent use.
 type Mirror struct {
 	Follower *mirror.Follower
+	Errands  mirror.Errands
 
 	cfg      Config
 	archive  string
@@ -39,6 +41,9 @@ type Mirror struct {
 	lineage  atomic.Pointer[witness.Replica]
 	serving  atomic.Pointer[serving]
 	upkeep   upkeep
+	stager   *mirror.Stager
+	seat     atomic.Pointer[seat]
+	seating  sync.Mutex // held while a roster is stored, or the seat replaced
 }
 
 // serving is a mirror's parts that last as long as one opening of its store. With no store, they turn every ask away.
@@ -64,6 +69,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
+	m.stager = mirror.NewStager(&m.Errands, m.Store, background)
 	host{m}.Opened(nil)
 	file, err := vfs.ReadFile(cfg.Home, config.RosterFile)
 	if err == nil {
@@ -71,6 +77,9 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		cfg.Failed(fmt.Errorf("reading the roster, which the node will send again: %w", err))
+	}
+	if m.reseat() {
+		host{m}.Opened(nil)
 	}
 	return m, nil
 }
@@ -107,6 +116,9 @@ func (m *Mirror) Answerer() *answer.Answerer { return m.serving.Load().Answerer 
 func (m *Mirror) Ready() error {
 	s := m.serving.Load()
 	_, admitted := m.Self()
+	if err := m.plansYet(); err != nil && (s.governed() || m.Follower.Current()) {
+		return err
+	}
 	switch grant := s.inquirer.Grant(); {
 	case s.governed():
 		_, err := s.Register.Read(m.cfg.Clock())
@@ -147,10 +159,11 @@ func (m *Mirror) Run(task Task) time.Duration {
 		return m.upkeep.compact(s.Store)
 	case task == Witnessing && s.Store != nil:
 		return m.inquire(s)
-	case s.Register == nil:
 	case task == Gossiping:
-		_, next := s.Publisher.Tick(m.cfg.Clock())
-		return next
+		if seat := m.seat.Load(); seat != nil {
+			return seat.Gossip.Tick(m.cfg.Clock())
+		}
+	case s.Register == nil:
 	case task == Summarising:
 		more, err := s.Publisher.Maintain(m.cfg.Clock())
 		return m.upkeep.next("summarising", more, err)
@@ -160,8 +173,13 @@ func (m *Mirror) Run(task Task) time.Duration {
 	return Idle
 }
 
-// Receive takes a message from a member's node.
+// Receive takes a message from a member's machine.
 func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) error {
+	if seat := m.seat.Load(); seat != nil {
+		if taken, err := seat.receive(m.cfg.Clock(), from.Machine, kind, body); taken {
+			return err
+		}
+	}
 	switch s := m.serving.Load(); {
 	case kind == wire.Ask:
 		return s.gate.Receive(m.cfg.Clock(), from, body)
@@ -177,16 +195,6 @@ func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) e
 	default:
 		return nil
 	}
-}
-
-// CatchUp takes roster steps from another member, as when its own node is away.
-func (m *Mirror) CatchUp(entries ...[]byte) error {
-	grew, err := m.Chain().Extend(entries...)
-	if grew {
-		m.cfg.Wake(Mirroring)
-		m.cfg.RosterChanged(m.Chain().Current())
-	}
-	return err
 }
 
 // holds reports whether the mirror may answer a request. Its planner has seen a pledge that names a mirror, which must be this one.
@@ -219,14 +227,18 @@ func (m *Mirror) holdsWrite(s *serving, era, seq uint64) bool {
 type host struct{ *Mirror }
 
 func (h host) Opened(opened *store.Store) {
-	cfg, s := &h.cfg, &serving{replica: replica{cfg: h.cfg, archive: h.archive, Store: opened, catchUp: h.CatchUp}}
+	cfg, s := &h.cfg, &serving{replica: replica{cfg: h.cfg, archive: h.archive, Store: opened, catchUp: h.CatchUp, errands: &h.Errands, stager: h.stager}}
+	net, admit := cfg.Net, admission.New(admission.Nobody, h.members)
+	if seat := h.seat.Load(); seat != nil {
+		net, admit = seat.net, seat.Admission
+	}
 	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, h.process, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
 	s.Answerer = answer.New(answer.Config{
-		Store: opened, Layers: noLayers{}, Net: cfg.Net, Clock: cfg.Clock, Lag: cfg.Lag,
+		Store: opened, Layers: noLayers{}, Net: net, Clock: cfg.Clock, Lag: cfg.Lag,
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
-		Admission: admission.New(admission.Nobody, h.members),
+		Admission: admit,
 	})
 	s.gate = answer.NewGate(s.Answerer, s.pendingAtMirror, func() { cfg.Wake(Showing) })
 	old := h.serving.Load()
@@ -277,7 +289,7 @@ func (h host) TakeRoster(file []byte) error {
 	}
 	entries, err := roster.SplitFile(file)
 	if chain := h.Chain(); err == nil && chain != nil {
-		_, err = chain.Extend(entries...)
+		err = h.CatchUp(entries...)
 	}
 	if err != nil || h.Chain() == nil {
 		err = h.openChain(file)

@@ -103,6 +103,12 @@ func (m *Mirror) pair(s *serving) error {
 // followRoster opens the mirror's parts again if the roster has given it another place. Only the Mirroring task calls it.
 func (m *Mirror) followRoster() {
 	s := m.serving.Load()
+	if m.reseat() {
+		host{m}.Opened(s.Store)
+		m.cfg.Wake(Gossiping)
+		m.cfg.RosterChanged(m.Chain().Current())
+		return
+	}
 	if s.Store == nil || m.Chain() == nil || m.Chain().Current() == m.followed {
 		return
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
@@ -32,6 +33,8 @@ type replica struct {
 	key     register.Key // of the archive's node
 	courier *witness.Courier
 	gate    *answer.Gate
+	errands *mirror.Errands
+	stager  *mirror.Stager
 	// catchUp, if not nil, takes the roster's steps that witnesses send.
 	catchUp func(steps ...[]byte) error
 

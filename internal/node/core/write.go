@@ -34,6 +34,8 @@ const (
 	AwaitingWitnesses
 	// AwaitingLeases lasts until it is known when any other process of the mirror, such as a copy of its folder, stops answering.
 	AwaitingLeases
+	// Staging lasts until the other machine has the segment of a large write, or is away. It leads back to Storing.
+	Staging
 	// AwaitingRegister takes the place of all from Stored on, if the archive's machines are paired. Storing has then only proposed the
 	// entry. It lasts until that is shown.
 	AwaitingRegister
@@ -64,6 +66,7 @@ type Write struct {
 	queued bool
 
 	admitted
+	prepared
 	shipped   *mirror.Ticket   // nil unless the mirror has yet to reply
 	receipt   mirror.Receipt   // its last reply, with the longest Held
 	witnessed *witness.Ticket  // nil unless writes are witnessed
@@ -133,6 +136,8 @@ func (w *Write) Step() (wait time.Duration) {
 		return w.awaitWitnesses()
 	case AwaitingLeases:
 		return w.awaitLeases()
+	case Staging:
+		return w.awaitStaging()
 	case AwaitingRegister:
 		return w.awaitRegister()
 	case Holding:
@@ -150,6 +155,9 @@ func (w *Write) Abandon() {
 		w.end(w.err)
 	case AwaitingMirror:
 		w.end(w.member.mirrorLate())
+	case Staging:
+		w.discardBatch()
+		w.end(mirror.ErrAway)
 	case AwaitingRegister:
 		w.proposed.Abandon()
 		w.end(witness.ErrUnwitnessed)

@@ -2,7 +2,6 @@ package core
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"tidewater/internal/membership/register"
@@ -24,7 +23,7 @@ func (w *Write) admitToRegister() time.Duration {
 	if w.member != nil && !w.member.Witness.Status().Writes {
 		return w.refuse(witness.ErrRecovering)
 	}
-	err := r.Register.Admit(int(w.bytes))
+	err := r.Register.Admit(int(min(w.bytes, LoneWrite)))
 	if w.member == nil && errors.Is(err, register.ErrNotLeading) {
 		w.began = max(w.began, min(w.now(), w.arrived+takeOverWait))
 	}
@@ -38,22 +37,34 @@ func (w *Write) admitToRegister() time.Duration {
 // propose makes the write an entry of the log, which is sent and synced from then on.
 func (w *Write) propose() time.Duration {
 	r := w.at
-	batch, err := r.Store.Prepare(w.ops, math.MaxInt)
-	if err != nil {
-		return w.refuse(err)
+	if w.batch == nil {
+		if ready, err := w.prepare(); err != nil {
+			return w.refuse(err)
+		} else if !ready {
+			w.state = Staging
+			return 0
+		}
 	}
-	defer batch.Release()
+	defer w.discardBatch()
+	var err error
+	bytes := int(w.bytes)
+	if w.staging != nil {
+		bytes = len(w.ops)
+	}
 	widened := r.Publisher.Widen(w.records)
-	w.proposed, err = r.Register.Propose(int(w.bytes), w.wake, func(epoch, process uint64) (seq uint64, err error) {
+	w.proposed, err = r.Register.Propose(bytes, w.wake, func(epoch, process uint64) (seq uint64, err error) {
+		if w.staging != nil && w.stagedIn != epoch {
+			return 0, register.ErrDeposed
+		}
 		if seq, w.err = r.Store.Last(), nil; len(w.ops) > 0 {
-			seq, w.err = r.Store.Propose(batch, epoch, process)
+			seq, w.err = r.Store.Propose(w.batch, epoch, process)
 		}
 		if w.err != nil && !store.Refused(w.err) {
 			return 0, w.err
 		}
 		if w.err == nil && len(w.records) > 0 {
 			r.unshown.add(seq, widened)
-			widened = func() {}
+			widened, w.staging = func() {}, nil
 		}
 		run := r.Store.RunOf(seq)
 		w.token = planner.Token{Archive: r.archive, Incarnation: witness.RunName(run.Epoch, run.Process), Seq: seq}

@@ -13,6 +13,19 @@ type Network struct {
 	Archive     string   `json:"archive"` // of the node that replied
 	ForksMerged int      `json:"forks_merged,omitzero"`
 	Members     []Member `json:"members"`
+	Pair        *Pair    `json:"pair,omitzero"`
+}
+
+// Pair is how the machine that replied stands, in an archive that either of its two machines may lead.
+type Pair struct {
+	Mirror bool   `json:"mirror"` // it is the mirror, and not the node
+	State  string `json:"state"`
+	Leads  bool   `json:"leads"`
+	// InStep says that the other machine keeps up with this one, or else that it leads and is heard.
+	InStep bool   `json:"in_step"`
+	Epoch  uint64 `json:"epoch"`
+	// BacklogBytes is how much the witnesses of a leader hold for the other machine.
+	BacklogBytes int `json:"backlog_bytes"`
 }
 
 // Has reports whether an archive is a member.

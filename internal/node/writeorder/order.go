@@ -112,6 +112,9 @@ func (o *Order) Join(arrived arrival.Window, from Origin) *Place {
 // Origin returns what the request came by.
 func (p *Place) Origin() Origin { return p.from }
 
+// Arrived returns when the request did.
+func (p *Place) Arrived() arrival.Window { return p.arrived }
+
 // Leave gives up the place.
 func (p *Place) Leave() {
 	p.order.mu.Lock()

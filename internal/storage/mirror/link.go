@@ -129,6 +129,9 @@ type Link struct {
 	links sync.Map     // the *lanes of each that the other machine has dialled, by its name
 }
 
+// Up reports whether the link has a connection.
+func (k *Link) Up() bool { return k.open.Load() > 0 }
+
 func (k *Link) protocols() []string {
 	if _, ok := k.End.(*Errands); ok {
 		return []string{errandsProtocol}
@@ -136,10 +139,13 @@ func (k *Link) protocols() []string {
 	return []string{protocol, laneless}
 }
 
+// Dialer reaches the other machine. It gives up by itself, ConnectTimeout after it has an address.
+type Dialer func(context.Context) (net.Conn, error)
+
 // DialBack is Dial for a mirror. It begins only once the node has failed to connect for a while, as to a mirror behind NAT.
-func (k *Link) DialBack(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
+func (k *Link) DialBack(ctx context.Context, dial Dialer) {
 	for wasOpen := false; clock.Sleep(ctx, refusedPause/2); {
-		open := k.open.Load() > 0
+		open := k.Up()
 		if !open && !wasOpen {
 			_ = k.dialOnce(ctx, dial) // the node reports why the two do not meet
 		}
@@ -147,10 +153,10 @@ func (k *Link) DialBack(ctx context.Context, dial func(context.Context) (net.Con
 	}
 }
 
-// Dial keeps the link connected until ctx ends. dial must give up by itself, ConnectTimeout after it has an address.
-func (k *Link) Dial(ctx context.Context, dial func(context.Context) (net.Conn, error)) {
+// Dial keeps the link connected until ctx ends.
+func (k *Link) Dial(ctx context.Context, dial Dialer) {
 	for pause := minPause; ctx.Err() == nil; pause *= 2 {
-		for k.open.Load() > 0 && clock.Sleep(ctx, maxPause) {
+		for k.Up() && clock.Sleep(ctx, maxPause) {
 		}
 		began := time.Now()
 		switch err := k.dialOnce(ctx, dial); {
@@ -168,7 +174,7 @@ func (k *Link) Dial(ctx context.Context, dial func(context.Context) (net.Conn, e
 	}
 }
 
-func (k *Link) dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error)) error {
+func (k *Link) dialOnce(ctx context.Context, dial Dialer) error {
 	var dialing sync.WaitGroup
 	defer dialing.Wait()
 	ctx, hangUp := context.WithCancel(ctx)
@@ -288,6 +294,7 @@ func (k *Link) carry(conn *tls.Conn, ls *lanes) {
 		_ = conn.NetConn().Close()
 	})
 	k.End.Opened(out)
+	out.Send(nil) // the first ping
 	err := readAll(conn, ls, func(body []byte) {
 		if len(body) > 0 {
 			k.End.Received(out, body)

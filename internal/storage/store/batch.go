@@ -64,7 +64,7 @@ type Batch struct {
 	file    *stagedFile // the segment of a large batch, until an entry has it
 }
 
-// Prepare returns a batch for Propose, which the caller releases. Upserts with stageFrom bytes of JSON or more go straight
+// Prepare returns a batch for Propose, which the caller releases. Records with stageFrom bytes of JSON or more go straight
 // into a segment, and their entry only names that. Batches that are prepared side by side use a core each.
 func (s *Store) Prepare(ops []Op, stageFrom int) (*Batch, error) {
 	if err := s.enter(); err != nil {
@@ -83,7 +83,7 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 	if len(ops) == 1 && ops[0].Kind == Entry {
 		return &Batch{store: s, own: ops[0].own}, nil
 	}
-	bytes, upsertsOnly, err := measure(ops)
+	bytes, err := measure(ops)
 	if err == nil && (!s.full.Load() || !deletesOnly(ops)) {
 		err = unlessFullFor(ops, s.thinOut())
 	}
@@ -91,7 +91,7 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 	if len(ops) > 0 {
 		b.age = ops[0].Age
 	}
-	if err == nil && upsertsOnly && len(ops) > 0 && bytes >= stageFrom && len(ops) <= s.limits.segment && !conditionsChain(ops) {
+	if err == nil && len(ops) > 0 && bytes >= stageFrom && len(ops) <= s.limits.segment && makeASegment(ops) {
 		if b.ops, err = lastOfEachID(ops), s.makeRoom(); err == nil {
 			b.file, err = s.stageRecords(b.ops)
 		}
@@ -110,9 +110,6 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 	return b, nil
 }
 
-// Bytes returns how much JSON and how many bytes of ids the batch has.
-func (b *Batch) Bytes() int { return b.bytes }
-
 // Release removes the batch's segment, unless Propose has made an entry of it.
 func (b *Batch) Release() {
 	if file := b.file; file != nil {
@@ -121,23 +118,28 @@ func (b *Batch) Release() {
 	}
 }
 
-func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
-	upsertsOnly = true
+// SizeOf returns the bytes of JSON that some ops write, and of the ids that they delete.
+func SizeOf(ops []Op) (bytes int) {
 	for _, op := range ops {
-		upsertsOnly = upsertsOnly && op.Kind == Upsert
-		switch {
-		case op.Kind == Delete:
+		if op.Kind == Delete {
 			bytes += len(op.ID)
-		case op.Record == nil || op.ID != "" && op.ID != op.Record.ID:
-			return 0, false, fmt.Errorf("the write of %q lacks a record with that id", op.ID)
-		default:
+		} else if op.Record != nil {
 			bytes += len(op.Record.JSON)
 		}
 	}
-	if bytes > maxBatchBytes {
-		return 0, false, errors.New("the batch is over 1 GiB: send it in parts")
+	return bytes
+}
+
+func measure(ops []Op) (bytes int, err error) {
+	for _, op := range ops {
+		if op.Kind != Delete && (op.Record == nil || op.ID != "" && op.ID != op.Record.ID) {
+			return 0, fmt.Errorf("the write of %q lacks a record with that id", op.ID)
+		}
 	}
-	return bytes, upsertsOnly, nil
+	if bytes = SizeOf(ops); bytes > maxBatchBytes {
+		return 0, errors.New("the batch is over 1 GiB: send it in parts")
+	}
+	return bytes, nil
 }
 
 // lastOfEachID returns ops itself if no id repeats, which sorted hashes show in far less memory than a map.

@@ -53,7 +53,8 @@ func (s *sighting) checkAll(ops []Op) error {
 	return nil
 }
 
-// conditionsChain reports whether a condition may concern the work of an earlier op of the same batch.
-func conditionsChain(ops []Op) bool {
-	return slices.ContainsFunc(ops, func(op Op) bool { return op.If != nil }) && len(lastOfEachID(ops)) < len(ops)
+// makeASegment reports whether some ops only write records, and none can be refused for the work of an earlier one.
+func makeASegment(ops []Op) bool {
+	return !slices.ContainsFunc(ops, func(op Op) bool { return op.Kind == Delete }) &&
+		(!slices.ContainsFunc(ops, func(op Op) bool { return op.If != nil || op.Kind != Upsert }) || len(lastOfEachID(ops)) == len(ops))
 }

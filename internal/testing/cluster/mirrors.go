@@ -26,9 +26,9 @@ func (s Spec) addMirror(dir string, i int, node *Node, card *steward.Card, setti
 	}
 	statusAddr, addr := s.addresses(s.Nodes+i, turn)
 	node.MirrorDir, node.MirrorAddr, settings.Mirror = node.Dir+"-mirror", addr, addr
-	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key)}
+	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key), Public: settings.Public, Places: settings.Places}
 	if !s.Unadmitted {
-		node.MirrorURL, mirror.StatusListen = "http://"+statusAddr, config.ListenFor(statusAddr)
+		node.MirrorURL, mirror.ClientListen = "http://"+statusAddr, config.ListenFor(statusAddr)
 	}
 	if settings.MirrorKey, err = config.CreateMirror(filepath.Join(dir, node.MirrorDir), mirror); err != nil {
 		return err
@@ -58,7 +58,7 @@ func (c *Cluster) Processes() []Node { return append(c.Mirrors(""), c.Nodes...) 
 func listens(dir string) ([]string, error) {
 	if config.IsMirror(dir) {
 		m, err := config.LoadMirror(dir)
-		return slices.DeleteFunc([]string{m.Listen, m.StatusListen}, func(addr string) bool { return addr == "" }), err
+		return slices.DeleteFunc([]string{m.Listen, m.Clients()}, func(addr string) bool { return addr == "" }), err
 	}
 	settings, err := config.LoadSettings(dir)
 	return []string{settings.Listen, settings.PeerListen}, err

@@ -77,6 +77,9 @@ func peek(conn net.Conn) byte {
 	return next[0]
 }
 
+// Close closes a socket on which Run will not be called.
+func (s *Shared) Close() error { return s.listener.Close() }
+
 // Listener returns one for a Mesh. Closing it leaves the socket open.
 func (s *Shared) Listener() net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/node/forward"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/port/arrival"
+	"tidewater/internal/node/writeorder"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/planner"
+)
+
+// originOf returns when a write reached the machine that its client sent it to, and by what.
+func originOf(r *http.Request) (arrival.Window, writeorder.Origin) {
+	if forwarded := forward.Of(r); forwarded != nil {
+		return forwarded.Origin()
+	}
+	return port.OriginOf(r)
+}
+
+// atLeader runs a write here if this machine leads its archive, and otherwise has the other machine run it.
+func (s *server) atLeader(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		switch here, err := s.node.AwaitLeader(); {
+		case err != nil:
+			return notAcknowledged(err)
+		case here:
+			return next(w, r)
+		case forward.Of(r) != nil:
+			return problemf(http.StatusMisdirectedRequest, "the lead has just passed to the archive's other machine")
+		}
+		body, err := readBody(w, r, new(bytes.Buffer), maxUploadSize)
+		if err != nil {
+			return err
+		}
+		reply, err := s.forward(r, body)
+		if err == nil && reply == nil {
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			return next(w, r)
+		}
+		if err != nil {
+			return notAcknowledged(err)
+		}
+		s.sendForwarded(w, r, reply)
+		return nil
+	}
+}
+
+// forward returns the leader's reply to a write, or nil if the lead has come to this machine, and nothing was written.
+func (s *server) forward(r *http.Request, body []byte) (*forward.Reply, error) {
+	const attempts, pause = 20, 50 * time.Millisecond
+	defer port.Working(r)()
+	place := placeIn(r.Context())
+	port.NoWrite(r) // no write of this machine need wait for its ids
+	header := http.Header{}
+	for _, name := range []string{"Authorization", "Content-Type", "If-Match", "If-None-Match"} {
+		if values, given := r.Header[name]; given {
+			header[name] = values
+		}
+	}
+	for range attempts {
+		req := &forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Header: header, Body: body, Base: baseURL(r), Serial: place.Origin().Serial()}
+		if reply, err := s.node.Forwarder().Send(req, place.Arrived()); err != nil || reply.Status != http.StatusMisdirectedRequest {
+			return reply, err
+		}
+		time.Sleep(pause)
+		if here, err := s.node.AwaitLeader(); here || err != nil {
+			return nil, err
+		}
+	}
+	return nil, errors.New("each of the archive's machines says that the other has the lead")
+}
+
+// sendForwarded passes on the leader's reply. A record in it leaves only while the archive holds back its delete, as
+// for a get. If the archive will not, the write is acknowledged without it.
+func (s *server) sendForwarded(w http.ResponseWriter, r *http.Request, reply *forward.Reply) {
+	account := s.transit.Open()
+	defer account.Release()
+	if !account.Take(len(reply.Body)) { // it is too late to refuse
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(memory.Patience))
+	}
+	reply.Header.Del("Connection")
+	maps.Copy(w.Header(), reply.Header)
+	write := func() {
+		w.WriteHeader(reply.Status)
+		_, _ = w.Write(reply.Body) // a client that has left cannot be told
+	}
+	if reply.Header.Get("ETag") == "" {
+		sendSlowly(w, account, write)
+		return
+	}
+	held, now := permit.NewLease(r, s.node, s.transit, s.log), time.Now()
+	defer held.Close()
+	req := planner.Request{Deadline: ask.DefaultDeadline, Memory: account}
+	held.Start(arrival.Receipt{Whole: now, Ready: now, Read: now}, &req)
+	hit, err := s.find(context.WithoutCancel(r.Context()), held, req, s.cfg.Archive, gjson.GetBytes(reply.Body, "id").Str)
+	if err != nil {
+		w.Header().Del("Content-Type")
+		w.Header().Del("Content-Length")
+		w.WriteHeader(reply.Status)
+		return
+	}
+	held.Cover([]planner.Hit{hit})
+	sendSlowly(w, account, func() { port.SendRecords(w, r, held, write) })
+}

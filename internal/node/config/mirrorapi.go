@@ -1,0 +1,69 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tidewater/internal/storage/vfs"
+)
+
+// Clients returns where the mirror serves the API, or "".
+func (m *Mirror) Clients() string { return cmp.Or(m.ClientListen, m.StatusListen) }
+
+// ForClients returns what the API of the mirror in dir needs. Its tokens are those that the node last shared.
+func (m *Mirror) ForClients(dir string) (_ *Config, err error) {
+	c := &Config{Dir: dir, Key: m.Key, OfMirror: true, Settings: Settings{
+		Archive: m.Archive, Listen: m.Clients(), Public: m.Public, BaseURL: m.BaseURL, TLSCert: m.TLSCert, TLSKey: m.TLSKey, Places: m.Places,
+	}}
+	c.resolvePaths(dir)
+	c.Credentials, err = c.readCredentials()
+	return c, err
+}
+
+// Tokens is what a node shares with its mirror, so that the same clients may use either.
+type Tokens struct {
+	Write   string
+	Readers []string // as in Credentials
+}
+
+// Tokens returns the current ones.
+func (c *Config) Tokens() Tokens { return Tokens{c.Current().WriteToken, c.Current().ReaderTokens} }
+
+// Equal reports whether the same clients are let in.
+func (t Tokens) Equal(o Tokens) bool {
+	return t.Write == o.Write && slices.Equal(t.Readers, o.Readers) && (t.Readers == nil) == (o.Readers == nil)
+}
+
+// TakeTokens puts a node's tokens into effect at its mirror, even if they cannot be stored.
+func (c *Config) TakeTokens(t Tokens) error {
+	next := *c.Current()
+	next.WriteToken, next.ReaderTokens = t.Write, t.Readers
+	if c.closeMirror(&next); c.Tokens().Equal(Tokens{next.WriteToken, next.ReaderTokens}) && !c.tokensUnsaved.Load() {
+		return nil
+	}
+	c.reloaded.Store(&next)
+	home := vfs.OS(c.Dir)
+	var err error
+	if t.Readers != nil {
+		err = vfs.WriteFile(home, ReaderTokensFile, []byte(strings.Join(append(t.Readers, ""), "\n")))
+	} else if err = os.Remove(filepath.Join(c.Dir, ReaderTokensFile)); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if err == nil {
+		err = vfs.WriteFile(home, WriteTokenFile, []byte(t.Write+"\n"))
+	}
+	c.tokensUnsaved.Store(err != nil)
+	return err
+}
+
+// closeMirror has a mirror ask readers for a token if other machines can reach it, or it has not heard who may read.
+func (c *Config) closeMirror(read *Credentials) {
+	if read.ReaderTokens == nil && (c.opening() != "" || read.WriteToken == "") {
+		read.ReaderTokens = []string{}
+	}
+}

@@ -1,0 +1,97 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"tidewater/internal/membership/register"
+	"tidewater/internal/storage/store"
+)
+
+// Archive is a machine's own archive, as its clients need it. It is a Member or a Mirror.
+type Archive interface {
+	NewWrite(ops []store.Op, lined time.Duration, wake func()) *Write
+	// Route says where a write is to be made. At a mirror that hears no leader, it is a reason to take over.
+	Route() Route
+	// Readable returns the store if the machine may read it, and the last entry that a read must wait for.
+	Readable() (_ *store.Store, pending uint64, _ error)
+	// Load returns how long an ask now waits.
+	Load() time.Duration
+	// Pairing returns the machine's status in the archive's register, or nil if it is in none.
+	Pairing() *register.Status
+}
+
+// Route is where a write is to be made.
+type Route uint8
+
+// The routes.
+const (
+	Here      Route = iota // this machine leads, or knows why it takes no write
+	There                  // the archive's other machine does
+	Undecided              // neither has the lead yet
+)
+
+func (r *replica) route() Route {
+	switch err := r.Register.Admit(0); {
+	case errors.Is(err, register.ErrFollowing):
+		return There
+	case errors.Is(err, register.ErrNotLeading):
+		return Undecided
+	}
+	return Here
+}
+
+// Route implements Archive.
+func (m *Member) Route() Route {
+	if !m.paired() {
+		return Here
+	}
+	return m.route()
+}
+
+// Route implements Archive.
+func (m *Mirror) Route() Route {
+	s := m.serving.Load()
+	if !s.governed() || s.Register.Status().State == register.Retired || s.Register.Status().State.NeedsHelp() && m.Errands.Link() != 0 {
+		return There
+	}
+	return s.route()
+}
+
+// Readable implements Archive.
+func (m *Member) Readable() (*store.Store, uint64, error) {
+	pending, err := m.Pending()
+	return m.Store, pending, err
+}
+
+// Readable implements Archive.
+func (m *Mirror) Readable() (*store.Store, uint64, error) {
+	s := m.serving.Load()
+	if !s.governed() {
+		return nil, 0, register.ErrRetired
+	}
+	pending, err := s.Register.Read(m.cfg.Clock())
+	return s.Store, pending, err
+}
+
+// Load implements Archive.
+func (m *Member) Load() time.Duration { return m.Answerer.Load() }
+
+// Load implements Archive.
+func (m *Mirror) Load() time.Duration { return m.Answerer().Load() }
+
+// Pairing implements Archive.
+func (m *Member) Pairing() *register.Status {
+	if !m.paired() {
+		return nil
+	}
+	return m.Register.Status()
+}
+
+// Pairing implements Archive.
+func (m *Mirror) Pairing() *register.Status {
+	if s := m.serving.Load(); s.governed() {
+		return s.Register.Status()
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/gossip"
+	"tidewater/internal/transport/wire"
+)
+
+// Planning is what either machine of an archive needs in order to plan searches. It is safe for concurrent use.
+type Planning struct {
+	Machine   wire.MachineID
+	View      *view.Table
+	Gossip    *gossip.Gossip
+	Planner   *planner.Planner
+	Admission *admission.Controller
+}
+
+func newPlanning(self wire.MachineID, chain *roster.Chain) Planning {
+	return Planning{Machine: self, View: view.New(chain.Current()), Admission: admission.New(self.Member(), func() int { return len(chain.Current().Members) })}
+}
+
+// openGossip takes the fields of a gossip.Config in which the two machines differ.
+func (p *Planning) openGossip(cfg *Config, g gossip.Config) (err error) {
+	g.Self, g.Ordinal, g.Key, g.View = p.Machine.Member(), p.Machine.Ordinal(), cfg.Key, p.View
+	g.FS, g.KeptBytes = vfs.Sub(cfg.Data, datadir.KeptDir), cfg.KeptBytes
+	g.Net, g.StopReading, g.Wake = cfg.Net, cfg.StopReading, func() { cfg.Wake(Gossiping) }
+	if p.Gossip, err = gossip.New(g); err != nil {
+		return fmt.Errorf("opening the kept filters: %w", err)
+	}
+	return nil
+}
+
+func (p *Planning) openPlanner(cfg *Config, net wire.Net, judgeSelf func(*manifest.Pruner) (manifest.Judgement, bool), random *rand.Rand) {
+	p.Planner = planner.New(planner.Config{
+		Self: p.Machine, View: p.View, Layers: p.Gossip.Layers(), Net: net, JudgeSelf: judgeSelf, Lag: cfg.Lag, Rand: random,
+		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: p.Admission, Clock: cfg.Clock, Within: cfg.Within,
+	})
+}
+
+// receive takes a message if it is for gossip or the planner.
+func (p *Planning) receive(now clock.Instant, from wire.MachineID, kind wire.Kind, body []byte) (taken bool, _ error) {
+	switch {
+	case kind == wire.Ask && ask.OpOf(body) == ask.OpRecall:
+		return true, p.Planner.Recall(from, body)
+	case kind == wire.Gossip || kind == wire.Bulk:
+		return true, p.Gossip.Receive(now, from, body)
+	case kind == wire.Answer:
+		return true, p.Planner.Receive(now, from, body)
+	}
+	return false, nil
+}
+
+// LinkDown says that messages to a peer may have been lost.
+func (p *Planning) LinkDown(peer wire.MachineID) { p.Planner.LinkDown(peer) }
+
+// withLoopback returns a network on which a planner asks its own machine like any other.
+func (p *Planning) withLoopback(others wire.Net, receive loopback) wire.Net {
+	own := wire.Over(receive)
+	return wire.Switch(func(to wire.MachineID) wire.Net {
+		if to == p.Machine {
+			return own
+		}
+		return others
+	})
+}
+
+type loopback func(from wire.ReturnAddress, kind wire.Kind, body []byte) error
+
+func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
+	return l(wire.ReturnAddress{Machine: to}, kind, body) == nil
+}
+
+func (loopback) Path(wire.MachineID) wire.Path { return wire.Path{State: wire.Up} }

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/transport/wire"
+)
+
+// What a Mirror does for clients, beyond what any machine does.
+
+var errUnadmitted = errors.New("this mirror serves no client until a steward has admitted it, and it has dialled the members")
+
+// Search is as for a Node.
+func (m *Mirror) Search(ctx context.Context, req planner.Request) planner.Result {
+	if f := m.front.Load(); f != nil {
+		return f.search(ctx, req)
+	}
+	c := coverage.NoneAsked(m.Chain().Current().Archives(), req.Archives, coverage.Unreachable, req.Explain)
+	c.RosterInDoubt = true
+	return planner.Result{Coverage: c, Refusal: errUnadmitted.Error()}
+}
+
+// AdmitWrite is as for a Node.
+func (m *Mirror) AdmitWrite(bytes int64, arrived time.Time) error {
+	if f := m.front.Load(); f != nil {
+		return f.AdmitWrite(bytes, arrived)
+	}
+	return errUnadmitted
+}
+
+// Members is as for a Node.
+func (m *Mirror) Members() []Member {
+	if f := m.front.Load(); f != nil {
+		return f.members(func(wire.NodeID, *Member) {})
+	}
+	return nil
+}
+
+// ShowMembers is Members with versions that never decrease.
+func (m *Mirror) ShowMembers(context.Context) []Member { return m.settled(m.Members(), "") }
+
+// Chain returns the mirror's rosters, or nil until its node has sent them.
+func (m *Mirror) Chain() *roster.Chain { return m.core.Chain() }
+
+// SubmitRoster refuses. The API forwards a steward's step to the node, whose word counts toward settling it.
+func (m *Mirror) SubmitRoster([]byte) error { return ErrNodeOnly }
+
+// ErrNodeOnly refuses a request that a mirror can only forward.
+var ErrNodeOnly = errors.New("only a node takes a steward's step")
+
+func (m *Mirror) takeTokens(body []byte) error {
+	var tokens config.Tokens
+	err := cbor.Unmarshal(body, &tokens)
+	if err == nil {
+		err = m.clients.TakeTokens(tokens)
+	}
+	if err != nil {
+		m.failed(fmt.Errorf("storing the node's tokens: %w", err))
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/membership/register"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
+	"tidewater/internal/node/forward"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/transport/dial"
+)
+
+// partner is a machine's two links to the other machine of its archive.
+type partner struct {
+	entries, errands mirror.Link
+	forwarder        *forward.Forwarder
+}
+
+// newPartner calls tick about once a second while the link for errands is up.
+func newPartner(keys mirror.Keys, port *mirror.Port, errands *mirror.Errands, tick func()) *partner {
+	p := &partner{entries: mirror.Link{Keys: keys, End: port}, errands: mirror.Link{Keys: keys, End: errands}, forwarder: forward.New(errands)}
+	p.errands.Alive = func() {
+		p.forwarder.Heard()
+		tick()
+	}
+	return p
+}
+
+// keep runs a way of dialling for both links, until ctx ends.
+func (p *partner) keep(ctx context.Context, dialling func(*mirror.Link, context.Context, mirror.Dialer), connect mirror.Dialer) {
+	var running sync.WaitGroup
+	running.Go(func() { dialling(&p.entries, ctx, connect) })
+	dialling(&p.errands, ctx, connect)
+	running.Wait()
+}
+
+// servePartner carries a connection that the other machine has dialled.
+func (n *host) servePartner(ctx context.Context, conn net.Conn) {
+	if err := mirror.Serve(ctx, conn, &n.partner.entries, &n.partner.errands); err != nil {
+		n.noisy.Warn("refused a connection", "from", conn.RemoteAddr(), "error", err)
+	}
+}
+
+// dialFrom returns a way to reach the other machine. On one host it dials from the loopback address at which this one
+// listens, so that a firewall rule can cut the two apart.
+func dialFrom(listen string, addr func() string) mirror.Dialer {
+	anywhere, nearby := &dial.Dialer{TCP: net.Dialer{Timeout: mirror.ConnectTimeout}}, &dial.Dialer{TCP: net.Dialer{Timeout: mirror.ConnectTimeout}}
+	if local, err := net.ResolveTCPAddr("tcp", listen); err == nil && local.IP.IsLoopback() {
+		nearby.TCP.LocalAddr = &net.TCPAddr{IP: local.IP}
+	}
+	return func(ctx context.Context) (net.Conn, error) {
+		switch to := addr(); {
+		case to == "":
+			return nil, errors.New("its address is not known")
+		case config.IsLoopback(to):
+			return nearby.Dial(ctx, to)
+		default:
+			return anywhere.Dial(ctx, to)
+		}
+	}
+}
+
+// tokenSharer returns a function that sends the node's tokens to its mirror, unless that has them.
+func tokenSharer(cfg *config.Config, errands *mirror.Errands) func() {
+	type sharing struct {
+		link   uint64
+		tokens *config.Credentials
+	}
+	var shared atomic.Value
+	return func() {
+		if next := (sharing{errands.Link(), cfg.Current()}); shared.Load() != next {
+			body, _ := cbor.Marshal(cfg.Tokens()) // strings always encode
+			errands.Call(mirror.ShareTokens, func(_ []byte, err error) {
+				if err == nil {
+					shared.Store(next)
+				}
+			}, body)
+		}
+	}
+}
+
+// Forwarder returns this machine's.
+func (n *host) Forwarder() *forward.Forwarder { return n.partner.forwarder }
+
+// Pairing returns the machine's status in its archive's register, or nil if it is in none.
+func (n *host) Pairing() *register.Status { return n.archive.Pairing() }
+
+// AwaitLeader reports whether a write is to be made at this machine, and not forwarded.
+func (n *host) AwaitLeader() (here bool, _ error) {
+	const patience, poll = 5 * time.Second, 10 * time.Millisecond
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(poll) {
+		if route := n.archive.Route(); route != core.Undecided {
+			return route == core.Here, nil
+		}
+	}
+	return false, register.ErrNotLeading
+}
