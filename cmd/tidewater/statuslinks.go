@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/schema"
 )
 
@@ -55,4 +56,11 @@ func printLinks(out io.Writer, network schema.Network) {
 	if len(slow) > 0 {
 		fmt.Fprintf(out, "Slow: %s.\n", strings.Join(slow, ", "))
 	}
+}
+
+func describeAddr(addr string) string {
+	if roster.IsNoAddr(addr) {
+		return "outbound-only"
+	}
+	return addr
 }

@@ -248,7 +248,7 @@ func (o *stewardOptions) list(_ context.Context, _ []string, out io.Writer) erro
 	table := newTable(out)
 	fmt.Fprintf(table, "%q, roster %d\nARCHIVE\tADDRESS\tSINCE ROSTER\tKEY\n", book.Roster.Name, book.Roster.Number)
 	for _, m := range book.Roster.Members {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", m.Archive, m.Addr(), m.Admitted, config.PublicKey(m.Key))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", m.Archive, describeAddr(m.Addr()), m.Admitted, config.PublicKey(m.Key))
 		if m.Mirror().Key != nil {
 			fmt.Fprintf(table, "  its mirror\t%s\t\t%s\n", m.Mirror().Addr(), config.PublicKey(m.Mirror().Key))
 		}

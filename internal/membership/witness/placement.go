@@ -66,11 +66,12 @@ type place struct {
 	id      wire.NodeID
 	machine string
 	site    pledge.Site
-	central bool // that site has most of the members
+	central bool       // that site has most of the members
+	grade   wire.Grade // of its line
 }
 
 func (w *Witness) placeOf(v *view.State, id wire.NodeID) place {
-	p := place{id: id}
+	p := place{id: id, grade: w.cfg.Net.Path(id.FirstMachine()).Grade()}
 	if m, ok := w.roster.ByID(id); ok {
 		p.machine, _, _ = net.SplitHostPort(m.Addr())
 	}
@@ -94,7 +95,7 @@ func centre(v *view.State) pledge.Site {
 }
 
 // overlap returns the cost of adding p to the witnesses chosen so far. A third witness on one machine or in one site
-// costs most, as does an unknown site. A second on home, the owner's machine, costs a little.
+// costs most, as does an unknown site. A second on home, the owner's machine, costs a little, and so does a line that is not good.
 func overlap(chosen []place, p place, home string) (cost int) {
 	var onMachine, inSite int
 	for _, other := range chosen {
@@ -114,7 +115,7 @@ func overlap(chosen []place, p place, home string) (cost int) {
 	if onMachine >= 1 && p.machine == home {
 		cost++
 	}
-	return cost
+	return cost + int(p.grade)
 }
 
 // spread chooses the witnesses that overlap least, and the earlier of equal candidates. It also returns their overlap.

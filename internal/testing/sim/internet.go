@@ -27,13 +27,15 @@ const internetMembers = 64
 
 // connect gives an internet to a world in which nothing has run, and a mirror to every third founder. The founders get lines of all classes.
 func (w *World) connect(seed uint64) {
-	// Pauses stand in for freezes. No search could wait for a geostationary line, and two members behind NAT cannot talk.
+	// Pauses stand in for freezes. No search could wait for a geostationary line.
 	profile, err := links.Parse(pick(w, []string{"profile", "thin", "thin,cut=8"}) + ",healthy,ashore,open,nat-idle=5m")
 	if err != nil {
 		panic(err)
 	}
 	lines := profile.World(seed, w.rng.Perm(internetMembers))
-	lines.Machines[w.rng.IntN(len(w.Nodes))].NAT = pick(w, []links.NAT{links.Open, links.Firewall, links.Cone, links.Symmetric})
+	for range max(len(w.Nodes)-2, 1) { // so that there are two relays
+		lines.Machines[w.rng.IntN(len(w.Nodes))].NAT = pick(w, []links.NAT{links.Open, links.Firewall, links.Cone, links.Symmetric})
+	}
 	w.internet = &internet{Network: netsim.New(lines, func(int) netsim.Timeline { return timeline{w, nil} }), lines: lines, choked: map[*links.Machine]links.Machine{}}
 	w.internet.Blocks = func(from, to int) bool {
 		_, cut := w.cuts[direction{machineIDOf(from), machineIDOf(to)}]
@@ -162,8 +164,25 @@ func (f *faults) strikeInternet() {
 	either := f.either
 	f.draw(
 		either(f.kill), either(f.crash), either(f.crashMidway), either(f.pause), either(f.isolate), f.restartAll, f.partition, f.storm, f.skew,
-		f.join, f.leave, f.reset, f.reconfigure, f.joinUnseen, f.choke, f.choke, f.renumber,
+		f.join, f.leaveSparingRelays, f.reset, f.reconfigure, f.joinUnseen, f.choke, f.choke, f.renumber,
 	)
+}
+
+// leaveSparingRelays is leave, unless members behind NAT would then have only one relay, which checkAbsence may stop.
+func (f *faults) leaveSparingRelays(n *Node) {
+	closed, open := 0, 0
+	for _, other := range f.Nodes {
+		switch {
+		case other == n || other.removed:
+		case f.internet.lines.Machines[other.number()].NAT == links.Open:
+			open++
+		default:
+			closed++
+		}
+	}
+	if closed < 2 || open >= 2 {
+		f.leave(n)
+	}
 }
 
 // choke leaves a node's line so slow that its queues overflow.

@@ -23,6 +23,14 @@ type session struct {
 	answering
 	queued []*parcel // in the pacer
 	legs
+
+	// A link is seldom used twice while it is in the cache, so all that an exchange touches is in one allocation.
+	storage struct {
+		out  outlet
+		keys [1]key
+		open [2]*request
+		owed [1]debt
+	}
 }
 
 func newSession(c *Conn) *session {
@@ -31,7 +39,9 @@ func newSession(c *Conn) *session {
 		return s
 	}
 	if first, err := deriveKey(c.stream, 0); err == nil {
-		s.out, s.in.keys = &outlet{conn: c, key: first}, []key{first}
+		s.out, s.in.keys, s.open, s.owed = &s.storage.out, append(s.storage.keys[:0], first), s.storage.open[:0], s.storage.owed[:0]
+		s.out.conn, s.out.key = c, first
+		s.roomLocked()
 		s.out.from, s.out.listed = c.datagramAddrsLocked()
 	}
 	return s

@@ -184,7 +184,8 @@ func (p *port) receive(began time.Time, handle func(datagram []byte, from netip.
 func (p *port) Buffer() int { return p.buffer }
 
 func (p *port) Unread() bool {
-	size, _ := unix.IoctlGetInt(int(p.fd), unix.SIOCINQ)
+	var size int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, p.fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&size)))
 	return size > 0
 }
 

@@ -39,6 +39,9 @@ func checkAlone(ctx context.Context, dialer *dial.Dialer, key ed25519.PrivateKey
 		return false, err
 	}
 	self, _ := chain.Current().Machine(id)
+	if roster.IsNoAddr(self.Addr()) {
+		return true, nil
+	}
 	host, _, _ := net.SplitHostPort(self.Addr()) // the roster has checked it
 	briefly, cancel := context.WithTimeout(ctx, twinTimeout)
 	defer cancel()
@@ -70,7 +73,7 @@ func (m *Mesh) AwaitTwin(ctx context.Context, suspect func() bool) error {
 	for clock.Sleep(ctx, twinTimeout) {
 		r := m.cfg.Chain.Current()
 		id, removed := link.OwnID(r, m.cfg.Key)
-		if self, _ := r.Machine(id); removed == nil && self.Addr() != own && suspect() {
+		if self, _ := r.Machine(id); removed == nil && self.Addr() != own && !roster.IsNoAddr(self.Addr()) && suspect() {
 			itself, err := lookAt(ctx, dialer, m.tls, r, id)
 			if err != nil {
 				return err
