@@ -175,9 +175,9 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	g.nextTick = now.Mono + min(wait, g.nextDue()-now.Mono)
 	wait = g.nextTick - now.Mono
 	var spread time.Duration
-	congested := g.stats.Versions-g.versionsBefore > congestedRound
+	var congested bool
 	if newRound {
-		spread, g.versionsBefore = g.spread.estimate(), g.stats.Versions
+		spread, congested = g.spread.estimate(), g.congested()
 	}
 	g.mu.Unlock()
 

@@ -49,6 +49,7 @@ type schedule struct {
 	idle, hasty ratelimit.Bucket // under idleVersions and hastyFrames
 	// versionsBefore is Stats.Versions as it was when this slow round began.
 	versionsBefore uint64
+	usualVersions  float64 // a moving mean of those in a slow round
 }
 
 // onRound returns the first tick of a round that comes after t.
@@ -91,6 +92,15 @@ func (g *Gossip) startRound() bool {
 		}
 	}
 	return true
+}
+
+// congested ends a slow round's count of versions. The mean keeps a lull, while busy nodes wait for their pace, from
+// letting them all sign at once.
+func (g *Gossip) congested() bool {
+	const rounds = 8
+	versions := float64(g.stats.Versions - g.versionsBefore)
+	g.versionsBefore, g.usualVersions = g.stats.Versions, g.usualVersions+(versions-g.usualVersions)/rounds
+	return max(versions, g.usualVersions) > congestedRound
 }
 
 // act sends the pulls and frames that are due.
