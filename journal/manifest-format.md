@@ -1,7 +1,7 @@
 # The next format of manifests, tiers and proofs
 
-A specification, with the measurements that chose it. **The product does not use it yet.** The prototype is in `experiments/format`: `tier` builds, proves and checks, `sign` and `version` make heads and deltas,
-and `replay`, `bounds` and `versions` measure. "Today" is fa3f9b2a, whose formats are those of 0.3.0. *Est.* marks what was worked out and not run.
+A specification, with the measurements that chose it. **Heads, deltas and beats are built:** [heads](heads.md) says where they depart from this page. The prototype, `experiments/format`, is in the history.
+"Today" is fa3f9b2a, whose formats are those of 0.3.0. *Est.* marks what was worked out and not run.
 
 ## The problem
 

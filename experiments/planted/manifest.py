@@ -67,4 +67,9 @@ FAULTS = [
     Fault("Sort key: a word's time is only the span's end", "summary/entry/postings.go", "max(r.Span.End, r.Sort)", "r.Span.End"),
     Fault("Delivery: a version does not wait for its layers", "transport/gossip/gossip.go", "held > 0 {", "held < 0 {",
           (Tests("transport/gossip", "TestAnOwnerThatDiesAsItsVersionLeaves"),)),
+    Fault("Freshness: beats go on after a delete", "summary/manifest/release.go", "case store.seq != m.Seq:", "case false:", (Tests("summary/manifest", "TestNoBeatVouches"),)),
+    Fault("Heads: the RSA key of a replaced machine counts", "summary/manifest/form.go", " || !bytes.Equal(h.key.checkedBy[:], machine)", "", (Tests("summary/manifest", "TestAnRSAKeyCounts"),)),
+    Fault("Heads: a certificate serves every incarnation", "summary/manifest/form.go", "l.version = FirstVersion(l.version.Incarnation())", "l.version = 0", (Tests("summary/manifest", "TestAnRSAKeyCounts"),)),
+    Fault("Heads: a byte of the RSA block is not checked", "summary/manifest/sign/sign.go", "block[0] == 0 && ", "", (Tests("summary/manifest/sign", "TestEveryByte"),)),
+    Fault("Beats: a short one is not checked", "transport/gossip/beats.go", "steps > 0 && o.chain.Leads(o.beat, it.beat)", "steps > 0", (Tests("transport/gossip", "TestBadItems"),)),
 ]

@@ -19,7 +19,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/sys/unix"
 
-	"tidewater/experiments/format/sign"
+	"tidewater/internal/summary/manifest/sign"
 )
 
 // frame is how many versions a neighbour's frame has, at 62 a second.
@@ -158,17 +158,17 @@ func BenchmarkRecovery(b *testing.B) {
 	var sigs [frame][]byte
 	context := make([]byte, 60)
 	for i := range keys {
-		keys[i], _ = sign.NewKey()
-		sigs[i], _ = keys[i].Sign(context, sign.Head{})
+		keys[i], _ = sign.NewKey(rand.Reader)
+		sigs[i], _ = keys[i].Sign(context, sign.Message{})
 		moduli[i], _ = bigmod.NewModulus(keys[i].Bytes())
 	}
 	for _, n := range []int{1, frame} {
 		run(b, "exponent-3", n, func() bool {
-			var err error
+			ok := true
 			for i := range n {
-				_, err = keys[i].Open(context, sigs[i])
+				ok = keys[i].Open(new(sign.Message), context, sigs[i]) && ok
 			}
-			return err == nil
+			return ok
 		})
 	}
 	run(b, "exponent-65537", frame, func() (ok bool) {
