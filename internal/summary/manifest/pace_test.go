@@ -9,8 +9,8 @@ import (
 func TestNoBeatVouchesForATimeAfterAWriteThatWidensNothing(t *testing.T) {
 	o := among(1000)
 	o.SetCongested(true)
-	o.write(titled("first"))
-	o.run(time.Second)
+	o.write(append(notes("w", 40), titled("first")...)) // so many that one delete narrows nothing
+	o.run(time.Minute)
 	o.write(nil, "first")
 	deletedAt := o.now
 	for range 20 {
