@@ -141,7 +141,7 @@ func (m *Machine) take(in *arrival) (lacks uint64, err error) {
 	m.update(func(now clock.Instant) {
 		switch m.dropping, m.wanted = false, 0; {
 		case !fits || errors.Is(err, ErrUnfit):
-			if err = nil; m.state == Following || m.state == Stranded || m.state == Claiming && !m.givesUp() {
+			if err = nil; m.state == Following || m.state == Stranded || m.state == Claiming && !m.reign.unfit {
 				m.enter(now, Behind)
 			} else if !m.first && in.Kind == Append && m.state != Behind {
 				m.cfg.Link.Refill()

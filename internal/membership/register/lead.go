@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -83,7 +84,10 @@ func (m *Machine) lead(now clock.Instant) {
 	if m.nextStep(now) != stay {
 		m.cfg.Wake(Logging)
 	}
-	switch { // rule 22
+	switch {
+	case m.stuck(now) && slices.ContainsFunc(m.inForce(), m.orphaned): // so that it says that it is Stranded
+		m.standDown(now, retryLeast)
+	// Rule 22.
 	case m.state == Leading && m.other.flags&eager != 0 && m.other.receipt.fresh(now) && now.Mono >= r.yieldAfter:
 		m.enter(now, Yielding)
 	case m.state == Yielding && m.reached(now, m.since+replyTime):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
 )
 
 // round is a leader's sending of one tail. It is committed once a quorum have given receipts within replyTime of each other,
@@ -57,20 +58,38 @@ func (m *Machine) over(r *round, end func(l Lease, at time.Duration) time.Durati
 	if r == nil {
 		return longAgo
 	}
-	// Whatever its first quorum listed was asked for before it was committed. That holds when its witnesses have been replaced, too.
-	return min(end(Lease{}, r.committedAt), m.when(r.setups, r.why, func(p *peer) (time.Duration, Standing) {
-		by, last := r.of(p), longAgo
-		if by == nil {
-			return never, Refusing
-		}
-		for _, l := range by.leases {
-			// The appends of a first machine meet every lease but that of another of its own processes, which its promises do.
-			if at := by.cameAt - l.Age; (r.why == toAppend || !l.OfSecond) && (l.Process != 0 || at >= m.drains.noneBefore) {
-				last = max(last, end(l, at))
+	until := longAgo
+	for _, s := range r.setups {
+		var buf [pledge.MaxWitnesses]time.Duration
+		ends, all, heard := buf[:0], longAgo, false
+		for i := range r.receipts {
+			if by := &r.receipts[i]; slices.Contains(s.Witnesses, by.from.key) {
+				last := m.lastLease(r, by, end)
+				if all, heard = max(all, last), true; by.standing != Lost {
+					ends = append(ends, last)
+				}
 			}
 		}
-		return last, by.standing
-	}))
+		if need, _ := quorum(m.first, r.why, len(s.Witnesses)); len(ends) >= need {
+			slices.Sort(ends)
+			all = ends[need-1]
+		} else if !heard || r.unwitnessed {
+			all = end(Lease{}, r.committedAt)
+		}
+		until = max(until, all)
+	}
+	return until
+}
+
+func (m *Machine) lastLease(r *round, by *receipt, end func(l Lease, at time.Duration) time.Duration) time.Duration {
+	last := longAgo
+	for _, l := range by.leases {
+		// The appends of a first machine meet every lease but that of another of its own processes, which its promises do.
+		if at := by.cameAt - l.Age; (r.why == toAppend || !l.OfSecond) && (l.Process != 0 || at >= m.drains.noneBefore) {
+			last = max(last, end(l, at))
+		}
+	}
+	return last
 }
 
 // freeAt returns when a committed round may be shown.

@@ -41,7 +41,11 @@ func (f *faults) cloneBesideMirror(n *Node) {
 			case f.calm || machine.process == nil && machine.starting == nil:
 			case f.chance(0.3):
 				machine.Pause()
-				f.after(f.upTo(pick(f.World, []time.Duration{5 * time.Second, 20 * time.Second})), nil, machine.Resume)
+				f.after(f.upTo(pick(f.World, []time.Duration{5 * time.Second, 20 * time.Second})), nil, func() {
+					if !f.calm { // or it would end the pause of checkAbsence
+						machine.Resume()
+					}
+				})
 			case machine == m && f.chance(0.3):
 				m.Restore(old, true)
 				m.Start()
