@@ -63,7 +63,7 @@ func (m *Machine) leaderGone(now clock.Instant, why purpose) bool {
 
 // follow is a step of a machine that does not lead.
 func (m *Machine) follow(now clock.Instant) {
-	if m.hearsLeader(now) {
+	if m.hearsLeader(now) && (m.first || m.wantsLead(now)) {
 		m.dueBy(m.leaderHeard + quietTime)
 	}
 	if !m.own().before(m.best.Position) {

@@ -13,7 +13,8 @@ import (
 const maxInbox = 4096
 
 // HearWitness takes a witness's Report. SameRoster says that this machine has the witness's roster, or a later one.
-func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) {
+// It returns when the request was made, if this process made it.
+func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) (asked clock.Instant, ok bool) {
 	m.update(func(now clock.Instant) {
 		p := m.witness(from)
 		if p == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent {
@@ -40,10 +41,11 @@ func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) {
 			r.PromisedTo = 0
 		}
 		by := m.hear(now, p, r)
-		if by.exists() {
+		if asked, ok = by.asked, true; by.exists() {
 			m.hearGrant(now, p, by, m.state.Leads() && r.Promised <= m.reign.epoch && r.Sent > m.reign.wonAt)
 		}
 	})
+	return asked, ok
 }
 
 // hearTail takes a tail that one of the archive's machines has made.

@@ -95,6 +95,8 @@ type Rider struct {
 	// Roster is the version of the sender's, and Steps are those that the receiver's lacks.
 	Roster uint64
 	Steps  [][]byte
+	// Holder names the claim of the archive's node that the witness holds, or is zero.
+	Holder uint64
 	// Head and Delta are a manifest. Have, unless it is nil, lists the parts from which the next delta must start.
 	Head, Delta, Have []byte
 }
@@ -124,6 +126,7 @@ const (
 	tagStep       = 25*wire.Field | wire.Blob // one for each
 	tagHead       = 26*wire.Field | wire.Blob
 	tagDelta      = 27*wire.Field | wire.Blob
+	tagHolder     = 29*wire.Field | wire.Number
 	tagHave       = 28*wire.Field | wire.Blob
 )
 
@@ -170,7 +173,7 @@ func (m *Message) Encode() []byte {
 	}
 	b = appendKeys(appendAll(appendAll(appendAll(b, tagEntry, m.Entries), tagID, m.IDs), tagStep, m.Steps), tagFellow, m.Fellows)
 	b = appendAny(appendAny(appendAny(appendAny(b, tagClaim, m.Claim.signed), tagHead, m.Head), tagDelta, m.Delta), tagHave, m.Have)
-	return wire.AppendUint(b, tagRoster, m.Roster)
+	return wire.AppendUint(wire.AppendUint(b, tagRoster, m.Roster), tagHolder, m.Holder)
 }
 
 // appendAny appends a field, unless it is nil.
@@ -278,6 +281,8 @@ func (r *Rider) readRider(f *wire.Fields) bool {
 	switch f.Tag {
 	case tagRoster:
 		r.Roster = f.Uint()
+	case tagHolder:
+		r.Holder = f.Uint()
 	case tagStep:
 		r.Steps = append(r.Steps, slices.Clone(f.Blob()))
 	case tagHead:

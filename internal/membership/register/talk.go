@@ -83,7 +83,7 @@ func (m *Machine) renew(now clock.Instant) {
 	if m.eager(now) {
 		m.eagerSince = min(m.eagerSince, now.Mono)
 		every = min(max((now.Mono-m.eagerSince)/16, retryLeast/4), renewEvery)
-	} else if m.eagerSince = never; m.state.Leads() {
+	} else if m.eagerSince = never; m.state.Leads() && now.Mono >= m.renewedAt+renewEvery {
 		every = sweepEvery
 	}
 	switch {
@@ -154,14 +154,12 @@ func (m *Machine) eager(now clock.Instant) bool {
 		slowest = max(slowest, p.usual)
 	}
 	patience := min(renewEvery+2*slowest+retryLeast/2, leaseTime-renewEvery)
-	switch age := ageOf(now, leased); {
-	case age >= patience, m.state == Claiming:
+	switch {
+	case ageOf(now, leased) >= patience, m.state == Claiming:
 		return true
 	case m.state.Leads():
-		m.dueBy(now.Mono + patience - age)
 		return m.reign.waitingAt != never && m.reached(now, m.reign.waitingAt+renewEvery) || m.wantsChange()
 	default:
-		m.dueBy(now.Mono + patience - age)
 		return !m.hearsLeader(now) && (m.wantsLead(now) || m.own().before(m.best.Position))
 	}
 }

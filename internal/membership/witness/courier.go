@@ -29,6 +29,13 @@ type Courier struct {
 	manifest *manifest.Manifest // of the last Cover
 	signedAt time.Duration
 	sent     map[register.Key]delivery
+	holders  map[wire.NodeID]heldClaim
+}
+
+// heldClaim is what a witness's last Report said of the node's claim.
+type heldClaim struct {
+	name  uint64
+	asked clock.Instant
 }
 
 // delivery is where the next delta for a witness starts: from have if that is set, and otherwise from base.
@@ -39,7 +46,7 @@ type delivery struct {
 
 // NewCourier returns one that signs nothing until Cover or Start.
 func NewCourier(publisher Publisher, net wire.Net, current func() *roster.Roster) *Courier {
-	return &Courier{Publisher: publisher, net: net, roster: current, sent: map[register.Key]delivery{}}
+	return &Courier{Publisher: publisher, net: net, roster: current, sent: map[register.Key]delivery{}, holders: map[wire.NodeID]heldClaim{}}
 }
 
 // SetStanding takes the Witness's part of the manifest.
@@ -140,12 +147,24 @@ func (c *Courier) Deliver(to *register.Machine, from wire.MachineID, m *register
 		return
 	}
 	key := register.KeyOf(witness.Key)
-	if m.Have != nil {
+	c.mu.Lock()
+	if _, asked := c.sent[key]; asked && m.Have != nil {
+		c.sent[key] = delivery{have: m.Have}
+	}
+	c.mu.Unlock()
+	if asked, ok := to.HearWitness(key, m, r.Includes(m.Roster)); ok && m.Holder != 0 {
 		c.mu.Lock()
-		if _, asked := c.sent[key]; asked {
-			c.sent[key] = delivery{have: m.Have}
-		}
+		c.holders[from.Member()] = heldClaim{m.Holder, asked}
 		c.mu.Unlock()
 	}
-	to.HearWitness(key, m, r.Includes(m.Roster))
+}
+
+// HeldAt returns when a witness was last asked, if it then held the node's claim with this name, and otherwise zero.
+func (c *Courier) HeldAt(witness wire.NodeID, name uint64) clock.Instant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if held := c.holders[witness]; held.name == name {
+		return held.asked
+	}
+	return clock.Instant{}
 }

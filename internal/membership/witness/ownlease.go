@@ -114,6 +114,11 @@ func (w *Witness) stepLease(now clock.Instant) {
 		w.takeoverEnds = 0
 	}
 
+	for _, c := range w.contacts {
+		if w.paired() && c.claimed {
+			c.leasedAt = *later(&c.leasedAt, new(w.cfg.HeldAt(c.id, w.claim.name())))
+		}
+	}
 	from, needed := w.leaseBegan(now)
 	if !witnessed || !needed {
 		w.leasedFrom.Store(nil)

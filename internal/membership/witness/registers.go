@@ -86,6 +86,8 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	}
 	if own && !sender.Machine.IsFirst() {
 		reply.Steps = w.stepsAfter(m.Roster)
+	} else if own && w.voice() != unsure {
+		reply.Holder = d.Stamps[claim].name()
 	}
 	w.wardship.reports = append(w.wardship.reports, envelope{sender, reply})
 }

@@ -79,7 +79,9 @@ type Config struct {
 	// write that Admit has let in is still waiting for other machines.
 	FailOver             bool
 	MirrorPairs, Writing func() bool
-	Register             *register.Machine
+	// HeldAt is as for a Courier. It lets the register's requests renew the node's own lease too.
+	HeldAt   func(witness wire.NodeID, name uint64) clock.Instant
+	Register *register.Machine
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store
