@@ -35,7 +35,7 @@ func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) (asked cloc
 		}
 		// One that holds no tail has lost its disk or been away all along.
 		if r.Standing == Abstaining && r.Epoch == 0 && (m.open() && m.showable > m.terms.origin().Seq || m.best.Shown > m.best.origin().Seq) {
-			r.Standing = Lost
+			r.Standing = Forgetful
 		}
 		if !sameRoster { // it may know of a reset that has replaced it
 			r.PromisedTo = 0
@@ -132,7 +132,7 @@ func (m *Machine) HearOther(body []byte) error {
 			}
 			m.hear(now, &m.other, r)
 		case r.Kind == Drain:
-			if m.state.mayRead() && r.From <= m.last && len(m.drains.asked) < maxInbox {
+			if m.state.Answers() && r.From <= m.last && len(m.drains.asked) < maxInbox {
 				m.drains.asked = append(m.drains.asked, r)
 				m.cfg.Wake(Showing)
 			}

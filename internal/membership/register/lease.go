@@ -72,7 +72,7 @@ func (m *Machine) countGrants() {
 		if p.grants[asAnyone].take(o.reply); o.led {
 			p.grants[asLeader].take(o.reply)
 		}
-		p.unsure = o.standing == Lost
+		p.unsure = o.standing == Forgetful
 	}
 }
 
@@ -96,7 +96,7 @@ func (m *Machine) giveUpGrants() {
 // asksForLease reports whether the next request to a witness does. A lease that the machine could not count would only delay writes.
 func (m *Machine) asksForLease(now clock.Instant, p *peer) bool {
 	lags := p.owed.exists() && !m.state.Leads() && (!m.hearsLeader(now) || now.Mono >= p.owed.since+renewEvery)
-	return m.state.mayRead() && !m.dropping && !lags
+	return m.state.Answers() && !m.dropping && !lags
 }
 
 // leaseAge returns how long ago a quorum's grants of one kind were asked for, or never.
@@ -107,7 +107,7 @@ func (m *Machine) leaseAge(now clock.Instant, s *Setup, why purpose, kind int) t
 		case votesOnly:
 			return ageOf(now, g.voted), Voting
 		case p.unsure:
-			return ageOf(now, g.any), Lost
+			return ageOf(now, g.any), Forgetful
 		default:
 			return ageOf(now, g.any), Abstaining
 		}
@@ -127,7 +127,7 @@ func (m *Machine) leasedIn(now clock.Instant, s *Setup) bool {
 
 // leases returns when the two leases began, or zeros.
 func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
-	if !m.state.mayRead() || m.wentBack() {
+	if !m.state.Answers() || m.wentBack() {
 		return leased, led
 	}
 	var age, ledAge time.Duration
@@ -146,7 +146,7 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 
 // needsNoLease reports whether the machine may read on other grounds.
 func (m *Machine) needsNoLease(now clock.Instant) bool {
-	if !m.state.mayRead() || m.wentBack() || m.own().before(m.best.Position) {
+	if !m.state.Answers() || m.wentBack() || m.own().before(m.best.Position) {
 		return false
 	}
 	if !m.open() {
@@ -182,7 +182,7 @@ func (m *Machine) Read(now clock.Instant) (pending uint64, err error) {
 		return 0, ErrBehind
 	case s.State == Stranded:
 		return 0, ErrStranded
-	case !s.State.mayRead() && !m.first:
+	case !s.State.Answers() && !m.first:
 		return 0, ErrRetired
 	}
 	m.cfg.Wake(Talking) // a pause or a step of the clock may have made the renewal due

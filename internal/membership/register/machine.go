@@ -109,13 +109,13 @@ type Machine struct {
 
 // Open reads the log's mark. Nothing happens until there is a Mandate.
 func Open(cfg Config) (*Machine, error) {
-	m := &Machine{cfg: cfg, self: KeyOf(cfg.Key.Public().(ed25519.PublicKey)), best: &noTail, wakesAt: never}
+	m := &Machine{cfg: cfg, self: KeyOf(cfg.Key.Public().(ed25519.PublicKey)), state: Dormant, best: &noTail, wakesAt: never}
 	m.first, m.opener = m.self == cfg.Archive.First, sealer{archive: &m.cfg.Archive, key: cfg.Key}
 	m.follower, m.lessee = newFollower(), newLessee()
 	if err := m.openBook(); err != nil {
 		return nil, fmt.Errorf("reading the log's mark: %w", err)
 	}
-	m.status.Store(&Status{})
+	m.status.Store(&Status{Stance: Stance{State: Dormant}})
 	m.publish(cfg.Clock())
 	return m, nil
 }

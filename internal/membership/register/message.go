@@ -32,8 +32,8 @@ type Standing uint8
 const (
 	// Refusing counts for nothing. The sender is no machine of the archive any more.
 	Refusing Standing = iota
-	// Lost is Abstaining with a folder that is known to be old. It counts only if all witnesses have replied.
-	Lost
+	// Forgetful is Abstaining with a folder that is known to be old. It counts only if all witnesses have replied.
+	Forgetful
 	// Abstaining has yet to catch up since its start. Only the first machine counts it, and never as a receipt.
 	Abstaining
 	// Voting counts in full.

@@ -28,7 +28,7 @@ type peer struct {
 
 	grants [2]grants
 	owed   owed
-	// unsure says that it was Lost at its last grant. Requests from leasesFrom on have asked for a lease.
+	// unsure says that it was Forgetful at its last grant. Requests from leasesFrom on have asked for a lease.
 	unsure     bool
 	leasesFrom time.Duration
 

@@ -69,7 +69,7 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 		if standing == Refusing || votesOnly && standing != Voting {
 			at = never
 		}
-		if all = max(all, at); standing != Lost {
+		if all = max(all, at); standing != Forgetful {
 			counted = append(counted, at)
 		}
 	}

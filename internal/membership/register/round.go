@@ -65,7 +65,7 @@ func (m *Machine) over(r *round, end func(l Lease, at time.Duration) time.Durati
 		for i := range r.receipts {
 			if by := &r.receipts[i]; slices.Contains(s.Witnesses, by.from.key) {
 				last := m.lastLease(r, by, end)
-				if all, heard = max(all, last), true; by.standing != Lost {
+				if all, heard = max(all, last), true; by.standing != Forgetful {
 					ends = append(ends, last)
 				}
 			}

@@ -2,33 +2,55 @@ package register
 
 import "errors"
 
-// State is what a machine does for its archive.
+// State is the one state of a machine. It alone says whether the machine may answer for its archive, take its writes, and
+// vote as a witness of others; see rights. Answering and voting also need a lease, unless writes are not witnessed.
 //
-//	State      Answers        Takes writes           Leaves for
-//	Dormant    by its pledge  by its pledge          Following, once a pledge pairs the machines
-//	Following  under a lease  no: the leader does    Claiming, Behind, Stranded, Retired
-//	Behind     no             no                     Following, once it is refilled; Claiming, by accept-loss
-//	Stranded   no             no                     Claiming, once the second machine answers or the operator vouches
-//	Claiming   under a lease  they wait              Settling, Following
-//	Settling   under a lease  they wait              Leading, Following
-//	Leading    under a lease  yes                    Yielding, Closing, Following
-//	Yielding   under a lease  they wait              Following, Leading
-//	Closing    under a lease  they wait              Dormant, Following
-//	Retired    no             no                     Following, under a new register
+// A node begins in Checking, and package witness takes it from there to Serving. If it is paired with its mirror, it
+// goes to Following instead, and a Machine takes it on. A mirror has only the states from Dormant on, and never votes.
 //
-// A higher epoch takes any state from Claiming on back to Following. Whether a member votes for other archives does not
-// depend on this state: its node does so whenever it is the only process with its key.
+//	Checking -> Confirming -> Joining -> Outwaiting -> Dropping -> Serving
+//	   |            |            |                                  ^   |
+//	Rivalled   Lost, Fenced      |      .---------------------------|---'
+//	                             v      v                           |
+//	                 Behind <-> Following -> Claiming -> Settling -> Leading -> Closing
+//	               Stranded <->     ^                                   |
+//	                                '------- a higher epoch -------- Yielding
 type State uint8
 
-// The states.
+// The states of a node, which skips those that it does not need.
 const (
-	// Dormant has no open register. The node alone acts for the archive, as package witness allows.
-	Dormant State = iota
+	// Checking does not yet know that it is the only process with its key.
+	Checking State = iota
+	// Rivalled waits for its operator, since an earlier process with its key may still be running.
+	Rivalled
+	// Confirming is the only one, and does not yet know that its folder is current.
+	Confirming
+	// Lost lacks writes that were acknowledged, until a restart with a newer copy or accept-loss.
+	Lost
+	// Fenced has met a newer process with its key, and Removed a roster without its member. Both last until the process ends.
+	Fenced
+	Removed
+	// Joining waits until enough members have the roster that admits it, or that resets its witnesses.
+	Joining
+	// Outwaiting waits until a process that it did not see end can no longer be answering.
+	Outwaiting
+	// Dropping waits until no search can be asking a mirror that it has lost track of.
+	Dropping
+	// Serving is the only machine that acts for its archive. A mirror stores each write before it is acknowledged.
+	Serving
+)
+
+// The states of either machine of a pair.
+const (
+	// Dormant is a mirror that is not paired, and stores what its node ships. The Machine of a node that is not paired is Dormant too.
+	Dormant State = Serving + 1 + iota
+	// Retired is a mirror whose register is closed, or whose witnesses were reset.
+	Retired
 	// Following stores what a leader sends. With no leader, it fetches what the witnesses hold.
 	Following
-	// Behind lacks entries that are below the floor, or has shown others than the log has.
+	// Behind lacks entries that only the other machine has, or has shown others than the log has. It is refilled from that machine.
 	Behind
-	// Stranded is a first machine whose witnesses were reset or removed, so that they cannot say whether the second has led.
+	// Stranded is a node whose witnesses were reset or removed, so that only its mirror or its operator can say whether the mirror has led.
 	Stranded
 	// Claiming asks for promises.
 	Claiming
@@ -36,26 +58,81 @@ const (
 	Settling
 	// Leading appends entries.
 	Leading
-	// Yielding is a second machine that shows what it has appended, so that the first can take the lead back.
+	// Yielding is a mirror that shows what it has appended, so that its node can take the lead back.
 	Yielding
 	// Closing has appended the final setup.
 	Closing
-	// Retired is a second machine whose register is closed, or whose witnesses were reset.
-	Retired
 )
 
-func (s State) String() string {
-	return [...]string{"dormant", "following", "behind", "stranded", "claiming", "settling", "leading", "yielding", "closing", "retired"}[s]
+// Writing is what a machine does with a write.
+type Writing uint8
+
+// The things that it can do.
+const (
+	Refuses        Writing = iota
+	TakesIfUnbound         // only once its witnesses know that it pledges anything for good
+	Holds                  // until it leads, or can forward the write to the machine that does
+	Takes
+)
+
+// Voice is how much a node's word counts as a witness of other archives. Quorums overlap in a member, which helps only if that
+// member is one process with one disk: a copy could store a write on one side of a cut, while the original vouches for its
+// absence on the other.
+type Voice uint8
+
+// The voices.
+const (
+	// Mute stores nothing for others, and answers nothing.
+	Mute Voice = iota
+	// Unsure takes claims and shows what it holds, so that members which start together can each find a rival.
+	Unsure
+	// Stale does the same, and a start that hears from all of its witnesses may count it. So does one that Votes, while it has no lease.
+	Stale
+	// Votes also confirms writes and pledges.
+	Votes
+)
+
+var rights = [...]struct {
+	name    string
+	answers bool
+	writing Writing
+	voice   Voice
+}{
+	Checking:   {"checking", false, TakesIfUnbound, Unsure},
+	Rivalled:   {"rivalled", false, Refuses, Mute},
+	Confirming: {"confirming", false, TakesIfUnbound, Votes},
+	Lost:       {"lost", false, Refuses, Stale},
+	Fenced:     {"fenced", false, Refuses, Mute},
+	Removed:    {"removed", false, Refuses, Mute},
+	Joining:    {"joining", true, Refuses, Votes},
+	Outwaiting: {"outwaiting", true, Refuses, Votes},
+	Dropping:   {"dropping", true, Refuses, Votes},
+	Serving:    {"serving", true, Takes, Votes},
+	Dormant:    {"dormant", false, Refuses, Mute},
+	Retired:    {"retired", false, Refuses, Mute},
+	Following:  {"following", true, Holds, Votes},
+	Behind:     {"behind", false, Refuses, Votes},
+	Stranded:   {"stranded", false, Refuses, Votes},
+	Claiming:   {"claiming", true, Holds, Votes},
+	Settling:   {"settling", true, Holds, Votes},
+	Leading:    {"leading", true, Takes, Votes},
+	Yielding:   {"yielding", true, Holds, Mute},
+	Closing:    {"closing", true, Holds, Votes},
 }
 
+func (s State) String() string { return rights[s].name }
+
+// Answers reports whether a lease lets the machine answer. Beside a member of release 0.3.0, a Dormant mirror has that release's lease instead.
+func (s State) Answers() bool { return rights[s].answers }
+
+// Writing returns what the machine does with a write.
+func (s State) Writing() Writing { return rights[s].writing }
+
+// Voice returns that of a node.
+func (s State) Voice() Voice { return rights[s].voice }
+
 // Leads reports whether the machine has won an epoch, and knows of no higher one.
-func (s State) Leads() bool { return Settling <= s && s <= Closing }
-
-// NeedsHelp reports whether the machine can go on only with the other's help, or its operator's.
-func (s State) NeedsHelp() bool { return s == Behind || s == Stranded }
-
-// mayRead reports whether a lease lets the machine answer.
-func (s State) mayRead() bool { return s == Following || s == Claiming || s.Leads() }
+func (s State) Leads() bool { return s >= Settling }
 
 // The reasons for which a machine does not answer, or does not acknowledge a write.
 var (

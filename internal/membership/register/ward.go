@@ -93,7 +93,7 @@ func (w *Ward) Hear(now time.Duration, f *Footing, from Key, m *Message) *Messag
 	case w.caughtUp && f.Votes && w.held.whole():
 		reply.Standing = Voting
 	case f.Forgetful && !w.caughtUp:
-		reply.Standing = Lost
+		reply.Standing = Forgetful
 	default:
 		reply.Standing = Abstaining
 	}

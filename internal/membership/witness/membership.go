@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -82,7 +83,7 @@ func (w *Witness) restart(now clock.Instant) {
 
 func (w *Witness) followRoster(now clock.Instant) {
 	if r := w.cfg.Chain.Current(); r != w.roster {
-		voted := w.phase == checked && w.hasLease(now) && w.voice() == voting
+		voted := w.phase == checked && w.hasLease(now) && w.voice() == register.Votes
 		if w.roster, w.nextWatch = r, now.Mono; voted && w.origin() == 0 {
 			w.prepareParting()
 		}

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
@@ -113,7 +114,7 @@ func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *m
 	}
 	if i >= 0 {
 		d := w.state.Wards[i]
-		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != voting || !from.IsFirst() && (!d.confirmed || !d.current)
+		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != register.Votes || !from.IsFirst() && (!d.confirmed || !d.current)
 		if answer.joint = d.joint; ownMirror && d.Stamps[header].paired() {
 			answer.doubt = true // only the register gives it a lease
 		} else if ownMirror {

@@ -2,7 +2,6 @@ package witness
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -112,23 +111,16 @@ func (w *Witness) stepDrop(now clock.Instant) {
 	}
 }
 
-// judgeMirror fills in the mirror's fields of a status, and returns the error for a write: refusal, or else ErrDropping
-// while planners may be asking a mirror other than the one in the settings.
-func (w *Witness) judgeMirror(s *Status, refusal error) error {
-	own := pledge.NameOf(w.cfg.Mirror)
-	s.MirrorNamed, s.MirrorDue = s.Paired, w.mayName() && w.state.Own.p.Mirror != own
-	for _, name := range w.mirrorsInUse() {
-		s.MirrorNamed = s.MirrorNamed || name != 0 && name == own
-		if name != 0 && name != own && refusal == nil {
-			s.Writes, refusal = false, ErrDropping
-			if !s.Answers {
-				continue // the check comes first, and may need the operator
-			}
-			s.Problem = fmt.Sprintf("taking no writes until the witnesses have stored that the former mirror is dropped, and %.0f s have passed: "+
-				"searches may still be asking it", dropWait.Seconds())
-		}
-	}
-	return refusal
+// judgeMirror fills in the mirror's fields of a status.
+func (w *Witness) judgeMirror(s *Status) {
+	own, inUse := pledge.NameOf(w.cfg.Mirror), w.mirrorsInUse()
+	s.MirrorNamed, s.MirrorDue = s.Paired || own != 0 && slices.Contains(inUse[:], own), w.mayName() && w.state.Own.p.Mirror != own
+}
+
+// dropsMirror reports whether planners may be asking a mirror other than the one in the settings.
+func (w *Witness) dropsMirror() bool {
+	inUse := w.mirrorsInUse()
+	return slices.ContainsFunc(inUse[:], func(name pledge.MirrorName) bool { return name != 0 && name != pledge.NameOf(w.cfg.Mirror) })
 }
 
 // NamingPledge returns the pledge in a member's manifest, if it names the mirror that the roster gives the member.

@@ -54,7 +54,7 @@ type lessee struct {
 
 // Reads returns nil if the node may read its own records now, and otherwise says why not.
 func (w *Witness) Reads(now clock.Instant) error {
-	if status := w.status.Load(); !status.Answers || status.Paired && w.cfg.Register.Status().State.NeedsHelp() && status.Problem != "" {
+	if status := w.status.Load(); !status.Answers {
 		return errors.New(status.Problem)
 	}
 	if !w.Leased(now) {

@@ -53,7 +53,7 @@ func (w *Witness) registerOf(archive register.Key) *register.Ward {
 
 func (w *Witness) footing(now clock.Instant, owner *roster.Member, d *ward) *register.Footing {
 	f := &register.Footing{
-		Votes: w.voice() == voting, Since: max(w.wardship.openedAt, w.originalEnds), Leased: d.leases[0].at, Forgetful: d.Doubt,
+		Votes: w.voice() == register.Votes, Since: max(w.wardship.openedAt, w.originalEnds), Leased: d.leases[0].at, Forgetful: d.Doubt,
 		Mirror: register.KeyOf(owner.Mirror().Key), LeastNumber: pledge.First(owner.WitnessReset),
 	}
 	if w.takingOver && w.overlapEnds == 0 {
@@ -86,7 +86,7 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	}
 	if own && !sender.Machine.IsFirst() {
 		reply.Steps = w.stepsAfter(m.Roster)
-	} else if own && w.voice() != unsure {
+	} else if own && w.voice() != register.Unsure {
 		reply.Holder = d.Stamps[claim].name()
 	}
 	w.wardship.reports = append(w.wardship.reports, envelope{sender, reply})
@@ -150,7 +150,7 @@ func (w *Witness) sendReports() {
 	for _, e := range w.wardship.reports {
 		if e.Roster = w.roster.Version(); e.Kind != register.Report {
 			w.cfg.Net.Request(wire.Request{To: e.to.Machine, Purpose: wire.ForRegister, Within: quorumTime}, e.Encode())
-		} else if v := w.voice(); v == voting || v != mute && e.Standing != register.Voting {
+		} else if v := w.voice(); v == register.Votes || v != register.Mute && e.Standing != register.Voting {
 			w.cfg.Net.Reply(e.to, wire.ForRegister, e.Encode())
 		}
 	}

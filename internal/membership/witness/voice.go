@@ -5,40 +5,19 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/transport/wire"
 )
 
-// Quorums overlap in a member, which helps only if that member is one process with one disk. A copy of a witness's
-// folder could store a write on one side of a cut while the original vouches for its absence on the other. So a process
-// votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
+// A process votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
 // starting too, so every process may first show what it holds and take a claim.
 
-// voice is how much this process's word counts, as a witness of others.
-type voice uint8
-
-const (
-	// mute: another process has this key, or may have, or the node was removed. This one stores nothing for others, and answers nothing.
-	mute voice = iota
-	// unsure: it is not yet known whether another has. It keeps claims and progress, and shows its stamps. That lets a
-	// starting member find a rival, and counts toward no quorum.
-	unsure
-	// stale: its own disk was found old, or its lease has run out. It does as an unsure one, but a start that hears from all of its witnesses may
-	// count it among them, since there is nobody else to ask.
-	stale
-	// voting: it also stores headers and addenda, and its testimony counts.
-	voting
-)
-
-func (w *Witness) voice() voice {
-	switch {
-	case w.phase == fenced || w.rivalled() || w.origin() == 0:
-		return mute
-	case w.phase == lost || w.lapsed:
-		return stale
-	case !w.sole:
-		return unsure
+func (w *Witness) voice() register.Voice {
+	v := w.standing().Voice()
+	if w.lapsed && v != register.Mute {
+		return register.Stale
 	}
-	return voting
+	return v
 }
 
 // holdsKey reports whether a read quorum have stored this process's claim. Any two read quorums overlap, so of two
@@ -56,7 +35,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	w.lapsed = w.phase == checked && !w.hasLease(now)
 	switch v := w.voice(); {
 	case in.register != nil:
-		if v != mute {
+		if v != register.Mute {
 			w.hearRegister(now, in.sender, in.register)
 		}
 	case in.parting:
@@ -68,13 +47,13 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		w.hearEcho(now, in.from, &in.message)
 	case in.kind == testimony:
 		w.hearTestimony(in.from, &in.message)
-	case v == mute:
+	case v == register.Mute:
 	case in.kind == inquiry:
 		w.hearInquiry(now.Mono, in.sender, &in.message)
-	case v == voting && !w.outrunsOriginal(now, in):
+	case v == register.Votes && !w.outrunsOriginal(now, in):
 		w.hearTell(now, in.sender, &in.message)
 	default:
-		if v == unsure && in.kind == tell {
+		if v == register.Unsure && in.kind == tell {
 			k.postponed = append(slices.DeleteFunc(k.postponed, func(old received) bool { return old.from == in.from }), *in)
 		}
 		m := in.message
@@ -87,7 +66,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 
 // hearPostponed handles the tells that came while the process was unsure, once it no longer is.
 func (w *Witness) hearPostponed(now clock.Instant) {
-	if w.voice() == unsure {
+	if w.voice() == register.Unsure {
 		return
 	}
 	for _, in := range w.wardship.postponed {
@@ -99,10 +78,10 @@ func (w *Witness) hearPostponed(now clock.Instant) {
 // reply sends an echo, a receipt or a testimony, marked with the voice that the process has now.
 func (w *Witness) reply(to wire.ReturnAddress, m *message) {
 	v := w.voice()
-	if v == mute || v != voting && m.kind == receipt {
+	if v == register.Mute || v != register.Votes && m.kind == receipt {
 		return
 	}
-	m.doubt, m.unsure = m.doubt || v != voting, v == unsure
+	m.doubt, m.unsure = m.doubt || v != register.Votes, v == register.Unsure
 	if m.kind == receipt {
 		w.cfg.Net.Reply(to, wire.ForAddendum, m.encode())
 	} else {
