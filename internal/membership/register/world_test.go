@@ -31,6 +31,7 @@ type world struct {
 	witnesses    []*witness
 	before, want Setup
 	linked       [2]*host // the ends of the link, if there is one
+	leastNumber  uint64
 	session      int
 	cut          map[[2]any]bool // from one host or witness to another
 	loss         float64
@@ -201,6 +202,7 @@ type host struct {
 	machine int
 	disk
 	durable, backup disk
+	givesUp         bool // its operator has run accept-loss
 	failing         bool
 	pausedTo        time.Duration
 	wakes           [3]time.Duration // when each job runs next
@@ -243,6 +245,9 @@ func (h *host) instruct() {
 	if h.machine == 0 {
 		mandate.Governs, mandate.MayLead, mandate.MayBegin, mandate.Want, mandate.SawEnd = true, true, h.world.want.Number == 1, h.world.want, len(h.world.hosts) <= 2
 		mandate.Pledged = []*Setup{new(h.world.before), new(h.world.want)}
+	}
+	if mandate.LeastNumber = h.world.leastNumber; h.givesUp {
+		mandate.GivesUp, mandate.Want.Final = MaxEpoch, true
 	}
 	if h.Machine != nil {
 		h.SetMandate(mandate)
