@@ -84,8 +84,8 @@ func TestWitnessesThatHaveStartedGiveNoReceiptUntilEarlierRepliesHaveLapsed(t *t
 	for _, v := range w.witnesses {
 		v.start()
 	}
-	acked := w.acked
-	w.must("no receipts yet", !a.writes(replyTime))
+	acked, rounds := w.acked, a.Stats().Rounds
+	w.must("no receipts yet", !a.writes(replyTime) && a.Stats().Rounds == rounds)
 	w.must("receipts soon after", w.until(time.Second, func() bool { return w.acked > acked }))
 }
 
@@ -202,7 +202,8 @@ func TestACloneWaitsForAnOriginalThatOnlyItsPromisesMeet(t *testing.T) {
 	w.isolate(clone, v[1])
 	w.isolate(a, v...)
 	a.search(searchTime)
-	w.must("a write", clone.writes(5*time.Second))
+	w.must("a search, and a write", len(w.searches) == 1 && clone.writes(5*time.Second))
+	w.must("a search that outlasts the lease", w.searches[0].ends > w.now+time.Second)
 	w.run(20 * time.Second)
 }
 

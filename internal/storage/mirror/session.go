@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -86,6 +87,9 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 		commits, sent, err := l.cfg.Store.AppendCommits(nil, s.sent, until, shipSize)
 		if err != nil {
 			return err
+		}
+		if sent == s.sent && (sent < s.round.seq || len(runs) < len(l.history.Runs)) {
+			return fmt.Errorf("the log has nothing to ship after write %d", sent)
 		}
 		m, f := ship{}, flight{bytes: len(commits), hold: s.hold, asked: now}
 		if sent >= s.round.seq && len(runs) == len(l.history.Runs) {
