@@ -131,7 +131,7 @@ func (m *Machine) tally(now clock.Instant) {
 			m.reveal(r.seq)
 		}
 		if r.free && m.state == Settling && m.shown >= r.seq {
-			m.settle(now)
+			m.settle(now, r)
 		}
 	}
 	last := len(g.rounds) - 1
@@ -147,8 +147,8 @@ func (r *round) outlived(now time.Duration, newest *round) bool {
 }
 
 // settle ends Settling, once the adopted log is shown.
-func (m *Machine) settle(now clock.Instant) {
-	if len(m.terms.Setups) > 1 {
+func (m *Machine) settle(now clock.Instant, r *round) {
+	if len(r.setups) > 1 {
 		m.drains.changedAt = now.Mono
 	}
 	if m.terms.newest().Final {

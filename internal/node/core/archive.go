@@ -52,7 +52,7 @@ func (m *Member) Route() Route {
 // Route implements Archive.
 func (m *Mirror) Route() Route {
 	s := m.serving.Load()
-	if !s.governed() || s.Register.Status().State == register.Retired || s.Register.Status().State.NeedsHelp() && m.Errands.Link() != 0 {
+	if !s.governed() || s.Register.Status().State == register.Retired || s.Register.Status().State == register.Behind && m.Errands.Link() != 0 {
 		return There
 	}
 	return s.route()
