@@ -35,6 +35,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [sections](sections.md) | A segment of tagged sections |
 | [largest-node](largest-node.md) | Costs that grew with the number of segments |
 | [cuts](cuts.md) | Rewriting full segments by era and place |
+| [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |

@@ -39,7 +39,6 @@ Each part has one owner, whichever feature asks for a change. A builder who find
   The manifest's specification does not close that window yet. Addenda must keep a tier's keys in `newest` until keepers have confirmed its layers, or something as good must be found, before its step 4.
 - Kept filters at 60 billion records are estimated at 1.6 to 3.1 GB, where 2 GiB are allowed. Measure the budget that is to cure that first.
 - 128 groups of keepers meet the target for gossip, and 64 leave more keepers near. The format allows either, so choose on the simulated network.
-- Counts on segment 5 cost 0.75 to 0.95 of today's, where the target is half. Try postings as bitmaps before its step 6, or they cost a second rewrite.
-- With the prototype of segment 5, two tests of damage fail, since a page of entries leads to twice the records. Mend the format rather than their limits.
+- Counts on [segment 5](segment-5.md) cost 0.7 of those of 0.3.0 at 13 million, where the target is half.
 - No constant of the link's pacing or retries has been measured. The [simulated network](../docs/tidebench.md) is there for that.
 - The register's model leaves out time, rosters and its rules of progress. Each rule needs a planted removal in the real code as it lands.

@@ -1,7 +1,7 @@
 # Segment 5, the catalogue and the log's bodies (a design)
 
-**Status: the segment is built. The catalogue, the log and shelves are specified.**
-It has the order, the codings, the summary from postings, the sorted build and the merges. Nothing of the catalogue, the log or shelves was built, and figures marked *est.* were not measured.
+**Status: the segment, the sorted build and the log are built.** [segment-5](segment-5.md) says where the first two depart from this, and has their figures. Those here are a prototype's.
+That had the order, the codings, the summary from postings, the sorted build and the merges. Nothing of the catalogue, the log or shelves was built, and figures marked *est.* were not measured.
 
 One format must serve an archive of 3 billion records on shelves, a mirror that takes over, hidden records and `/changes`. Each change of format rewrites every archive, so they come together.
 
@@ -140,9 +140,10 @@ The envelope is that of format 4: sections, page checksums, parity, the spare se
 | ticks and pins        |  |
 | id table              | -+
 | section "id filter"   |  as in format 4
-| section "terms"       |  version 1<<16 | the tokenizer's: layout 1
-| section "audience"    |  required if it is not empty; derived from the records
+| section "terms"       |  the format's number says where positions lie
+| section "audience"    |  derived from the records
 | section "written"     |  carried from merge to merge; it may be missing
+| section "bounds"      |
 | section "outline"     |  in place of "summary"
 | section "columns"     |  as in format 4
 | section "spare"       |
@@ -150,7 +151,7 @@ The envelope is that of format 4: sections, page checksums, parity, the spare se
 | checksums, parity, footers
 ```
 
-The heads of `records` and `terms` in the directory are unchanged. The directory gains field 6, **Bounds**, which the catalogue copies. A segment's **digest** is the SHA-256 of the whole file, taken as it is written.
+The heads of `records` and `terms` in the directory are unchanged. The section `bounds` has **Bounds**. A segment's **digest** is the SHA-256 of the whole file, taken as it is written.
 
 | Bounds | |
 | --- | --- |
@@ -158,15 +159,15 @@ The heads of `records` and `terms` in the directory are unchanged. The directory
 | 3 `[]*` envelope | The children of the tree's root, up to eight, as the tree has them |
 | 4 `[]` marks | 32 of `tile u16, sort time i64`: evenly spaced docs in the order of tile and time |
 | 5 `[]` least id, 6 `[]` greatest id | By length and then by bytes. A serial id that is new lies beyond every segment's |
-| 7 `#` least sequence, 8 `#` greatest | In `written` |
-| 9 `#` docs for members, 10 `#` own docs, 11 `#` earliest embargo | As of the outline's clock |
+| 7 `#` greatest sequence | In `written` |
+| 8 `#` hidden docs, 9 `#` earliest embargo | As of the outline's clock |
 
 Tagged fields are written as in [register.md](register.md#formats): `#` is a number, `[]` a blob, `*` may repeat and `!` is required.
 
 ### Rows and entries
 
 ```
-group: | row ... | entry ... | 0 u64 | head |                       1,024 docs
+group: | row ... | entry ... | 0 u64 | head |                       256 docs
 row:   | id | length, footprint | before, after | words | body |    as in format 4, but for the id and the body
 entry: | back | sort | exact | reach | length | x | y | 0 to a whole byte |
 head:  | offset of the entries u64 | base of sort i64 | unit of sort u64 | bases of x, y for boxes u32 × 2 |
@@ -182,11 +183,12 @@ The table of heads repeats each group's, from a multiple of 64 bytes. A head say
 ### Ticks and pins
 
 ```
-leaf:  | start u8 × 64 | end u8 × 64 | west u8 × 64 | south u8 × 64 |      from a multiple of 256, so one chunk
+ticks: | start u8 × 64 | end u8 × 64 |                                   of each leaf, from a multiple of 256
+pins:  | west u8 × 64 | east u8 × 64 | south u8 × 64 | north u8 × 64 |   likewise, after all ticks
 ```
 
 **Pins** are to places what ticks are to times: `min(floor((v - low) × (256 / (high - low))), 255)` in float64, within the leaf's stored box, and 0 if that has no width.
-The top four bits of the leaf's traits are k, such that no doc's box reaches 2^k steps beyond its pin. They mean nothing in a leaf where some doc has no footprint.
+They mean nothing in a leaf where some doc has no footprint.
 
 ### The book, ids and bodies
 
@@ -216,7 +218,7 @@ Codes are assigned by length, then by class, with the escape last. A class that 
 
 A number n is 5 bits for the width of n + 1 less one, and then n + 1 without its top bit.
 Reading an id needs only the first slot and the spelling, and must not load the whole book, as the prototype does.
-A book packs bodies only if it is trained for 8,192 docs or more, and that saves a quarter. Otherwise they stay bytes, as in format 4.
+A book packs bodies only if it is trained for 131,072 docs or more, and that saves a quarter. Otherwise they stay bytes, as in format 4.
 
 ### Postings
 
@@ -256,7 +258,7 @@ None has 8,192 records, so their bodies stay bytes, and reading one took as long
 ### The outline, and keys from postings
 
 ```
-outline: | clock i64 | (audience u8, length, outline as in format 4's first block, with no visits) ... |
+outline: | clock uvarint | (audience u8, length, outline as in format 4's first block, with no visits) ... |
 ```
 
 There is an outline for each audience that has docs: 0 public, 1 members, 2 own. A doc whose embargo is after the clock counts as own. Cells and steps come from the rows as they are written, and tags from the terms.
@@ -272,8 +274,8 @@ Until that publisher is built, a merge's outputs take on "covered" if all its in
 ### Who may see a record
 
 ```
-audience: | count uvarint | run ... |                                 empty if every doc is public, with no embargo
-run:      | visibility u8 | embargo i64, or 0 | docs, as in a ".del" file |     by embargo, and then visibility
+audience: | run ... |                                                 empty if every doc is public, with no embargo
+run:      | visibility u8 | embargo, or 0 | count | gap ... |   uvarints,     by embargo, and then visibility
 ```
 
 The archive has a **clock**, which only an entry of the kind *lapse* moves. A doc is own while its embargo is after the clock. So both machines and every shelf agree, at each sequence, and a lapse widens the manifest before it is shown, like any write.
@@ -294,7 +296,7 @@ Separate segments for each audience would need no section. But a lapse would the
 ### When a record was written
 
 ```
-written: | group's bits ... | head of each group ... |
+written: | group's bits ... | head of each group ... | default u64 |      a group here is 1,024 docs
 head:    | offset of its bits u64 | least sequence u64 | greatest u64 |      all 0 if no doc has one
 bits:    | which docs have a sequence u64 × 16 | for each of those, its sequence less the least, in as many bits as the greatest needs |
 ```
