@@ -114,8 +114,21 @@ func (c *coverer) relate(b geo.Block) geo.Relation {
 	return c.region.Relate(squareGrid.Box(b))
 }
 
-// Touches reports whether the area touches a square.
-func (a Area) Touches(s Square) bool { return a.TouchesAny(s, s+1) }
+// InTile returns a bit for each square of a tile that the area touches.
+func (a Area) InTile(tile uint32) (squares uint64) {
+	shift := LevelBits * (tile >> (squareBits - LevelBits) % levels)
+	first := uint64(Square(tile<<LevelBits)%FirstWide) << shift
+	end := first + 1<<LevelBits<<shift
+	if len(a) == 0 || uint64(a[len(a)-1]) <= first {
+		return 0
+	}
+	for i := 0; i+1 < len(a) && uint64(a[i]) < end; i += 2 {
+		if to := min(uint64(a[i+1]), end); to > first {
+			squares |= (2<<((to-1-first)>>shift) - 1) &^ (1<<((max(uint64(a[i]), first)-first)>>shift) - 1)
+		}
+	}
+	return squares
+}
 
 // TouchesAny reports whether the area touches any square from one up to another.
 func (a Area) TouchesAny(from, to Square) bool {

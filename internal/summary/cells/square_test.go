@@ -16,12 +16,18 @@ func TestAnAreaTouchesTheSquaresOfEveryBoxThatItMeets(t *testing.T) {
 		search, footprint := entrytest.Box(rng), entrytest.Box(rng)
 		r := wire.NewReader(entrytest.Area(search).Append(nil))
 		area, squares := cells.ReadArea(&r, nil), cells.AppendSquares(nil, footprint)
-		switch at := slices.IndexFunc(squares, area.Touches); {
+		touches := func(s cells.Square) bool {
+			if area.TouchesAny(s, s+1) != (area.InTile(s.Tile())>>(s%64)&1 != 0) {
+				t.Fatalf("%v has square %x only as a range, or only in its tile", search, s)
+			}
+			return area.TouchesAny(s, s+1)
+		}
+		switch at := slices.IndexFunc(squares, touches); {
 		case r.Done() != nil || at < 0 && search.Intersects(footprint):
 			t.Fatalf("%v misses %v", search, footprint)
 		case at < 0:
 			apart++
-		case !area.Touches(squares[at].Wider()):
+		case !touches(squares[at].Wider()):
 			t.Fatalf("%v misses the square around %v", search, footprint)
 		}
 	}

@@ -20,6 +20,7 @@ type Postings struct {
 
 	keys   []Key     // of prefixes and ids, with repeats
 	words  []located // in bodies
+	sorted []located
 	bodies []byte
 	start  []byte // of the last word
 
@@ -174,7 +175,8 @@ func (p *Postings) Run() Run {
 	for _, k := range p.keys {
 		all = append(all, located{key: k})
 	}
-	sorted := sortByKey(all)
+	p.sorted = sortByKey(p.sorted, all)
+	sorted := p.sorted
 	bodyOf := func(l located) []byte { return p.bodies[starts[l.at]:starts[l.at+1]] }
 	w := writer{data: make([]byte, 0, 8*len(sorted)+words+len(p.bodies)*65/64+trailerSize)}
 	for len(sorted) > 0 {
@@ -195,14 +197,14 @@ func (p *Postings) Run() Run {
 
 func joinBodies(a, b []byte) []byte {
 	var sum, part Entry
-	(&Cursor{body: a}).Read(&sum)
-	(&Cursor{body: b}).Read(&part)
+	(&Cursor{body: slices.Grow(a, overrun)}).Read(&sum)
+	(&Cursor{body: slices.Grow(b, overrun)}).Read(&part)
 	sum.add(&part)
 	return sum.appendBody(nil)
 }
 
 // sortByKey deals keys into buckets of a few by their first bits, which are uniform, and sorts each.
-func sortByKey(all []located) []located {
+func sortByKey(spare, all []located) []located {
 	shift := 64 - max(bits.Len(uint(len(all)))-1, 1)
 	starts := make([]int32, 1<<(64-shift)+1)
 	for _, l := range all {
@@ -211,7 +213,7 @@ func sortByKey(all []located) []located {
 	for i := 1; i < len(starts); i++ {
 		starts[i] += starts[i-1]
 	}
-	sorted := make([]located, len(all))
+	sorted := slices.Grow(spare[:0], len(all))[:len(all)]
 	for _, l := range all {
 		starts[l.key>>shift]--
 		sorted[starts[l.key>>shift]] = l

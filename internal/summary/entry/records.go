@@ -19,7 +19,6 @@ type Builder struct {
 	uses   []use
 	visits int     // no fewer than the run will have
 	tokens []token // of the latest record
-	fresh  []Key
 }
 
 // term is a word or a tag.
@@ -43,24 +42,33 @@ type token struct {
 // termSlot has the high half of a term's key, and one more than its index. It is free if that is 0.
 type termSlot struct{ high, term uint32 }
 
-// Add covers a record. It returns at least those of its keys that no earlier one had, which are valid until the next call.
-func (b *Builder) Add(r *record.Record) []Key {
+// Add covers a record.
+func (b *Builder) Add(r *record.Record) {
 	if b.slots == nil {
 		b.slots = make([]termSlot, 256)
 	}
 	b.split(r.Text)
-	terms, keys, count := len(b.terms), len(b.postings.keys), len(b.tokens)+len(r.Tags)
+	count := len(b.tokens) + len(r.Tags)
 	doc := b.postings.AddRecord(r, count)
 	b.visits += (count + 1) * len(b.postings.footprint)
 	for _, tag := range r.Tags {
 		b.addTerm(WordKey(tag), doc)
 	}
 	b.addText(r.Text, doc)
-	b.fresh = append(b.fresh[:0], b.postings.keys[keys:]...)
-	for i := range b.terms[terms:] {
-		b.fresh = append(b.fresh, b.terms[terms+i].key)
+}
+
+// AddSifted covers some records. It gives sift at least those of their keys that no earlier record had, and leaves out
+// the prefixes and ids among those that it does not return.
+func (b *Builder) AddSifted(records []*record.Record, sift func([]Key) []Key) {
+	terms, keys := len(b.terms), len(b.postings.keys)
+	for _, r := range records {
+		b.Add(r)
 	}
-	return b.fresh
+	all := b.postings.keys
+	for i := range b.terms[terms:] {
+		all = append(all, b.terms[terms+i].key)
+	}
+	b.postings.keys = append(all[:keys], slices.DeleteFunc(sift(all[keys:]), func(k Key) bool { return k.Kind() == Word })...)
 }
 
 // Records returns how many were added.
@@ -82,7 +90,7 @@ func (b *Builder) slot(key Key) *termSlot {
 }
 
 func (b *Builder) grow() {
-	b.slots = make([]termSlot, 2*len(b.slots))
+	b.slots, b.terms, b.uses = make([]termSlot, 2*len(b.slots)), slices.Grow(b.terms, len(b.terms)), slices.Grow(b.uses, len(b.uses))
 	for i := range b.terms {
 		*b.slot(b.terms[i].key) = termSlot{uint32(b.terms[i].key >> 32), uint32(i + 1)}
 	}
@@ -152,7 +160,7 @@ func (b *Builder) addTerm(key Key, doc uint32) int {
 
 // Run returns the entries of all that was added, and makes b empty. It keeps b's memory if that is little.
 func (b *Builder) Run() Run {
-	const keptBytes = 256 << 10
+	const keptBytes = 2 << 20
 	size, end := b.Size(), uint32(0)
 	for i := range b.terms { // last becomes where the term's next record goes
 		b.terms[i].last, end = end, end+b.terms[i].records

@@ -63,26 +63,30 @@ func (r Run) Len() (n int) {
 // Slice returns a cursor before the first entry of one slice.
 func (r Run) Slice(slice int) (Cursor, error) {
 	from, to := r.end(slice-1), r.end(slice)
-	if from > to || to > uint64(len(r)) || crc32.Checksum(r[from:to], castagnoli) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
+	if from > to || to > uint64(len(r)-trailerSize) || crc32.Checksum(r[from:to], castagnoli) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
 		return Cursor{}, ErrDamaged
 	}
-	return Cursor{in: wire.NewReader(r[from:to])}, nil
+	return Cursor{in: numbers{r, int(from)}, end: int(to)}, nil
 }
 
 // Cursor reads the entries of one slice.
 type Cursor struct {
 	Key  Key // of the entry that Next has moved to
 	body []byte
-	in   wire.Reader
+	in   numbers
+	end  int
 }
 
 // Next moves to the next entry, and reports whether there is one.
 func (c *Cursor) Next() bool {
-	if c.in.Len() == 0 {
+	if c.in.at >= c.end {
 		return false
 	}
-	if c.Key, c.body = Key(c.in.Uint64()), nil; c.Key.Kind() == Word {
-		c.body = c.in.Bytes()
+	c.Key, c.body = Key(binary.LittleEndian.Uint64(c.in.bytes[c.in.at:])), nil
+	if c.in.at += 8; c.Key.Kind() == Word {
+		size := int(c.in.next())
+		c.body = c.in.bytes[c.in.at:max(min(c.in.at+size, c.end), c.in.at)]
+		c.in.at += size
 	}
 	return true
 }
@@ -92,28 +96,49 @@ func (c *Cursor) Read(e *Entry) {
 	if *e = (Entry{Key: c.Key, Spans: e.Spans[:0], Visits: e.Visits[:0]}); c.Key.Kind() != Word {
 		return
 	}
-	r := wire.NewReader(c.body)
-	e.Records, e.Neighbours = int64(r.Uvarint()), readNeighbours(&r)
-	spans, latest := r.Int(MaxSpans), r.Varint()
-	for end := latest; len(e.Spans) < spans; {
-		step := r.Uvarint()
+	r := numbers{bytes: c.body[:len(c.body)+overrun]}
+	e.Records, e.Neighbours = int64(r.next()), r.neighbours()
+	spans, zigzag := int(r.next()), r.next()
+	latest := int64(zigzag>>1) ^ -int64(zigzag&1)
+	for end := latest; len(e.Spans) < min(spans, MaxSpans) && r.at < len(c.body); {
+		step := r.next()
 		end -= int64(step >> (BadgeBits + 1))
-		e.Spans = append(e.Spans, Span{end - readLength(&r, step), end, int16(step >> 1 % (1 << BadgeBits))})
+		e.Spans = append(e.Spans, Span{end - r.length(step), end, int16(step >> 1 % (1 << BadgeBits))})
 	}
-	for square := cells.Square(0); r.Len() > 0; {
-		step := r.Uvarint()
+	for square := cells.Square(0); r.at < len(c.body); {
+		step := r.next()
 		square += cells.Square(step >> 1)
-		time := latest - int64(r.Uvarint())
-		e.Visits = append(e.Visits, Visit{square, time, time - readLength(&r, step)})
+		time := latest - int64(r.next())
+		e.Visits = append(e.Visits, Visit{square, time, time - r.length(step)})
 	}
 }
 
-// readLength reads one if the lowest bit of the number before says that it is not 0.
-func readLength(r *wire.Reader, before uint64) int64 {
+// overrun is more than reading can go past the end of a body, and less than what follows any in a run.
+const overrun = 64
+
+// numbers reads varints of up to 56 bits.
+type numbers struct {
+	bytes []byte
+	at    int
+}
+
+// next has no branch. A loop over the bytes would go wrong for most numbers.
+func (r *numbers) next() uint64 {
+	v := binary.LittleEndian.Uint64(r.bytes[r.at:])
+	last := ^v&0x8080808080808080 | 1<<63
+	r.at += bits.TrailingZeros64(last)/8 + 1
+	v &= last ^ (last - 1)
+	v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
+	v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
+	return v&0x0fffffff | v>>32<<28
+}
+
+// length reads one if the lowest bit of the number before says that it is not 0.
+func (r *numbers) length(before uint64) int64 {
 	if before&1 == 0 {
 		return 0
 	}
-	return int64(r.Uvarint())
+	return int64(r.next())
 }
 
 func appendLength(dst []byte, length int64) []byte {
@@ -153,12 +178,12 @@ func appendNeighbours(dst []byte, n Neighbours) []byte {
 	return dst
 }
 
-func readNeighbours(r *wire.Reader) (n Neighbours) {
-	count := int(r.Byte())
-	if count > fewNeighbours {
-		return Neighbours(r.Uint64())
+func (r *numbers) neighbours() (n Neighbours) {
+	count, from := int(r.bytes[r.at]), r.at+1
+	if r.at = from + min(count, 8); count > fewNeighbours {
+		return Neighbours(binary.LittleEndian.Uint64(r.bytes[from:]))
 	}
-	for _, bit := range r.Take(count) {
+	for _, bit := range r.bytes[from:r.at] {
 		n |= 1 << bit
 	}
 	return n

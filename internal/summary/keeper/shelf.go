@@ -126,6 +126,12 @@ func (k *Keeper) retire(o *owner, slice int, copies []copyOf) []copyOf {
 		c := &copies[i]
 		if o.provable && c.Name == o.stack[len(o.stack)-1].Name && !c.Signed.Load() {
 			c.Signed.Store(true)
+			for _, other := range copies { // a claim could mean either of two stacks with one serial
+				if other.Serial == c.Serial && other.Slice != c.Slice {
+					other.Signed.Store(false)
+					c.Signed.Store(false)
+				}
+			}
 		}
 		if o.wanted().has(slice) && o.lists(c.Name) {
 			c.until = 0

@@ -66,7 +66,7 @@ func (b *backlog) add(s *summary.Summary, records []*record.Record, keyed bool) 
 		b.entries, b.lost = pile{}, true
 	default:
 		for _, r := range records {
-			b.entries.add(r)
+			b.entries.open().Add(r)
 		}
 	}
 }

@@ -127,8 +127,8 @@ func (f *fold) finish(d *draft, at summary.Position, largest weight) error {
 
 // file completes a tier from the inputs, and puts it on the draft's stack.
 func (f *fold) file(d *draft, t *ownTier) error {
-	// Serial ids share their keys, so only random ones come to maxIDs. A tier's visits take about as much as the rest of it.
-	const maxIDs, leastVisits = 1 << 22, 1 << 21
+	// Serial ids share their keys, so only random ones come to maxIDs. The budget for visits is about 1.6 bytes a record, or 55 MB.
+	const maxIDs, leastVisits = 1 << 22, 1 << 24
 	defer f.inputs.clear()
 	o, err := f.options(t.at.Seq)
 	if err != nil {
@@ -139,7 +139,7 @@ func (f *fold) file(d *draft, t *ownTier) error {
 	if err == nil {
 		err = touch(func() error {
 			t.weight = weightOf(run)
-			o.Lasting, o.NoIDs, o.MostVisits = true, run.Len() > maxIDs && idsIn(run) > maxIDs, max(leastVisits, t.records/4)
+			o.Lasting, o.NoIDs, o.MostVisits = true, run.Len() > maxIDs && idsIn(run) > maxIDs, max(leastVisits, t.records/2)
 			return f.files.writeTier(t, run, d.stack.top(), o)
 		})
 	}

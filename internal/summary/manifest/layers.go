@@ -59,6 +59,7 @@ func (m *Manifest) decodeStack(prev *Manifest) {
 	if r.Err() != nil || version != entry.Version || m.placeVersion != summary.PlaceVersion || m.wordVersion != summary.WordVersion {
 		m.stack, gaps = nil, keyGaps
 	}
+	m.cap = (*tier.Cap)(&m.Cap)
 	m.gaps, m.listsAll = m.gaps&^keyGaps|gaps&keyGaps, gaps&listsAll != 0
 }
 
@@ -82,6 +83,4 @@ func (m *Manifest) NextStack() []tier.Listed {
 }
 
 // Provable reports whether true proofs about the stack lead to the cap in the head. If not, the owner is at fault.
-func (m *Manifest) Provable() bool { return len(m.stack) > 0 && m.cap().Fits(&m.stack[len(m.stack)-1]) }
-
-func (m *Manifest) cap() *tier.Cap { return (*tier.Cap)(&m.Cap) }
+func (m *Manifest) Provable() bool { return len(m.stack) > 0 && m.cap.Fits(&m.stack[len(m.stack)-1]) }

@@ -23,11 +23,12 @@ type cover struct {
 	keepsTiers bool
 	owner      wire.NodeID
 	lull       lull
-	cells      cells.Table
 	// Unless open covers a record, one tier has all its words, each with the record's span, squares and neighbours. Each of
 	// its other keys, and every key of a record that open covers, is passed by some tier or by newest.
 	stack  []tier.Listed
+	cap    *tier.Cap // in the head
 	newest keyList
+	cells  cells.Table
 	open   cells.List
 	tags   keyList
 	steps  steps

@@ -180,11 +180,12 @@ func (p *prover) proveClaims(dst []byte, r *wire.Reader, layers Layers) []byte {
 			}
 			held[n] = layers.Held(wire.NodeID(owner), p.want.Key.Slice())
 		}
+		warmHeld(held[:n])
 		for i := range n {
 			run[i].Key = p.want.Key
 			run[i].Slice, sure[i] = bySerial(held[i], serials[i])
 		}
-		tier.Warm(run[:n], true)
+		tier.Warm(run[:n])
 		for i, u := range run[:n] {
 			state := NotHeld
 			if p.proof = p.proof[:0]; u.Slice != nil && len(dst) < p.full {
@@ -199,17 +200,31 @@ func (p *prover) proveClaims(dst []byte, r *wire.Reader, layers Layers) []byte {
 	return dst
 }
 
-// bySerial returns the slice that a claim most likely means, if any, and whether it is signed and the only one that it could mean.
-func bySerial(held []*tier.Slice, serial tier.Serial) (found *tier.Slice, sure bool) {
-	for _, s := range held {
-		if s.Serial != serial {
-			continue
+// warmHeld prefetches the latest slice of each list.
+func warmHeld(lists [][]*tier.Slice) {
+	for _, held := range lists {
+		if len(held) > 0 {
+			cpu.PrefetchAt(&held[len(held)-1])
 		}
-		if sure = found == nil && s.Signed.Load(); found == nil || s.Signed.Load() || !found.Signed.Load() {
+	}
+	for _, held := range lists {
+		if len(held) > 0 {
+			cpu.PrefetchAt(held[len(held)-1])
+		}
+	}
+}
+
+// bySerial returns the slice that a claim most likely means, if any, and whether it is signed.
+func bySerial(held []*tier.Slice, serial tier.Serial) (found *tier.Slice, signed bool) {
+	for _, s := range slices.Backward(held) {
+		if s.Serial == serial && s.Signed.Load() {
+			return s, true
+		}
+		if s.Serial == serial && found == nil {
 			found = s
 		}
 	}
-	return found, sure
+	return found, false
 }
 
 // Check reads a keeper's reply to AppendRequest for the same claims, adds what it proves to their judgements, and sets
@@ -245,7 +260,7 @@ func (w *weigher) check(p *Pruner, c *Claim, proof *wire.Reader) tier.Outcome {
 	if c.Judgement.RuledOut() { // by another key, so the proof is not worth its hashes
 		return Proved
 	}
-	findings, ok := w.checker.Check(proof, m.stack, m.cap(), &w.want)
+	findings, ok := w.checker.Check(proof, m.stack, m.cap, &w.want)
 	if !ok || proof.Done() != nil {
 		return NotHeld
 	}

@@ -236,7 +236,7 @@ func (p *Publisher) gradeLocked(now clock.Instant) {
 	if v := p.words; v.pending.weight().records > 0 {
 		next := v.stack
 		o, err := p.optionsLocked(p.seq)
-		if err == nil {
+		if o.Sifted = next.base() != nil; err == nil {
 			next, err = next.push(v.pending.take(), o)
 		}
 		if err != nil { // the fold that follows mends the damage, or meets the error too and reports it

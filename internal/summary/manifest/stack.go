@@ -85,6 +85,15 @@ func (s stack) filed() stack {
 	return s
 }
 
+// base returns the bottom tier, if that is in a file. It has no run, so a fold that replaces it reads all records from the store.
+// The runs of later writes can therefore do without the prefixes and ids that it passes.
+func (s stack) base() *tier.Tier {
+	if len(s) == 0 || s[0].file == 0 {
+		return nil
+	}
+	return s[0].Tier
+}
+
 // whole leaves out any partial tiers at the top.
 func (s stack) whole() stack {
 	for len(s) > 0 && s[len(s)-1].partial {

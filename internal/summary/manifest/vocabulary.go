@@ -31,13 +31,13 @@ type pile struct {
 	runs    []entry.Run
 }
 
-// add is as for a Builder.
-func (p *pile) add(r *record.Record) []entry.Key {
+// open returns the builder to add a few records to.
+func (p *pile) open() *entry.Builder {
 	const builderBytes = 4 << 20
 	if p.builder.Size() > builderBytes {
 		p.all()
 	}
-	return p.builder.Add(r)
+	return &p.builder
 }
 
 func (p *pile) weight() weight {
@@ -60,7 +60,7 @@ func (p *pile) take() []entry.Run {
 }
 
 // listing is what a manifest says of its owner's keys: a stack, and the records written since that was built.
-// Only the keys that the stack does not pass are among the newest, and it passes some by chance. So they are good only with that stack.
+// No key that its base passes is among the newest, and that passes some by chance. So they are good only with that stack.
 type listing struct {
 	stack  stack
 	listed []tier.Listed // of the stack
@@ -77,25 +77,6 @@ func newListing(s stack) *listing {
 		l.listed[i], l.gaps = t.Listed, l.gaps|t.gaps
 	}
 	return l
-}
-
-// admit makes sure that the stack or newest passes each of some keys.
-func (l *listing) admit(keys []entry.Key, owner wire.NodeID, prover *tier.Prover) {
-	var run [4 * tier.WarmRun]tier.LookUp
-	for keys := range slices.Chunk(keys, len(run)) {
-		if l.gaps&summary.AnyWord != 0 {
-			return
-		}
-		for i, k := range keys {
-			run[i] = tier.LookUp{Slice: l.stack.top().Slice(k.Slice()), Key: k}
-		}
-		tier.Warm(run[:len(keys)], false)
-		for _, u := range run[:len(keys)] {
-			if l.whole || !prover.Passes(u.Slice, u.Key) {
-				l.list(itemOf(u.Key, owner))
-			}
-		}
-	}
 }
 
 func (l *listing) list(it item) {
@@ -121,10 +102,10 @@ type vocabulary struct {
 	pending pile
 	lost    bool
 
-	// known has some of the keys that the runs of the stack or pending have, each at its low bits. Most of a write's keys are common ones.
+	// known has some of the keys that the base passes, or the other tiers' runs or pending have, each at its low bits. Most of a write's keys are common ones.
 	known   [knownKeys]entry.Key
 	unknown []entry.Key
-	prover  tier.Prover
+	finder  tier.Finder
 }
 
 // giveUp makes the vocabulary lost.
@@ -138,25 +119,53 @@ func (v *vocabulary) widen(records []*record.Record, in *cells.Set) {
 	if v.lost {
 		return
 	}
-	for _, r := range records {
-		for _, k := range v.pending.add(r) {
-			if known := &v.known[k>>2%knownKeys]; *known != k || k == 0 {
-				*known, v.unknown = k, append(v.unknown, k)
-			}
-		}
-	}
-	for _, l := range [...]*listing{v.listing, v.settled} {
-		if l != nil {
-			l.admit(v.unknown, v.owner, &v.prover)
-			l.open = l.open.Widen(in, maxOpen)
-		}
-	}
-	if v.unknown = v.unknown[:0]; cap(v.unknown) > knownKeys {
-		v.unknown = nil
+	v.pending.open().AddSifted(records, v.admit)
+	for _, l := range v.listings() {
+		l.open = l.open.Widen(in, maxOpen)
 	}
 	if v.pending.weight().exceeds(maxPending) {
 		v.giveUp()
 	}
+}
+
+func (v *vocabulary) listings() []*listing {
+	if v.settled == nil {
+		return []*listing{v.listing}
+	}
+	return []*listing{v.listing, v.settled}
+}
+
+// inBase marks a known key that the base passes, in place of its kind.
+const inBase entry.Key = 3
+
+// admit makes sure that the stack or newest passes each of some keys, and returns those that the base does not.
+func (v *vocabulary) admit(keys []entry.Key) []entry.Key {
+	known := func(k entry.Key) *entry.Key { return &v.known[k>>2%knownKeys] }
+	kept, unknown := keys[:0], v.unknown[:0]
+	for _, k := range keys {
+		if *known(k) == k && k != 0 {
+			kept = append(kept, k)
+		} else if *known(k) != k|inBase {
+			unknown = append(unknown, k)
+		}
+	}
+	if base := v.stack.base(); base != nil {
+		unknown = v.finder.Absent(base, unknown, func(k entry.Key) {
+			if *known(k) = k | inBase; v.settled != nil && v.settled.stack.base() != base {
+				v.settled.list(itemOf(k, v.owner))
+			}
+		})
+	}
+	for _, l := range v.listings() {
+		for _, k := range unknown {
+			*known(k) = k
+			l.list(itemOf(k, v.owner))
+		}
+	}
+	if cap(unknown) <= 4*knownKeys {
+		v.unknown = unknown
+	}
+	return append(kept, unknown...)
 }
 
 // crowded reports whether the next version should not wait for its turn.

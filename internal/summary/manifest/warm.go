@@ -24,19 +24,19 @@ func (p *Pruner) Warm(ms []*Manifest, w *Warmer) {
 
 // warmClaims prefetches for the claims that Check will come to after the first.
 func warmClaims(claims []Claim) {
-	const near, far = 2, 4
+	const near, middle, far = 1, 3, 5
 	if len(claims) > far {
-		m := claims[far].Manifest
-		cpu.PrefetchAt(&m.lull)
-		cpu.PrefetchAt(&m.stack)
-		cpu.PrefetchAt(&m.Head)
+		cpu.PrefetchStart(claims[far].Manifest, 96) // up to its cells
 		cpu.PrefetchAt(claims[far].Judgement)
 	}
-	if len(claims) > near {
-		m := claims[near].Manifest
-		cpu.PrefetchAt(&m.Cap)
+	if len(claims) > middle {
+		m := claims[middle].Manifest
+		cpu.PrefetchAt(m.cap)
 		for i := range m.stack {
 			cpu.PrefetchAt(&m.stack[i].Shape)
 		}
+	}
+	for i := 0; len(claims) > near && i < len(claims[near].Manifest.stack); i++ {
+		claims[near].Manifest.stack[i].Warm()
 	}
 }

@@ -7,47 +7,57 @@ import (
 
 // bitWriter packs numbers from the lowest bit of each byte.
 type bitWriter struct {
-	bytes []byte
-	n     int // bits written
+	words []byte // the whole ones
+	rest  uint64
+	used  uint // bits of rest
 }
 
-func (w *bitWriter) reset() { w.bytes, w.n = w.bytes[:0], 0 }
+func (w *bitWriter) reset() { w.words, w.rest, w.used = w.words[:0], 0, 0 }
 
-// put writes the low bits of v, up to 56.
+// len returns how many bits were written.
+func (w *bitWriter) len() int { return 8*len(w.words) + int(w.used) }
+
+// bytes returns what was written. That is valid until the next write.
+func (w *bitWriter) bytes() []byte {
+	all := binary.LittleEndian.AppendUint64(w.words, w.rest)
+	w.words = all[:len(w.words)]
+	return all[:(w.len()+7)/8]
+}
+
+// put writes the low bits of v.
 func (w *bitWriter) put(v uint64, width int) {
-	v &= 1<<width - 1
-	at := w.n / 8
-	if used := w.n % 8; used > 0 {
-		v = v<<used | uint64(w.bytes[at])
+	v &= 1<<uint(width) - 1
+	w.rest |= v << (w.used & 63)
+	if w.used += uint(width); w.used >= 64 {
+		w.used -= 64
+		w.words, w.rest = binary.LittleEndian.AppendUint64(w.words, w.rest), v>>(uint(width)-w.used)
 	}
-	w.n += width
-	w.bytes = binary.LittleEndian.AppendUint64(w.bytes[:at], v)[:(w.n+7)/8]
 }
 
 func (w *bitWriter) flag(set bool) bool {
+	var bit uint64
 	if set {
-		w.put(1, 1)
-	} else {
-		w.put(0, 1)
+		bit = 1
 	}
+	w.put(bit, 1)
 	return set
 }
 
 // number writes an exponential Golomb code of some order.
 func (w *bitWriter) number(v uint64, order uint8) {
-	v += 1 << order
+	v += 1 << (order & 63)
 	low := bits.Len64(v) - 1
-	w.put(1<<(low-int(order)), low-int(order)+1)
-	w.put(v, low)
+	zeros := low - int(order)
+	w.put((v<<1|1)<<(zeros&63), zeros+1+low)
 }
 
 func numberBits(v uint64, order uint8) int { return 2*bits.Len64(v+1<<order) - 1 - int(order) }
 
 func (w *bitWriter) append(o *bitWriter) {
-	r := readBits(o.bytes)
-	for left := o.n; left > 0; left -= 56 {
-		w.put(r.get(min(left, 56)), min(left, 56))
+	for at := 0; at < len(o.words); at += 8 {
+		w.put(binary.LittleEndian.Uint64(o.words[at:]), 64)
 	}
+	w.put(o.rest, int(o.used))
 }
 
 // bitReader reads what a bitWriter wrote. It reads zeros past the end, and then reports a fault.
@@ -72,11 +82,14 @@ func (r *bitReader) fail() { r.at = 8*len(r.bytes) + 1 }
 
 func (r *bitReader) failed() bool { return r.at > 8*len(r.bytes) }
 
-func (r *bitReader) peek() uint64 {
-	if r.at>>3+8 <= len(r.bytes) {
-		return binary.LittleEndian.Uint64(r.bytes[r.at>>3:]) >> (r.at & 7)
+func (r *bitReader) peek() uint64 { return r.peekAt(r.at) }
+
+// peekAt returns at least 57 bits.
+func (r *bitReader) peekAt(at int) uint64 {
+	if at>>3+8 <= len(r.bytes) {
+		return binary.LittleEndian.Uint64(r.bytes[at>>3:]) >> (at & 7)
 	}
-	return r.last >> uint(r.at-8*max(len(r.bytes)-8, 0))
+	return r.last >> uint(at-8*max(len(r.bytes)-8, 0))
 }
 
 func (r *bitReader) get(width int) uint64 {
@@ -91,8 +104,11 @@ func (r *bitReader) flag() bool {
 	return at>>3 < uint(len(r.bytes)) && r.bytes[at>>3]>>(at&7)&1 != 0
 }
 
+// numberSize returns the bits of the number that some begin with, or over 57.
+func numberSize(next uint64, order uint8) int { return 2*bits.TrailingZeros64(next) + 1 + int(order) }
+
 // maxNumberBits is more than any number in a tier has.
-const maxNumberBits = 32
+const maxNumberBits = 31
 
 func (r *bitReader) number(order uint8) uint64 {
 	next := r.peek()

@@ -3,7 +3,6 @@ package tier
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
@@ -23,6 +22,8 @@ type Options struct {
 	Present, Now int64
 	// Lasting says that the tier will stand for long, and so is worth more exact visits.
 	Lasting bool
+	// Sifted says that the run has few keys that a tier below passes, so that they are not worth looking for.
+	Sifted bool
 	// NoIDs leaves out the keys of ids.
 	NoIDs bool
 	// MostVisits, unless it is 0, is about how many the tier may list. The words with the most then give up their older squares for wider ones.
@@ -41,7 +42,7 @@ type Builder struct {
 	wordVisits int
 	tileList   []uint32
 
-	prover             Prover
+	finders            []Finder // for each tier below, unless all keys are kept
 	empty, entry       entry.Entry
 	keys               [entry.Kinds][]entry.Key // of the page
 	page, values, list bitWriter
@@ -63,6 +64,9 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 	if o.Lasting || below == nil {
 		b.visitPrecision, b.since = 3, true
 	}
+	if below != nil && !o.Sifted {
+		b.finders = make([]Finder, len(below.Slice(0).Layers))
+	}
 	if n >= wideBadgesFrom {
 		b.badgeBits = entry.BadgeBits
 	}
@@ -70,8 +74,15 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 }
 
 // omits reports whether a key is left out.
-func (b *Builder) omits(k entry.Key) bool {
-	return k.Kind() != entry.Word && (k.Kind() == entry.ID && b.noIDs || b.below != nil && b.prover.Passes(b.below.Slice(k.Slice()), k))
+func (b *Builder) omits(k entry.Key) (omitted bool) {
+	if k.Kind() == entry.Word || k.Kind() == entry.ID && b.noIDs {
+		return k.Kind() != entry.Word
+	}
+	for i := 0; i < len(b.finders) && !omitted; i++ {
+		f := &b.finders[i]
+		f.touch(func() { omitted = f.passes(b.below.Slice(k.Slice()).Layers[i], k) })
+	}
+	return omitted
 }
 
 // Layer builds one layer, on the heap. Crown completes it.
@@ -125,14 +136,16 @@ func (b *Builder) add(e *entry.Entry) {
 	}
 	b.list.reset()
 	if b.putUses(&b.list, e); b.values.flag(!b.fits()) {
-		b.lists, b.listCount = wire.AppendBytes(append(b.lists, 1), b.list.bytes), b.listCount+1
+		b.lists, b.listCount = wire.AppendBytes(append(b.lists, 1), b.list.bytes()), b.listCount+1
 	} else {
 		b.values.append(&b.list)
 	}
 	if !b.values.flag(b.placed(e)) {
 		return
 	}
-	e.Coarsen(b.wordVisits)
+	if e != &b.empty { // which every search of an area needs
+		e.Coarsen(b.wordVisits)
+	}
 	narrow := len(e.Visits)
 	for narrow > 0 && e.Visits[narrow-1].Square >= cells.FirstWide {
 		narrow--
@@ -157,11 +170,11 @@ func (b *Builder) endPage() {
 	}
 	b.page.append(&b.values)
 	b.values.reset()
-	b.pages, b.listCount = wire.AppendBytes(b.pages, b.page.bytes), 0
+	b.pages, b.listCount = wire.AppendBytes(b.pages, b.page.bytes()), 0
 }
 
 // fits reports whether the list just written stays in the page.
-func (b *Builder) fits() bool { return len(b.list.bytes) <= inlineBytes || b.listCount == maxLists }
+func (b *Builder) fits() bool { return b.list.len() <= 8*inlineBytes || b.listCount == maxLists }
 
 func (b *Builder) latestMark(visits []entry.Visit) int64 {
 	latest := entry.Never
@@ -178,8 +191,8 @@ func (b *Builder) addVisits(visits []entry.Visit) {
 		return
 	}
 	putMark(&b.values, b.latestMark(visits), b.orders[visitCode])
-	blocks := min(max((len(b.list.bytes)+blockBytes/2)/blockBytes, 1), len(visits))
-	b.lists, b.listCount = binary.AppendUvarint(slices.Grow(b.lists, 2*len(b.list.bytes)), uint64(blocks)), b.listCount+1
+	blocks := min(max((b.list.len()/8+blockBytes/2)/blockBytes, 1), len(visits))
+	b.lists, b.listCount = binary.AppendUvarint(b.lists, uint64(blocks)), b.listCount+1
 	var before cells.Square
 	for i := range blocks {
 		block := visits[i*len(visits)/blocks : (i+1)*len(visits)/blocks]
@@ -191,6 +204,6 @@ func (b *Builder) addVisits(visits []entry.Visit) {
 			b.list.reset()
 			b.putVisits(&b.list, block, b.tileList)
 		}
-		b.lists = wire.AppendBytes(b.lists, b.list.bytes)
+		b.lists = wire.AppendBytes(b.lists, b.list.bytes())
 	}
 }

@@ -12,6 +12,7 @@ const maxListDepth = 24
 
 // Checker checks proofs. It keeps its memory from one to the next.
 type Checker struct {
+	hasher   hasher
 	in       wire.Reader
 	findings []Finding
 	open     []wanted
@@ -35,18 +36,18 @@ func (c *Checker) Check(r *wire.Reader, stack []Listed, signed *Cap, w *Want) (_
 				continue
 			}
 			from, to := open[0].kind.squares()
-			l := listReader{&c.in, listPlace{shape, w.Key.First(depth), list}, open[0], w, &c.findings[i]}
+			l := listReader{&c.in, listPlace{&c.hasher, shape, w.Key.First(depth), list}, open[0], w, &c.findings[i]}
 			digest := l.readPart(open[0].latest, 0, from, to, 0)
 			c.digests, open = append(c.digests, digest[:]...), open[1:]
 		}
-		d, below = pageDigest(shape, w.Key.First(depth), page, c.digests, below), d[:]
+		d, below = c.hasher.page(shape, w.Key.First(depth), page, c.digests, below), d[:]
 		above := uint8(capDepth)
 		if i+1 < len(stack) {
 			above = stack[i+1].depth
 		}
 		for ; depth > above; depth-- {
 			copy(sibling[:], c.in.Take(DigestSize))
-			d = shape.parent(depth, w.Key.First(depth), &d, &sibling)
+			d = c.hasher.parent(shape, depth, w.Key.First(depth), &d, &sibling)
 		}
 	}
 	*r, c.in = c.in, wire.Reader{}

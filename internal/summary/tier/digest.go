@@ -2,9 +2,13 @@ package tier
 
 import (
 	"crypto/sha256"
+	"encoding"
 	"encoding/binary"
+	"hash"
+	"sync"
 
 	"tidewater/internal/summary/cells"
+	"tidewater/internal/transport/wire"
 )
 
 // DigestSize is 96 bits. Each hash is keyed by its tier's salt and its own position, so a forger needs a second
@@ -21,46 +25,75 @@ const (
 	listForkHash
 )
 
-// hasher holds the input of one hash.
-type hasher []byte
+// hasher computes digests. It pads each input in place and reads the state that follows. That gives the same as
+// sha256.Sum256 in two thirds of the time, since most inputs are one block. The zero hasher is ready.
+type hasher struct {
+	sha          stateHash
+	input, state []byte
+}
+
+type stateHash interface {
+	hash.Hash
+	encoding.BinaryAppender
+}
+
+var hashers = sync.Pool{New: func() any { return new(hasher) }}
+
+func newHasher() *hasher {
+	h, _ := hashers.Get().(*hasher)
+	return h
+}
 
 // start begins the input for a node of a tier's tree, or for something under that node.
-func (h hasher) start(s *Shape, depth uint8, index uint32, what byte) hasher {
-	return append(binary.LittleEndian.AppendUint64(h[:0], s.salt^(1<<depth|uint64(index))), what)
+func (h *hasher) start(s *Shape, depth uint8, index uint32, what byte) []byte {
+	return append(binary.LittleEndian.AppendUint64(h.input[:0], s.salt^(1<<depth|uint64(index))), what)
 }
 
-func (h hasher) sum() Digest {
-	sum := sha256.Sum256(h)
-	return Digest(sum[:])
+var padding = [sha256.BlockSize]byte{0x80}
+
+func (h *hasher) sum(input []byte) Digest {
+	const magicSize = 4 // which the state follows
+	if h.sha == nil {
+		h.sha, _ = sha256.New().(stateHash)
+	}
+	size := len(input)
+	h.input = binary.BigEndian.AppendUint64(append(input, padding[:]...)[:(size+8)&^63+56], 8*uint64(size))
+	h.sha.Reset()
+	h.sha.Write(h.input)
+	h.state, _ = h.sha.AppendBinary(h.state[:0])
+	return Digest(h.state[magicSize:])
 }
 
-func forkDigest(s *Shape, depth uint8, index uint32, left, right *Digest) Digest {
-	var room [9 + 2*DigestSize]byte
-	return append(append(hasher(room[:]).start(s, depth, index, treeHash), left[:]...), right[:]...).sum()
+func (h *hasher) fork(s *Shape, depth uint8, index uint32, left, right *Digest) Digest {
+	return h.sum(append(append(h.start(s, depth, index, treeHash), left[:]...), right[:]...))
 }
 
-// pageDigest takes the digests of the page's lists end to end, and the node below, which is empty at the bottom.
-func pageDigest(s *Shape, index uint32, page, lists, below []byte) Digest {
-	var room [160]byte
-	h := binary.AppendUvarint(hasher(room[:]).start(s, s.depth, index, treeHash), uint64(len(page)))
-	return append(append(append(hasher(h), page...), lists...), below...).sum()
+// parent returns the digest above a node and its sibling.
+func (h *hasher) parent(s *Shape, depth uint8, index uint32, node, sibling *Digest) Digest {
+	pair := [2]*Digest{node, sibling} // a branch here would go either way
+	return h.fork(s, depth-1, index/2, pair[index%2], pair[1-index%2])
 }
 
-// listPlace is where a list is in a tier.
+// page takes the digests of the page's lists end to end, and the node below, which is empty at the bottom.
+func (h *hasher) page(s *Shape, index uint32, page, lists, below []byte) Digest {
+	return h.sum(append(append(wire.AppendBytes(h.start(s, s.depth, index, treeHash), page), lists...), below...))
+}
+
+// listPlace is where a list is in a tier, with a hasher for its parts.
 type listPlace struct {
-	shape *Shape
-	page  uint32
-	index int
+	hasher *hasher
+	shape  *Shape
+	page   uint32
+	index  int
 }
 
 // start begins the input for the part of a list whose first block follows a pivot, or 0.
-func (p listPlace) start(room []byte, what byte, pivot cells.Square) hasher {
-	return append(binary.LittleEndian.AppendUint32(hasher(room).start(p.shape, p.shape.depth, p.page, what), uint32(pivot)), byte(p.index))
+func (p listPlace) start(what byte, pivot cells.Square) []byte {
+	return append(binary.LittleEndian.AppendUint32(p.hasher.start(p.shape, p.shape.depth, p.page, what), uint32(pivot)), byte(p.index))
 }
 
 func (p listPlace) blockDigest(pivot cells.Square, block []byte) Digest {
-	var room [128]byte
-	return append(p.start(room[:], blockHash, pivot), block...).sum()
+	return p.hasher.sum(append(p.start(blockHash, pivot), block...))
 }
 
 // listFork parts a list's blocks into those before a square and the rest. It has the mark of the latest visit on each side.
@@ -70,7 +103,6 @@ type listFork struct {
 }
 
 func (p listPlace) forkDigest(f *listFork, sides *[2]Digest) Digest {
-	var room [64]byte
-	h := binary.AppendVarint(binary.AppendVarint(p.start(room[:], listForkHash, f.pivot), f.marks[0]), f.marks[1])
-	return append(append(hasher(h), sides[0][:]...), sides[1][:]...).sum()
+	input := binary.AppendVarint(binary.AppendVarint(p.start(listForkHash, f.pivot), f.marks[0]), f.marks[1])
+	return p.hasher.sum(append(append(input, sides[0][:]...), sides[1][:]...))
 }

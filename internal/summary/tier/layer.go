@@ -64,6 +64,7 @@ type Layer struct {
 	Label
 	Name Name // of its tier
 	root Digest
+	_    [32]byte // makes 256, so that all before the label's path is in two cache lines
 }
 
 // layout is where the parts of a stored layer begin.
@@ -181,17 +182,11 @@ func number(item []byte, i int) uint32 { return binary.LittleEndian.Uint32(item[
 
 // setRoot also sets the name of the tier to which the label's path leads.
 func (l *Layer) setRoot(root Digest) {
+	h := newHasher()
+	defer hashers.Put(h)
 	l.root = root
 	for level := range uint8(entry.SliceBits) {
-		root = l.Shape.parent(entry.SliceBits-level, uint32(l.Slice>>level), &root, &l.path[level])
+		root = h.parent(&l.Shape, entry.SliceBits-level, uint32(l.Slice>>level), &root, &l.path[level])
 	}
 	l.Name = nameOf(l.Below, &l.Shape, root)
-}
-
-// parent returns the digest above a node and its sibling.
-func (s *Shape) parent(depth uint8, index uint32, node, sibling *Digest) Digest {
-	if index%2 == 1 {
-		node, sibling = sibling, node
-	}
-	return forkDigest(s, depth-1, index/2, node, sibling)
 }

@@ -26,10 +26,12 @@ func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	l.data = make([]byte, l.sumsAt)
 	putNumbers(l.data, uint32(len(sent)), uint32(lists), uint32(blocks), uint32(l.omitted))
 	copy(l.data[headerSize:], sent)
-	(&indexer{Layer: l}).indexPages()
+	h := newHasher()
+	defer hashers.Put(h)
+	(&indexer{Layer: l, hasher: h}).indexPages()
 
 	var room [8]*Layer
-	r, layers := reader{careful: true}, append(append(room[:0], below.layers()...), l)
+	r, layers := reader{hasher: h, careful: true}, append(append(room[:0], below.layers()...), l)
 	sound := r.read(layers, func() {
 		for depth -= l.omitted; depth >= entry.SliceBits; depth-- {
 			for i := range uint32(1) << (depth - entry.SliceBits) {
@@ -99,6 +101,7 @@ func putNumbers(item []byte, numbers ...uint32) {
 // indexer fills in the bundles, lists and blocks of a layer whose form is sound.
 type indexer struct {
 	*Layer
+	hasher        *hasher
 	in            wire.Reader // of the lists
 	lists, blocks uint32      // so far
 	pivot         cells.Square
@@ -113,7 +116,7 @@ func (x *indexer) indexPages() {
 			putNumbers(x.data[x.bundleAt(i):], end-uint32(pages.Len()), x.lists)
 		}
 		for index := range listsOf(pages.Bytes()) {
-			x.indexList(listPlace{&x.Shape, uint32(x.Slice)<<height | i, index})
+			x.indexList(listPlace{x.hasher, &x.Shape, uint32(x.Slice)<<height | i, index})
 		}
 	}
 	putNumbers(x.data[x.nodesAt-bundleSize:], end, x.lists)

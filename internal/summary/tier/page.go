@@ -107,38 +107,58 @@ func (s *Shape) readVisits(block []byte, w *Want, f *Finding) {
 // look adds to f what a page itself says of a key, and appends the lists outside it that say the rest.
 // It also returns how many lists the page has. Bytes that are no page allow anything.
 func (s *Shape) look(page []byte, w *Want, f *Finding, open []wanted) (_ []wanted, lists int) {
-	r := readBits(page)
-	lists = int(min(r.number(0), maxLists))
-	var counts [entry.Kinds]int
-	for kind := range entry.Kinds {
-		counts[kind] = int(min(r.number(countOrders[kind]), uint64(8*len(page))))
-	}
-	var keys bitReader
-	for kind := range entry.Kinds {
-		if kind == w.Key.Kind() {
-			keys = r
-		}
-		r.at += counts[kind] * fingerprintBits(kind, counts[kind])
-	}
-	count := counts[w.Key.Kind()]
-	width := fingerprintBits(w.Key.Kind(), count)
-	want, list, read := s.fingerprint(w.Key)&(1<<width-1), 0, 0
-	for i := 0; i < count && !r.failed(); i++ {
-		if keys.get(width) != want {
-			continue
-		}
+	var keys pageKeys
+	keys.read(page)
+	r, list, read := &keys.values, 0, 0
+	for i := keys.next(s, w.Key, 0); i >= 0 && !r.failed(); i = keys.next(s, w.Key, i+1) {
 		if f.Found = true; w.Key.Kind() != entry.Word || !w.Uses && w.Area == nil {
 			break
 		}
 		for ; read < i; read++ {
-			s.readValue(&r, &Want{}, f, &list, nil)
+			s.readValue(r, &Want{}, f, &list, nil)
 		}
-		open, read = s.readValue(&r, w, f, &list, open), read+1
+		open, read = s.readValue(r, w, f, &list, open), read+1
 	}
-	if r.failed() || list > lists {
+	if r.failed() || list > keys.lists {
 		f.anything()
 	}
-	return open, lists
+	return open, keys.lists
+}
+
+// pageKeys is where the parts of a page are.
+type pageKeys struct {
+	values     bitReader
+	lists      int
+	counts, at [entry.Kinds]int
+}
+
+func (p *pageKeys) read(page []byte) {
+	p.values = readBits(page)
+	r := &p.values
+	p.lists = int(min(r.number(0), maxLists))
+	for kind := range entry.Kinds {
+		p.counts[kind] = int(r.number(countOrders[kind]))
+	}
+	for kind := range entry.Kinds {
+		p.at[kind] = r.at
+		r.at += p.counts[kind] * fingerprintBits(kind, p.counts[kind])
+	}
+	if r.failed() {
+		clear(p.counts[:])
+	}
+}
+
+// next returns the first key of k's kind, from some index, that has its fingerprint, or -1.
+func (p *pageKeys) next(s *Shape, k entry.Key, from int) int {
+	count := p.counts[k.Kind()]
+	width := fingerprintBits(k.Kind(), count)
+	want, mask := s.fingerprint(k), uint64(1)<<(width&63)-1
+	for at := p.at[k.Kind()] + from*width; from < count; from, at = from+1, at+width {
+		if (p.values.peekAt(at)^want)&mask == 0 {
+			return from
+		}
+	}
+	return -1
 }
 
 var countOrders = [entry.Kinds]uint8{entry.Word: 1, entry.Prefix: 0, entry.ID: 0}

@@ -32,6 +32,7 @@ const (
 // Prover reads the slices at hand, and makes proofs from them. It keeps its memory from one call to the next.
 type Prover struct {
 	reader
+	hashing  hasher
 	findings []Finding
 	pages    []foundPage
 	open     []wanted
@@ -117,6 +118,7 @@ type Floor struct {
 func (p *Prover) Prove(dst []byte, s *Slice, w *Want, floor Floor) (_ []byte, outcome Outcome) {
 	const carefulEvery = 16 // the planner checks every proof, so a keeper need only find damage in time
 	p.careful, p.proofs = p.proofs%carefulEvery == 0, p.proofs+1
+	p.hasher = &p.hashing
 	size := len(dst)
 	sound := p.read(s.Layers, func() {
 		switch {
@@ -265,19 +267,4 @@ func (p *Prover) appendPart(dst []byte, l *Layer, next part, digest []byte) []by
 	dst = binary.AppendUvarint(append(dst, forkPart), uint64(fork.pivot-next.from))
 	dst = binary.AppendVarint(binary.AppendVarint(dst, fork.marks[0]), fork.marks[1])
 	return p.appendPart(p.appendPart(dst, l, sides[0], digests), l, sides[1], digests[DigestSize:])
-}
-
-// Passes reports whether every copy of a slice, which may be nil, is sure to find a key in some tier.
-func (p *Prover) Passes(s *Slice, k entry.Key) bool {
-	var f Finding
-	p.careful = true
-	sound := p.read(s.layers(), func() {
-		for _, l := range s.layers() {
-			page, _ := p.page(l, k.First(l.Shape.depth))
-			if l.Shape.look(page, &Want{Key: k}, &f, nil); f.Found {
-				return
-			}
-		}
-	})
-	return sound && f.Found
 }

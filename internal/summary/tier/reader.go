@@ -6,12 +6,12 @@ import (
 
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // reader reads stored layers, whose bytes may be anything if they are mapped.
 type reader struct {
-	careful bool // it believes no mapped byte without its checksum
+	hasher  *hasher // if it is to compute nodes
+	careful bool    // it believes no mapped byte without its checksum
 	failed  bool
 	last    *Layer // that it touched
 }
@@ -26,12 +26,19 @@ func (r *reader) read(layers []*Layer, f func()) bool {
 	}
 	if r.failed = false; !mapped {
 		f()
-	} else if !vfs.Touch(f) {
-		r.fail(r.last)
+	} else {
+		r.touch(f)
 	}
 	r.last = nil
 	runtime.KeepAlive(layers)
 	return !r.failed
+}
+
+// touch runs f, which may read mapped layers.
+func (r *reader) touch(f func()) {
+	if !vfs.Touch(f) {
+		r.fail(r.last)
+	}
 }
 
 func (r *reader) fail(l *Layer) {
@@ -70,12 +77,22 @@ func (r *reader) block(l *Layer, at uint32) []byte {
 // page returns a page by its number in the tier, and the number of its first list in the layer.
 func (r *reader) page(l *Layer, index uint32) (page []byte, firstList uint32) {
 	bundle := r.bytes(l, l.bundleAt(index), 2*bundleSize)
-	pages := wire.NewReader(r.bytes(l, number(bundle, 0), number(bundle, 2)-number(bundle, 0)))
+	page, rest := cutPage(r.bytes(l, number(bundle, 0), number(bundle, 2)-number(bundle, 0)))
 	firstList = number(bundle, 1)
 	for range index & (1<<l.omitted - 1) {
-		firstList += uint32(listsOf(pages.Bytes()))
+		firstList += uint32(listsOf(page))
+		page, rest = cutPage(rest)
 	}
-	return pages.Bytes(), firstList
+	return page, firstList
+}
+
+// cutPage returns the first of some pages, each of which follows its length.
+func cutPage(pages []byte) (page, rest []byte) {
+	size, n := binary.Uvarint(pages)
+	if n <= 0 || size > uint64(len(pages)-n) {
+		return nil, nil
+	}
+	return pages[n:][:size], pages[n:][size:]
 }
 
 // bundleAt returns where the bundle of a page is in the index.
@@ -106,7 +123,7 @@ func (r *reader) compute(layers []*Layer, depth uint8, index uint32) Digest {
 	l, lower := layers[len(layers)-1], layers[:len(layers)-1]
 	if depth < l.Shape.depth {
 		left, right := r.node(layers, depth+1, 2*index), r.node(layers, depth+1, 2*index+1)
-		return forkDigest(&l.Shape, depth, index, &left, &right)
+		return r.hasher.fork(&l.Shape, depth, index, &left, &right)
 	}
 	var below []byte
 	if len(lower) > 0 {
@@ -118,5 +135,5 @@ func (r *reader) compute(layers []*Layer, depth uint8, index uint32) Digest {
 	for i := range uint32(listsOf(page)) {
 		digests = append(digests, r.list(l, first+i)[8:]...)
 	}
-	return pageDigest(&l.Shape, index, page, digests, below)
+	return r.hasher.page(&l.Shape, index, page, digests, below)
 }

@@ -3,6 +3,7 @@ package tier
 import (
 	"encoding/binary"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/transport/wire"
@@ -51,6 +52,9 @@ type Serial uint16
 // Serial returns that of the tier.
 func (s *Shape) Serial() Serial { return Serial(s.salt) }
 
+// Warm prefetches what reading visits takes beyond the shape itself.
+func (s *Shape) Warm() { cpu.Prefetch(s.tiles) }
+
 // fixedBytes is the size of a shape's bits before its tiles.
 const fixedBytes = 6
 
@@ -91,7 +95,7 @@ func ReadShape(r *wire.Reader) Shape {
 	return s
 }
 
-func (s *Shape) tile(i int) uint32 {
+func (s *Shape) tile(i uint) uint32 {
 	b := s.tiles[i*cells.TileBits/8:]
 	return (uint32(b[0]) | uint32(b[1])<<8 | uint32(b[2])<<16) >> (i * cells.TileBits % 8) & (1<<cells.TileBits - 1)
 }

@@ -23,10 +23,11 @@ func (c *Cap) node(i uint32) *Digest { return (*Digest)(c[i*DigestSize:]) }
 
 // Fits reports whether c is the cap of the stack that ends with a tier.
 func (c *Cap) Fits(top *Listed) bool {
-	nodes := *c
+	nodes, h := *c, newHasher()
+	defer hashers.Put(h)
 	for depth := uint8(capDepth); depth > 0; depth-- {
 		for i := range uint32(1) << (depth - 1) {
-			*nodes.node(i) = forkDigest(&top.Shape, depth-1, i, nodes.node(2*i), nodes.node(2*i+1))
+			*nodes.node(i) = h.fork(&top.Shape, depth-1, i, nodes.node(2*i), nodes.node(2*i+1))
 		}
 	}
 	return *nodes.node(0) == top.root
@@ -82,19 +83,25 @@ type Slice struct {
 	Serial Serial
 	// Signed is set once a head is known to name the stack. Until then a proof from it may fail by another's fault.
 	Signed atomic.Bool
+
+	room [6]*Layer // for Layers, which spares a cache miss
 }
 
 // Top returns the last of the layers.
 func (s *Slice) Top() *Layer { return s.Layers[len(s.Layers)-1] }
 
-// SliceOf returns the slice of some layers, each of which was opened on those before it.
+// SliceOf returns the slice of some layers, which it copies, each of which was opened on those before it.
 func SliceOf(layers []*Layer) *Slice {
 	top := layers[len(layers)-1]
-	return &Slice{Layers: layers, Name: top.Name, Serial: top.Shape.Serial()}
+	s := &Slice{Name: top.Name, Serial: top.Shape.Serial()}
+	s.Layers = append(s.room[:0], layers...)
+	return s
 }
 
 // With returns the slice that has a layer on top of s, which may be nil.
-func (s *Slice) With(l *Layer) *Slice { return SliceOf(slices.Concat(s.layers(), []*Layer{l})) }
+func (s *Slice) With(l *Layer) *Slice {
+	return SliceOf(append(append(make([]*Layer, 0, 8), s.layers()...), l))
+}
 
 func (s *Slice) layers() []*Layer {
 	if s == nil {
@@ -108,6 +115,7 @@ type Tier struct {
 	Listed
 	Cap    Cap
 	slices [entry.Slices]*Slice
+	layers [entry.Slices]*Layer // their tops
 }
 
 // Slice returns one slice of the stack that ends with t.
@@ -120,12 +128,14 @@ func (t *Tier) Slice(slice int) *Slice {
 
 // Damaged reports whether any of the tier's own layers is.
 func (t *Tier) Damaged() bool {
-	return slices.ContainsFunc(t.slices[:], func(s *Slice) bool { return s.Top().Damaged() })
+	return slices.ContainsFunc(t.layers[:], (*Layer).Damaged)
 }
 
 // Crown joins the layers of a tier, in order of slice, and completes their labels.
 func Crown(layers []*Layer, below *Tier) *Tier {
-	t := &Tier{Listed: Listed{Shape: layers[0].Shape}}
+	t := &Tier{Listed: Listed{Shape: layers[0].Shape}, layers: [entry.Slices]*Layer(layers)}
+	h := newHasher()
+	defer hashers.Put(h)
 	var nodes [entry.Slices]Digest
 	for i, l := range layers {
 		nodes[i], t.LayerSize = l.root, max(t.LayerSize, uint32(l.Size()))
@@ -139,7 +149,7 @@ func Crown(layers []*Layer, below *Tier) *Tier {
 			*t.Cap.node(i) = nodes[i]
 		}
 		for i := range uint32(1) << (depth - 1) {
-			nodes[i] = forkDigest(&t.Shape, depth-1, i, &nodes[2*i], &nodes[2*i+1])
+			nodes[i] = h.fork(&t.Shape, depth-1, i, &nodes[2*i], &nodes[2*i+1])
 		}
 	}
 	var under Name

@@ -2,6 +2,7 @@ package tier
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -145,7 +146,11 @@ func TestFewAbsentWordsPass(t *testing.T) {
 		a := anyArchive(t, rng)
 		for range 10_000 {
 			key := entry.Key(rng.Uint64() &^ 3)
-			if tried += len(a.stack); new(Prover).Passes(a.kept[key.Slice()], key) {
+			found, _ := new(Prover).Look(a.kept[key.Slice()], &Want{Key: key})
+			if absent := new(Finder).Absent(a.own, []entry.Key{key}, func(entry.Key) {}); found[len(found)-1].Found != (len(absent) == 0) {
+				t.Fatalf("the owner and a keeper differ about key %x", key)
+			}
+			if tried += len(a.stack); slices.ContainsFunc(found, func(f Finding) bool { return f.Found }) {
 				passed++
 			}
 		}
@@ -192,7 +197,7 @@ func TestALayerOnAnotherBottomIsOfAnotherTier(t *testing.T) {
 func TestABudgetBoundsTheVisits(t *testing.T) {
 	run := entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(7, 0)), 50_000))
 	whole, bounded := must(Build(run, nil, Options{Now: entrytest.Now})), must(Build(run, nil, Options{Now: entrytest.Now, MostVisits: 1}))
-	if bounded.LayerSize > whole.LayerSize/2 {
+	if bounded.LayerSize > whole.LayerSize*7/8 { // most of it is the empty word, which keeps its own
 		t.Errorf("a layer takes %d bytes, and %d without the budget", bounded.LayerSize, whole.LayerSize)
 	}
 }
@@ -240,8 +245,8 @@ func FuzzLayer(f *testing.F) {
 		}
 		one := archive{own: new(Tier), stack: []Listed{{Shape: l.Shape}}}
 		one.kept[l.Slice] = SliceOf([]*Layer{l})
-		above := l.Shape.parent(entry.SliceBits, uint32(l.Slice), &l.root, &l.path[0])
-		*one.own.Cap.node(uint32(l.Slice / 4)) = l.Shape.parent(entry.SliceBits-1, uint32(l.Slice/2), &above, &l.path[1])
+		above := new(hasher).parent(&l.Shape, entry.SliceBits, uint32(l.Slice), &l.root, &l.path[0])
+		*one.own.Cap.node(uint32(l.Slice / 4)) = new(hasher).parent(&l.Shape, entry.SliceBits-1, uint32(l.Slice/2), &above, &l.path[1])
 		proof, outcome := one.prove(w, noFloor)
 		if _, ok := one.check(proof, w); outcome == Proved && !ok || l.Damaged() {
 			t.Error("an honest proof failed")
@@ -270,5 +275,15 @@ func TestAHugePageIsNotCopiedIntoProofs(t *testing.T) {
 	huge := must(Open(Label{Shape: Shape{depth: entry.SliceBits}}, wire.AppendBytes(nil, wire.AppendBytes(nil, page)), nil, MaxLayerSize))
 	if proof, outcome := new(Prover).Prove(nil, SliceOf([]*Layer{huge}), &Want{}, noFloor); len(proof) > 0 || outcome != NotHeld {
 		t.Errorf("a proof of %d bytes", len(proof))
+	}
+}
+
+func TestADigestIsTheStartOfSHA256(t *testing.T) {
+	var h hasher
+	for size := range 300 {
+		input := bytes.Repeat([]byte{byte(size)}, size)
+		if want := sha256.Sum256(input); h.sum(input) != Digest(want[:]) {
+			t.Fatalf("it differs for %d bytes", size)
+		}
 	}
 }

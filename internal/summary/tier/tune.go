@@ -64,7 +64,7 @@ func (b *Builder) chooseEpoch(o Options) {
 // chooseWordVisits finds the most visits of one word that keep the tier to about so many, judging by two slices.
 func (b *Builder) chooseWordVisits(most int64) error {
 	const judged, fewest = 2, 256
-	if most == 0 || int64(len(b.run))/2+int64(entry.Slices*len(b.empty.Visits)) <= most { // a visit takes two bytes of a run or more
+	if most == 0 || int64(len(b.run))/2 <= most { // a visit takes two bytes of a run or more
 		return nil
 	}
 	var counts []int
@@ -73,7 +73,7 @@ func (b *Builder) chooseWordVisits(most int64) error {
 		if err != nil {
 			return err
 		}
-		for counts = append(counts, len(b.empty.Visits)); c.Next(); {
+		for c.Next() {
 			if c.Read(&b.entry); len(b.entry.Visits) > 0 && b.placed(&b.entry) {
 				counts = append(counts, len(b.entry.Visits))
 			}
@@ -124,7 +124,7 @@ func (b *Builder) chooseTiles(s sample) {
 	for _, tile := range b.tileList {
 		w.put(uint64(tile), cells.TileBits)
 	}
-	b.tiles, b.tileCount = w.bytes, uint8(len(b.tileList))
+	b.tiles, b.tileCount = w.bytes(), uint8(len(b.tileList))
 }
 
 func (b *Builder) chooseOrders(s sample) {
@@ -168,7 +168,7 @@ func (b *Builder) chooseDepth(s sample) {
 			b.add(&b.entry)
 			bits += 8 * DigestSize * b.listCount
 			b.endPage()
-			bits, b.pages, b.lists = bits+b.page.n, b.pages[:0], b.lists[:0]
+			bits, b.pages, b.lists = bits+b.page.len(), b.pages[:0], b.lists[:0]
 		}
 	}
 	pageBytes, most := 32.0, uint8(maxDepth)

@@ -1,6 +1,7 @@
 package tier
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -178,19 +179,25 @@ func (s *Shape) putVisits(w *bitWriter, visits []entry.Visit, tiles []uint32) {
 // latestIn reads visits, and returns the latest time of those in an area that may have begun by some time.
 func (s *Shape) latestIn(r *bitReader, area cells.Area, by int64) int64 {
 	var tile uint32
-	best, near := entry.Whenever, false // the lowest mark so far, and whether the area touches the tile
+	best, near := entry.Whenever, uint64(0) // the lowest mark so far, and the tile's squares that the area touches
 	for i, count := uint64(0), r.number(1); i < count && !r.failed(); i++ {
 		if i == 0 || r.flag() {
 			tile = s.getTile(r, tile, i == 0)
-			near = area != nil && area.TouchesAny(cells.Square(tile<<cells.LevelBits), cells.Square((tile+1)<<cells.LevelBits))
+			near = area.InTile(tile)
 		}
-		square := cells.Square(tile<<cells.LevelBits) | cells.Square(r.get(cells.LevelBits))
+		next := r.peek()
+		wanted := near>>(next%(1<<cells.LevelBits))&1 != 0
+		if size := s.visitSize(next); !wanted && size <= 57 {
+			r.at += size
+			continue
+		}
+		r.at += cells.LevelBits
 		mark := getMark(r, s.orders[visitCode])
 		oldest := mark
 		if s.since && r.flag() {
 			oldest += 1 + int64(r.number(s.visitPrecision))
 		}
-		if near && mark < best && area.Touches(square) && (!s.since || s.latestOf(oldest+1, s.visitPrecision) < by) {
+		if wanted && mark < best && (!s.since || s.latestOf(oldest+1, s.visitPrecision) < by) {
 			best = mark
 		}
 	}
@@ -200,11 +207,25 @@ func (s *Shape) latestIn(r *bitReader, area cells.Area, by int64) int64 {
 	return s.latestOf(best, s.visitPrecision)
 }
 
+// visitSize returns the bits of the square and the marks that some bits begin with, or over 57 if that takes more.
+func (s *Shape) visitSize(next uint64) int {
+	order := s.orders[visitCode]
+	size := cells.LevelBits + numberSize(next>>cells.LevelBits, order)
+	if next>>cells.LevelBits&(2<<(order&63)-1) == 1 { // the mark is in the future
+		return math.MaxInt
+	}
+	if s.since {
+		next >>= uint(size)
+		size += 1 + numberSize(next>>1, s.visitPrecision)&-int(next&1)
+	}
+	return size
+}
+
 func (s *Shape) getTile(r *bitReader, before uint32, first bool) uint32 {
 	switch {
 	case r.flag():
 		if at := r.number(1); at < uint64(s.tileCount) {
-			return s.tile(int(at))
+			return s.tile(uint(at))
 		}
 		r.fail()
 		return 0

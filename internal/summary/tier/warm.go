@@ -15,26 +15,27 @@ type LookUp struct {
 	Key   entry.Key
 }
 
-// Warm prefetches what some look-ups will read, in steps, so that their cache misses overlap. With proofs it takes in
-// what their proofs will.
-func Warm(run []LookUp, proofs bool) {
+// Warm prefetches what the proofs of some look-ups will read, in steps, so that their cache misses overlap.
+func Warm(run []LookUp) {
 	for _, u := range run {
 		for _, l := range u.Slice.layers() {
-			cpu.PrefetchAt(l)
+			cpu.PrefetchStart(l, 128)
+		}
+		if u.Slice != nil {
+			cpu.PrefetchStart(u.Slice.Top(), 192)
 		}
 	}
 	for _, u := range run {
 		for i, l := range u.Slice.layers() {
 			cpu.Prefetch(l.data[l.bundleAt(u.Key.First(l.Shape.depth)):][:2*bundleSize])
-			if proofs {
-				l.warmPath(u.Key, u.Slice.Layers[i+1:])
-			}
+			l.Shape.Warm()
+			l.warmPath(u.Key, u.Slice.Layers[i+1:])
 		}
 	}
 	vfs.Touch(func() {
 		for _, u := range run {
 			for _, l := range u.Slice.layers() {
-				l.warmPages(u.Key, proofs)
+				l.warmPages(u.Key)
 			}
 		}
 	})
@@ -50,7 +51,7 @@ func (l *Layer) warmPath(k entry.Key, above []*Layer) {
 	}
 }
 
-func (l *Layer) warmPages(k entry.Key, proofs bool) {
+func (l *Layer) warmPages(k entry.Key) {
 	const mostBytes = 256
 	warm := func(from, to uint32) {
 		if from < to && int64(to) <= int64(len(l.data)) {
@@ -58,10 +59,6 @@ func (l *Layer) warmPages(k entry.Key, proofs bool) {
 		}
 	}
 	bundle := l.data[l.bundleAt(k.First(l.Shape.depth)):]
-	from := number(bundle, 0)
-	if warm(from, number(bundle, 2)); proofs {
-		warm(l.listsAt+number(bundle, 1)*listSize, l.listsAt+number(bundle, 3)*listSize)
-	} else if sum := l.sumsAt + from/summedBytes*sumSize; l.mapped {
-		warm(sum, sum+sumSize)
-	}
+	warm(number(bundle, 0), number(bundle, 2))
+	warm(l.listsAt+number(bundle, 1)*listSize, l.listsAt+number(bundle, 3)*listSize)
 }

@@ -70,7 +70,9 @@ func (s *Store) Purge() {
 	defer s.mu.Unlock()
 	s.now.parts = slices.Clone(s.now.parts)
 	for i, p := range s.now.parts {
-		s.now.parts[i] = part{records: p.records, written: p.written, newest: p.newest}
+		if s.now.parts[i].segment = nil; p.outline != nil {
+			s.now.parts[i].outline = summary.OutlineOf(p.records)
+		}
 	}
 	s.now.purges++
 }
