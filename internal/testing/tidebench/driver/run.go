@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/testbed"
 )
@@ -35,10 +36,21 @@ type run struct {
 	mix   *mix.Mix
 	group *errgroup.Group
 	from  time.Time // the end of the warm-up
+	// readers have read a page and want the next. Each takes the turn of a new reader, so that the rate stays the plan's.
+	readers chan reader
 
 	mu  sync.Mutex
 	log *Log
 }
+
+// A reader is a search, and the number that stands for it.
+type reader struct {
+	query  *mix.Query
+	number uint64
+}
+
+// mostReaders is how many can wait to turn a page. Others give up.
+const mostReaders = 4096
 
 // Run sends searches and writes at random moments that do not depend on the replies, and times each from the
 // moment it was due. It returns when all have come back or timed out.
@@ -55,7 +67,7 @@ func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
 		before = d.readSent(ctx)
 	}
 	group, running := errgroup.WithContext(ctx)
-	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: NewLog(plan)}
+	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: NewLog(plan), readers: make(chan reader, mostReaders)}
 	group.Go(func() error { return r.sendSearches(running) })
 	group.Go(func() error { return r.sendWrites(running) })
 	group.Go(func() error { return r.watchProcesses(running) })
@@ -107,13 +119,43 @@ func (r *run) sendSearches(ctx context.Context) error {
 	})
 }
 
+// draw returns the search to send in the turn of the mix's nth, and its number.
+func (r *run) draw(n uint64, due time.Time) (*mix.Query, uint64) {
+	if r.InOrder {
+		return r.mix.Query(n), n
+	}
+	q := r.mix.QueryAt(n, due.Sub(r.from))
+	if q.MorePages > 0 {
+		select {
+		case waiting := <-r.readers:
+			return waiting.query, waiting.number
+		default:
+		}
+	}
+	return q, n
+}
+
+// turnPage has the reader of a reply wait to ask for its next page, if there is one.
+func (r *run) turnPage(q *mix.Query, number uint64, reply []byte) {
+	if next := engine.NextPage(q, reply); next != nil {
+		select {
+		case r.readers <- reader{next, number + 1}:
+		default:
+		}
+	}
+}
+
 func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
-	q, began := r.mix.Query(number), time.Now()
+	q, number := r.draw(number, due)
+	began := time.Now()
 	q.Explain = sampled
 	glance := r.search(x, q, corpus.NewDice(number))
 	ended := time.Now()
+	if q.MorePages > 0 && glance.Status != "" {
+		r.turnPage(q, number, x.response.Body())
+	}
 	if due.Before(r.from) {
 		return
 	}

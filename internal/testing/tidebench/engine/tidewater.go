@@ -39,7 +39,7 @@ func (*tidewater) Acknowledged(w mix.Write, status int, _ []byte) bool {
 }
 
 func (t *tidewater) Search(buffer []byte, q *mix.Query) Request {
-	return Request{http.MethodPost, "/search", jsonType, q.AppendJSON(buffer, t.options)}
+	return Request{http.MethodPost, q.Path(), jsonType, q.AppendJSON(buffer, t.options)}
 }
 
 // Glance skips the records unparsed. None of the corpus has a member named coverage.
@@ -72,7 +72,15 @@ func (*tidewater) Read(reply []byte, _ int64) (oracle.Answer, error) {
 		Features      []json.RawMessage
 		NumberMatched int64
 		Links         []link
-		Coverage      struct {
+		Aggregations  []struct {
+			Name            string
+			Value, Overflow int64
+			Buckets         []struct {
+				Key       string
+				Frequency int64
+			}
+		}
+		Coverage struct {
 			oracle.Coverage
 			AsOf time.Time `json:"as_of"`
 		}
@@ -80,10 +88,35 @@ func (*tidewater) Read(reply []byte, _ int64) (oracle.Answer, error) {
 	if err := json.Unmarshal(reply, &page); err != nil {
 		return oracle.Answer{}, err
 	}
-	return oracle.Answer{
+	answer := oracle.Answer{
 		Items: items(page.Features), Last: !slices.Contains(page.Links, link{"next"}), Count: page.NumberMatched,
 		AsOf: page.Coverage.AsOf.UnixMicro(), Coverage: page.Coverage.Coverage,
-	}, nil
+	}
+	for _, a := range page.Aggregations {
+		if a.Name == "total_count" {
+			answer.Count = a.Value
+			continue
+		}
+		answer.Last, answer.Groups = false, map[string]int64{oracle.NoGroup: a.Overflow}
+		for _, b := range a.Buckets {
+			answer.Groups[b.Key] += b.Frequency
+		}
+	}
+	return answer, nil
+}
+
+// NextPage returns the search that follows the next link of Tidewater's reply to q, or nil if it has none.
+func NextPage(q *mix.Query, reply []byte) *mix.Query {
+	token, features := gjson.GetBytes(reply, `links.#(rel=="next").body.token`).Str, gjson.GetBytes(reply, "features").Array()
+	if token == "" || len(features) == 0 {
+		return nil
+	}
+	last := features[len(features)-1]
+	start := last.Get("properties.datetime")
+	if start.Str == "" {
+		start = last.Get("properties.start_datetime")
+	}
+	return q.NextPage(token, mix.Place{Time: start.Time().Unix(), Archive: last.Get("collection").Str, ID: last.Get("id").Str})
 }
 
 func items(features []json.RawMessage) (items []oracle.Item) {

@@ -40,14 +40,15 @@ func (d *drawing) someBay(suitable func(*corpus.Record) bool) int {
 	return bay
 }
 
-// subjectWord draws a word of the subject of d.record, or now and then of any subject.
-func (d *drawing) subjectWord() corpus.Word {
-	subject := d.record.Subject
-	if !d.Chance(localShare) {
-		subject = corpus.AnySubject(&d.Dice)
+// someSubject draws the subject of d.record, or now and then any subject.
+func (d *drawing) someSubject() int {
+	if d.Chance(localShare) {
+		return d.record.Subject
 	}
-	return corpus.SubjectWord(subject, &d.Dice)
+	return corpus.AnySubject(&d.Dice)
 }
+
+func (d *drawing) subjectWord() corpus.Word { return corpus.SubjectWord(d.someSubject(), &d.Dice) }
 
 // subject is a subject word, a bay and a first year. One in five has a second word.
 func (d *drawing) subject() {

@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/testing/tidebench/corpus"
 )
 
-// Filter is a condition on the readings, the datetime or the footprint of a record.
+// Filter is a condition on the readings, the instruments, the datetime or the footprint of a record.
 type Filter struct {
 	Op     string // as CQL2 text spells it, or one of the constants below
 	Kids   []*Filter
@@ -21,6 +21,9 @@ const (
 	SameFolded = "folded" // equal, ignoring case
 	SameEnd    = "end"    // the last three letters are equal
 )
+
+// HasInstrument tests for the instrument whose number is the one value.
+const HasInstrument = "instrument"
 
 // String returns f as CQL2 text.
 func (f *Filter) String() string {
@@ -38,6 +41,8 @@ func (f *Filter) String() string {
 		return "NOT " + parts[0]
 	case "S_INTERSECTS":
 		return fmt.Sprintf("S_INTERSECTS(geometry, BBOX(%s,%s))", f.Box[0].Append(nil), f.Box[2].Append(nil))
+	case HasInstrument:
+		return "instruments = '" + corpus.Instruments[f.Values[0]] + "'"
 	case "IN":
 		return f.Name + " IN (" + strings.Join(parts, ", ") + ")"
 	case SameFolded:

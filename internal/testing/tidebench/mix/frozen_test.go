@@ -8,13 +8,13 @@ import (
 	"tidewater/internal/testing/tidebench/corpus"
 )
 
-// fingerprint hashes a sample of the records, searches and writes of a full-size corpus and its own mix.
-func fingerprint(t *testing.T, name string) string {
+// fingerprint hashes a sample of the records, searches and writes of a full-size corpus and a mix.
+func fingerprint(t *testing.T, name, recipe string) string {
 	c, err := corpus.New(corpus.Spec{Name: name, Seed: 1, Archives: 1000, Records: 1e8})
 	if err != nil {
 		t.Fatal(err)
 	}
-	m, err := New(c, name, 1)
+	m, err := New(c, recipe, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,8 +44,13 @@ func fingerprint(t *testing.T, name string) string {
 
 // Published figures were measured on these. Other traffic needs a new name.
 func TestYardsticksAreFrozen(t *testing.T) {
-	for name, want := range map[string]string{corpus.Field: "320f91c3667a1aa7", corpus.Standard: "5aa2114ba96227df"} {
-		if got := fingerprint(t, name); got != want {
+	for name, want := range map[[2]string]string{
+		{corpus.Field, corpus.Field}:       "320f91c3667a1aa7",
+		{corpus.Standard, corpus.Standard}: "5aa2114ba96227df",
+		{corpus.Field, "survey"}:           "1794e98c555c2fe2",
+		{corpus.Field, "holdout"}:          "89280c4c2d4f2160",
+	} {
+		if got := fingerprint(t, name[0], name[1]); got != want {
 			t.Errorf("%s has the fingerprint %s, want %s", name, got, want)
 		}
 	}

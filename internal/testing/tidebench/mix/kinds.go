@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 )
 
 // kinds fill in the conditions of each kind of query.
-var kinds = map[string]func(*drawing){
+var kinds = merged(surveyKinds, holdoutKinds, map[string]func(*drawing){
 	"bay":           func(d *drawing) { d.bay(&d.all) },
 	"coast":         func(d *drawing) { d.bay(&d.storm) },
 	"area":          (*drawing).area,
@@ -33,6 +34,14 @@ var kinds = map[string]func(*drawing){
 	"latest":        (*drawing).latest,
 	"where":         (*drawing).where,
 	"where-here":    (*drawing).whereHere,
+})
+
+func merged(sets ...map[string]func(*drawing)) map[string]func(*drawing) {
+	all := map[string]func(*drawing){}
+	for _, set := range sets {
+		maps.Copy(all, set)
+	}
+	return all
 }
 
 const (
@@ -51,6 +60,7 @@ type drawing struct {
 	*Mix
 	corpus.Dice
 	q      *Query
+	at     time.Duration // into the run
 	record corpus.Record
 }
 

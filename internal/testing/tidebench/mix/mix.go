@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater/internal/testing/tidebench/corpus"
 )
@@ -15,6 +16,8 @@ var recipes = map[string]string{
 	corpus.Field:    "subject:63,pan:10,area:6,rare:6,place:5,known:2,latest:2,prefix:2,sea:2,pair:1,quote:1",
 	corpus.Standard: "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
 	corpus.Measured: "field:50,where:25,where-here:25",
+	"survey":        surveyRecipe,
+	"holdout":       holdoutRecipe,
 	"heavy":         "wide:95,sea:5",
 	"storm":         "coast:80,standard:20",
 }
@@ -130,9 +133,12 @@ func newRegion(c *corpus.Corpus, holds func(bay int) bool) region {
 	return r
 }
 
-// Query returns the nth search of the mix.
-func (m *Mix) Query(n uint64) *Query {
-	d := drawing{Mix: m, Dice: corpus.NewDice(m.seed, n)}
+// Query returns the nth search of the mix, in a run that sends them in order, one each millisecond.
+func (m *Mix) Query(n uint64) *Query { return m.QueryAt(n, time.Duration(n)*time.Millisecond) }
+
+// QueryAt returns the nth search of the mix, if it is sent so far into a run. The time decides where a hot spot is.
+func (m *Mix) QueryAt(n uint64, at time.Duration) *Query {
+	d := drawing{Mix: m, Dice: corpus.NewDice(m.seed, n), at: at}
 	d.q = &Query{Kind: m.kinds[m.blend.Draw(&d.Dice)], Count: d.Chance(m.countShare), From: Dawn, To: Dusk}
 	if m.limits != nil {
 		d.q.Limit = m.limits[d.Below(len(m.limits))]

@@ -21,6 +21,12 @@ func filtered(f *mix.Filter, r *corpus.Record) (holds, fails truth) {
 			return max(a, b), min(notA, notB)
 		}
 		return min(a, b), max(notA, notB)
+	case mix.HasInstrument:
+		if r.Instruments == 0 {
+			return no, no
+		}
+		holds = yes * truth(r.Instruments>>f.Values[0]&1)
+		return holds, yes - holds
 	case "S_INTERSECTS":
 		if len(r.Footprint.Parts) == 0 {
 			return no, no

@@ -56,11 +56,15 @@ func hasWords(q *mix.Query, r *corpus.Record) bool {
 	if q.Prefix != "" && !slices.ContainsFunc(r.Words, func(w corpus.Word) bool { return bytes.HasPrefix(w.Append(nil), []byte(q.Prefix)) }) {
 		return false
 	}
+	has := func(w corpus.Word) bool { return slices.Contains(r.Words, w) }
+	if q.AnyOf != nil && !slices.ContainsFunc(q.AnyOf, has) || slices.ContainsFunc(q.NoneOf, has) {
+		return false
+	}
 	if q.Phrase { // of two words or more, which no keyword has
 		return hasPhrase(r.Words[:r.Description], q.Words) || hasPhrase(r.Words[r.Description:r.Keywords], q.Words)
 	}
 	for _, word := range q.Words {
-		if !slices.Contains(r.Words, word) {
+		if !has(word) {
 			return false
 		}
 	}

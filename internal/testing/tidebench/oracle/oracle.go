@@ -31,6 +31,7 @@ type Answer struct {
 	Count    int64 // -1 if it gave none
 	AsOf     int64 // writes acknowledged before this must show
 	Coverage Coverage
+	Groups   map[string]int64 // of a count by group
 }
 
 // Item is one record of a page.
@@ -138,8 +139,8 @@ func (o *Oracle) judge(s *Search, found *tally) error {
 		return err
 	}
 	// An outranked archive is not missing, so any record of it that belongs on the page is found lacking here.
-	for _, p := range found.first {
-		if !slices.Contains(page, p) && (len(page) < s.Query.PageSize() || p.compare(page[len(page)-1]) < 0) {
+	for _, p := range found.contenders() {
+		if !slices.Contains(page, p) && (len(page) < s.Query.PageSize() || slices.ContainsFunc(page, p.precedes)) {
 			return fmt.Errorf("the page of %d lacks %v", len(page), p)
 		}
 	}
@@ -151,7 +152,7 @@ func (o *Oracle) judge(s *Search, found *tally) error {
 	case count(found.holders)-len(s.Coverage.Missing) > s.Coverage.Answered+s.Coverage.Outranked:
 		return fmt.Errorf("%d archives hold a match, but %d were eligible", count(found.holders), s.Coverage.Eligible)
 	}
-	return o.checkEligible(s, found.holders)
+	return errors.Join(found.groups.check(s.Groups), o.checkEligible(s, found.holders))
 }
 
 // checkEligible checks the list that comes with explain: it names each eligible archive, and so every holder.
@@ -181,15 +182,15 @@ func (o *Oracle) checkItems(s *Search) (page []position, err error) {
 	if len(s.Items) > s.Query.PageSize() {
 		return nil, fmt.Errorf("the page has %d records", len(s.Items))
 	}
-	for i, item := range s.Items {
+	for _, item := range s.Items {
 		p, err := o.checkItem(s, item)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("%s/%s %w", item.Archive, item.ID, err)
-		case slices.ContainsFunc(page, func(o position) bool { return o.archive == p.archive && o.id == p.id }):
+		case slices.ContainsFunc(page, func(o position) bool { return o.Archive == p.Archive && o.ID == p.ID }):
 			return nil, fmt.Errorf("%v is on the page twice", p)
-		case i > 0 && p.compare(page[i-1]) < 0:
-			return nil, fmt.Errorf("%v stands after %v", p, page[i-1])
+		case slices.ContainsFunc(page, p.precedes):
+			return nil, fmt.Errorf("%v stands after %v", p, page[slices.IndexFunc(page, p.precedes)])
 		}
 		page = append(page, p)
 	}
@@ -219,8 +220,10 @@ func (o *Oracle) checkItem(s *Search, item Item) (position, error) {
 			return position{}, errors.New("was written after the search")
 		case matches(s.Query, archive, &r) == no:
 			return position{}, errors.New("does not match")
+		case wasPassed(s.Query, &r, item.Archive, archive):
+			return position{}, errors.New("belongs on an earlier page")
 		}
-		return position{r.Start, item.Archive, item.ID}, nil
+		return positionOf(s.Query, &r, item.Archive, item.ID), nil
 	}
 	return position{}, fmt.Errorf("is not as it was ever written: %s", item.Feature)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/peterstace/simplefeatures/geom"
 
 	"tidewater/internal/model/cql2"
+	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
@@ -79,10 +80,46 @@ func (w *twin) read(v corpus.Version) *document {
 	return d
 }
 
+func (d *document) has(term string) bool {
+	if word, negated := strings.CutPrefix(term, "NOT "); negated {
+		return !d.has(word)
+	}
+	if term[0] == '(' {
+		return slices.ContainsFunc(strings.Split(strings.Trim(term, "()"), " OR "), d.has)
+	}
+	return strings.Contains(d.text, strings.TrimSuffix(" "+strings.Trim(term, `"`)+" ", "* "))
+}
+
+// rank ranks as a node does, with weights of its own.
+func (d *document) rank(q *mix.Query) int64 {
+	if q.Order == mix.Oldest {
+		return -d.Properties.Start.Unix()
+	}
+	text, _ := query.ParseText(q.Text())
+	return query.Weights{IDF: []float32{3, 7, 5}, MeanWords: 25}.RankRecord(d.record, text.ScoredWords(), make([]uint32, 3))
+}
+
+func (d *document) groups(by mix.Grouping) []string {
+	year, month, _ := d.Properties.Start.Date()
+	switch {
+	case by == "":
+		return nil
+	case by == mix.ByArchive:
+		return []string{d.item.Archive}
+	case by == mix.ByInstrument && d.Properties.Instruments == nil:
+		return []string{NoGroup}
+	case by == mix.ByInstrument:
+		return d.Properties.Instruments
+	case by == mix.ByYear:
+		month = time.January
+	}
+	return []string{time.Date(year, month, 1, 0, 0, 0, 0, time.UTC).Format(time.RFC3339)}
+}
+
 func (d *document) matches(q *mix.Query, terms, instruments []string, area geom.Geometry) bool {
 	p := &d.Properties
 	switch {
-	case slices.ContainsFunc(terms, func(term string) bool { return !strings.Contains(d.text, term) }),
+	case slices.ContainsFunc(terms, func(term string) bool { return !d.has(term) }),
 		p.End.Unix() < q.From || p.Start.Unix() > q.To,
 		q.IDs != nil && !slices.Contains(q.IDs, d.ID),
 		q.Keyword != 0 && !slices.Contains(p.Keywords, q.Keyword.String()),
@@ -109,7 +146,7 @@ func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 	var terms []string
 	for term := range strings.SplitSeq(request.Q, " AND ") {
 		if term != "" {
-			terms = append(terms, strings.TrimSuffix(" "+strings.Trim(term, `"`)+" ", "* "))
+			terms = append(terms, term)
 		}
 	}
 	var area geom.Geometry
@@ -117,10 +154,23 @@ func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 		area, _ = geom.UnmarshalGeoJSON(q.AppendArea(nil))
 	}
 	filter, _ := cql2.Text(cmp.Or(request.Filter, "true"))
-	var all []Item
+	var found []*document
 	for _, d := range w.documents {
 		if !slices.Contains(missing, d.item.Archive) && d.matches(q, terms, request.Instruments, area) && filter.Match(d.record) {
-			all = append(all, d.item)
+			found = append(found, d)
+		}
+	}
+	if q.Order != mix.Newest {
+		slices.SortFunc(found, func(a, b *document) int {
+			return cmp.Or(cmp.Compare(b.rank(q), a.rank(q)), strings.Compare(a.item.Archive+a.ID, b.item.Archive+b.ID))
+		})
+	}
+	var all []Item
+	groups := map[string]int64{}
+	for _, d := range found {
+		all = append(all, d.item)
+		for _, key := range d.groups(q.GroupBy) {
+			groups[key]++
 		}
 	}
 	n := len(w.names)
@@ -129,7 +179,10 @@ func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 		coverage.Status, coverage.Missing = Partial, append(coverage.Missing, Missing{archive, "timeout"})
 	}
 	page := slices.Clone(all[:min(len(all), q.PageSize())])
-	return Search{Query: q, Began: began, Ended: ended, Answer: Answer{page, len(all) <= q.PageSize(), int64(len(all)), asOf, coverage}}, all
+	if q.GroupBy != "" {
+		page = nil
+	}
+	return Search{Query: q, Began: began, Ended: ended, Answer: Answer{page, len(all) == len(page), int64(len(all)), asOf, coverage, groups}}, all
 }
 
 func everything() *mix.Query { return &mix.Query{From: mix.Dawn, To: mix.Dusk, Count: true} }
@@ -172,6 +225,39 @@ func TestOracleAgreesWithTwinOnEveryKind(t *testing.T) {
 		if verdicts[2*i].Holders != want {
 			t.Errorf("%s: %d holders, want %d", name, verdicts[2*i].Holders, want)
 		}
+	}
+}
+
+func TestOrdersGroupsAndLaterPagesAreChecked(t *testing.T) {
+	w := theTwin()
+	check := func(s Search, want string) {
+		t.Helper()
+		wantVerdict(t, string(s.Query.AppendJSON(nil, "")), New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], want)
+	}
+	for _, order := range []mix.Order{mix.Oldest, mix.Relevance} {
+		q := everything()
+		q.AnyOf, q.Order = []corpus.Word{20}, order
+		s, all := w.answer(q)
+		check(s, "")
+		slices.Reverse(s.Items)
+		check(s, "stands after")
+		s.Items = all[mix.Limit:][:mix.Limit]
+		check(s, "lacks")
+	}
+
+	q := everything()
+	q.GroupBy = mix.ByArchive
+	s, _ := w.answer(q)
+	s.Groups[NoGroup] = s.Groups["a0001"]
+	delete(s.Groups, "a0001")
+	check(s, "the group")
+
+	s, all := w.answer(everything())
+	last := w.documents[mix.Limit-1]
+	s.Query = s.Query.NextPage("token", mix.Place{Time: last.Properties.Start.Unix(), Archive: last.item.Archive, ID: last.ID})
+	for shift, want := range map[int]string{-1: "an earlier page", 0: "", 1: "lacks"} {
+		s.Items = all[mix.Limit+shift:][:mix.Limit]
+		check(s, want)
 	}
 }
 

@@ -1,8 +1,8 @@
 package oracle
 
 import (
-	"cmp"
 	"iter"
+	"maps"
 	"math"
 	"runtime"
 	"slices"
@@ -11,46 +11,41 @@ import (
 	"tidewater/internal/testing/tidebench/corpus"
 )
 
-// A position is a record's place in the order of a page.
-type position struct {
-	time        int64
-	archive, id string
-}
-
-func (p position) compare(o position) int {
-	return cmp.Or(cmp.Compare(o.time, p.time), cmp.Compare(p.archive, o.archive), cmp.Compare(p.id, o.id))
-}
-
-func (p position) String() string {
-	return p.archive + "/" + p.id + " of " + string(corpus.AppendTime(nil, p.time))
-}
-
 // A tally is what a scan found for one search. Only holders looks at the archives that were missing.
 type tally struct {
 	limit        int
 	sure, unsure int64
-	first        []position // the first page of the sure matches
-	holders      []bool     // by archive: it has a sure match
+	first        map[wording][]position // the first page of the sure matches of each wording
+	groups       groups
+	holders      []bool // by archive: it has a sure match
 }
 
 func (o *Oracle) newTallies(searches []Search) []tally {
 	tallies := make([]tally, len(searches))
 	for i := range tallies {
-		tallies[i] = tally{limit: searches[i].Query.PageSize(), holders: make([]bool, len(o.names))}
+		tallies[i] = tally{limit: searches[i].Query.PageSize(), first: map[wording][]position{}, groups: groups{}, holders: make([]bool, len(o.names))}
 	}
 	return tallies
 }
 
 func (t *tally) place(p position) {
-	at, _ := slices.BinarySearchFunc(t.first, p, position.compare)
-	t.first = slices.Insert(t.first, at, p)
-	t.first = t.first[:min(len(t.first), t.limit)]
+	first := t.first[p.Wording]
+	at, _ := slices.BinarySearchFunc(first, p, position.compare)
+	t.first[p.Wording] = slices.Insert(first, at, p)[:min(len(first)+1, t.limit)]
+}
+
+// contenders returns the sure matches that may belong on the page.
+func (t *tally) contenders() []position {
+	return slices.Concat(slices.Collect(maps.Values(t.first))...)
 }
 
 func (t *tally) add(o *tally) {
 	t.sure, t.unsure = t.sure+o.sure, t.unsure+o.unsure
-	for _, p := range o.first {
+	for _, p := range o.contenders() {
 		t.place(p)
+	}
+	for key, n := range o.groups {
+		t.groups.add(key, n.Sure, n.Unsure)
 	}
 	for archive, holds := range o.holders {
 		t.holders[archive] = t.holders[archive] || holds
@@ -146,19 +141,27 @@ func (s *scanner) try(version *life) {
 			continue
 		}
 		found := min(version.shows(search), matches(search.Query, archive, r))
+		if found == no || wasPassed(search.Query, r, s.names[r.Archive], archive) {
+			continue
+		}
 		if found == yes {
 			t.holders[r.Archive] = true
 		}
+		if search.missing[r.Archive] {
+			continue
+		}
+		t.groups.count(search.Query.GroupBy, r, s.names[r.Archive], found)
 		switch {
-		case found == no || search.missing[r.Archive]:
 		case found == unsure:
 			t.unsure++
 		case search.visit != nil:
 			search.visit(r)
+		case search.Query.GroupBy != "": // it has no page
+			t.sure++
 		default:
 			t.sure++
-			if len(t.first) < t.limit || r.Start >= t.first[t.limit-1].time {
-				t.place(position{r.Start, s.names[r.Archive], archive.ID(r.Index)})
+			if byTime := t.first[wording{}]; len(byTime) < t.limit || rank(search.Query, r.Start) >= byTime[t.limit-1].Rank {
+				t.place(positionOf(search.Query, r, s.names[r.Archive], archive.ID(r.Index)))
 			}
 		}
 	}

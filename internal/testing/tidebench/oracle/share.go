@@ -18,23 +18,16 @@ type share struct {
 type sharedTally struct {
 	Began        int64 // of the search, to tell one run from another
 	Sure, Unsure int64
-	First        []sharedPosition
+	First        []position
+	Groups       groups
 	Holders      []int
-}
-
-type sharedPosition struct {
-	Time        int64
-	Archive, ID string
 }
 
 // ScanShare scans some archives for the searches, and writes what it finds for JudgeShares.
 func (o *Oracle) ScanShare(w io.Writer, searches []Search, archives []int) error {
 	s := share{Archives: archives, Changes: o.changes}
 	for i, t := range o.scan(o.prepare(searches), slices.Values(archives)) {
-		found := sharedTally{Began: searches[i].Began, Sure: t.sure, Unsure: t.unsure}
-		for _, p := range t.first {
-			found.First = append(found.First, sharedPosition{p.time, p.archive, p.id})
-		}
+		found := sharedTally{Began: searches[i].Began, Sure: t.sure, Unsure: t.unsure, First: t.contenders(), Groups: t.groups}
 		for archive, holds := range t.holders {
 			if holds {
 				found.Holders = append(found.Holders, archive)
@@ -64,7 +57,10 @@ func (o *Oracle) JudgeShares(searches []Search, shares []io.Reader) ([]Verdict, 
 			t := &tallies[i]
 			t.sure, t.unsure = t.sure+found.Sure, t.unsure+found.Unsure
 			for _, p := range found.First {
-				t.place(position{p.Time, p.Archive, p.ID})
+				t.place(p)
+			}
+			for key, n := range found.Groups {
+				t.groups.add(key, n.Sure, n.Unsure)
 			}
 			for _, archive := range found.Holders {
 				t.holders[archive] = true

@@ -41,6 +41,8 @@ func newSieve(c *corpus.Corpus, searches []Search) *sieve {
 		q, l := searches[i].Query, lead{i, world}
 		if q.Area != nil {
 			l.box = corpus.Bounds(q.Area)
+		} else if f := q.Filter; f != nil && f.Op == "AND" && f.Kids[0].Box != nil {
+			l.box = corpus.Bounds(f.Kids[0].Box)
 		}
 		switch {
 		case q.IDs != nil:
@@ -48,9 +50,13 @@ func newSieve(c *corpus.Corpus, searches []Search) *sieve {
 		case q.Words != nil:
 			rarest := slices.Max(q.Words)
 			s.words[rarest] = append(s.words[rarest], l)
+		case q.AnyOf != nil:
+			for _, word := range q.AnyOf {
+				s.words[word] = append(s.words[word], l)
+			}
 		case q.Prefix != "":
 			s.prefixes[q.Prefix[0]] = append(s.prefixes[q.Prefix[0]], prefixLead{l, q.Prefix})
-		case q.Area != nil:
+		case l.box != world:
 			for x := column(l.box.Min); x <= column(l.box.Max); x++ {
 				s.columns[x] = append(s.columns[x], l)
 			}
