@@ -3,6 +3,8 @@ package main
 import (
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,6 +19,12 @@ import (
 func TestMembersBehindNATWriteAndAreSearchedThroughTheirMirrors(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 5, Mirrors: true, Adjust: func(_ int, s *config.Settings) { s.RelayMbit = 0 }})
+	for i := range c.Nodes {
+		path := filepath.Join(c.Folder(c.MirrorOf(i)), config.MirrorSettingsFile)
+		settings, err := os.ReadFile(path)
+		check(t, err)
+		check(t, os.WriteFile(path, append(settings, "\nrelay_mbit = 0\n"...), 0o600))
+	}
 	for i := range 2 {
 		settings, err := config.LoadSettings(c.Folder(i))
 		check(t, err)

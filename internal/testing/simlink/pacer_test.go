@@ -119,3 +119,17 @@ func TestACapHoldsAndShortRepliesPassLongMessages(t *testing.T) {
 	}
 	w.within(time.Minute, "the long messages arrive", func() bool { return owner.Stats().QueuedBytes == 0 && len(asker.inbox) == 1 })
 }
+
+func TestWhatSocketsOnceTookDoesNotHoldTheRateUp(t *testing.T) {
+	const up = 2 * mbit
+	w, owner := oneThinLine(t, 0, link.Limits{})
+	for _, m := range w.machines[1:] {
+		owner.Send(m.id, wire.ForLayer, make([]byte, 4<<20))
+	}
+	w.run(10 * time.Second)
+	w.lines.Machines[0].Up = up
+	w.demand(owner, 2*up, 5*time.Second)
+	if o := w.demand(owner, 2*up, 5*time.Second); o.dropped > .02 {
+		t.Errorf("%+v, with a rate of %v", o, owner.rate())
+	}
+}

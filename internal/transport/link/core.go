@@ -214,10 +214,10 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 	return p
 }
 
-// offers returns what this machine's greetings say. A mirror is seldom connected to other mirrors, so it is no relay.
+// offers returns what this machine's greetings say.
 func (m *Core) offers() wire.Offers {
 	offers := wire.Offered | wire.OffersRetries | wire.OffersCircuits
-	if m.cfg.RelayLimit != NoRelay && m.self.IsFirst() {
+	if m.cfg.RelayLimit != NoRelay {
 		offers |= wire.OffersRelay
 	}
 	return offers

@@ -33,8 +33,10 @@ const (
 	drain      = 0.9
 	// One sounding takes the rate, and what the line is known to have carried, down to no less than deepestCut of itself.
 	deepestCut = 0.6
+	// But it leaves them at no more than maxDoubt times what it shows.
+	maxDoubt = 4
 	// A wait that a cut does not cure is a longer route, or other people's traffic. Unless it grows by half, it causes no other
-	// cut for cutAgainAfter. And waits alone never take the rate under leastShare of the most that the line has carried.
+	// cut for cutAgainAfter. And waits alone take the rate only slowly under leastShare of the most that the line has carried.
 	cutAgainAfter = 2 * time.Second
 	leastShare    = 0.2
 	// A full queue drops pings too, and the rate then falls further, by the share of the last recentSoundings that had no answer.
@@ -66,6 +68,7 @@ type gauge struct {
 	cutFor         time.Duration // the wait that caused that, or zero if the line has been calm since
 	raises         int           // since that cut, of a rate that was in full use
 	emptyAt        time.Duration // when the last pause for the line's queue ended
+	uneasy         bool          // the last sounding met a queue, or the one before was lost
 	burstAt        time.Duration // when the last burst was, or zero
 
 	soundings    [40]sounding // the latest first
@@ -79,6 +82,7 @@ func (g *gauge) judge(now time.Duration, s *sounding) {
 	g.found, g.carried, g.aged = g.found/fade, g.carried*fade, now
 	lost := g.lossesBefore(s)
 	wait, longest := s.wait-s.took, min(s.at-g.emptyAt, lookBack)
+	g.uneasy = wait >= queuedWait || lost.last
 	switch {
 	case s.at <= g.cutAt:
 	case wait >= queuedWait && (lost.last || wait > g.cutFor*3/2 || now-g.cutAt >= cutAgainAfter):
@@ -111,7 +115,12 @@ func (g *gauge) lower(now, wait time.Duration, rate float64, bytes int64, delive
 	if bytes < minBurst/2 { // so the queue is not of this machine's making
 		return
 	}
-	g.carried, g.floor, g.raises = g.carried*deepestCut*delivered, g.floor*delivered, 0
-	rate = max(drain*min(rate, cmp.Or(g.found, maxRate)), deepestCut*g.found)
-	g.found, g.cutAt, g.cutFor = max(rate*delivered, g.carried, g.floor, minRate), now, wait
+	// What the line is remembered to have carried softens a cut. But the line may have changed, and bytes that a socket took may not have left at once.
+	rate = drain * min(rate, cmp.Or(g.found, maxRate))
+	most := maxDoubt * rate
+	if delivered < drain*drain {
+		most = rate
+	}
+	g.carried, g.floor, g.raises = min(g.carried*deepestCut, most), min(g.floor*drain, most), 0
+	g.found, g.cutAt, g.cutFor = max(delivered*max(rate, min(deepestCut*g.found, maxDoubt*rate), g.carried, g.floor), minRate), now, wait
 }

@@ -35,7 +35,9 @@ const (
 	// A long reply is also deferred by byteDeferral for each byte, so that when not all can be in time, most are.
 	replyDeferral = 500 * time.Millisecond
 	byteDeferral  = 5 * time.Microsecond
-	bulkDeferral  = 1500 * time.Millisecond
+	// Bulk is also deferred for each turn that waits. However many links have some, it then gets only one part in bulkParts of a line that is full.
+	bulkParts    = 5
+	bulkDeferral = 1500 * time.Millisecond
 )
 
 func (p *parcel) deferral() time.Duration {
@@ -48,14 +50,16 @@ func (p *parcel) deferral() time.Duration {
 	return replyDeferral + time.Duration(len(p.body))*byteDeferral
 }
 
-func (m *message) deferral() time.Duration {
+func (p *pacer) deferral(m *message) time.Duration {
 	switch {
 	case m.counted: // it has had its turn
 		return 0
 	case laneOf(m.kind) == controlLane, m.kind == circuitKind:
 		return controlDeferral
 	case laneOf(m.kind) == bulkLane:
-		return bulkDeferral
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return bulkDeferral + time.Duration(len(p.turns))*bulkParts*max(p.timeFor(MaxFrame), headStart)
 	case m.kind != wire.Ask && len(m.body) > maxPayload:
 		return replyDeferral
 	}

@@ -18,7 +18,7 @@ type sounding struct {
 func (g *gauge) count(now time.Duration, bytes int, queued bool) {
 	g.sent.add(now, bytes)
 	last, recent := &g.soundings[0], g.sent.within(now, burstTime)
-	isBurst := queued || recent >= minBurst && float64(recent) > g.carried*burstTime.Seconds()
+	isBurst := queued || recent >= minBurst && (g.uneasy || float64(recent) > g.carried*burstTime.Seconds())
 	if isBurst {
 		g.burstAt = now
 	}
@@ -33,6 +33,9 @@ func (g *gauge) count(now time.Duration, bytes int, queued bool) {
 func (p *pacer) sound(now time.Duration) {
 	g := &p.gauge
 	p.mu.Lock()
+	if last := g.soundings[0]; last.unanswered() && now-last.at >= routineEvery {
+		g.uneasy = true
+	}
 	blind := g.isBlind(now)
 	if blind {
 		sent := g.sent.within(now, time.Second)

@@ -104,7 +104,7 @@ func (l *link) spend(b *burst, now time.Duration) {
 // awaitTurnLocked gets the backlog a turn in the pacer, unless it has one as early, or Refill is to come.
 func (c *Conn) awaitTurnLocked(now time.Duration) {
 	if l := c.link; !c.busy && l.conn == c && l.backlog != nil {
-		if due := now + l.backlog.first().deferral() + 1; c.turn == 0 || due < c.turn {
+		if due := now + l.core.pacer.deferral(&l.backlog.first().message) + 1; c.turn == 0 || due < c.turn {
 			c.turn = due
 			l.core.pacer.enqueue(now, turn{due: due, conn: c})
 		}
