@@ -7,12 +7,12 @@
 | 150 bytes a record, 13 million through a node | 203 | 148, with sequences. 146 from `index.Build` | Met |
 | No real file grows | | 6 to 56% smaller, in nine files of up to 2,168 records | Met |
 | A quarter of the CPU to load a record | 53 µs at 13 million, before any cut | 12 to 18 by `index.Build`. Through a node 26 in order, and 36 as they arrive, with a cut | **Missed through a node** |
-| A tenth of the CPU for a word in the busiest bay | 2.9 ms, with 60 days of the era | 0.35 ms: 0.12 | A full era was not run again |
-| Counts at half the cost | | 0.29 in that bay, and 0.68 to 0.74 at 13 million | **Missed** but in a dense bay |
+| A tenth of the CPU for a word in the busiest bay | 4.5 to 5.4 ms, with 130 days of the era | 0.35 to 0.42 ms: 0.08 to 0.09 | Met. With 60 days it is 0.12 |
+| Counts at half the cost | | 0.25 to 0.27 in that bay, and 0.68 to 0.74 at 13 million | **Missed** but in a dense bay |
 | Small archives get no slower | | 0.94 to 1.06, with cold caches | Met, within the noise |
 
 **Method.** Four cores of a virtual AMD EPYC, whose other 28 and whose disk were very busy. Each load is one run, and that of 0.3.0 shared its cores with other tests, which makes it look worse.
-Searches ran in process, by the code of 0.3.0 and by today's, with the same asks. A hash of all counts and bodies agreed in every run. Seed 412 was used for tuning, and 631 only for results.
+Searches ran in process, by the code of 0.3.0 and by today's, with the same asks. A hash of all counts and bodies agreed in every run. Seed 412 was used for tuning, and 631 only for results. The dense bay, of an archive of 3 billion, is of seed 412, and the prototype wrote its format 4.
 Two programs on different cores differed by a quarter from one run to the next. On one core at the same time, their ratio repeats within 0.06, so that is how they were compared. It also makes their caches colder.
 For small archives, of 5,000 to 100,000 records, 24 MiB were written before each ask. Nothing was run at 50 or 150 million.
 
