@@ -81,6 +81,9 @@ func TestALostRelayIsReplacedWithinFiveSeconds(t *testing.T) {
 			if w.Logf("%s: %v", how, took); !w.allTalk() {
 				w.Fatalf("after a relay was %s, some links are dead", how)
 			}
+			if !w.everyPair(func(from, to *machine) bool { return from.Path(to.id).RTT >= w.lines.LeastDelay() }) {
+				w.Errorf("after a relay was %s, a round trip is shorter than any can be", how)
+			}
 			w.run(10 * time.Second)
 		}
 	})

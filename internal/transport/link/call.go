@@ -33,7 +33,7 @@ func (k call) through(relays []*link) {
 		if relay.withSession(func(s *session) { c = k.openLocked(s, relays[i+1:]) }); c == nil {
 			continue
 		}
-		if relay.core.homes.watch(relay, c.began); k.eager {
+		if relay.core.homes.watch(relay, relay.core.now()); k.eager {
 			k.done(c, nil)
 		}
 		return
@@ -66,13 +66,13 @@ func (k call) openLocked(s *session, others []*link) *Circuit {
 	return c
 }
 
-func newCircuit(s *session, service Service, now time.Duration) *Circuit {
-	return &Circuit{session: s, service: service, began: now, credit: circuitWindow, wake: func() {}}
+func newCircuit(s *session, service Service, spoke time.Duration) *Circuit {
+	return &Circuit{session: s, service: service, spoke: spoke, credit: circuitWindow, wake: func() {}}
 }
 
 // acceptCircuit takes one that a relay says is from a member.
-func (s *session) acceptCircuit(id uint64, from wire.MachineID, service Service, now time.Duration) bool {
-	c := newCircuit(s, service, now)
+func (s *session) acceptCircuit(id uint64, from wire.MachineID, service Service) bool {
+	c := newCircuit(s, service, never)
 	c.id = id
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()

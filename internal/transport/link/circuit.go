@@ -112,7 +112,7 @@ func (s *session) receiveOfCircuit(t chunkType, value []byte, now time.Duration)
 		if r.Err() != nil || l != nil || id%2 == bit(s.conn.dialled) {
 			return false
 		}
-		if incoming && !s.acceptCircuit(id, far, service, now) || !incoming && !s.splice(id, far, service, now) {
+		if incoming && !s.acceptCircuit(id, far, service) || !incoming && !s.splice(id, far, service, now) {
 			s.link.mu.Lock()
 			defer s.link.mu.Unlock()
 			s.writeLocked(circuitKind, forRelay, appendChunk(nil, closeChunk, nil, id))
@@ -134,15 +134,15 @@ type Circuit struct {
 	session *session // with the relay
 	id      uint64
 	service Service
-	began   time.Duration
 	called  bool // by this end
 
 	mu sync.Mutex
 	// answered takes the outcome of a call. It is nil once there is one.
 	answered func(error)
 	wake     func()
-	trip     time.Duration // zero until something has come
-	in, out  bytes.Buffer
+	// spoke is when this end called, or else first wrote, or never. trip is how long it was until something came after that, or zero.
+	spoke, trip time.Duration
+	in, out     bytes.Buffer
 	// credit is the bytes that may still be sent. read is those that have been read since the other end last got credit.
 	credit, read int
 	flushing     bool  // a call of flush is due or running
@@ -189,6 +189,7 @@ func (c *Circuit) Write(p []byte) (int, error) {
 	if c.cause != nil {
 		return 0, c.cause
 	}
+	c.spoke = min(c.spoke, c.session.core.now())
 	c.flushSoonLocked()
 	return c.out.Write(p)
 }
@@ -289,8 +290,8 @@ func (c *Circuit) takeCredit(bytes int, now time.Duration) {
 }
 
 func (c *Circuit) heardLocked(now time.Duration) {
-	if c.wake(); c.trip == 0 {
-		c.trip = now - c.began
+	if c.wake(); c.trip == 0 && now > c.spoke {
+		c.trip = now - c.spoke
 	}
 }
 

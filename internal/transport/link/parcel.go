@@ -8,8 +8,12 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// farTrip is the round trip from which pieces carry parity, since a search has little time for a second try.
-const farTrip = 20 * time.Millisecond
+const (
+	// From farTrip on, a path may lose enough for things to be sent in case it does.
+	farTrip = 20 * time.Millisecond
+	// From dearTrip on, a retry takes time that the later stages of a search would miss.
+	dearTrip = 100 * time.Millisecond
+)
 
 // parcel is one try of a request or a reply, on its way out as datagrams. It is copied to the heap only if it must wait for the pacer.
 type parcel struct {
@@ -100,6 +104,11 @@ func (s *session) streamLocked(p *parcel, now time.Duration) {
 // guardsLocked reports whether redundancy is worth its bytes just now.
 func (s *session) guardsLocked() bool {
 	return s.link.roundTrip() >= farTrip && !s.core.pacer.crowded()
+}
+
+// lossIsDearLocked reports whether pieces need parity, given how much later they could leave and still be of use.
+func (s *session) lossIsDearLocked(spare time.Duration) bool {
+	return s.link.roundTrip() >= dearTrip || spare < 2*s.patienceLocked(1)
 }
 
 // postLocked sends what the pacer has room for, and queues the rest. It reports whether any was queued.

@@ -97,7 +97,7 @@ func (s *session) replyLocked(out *message) bool {
 		out.within = until(p.expires, now)
 		return false
 	}
-	if (p.count > 1 || d.pressed) && s.guardsLocked() {
+	if (p.count > 1 && s.lossIsDearLocked(d.expires-now) || d.pressed) && s.guardsLocked() {
 		p.addParity()
 	}
 	s.postLocked(&p, now)

@@ -83,7 +83,7 @@ func (s *session) requestLocked(out *message) bool {
 	s.open = append(s.open, r)
 	m.awaited.Add(1)
 	m.exchanged.Add(1)
-	if p.count > 1 && s.guardsLocked() {
+	if p.count > 1 && s.lossIsDearLocked(p.expires-now-s.link.roundTrip()) && s.guardsLocked() {
 		p.addParity()
 	}
 	if !s.postLocked(&p, now) {

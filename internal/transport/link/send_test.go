@@ -77,7 +77,7 @@ func TestARequestThatIsAbandonedOrLateIsDroppedUnlessItHasBegun(t *testing.T) {
 
 func TestEveryByteThatIsSentIsCountedByItsPurpose(t *testing.T) {
 	w := newWorld(t, 2, 1)
-	w.oneWay = farTrip
+	w.oneWay = dearTrip / 2
 	asker, owner := w.pair()
 	exchange(asker, owner, make([]byte, 100), make([]byte, 5000))
 	asker.Send(1, wire.ForLayer, make([]byte, 1<<20))
