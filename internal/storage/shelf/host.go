@@ -111,25 +111,32 @@ func (in *inbox[T]) take(earlier []arrival[T]) []arrival[T] {
 
 // Do sends a request to one shelf, and returns the payload of its reply. It gives up with index.ErrStopped once stop says so.
 func Do(host Host, to *layout.Shelf, req *Request, stop func() bool) ([]byte, error) {
-	const poll = 10 * pollEvery
 	if stop() {
 		return nil, index.ErrStopped
 	}
+	return start(host, to, req)(stop)
+}
+
+// start is Do in two parts: it sends the request, and returns what waits for the reply.
+func start(host Host, to *layout.Shelf, req *Request) (await func(stop func() bool) ([]byte, error)) {
+	const poll = 10 * pollEvery
 	in := inbox[struct{}]{signal: host.NewSignal()}
 	cancel := host.Call(to, req.Op.Lane(), req.Append(nil), func(reply []byte, err error) { in.put(struct{}{}, reply, err) })
-	for began := host.Now(); !in.signal.Wait(poll); {
-		if stop() {
-			cancel()
-			return nil, index.ErrStopped
+	return func(stop func() bool) ([]byte, error) {
+		for began := host.Now(); !in.signal.Wait(poll); {
+			if stop() {
+				cancel()
+				return nil, index.ErrStopped
+			}
+			if req.Within > 0 && host.Now()-began > req.Within {
+				cancel()
+				return nil, blame(to, ErrUnreachable)
+			}
 		}
-		if req.Within > 0 && host.Now()-began > req.Within {
-			cancel()
-			return nil, blame(to, ErrUnreachable)
+		got := in.take(nil)[0]
+		if got.err == nil {
+			got.reply, got.err = payloadOf(got.reply)
 		}
+		return got.reply, blame(to, got.err)
 	}
-	got := in.take(nil)[0]
-	if got.err == nil {
-		got.reply, got.err = payloadOf(got.reply)
-	}
-	return got.reply, blame(to, got.err)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"iter"
+	"time"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
@@ -46,6 +47,7 @@ func (c *Session) nextEntries(req *shelf.Request, stop func() bool) ([]byte, err
 		if f == nil {
 			return nil, lack{byte(shelf.LacksFiles)}
 		}
+		c.makeRoomForStream()
 		next, end := iter.Pull2(entriesOf(f.Segment))
 		t = transfer{next: next, close: func() { end(); f.release() }}
 	} else if t.next == nil {
@@ -61,4 +63,17 @@ func (c *Session) nextEntries(req *shelf.Request, stop func() bool) ([]byte, err
 	}
 	c.putBack(req.Transfer, t, stop)
 	return run, nil
+}
+
+// makeRoomForStream ends all of the session's idle streams but the last. Each holds a whole run, and a fold that fails leaves some behind.
+func (c *Session) makeRoomForStream() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var last time.Duration
+	for _, t := range c.transfers {
+		if t.next != nil {
+			last = max(last, t.usedAt)
+		}
+	}
+	c.endLocked(func(t transfer) bool { return t.next != nil && t.usedAt < last })
 }

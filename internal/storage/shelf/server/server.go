@@ -190,10 +190,9 @@ func (s *Server) survey(req *shelf.Request) ([]byte, error) {
 		s.mu.Lock()
 		s.wanted, s.told = req.Names, true
 		s.mu.Unlock()
-		if req.Afresh {
-			s.endUploads()
-		}
 	}
+	const idleTime = time.Hour
+	s.endTransfers(func(t transfer) bool { return req.Afresh && t.draft != nil || s.cfg.Host.Now()-t.usedAt > idleTime })
 	if err := s.scan(); err != nil {
 		return nil, err
 	}

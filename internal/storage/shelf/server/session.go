@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
@@ -22,9 +23,10 @@ type Session struct {
 
 // transfer is what lasts from one request to the next: an upload, or a stream of entries.
 type transfer struct {
-	draft *draft
-	next  func() ([]byte, error, bool)
-	close func()
+	draft  *draft
+	next   func() ([]byte, error, bool)
+	close  func()
+	usedAt time.Duration
 }
 
 // Connect starts a session, which the caller closes.
@@ -36,14 +38,14 @@ func (s *Server) Connect() *Session {
 	return c
 }
 
-// endUploads gives up those of all sessions, but for any that is being written now.
-func (s *Server) endUploads() {
+// endTransfers gives up some of those of all sessions, but for any that is in use now.
+func (s *Server) endTransfers(which func(transfer) bool) {
 	s.mu.Lock()
 	sessions := slices.Clone(s.sessions)
 	s.mu.Unlock()
 	for _, c := range sessions {
 		c.mu.Lock()
-		c.endLocked(func(t transfer) bool { return t.draft != nil })
+		c.endLocked(which)
 		c.mu.Unlock()
 	}
 }
@@ -83,6 +85,7 @@ func (c *Session) putBack(id uint64, t transfer, stop func() bool) {
 	if c.transfers == nil || stop() {
 		t.close()
 	} else {
+		t.usedAt = c.cfg.Host.Now()
 		c.transfers[id] = t
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
+	terms "tidewater/internal/summary/entry"
 )
 
 func (r *rig) anyOp() store.Op {
@@ -386,5 +387,22 @@ func TestWritesGiveWayOnlyToAStepThatMovesRecords(t *testing.T) {
 		r.must(errors.Join(s.Sync(), s.Show(s.Last())))
 		want(step(layout.Merge), nil)
 		want(write, store.ErrWait)
+	})
+}
+
+func TestTheEntriesOfEachShelvedSegmentComeFromAShelfThatIsUp(t *testing.T) {
+	inRig(t, 4, 0, func(r *rig) {
+		r.fill(1000)
+		snap, records := r.head.Snapshot(), 0
+		defer snap.Release()
+		for i, source := range snap.Summaries() {
+			if i == 3 { // it has begun on a later one
+				r.stopShelf(2)
+			}
+			r.must(source.Runs(0, func(run terms.Run) error { records += int(run.Records()); return nil }))
+		}
+		if records != 1000 {
+			r.Errorf("the runs have %d records", records)
+		}
 	})
 }
