@@ -47,8 +47,8 @@ func newNemesisCommand() *cobra.Command {
 			if spec.Nodes < least {
 				return fmt.Errorf("--nodes must be at least %d", least)
 			}
-			if faults.Members && spec.Mirrors {
-				return errors.New("--members cannot go with --mirrors")
+			if faults.Members && (spec.Mirrors || spec.Shelves != nil) {
+				return errors.New("--members cannot go with --mirrors or --shelves")
 			}
 			if binary, err = exec.LookPath(binary); err != nil {
 				return err
@@ -85,6 +85,8 @@ func newNemesisCommand() *cobra.Command {
 	flags.StringVar(&binary, "tidewater", beside+"tidewater", "the program to test")
 	flags.IntVar(&spec.Nodes, "nodes", 20, "the size of the cluster")
 	flags.BoolVar(&spec.Mirrors, "mirrors", false, "give each node a mirror")
+	flags.IntSliceVar(&spec.Shelves, "shelves", nil, "give the first archives so many shelves each")
+	spec.HeadRecords = flags.Int64("head-records", 8, "about how many records a node with shelves keeps for itself")
 	flags.IntVar(&spec.BasePort, "base-port", 14000, "the preferred first port")
 	flags.IntVar(&faults.Rounds, "rounds", 6, "rounds of faults, of about 35 s on average")
 	flags.BoolVar(&faults.Partitions, "partitions", false, "also cut links; needs root, nft and a new network namespace")

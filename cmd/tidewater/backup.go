@@ -16,22 +16,35 @@ import (
 )
 
 type backupOptions struct {
-	dir, to    string
+	dir, to, into, s3 string
+	backup.Options
 	allowStale bool
 }
 
 func newBackupCommand() *cobra.Command {
 	var o backupOptions
 	cmd := &cobra.Command{
-		Use: "backup", Short: "Copy a node's records and state into a new folder, while it runs", Args: cobra.NoArgs,
+		Use: "backup", Short: "Copy a node's records and state into a folder or a bucket, while it runs", Args: cobra.NoArgs,
 		Long: `Copies every write acknowledged so far, and checks each byte on the way. It refuses
 data that lacks such a write. It also works on the folder of a mirror that is running
-and in step with its node. Keys, tokens and settings are not copied.`,
-		Example: "  tidewater backup --dir harbor --to /backups/harbor-2027-01-05",
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runBackup(cmd.Context(), o, cmd.OutOrStdout()) },
+and in step with its node. Keys, tokens and settings are not copied.
+
+With --into, backups share their files, so each copies only what is new.`,
+		Example: `  tidewater backup --dir harbor --to /backups/harbor-2027-01-05
+  tidewater backup --dir harbor --into /backups/harbor --keep 30
+  tidewater backup --dir harbor --into s3://backups/harbor --s3 s3.toml`,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runBackup(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &o.dir, "the node's folder")
-	requiredFlag(cmd, &o.to, "to", "the folder to make")
+	cmd.Flags().StringVar(&o.to, "to", "", "the folder to make, for one whole copy")
+	cmd.Flags().StringVar(&o.into, "into", "", "a folder or s3://BUCKET/PREFIX that holds many backups")
+	cmd.Flags().IntVar(&o.Keep, "keep", 0, "with --into, then remove all but so many of this archive's backups (default: keep all)")
+	cmd.Flags().BoolVar(&o.Verify, "verify", false, "with --into, read the files that are there already, and replace any that is damaged")
+	s3Flag(cmd, &o.s3)
+	cmd.MarkFlagsOneRequired("to", "into")
+	for _, flag := range []string{"into", "keep", "verify", "s3"} {
+		cmd.MarkFlagsMutuallyExclusive("to", flag)
+	}
 	cmd.Flags().BoolVar(&o.allowStale, "allow-stale", false, "back up data that may lack writes: a mirror that is not in touch with its node, or a node that has lost its mark")
 	return cmd
 }
@@ -41,6 +54,9 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 	archive, err := archiveOf(dir)
 	if err != nil {
 		return err
+	}
+	if to+o.into == "" || o.Keep < 0 || isBucket(to) {
+		return misuse(errors.New("--to must name a folder, or --into a folder or a bucket, and --keep cannot be negative"))
 	}
 	if entries, _ := os.ReadDir(to); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty, and a backup overwrites nothing: choose a new folder", to)
@@ -55,14 +71,26 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 				"Back up the node, or pass --allow-stale to save what the mirror has", dir)
 		}
 	}
-	label, err := backup.Make(vfs.OS(to), vfs.OS(dir), dataOf(dir), archive, word)
-	if errors.Is(err, backup.ErrUnchecked) {
-		return fmt.Errorf("%w. Back it up once the node is ready, or pass --allow-stale to save what it has", err)
+	host, hangUp := callerFor(dir)
+	defer hangUp()
+	from := backup.Source{Home: vfs.OS(dir), Data: dataOf(dir), Archive: archive, Word: word, Shelves: host}
+	if to != "" {
+		err = backUpTo(ctx, from, to, out)
+	} else {
+		err = backUpInto(ctx, from, o, out)
 	}
+	if errors.Is(err, backup.ErrUnchecked) {
+		return fmt.Errorf("%w. Back it up once the node is ready, or pass --allow-stale to save what it has", backup.ErrUnchecked)
+	}
+	return err
+}
+
+func backUpTo(ctx context.Context, from backup.Source, to string, out io.Writer) error {
+	label, err := backup.Make(ctx, vfs.OS(to), from)
 	if err != nil {
 		return fmt.Errorf("the backup in %s is unfinished: %w", to, err)
 	}
-	_, err = fmt.Fprintf(out, "Backed up %s to %s, up to write %d.\n", archive, to, label.Seq)
+	_, err = fmt.Fprintf(out, "Backed up %s to %s, up to write %d.\n", label.Archive, to, label.Seq)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/testing/cluster"
 )
 
@@ -27,6 +28,7 @@ type clusterOptions struct {
 
 func newClusterCommand() *cobra.Command {
 	var o clusterOptions
+	o.spec.HeadRecords = new(int64)
 	create := &cobra.Command{
 		Use: "init", Short: "Write the keys, roster and node folders of a test network", Args: cobra.NoArgs,
 		Long: `Writes a test network into a folder, which can be copied to other machines.
@@ -52,6 +54,9 @@ The nodes are tuned for sharing a machine, unless TIDEWATER_TUNING=off is set.`,
 	for _, cmd := range []*cobra.Command{create, up} {
 		cmd.Flags().IntVar(&o.spec.BasePort, "base-port", cluster.DefaultBasePort, "first port of a new cluster; each node takes two")
 		cmd.Flags().BoolVar(&o.spec.Mirrors, "mirrors", false, "give each node of a new cluster a mirror that answers searches, on two more ports")
+		cmd.Flags().IntSliceVar(&o.spec.Shelves, "shelves", nil, "give the first archives of a new cluster so many shelves each, on two more ports a shelf")
+		cmd.Flags().Int64Var(o.spec.HeadRecords, "head-records", shelver.DefaultHeadRecords, "about how many records a node with shelves keeps for itself")
+		cmd.Flags().IntVar(&o.spec.Copies, "shelf-copies", shelver.DefaultCopies, "how many shelves have each segment; 1 is only for tests of size")
 	}
 	create.Flags().IntVar(&o.spec.Nodes, "nodes", 0, "number of nodes (required)")
 	cobra.CheckErr(create.MarkFlagRequired("nodes"))
@@ -98,7 +103,11 @@ func runClusterUp(ctx context.Context, o clusterOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := launchInSessions(ctx, o, len(c.Mirrors(o.host))+len(nodes)); err != nil {
+	if err := launchInSessions(ctx, o, len(c.Shelves(o.host))+len(c.Mirrors(o.host))+len(nodes)); err != nil {
+		return err
+	}
+	if len(nodes) == 0 {
+		_, err = fmt.Fprintf(out, "The shelves and mirrors of %s are ready after %.1f s.\n", o.host, time.Since(began).Seconds())
 		return err
 	}
 	_, err = fmt.Fprintf(out, "%d nodes are ready after %.1f s. The first is at %s\n", len(nodes), time.Since(began).Seconds(), nodes[0].URL)
@@ -111,7 +120,7 @@ func runClusterDown(o clusterOptions, out io.Writer) error {
 		return err
 	}
 	stopped, err := c.Down(c.Nodes)
-	_, mirrorsErr := c.Down(c.Mirrors("")) // last, so that writes in progress can finish
+	_, mirrorsErr := c.Down(append(c.Mirrors(""), c.Shelves("")...)) // last, so that writes in progress can finish
 	if err = errors.Join(err, mirrorsErr); err != nil {
 		return err
 	}

@@ -75,7 +75,9 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	if err := mirror.FinishCopy(dataOf(dir)); err != nil {
 		return nil, err
 	}
-	st, err := store.Open(store.Config{FS: storeOf(dir), Archive: settings.Archive, ShowsPending: true})
+	host, hangUp := callerFor(dir)
+	defer hangUp()
+	st, err := store.Open(store.Config{FS: storeOf(dir), Archive: settings.Archive, ShowsPending: true, Shelves: host})
 	if err != nil {
 		return nil, err
 	}

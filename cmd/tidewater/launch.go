@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -77,7 +78,7 @@ func runLaunch(ctx context.Context, o clusterOptions, first int) error {
 	if err = errors.Join(hostErr, err); err != nil {
 		return err
 	}
-	all := append(c.Mirrors(o.host), nodes...)
+	all := slices.Concat(c.Shelves(o.host), c.Mirrors(o.host), nodes)
 	share := all[min(first, len(all)):min(first+sessionSize(), len(all))]
 	return c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(all), Detached: true}, share, o.patience)
 }

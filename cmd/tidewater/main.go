@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newStewardCommand(),
 		newMirrorCommand(),
+		newShelfCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newAcceptLossCommand(),

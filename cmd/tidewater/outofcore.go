@@ -14,9 +14,13 @@ import (
 // mapped page, and so leaves its core idle. This gained half as many asks again (journal/largest-node.md).
 const threadsPerCore = 3
 
-// addThreadsForDisk raises GOMAXPROCS if the store in a node's or mirror's folder cannot stay in memory.
+// addThreadsForDisk raises GOMAXPROCS if the segments in the folder of a node, mirror or shelf cannot stay in memory.
 func addThreadsForDisk(dir string) {
-	files, _ := os.ReadDir(filepath.Join(dir, config.DataDir, datadir.StoreDir)) // opening the store reports any error
+	segments := filepath.Join(dir, config.DataDir, datadir.StoreDir)
+	if config.IsShelf(dir) {
+		segments = filepath.Dir(segments)
+	}
+	files, _ := os.ReadDir(segments) // opening the store reports any error
 	var size int64
 	for _, file := range files {
 		if info, err := file.Info(); err == nil {

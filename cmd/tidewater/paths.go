@@ -11,7 +11,7 @@ import (
 )
 
 // pathFlags are the flags, of any command, that name a file or a folder.
-var pathFlags = []string{"dir", "to", "from", "card", "output", "file", "token-file", "backup-dir", "places", "area"}
+var pathFlags = []string{"dir", "to", "into", "from", "s3", "card", "output", "file", "token-file", "backup-dir", "places", "area"}
 
 // pathArgument matches the usage line of a command whose arguments are files.
 var pathArgument = regexp.MustCompile(` (FILE|CARD)\b`)
@@ -19,8 +19,11 @@ var pathArgument = regexp.MustCompile(` (FILE|CARD)\b`)
 // checkPaths refuses a command line on which a path cannot be meant as one of this machine.
 func checkPaths(cmd *cobra.Command) error {
 	for _, name := range pathFlags {
-		if f := cmd.Flag(name); f != nil && f.Changed {
+		if f := cmd.Flag(name); f != nil && f.Changed && !takesBucket(cmd, name) {
 			if err := checkPath(f.Value.String()); err != nil {
+				if cmd.Flag("s3") != nil && isBucket(f.Value.String()) {
+					err = fmt.Errorf("%w. A bucket needs --s3 FILE, with backup --into or restore --from", err)
+				}
 				return fmt.Errorf("--%s %w", name, err)
 			}
 		}
@@ -33,6 +36,11 @@ func checkPaths(cmd *cobra.Command) error {
 		}
 	}
 	return nil
+}
+
+// takesBucket reports whether a flag names a bucket, with the --s3 that it needs.
+func takesBucket(cmd *cobra.Command, name string) bool {
+	return (name == "into" || name == "from") && isBucket(cmd.Flag(name).Value.String()) && cmd.Flags().Changed("s3")
 }
 
 var (

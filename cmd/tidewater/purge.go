@@ -30,6 +30,7 @@ has the node or mirror write all its records anew, which takes about 30 s for
 each million, and remove its old files and those set aside as damaged. Searches
 and writes go on. So does the purge if this command is interrupted. A mirror must
 be running. If a node is stopped, the command does the work itself.
+A node also purges its shelves, for which it must be running.
 
 Purge the node first and then its mirror. Backups keep what they held.`,
 		Example: "  tidewater purge --dir harbor",
@@ -60,10 +61,16 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	const longWait = 30 * time.Second
 	defer time.AfterFunc(longWait, func() {
 		fmt.Fprintln(notes, "Still purging. If a full disk or damage holds it up, the log of the node or mirror says so. "+
-			"A node also waits while its mirror lacks a write: start the mirror, or stop the node and run this again.")
+			"A node also waits while its mirror lacks a write: start the mirror, or stop the node and run this again. "+
+			"It waits for each shelf that is down, until that is back or retired.")
 	}).Stop()
 	if err := purge(ctx, dir); err != nil {
 		return err
+	}
+	if !config.IsMirror(dir) {
+		if err := purgeShelves(ctx, dir); err != nil {
+			return fmt.Errorf("the node's own records are purged, but its shelves are not: %w", err)
+		}
 	}
 	if err := dropSummaries(dir); err != nil {
 		return err
@@ -159,10 +166,20 @@ func holdsDeletes(dir string) error {
 
 // awaitPurge asks the process in dir for a purge, and waits for its end for as long as going returns nil.
 func awaitPurge(ctx context.Context, dir string, going func() error) error {
-	const poll = 250 * time.Millisecond
 	if err := store.RequestPurge(storeOf(dir)); err != nil {
 		return fmt.Errorf("ask for a purge: %w", err)
 	}
+	return awaitRunning(ctx, dir, func() (bool, error) {
+		if done, err := store.Purged(storeOf(dir)); done || err != nil {
+			return done, err
+		}
+		return false, going()
+	})
+}
+
+// awaitRunning polls the end of a purge, for as long as a process is running in dir.
+func awaitRunning(ctx context.Context, dir string, ended func() (bool, error)) error {
+	const poll = 250 * time.Millisecond
 	for {
 		release, err := config.Claim(dir)
 		if err == nil {
@@ -177,10 +194,7 @@ func awaitPurge(ctx context.Context, dir string, going func() error) error {
 			return ctx.Err()
 		case <-time.After(poll):
 		}
-		if done, err := store.Purged(storeOf(dir)); done || err != nil {
-			return err
-		}
-		if err := going(); err != nil {
+		if done, err := ended(); done || err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -33,22 +34,28 @@ const (
 // attemptName matches the copies that an unfinished restore leaves. Earlier releases numbered theirs.
 var attemptName = regexp.MustCompile(`^` + config.DataDir + `-restoring-(\d+|(part|whole)\.tmp)$`)
 
+type restoreOptions struct{ dir, from, name, s3 string }
+
 func newRestoreCommand() *cobra.Command {
-	var dir, from string
+	var o restoreOptions
 	cmd := &cobra.Command{
 		Use: "restore", Short: "Replace a stopped node's data with a backup", Args: cobra.NoArgs,
 		Long: `Checks the backup, and puts it in place of the data folder, which is kept under
 another name. If the node acknowledged writes after the backup was made, it takes
-them from its mirror; without one it stays in recovery until you run accept-loss.`,
+them from its mirror; without one it stays in recovery until you run accept-loss.
+If the archive has shelves, they must be running, and are given what they lack.`,
 		Example: "  tidewater restore --dir harbor --from /backups/harbor-2027-01-05",
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runRestore(dir, from, cmd.OutOrStdout()) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runRestore(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
-	dirFlag(cmd, &dir, "the node's folder")
-	requiredFlag(cmd, &from, "from", "the backup's folder")
+	dirFlag(cmd, &o.dir, "the node's folder")
+	requiredFlag(cmd, &o.from, "from", "what backup was given as --to or --into")
+	cmd.Flags().StringVar(&o.name, "backup", "", "which of those that were made with --into (default the last)")
+	s3Flag(cmd, &o.s3)
 	return cmd
 }
 
-func runRestore(dir, from string, out io.Writer) error {
+func runRestore(ctx context.Context, o restoreOptions, out io.Writer) error {
+	dir := o.dir
 	archive, err := archiveOf(dir)
 	if err != nil {
 		return err
@@ -58,7 +65,7 @@ func runRestore(dir, from string, out io.Writer) error {
 		return err
 	}
 	defer release()
-	label, err := restoreData(vfs.OS, dir, from, archive, out)
+	label, err := restoreData(ctx, vfs.OS, o, archive, out)
 	if err != nil {
 		return err
 	}
@@ -67,7 +74,8 @@ func runRestore(dir, from string, out io.Writer) error {
 }
 
 // restoreData does the work of a restore in a folder that the caller has claimed. Disk opens a real folder.
-func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io.Writer) (label backup.Label, err error) {
+func restoreData(ctx context.Context, disk func(dir string) vfs.FS, o restoreOptions, archive string, out io.Writer) (label backup.Label, err error) {
+	dir, from := o.dir, o.from
 	data := filepath.Join(dir, config.DataDir)
 	attempts, err := attemptsIn(dir)
 	if err != nil {
@@ -91,7 +99,7 @@ func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io
 	} else if inside {
 		place = data
 	}
-	if label, err = backup.Restore(disk(filepath.Join(place, restoringDir)), disk(from), archive); err != nil {
+	if label, err = o.fill(ctx, disk(filepath.Join(place, restoringDir)), disk, archive); err != nil {
 		return label, unchanged(err)
 	}
 	// The loss that was accepted is that of the former data, and the backup may lack more.

@@ -85,7 +85,7 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 	disk := func(path string) vfs.FS {
 		return watchedFS{unwatched(path), func() { killed = append(killed, copyOfFolder(t, dir)) }}
 	}
-	_, err := restoreData(disk, dir, saved, c.Nodes[0].Archive, io.Discard)
+	_, err := restoreData(t.Context(), disk, restoreOptions{dir: dir, from: saved}, c.Nodes[0].Archive, io.Discard)
 	check(t, err)
 	if _, err := os.Stat(filepath.Join(data, "lost+found")); (err == nil) != (kind != "folder") || lastWrite(data) != after {
 		t.Fatalf("the data ends at write %d of %d, and the folder that was there: %v", lastWrite(data), after, err)
@@ -102,7 +102,7 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 		}
 		release, err := claim(dir)
 		check(t, err)
-		_, err = restoreData(unwatched, dir, saved, c.Nodes[0].Archive, io.Discard)
+		_, err = restoreData(t.Context(), unwatched, restoreOptions{dir: dir, from: saved}, c.Nodes[0].Archive, io.Discard)
 		check(t, err)
 		release()
 		attempts, _ := foldersNamed(dir, "data-rest*")

@@ -31,7 +31,7 @@ func newServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --dir NODE_DIR",
 		Short: "Run one node in the foreground",
-		Long:  "Run one node or mirror in the foreground, until it is interrupted or terminated. It logs to standard error.\nSIGHUP makes a node read its tokens and TLS certificate again.",
+		Long:  "Run one node, mirror or shelf in the foreground, until it is interrupted or terminated. It logs to standard error.\nSIGHUP makes a node read its tokens and TLS certificate again.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
@@ -58,6 +58,8 @@ func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Write
 	load := loadNode
 	if config.IsMirror(dir) {
 		load = loadMirror
+	} else if config.IsShelf(dir) {
+		load = loadShelf
 	}
 	run, err := load(dir, limits, hangUps, logTo) // first, so that a folder which is neither is left as it is
 	if err != nil {

@@ -55,6 +55,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	if !o.json {
 		printNetwork(out, network, silentMirrors(ctx, o.node, network))
 		printPair(out, network)
+		printShelves(out, network.Shelves)
 	} else if err := json.NewEncoder(out).Encode(statusJSON(network)); err != nil {
 		return err
 	}
@@ -192,5 +193,6 @@ func statusJSON(network schema.Network) any {
 		Archive     string
 		ForksMerged int `json:"forks_merged,omitzero"`
 		Members     []member
-	}{network.Archive, network.ForksMerged, members}
+		Shelves     *schema.Shelves `json:"shelves,omitzero"`
+	}{network.Archive, network.ForksMerged, members, network.Shelves}
 }

@@ -175,6 +175,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 
 func (n *Node) writeStoreMetrics(s exposition) {
 	s.store(n.member.Store)
+	s.shelves(n.Shelves(), &n.member.Store.Shelves().Stats)
 	if leader := n.member.Leader; leader != nil {
 		_, unshipped := n.member.Store.Unshipped()
 		s.flag("mirror_connected", leader.Status().Problem == nil)

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/search/admission"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/shelf/shelflink"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
@@ -36,6 +37,7 @@ type Mirror struct {
 	cfg     *config.Mirror
 	clients *config.Config
 	socket  *peer.Shared
+	shelves *shelflink.Host
 	front   atomic.Pointer[front] // nil unless the roster has this mirror
 	// twinUnchecked is as in peer.Config.
 	twinUnchecked bool
@@ -49,7 +51,7 @@ var errLeftBehind = errors.New("this mirror has moved")
 // OpenMirror reads the mirror in dir, and opens its socket. Run must follow.
 // Mend repairs what damage it can without the node, and reports whether it did.
 func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{host: newHost(vfs.OS(dir), log), cfg: cfg, clients: clients, rosterChanged: make(chan struct{}, 1)}
+	m := &Mirror{host: newHost(vfs.OS(dir), log), cfg: cfg, clients: clients, shelves: shelflink.NewHost(cfg.Key), rosterChanged: make(chan struct{}, 1)}
 	spare := spareMerges()
 	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2 + spare.Merges, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
@@ -57,7 +59,7 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 	home, data = datadir.Backed(home, data, reserve)
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: wire.Switch(m.network), Clock: clock.System(), Lag: m.lag,
-		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
+		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Shelves: m.shelves, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
 		Wake: m.tasks.wake, Release: Release(), Within: work.Within, BadReply: m.badReply, Changed: func() {}, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend, background)
 	if err != nil {
@@ -101,6 +103,8 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	running.Go(func() { m.keepMesh(ctx) })
 	m.tasks.run(ctx, m.step)
 	running.Wait()
+	m.core.Shelver().Close()
+	m.shelves.Close()
 	if cause := context.Cause(ctx); errors.Is(cause, errLeftBehind) {
 		return errors.Join(cause, m.core.Close())
 	}
@@ -209,6 +213,7 @@ func (m *Mirror) writeMetrics(w io.Writer) {
 	s.answerer(m.core.Answerer())
 	if store := m.core.Store(); store != nil {
 		s.store(store)
+		s.shelves(m.Shelves(), &store.Shelves().Stats)
 	}
 	if f := m.front.Load(); f != nil {
 		f.writeSearchMetrics(s)

@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/search/admission"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/shelf/shelflink"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
@@ -33,9 +34,10 @@ import (
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
 	front
-	member *core.Member
-	unlock func() // see findPlace
-	cfg    *config.Config
+	member  *core.Member
+	unlock  func() // see findPlace
+	cfg     *config.Config
+	shelves *shelflink.Host
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
@@ -102,7 +104,7 @@ func (s sharedMesh) Discard() error { return errors.Join(s.Mesh.Discard(), s.soc
 
 // open is Open on any disk and network.
 func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
-	n := &Node{front: front{host: newHost(home, log)}, cfg: cfg, statusMoved: make(chan struct{}, 1), unlock: func() {}}
+	n := &Node{front: front{host: newHost(home, log)}, cfg: cfg, shelves: shelflink.NewHost(cfg.Key), statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping, n.leaving.removed = make(chan error, 1), make(chan struct{}, 1)
 	cores, spare := runtime.GOMAXPROCS(0), spareMerges()
 	n.tasks = newTasks(map[core.Task]int{
@@ -130,7 +132,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), FailOver: cfg.FailOver, Stop: n.stop, Log: log,
-		StopReading: n.mesh.StopReading, Background: background,
+		StopReading: n.mesh.StopReading, Background: background, Shelves: n.shelves,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Discard())
@@ -206,6 +208,8 @@ func (n *Node) Finish() {
 func (n *Node) Close() error {
 	defer n.unlock()
 	defer n.line.Close()
+	n.member.Shelver.Close()
+	n.shelves.Close()
 	return n.member.Close()
 }
 

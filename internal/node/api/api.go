@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
+	"tidewater/internal/node/schema"
 	"tidewater/internal/node/writeorder"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -41,6 +42,7 @@ type Node interface {
 	Ready() error
 	Members() []node.Member
 	ShowMembers(context.Context) []node.Member
+	Shelves() *schema.Shelves
 	Chain() *roster.Chain
 	SubmitRoster(entry []byte) error
 	Metrics() *metrics.Set

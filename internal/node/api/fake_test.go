@@ -30,6 +30,7 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/port"
+	"tidewater/internal/node/schema"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/mirror"
@@ -259,3 +260,4 @@ const (
 func (*fakeNode) AwaitLeader() (bool, error)    { return true, nil }
 func (*fakeNode) Forwarder() *forward.Forwarder { return forward.New(new(mirror.Errands)) }
 func (*fakeNode) Pairing() *register.Status     { return nil }
+func (*fakeNode) Shelves() *schema.Shelves      { return nil }

@@ -142,10 +142,10 @@ func (s *server) scan(l *listPage, q *query.Query, page query.Page, stop func() 
 // gather adds the first of some hits, as many as the page has room for. It fails if that is none of them.
 func (l *listPage) gather(snap *store.Snapshot, hits []store.Hit) (err error) {
 	mark, read := l.mark.String(), 0
-	for _, hit := range hits {
+	for i, hit := range hits {
 		listed := sources.Listed{Version: sources.Version{ID: hit.ID}}
 		if !l.asked.IDsOnly {
-			if hit.Body, _, err = snap.Get(hit.ID); err != nil {
+			if hit.Body, err = snap.FirstBody(hits[i:], listClaim); err != nil {
 				return err
 			}
 			listed = listedOf(hit, mark, l.asked.Whole)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -47,6 +48,8 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		p = &problem{status: http.StatusInternalServerError, Code: "InternalServerError", Description: "the node failed; its log has the cause"}
 		if errors.Is(err, vfs.ErrCorrupt) {
 			p = &problem{status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Description: "the node's disk is damaged where this request reads; try again once it is repaired"}
+		} else if errors.Is(err, shelf.ErrUnavailable) {
+			p = &problem{status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Description: shelf.ErrUnavailable.Error() + "; try again"}
 		}
 	}
 	s.logProblem(r, p)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -68,6 +69,18 @@ func ClaimData(dir string) (release func(), err error) {
 		err = fmt.Errorf("%w on %s, perhaps from another folder: stop it first", ErrClaimed, data)
 	}
 	return func() { releaseStore(); releaseData() }, err
+}
+
+// LockSettings keeps two commands from changing the settings in a folder at once. It waits a little for another.
+func LockSettings(dir string) (unlock func(), err error) {
+	const tries, pause = 500, 10 * time.Millisecond
+	for range tries {
+		if unlock, err = lockFolder(KeyPath(dir), unix.LOCK_EX); !errors.Is(err, unix.EWOULDBLOCK) {
+			return unlock, nil
+		}
+		time.Sleep(pause)
+	}
+	return nil, fmt.Errorf("another command is changing the settings in %s", dir)
 }
 
 // LockName returns the device and the inode of a claimed folder's lock, which tell it from that of a copy.

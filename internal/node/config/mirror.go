@@ -101,6 +101,14 @@ func IsMirror(dir string) bool {
 	return err == nil
 }
 
+// KeyPath returns the file with the key of the node or mirror in dir.
+func KeyPath(dir string) string {
+	if IsMirror(dir) {
+		return filepath.Join(dir, MirrorKeyFile)
+	}
+	return filepath.Join(dir, KeyFile)
+}
+
 // LoadMirror reads and checks the folder of a mirror.
 func LoadMirror(dir string) (*Mirror, error) {
 	m := &Mirror{Line: Defaults().Line}

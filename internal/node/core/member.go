@@ -27,6 +27,7 @@ import (
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
@@ -78,6 +79,8 @@ type Config struct {
 
 	// Background, unless it is nil, starts a function on another goroutine.
 	Background func(func())
+	// Shelves reaches the archive's shelves. It may be nil if there can be none.
+	Shelves shelf.Host
 	// Wake says that a task is due. It must not block.
 	Wake func(Task)
 	// LastingAsk, if not nil, says that an ask is keeping its worker for long. It must not block.
@@ -135,7 +138,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		return nil, fmt.Errorf("finishing a copy from the mirror: %w", err)
 	}
 	m.Store, err = store.Open(store.Config{
-		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
+		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare, Shelves: cfg.Shelves,
 		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock,
 	})
 	if err != nil {
@@ -188,13 +191,14 @@ func Open(cfg Config) (_ *Member, err error) {
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
-		Showable: showable, WakeRelease: waker(Mirroring),
+		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring),
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
 	m.openPlanner(&m.cfg, net, m.judgeSelf, newRand())
+	m.openShelver(cfg.Mirror, m.authority, m.NewWrite)
 	return m, nil
 }
 

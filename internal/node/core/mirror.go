@@ -66,7 +66,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m := &Mirror{cfg: cfg, archive: archive, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
-		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare,
+		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
 	m.stager = mirror.NewStager(&m.Errands, m.Store, background)
@@ -156,6 +156,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 	case task == Answering:
 		return m.upkeep.next("answering", s.Answerer.Serve(), nil)
 	case task == Compacting && s.Store != nil && (m.Follower.Following() || s.governed()):
+		s.Shelver.Start()
 		return m.upkeep.compact(s.Store)
 	case task == Witnessing && s.Store != nil:
 		return m.inquire(s)
@@ -234,7 +235,7 @@ func (h host) Opened(opened *store.Store) {
 	}
 	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, h.process, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
 	s.Answerer = answer.New(answer.Config{
-		Store: opened, Layers: noLayers{}, Net: net, Clock: cfg.Clock, Lag: cfg.Lag,
+		Go: cfg.shelfHost().Go, Store: opened, Layers: noLayers{}, Net: net, Clock: cfg.Clock, Lag: cfg.Lag,
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
@@ -243,6 +244,7 @@ func (h host) Opened(opened *store.Store) {
 	s.gate = answer.NewGate(s.Answerer, s.pendingAtMirror, func() { cfg.Wake(Showing) })
 	old := h.serving.Load()
 	if old != nil && old.Register != nil {
+		old.Shelver.Close()
 		old.Register.Close()
 	}
 	if err := h.pair(s); err != nil {

@@ -96,6 +96,7 @@ func (m *Mirror) pair(s *serving) error {
 	err := s.openRegister(owner, m.seeds.Uint64()|1, m.Follower, current, func(era, seq uint64) bool { return m.holdsWrite(s, era, seq) })
 	if err == nil {
 		m.Follower.Serve(s.Register)
+		s.openShelver(owner.Key, s.authority, s.newWrite)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
@@ -27,6 +28,7 @@ type replica struct {
 	Publisher *manifest.Publisher
 	Answerer  *answer.Answerer
 	Register  *register.Machine
+	Shelver   *shelver.Shelver
 
 	cfg     Config
 	archive string

@@ -52,6 +52,7 @@ func (m *Member) Run(task Task) time.Duration {
 		return m.upkeep.next("summarising", more, errors.Join(err, m.Publisher.MakeKey()))
 	case Compacting:
 		m.Answerer.Sweep(m.cfg.Clock().Mono)
+		m.Shelver.Start()
 		return m.upkeep.compact(m.Store)
 	case Mirroring:
 		return m.lead()

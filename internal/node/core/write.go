@@ -97,7 +97,7 @@ func (r *replica) newWrite(ops []store.Op, lined time.Duration, wake func()) *Wr
 	for _, op := range ops {
 		if op.Kind == store.Delete {
 			w.deleted = append(w.deleted, op.ID)
-		} else {
+		} else if op.Kind != store.Entry {
 			w.records, w.bytes = append(w.records, op.Record), w.bytes+int64(len(op.Record.JSON)+len(op.Record.ID)+opOverhead)
 		}
 	}

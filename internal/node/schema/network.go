@@ -14,6 +14,7 @@ type Network struct {
 	ForksMerged int      `json:"forks_merged,omitzero"`
 	Members     []Member `json:"members"`
 	Pair        *Pair    `json:"pair,omitzero"`
+	Shelves     *Shelves `json:"shelves,omitzero"`
 }
 
 // Pair is how the machine that replied stands, in an archive that either of its two machines may lead.

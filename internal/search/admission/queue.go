@@ -42,6 +42,9 @@ func (j *Job[T]) Long() bool { return j.long.Load() }
 // Cancelled reports whether the member no longer wants the job.
 func (j *Job[T]) Cancelled() bool { return j.cancelled.Load() }
 
+// Cancel is Queue.Cancel for a job that the queue is done with.
+func (j *Job[T]) Cancel() { j.cancelled.Store(true) }
+
 // flow is one member's waiting jobs, the earliest deadline first.
 type flow[T any] struct {
 	jobs   []*Job[T]

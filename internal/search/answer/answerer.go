@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
@@ -48,6 +49,8 @@ type Config struct {
 	Cores int
 	// Wake says that Serve has work. It must not block.
 	Wake func()
+	// Go runs a function beside the caller. It is used only if the store has shelved records.
+	Go func(func())
 	// Lasting, if not nil, is called again and again while an ask that has run for over lastingAfter goes on. It must not block.
 	Lasting func()
 	// Failed is told of an ask that the store could not answer.
@@ -77,6 +80,7 @@ type Answerer struct {
 	parked     parked
 	scratch    sync.Pool
 	help       help
+	away       awayAsks
 	queue      *admission.Queue[ask.Request]
 }
 
@@ -123,6 +127,9 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 	}
 	if req.Op == ask.OpCancel {
 		a.queue.Cancel(from, req.ID)
+		if j := a.away.take(askName{from, req.ID}); j != nil {
+			j.Cancel()
+		}
 		a.handouts.release(from, &req)
 		return nil
 	}
@@ -158,11 +165,20 @@ func (a *Answerer) Serve() (more bool) {
 	if j == nil {
 		return a.lendAHand()
 	}
+	if j.Work.Op != ask.OpProve && a.cfg.Store != nil && len(a.cfg.Store.Shelved().Shelves) > 0 {
+		return a.serveApart(j, start)
+	}
+	again := a.serve(j, start, nil)
+	return a.queue.Done(a.cfg.Clock().Mono, j, again)
+}
+
+// serve replies to an ask, or reports that it is to be run again.
+func (a *Answerer) serve(j *job, start time.Duration, t *trip) (again bool) {
 	s := a.scratch.Get().(*scratch)
 	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start)}
-	s.readAt = 0
+	s.readAt, s.trip = 0, t
 	reply.Status, reply.Payload = a.answer(j, start, s)
-	again := reply.Status == ask.Busy && j.Yields()
+	again = reply.Status == ask.Busy && j.Yields()
 	if !again {
 		reply.Roster, reply.Rate, reply.Recalls = a.cfg.Roster(), a.rate.perSecond.Load(), a.recalls()
 		if reply.Status != ask.OK || !a.park(j, &reply, s.readAt) {
@@ -173,7 +189,7 @@ func (a *Answerer) Serve() (more bool) {
 	if cap(s.frame) <= maxScratch {
 		a.scratch.Put(s)
 	}
-	return a.queue.Done(a.cfg.Clock().Mono, j, again)
+	return again
 }
 
 // stops reports whether an ask must stop. A long one lets other goroutines run first.
@@ -202,7 +218,7 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 	case errors.Is(err, store.ErrStopped) && j.Yields():
 		a.Stats.Yielded.Add(1)
 		return ask.Busy, nil
-	case errors.Is(err, store.ErrStopped):
+	case errors.Is(err, store.ErrStopped), errors.Is(err, shelf.ErrBusy):
 		a.Stats.Shed.Add(1)
 		return ask.Busy, nil
 	case errors.Is(err, wire.ErrUnsupported):
@@ -231,7 +247,7 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 	case j.Work.Op == ask.OpSearch:
 		return a.search(j, now, s)
 	case j.Work.Op == ask.OpStats:
-		return a.wordStats(j)
+		return a.wordStats(j, s)
 	}
 	return nil, wire.ErrMalformed
 }

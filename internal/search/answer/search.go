@@ -19,6 +19,7 @@ type scratch struct {
 	found
 	result store.Result
 	frame  []byte
+	trip   *trip  // of the ask, or nil
 	readAt uint64 // the write sequence of the reply's records and counts, or zero if it has none
 }
 
@@ -65,7 +66,7 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 		}
 	}()
 	fetch, seq := store.Fetch{Hits: req.Bodies, Bytes: req.Room()}, page.snap.Seq()
-	if err = page.snap.Search(&s.result, q, req.Page, fetch, func() bool { return a.stops(j, began) }); err != nil {
+	if err = page.snap.SearchWithin(&s.result, q, req.Page, fetch, a.patience(j, began, s.trip)); err != nil {
 		return false, err
 	}
 	s.readAt = seq
@@ -120,7 +121,7 @@ func (s *scratch) encode(req *ask.Search, seq uint64, held idset.Set) (more bool
 }
 
 // wordStats answers OpStats.
-func (a *Answerer) wordStats(j *job) ([]byte, error) {
+func (a *Answerer) wordStats(j *job, s *scratch) ([]byte, error) {
 	q, err := a.queries.Decode(j.Work.Payload)
 	if err != nil {
 		return nil, err
@@ -131,6 +132,6 @@ func (a *Answerer) wordStats(j *job) ([]byte, error) {
 	if a.cfg.Incarnation != nil {
 		stats.Incarnation = a.cfg.Incarnation()
 	}
-	stats.Records, stats.Words, stats.Holding, err = snap.WordStats(q.ScoredWords(), func() bool { return a.stops(j, start) })
+	stats.Records, stats.Words, stats.Holding, err = snap.WordStatsWithin(q.ScoredWords(), a.patience(j, start, s.trip))
 	return stats.Append(nil), err
 }

@@ -39,17 +39,17 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 	}
 	saved.SetHook(func(vfs.Op, string) error {
 		for _, cutShort := range []*vfs.Mem{saved.Crash(1), saved.Clone()} {
-			if label, err := Restore(vfs.NewMem(), cutShort, "a"); err == nil && label.Seq != 1 {
+			if label, err := Restore(t.Context(), vfs.NewMem(), cutShort, "a", Shelves{}); err == nil && label.Seq != 1 {
 				t.Fatal("an unfinished backup was restored")
 			}
 		}
 		return nil
 	})
-	_, err = Make(saved, readOnly{vfs.NewMem()}, readOnly{data}, "a", Word{Given: true})
+	_, err = Make(t.Context(), saved, Source{Home: readOnly{vfs.NewMem()}, Data: readOnly{data}, Archive: "a", Word: Word{Given: true}})
 	must(t, err)
 
 	restored := vfs.NewMem()
-	_, err = Restore(restored, readOnly{saved.Crash(2)}, "a")
+	_, err = Restore(t.Context(), restored, readOnly{saved.Crash(2)}, "a", Shelves{})
 	must(t, err)
 	if seq, err := datadir.Verify(restored.Crash(3)); seq != 1 || len(restored.Names()) != len(slices.DeleteFunc(data.Names(), store.IsSpare)) {
 		t.Fatalf("restored %v up to write %d: %v", restored.Names(), seq, err)
@@ -59,7 +59,7 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 		must(t, lacking.Remove(name))
 		must(t, rotten.FlipBit(name, 100))
 		for _, damaged := range []vfs.FS{lacking, rotten} {
-			if _, err := Restore(vfs.NewMem(), damaged, "a"); err == nil {
+			if _, err := Restore(t.Context(), vfs.NewMem(), damaged, "a", Shelves{}); err == nil {
 				t.Errorf("damage to %s went unseen", name)
 			}
 		}
@@ -98,7 +98,7 @@ func TestABackupIsOfOneRun(t *testing.T) {
 				start()
 				restarted = true
 			}
-		}})
+		}}, store.Copier{})
 		must(t, err)
 		var state map[string]uint64
 		if must(t, vfs.LoadCBOR(saved, datadir.WitnessFile, 2, &state)); state["Started"] > label.Seq {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
@@ -47,6 +48,7 @@ type FollowerConfig struct {
 	// Wake asks for a Tick, and WakeStore for calls of the store's Maintain. Neither may block.
 	Wake, WakeStore func()
 	Spare           store.Spare
+	Shelves         shelf.Host
 	Log             *slog.Logger
 }
 
@@ -170,7 +172,7 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if f.store != nil {
 		return nil
 	}
-	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Process: f.cfg.Process})
+	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
 	if err != nil {
 		return err
 	}

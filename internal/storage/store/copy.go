@@ -3,12 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -36,13 +38,37 @@ func VerifyUpTo(dir vfs.FS, limit int64) (seq uint64, err error) {
 // acknowledged before the call, and ends at the returned one. Once it is settled what
 // the copy will hold, and before the long work of writing it, Copy calls settled unless that is nil.
 func Copy(dst, src vfs.FS, settled func() error) (seq uint64, err error) {
+	if settled == nil {
+		return CopyBy(Copier{}, dst, src)
+	}
+	return CopyBy(Copier{Settled: func([]*layout.Placement) error { return settled() }}, dst, src)
+}
+
+// Copier says what else a copy does. Either field may be nil.
+type Copier struct {
+	// Settled is as for Copy, and is given the copy's Placements.
+	Settled func([]*layout.Placement) error
+	// Segment stores a segment elsewhere than with the other files. Fill writes its bytes, and checks them.
+	Segment func(name string, digest Digest, fill func(io.Writer) error) error
+}
+
+// CopyBy is Copy with a Copier.
+func CopyBy(by Copier, dst, src vfs.FS) (seq uint64, err error) {
 	p, err := pinLive(src)
 	defer p.release()
-	if err == nil && settled != nil {
-		err = settled()
+	if err == nil && by.Settled != nil {
+		var placements []*layout.Placement
+		if placements, err = p.placements(); err == nil {
+			err = by.Settled(placements)
+		}
+	}
+	if by.Segment == nil {
+		by.Segment = func(name string, _ Digest, fill func(io.Writer) error) error {
+			return vfs.Publish(dst, name, func(f vfs.File) error { return fill(vfs.Uncached(f)) })
+		}
 	}
 	if err == nil && p.c != nil {
-		err = p.writeTo(dst)
+		err = p.writeTo(dst, by)
 	}
 	return p.seq, err
 }
@@ -113,6 +139,9 @@ func pin(dir vfs.FS) (p *pinned, err error) {
 		}
 		p.segments, p.spilled[listed.spilled] = append(p.segments, seg), spilled
 	}
+	if _, err := p.c.loadShelved(dir); err != nil {
+		return p, err
+	}
 	// The newest log is read first: if it has a batch, those before it no longer change.
 	p.logs = make([][]byte, len(logs))
 	for i, log := range slices.Backward(logs) {
@@ -152,27 +181,24 @@ func (p *pinned) verify() error {
 }
 
 // copyTo writes the very bytes that it has checked. It reads each once. The node needs the page cache and the disk, so
-// it reads past the cache, and leaves only a few pieces there at a time.
-func (seg *segment) copyTo(dst vfs.File) error {
-	const cachedPieces = 4
+// it reads past the cache.
+func (seg *segment) copyTo(dst io.Writer) error {
 	for piece := range seg.Pieces() {
 		sound, err := seg.Scrub(piece)
 		if err != nil {
 			return fmt.Errorf("segment %s: %w", fileName(seg.file, segmentSuffix), err)
 		}
-		if _, err = dst.Write(sound); err == nil && (piece+1)%cachedPieces == 0 {
-			err = vfs.Evict(dst)
-		}
-		if err != nil {
+		if _, err = dst.Write(sound); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *pinned) writeTo(dst vfs.FS) error {
+func (p *pinned) writeTo(dst vfs.FS, by Copier) error {
 	for _, seg := range p.segments {
-		err := vfs.Publish(dst, fileName(seg.file, segmentSuffix), seg.copyTo)
+		name := fileName(seg.file, segmentSuffix)
+		err := by.Segment(name, DigestOf(name, seg.mapping.Bytes()), seg.copyTo)
 		if err == nil && seg.spilled != 0 {
 			err = saveDeleted(dst, seg.spilled, p.spilled[seg.spilled])
 		}
@@ -184,6 +210,9 @@ func (p *pinned) writeTo(dst vfs.FS) error {
 		if err := vfs.WriteFile(dst, fileName(p.c.logs[i], logSuffix), log); err != nil {
 			return err
 		}
+	}
+	if err := p.c.shelved.save(dst, p.c.shelved.names()...); err != nil {
+		return err
 	}
 	return p.c.save(dst)
 }

@@ -3,7 +3,7 @@
 //
 //	cluster.json  where each node is, with its write token
 //	steward.key   with roster.pem, makes it the folder of the alliance's steward
-//	a0000, ...    a folder for each node
+//	a0000, ...    a folder for each node, mirror and shelf
 //
 // Nothing in it names its own path, so it can be copied to other machines.
 package cluster
@@ -40,9 +40,10 @@ type Node struct {
 	// Dir is relative to the cluster's folder.
 	Dir string `json:"dir"`
 	// MirrorDir, which is relative too, and MirrorAddr are set if the node has a mirror. MirrorURL serves its /readyz and /metrics.
-	MirrorDir  string `json:"mirror_dir,omitzero"`
-	MirrorAddr string `json:"mirror_addr,omitzero"`
-	MirrorURL  string `json:"mirror_url,omitzero"`
+	MirrorDir  string  `json:"mirror_dir,omitzero"`
+	MirrorAddr string  `json:"mirror_addr,omitzero"`
+	MirrorURL  string  `json:"mirror_url,omitzero"`
+	Shelves    []Shelf `json:"shelves,omitzero"`
 }
 
 // Load reads the cluster in dir.
@@ -69,7 +70,7 @@ func Load(dir string) (*Cluster, error) {
 // NodeDir returns the absolute path of a node's folder.
 func (c *Cluster) NodeDir(n Node) string { return filepath.Join(c.Dir, n.Dir) }
 
-// On returns the nodes that were dealt to host, or all of them if host is empty.
+// On returns the nodes that were dealt to host, or all of them if host is empty. A host may have only mirrors or shelves.
 func (c *Cluster) On(host string) ([]Node, error) {
 	var nodes []Node
 	for _, n := range c.Nodes {
@@ -77,7 +78,7 @@ func (c *Cluster) On(host string) ([]Node, error) {
 			nodes = append(nodes, n)
 		}
 	}
-	if len(nodes) == 0 {
+	if len(nodes)+len(c.Mirrors(host))+len(c.Shelves(host)) == 0 {
 		return nil, fmt.Errorf("no node is on the host %q: give it as it was given to `cluster init --hosts`", host)
 	}
 	return nodes, nil

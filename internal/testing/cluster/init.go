@@ -36,6 +36,7 @@ type Spec struct {
 	Mirrors bool
 	// Unadmitted leaves the mirrors out of the charter, and gives them no URL, so that release 0.2.0 can run them.
 	Unadmitted bool
+	Shelving
 	// Adjust, if set, may change each node's settings. Calls for different nodes overlap.
 	Adjust func(node int, s *config.Settings)
 }
@@ -57,6 +58,9 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 		founders[i].Key, node.Token, err = config.Create(filepath.Join(dir, node.Dir), settings)
 		if err == nil && spec.Mirrors {
 			err = spec.addMirror(dir, i, &node, &founders[i], settings)
+		}
+		if err == nil {
+			err = spec.addShelves(dir, i, &node, &founders[i])
 		}
 		c.Nodes[i] = node
 		return err
@@ -82,6 +86,9 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 func (s Spec) Check() error {
 	if s.Nodes < 1 {
 		return fmt.Errorf("a cluster needs at least one node, not %d", s.Nodes)
+	}
+	if err := s.checkShelves(); err != nil {
+		return err
 	}
 	if s.BasePort < 1 || s.Nodes > 1<<16 || s.ports() > 1<<16-s.BasePort {
 		return fmt.Errorf("%d nodes from base port %d do not fit under port 65536, at two ports each", s.Nodes, s.BasePort)

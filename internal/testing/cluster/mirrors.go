@@ -10,12 +10,15 @@ import (
 	"tidewater/internal/node/config"
 )
 
-// ports returns how many ports the cluster takes. The mirrors' follow the nodes', two for each as well.
-func (s Spec) ports() int {
+// ports returns how many ports the cluster takes. The mirrors' and the shelves' follow the nodes', two for each as well.
+func (s Spec) ports() int { return portsPerNode * (s.heads() + s.shelvesBefore(s.Nodes)) }
+
+// heads returns how many nodes and mirrors the cluster has.
+func (s Spec) heads() int {
 	if s.Mirrors {
-		return 2 * portsPerNode * s.Nodes
+		return 2 * s.Nodes
 	}
-	return portsPerNode * s.Nodes
+	return s.Nodes
 }
 
 // addMirror gives node i a mirror, on the host after its own. If there is a host for every process, none shares one.
@@ -51,14 +54,19 @@ func (c *Cluster) Mirrors(host string) []Node {
 	return mirrors
 }
 
-// Processes returns all the mirrors and nodes.
-func (c *Cluster) Processes() []Node { return append(c.Mirrors(""), c.Nodes...) }
+// Processes returns all the shelves, mirrors and nodes.
+func (c *Cluster) Processes() []Node { return slices.Concat(c.Shelves(""), c.Mirrors(""), c.Nodes) }
 
-// listens returns the addresses that the node or mirror in dir listens on.
+// listens returns the addresses that the node, mirror or shelf in dir listens on.
 func listens(dir string) ([]string, error) {
+	unset := func(addr string) bool { return addr == "" }
+	if config.IsShelf(dir) {
+		s, err := config.LoadShelf(dir)
+		return slices.DeleteFunc([]string{s.Listen, s.StatusListen}, unset), err
+	}
 	if config.IsMirror(dir) {
 		m, err := config.LoadMirror(dir)
-		return slices.DeleteFunc([]string{m.Listen, m.Clients()}, func(addr string) bool { return addr == "" }), err
+		return slices.DeleteFunc([]string{m.Listen, m.Clients()}, unset), err
 	}
 	settings, err := config.LoadSettings(dir)
 	return []string{settings.Listen, settings.PeerListen}, err

@@ -13,6 +13,7 @@ import (
 
 // stored returns what the running node's store holds for an id.
 func (n *Node) stored(id string) []byte {
+	defer n.throughAttic()()
 	snap := n.process.Store.Snapshot()
 	defer snap.Release()
 	body, ok, err := snap.Get(id)

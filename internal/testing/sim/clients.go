@@ -99,6 +99,14 @@ func (c *clients) write(n *Node) *Write {
 	return c.send(n, ops...)
 }
 
+// rewrite adds a record, or replaces or deletes any of the node's, however old.
+func (c *clients) rewrite(n *Node) *Write {
+	if len(n.ids) > 0 && c.chance(0.25) {
+		return c.send(n, store.Op{Kind: store.Delete, ID: pick(c.World, n.ids)})
+	}
+	return c.send(n, c.put(n))
+}
+
 // leap writes a record that lies outside the node's manifest.
 func (c *clients) leap(n *Node) *Write {
 	c.serial++

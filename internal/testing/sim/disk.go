@@ -47,10 +47,14 @@ func (n *Node) Crash() {
 
 // CrashWithin cuts the power just before one of the node's next steps of I/O, and calls then.
 func (n *Node) CrashWithin(steps int, then func()) {
-	n.disk.setHook(func(vfs.Op, string) error {
+	n.disk.failAfter(steps, func() { n.Crash(); then() })
+}
+
+// failAfter calls fail just before one of the next steps of I/O.
+func (d *Disk) failAfter(steps int, fail func()) {
+	d.setHook(func(vfs.Op, string) error {
 		if steps--; steps == 0 {
-			n.Crash()
-			then()
+			fail()
 		}
 		return nil
 	})

@@ -284,6 +284,7 @@ func (f *faults) end() {
 	f.calm, f.Weather = true, Calm
 	f.Heal()
 	f.unchoke()
+	f.endShelfFaults()
 	for _, n := range f.Machines() {
 		if n.Skew = 0; n.twin != nil {
 			n.twin.Kill()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/testing/simlink"
@@ -53,8 +55,9 @@ type Node struct {
 	pledged   []*Node // its witnesses, when it last answered
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
-	loyal                    []*Node // the members that reach this twin in place of the original
-	sharesMirror             bool    // the mirror hears this twin and the original, whichever side it is on
+	loyal                    []*Node   // the members that reach this twin in place of the original
+	sharesMirror             bool      // the mirror hears this twin and the original, whichever side it is on
+	shelving                 *shelving // nil unless its archive has shelves
 	ledger
 }
 
@@ -67,6 +70,7 @@ type process struct {
 	role         core.Role
 	program      *program // nil in a mirror
 	pipes        []*pipe
+	calls        []*shelfCall     // at a shelf, those that it has yet to answer
 	sockets      *simlink.Sockets // nil unless the world has an internet
 	workload
 	lag     ratelimit.Mean // of messages
@@ -131,7 +135,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 		Lag: lag, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), FailOver: n.world.FailOver, Log: n.logger(),
-		Stop: p.stop,
+		Stop: p.stop, Shelves: p.shelfHost(),
 	}
 }
 
@@ -282,6 +286,9 @@ func (p *process) changed() {
 
 // failed takes an error that a sound disk and sound peers never cause.
 func (p *process) failed(err error) {
+	if errors.Is(err, shelf.ErrUnavailable) {
+		return
+	}
 	if !p.diskHurt && !p.dead {
 		p.node.world.violate("%s failed: %v", p.node.Archive, err)
 	}

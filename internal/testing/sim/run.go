@@ -51,6 +51,11 @@ func RunOverPackets(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, packets)
 }
 
+// RunShelved is Run with shelves for one founder, and mirrors for some.
+func RunShelved(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, shelved)
+}
+
 // failOver lets the nodes of every run pair with their mirrors.
 var failOver bool
 
@@ -64,6 +69,7 @@ const (
 	cloning
 	mixed
 	packets
+	shelved
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
@@ -73,7 +79,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
 	w := NewMirrored(seed, members, func(i int) bool {
-		return (kind == mirrored || kind == mixed) && i%4 != 3 || kind == copying && i%2 == 0
+		return (kind == mirrored || kind == mixed) && i%4 != 3 || (kind == copying || kind == shelved) && i%2 == 0
 	})
 	w.FailOver = failOver
 	if w.Log, w.maxEvents = log, maxEvents; kind == packets {
@@ -94,6 +100,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	case mixed:
 		f.strikeMirrors()
 		f.strikeMixed()
+	case shelved:
+		f.strikeShelves()
+		defer w.endRoutines()
 	case packets:
 		f.strikeInternet()
 	}
@@ -151,9 +160,12 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}
 	w.onWitness, c.eitherMachine = nil, false
-	withMirrors := kind == mirrored || kind == copying || kind == mixed
+	withMirrors := kind == mirrored || kind == copying || kind == mixed || kind == shelved
 	if f.end(); withMirrors || kind == packets {
 		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then
+	}
+	if kind == shelved {
+		w.checkShelves(f.victim.shelving)
 	}
 	if w.checkHealing(c, f); withMirrors && w.violation == nil {
 		w.checkMirrors()
@@ -167,7 +179,7 @@ func (w *World) checkQuiet() {
 	const seconds = 5
 	before := w.scheduled
 	w.Advance(seconds * time.Second)
-	rate := (w.scheduled - before) / seconds / uint64(len(w.Machines()))
+	rate := (w.scheduled - before) / seconds / uint64(len(w.Machines())+w.shelfCount())
 	if rate > maxIdleEvents*w.eventsAMessage() {
 		w.violate("each idle machine causes %d events a second", rate)
 	}

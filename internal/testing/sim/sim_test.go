@@ -31,6 +31,8 @@ func TestMixed(t *testing.T) { playSeeds(t, RunMixed) }
 
 func TestPackets(t *testing.T) { playSeeds(t, RunOverPackets) }
 
+func TestShelves(t *testing.T) { playSeeds(t, RunShelved) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {
@@ -66,6 +68,9 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 		if first, second := RunMirrored(seed, 0, nil).Trace(), RunMirrored(seed, 0, nil).Trace(); first != second {
 			t.Errorf("with mirrors, seed %d gave traces %x and %x", seed, first, second)
+		}
+		if first, second := RunShelved(seed, 0, nil).Trace(), RunShelved(seed, 0, nil).Trace(); first != second {
+			t.Errorf("with shelves, seed %d gave traces %x and %x", seed, first, second)
 		}
 		if first, second := RunOverPackets(seed, 0, nil).Trace(), RunOverPackets(seed, 0, nil).Trace(); first != second {
 			t.Errorf("over packets, seed %d gave traces %x and %x", seed, first, second)

@@ -50,6 +50,7 @@ type World struct {
 	garble    func([]byte) []byte         // if set, returns what arrives in place of each message
 	trace     uint64
 	violation error
+	routines  routines
 	outages
 }
 

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 )
 
@@ -134,7 +135,7 @@ func (r *request) noteStoring(before uint64) {
 // turnedAway reports whether an error is one that a sound disk allows.
 func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
-		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway,
+		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway, shelf.ErrUnavailable,
 		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }

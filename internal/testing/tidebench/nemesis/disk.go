@@ -29,6 +29,7 @@ func command(ctx context.Context, input, name string, args ...string) error {
 // the node runs on that disk for the length of the fault, and then gets its own back or accepts the loss.
 func (n *nemesis) prepareDiskFault(ctx context.Context, dice *rand.Rand, node cluster.Node) (fault, error) {
 	empty, whole, accept, mirrored := dice.IntN(3) == 0, dice.IntN(2) == 0, dice.IntN(2) == 0, node.MirrorDir != ""
+	accept = accept && node.Shelves == nil // its shelves may have dropped what the old disk names
 	folder := n.NodeDir(node)
 	live, old, current := folder, folder+".old", folder+".current"
 	if !whole {

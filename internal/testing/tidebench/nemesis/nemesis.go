@@ -114,6 +114,10 @@ func (n *nemesis) round(ctx context.Context, dice *rand.Rand, length time.Durati
 		}
 		faults = append(faults, more...)
 	}
+	more, err := n.shelfFaults(ctx, dice, length)
+	if faults = append(faults, more...); err != nil {
+		return err
+	}
 	wait(4 * time.Second)
 	if blackout {
 		faults = append(faults, n.crash(take(len(n.Nodes), anyNode)), n.crash(n.Mirrors("")))
@@ -153,7 +157,7 @@ func (n *nemesis) holdAll(ctx context.Context, faults []fault, length time.Durat
 			return err
 		}
 	}
-	return n.Up(ctx, n.Launcher, n.Nodes, patience)
+	return n.Up(ctx, n.Launcher, append(n.Shelves(""), n.Nodes...), patience)
 }
 
 // note adds a fault to the history. Mirrors go by their folders' names, which no archive has.

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/node"
+	"tidewater/internal/node/config"
+)
+
+// loadShelf reads a shelf's folder, and returns what runs it.
+func loadShelf(dir string, _ memory.Limits, _ <-chan os.Signal, logTo io.Writer) (run func(context.Context) error, err error) {
+	cfg, err := config.LoadShelf(dir)
+	if err != nil {
+		return nil, err
+	}
+	log := slog.New(slog.NewTextHandler(logTo, nil)).With("shelf_of", cfg.Archive)
+	return func(ctx context.Context) error {
+		s, err := node.OpenShelf(dir, cfg, log)
+		if err != nil {
+			return err
+		}
+		log.Info("started", "listen", cfg.Listen)
+		defer log.Info("stopped")
+		return serveOver(ctx, s.Run, func(ctx context.Context) error { return serveStatus(ctx, cfg.StatusListen, s) })
+	}, nil
+}
+
+// serveStatus serves a shelf's /readyz and /metrics at addr, unless that is empty, until ctx ends.
+func serveStatus(ctx context.Context, addr string, s *node.Shelf) error {
+	if addr == "" {
+		<-ctx.Done()
+		return nil
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { s.WriteMetrics(w) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := s.Ready(); err != nil {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(map[string]string{"code": "ServiceUnavailable", "description": err.Error()})
+		}
+	})
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/steward"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/shelf/shelver"
+	"tidewater/internal/storage/vfs"
+)
+
+type shelfOptions struct{ dir, card, addr, key, site, statusListen string }
+
+func newShelfCommand() *cobra.Command {
+	var o shelfOptions
+	create := &cobra.Command{
+		Use: "init", Short: "Make the folder of a shelf, on another machine", Args: cobra.NoArgs,
+		Long: `A shelf stores and searches some of an archive's older records, so that the archive
+can outgrow its node's machine. Each record is on two shelves, so an archive needs
+two at least. The alliance still sees one member.`,
+		Example: "  tidewater shelf init --dir harbor-shelf --card card.json --addr rack1.example.org:7704",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runShelfInit(o, cmd.OutOrStdout()) },
+	}
+	dirFlag(create, &o.dir, "the folder to make")
+	requiredFlag(create, &o.card, "card", "a copy of "+steward.CardFile+" from the folder of the node or its mirror")
+	create.Flags().StringVar(&o.statusListen, "status-listen", "", "HOST:PORT for /readyz and /metrics (default none)")
+	add := &cobra.Command{
+		Use: "add", Short: "Give a node's archive a shelf, or a shelf a new address", Args: cobra.NoArgs,
+		Long: "The node need not restart. Segments move to the shelf in the background, until all shelves have about as many.",
+		RunE: func(cmd *cobra.Command, _ []string) error { return runShelfAdd(o, cmd.OutOrStdout()) },
+	}
+	requiredFlag(add, &o.key, "key", "the shelf's public key, as init printed it")
+	add.Flags().StringVar(&o.site, "site", "", "a name for where it stands; the copies of a segment go to different sites")
+	retire := &cobra.Command{
+		Use: "retire", Short: "Move all segments off a shelf, for good", Args: cobra.NoArgs,
+		Long: "Keep the shelf running until `tidewater status` shows it as retired. It is then empty, unless it was down.",
+		RunE: func(cmd *cobra.Command, _ []string) error { return runShelfRetire(o, cmd.OutOrStdout()) },
+	}
+	acceptLoss := &cobra.Command{
+		Use: "accept-loss", Short: "Give up the segments that no shelf has", Args: cobra.NoArgs,
+		Long: `While no shelf has some segment, the searches and writes that could concern it fail.
+This gives up its records for good. Every shelf must be running or retired. Try
+a restore first: it puts a backup's segments on the shelves.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runShelfAcceptLoss(cmd.Context(), o.dir, cmd.OutOrStdout())
+		},
+	}
+	for _, cmd := range []*cobra.Command{add, retire, acceptLoss} {
+		dirFlag(cmd, &o.dir, "the node's folder")
+	}
+	for _, cmd := range []*cobra.Command{create, add, retire} {
+		requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which the node, its mirror and the other shelves reach the shelf")
+	}
+	return newGroupCommand("shelf", "Spread an archive over several machines", create, add, retire, acceptLoss)
+}
+
+func runShelfInit(o shelfOptions, out io.Writer) error {
+	if err := roster.CheckAddr(o.addr); err != nil {
+		return misuse(err)
+	}
+	card, err := steward.ReadCard(o.card)
+	if err != nil {
+		return err
+	}
+	s := config.Shelf{Archive: card.Archive, Listen: config.ListenFor(o.addr), StatusListen: o.statusListen, NodeKey: config.PublicKey(card.Key)}
+	copy(s.MirrorKey[:], card.Mirror.Key)
+	key, err := config.CreateShelf(o.dir, s)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, `Made a shelf of %s.
+Next:
+  1. Run here: tidewater serve --dir %s
+  2. Run on the node's machine: tidewater shelf add --dir NODE_DIR --addr %s --key %s
+`, card.Archive, o.dir, o.addr, key)
+	return err
+}
+
+// changeShelves rewrites the settings of the shelves in the folder of a node or its mirror.
+func changeShelves(dir string, change func(*shelver.Settings) error) error {
+	_, err := archiveOf(dir)
+	if err = cmp.Or(err, refuseRoot(dir)); err != nil {
+		return err
+	}
+	unlock, err := config.LockSettings(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	settings, err := shelver.LoadSettings(vfs.OS(dir))
+	if errors.Is(err, fs.ErrNotExist) { // the archive may have been given shelves at its other machine
+		if placed, _ := placementIn(dir); placed != nil {
+			settings.Adopt(placed.Setup)
+		}
+	} else if err != nil {
+		return err
+	}
+	if err := change(&settings); err != nil {
+		return err
+	}
+	return settings.Save(vfs.OS(dir))
+}
+
+func runShelfAdd(o shelfOptions, out io.Writer) error {
+	added := shelver.Listed{Addr: o.addr, Site: o.site}
+	if err := cmp.Or(roster.CheckAddr(o.addr), added.Key.UnmarshalText([]byte(o.key))); err != nil {
+		return misuse(err)
+	}
+	err := changeShelves(o.dir, func(s *shelver.Settings) error {
+		if slices.ContainsFunc(s.Shelves, func(l shelver.Listed) bool { return l.Addr == o.addr && l.Key != added.Key && !l.Retired }) {
+			return fmt.Errorf("a shelf with another key is at %s: retire that first", o.addr)
+		}
+		switch at := slices.IndexFunc(s.Shelves, func(l shelver.Listed) bool { return l.Key == added.Key }); {
+		case at < 0:
+			s.Shelves = append(s.Shelves, added)
+		case s.Shelves[at].Retired:
+			return errors.New("that shelf is retired, which is for good: make a new one with `tidewater shelf init`")
+		default:
+			s.Shelves[at].Addr, s.Shelves[at].Site = o.addr, cmp.Or(o.site, s.Shelves[at].Site)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = fmt.Fprintf(out, "Added the shelf at %s. Within seconds `tidewater status` shows it.\n", o.addr)
+	}
+	return err
+}
+
+func runShelfRetire(o shelfOptions, out io.Writer) error {
+	err := changeShelves(o.dir, func(s *shelver.Settings) error {
+		active := slices.DeleteFunc(slices.Clone(s.Shelves), func(l shelver.Listed) bool { return l.Retired })
+		at := slices.IndexFunc(s.Shelves, func(l shelver.Listed) bool { return l.Addr == o.addr && !l.Retired })
+		switch {
+		case at < 0:
+			return fmt.Errorf("the archive has no shelf in use at %s: `tidewater status` lists them", o.addr)
+		case len(active) <= s.Copies:
+			return fmt.Errorf("each segment is to be on %d shelves, and only %d would be left: add another first", s.Copies, len(active)-1)
+		}
+		s.Shelves[at].Retired = true
+		return nil
+	})
+	if err == nil {
+		_, err = fmt.Fprintf(out, "Retiring the shelf at %s. Keep it running until `tidewater status` shows it as retired.\n", o.addr)
+	}
+	return err
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/schema"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/shelf/shelflink"
+	"tidewater/internal/storage/shelf/shelver"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+)
+
+// What the commands that work on a node's folder do about its shelves.
+
+// placementIn returns where the shelved segments are, by the files of a node or mirror that may be running.
+func placementIn(dir string) (*layout.Placement, error) {
+	all, err := store.Placements(storeOf(dir))
+	if err != nil {
+		return nil, err
+	}
+	return all[len(all)-1], nil
+}
+
+// callerFor returns a host that calls shelves as the node or mirror in dir does. An archive with no shelves needs no
+// key for that, so one that cannot be read fails only the calls.
+func callerFor(dir string) (_ shelf.Host, hangUp func()) {
+	key, err := config.ReadKey(config.KeyPath(dir))
+	if err != nil {
+		return shelf.IsolatedBy(err), func() {}
+	}
+	host := shelflink.NewHost(key)
+	return host, host.Close
+}
+
+// wantedSetup returns the setup that the settings in dir make of one from a log.
+func wantedSetup(dir string, logged layout.Setup) (layout.Setup, error) {
+	settings, err := shelver.LoadSettings(vfs.OS(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return logged, nil
+	}
+	wanted, _ := settings.Over(logged)
+	return wanted, err
+}
+
+func runShelfAcceptLoss(ctx context.Context, dir string, out io.Writer) error {
+	placed, err := placementIn(dir)
+	if err != nil {
+		return err
+	}
+	setup, err := wantedSetup(dir, placed.Setup)
+	if err != nil {
+		return err
+	}
+	host, hangUp := callerFor(dir)
+	defer hangUp()
+	census := shelf.TakeCensus(host, setup.Shelves, func() bool { return ctx.Err() != nil })
+	for at, err := range census.Problems {
+		if err != nil && setup.Shelves[at].Service == layout.Active {
+			return fmt.Errorf("nothing was given up: %w. Start it, or else retire it", err)
+		}
+	}
+	var lost []string
+	var docs int
+	for _, seg := range placed.Segments {
+		if len(census.Holders[seg.Digest]) == 0 {
+			lost, docs = append(lost, seg.Digest.String()), docs+seg.Bounds.Docs
+		}
+	}
+	if lost == nil {
+		return errors.New("each segment is on some shelf, so there is nothing to give up")
+	}
+	if err := changeShelves(dir, func(s *shelver.Settings) error { s.Lose = lost; return nil }); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "Once it is ready, the node gives up %d segments, with up to %d records.\n", len(lost), docs)
+	return err
+}
+
+// purgeShelves has the node in dir, whose own files are purged, purge its shelves if it has any.
+func purgeShelves(ctx context.Context, dir string) error {
+	placed, err := placementIn(dir)
+	if err != nil || len(placed.Shelves) == 0 {
+		return err
+	}
+	seq, err := store.LastWrite(storeOf(dir))
+	if err == nil {
+		err = changeShelves(dir, func(s *shelver.Settings) error { s.PurgeAfter = seq; return nil })
+	}
+	if err != nil {
+		return err
+	}
+	return awaitRunning(ctx, dir, func() (bool, error) {
+		placed, err := placementIn(dir)
+		return err == nil && placed.PurgeDone > seq, err
+	})
+}
+
+func printShelves(out io.Writer, s *schema.Shelves) {
+	if s == nil {
+		return
+	}
+	gigabytes := func(bytes int64) string { return fmt.Sprintf("%.2f GB", float64(bytes)/1e9) }
+	fmt.Fprintln(out)
+	table := newTable(out)
+	printRow(table, "SHELF", "SITE", "STATE", "SEGMENTS", "SIZE", "FREE")
+	for _, one := range s.Shelves {
+		printRow(table, one.Addr, one.Site, one.State, strconv.Itoa(one.Segments), gigabytes(one.Bytes), gigabytes(one.FreeBytes))
+	}
+	table.Flush()
+	fmt.Fprintf(out, "\nThe shelves have %d records in %d segments, and the node has %d.\n", s.ShelvedRecords, s.Segments, s.HeadRecords)
+	if s.Short > 0 {
+		fmt.Fprintf(out, "%d segments are on fewer than %d shelves that are up, and %d on none.\n", s.Short, s.Copies, s.Unavailable)
+	}
+	if s.Offered > 0 {
+		fmt.Fprintf(out, "%d segments of a load have yet to be adopted.\n", s.Offered)
+	}
+	if s.Purging {
+		fmt.Fprintln(out, "A purge is under way. It needs every shelf that is not retired.")
+	}
+	if len(s.Work) > 0 {
+		fmt.Fprintf(out, "%d jobs are running, such as %s.\n", len(s.Work), printable(s.Work[0]))
+	}
+	for _, problem := range slices.Compact(s.Problems) {
+		fmt.Fprintln(out, "Problem:", printable(problem))
+	}
+}

@@ -1,0 +1,131 @@
+// Package s3 keeps backups in an S3 bucket. It uses only the endpoint and the keys that it is given.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// Scheme begins the address of a bucket.
+const Scheme = "s3://"
+
+// Access says how to reach a server.
+type Access struct {
+	Endpoint  string `toml:"endpoint"`
+	Region    string `toml:"region"`
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
+}
+
+// Bucket is a backup.Place.
+type Bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// Open returns the place at an address such as s3://BUCKET/PREFIX. It sends nothing yet.
+func Open(address string, a Access) (*Bucket, error) {
+	name, prefix, _ := strings.Cut(strings.TrimPrefix(address, Scheme), "/")
+	u, err := url.Parse(a.Endpoint)
+	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" || u.User != nil || strings.Trim(u.Path, "/") != "" {
+		return nil, errors.New("endpoint must be an address such as https://s3.eu-west-1.amazonaws.com")
+	}
+	if a.AccessKey == "" || a.SecretKey == "" {
+		return nil, errors.New("access_key and secret_key must both be set")
+	}
+	client, err := minio.New(u.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(a.AccessKey, a.SecretKey, ""), Secure: u.Scheme == "https", Region: cmp.Or(a.Region, "us-east-1"),
+	})
+	if err != nil {
+		return nil, err
+	}
+	client.SetS3EnableDualstack(false)
+	return &Bucket{client, name, strings.Trim(prefix, "/")}, nil
+}
+
+func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
+
+// partBytes is how much of a file is in memory, and is sent again if its request fails.
+const partBytes = 16 << 20
+
+// Put implements backup.Place.
+func (b *Bucket) Put(ctx context.Context, name string, size int64, fill func(io.Writer) error) error {
+	r, w := io.Pipe()
+	filled := make(chan error, 1)
+	go func() {
+		// The server completes the object with its last byte, so that waits until fill has vouched for them all.
+		held := &holdingBack{w: w, left: size - 1}
+		err := fill(held)
+		if err == nil {
+			_, err = w.Write(held.rest)
+		}
+		filled <- err
+		w.CloseWithError(err)
+	}()
+	_, err := b.client.PutObject(ctx, b.name, b.key(name), r, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
+	r.CloseWithError(err)
+	return b.failure(name, cmp.Or(<-filled, err))
+}
+
+// holdingBack passes on so many bytes, and keeps the rest.
+type holdingBack struct {
+	w    io.Writer
+	left int64
+	rest []byte
+}
+
+func (h *holdingBack) Write(data []byte) (int, error) {
+	passed := min(int64(len(data)), max(h.left, 0))
+	h.left, h.rest = h.left-passed, append(h.rest, data[passed:]...)
+	_, err := h.w.Write(data[:passed])
+	return len(data), err
+}
+
+// Get implements backup.Place.
+func (b *Bucket) Get(ctx context.Context, name string, w io.Writer) error {
+	object, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
+	if err == nil {
+		defer object.Close()
+		_, err = io.Copy(w, object)
+	}
+	return b.failure(name, err)
+}
+
+// List implements backup.Place.
+func (b *Bucket) List(ctx context.Context, dir string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(dir) + "/"}) {
+		if object.Err != nil {
+			return nil, b.failure(dir, object.Err)
+		}
+		if !strings.HasSuffix(object.Key, "/") {
+			sizes[path.Base(object.Key)] = object.Size
+		}
+	}
+	return sizes, ctx.Err() // a list that was cut short says nothing of it
+}
+
+// Remove implements backup.Place.
+func (b *Bucket) Remove(ctx context.Context, name string) error {
+	return b.failure(name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+}
+
+func (b *Bucket) failure(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
+	return fmt.Errorf("%s%s/%s: %w", Scheme, b.name, b.key(name), err)
+}
