@@ -40,5 +40,4 @@ Each part has one owner, whichever feature asks for a change. A builder who find
 - Kept filters at 60 billion records are estimated at 1.6 to 3.1 GB, where 2 GiB are allowed. Measure the budget that is to cure that first.
 - 128 groups of keepers meet the target for gossip, and 64 leave more keepers near. The format allows either, so choose on the simulated network.
 - Counts on [segment 5](segment-5.md) cost 0.7 of those of 0.3.0 at 13 million, where the target is half.
-- No constant of the link's pacing or retries has been measured. The [simulated network](../docs/tidebench.md) is there for that.
 - The register's model leaves out time, rosters and its rules of progress. Each rule needs a planted removal in the real code as it lands.
