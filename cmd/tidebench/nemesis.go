@@ -99,12 +99,9 @@ func newNemesisCommand() *cobra.Command {
 
 // dropEmptySettings removes from each node's settings those with no value, which an earlier release may not know.
 func dropEmptySettings(c *cluster.Cluster) error {
-	empty := regexp.MustCompile(`(?m)^\w+ = (""|false)$`)
-	for _, node := range c.Processes() {
+	empty := regexp.MustCompile(`(?m)^\w+ = ""$`)
+	for _, node := range c.Nodes {
 		path := filepath.Join(c.NodeDir(node), config.SettingsFile)
-		if config.IsMirror(c.NodeDir(node)) {
-			path = filepath.Join(c.NodeDir(node), config.MirrorSettingsFile)
-		}
 		settings, err := os.ReadFile(path)
 		if err == nil {
 			err = os.WriteFile(path, empty.ReplaceAll(settings, nil), 0o600)

@@ -56,6 +56,7 @@ func TestNoVersionFallsWhenANodeReopensToCopyFromItsMirror(t *testing.T) {
 	before := version()
 	for i := 1; i < 4; i++ { // so that gossip cannot bring that back
 		c.Kill(i)
+		c.Kill(c.MirrorOf(i))
 	}
 	c.Launch(c.MirrorOf(0))
 	clustertest.Eventually(t, "the node has opened again", func() bool {

@@ -37,8 +37,8 @@ func checkMbit(setting string, mbit float64) error {
 }
 
 // optional returns a setting's line, as a comment if it has its default. So an earlier release can still read the file.
-func optional(setting string, value, usual float64) string {
-	line := fmt.Sprintf("%s = %v", setting, value)
+func optional[T comparable](setting string, value, usual T) string {
+	line := fmt.Sprintf("%s = %#v", setting, value)
 	if value == usual {
 		return "# " + line
 	}

@@ -81,14 +81,14 @@ listen = %q
 
 # Where to serve the same API as the node, such as "127.0.0.1:7703". It takes the node's tokens, which the node sends.
 # Only /readyz and /metrics need none.
-client_listen = %q
+%s
 
 # These are as in a node's settings.
-public = %t
-base_url = ""
-tls_cert = ""
-tls_key = ""
-places = %q
+%s
+%s
+# base_url = ""
+# tls_cert = ""
+# tls_key = ""
 # uplink_mbit = 0
 
 # The node's public key. No other may send or copy records.
@@ -143,7 +143,8 @@ func CreateMirror(dir string, m Mirror) (PublicKey, error) {
 	if err != nil {
 		return PublicKey{}, err
 	}
-	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, m.ClientListen, m.Public, m.Places, m.NodeKey))
+	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen,
+		optional("client_listen", m.ClientListen, ""), optional("public", m.Public, false), optional("places", m.Places, ""), m.NodeKey))
 }
 
 // SaveSettings replaces the settings of the node in dir. Comments that were added are lost.

@@ -66,7 +66,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m := &Mirror{cfg: cfg, archive: archive, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
-		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
+		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Clock: cfg.Clock, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
 	m.stager = mirror.NewStager(&m.Errands, m.Store, background)
@@ -162,6 +162,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 		return m.inquire(s)
 	case task == Gossiping:
 		if seat := m.seat.Load(); seat != nil {
+			m.describeAsNode(seat)
 			return seat.Gossip.Tick(m.cfg.Clock())
 		}
 	case s.Register == nil:

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/tier"
+	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/gossip"
 	"tidewater/internal/transport/wire"
 )
@@ -96,6 +97,15 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 	s.net = s.withLoopback(m.cfg.Net, m.Receive)
 	s.openPlanner(&m.cfg, s.net, func(*manifest.Pruner) (manifest.Judgement, bool) { return manifest.Judgement{}, false }, random(2))
 	return s, nil
+}
+
+// describeAsNode has the mirror's manifests say of the archive what the node's last one did.
+func (m *Mirror) describeAsNode(s *seat) {
+	var last *manifest.Manifest
+	s.View.Read(func(v *view.State) { last = v.Entries[s.Machine.Member()].Manifest })
+	if p := m.Publisher(); p != nil && last != nil && last.About != nil {
+		p.SetAbout(*last.About)
+	}
 }
 
 // plansYet keeps a mirror that has just started from being ready until it has its view. Members of release 0.3.0 give it none.

@@ -127,6 +127,14 @@ func (l replicaLog) Add(keep uint64, entries []entry.Entry, mark entry.Mark) err
 	return err
 }
 
+// Sync holds back the receipts of a follower whose flushes have fallen behind. A leader's writes wait for those themselves.
+func (l replicaLog) Sync() error {
+	if register := l.at.Register; register != nil && !register.Status().State.Leads() {
+		_ = l.MakeRoom() // Compacting meets the error too, and reports it
+	}
+	return l.Store.Sync()
+}
+
 // Show also tells the searches of every delete, whichever machine took it.
 func (l replicaLog) Show(seq uint64) error {
 	entries, err := l.Entries(l.Seq())

@@ -56,7 +56,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 		case el.searched != nil && !el.searched[id]:
 			eligible = false
 			p.ruledOut.notSearched(id)
-		case id == el.self:
+		case id == el.self && el.cfg.Self.IsFirst(): // a second machine judges its archive by the manifest, like any other
 			own = e.Manifest
 			el.judgeSelf(&t)
 		case !p.refused || t.silent:
@@ -119,7 +119,7 @@ func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 			return false
 		}
 		el.plan.oldest = max(el.plan.oldest, el.start.Age(echo.Asked))
-	} else if id != el.self {
+	} else if id != el.self || !el.cfg.Self.IsFirst() {
 		if el.plan.oldest = max(el.plan.oldest, el.start.Age(e.Vouched)); !el.roster.Includes(e.RosterVersion) {
 			return false
 		}

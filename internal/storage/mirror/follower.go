@@ -39,6 +39,7 @@ type FollowerConfig struct {
 	Host    Host
 	// Process tells this process from any other with the mirror's key.
 	Process uint64
+	Clock   clock.Clock // for the store
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
 	Mend func() bool
 	// Reserve, if set, is what Data draws on when the disk is full. The node is then told how much room there is beside it.
@@ -172,7 +173,7 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if f.store != nil {
 		return nil
 	}
-	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
+	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Clock: f.cfg.Clock, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,117 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
+)
+
+// startPairs returns four archives with mirrors, and a ledger that writes through the first one's mirror.
+func startPairs(t *testing.T, adjust func(*config.Settings)) (*clustertest.Cluster, *ledger) {
+	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
+	settings, err := config.LoadSettings(c.Folder(0))
+	check(t, err)
+	settings.FailOver = true
+	adjust(&settings)
+	check(t, config.SaveSettings(c.Folder(0), settings))
+	c.Up()
+	l := newLedger(t, c.Nodes[0])
+	l.node.URL = c.Nodes[0].MirrorURL
+	awaitStatus(t, l.node.URL, "The node leads a0000")
+	return c, l
+}
+
+func awaitStatus(t *testing.T, url, want string) {
+	t.Helper()
+	clustertest.Eventually(t, "status says: "+want, func() bool { return strings.Contains(clustertest.Run(t, "status", "--url", url).Stdout, want) })
+}
+
+func TestAMirrorServesEveryKindOfWriteWithItsNodesToken(t *testing.T) {
+	t.Parallel()
+	c, l := startPairs(t, func(*config.Settings) {})
+	items := l.node.URL + "/collections/a0000/items"
+	send := func(method, url, ifMatch, body string) string {
+		request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+		check(t, err)
+		if request.Header.Set("Authorization", "Bearer "+l.node.Token); ifMatch != "" {
+			request.Header.Set("If-Match", ifMatch)
+		}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		defer reply.Body.Close()
+		text, err := io.ReadAll(reply.Body)
+		check(t, err)
+		return fmt.Sprint(reply.StatusCode, " ", reply.Header.Get("Location"), " ", string(text))
+	}
+	const record = `{"type":"Feature","id":"a/b","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z","title":"dune"}}`
+	for _, step := range []struct{ method, path, ifMatch, body, status, has string }{
+		{"POST", "", "", record, "201 " + items + "/a%2Fb", "dune"},
+		{"POST", "", "", record, "409", "exists"},
+		{"PATCH", "/a%2Fb", "", `{"properties":{"depth":3}}`, "200", "dune"},
+		{"PUT", "/a%2Fb", `"stale"`, record, "412", "ETag"},
+		{"DELETE", "/a%2Fb", "", "", "204", ""},
+		{"DELETE", "/a%2Fb", "", "", "404", "no record"},
+	} {
+		if got := send(step.method, items+step.path, step.ifMatch, step.body); !strings.HasPrefix(got, step.status) || !strings.Contains(got, step.has) {
+			t.Errorf("%+v got %s", step, got)
+		}
+	}
+	l.write("staged", 20_000)
+	l.verify("a large write")
+
+	check(t, os.WriteFile(filepath.Join(c.Folder(0), config.WriteTokenFile), []byte("another-token-that-is-long-enough\n"), 0o600))
+	pid, err := config.Running(c.Folder(0))
+	check(t, errors.Join(err, syscall.Kill(pid, syscall.SIGHUP)))
+	clustertest.Eventually(t, "the mirror refuses the old token by itself", func() bool {
+		return strings.HasPrefix(send("GET", l.node.URL+"/debug/pprof/goroutine", "", ""), "401")
+	})
+	c.Kill(0)
+	c.Kill(c.MirrorOf(0))
+	c.Launch(c.MirrorOf(0))
+	l.node.Token = "another-token-that-is-long-enough"
+	l.write("alone", 1)
+	l.verify("the mirror's restart without its node")
+}
+
+func TestAnImportGoesOnAtAMirrorThatNobodyCanDial(t *testing.T) {
+	t.Parallel()
+	deaf, err := net.Listen("tcp", "127.0.0.1:0") // which accepts nothing
+	check(t, err)
+	defer deaf.Close()
+	c, l := startPairs(t, func(s *config.Settings) { s.Mirror, s.Title = deaf.Addr().String(), "Harbour surveys" })
+	file, rows := filepath.Join(t.TempDir(), "surveys.csv"), []byte("id,date,title\n")
+	for i := range 30_000 {
+		rows = fmt.Appendf(rows, "survey-of-the-northern-bluff-in-spring-%d,2023-04-02,erosion\n", i)
+	}
+	check(t, os.WriteFile(file, rows, 0o600))
+	both := []string{"--url", c.Nodes[0].URL + "," + c.Nodes[0].MirrorURL, "--token", l.node.Token, "--source", "surveys"}
+
+	c.Kill(0)
+	clustertest.MustRun(t, append([]string{"import", file}, both...)...)
+	if refusal, ok := errors.AsType[*client.Error](l.tryWrite("large", 20_000)); !ok || refusal.MaxBytes != 1<<20 {
+		t.Errorf("a large write to a lone machine: %v", refusal)
+	}
+	awaitStatus(t, l.node.URL, "This mirror leads a0000 WITHOUT its node")
+	if network, err := (client.Client{URL: c.Nodes[1].URL}).Network(t.Context()); err != nil || network.Members[0].Title != "Harbour surveys" {
+		t.Errorf("while the mirror signs, the members see %+v: %v", network.Members, err)
+	}
+
+	check(t, os.RemoveAll(filepath.Join(c.Folder(0), config.DataDir)))
+	c.Launch(0)
+	awaitStatus(t, c.Nodes[0].URL, "This node leads a0000, and its mirror is in step")
+	if out := clustertest.MustRun(t, append([]string{"delete"}, both...)...); !strings.Contains(strings.ReplaceAll(out, ",", ""), "30000") {
+		t.Errorf("the refilled node deleted: %s", out)
+	}
+}
