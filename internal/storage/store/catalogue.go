@@ -29,6 +29,7 @@ type catalogue struct {
 	runs          []entry.Run  // up to seq
 	shelved       savedTable   // its table is nil until loadShelved
 	shelvedRecent []layout.Doc // deleted since, up to seq
+	past          past         // without its recent gone, which the logs have
 	released      bool         // it was read from a file of ReleasedFormat
 }
 
@@ -75,6 +76,7 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 	if c.shelved.file != 0 {
 		b = wire.AppendBlob(wire.AppendUint(b, tagShelved, c.shelved.file), tagShelvedRecent, layout.AppendDocs(nil, c.shelvedRecent))
 	}
+	b = c.past.append(b)
 	b = wire.AppendNested(b, tagLastMark, c.mark.Append)
 	b = wire.AppendNested(b, tagRuns, func(b []byte) []byte {
 		for _, run := range c.runs {
@@ -147,6 +149,8 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 		case tagShelvedRecent:
 			c.shelvedRecent, err = layout.ParseDocs(f.Blob())
 			f.Check(err)
+		case tagHorizon, tagDays, tagGone:
+			c.past.read(&f)
 		case tagLastMark:
 			c.mark, err = entry.ParseMark(f.Blob())
 			f.Check(err)
@@ -184,7 +188,7 @@ func parseListed(b []byte) (l listedSegment, err error) {
 	return l, f.Err()
 }
 
-// files lists what the catalogue names, logs first.
+// files lists those that must exist, logs first.
 func (c *catalogue) files() []string {
 	var names []string
 	for _, log := range c.logs {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 
@@ -68,6 +69,9 @@ func CopyBy(by Copier, dst, src vfs.FS) (seq uint64, err error) {
 		}
 	}
 	if err == nil && p.c != nil {
+		p.gone = p.c.readGoneFiles(src)
+	}
+	if err == nil && p.c != nil {
 		err = p.writeTo(dst, by)
 	}
 	return p.seq, err
@@ -109,6 +113,7 @@ func pinLive(dir vfs.FS) (*pinned, error) {
 type pinned struct {
 	seq      uint64
 	mark     entry.Mark
+	gone     map[string][]byte
 	c        *catalogue // nil for an empty directory
 	logs     [][]byte
 	spilled  map[uint64]index.Bitmap
@@ -213,6 +218,11 @@ func (p *pinned) writeTo(dst vfs.FS, by Copier) error {
 	}
 	if err := p.c.shelved.save(dst, p.c.shelved.names()...); err != nil {
 		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.gone)) {
+		if err := vfs.WriteFile(dst, name, p.gone[name]); err != nil {
+			return err
+		}
 	}
 	return p.c.save(dst)
 }

@@ -166,6 +166,8 @@ func (d *decision) decide(i int, op Op) error {
 	}
 	if d.file == nil {
 		e.changes = append(e.changes, c)
+	} else if c.had != nothing {
+		e.replaced = append(e.replaced, c.id)
 	}
 	if d.changed != nil {
 		d.changed[c.id] = c.record

@@ -18,10 +18,11 @@ type logged struct {
 // decoded is an entry that is ready to be shown. Once it is pending only ids changes, under the turn.
 type decoded struct {
 	logged
-	write             // zero for the other kinds
-	ids     *sighting // of the records that it kills, in the order of its changes
-	seg     *segment  // of a staged write, which the stage holds
-	covered func()    // nil, or ends what Cover has begun for it
+	write              // zero for the other kinds
+	ids      *sighting // of the records that it kills, in the order of its changes
+	seg      *segment  // of a staged write, which the stage holds
+	replaced []string  // the ids of the records that a staged write kills
+	covered  func()    // nil, or ends what Cover has begun for it
 }
 
 func (e *logged) writes() bool { return e.Kind == kindWrite || e.Kind == kindStaged }

@@ -37,15 +37,19 @@ func (s *Store) flushFrozen() error {
 	if view.Bytes() >= s.limits.buffer {
 		s.pace.Store(steady)
 	}
+	gone, err := s.flushGone(snap.past, batches.until)
+	if err != nil {
+		return err
+	}
 	var moved []uint32
 	var seg *segment
 	if live(input) > 0 {
-		var err error
 		seg, err = s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) (err error) {
 			moved, err = view.Write(w, input.Deleted, like)
 			return err
 		})
 		if err != nil {
+			s.discard(gone.made...)
 			return err
 		}
 		defer seg.release()
@@ -55,9 +59,12 @@ func (s *Store) flushFrozen() error {
 	defer s.unlock()
 	next := s.draft()
 	next.flushed = batches.until
+	unneeded := gone.applyTo(&next.past)
 	if err := s.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg); err != nil {
+		s.retireLocked(gone.made...)
 		return err
 	}
+	s.retireLocked(unneeded...)
 	s.dropLogsLocked()
 	s.counters.flushes.Add(1)
 	return nil

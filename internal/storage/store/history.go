@@ -19,6 +19,7 @@ type Position = summary.Position
 // pass moves a draft on to the next entry.
 func (snap *Snapshot) pass(e *decoded) {
 	snap.seq = e.Seq
+	snap.past.note(e)
 	// Of epoch 0, only the first entry of a run names its process. At a replay the catalogue may have the run already.
 	if last := snap.runOf(math.MaxUint64); e.Process != 0 && !last.Made(e.Entry) && last.First < e.Seq {
 		snap.runs = append(slices.Clip(snap.runs[max(len(snap.runs)+1-maxRuns, 0):]), entry.Run{Epoch: e.Epoch, Process: e.Process, First: e.Seq})

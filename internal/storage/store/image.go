@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 
 	"github.com/zeebo/xxh3"
@@ -71,6 +72,7 @@ func (s *Store) fillImage(image *Image) error {
 	if err == nil && s.PeerFormat() == ReleasedFormat {
 		return image.makeReleased(c)
 	}
+	maps.Copy(image.Files, c.readGoneFiles(dir))
 	return err
 }
 

@@ -39,6 +39,8 @@ func readFormat(dir vfs.FS, name string) error {
 		return nil
 	case suffix == deletedSuffix:
 		return vfs.CheckFormat(dir, name, deletedFormat)
+	case suffix == goneSuffix:
+		return vfs.CheckFormat(dir, name, goneFormat)
 	case suffix == shelvedSuffix:
 		return vfs.CheckFormat(dir, name, shelvedFormat)
 	case suffix == logSuffix:

@@ -90,6 +90,7 @@ func (s *Store) recover() error {
 func (s *Store) unusedLocked(names []string) []string {
 	needed := append(s.catalogueLocked().files(), catalogueName)
 	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
+	needed = append(needed, goneNames(s.current.Load().past.lists)...)
 	s.stage.each(func(f *stagedFile) bool {
 		needed = append(needed, f.names()...)
 		return false
@@ -116,7 +117,7 @@ func (s *Store) load(c *catalogue) (err error) {
 	}
 	s.shelved = c.shelved
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
-	next.origins[0].after, next.runs = c.flushed, c.runs
+	next.origins[0].after, next.runs, next.past = c.flushed, c.runs, c.past
 	s.tail.mark, s.tail.durable, s.catalogued = c.beginReplay(nil).mark, c.mark, c.seq
 	if c.released {
 		next.runs = s.newHistory(0)

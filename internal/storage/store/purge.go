@@ -114,7 +114,9 @@ func (s *Store) beginEra() (lastOldFile uint64) {
 	s.lock()
 	defer s.unlock()
 	next := s.draft()
-	next.era++
+	if next.era++; len(next.past.lists)+len(next.past.recent) > 0 { // the next flush removes them
+		next.past.horizon = next.seq
+	}
 	s.publish(next)
 	s.retireLogsLocked()
 	return s.lastFile.Load()

@@ -29,7 +29,7 @@ const (
 func decodeReleasedCatalogue(body []byte) (*catalogue, error) {
 	r := wire.NewReader(body)
 	c := &catalogue{flushed: r.Uvarint(), seq: r.Uvarint(), removed: r.Uvarint(), released: true}
-	c.mark.Floor = c.flushed
+	c.mark.Floor, c.past.horizon = c.flushed, c.seq
 	for range r.Count(1) {
 		c.logs = append(c.logs, r.Uvarint())
 	}

@@ -109,7 +109,7 @@ func (s *salvager) read(c *catalogue) error {
 	err = s.lose(r.show(math.MaxUint64))
 	next := s.revision()
 	epoch := next.Position().Epoch
-	next.runs = s.newHistory(epoch)
+	next.runs, next.past.horizon = s.newHistory(epoch), next.seq
 	s.publish(next)
 	s.tail.close()
 	s.tail.mark = entry.Mark{Epoch: epoch, Floor: next.seq, Shown: next.seq, Note: r.mark.Note}

@@ -74,13 +74,14 @@ func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
 // basis is what a new segment takes from the snapshot that it is made from.
 type basis struct {
 	era     int
+	horizon uint64
 	like    *segment // the largest of that era, whose compression it shares, or nil
 	shipped bool     // it is a copy of another store's, and may draw on the disk's reserve
 }
 
 // basis is valid while the snapshot is.
 func (snap *Snapshot) basis() basis {
-	b := basis{era: snap.era}
+	b := basis{era: snap.era, horizon: snap.past.horizon}
 	snap.eachSegment(func(seg *segment) {
 		if seg.era == b.era && (b.like == nil || seg.Len() > b.like.Len()) {
 			b.like = seg
@@ -104,7 +105,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
 		scratch := spiller{store: s}
 		defer scratch.close()
-		return fill(&index.Output{Writer: w, Format: s.segmentFormat(), Spill: scratch.Spill}, like)
+		return fill(&index.Output{Writer: w, Format: s.segmentFormat(), Horizon: b.horizon, Spill: scratch.Spill}, like)
 	})
 	s.full.Store(vfs.NoRoom(err))
 	var seg *segment

@@ -36,6 +36,7 @@ type Snapshot struct {
 	era       int    // how many purges have begun since the store was opened
 	purges    int    // and how many have ended
 	runs      []entry.Run
+	past      past
 	// parts hold each live id once. The last is the buffer that takes writes.
 	parts    []index.Part
 	origins  []origin      // by part
@@ -92,7 +93,7 @@ func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
-		runs: cur.runs, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
+		runs: cur.runs, past: cur.past, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
 	}
 }
 

@@ -262,7 +262,10 @@ func (s *Store) attach(e *decoded, seg *segment) error {
 		}
 		fresh = index.BitmapOf(masks)
 	}
-	if err := seg.IDs(fresh, func(id []byte) { e.ids.seek(string(id)) }); err != nil {
+	if err := seg.IDs(fresh, func(id []byte) {
+		e.replaced = append(e.replaced, string(id))
+		e.ids.seek(e.replaced[len(e.replaced)-1])
+	}); err != nil {
 		return err
 	}
 	return s.look(e.ids, nil)

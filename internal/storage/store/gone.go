@@ -1,0 +1,246 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tidewater/internal/model/property"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
+)
+
+// A store remembers what has changed since its horizon, which is a sequence. Segments know when each of their records was
+// written. The gone are the records that were deleted or replaced. Each flush puts those of its entries in a list, in the
+// envelope of vfs.Save:
+//
+//	| sequence uvarint | audience u8 | length | id | ...        in the order of the log
+//
+// No record depends on a list. So one that is lost, or finds no room, only raises the horizon.
+const (
+	goneSuffix = ".gone"
+	goneFormat = 1
+	// joinedGone is the size up to which lists are joined.
+	joinedGone = 4 << 20
+	// The horizon passes a day once so many later ones have had writes, and it is as many days old. So a wrong clock cannot hurry it.
+	keptDays   = 31
+	daySeconds = 24 * 60 * 60
+)
+
+// ErrForgotten refuses to tell what has changed since a sequence below the horizon.
+var ErrForgotten = errors.New("the archive no longer remembers the changes since then")
+
+// past is a snapshot's memory of changes. Later snapshots may append to its slices, and change no element.
+type past struct {
+	horizon uint64
+	days    []day      // above the horizon
+	lists   []goneList // oldest first
+	recent  []byte     // the gone of the entries that are not flushed
+}
+
+// day is the first write of a date.
+type day struct {
+	seq  uint64
+	time int64
+}
+
+type goneList struct{ file, size, last uint64 }
+
+func goneNames(lists []goneList) (names []string) {
+	for _, l := range lists {
+		names = append(names, fileName(l.file, goneSuffix))
+	}
+	return names
+}
+
+// Horizon returns the lowest sequence since which the snapshot knows every change.
+func (snap *Snapshot) Horizon() uint64 { return snap.past.horizon }
+
+// note takes the next entry. A write with no time, from an earlier release or a tool, ends what is remembered.
+func (p *past) note(e *decoded) {
+	switch {
+	case e.Seq <= p.horizon || len(e.changes) == 0 && e.seg == nil:
+		return
+	case e.time == 0:
+		p.horizon = e.Seq
+		return
+	}
+	if n := len(p.days); n == 0 || p.days[n-1].seq < e.Seq && p.days[n-1].time/daySeconds != e.time/daySeconds {
+		p.days = append(slices.Clip(p.days), day{e.Seq, e.time})
+		for len(p.days) > keptDays+1 && e.time-p.days[1].time >= keptDays*daySeconds {
+			p.horizon, p.days = max(p.horizon, p.days[1].seq-1), p.days[1:]
+		}
+	}
+	add := func(id string, had holder) {
+		p.recent = wire.AppendBytes(append(binary.AppendUvarint(p.recent, e.Seq), byte(had-publicRecord)), id)
+	}
+	for _, c := range e.changes {
+		if c.had != nothing {
+			add(c.id, c.had)
+		}
+	}
+	for _, id := range e.replaced {
+		add(id, publicRecord)
+	}
+}
+
+// eachGone yields what a list holds until yield returns false, and returns the rest from there.
+func eachGone(list []byte, yield func(seq uint64, audience property.Audience, id []byte) bool) (rest []byte) {
+	for r := wire.NewReader(list); r.Len() > 0; {
+		rest = list[len(list)-r.Len():]
+		if seq, audience, id := r.Uvarint(), r.Byte(), r.Bytes(); r.Err() != nil || !yield(seq, property.Audience(audience), id) {
+			return rest
+		}
+	}
+	return nil
+}
+
+// Gone yields, in order, each record that an entry after a sequence has deleted or replaced, until yield returns false.
+// An id is valid only during its call.
+func (s *Store) Gone(after uint64, yield func(seq uint64, audience property.Audience, id []byte) bool) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.working.RUnlock()
+	for {
+		list, last, err := s.nextGone(after)
+		rest := eachGone(list, func(seq uint64, audience property.Audience, id []byte) bool {
+			return seq <= after || yield(seq, audience, id)
+		})
+		if after = last; err != nil || rest != nil || last == 0 {
+			return err
+		}
+	}
+}
+
+// nextGone returns the first list that goes beyond a sequence, and where it ends. That is zero if it is the recent one.
+func (s *Store) nextGone(after uint64) (list []byte, last uint64, err error) {
+	s.saving.Lock() // so that the file stays
+	defer s.saving.Unlock()
+	p := s.current.Load().past
+	at := slices.IndexFunc(p.lists, func(l goneList) bool { return l.last > after })
+	switch {
+	case after < p.horizon:
+		return nil, 0, ErrForgotten
+	case at < 0:
+		return p.recent, 0, nil
+	}
+	list, err = s.readGone(p.lists[at])
+	return list, p.lists[at].last, err
+}
+
+func (s *Store) readGone(l goneList) ([]byte, error) {
+	list, err := vfs.Load(s.cfg.FS, fileName(l.file, goneSuffix), goneFormat)
+	if errors.Is(mustExist(err), vfs.ErrCorrupt) {
+		s.raiseHorizon(l.last)
+		return nil, ErrForgotten
+	}
+	return list, err
+}
+
+func (s *Store) raiseHorizon(seq uint64) {
+	s.lock()
+	defer s.unlock()
+	next := s.revision()
+	next.past.horizon = max(next.past.horizon, seq)
+	s.publish(next)
+	s.retireLocked()
+}
+
+// flushedGone is what a flush makes of the gone.
+type flushedGone struct {
+	lists    []goneList
+	replaced []string
+	made     []string
+	taken    int // bytes of recent
+}
+
+// flushGone writes the recent gone up to a sequence, together with the last lists if those are not much larger. The caller holds flushing.
+func (s *Store) flushGone(p past, until uint64) (f flushedGone, err error) {
+	var last uint64
+	rest := eachGone(p.recent, func(seq uint64, _ property.Audience, _ []byte) bool {
+		if seq <= until {
+			last = seq
+		}
+		return seq <= until
+	})
+	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest)}
+	if last <= p.horizon {
+		return f, nil
+	}
+	list, stay := p.recent[:f.taken], len(p.lists)
+	for ; stay > 0 && int(p.lists[stay-1].size) <= min(2*len(list), joinedGone-len(list)); stay-- {
+		earlier, err := s.readGone(p.lists[stay-1])
+		if err != nil {
+			break
+		}
+		list = append(earlier, list...)
+	}
+	list = eachGone(list, func(seq uint64, _ property.Audience, _ []byte) bool { return seq <= p.horizon })
+	made := []goneList{{s.lastFile.Add(1), uint64(len(list)), last}}
+	name := goneNames(made)[0]
+	switch err := vfs.Save(s.cfg.FS, name, goneFormat, list); {
+	case err == nil:
+		f.lists, f.replaced, f.made = slices.Concat(p.lists[:stay], made), goneNames(p.lists[stay:]), []string{name}
+	case vfs.NoRoom(err): // this flush may be what frees some
+		s.raiseHorizon(last)
+	default:
+		s.discard(name)
+		return f, err
+	}
+	return f, nil
+}
+
+// applyTo puts the lists into a draft, and returns the files that it does not need any more.
+func (f flushedGone) applyTo(p *past) (unneeded []string) {
+	passed := 0
+	for passed < len(f.lists) && f.lists[passed].last <= p.horizon {
+		passed++
+	}
+	p.lists, p.recent = f.lists[passed:], slices.Clone(p.recent[f.taken:])
+	return append(f.replaced, goneNames(f.lists[:passed])...)
+}
+
+// The catalogue's fields for the past. Days and lists are runs of uvarints.
+const (
+	tagHorizon = 6*wire.Field | wire.Number | wire.Required
+	tagDays    = 7*wire.Field | wire.Blob | wire.Required
+	tagGone    = 8*wire.Field | wire.Blob | wire.Required
+)
+
+func (p *past) append(b []byte) []byte {
+	var days, lists []byte
+	for _, d := range p.days {
+		days = appendNumbers(days, d.seq, uint64(d.time))
+	}
+	for _, l := range p.lists {
+		lists = appendNumbers(lists, l.file, l.size, l.last)
+	}
+	return wire.AppendBlob(wire.AppendBlob(wire.AppendUint(b, tagHorizon, p.horizon), tagDays, days), tagGone, lists)
+}
+
+func (p *past) read(f *wire.Fields) {
+	if f.Tag == tagHorizon {
+		p.horizon = f.Uint()
+	}
+	r := wire.NewReader(f.Blob())
+	for r.Len() > 0 && r.Err() == nil {
+		if f.Tag == tagDays {
+			p.days = append(p.days, day{r.Uvarint(), int64(r.Uvarint())})
+		} else {
+			p.lists = append(p.lists, goneList{r.Uvarint(), r.Uvarint(), r.Uvarint()})
+		}
+	}
+	f.Check(r.Err())
+}
+
+// readGoneFiles returns, for a copy of a store, the lists that are sound.
+func (c *catalogue) readGoneFiles(dir vfs.FS) (files map[string][]byte) {
+	files = map[string][]byte{}
+	for _, name := range goneNames(c.past.lists) {
+		if content, err := vfs.ReadFile(dir, name); err == nil && vfs.Check(name, content) == nil {
+			files[name] = content
+		}
+	}
+	return files
+}
