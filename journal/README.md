@@ -37,6 +37,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [cuts](cuts.md) | Rewriting full segments by era and place |
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
+| [store-log](store-log.md) | Pending entries, marks, runs and the gone in the store's log and catalogue |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |
 | [swing](swing.md) | Why that price swung among 1,000, and the median lag in its place |
@@ -70,6 +71,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
 | [takeover](takeover.md) | One process for each key |
 | [register](register.md) | One replicated log for each archive, so that either machine may lead (a design) |
+| [second-machine](second-machine.md) | A mirror that plans, forwards and stages, and the checks of a take-over |
 | [faulty-member](faulty-member.md) | One member with a buggy build |
 | [next-formats](next-formats.md) | The four new formats, and what was agreed where they meet |
 | [tagged-formats](tagged-formats.md) | Formats that a later release can add to |

@@ -26,6 +26,8 @@ func startPairs(t *testing.T, adjust func(*config.Settings)) (*clustertest.Clust
 	settings.FailOver = true
 	adjust(&settings)
 	check(t, config.SaveSettings(c.Folder(0), settings))
+	roster, err := os.ReadFile(filepath.Join(c.Folder(0), config.RosterFile))
+	check(t, errors.Join(err, os.WriteFile(filepath.Join(c.Folder(c.MirrorOf(0)), config.RosterFile), roster, 0o600)))
 	c.Up()
 	l := newLedger(t, c.Nodes[0])
 	l.node.URL = c.Nodes[0].MirrorURL
@@ -104,7 +106,7 @@ func TestAnImportGoesOnAtAMirrorThatNobodyCanDial(t *testing.T) {
 		t.Errorf("a large write to a lone machine: %v", refusal)
 	}
 	awaitStatus(t, l.node.URL, "This mirror leads a0000 WITHOUT its node")
-	if network, err := (client.Client{URL: c.Nodes[1].URL}).Network(t.Context()); err != nil || network.Members[0].Title != "Harbour surveys" {
+	if network, err := (client.Client{URL: c.Nodes[1].URL}).Network(t.Context()); err != nil || network.Members[0].About.Title != "Harbour surveys" {
 		t.Errorf("while the mirror signs, the members see %+v: %v", network.Members, err)
 	}
 

@@ -13,7 +13,10 @@ import (
 	"tidewater/internal/node/config"
 )
 
-type mirrorInitOptions struct{ dir, card, addr, listen string }
+type mirrorInitOptions struct {
+	dir, card, addr, listen string
+	outboundOnly            bool
+}
 
 func newMirrorCommand() *cobra.Command {
 	var o mirrorInitOptions
@@ -28,7 +31,10 @@ Once a steward has admitted it, it answers searches too, even while the node is 
 	}
 	dirFlag(cmd, &o.dir, "the folder to make")
 	requiredFlag(cmd, &o.card, "card", "a copy of "+steward.CardFile+" from the node's folder")
-	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which the node and the other members will reach the mirror")
+	cmd.Flags().StringVar(&o.addr, "addr", "", "HOST:PORT at which the node and the other members will reach the mirror")
+	cmd.Flags().BoolVar(&o.outboundOnly, "outbound-only", false, "nobody can dial the mirror, so it dials its node, which must have an address")
+	cmd.MarkFlagsOneRequired("addr", "outbound-only")
+	cmd.MarkFlagsMutuallyExclusive("addr", "outbound-only")
 	cmd.Flags().StringVar(&o.listen, "listen", "", "HOST:PORT at which to serve the same API as the node, such as 127.0.0.1:7703")
 	card := &cobra.Command{
 		Use: "card", Short: "Write the card by which a steward admits a mirror, for an older mirror or a new address", Args: cobra.NoArgs,
@@ -60,27 +66,34 @@ func writeMirrorCard(dir, addr string) error {
 }
 
 func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
-	if err := roster.CheckAddr(o.addr); err != nil {
+	listen := config.ListenFor(o.addr)
+	if o.outboundOnly {
+		listen = fmt.Sprint(":", config.DefaultPort+2)
+	} else if err := roster.CheckAddr(o.addr); err != nil {
 		return misuse(err)
 	}
 	card, err := steward.ReadCard(o.card)
 	if err != nil {
 		return err
 	}
-	key, err := config.CreateMirror(o.dir, config.Mirror{Archive: card.Archive, Listen: config.ListenFor(o.addr), ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)})
+	key, err := config.CreateMirror(o.dir, config.Mirror{Archive: card.Archive, Listen: listen, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)})
 	if err != nil {
 		return err
+	}
+	first := "Run here"
+	if o.outboundOnly {
+		o.addr, first = roster.NoAddr(key.Key()), fmt.Sprintf("Copy %s from the node's folder into %s, and run here", config.RosterFile, o.dir)
 	}
 	if err := writeMirrorCard(o.dir, o.addr); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, `Made the mirror of %s.
 Next:
-  1. Run here: tidewater serve --dir %s
+  1. %s: tidewater serve --dir %s
   2. Set these in the node's %s, and restart the node:
 mirror = %q
 mirror_key = %q
   3. So that it answers searches, send %s to a steward, who runs: %s
-`, card.Archive, o.dir, config.SettingsFile, o.addr, key, filepath.Join(o.dir, steward.CardFile), admitMirror)
+`, card.Archive, first, o.dir, config.SettingsFile, o.addr, key, filepath.Join(o.dir, steward.CardFile), admitMirror)
 	return err
 }

@@ -30,7 +30,7 @@ func TestACleanStopAfterALoadLeavesAManifestThatRulesOut(t *testing.T) {
 
 func TestNoVersionFallsWhenANodeReopensToCopyFromItsMirror(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
+	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true, Unadmitted: true}) // so that no mirror gossips
 	c.Up()
 	l, old := newLedger(t, c.Nodes[0]), t.TempDir()
 	l.write("early", 1)
@@ -56,7 +56,6 @@ func TestNoVersionFallsWhenANodeReopensToCopyFromItsMirror(t *testing.T) {
 	before := version()
 	for i := 1; i < 4; i++ { // so that gossip cannot bring that back
 		c.Kill(i)
-		c.Kill(c.MirrorOf(i))
 	}
 	c.Launch(c.MirrorOf(0))
 	clustertest.Eventually(t, "the node has opened again", func() bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/membership/register"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/forward"
@@ -58,8 +59,8 @@ func dialFrom(listen string, addr func() string) mirror.Dialer {
 	}
 	return func(ctx context.Context) (net.Conn, error) {
 		switch to := addr(); {
-		case to == "":
-			return nil, errors.New("its address is not known")
+		case to == "" || roster.IsNoAddr(to):
+			return nil, errors.New("it has no known address, and has not dialled this machine")
 		case config.IsLoopback(to):
 			return nearby.Dial(ctx, to)
 		default:

@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/writeorder"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
 )
 
@@ -102,7 +101,8 @@ func (s *server) sendForwarded(w http.ResponseWriter, r *http.Request, reply *fo
 	}
 	held, now := permit.NewLease(r, s.node, s.transit, s.log), time.Now()
 	defer held.Close()
-	req := planner.Request{Deadline: ask.DefaultDeadline, Memory: account}
+	req, _ := params{}.options() // the defaults are valid
+	req.Memory = account
 	held.Start(arrival.Receipt{Whole: now, Ready: now, Read: now}, &req)
 	hit, err := s.find(context.WithoutCancel(r.Context()), held, req, s.cfg.Archive, gjson.GetBytes(reply.Body, "id").Str)
 	if err != nil {

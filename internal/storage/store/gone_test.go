@@ -30,6 +30,13 @@ func (d *diary) open(t *testing.T, disk *vfs.Mem) {
 	d.disk = disk
 }
 
+// openDated returns a store whose clock stands still, so that its horizon never rises.
+func openDated(t *testing.T, disk *vfs.Mem) *Store {
+	d := diary{now: clock.Instant{Wall: time.Hour.Microseconds()}}
+	d.open(t, disk)
+	return d.Store
+}
+
 // newDiary writes five batches a day, with crashes, and returns the sequence at the end of each day.
 func newDiary(t *testing.T, days int) (d *diary, ends []uint64) {
 	r := rand.New(rand.NewPCG(1, 0))

@@ -51,7 +51,7 @@ func TestSegmentsStayInTheReleasedFormatUntilTheMirrorReadsMore(t *testing.T) {
 }
 
 func TestEachRecordKeepsTheSequenceOfItsWrite(t *testing.T) {
-	r, s, want := rand.New(rand.NewPCG(8, 0)), mustOpen(t, vfs.NewMem()), map[string]uint64{}
+	r, s, want := rand.New(rand.NewPCG(8, 0)), openDated(t, vfs.NewMem()), map[string]uint64{}
 	for i := range 80 {
 		ops := upserts(r, fmt.Sprint(i%50, "-"), 1+r.IntN(30))
 		seq, err := s.Apply(ops)

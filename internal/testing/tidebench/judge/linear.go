@@ -74,9 +74,18 @@ func (j *judge) linearizable() {
 		}
 		operations[k], exempt[k] = append(operations[k], op), exempt[k] || j.wrong[call]
 	}
+	read := func(k *key, call *history.Call, finds func(uint64) bool) {
+		// A node of release 0.3.0 shows a write before its mirror has it.
+		early := func(c change) bool {
+			return j.Mirrors && c.sent < min(j.faults.upgraded, call.Done) && call.Sent < c.ended
+		}
+		if !slices.ContainsFunc(k.changes, early) {
+			add(k, call, step{finds: finds})
+		}
+	}
 	saw := func(item history.Item, call *history.Call) {
 		if v := j.versions[item]; v != nil {
-			add(v.key, call, step{finds: func(state uint64) bool { return state == item.Digest }})
+			read(v.key, call, func(state uint64) bool { return state == item.Digest })
 		}
 	}
 	for _, w := range j.Writes {
@@ -92,7 +101,7 @@ func (j *judge) linearizable() {
 		if g.Item != nil {
 			saw(*g.Item, &g.Call)
 		} else if g.Status == 404 && !j.rekeyed(g.Archive, g.Sent, g.Done) {
-			add(j.key(g.Archive, g.ID), &g.Call, step{finds: absent})
+			read(j.key(g.Archive, g.ID), &g.Call, absent)
 		}
 	}
 	for _, s := range j.Searches { // what a search lacks may have been ruled out, by a summary as of earlier
