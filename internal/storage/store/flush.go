@@ -102,6 +102,8 @@ func (s *Store) freeze() error {
 		if err := s.prepareLog(); err != nil {
 			return err
 		}
+		s.logging.Lock()
+		defer s.logging.Unlock()
 	}
 	s.lock()
 	defer s.unlock()

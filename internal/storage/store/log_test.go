@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -314,4 +315,22 @@ func TestAWriteThatWaitedCannotUndoOneOfTheOtherMachine(t *testing.T) {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
+}
+
+func TestAFlushDoesNotSwitchLogsUnderASync(t *testing.T) {
+	r, m := rand.New(rand.NewPCG(1, 0)), newMachine(t)
+	must(t, m.prepareLog())
+	m.propose(t, nil, 1, upserts(r, "r", 1))
+	flushed := make(chan error, 1)
+	var begun atomic.Bool
+	m.disk.SetHook(func(op vfs.Op, _ string) error {
+		if op == vfs.OpSync && !begun.Swap(true) {
+			go func() { flushed <- m.flush() }()
+			time.Sleep(50 * time.Millisecond)
+		}
+		return nil
+	})
+	m.sync(t)
+	must(t, <-flushed)
+	m.crash(t, 1)
 }

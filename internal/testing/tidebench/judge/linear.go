@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // The other checks judge each reply by itself. This one has porcupine seek, for each record, one order of all its
-// writes and reads that explains every reply. The state of a record is its digest, or zero while it is absent.
+// writes and reads that explains every reply. A record is known by its digest, or zero while it is absent.
 
 // step is what one call needs of a record, and does to it.
 type step struct {
@@ -19,6 +20,19 @@ type step struct {
 	to      uint64
 	// inDoubt says that the call had no definite reply. It may take effect at any later time, or find the record unfit.
 	inDoubt bool
+	// Calls in doubt that no read has seen are alike if they are of one kind. So they may as well take effect in the order
+	// of their ranks, and the search need not try each set of them.
+	kind, rank int
+}
+
+// unseen stands for the digest of any version that no read has returned.
+const unseen = 1
+
+var kinds = [...]string{history.Bulk, history.Insert, history.Replace, history.Delete}
+
+type recordState struct {
+	digest uint64
+	taken  [len(kinds)]int // calls in doubt
 }
 
 func present(state uint64) bool { return state != 0 }
@@ -26,16 +40,18 @@ func absent(state uint64) bool  { return state == 0 }
 func anyState(uint64) bool      { return true }
 
 var recordModel = porcupine.Model{
-	Init: func() any { return uint64(0) },
-	Step: func(state, input, _ any) (bool, any) {
-		s := input.(step)
-		if !s.finds(state.(uint64)) {
-			return s.inDoubt, state
+	Init: func() any { return recordState{} },
+	Step: func(before, input, _ any) (bool, any) {
+		state, s := before.(recordState), input.(step)
+		found := s.finds(state.digest)
+		if found && s.changes {
+			state.digest = s.to
 		}
-		if s.changes {
-			return true, s.to
+		if !s.inDoubt {
+			return found, state
 		}
-		return true, state
+		state.taken[s.kind]++
+		return state.taken[s.kind] == s.rank, state
 	},
 }
 
@@ -48,7 +64,7 @@ func stepOf(w *history.Write, r *history.Record) (s step, counts bool) {
 	case w.Failure == history.Unsent || w.Status/100 == 4 || w.Spoilt:
 		return s, false
 	}
-	s = step{finds: present, changes: true, to: r.Digest(), inDoubt: !w.OK()}
+	s = step{finds: present, changes: true, to: r.Digest(), inDoubt: !w.OK(), kind: slices.Index(kinds[:], w.Kind)}
 	switch w.Kind {
 	case history.Bulk:
 		s.finds = anyState
@@ -83,18 +99,11 @@ func (j *judge) linearizable() {
 			add(k, call, step{finds: finds})
 		}
 	}
+	firstSeen := map[*history.Record]history.Time{}
 	saw := func(item history.Item, call *history.Call) {
 		if v := j.versions[item]; v != nil {
+			firstSeen[v.Record] = min(cmp.Or(firstSeen[v.Record], never), call.Done)
 			read(v.key, call, func(state uint64) bool { return state == item.Digest })
-		}
-	}
-	for _, w := range j.Writes {
-		for i := range w.Records {
-			if s, counts := stepOf(w, &w.Records[i]); counts {
-				k := j.key(w.Node, w.Records[i].ID)
-				exempt[k] = exempt[k] || s.inDoubt && j.mayBeTakenBack(w)
-				add(k, &w.Call, s)
-			}
 		}
 	}
 	for _, g := range j.Gets {
@@ -107,6 +116,24 @@ func (j *judge) linearizable() {
 	for _, s := range j.Searches { // what a search lacks may have been ruled out, by a summary as of earlier
 		for _, item := range s.Items {
 			saw(item, &s.Call)
+		}
+	}
+	ranks := map[*key][len(kinds)]int{}
+	for _, w := range j.Writes {
+		for i := range w.Records {
+			s, counts := stepOf(w, &w.Records[i])
+			if !counts {
+				continue
+			}
+			k, call := j.key(w.Node, w.Records[i].ID), &w.Call
+			exempt[k] = exempt[k] || s.inDoubt && j.mayBeTakenBack(w)
+			if at, seen := firstSeen[&w.Records[i]]; s.inDoubt && seen {
+				s.inDoubt, call = false, &history.Call{Sent: w.Sent, Done: max(at, w.Sent)}
+			} else if taken := ranks[k]; s.inDoubt {
+				taken[s.kind]++
+				s.to, s.rank, ranks[k] = min(s.to, unseen), taken[s.kind], taken
+			}
+			add(k, call, s)
 		}
 	}
 	for _, k := range keys {
