@@ -46,7 +46,10 @@ func (m *Member) Route() Route {
 	if !m.paired() {
 		return Here
 	}
-	return m.route()
+	if route := m.route(); route != There || !m.cfg.Sealed {
+		return route
+	}
+	return Undecided // a mirror that still leads may not know of the seal
 }
 
 // Route implements Archive.

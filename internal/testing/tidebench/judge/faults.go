@@ -49,18 +49,21 @@ type faults struct {
 	mirrored   bool
 	old        map[int]spans // it has no mirror, and its disk lacks an acknowledged write
 	sealed     map[int]spans
-	away       map[int]spans // from before its removal until its new key acknowledged a write
-	gone       map[int]spans // from a lease after its removal had settled until its admission
-	upgraded   history.Time  // an earlier release need not word its errors as this one does
-	losses     []loss
-	outages    []outage
-	swapped    map[int]bool // it has had an old disk
+	// A mirror knows of a seal only through its node. It must refuse records once a manifest has newly shown
+	// the seal, and may do so until the archive has taken one again.
+	mirrorSealed, mirrorMayRefuse map[int]spans
+	away                          map[int]spans // from before its removal until its new key acknowledged a write
+	gone                          map[int]spans // from a lease after its removal had settled until its admission
+	upgraded                      history.Time  // an earlier release need not word its errors as this one does
+	losses                        []loss
+	outages                       []outage
+	swapped                       map[int]bool // it has had an old disk
 }
 
 func readFaults(h *history.History) *faults {
 	f := &faults{down: map[int]spans{}, old: map[int]spans{}, sealed: map[int]spans{}, away: map[int]spans{}, gone: map[int]spans{}}
 	f.mirrorDown, f.dropped, f.mirrored = map[int]spans{}, map[int]history.Time{}, h.Mirrors
-	f.swapped = map[int]bool{}
+	f.swapped, f.mirrorSealed, f.mirrorMayRefuse = map[int]bool{}, map[int]spans{}, map[int]spans{}
 	swapped := map[int]history.Fault{}
 	for _, note := range h.Faults {
 		for _, name := range note.Archives {
@@ -87,7 +90,15 @@ func readFaults(h *history.History) *faults {
 				f.upgraded = note.At
 			case history.Seal:
 				f.sealed[a] = append(f.sealed[a], span{note.At, never})
+				f.mirrorMayRefuse[a] = append(f.mirrorMayRefuse[a], span{note.At, never})
+				f.mirrorSealed[a] = append(f.mirrorSealed[a], span{sealShown(h, a, note.At), never})
 			case history.Unseal:
+				f.mirrorSealed[a].end(note.At)
+				for _, w := range h.Writes {
+					if w.Node == a && w.OK() && w.Kind != history.Delete && w.Sent > note.At {
+						f.mirrorMayRefuse[a].end(w.Done)
+					}
+				}
 				f.sealed[a].end(note.At)
 			case history.Remove:
 				f.away[a] = append(f.away[a], span{note.At, never})
@@ -128,6 +139,21 @@ func readFaults(h *history.History) *faults {
 		}
 	}
 	return f
+}
+
+// sealShown returns when, after a moment, some machine first showed an archive as sealed that it had last shown as open.
+func sealShown(h *history.History, archive int, after history.Time) history.Time {
+	wasSealed := map[machine]bool{}
+	for _, p := range h.Polls {
+		sealed := slices.Contains(p.Sealed, archive)
+		if sealed && p.Sent > after && !wasSealed[machineOf(&p.Call)] {
+			return p.Done
+		}
+		if p.Versions != nil {
+			wasSealed[machineOf(&p.Call)] = sealed
+		}
+	}
+	return never
 }
 
 // stopped returns when the machine that a call went to was dead or frozen.

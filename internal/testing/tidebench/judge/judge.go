@@ -136,7 +136,12 @@ func (j *judge) write(w *history.Write) {
 	if !j.TakesOver(w.Node) && j.faults.unmirrored(w) && j.expect(Saved, &w.Call, !w.OK(), "a write was acknowledged while its mirror was dead or frozen") {
 		j.report.Seen["writes refused while the mirror was down"]++
 	}
-	sealed := j.faults.sealed[w.Node]
+	sealed, mayRefuse := j.faults.sealed[w.Node], j.faults.sealed[w.Node]
+	if j.TakesOver(w.Node) {
+		if mayRefuse = j.faults.mirrorMayRefuse[w.Node]; w.Mirror {
+			sealed = j.faults.mirrorSealed[w.Node]
+		}
+	}
 	var k *key
 	if len(w.Records) > 0 {
 		k = j.key(w.Node, w.Records[0].ID)
@@ -144,7 +149,7 @@ func (j *judge) write(w *history.Write) {
 	switch {
 	case w.Status == 503:
 	case w.Status == 403:
-		j.expect(Writes, &w.Call, sealed.touch(&w.Call) && w.Kind != history.Delete, "a %s got 403 %s", w.Kind, w.Problem)
+		j.expect(Writes, &w.Call, mayRefuse.touch(&w.Call) && w.Kind != history.Delete, "a %s got 403 %s", w.Kind, w.Problem)
 	case w.Spoilt:
 		j.expect(Writes, &w.Call, w.Status == 400, "a bulk with a bad line got %d", w.Status)
 	case w.OK():

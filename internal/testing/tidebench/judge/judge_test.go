@@ -201,6 +201,8 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 	}{
 		"a write in doubt that is seen, and then not": {func(s *story) { s.inDoubt(200, 404) }, []Check{Linearizable}},
 		"a write in doubt that is seen late":          {func(s *story) { s.inDoubt(404, 200) }, nil},
+		"a mirror that has not heard of a seal":       {func(s *story) { s.note(190, history.Seal); s.takeOver(4, 14) }, nil},
+		"a mirror that ignores a seal":                {func(s *story) { s.note(190, history.Seal); s.poll(0, 195, 8).Sealed = []int{1}; s.takeOver(4, 14) }, []Check{Writes}},
 		"a take-over in time":                         {func(s *story) { s.takeOver(4, 14) }, nil},
 		"writes that resume late":                     {func(s *story) { s.takeOver(6, 14) }, []Check{TakeOver}},
 		"deletes that resume late":                    {func(s *story) { s.takeOver(4, 16) }, []Check{TakeOver}},

@@ -37,9 +37,9 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 	}
 	var state struct {
 		Members []struct {
-			Archive       string
-			Version       int64 `json:"manifest_version"`
-			Fresh, Synced bool
+			Archive, Pledge string
+			Version         int64 `json:"manifest_version"`
+			Fresh, Synced   bool
 		}
 	}
 	if network && poll.OK() && json.Unmarshal(reply, &state) == nil {
@@ -50,6 +50,9 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 		for _, m := range state.Members {
 			if archive := slices.Index(p.archives, m.Archive); archive >= 0 {
 				poll.Versions[archive] = m.Version
+				if m.Pledge == "sealed" {
+					poll.Sealed = append(poll.Sealed, archive)
+				}
 				if m.Fresh && m.Synced {
 					poll.Current++
 				}
