@@ -41,7 +41,7 @@ func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
 	} else if asked {
 		k.fail(f)
 	}
-	if k.pursue(id); k.owners[id].fetch != f && k.owners[id].fetch != nil {
+	if k.pursue(id); k.owners[id].fetch != f && k.owners[id].fetch != nil && !k.owners[id].fetch.proven {
 		k.owners[id].fetch.source, k.owners[id].fetch.proven = from, true
 	}
 	if k.onHeap > heapBytes {

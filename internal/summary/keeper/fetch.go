@@ -92,8 +92,13 @@ func (k *Keeper) startFetch(id wire.NodeID, t *tier.Listed, lacking sliceSet) {
 		k.fetching = append(k.fetching, o.fetch)
 		return
 	}
+	// Of a large fold that is not yet in use, one keeper of the group fetches the layer from its owner, and the others from that one.
 	if t.LayerSize <= maxOffer {
 		o.fetch.due = o.offeredBy
+	} else if group := slices.DeleteFunc(slices.Clone(k.members[k.group]), func(m wire.NodeID) bool { return m == id }); len(group) > 0 && !lists(o.stack, t.Name) {
+		if first := group[int(t.Name[0])%len(group)]; k.reachable(first) {
+			o.fetch.source, o.fetch.proven, o.fetch.due = first, true, k.now+manifest.FetchTime(t)/3
+		}
 	}
 	k.fetching = slices.Insert(k.fetching, 0, o.fetch) // others rely on these
 }
@@ -122,7 +127,7 @@ func (k *Keeper) pump() (wait time.Duration) {
 	wait = idle
 	k.ask()
 	for _, f := range k.fetching {
-		if f.due > k.now && (f.asking || f.failures > 0) {
+		if f.due > k.now && (f.asking || f.failures > 0 || f.proven) {
 			wait = min(wait, max(f.due-k.now, askTimeout/4))
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/tier"
 )
 
 // whenAnnounced is a draft's readyAt until a version has named its tiers.
@@ -33,14 +34,19 @@ type draft struct {
 // announces reports whether keepers are to fetch the draft's tiers before they are used.
 func (d *draft) announces() bool { return d != nil && len(d.stack.filed()) > d.kept }
 
-// fetchTime returns how long keepers get for the draft's tiers, once they have heard of them.
-func (d *draft) fetchTime() time.Duration {
-	const layerRate, longest = 128 << 10, 2 * time.Minute
-	wait := fetchTime
+// FetchTime returns how long keepers get for a tier of the next stack, once they have heard of it.
+func FetchTime(t *tier.Listed) time.Duration {
+	const least, layerRate = 2 * time.Second, 128 << 10
+	return min(least+time.Duration(t.LayerSize)*time.Second/layerRate, longestFetchTime)
+}
+
+const longestFetchTime = 2 * time.Minute
+
+func (d *draft) fetchTime() (wait time.Duration) {
 	for _, t := range d.stack[d.kept:] {
-		wait += time.Duration(t.LayerSize) * time.Second / layerRate
+		wait += FetchTime(&t.Listed)
 	}
-	return min(wait, longest)
+	return min(wait, longestFetchTime)
 }
 
 // backlog is the writes that may be missing from a draft: those that were unfinished as it was begun, and those that began later.

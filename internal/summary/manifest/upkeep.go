@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// fetchTime is how long keepers get for a small fold, once they have heard of it.
-	fetchTime = 2 * time.Second
 	// DeliveryTime is the longest that a version waits, before it is gossiped, for keepers to confirm its new layers.
 	DeliveryTime = 600 * time.Millisecond
 	// Writes may bring new keys faster than a fold takes them in, so that they are given up again at once.
@@ -162,7 +160,7 @@ var maxOnHeap = weight{16 << 10, 4 << 20}
 func (p *Publisher) Finish(now clock.Instant) (wait bool) {
 	p.mu.Lock()
 	p.finishing = true
-	wait = p.words.lost || now.Mono < p.keptAt
+	wait = p.words.lost || now.Mono < p.keptAt || now.Mono < p.settledUntil && p.settledUntil != whenAnnounced
 	p.mu.Unlock()
 	if wait {
 		p.cfg.WakeMaintain()

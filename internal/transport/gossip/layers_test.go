@@ -422,3 +422,26 @@ func TestASecondMachineThatSignsSendsAndServesItsLayers(t *testing.T) {
 		}
 	}
 }
+
+func TestKeepersFetchALargeFoldFromEachOtherBeforeItIsUsed(t *testing.T) {
+	t.Parallel()
+	n := stocked(t, 7, 16<<20, func(i int) int { return 600_000 * max(1-i, 0) })
+	owner := n.nodes[0]
+	var announced []tier.Listed
+	var before uint64
+	for len(announced) != 1 {
+		before = owner.Stats().Kept.BytesSent
+		owner.write(40_000)
+		n.run(1500 * time.Millisecond)
+		announced = owner.entry(owner.id).Manifest.NextStack()
+	}
+	n.within(time.Minute, "the fold", func() bool { return owner.layers()[0].name == announced[0].Name })
+	for _, a := range n.nodes {
+		if !a.holds(owner, owner.layers()[:entry.Slices]) {
+			t.Errorf("node %d lacks the fold as it comes into use", a.id)
+		}
+	}
+	if sent, size := owner.Stats().Kept.BytesSent-before, entry.Slices*uint64(announced[0].LayerSize); sent > 2*size {
+		t.Errorf("the owner sent %d bytes of a tier of %d", sent, size)
+	}
+}
