@@ -188,7 +188,7 @@ func (k *Keeper) worthMerging() (merged []*pack) {
 	fragmented := len(packs) > maxSmallPacks && packs[maxSmallPacks].live < smallPack
 	var total int64
 	for _, p := range packs {
-		if p.live > 0 && total < repackBytes && (p.live < p.size/2 || fragmented && p.live < smallPack) {
+		if p.live > 0 && total < repackBytes && (p.live < p.size*3/4 || fragmented && p.live < smallPack) {
 			merged, total = append(merged, p), total+p.live
 		}
 	}

@@ -98,7 +98,7 @@ func readPack(file []byte) ([]slot, error) {
 type pack struct {
 	name    string
 	mapping vfs.Mapping
-	size    int64
+	size    int64 // of its layers
 	live    int64 // bytes of it that are held, or left over and not yet given up
 	// users counts the keeper and each opened layer. A search may still be
 	// reading a layer that was dropped, so the last of them unmaps the file.
@@ -117,10 +117,10 @@ func openPack(fs vfs.FS, name string) (*pack, []slot, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, mapping.Close())
 	}
-	p := &pack{name: name, mapping: mapping, size: int64(len(mapping.Bytes()))}
+	p := &pack{name: name, mapping: mapping}
 	p.users.Store(1)
 	for i := range slots {
-		slots[i].pack = p
+		slots[i].pack, p.size = p, p.size+int64(len(slots[i].data))
 	}
 	return p, slots, nil
 }

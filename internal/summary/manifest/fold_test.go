@@ -102,7 +102,6 @@ func TestAnAddendumNamesNoLayerThatMayNotHaveLeft(t *testing.T) {
 
 func TestManyArchivesThatLoadSlowlyAtOnceMakeFewTiers(t *testing.T) {
 	o, keeper := among(1000), kept{}
-	o.SetCongested(true)
 	for i := range 20 {
 		o.write(notes(fmt.Sprint("w", i, "x"), 2000))
 		for range 15 {

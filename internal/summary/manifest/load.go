@@ -9,16 +9,17 @@ import (
 const (
 	// Writes of bulkRecords or more are a bulk load, which is summarised once it pauses for minCalm, or has gone
 	// on for loadCalms times that. Keepers must fetch the result, so each time that the load turns out
-	// to go on, the pause that counts doubles, up to congestedCalm. In a congested network it goes from that to maxCalm.
+	// to go on, the pause that counts doubles, up to congestedCalm. In a large alliance it becomes twice the one just seen,
+	// up to maxCalm. In a congested network it starts from congestedCalm.
 	bulkRecords   = 64
 	minCalm       = 700 * time.Millisecond
 	congestedCalm = 16 * minCalm
-	maxCalm       = 4 * congestedCalm
+	maxCalm       = 2 * congestedCalm
 	loadCalms     = 16
 	// Writes get a tier with each version up to keyedRate records a second, and keyedBurst at once. Each such record is
 	// merged and sent several times, so it is far cheaper to read a faster load from the store once it pauses.
 	keyedRate, keyedBurst = 2000, 8192
-	// Many members may be loading at once in a congested network. There, writes of loadRecords or more get tiers only at
+	// Many members may be loading at once in a large alliance. There, writes of loadRecords or more get tiers only at
 	// leastLoadRate, or at the rate that would double the archive in doublingTime.
 	loadRecords, leastLoadRate = 256, 50
 	doublingTime               = 30 * time.Minute
@@ -68,10 +69,10 @@ func (l *load) affords(records []*record.Record) bool {
 	return within
 }
 
-// observe is called with the time before each use, and the records of the archive.
-func (l *load) observe(now time.Duration, congested bool, records int64) {
+// observe is called with the time before each use, the state and size of the alliance, and the records of the archive.
+func (l *load) observe(now time.Duration, congested, large bool, records int64) {
 	seconds, largeRate := max(now-l.countedAt, 0).Seconds(), float64(keyedRate)
-	if congested {
+	if congested || large {
 		largeRate = max(float64(records)/doublingTime.Seconds(), leastLoadRate)
 	}
 	l.all.refill(seconds, keyedRate, keyedBurst)
@@ -81,15 +82,15 @@ func (l *load) observe(now time.Duration, congested bool, records int64) {
 		return
 	}
 	switch {
-	case l.calm == 0 || now-l.lastAt > 2*max(l.calm, congestedCalm):
+	case l.calm == 0 || now-l.lastAt > 2*maxCalm:
 		l.calm = minCalm
+	case l.folded && !large:
+		l.calm = min(2*l.calm, congestedCalm)
 	case l.folded:
-		l.calm *= 2
+		l.calm = min(2*max(l.calm, now-l.lastAt), maxCalm)
 	}
 	if congested {
-		l.calm = min(max(l.calm, congestedCalm), maxCalm)
-	} else {
-		l.calm = min(l.calm, congestedCalm)
+		l.calm = max(l.calm, congestedCalm)
 	}
 	l.ended, l.folded, l.lastAt = false, false, now
 }

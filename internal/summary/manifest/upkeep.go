@@ -80,7 +80,7 @@ type upkeep struct {
 
 // observeLocked lets time pass.
 func (p *Publisher) observeLocked(now time.Duration, store storeSize) {
-	p.load.observe(now, p.congested, store.records)
+	p.load.observe(now, p.congested, time.Duration(p.members)*perMember >= maxPace, store.records)
 	if p.seq = max(p.seq, store.seq); now >= p.settledUntil || !p.running {
 		p.words.settled = nil
 	}

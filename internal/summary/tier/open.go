@@ -19,7 +19,7 @@ func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	depth := label.Shape.depth
 	lists, blocks, err := count(sent, 1<<(depth-entry.SliceBits))
 	var fits bool
-	if l.layout, fits = newLayout(depth, int64(len(sent)), lists, blocks, omittedLevels(depth, below == nil)); err != nil || !fits || l.Size() > most ||
+	if l.layout, fits = newLayout(depth, int64(len(sent)), lists, blocks, omittedLevels(depth, below)); err != nil || !fits || l.Size() > most ||
 		below != nil && (below.Top().Shape.depth < depth || len(below.Layers) == MaxTiers) {
 		return nil, fmt.Errorf("layer: %w", wire.ErrMalformed)
 	}
@@ -46,17 +46,23 @@ func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	return l, nil
 }
 
-// omittedLevels returns how many levels of a layer's tree are not stored. Above the bottom that is at most one: the digest of a
-// page takes in a node of the tier below, so with two the work would double with each tier.
-func omittedLevels(depth uint8, bottom bool) uint8 {
+// omittedLevels returns how many levels of a layer's tree are not stored. The digest of a page takes in a node of the tier
+// below, so it omits two only if that takes no more than one bundle there. Otherwise the work could double with each tier.
+func omittedLevels(depth uint8, below *Slice) uint8 {
 	switch {
 	case depth <= entry.SliceBits+5:
 		return 0
-	case bottom:
+	case below == nil:
+		return maxOmitted
+	}
+	if l := below.Top(); depth >= largeDepth && (l.Shape.depth-l.omitted >= depth || l.Shape.depth-l.omitted == depth-maxOmitted) {
 		return maxOmitted
 	}
 	return 1
 }
+
+// largeDepth is that from which a tier's size matters more than a few bytes and hashes of each proof.
+const largeDepth = 18
 
 // count checks the form of a layer as it is sent. It counts the blocks of the lists that have several.
 func count(sent []byte, pageCount int) (lists, blocks int64, err error) {

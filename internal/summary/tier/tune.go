@@ -159,7 +159,7 @@ func (b *Builder) chooseOrders(s sample) {
 	}
 }
 
-// chooseDepth aims at pages of 32 bytes in the bottom tier and 20 above it, with the digests of their lists.
+// chooseDepth aims at pages of 32 bytes in the bottom tier and in large ones, and of 20 in the others, with the digests of their lists.
 func (b *Builder) chooseDepth(s sample) {
 	bits := 0
 	for i := range s.entries {
@@ -171,9 +171,11 @@ func (b *Builder) chooseDepth(s sample) {
 			bits, b.pages, b.lists = bits+b.page.len(), b.pages[:0], b.lists[:0]
 		}
 	}
-	pageBytes, most := 32.0, uint8(maxDepth)
+	size, pageBytes, most := float64(bits)/8*s.weight, 32.0, uint8(maxDepth)
 	if b.below != nil {
-		pageBytes, most = 20, b.below.depth
+		if most = b.below.depth; size < pageBytes*(1<<largeDepth) {
+			pageBytes = 20
+		}
 	}
-	b.depth = uint8(min(max(math.Round(math.Log2(float64(bits)/8*s.weight/pageBytes)), entry.SliceBits), float64(most)))
+	b.depth = uint8(min(max(math.Round(math.Log2(size/pageBytes)), entry.SliceBits), float64(most)))
 }
