@@ -35,9 +35,7 @@ Each part has one owner, whichever feature asks for a change. A builder who find
 
 ## What must still be shown
 
-- An owner that dies just after signing must not be needed by every search for a word. If the window is half a second in nine, then with 20 of 1,000 killed, up to two outages in three would have such an owner (calculated).
-  The manifest's specification does not close that window yet. Addenda must keep a tier's keys in `newest` until keepers have confirmed its layers, or something as good must be found, before its step 4.
-- Kept filters at 60 billion records are estimated at 1.6 to 3.1 GB, where 2 GiB are allowed. Measure the budget that is to cure that first.
+- Kept filters at 60 billion records are [extrapolated](tiers.md#what-a-keeper-holds-at-60-billion) to 1.2 to 2.0 GiB, where 2 are allowed.
 - 128 groups of keepers meet the target for gossip, and 64 leave more keepers near. The format allows either, so choose on the simulated network.
 - Counts on [segment 5](segment-5.md) cost 0.7 of those of 0.3.0 at 13 million, where the target is half.
 - The register's model leaves out time, rosters and its rules of progress. Each rule needs a planted removal in the real code as it lands.
