@@ -39,13 +39,13 @@ type disk struct {
 	// The bytes on the heap that wait for a pack, and those of layers that are not listed.
 	onHeap, transient int64
 	nextPack          time.Duration
-	leftover          map[layerID]slot
+	leftover          map[wire.NodeID][]slot
 }
 
 // scan opens the packs of an earlier run, and removes those that a crash tore.
 func (k *Keeper) scan() error {
 	names, err := k.cfg.FS.List(".")
-	k.leftover = map[layerID]slot{}
+	k.leftover = map[wire.NodeID][]slot{}
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, packName, &number); err != nil {
@@ -59,7 +59,7 @@ func (k *Keeper) scan() error {
 		}
 		k.packs = append(k.packs, p)
 		for _, s := range slots {
-			k.leftover[s.layerID] = s
+			k.leftover[s.owner], p.live = append(k.leftover[s.owner], s), p.live+int64(len(s.data))
 		}
 	}
 	return err
@@ -92,15 +92,32 @@ func (k *Keeper) account(copies []copyOf, sign int64) {
 
 // restore reports whether an earlier run left a sound copy of a layer, which is then held on top of those below.
 func (k *Keeper) restore(id layerID, below *tier.Name) bool {
-	s, left := k.leftover[id]
-	if !left {
+	same := func(s slot) bool { return s.layerID == id }
+	left := k.leftover[id.owner]
+	at := slices.IndexFunc(left, same)
+	if at < 0 {
 		return false
 	}
+	s := left[at]
 	l, err := s.load()
-	if delete(k.leftover, id); k.check(err) {
+	if k.forget(id.owner, same); k.check(err) {
 		k.put(id.owner, copyOf{Slice: manifest.SliceNamed(k, id.owner, id.slice, below).With(l), pack: s.pack})
 	}
 	return err == nil
+}
+
+// forget gives up some of the layers of an owner's that an earlier run left.
+func (k *Keeper) forget(id wire.NodeID, unwanted func(slot) bool) {
+	left := slices.DeleteFunc(k.leftover[id], func(s slot) bool {
+		if !unwanted(s) {
+			return false
+		}
+		s.pack.live -= int64(len(s.data))
+		return true
+	})
+	if delete(k.leftover, id); len(left) > 0 {
+		k.leftover[id] = left
+	}
 }
 
 // save writes and maps a pack. The next tidying removes it unless a layer in it is held.
@@ -152,8 +169,10 @@ func (k *Keeper) Save() {
 // tidy drops the copies whose time is up, fetches the damaged ones again, and moves
 // those on the heap, or in packs that are small or mostly dead, to a new pack.
 func (k *Keeper) tidy() {
-	if k.now > leftoverFor {
-		k.leftover = nil
+	for id := range k.leftover {
+		k.forget(id, func(s slot) bool {
+			return k.now > leftoverFor || int(id) < len(k.owners) && k.owners[id].manifest != nil && !k.owners[id].lists(s.name)
+		})
 	}
 	expired := func(c copyOf) bool { return c.until != 0 && c.until <= k.now }
 	damaged := func(c copyOf) bool { return slices.ContainsFunc(c.Layers, (*tier.Layer).Damaged) }
@@ -168,10 +187,6 @@ func (k *Keeper) tidy() {
 			o.restsAt = 0
 			k.pursue(id)
 		}
-	}
-	if len(k.leftover) > 0 { // it is not yet known which packs are dead
-		k.repack(nil)
-		return
 	}
 	k.repack(k.worthMerging())
 	k.packs = slices.DeleteFunc(k.packs, func(p *pack) bool {

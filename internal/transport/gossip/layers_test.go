@@ -190,12 +190,7 @@ func TestAReplacedLayerIsKeptForALeaseAndThenFreed(t *testing.T) {
 
 	n.keepWriting(n.nodes, time.Second, 700)
 	n.run(5 * time.Minute)
-	var onDisk int64
-	names, _ := a.disk.List(".")
-	for _, name := range names {
-		data, _ := vfs.ReadFile(a.disk, name)
-		onDisk += int64(len(data))
-	}
+	names, onDisk := a.disk.Names(), a.keptOnDisk()
 	if s := a.Stats().Kept; len(names) > 10 || onDisk > 2*s.Bytes {
 		t.Errorf("%d files of %d bytes for %+v", len(names), onDisk, s)
 	}
@@ -444,4 +439,24 @@ func TestKeepersFetchALargeFoldFromEachOtherBeforeItIsUsed(t *testing.T) {
 	if sent, size := owner.Stats().Kept.BytesSent-before, entry.Slices*uint64(announced[0].LayerSize); sent > 2*size {
 		t.Errorf("the owner sent %d bytes of a tier of %d", sent, size)
 	}
+}
+
+func TestShortRunsLeaveNoDeadLayersBehind(t *testing.T) {
+	n := stocked(t, 4, 16<<20, func(int) int { return 3000 })
+	a := n.nodes[1]
+	for range 6 { // each start builds its small tiers anew
+		n.startAll()
+		n.run(45 * time.Second)
+	}
+	if onDisk, held := a.keptOnDisk(), a.Stats().Kept.Bytes; onDisk > held*3/2 {
+		t.Errorf("%d bytes are on the disk, and %d are held", onDisk, held)
+	}
+}
+
+func (a *node) keptOnDisk() (size int64) {
+	for _, name := range a.disk.Names() {
+		data, _ := vfs.ReadFile(a.disk, name)
+		size += int64(len(data))
+	}
+	return size
 }
