@@ -30,7 +30,6 @@ func newNemesisCommand() *cobra.Command {
 		if nemesis.Roams(node) && !faults.TakeOver {
 			s.Pledge = "anything"
 		}
-		s.FailOver = spec.Mirrors && earlier == ""
 		if node%2 == 1 {
 			s.KeptMiB = 0 // so that it needs proofs from keepers
 		}

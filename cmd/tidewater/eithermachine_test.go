@@ -23,7 +23,6 @@ func startPairs(t *testing.T, adjust func(*config.Settings)) (*clustertest.Clust
 	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
 	settings, err := config.LoadSettings(c.Folder(0))
 	check(t, err)
-	settings.FailOver = true
 	adjust(&settings)
 	check(t, config.SaveSettings(c.Folder(0), settings))
 	roster, err := os.ReadFile(filepath.Join(c.Folder(0), config.RosterFile))

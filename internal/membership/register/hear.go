@@ -69,6 +69,7 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 		p.subject = subject{}
 	}
 	p.process, p.heard, p.holds, p.promised, p.quiet, p.flags = r.Process, by, r.Position, r.Promised, r.Quiet, r.Flags
+	p.ripeIn = r.Wait
 	p.owes, p.owedSince, p.usual = r.Sent < p.sentAt, now.Mono, smooth(p.usual, max(now.Mono-r.Sent, 0))
 	switch epoch := m.reign.epoch; {
 	case m.state == Claiming && r.Promised == epoch && r.PromisedTo == m.cfg.Process:
@@ -88,8 +89,10 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 	}
 	if !r.has(ripe) {
 		p.ripeAt, p.nonceSent = 0, false
-	} else if p.ripeAt == 0 && m.state.Leads() {
-		p.ripeAt, m.eagerSince, m.sweptAt = m.stamp(now), never, longAgo
+	} else if p.ripeAt == 0 {
+		if p.ripeAt, m.eagerSince = m.stamp(now), never; m.state.Leads() {
+			m.sweptAt = longAgo
+		}
 	}
 	return by
 }

@@ -84,7 +84,7 @@ type Message struct {
 	// PromisedTo is the process whose claim the witness holds.
 	PromisedTo uint64
 	Leases     []Lease
-	// Quiet is how long the witness has heard no sound leader, and Wait the answer to a Drain.
+	// Quiet is how long the witness has heard no sound leader, and Wait how long until it is ripe, or the answer to a Drain.
 	Quiet, Wait time.Duration
 
 	Rider

@@ -13,12 +13,12 @@ type peer struct {
 	former bool
 
 	// These are from its latest Report.
-	process  uint64
-	heard    reply
-	holds    Position
-	promised uint64
-	quiet    time.Duration
-	flags    Flags
+	process       uint64
+	heard         reply
+	holds         Position
+	promised      uint64
+	quiet, ripeIn time.Duration
+	flags         Flags
 
 	sentAt    time.Duration
 	owes      bool // a Report is outstanding, and the wait for it began at owedSince

@@ -82,7 +82,8 @@ func (m *Machine) renew(now clock.Instant) {
 	every := never
 	if m.eager(now) {
 		m.eagerSince = min(m.eagerSince, now.Mono)
-		every = min(max((now.Mono-m.eagerSince)/16, retryLeast/4), renewEvery)
+		every = min(max((now.Mono-m.eagerSince)/2, retryLeast/4), renewEvery)
+		m.askWhenChanged(now)
 	} else if m.eagerSince = never; m.state.Leads() && now.Mono >= m.renewedAt+renewEvery {
 		every = sweepEvery
 	}
@@ -104,6 +105,21 @@ func (m *Machine) renew(now clock.Instant) {
 	}
 	if m.dueBy(m.renewedAt + renewEvery); every != never {
 		m.dueBy(m.sweptAt + every)
+	}
+}
+
+// askWhenChanged asks each witness again at the moment at which it has said that its answer will be another.
+func (m *Machine) askWhenChanged(now clock.Instant) {
+	for _, p := range m.witnesses {
+		at := p.heard.cameAt + p.ripeIn
+		if p.ripeIn == 0 && (m.state.Leads() || p.quiet >= quietTime) || p.owes || !p.heard.exists() {
+			continue
+		} else if p.ripeIn == 0 {
+			at += quietTime - p.quiet
+		}
+		if m.reached(now, at) {
+			m.ask(now, p)
+		}
 	}
 }
 
@@ -131,7 +147,7 @@ func (m *Machine) askNearest(now clock.Instant, s *Setup) {
 		peers = peers[:need]
 	}
 	for _, p := range peers {
-		if p.sentAt < m.renewedAt {
+		if p.sentAt < m.renewedAt && (!p.owes || now.Mono >= p.retryAt()) {
 			m.ask(now, p)
 		}
 	}

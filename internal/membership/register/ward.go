@@ -97,7 +97,9 @@ func (w *Ward) Hear(now time.Duration, f *Footing, from Key, m *Message) *Messag
 	default:
 		reply.Standing = Abstaining
 	}
-	reply.set(ripe, !w.caughtUp && f.ripe(now))
+	if reply.set(ripe, !w.caughtUp && f.ripe(now)); !w.caughtUp {
+		reply.Wait = max(f.Since+abstainTime-now, 0)
+	}
 	reply.set(led, w.led)
 	reply.Position, reply.Promised, reply.Quiet = w.Position(), w.promised(), max(now-w.leaderHeard, 0)
 	if w.claim.Epoch > w.held.tail.Epoch {

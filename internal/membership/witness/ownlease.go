@@ -150,7 +150,9 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 	w.renewing = false
 	poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
 	for _, c := range w.contacts {
-		w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, poll)
+		if !w.paired() || w.cfg.HeldAt(c.id, w.claim.name()) == (clock.Instant{}) { // the register asks the others
+			w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, poll)
+		}
 	}
 }
 

@@ -111,7 +111,7 @@ func (w *Witness) followClosing(now clock.Instant) {
 
 // suitsPair reports whether the settings and the roster allow a register.
 func (w *Witness) suitsPair() bool {
-	return w.cfg.FailOver && w.cfg.Setting == pledge.Manifest && w.mayName() && !w.accepting
+	return w.cfg.Setting == pledge.Manifest && w.mayName() && !w.accepting
 }
 
 // mayPair reports whether the next pledge may turn the register on.
@@ -132,6 +132,11 @@ func (w *Witness) wantsClosing() bool {
 		return w.keepsNoRegisters(id) && w.cfg.Net.Path(id.FirstMachine()).State == wire.Up
 	}
 	return !w.suitsPair() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, released))
+}
+
+func (w *Witness) mayDrain(stored func(*contact) bool) bool {
+	w.pairing = proposed
+	return w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored)
 }
 
 // drained closes the gate, and reports whether the last write outside the register has ended.

@@ -107,7 +107,8 @@ func (w *Witness) stepPledge(now clock.Instant) {
 			return
 		}
 	}
-	if w.pairing != unpaired && !w.drained(now) {
+	// A register begins with a claim, so writes go on as they are until enough witnesses for that have answered.
+	if w.pairing != unpaired && (!w.mayDrain(stored) || !w.drained(now)) {
 		return
 	}
 	w.commit(now)

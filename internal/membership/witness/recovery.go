@@ -334,7 +334,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 // check ends the check of the disk if it can, and otherwise asks those that it lacks.
 func (w *Witness) check(now clock.Instant) {
 	w.vouched = w.pollVouch(now) || w.vouched
-	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() {
+	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() && !w.paired() {
 		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
 	}
 	short, oldest := w.unconfirmed()

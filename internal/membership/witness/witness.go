@@ -75,9 +75,8 @@ type Config struct {
 	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
 	Mirror      ed25519.PublicKey
 	MirrorLevel func() (level bool, saves uint64)
-	// FailOver allows the node to pair with its mirror, if MirrorPairs reports that the mirror can. Writing reports whether any
+	// MirrorPairs reports whether that mirror can keep a register. Writing reports whether any
 	// write that Admit has let in is still waiting for other machines.
-	FailOver             bool
 	MirrorPairs, Writing func() bool
 	// HeldAt is as for a Courier. It lets the register's requests renew the node's own lease too.
 	HeldAt   func(witness wire.NodeID, name uint64) clock.Instant

@@ -25,21 +25,19 @@ import (
 
 // Settings is the content of the settings file, whose comments explain each.
 type Settings struct {
-	Archive    string    `toml:"archive"`
-	Listen     string    `toml:"listen"`
-	PeerListen string    `toml:"peer_listen"`
-	Public     bool      `toml:"public"`
-	BaseURL    string    `toml:"base_url"`
-	TLSCert    string    `toml:"tls_cert"`
-	TLSKey     string    `toml:"tls_key"`
-	Pledge     string    `toml:"pledge"`
-	Places     string    `toml:"places"`
-	KeptMiB    int64     `toml:"kept_mib"`
-	Mirror     string    `toml:"mirror"`
-	MirrorKey  PublicKey `toml:"mirror_key"`
-	// FailOver lets either machine take writes without the other. It is off until it has passed its fault tests; see journal/register.md.
-	FailOver bool       `toml:"fail_over"`
-	LogLevel slog.Level `toml:"log_level"`
+	Archive    string     `toml:"archive"`
+	Listen     string     `toml:"listen"`
+	PeerListen string     `toml:"peer_listen"`
+	Public     bool       `toml:"public"`
+	BaseURL    string     `toml:"base_url"`
+	TLSCert    string     `toml:"tls_cert"`
+	TLSKey     string     `toml:"tls_key"`
+	Pledge     string     `toml:"pledge"`
+	Places     string     `toml:"places"`
+	KeptMiB    int64      `toml:"kept_mib"`
+	Mirror     string     `toml:"mirror"`
+	MirrorKey  PublicKey  `toml:"mirror_key"`
+	LogLevel   slog.Level `toml:"log_level"`
 	Line
 	about.About
 }
@@ -164,11 +162,7 @@ var settingsForm string
 
 // encode fills in the commented settings file.
 func (s *Settings) encode() []byte {
-	var trial []byte
-	if s.FailOver {
-		trial = []byte("fail_over = true\n")
-	}
-	return fmt.Appendf(trial, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
+	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
 		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen, optional("uplink_mbit", s.UplinkMbit, 0), optional("relay_mbit", s.RelayMbit, Defaults().RelayMbit),
 		s.Pledge, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

@@ -61,9 +61,7 @@ type Config struct {
 	KeptBytes int64
 	// Mirror is the key of the mirror in the settings, or nil. The caller connects the Leader to it.
 	Mirror ed25519.PublicKey
-	// FailOver lets the node pair with that mirror, so that either takes writes without the other.
-	FailOver bool
-	Log      *slog.Logger
+	Log    *slog.Logger
 	// Release is the version of the program.
 	Release string
 	// About describes the archive to the other members.
@@ -172,7 +170,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Store: m.Store, Publisher: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
-		FailOver: cfg.FailOver, MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register, HeldAt: m.courier.HeldAt,
+		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register, HeldAt: m.courier.HeldAt,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
 	}, cfg.Clock())

@@ -28,11 +28,22 @@ func (n *Node) stored(id string) []byte {
 
 // auditSaved checks, at a start, that the store holds exactly the writes that reached this disk.
 func (n *Node) auditSaved() {
+	if n.uncopied != nil && n.unsaved(n.disk.writes) != "" {
+		n.disk.writes = *n.uncopied
+	}
+	n.uncopied = nil
+	if id := n.unsaved(n.disk.writes); id != "" {
+		n.world.violate("%s did not save %s: it holds %q", n.Archive, id, n.stored(id))
+	}
+}
+
+// unsaved returns an id for which the store does not hold what some writes leave, or "".
+func (n *Node) unsaved(writes []*Write) string {
 	allowed := map[string][]*record.Record{}
 	for _, id := range n.ids {
 		allowed[id] = []*record.Record{nil}
 	}
-	for _, write := range n.disk.writes {
+	for _, write := range writes {
 		for _, v := range write.values {
 			if write.durable {
 				allowed[v.id] = nil
@@ -48,10 +59,11 @@ func (n *Node) auditSaved() {
 		}
 	}
 	for _, id := range n.ids {
-		if body := n.stored(id); !slices.ContainsFunc(allowed[id], sameRecord(body)) {
-			n.world.violate("%s did not save %s: it holds %q", n.Archive, id, body)
+		if !slices.ContainsFunc(allowed[id], sameRecord(n.stored(id))) {
+			return id
 		}
 	}
+	return ""
 }
 
 // lacks reports whether a write was acknowledged, is not on the node's disk, and has not been given up.

@@ -96,7 +96,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 	n.Kill()
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
 	n.disk.data, n.disk.writes, n.disk.pledgedUnder, n.restored = d.data.Clone(), d.writes, d.pledgedUnder, true
-	n.disk.notedAt = d.notedAt
+	n.disk.notedAt, n.uncopied = d.notedAt, nil
 	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
 	n.world.loseSince(n, d.takenAt, whole && d.takenAt > 0)
 	if whole {

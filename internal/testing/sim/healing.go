@@ -129,7 +129,7 @@ func (w *World) checkAbsence(n *Node) {
 	planner := pick(w, others)
 	reason := w.poll(manifest.Lease, time.Second, func() (reason string) {
 		planner.process.View.Read(func(v *view.State) {
-			if _, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(id); !ok {
+			if _, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(id); !ok && !mirrorVouches(&v.Entries[id], planner.process.clock()) {
 				reason = describeStanding(v, id)
 			}
 		})

@@ -45,15 +45,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=4; write n0 id=a text=erosion count=10000; kill n0; advance by=40s; search n1 text=dredging",
 			"n0 unreachable",
 		},
-		"a mirror that hangs during a write": {
-			"found size=4 mirrors=1; pause m0; write n0 id=a text=erosion unheard; search n1 text=survey of=a0000; advance by=6s; search n1 text=survey of=a0000",
-			"n0 timeout; found []\nsearch n1: complete",
-		},
-		"a write on its way to a mirror that the planner cannot reach": {
-			"found size=4 mirrors=1; cut n1 / m0; weather delay=300ms; advance by=10s; search n1 text=survey of=a0000; " +
-				"write n0 id=a text=erosion unheard; search n1 text=survey of=a0000",
-			"found [n0/first]\nsearch n1: partial, 1 eligible, 1 asked, n0 timeout",
-		},
 		"the mirror of one of two members": {
 			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
 			"n0 unreachable; found []\nsearch n1: complete",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/transport/wire"
@@ -90,7 +91,7 @@ func (p *process) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 		return false
 	}
 	w, from, dest := p.node.world, p.node, p.machineAt(to)
-	if !p.links(dest) || p.dead || from.hidden(dest, kind) || from.deceived != nil && !isReply(body) {
+	if !p.links(dest) || p.dead || from.hidden(dest, kind) || from.deceived != nil && !isReply(body) && kindOf(kind, body) != register.Report {
 		return false
 	}
 	p.spendOnSending(kind, body)
@@ -124,14 +125,15 @@ func (p *process) noteSending(kind wire.Kind, body []byte) {
 	p.noteWeather()
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
 	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
-	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && p.node.of == nil {
+	changes := kind == wire.Witness && len(body) > ed25519.SignatureSize || kindOf(kind, body) == register.Promise || kindOf(kind, body) == register.Append
+	if changes && w.onWitness != nil && p.node.of == nil {
 		w.onWitness(p.node)
 	}
 }
 
 // loses reports whether a message is of a sort that the process cannot get through, although its links are up.
 func (p *process) loses(kind wire.Kind, body []byte) bool {
-	return p.muted && kind == wire.Gossip || p.unheard && kind == wire.Witness && witness.IsAddendum(body)
+	return p.muted && kind == wire.Gossip || p.unheard && (kind == wire.Witness && witness.IsAddendum(body) || kindOf(kind, body) == register.Append)
 }
 
 // carried returns a message as it arrives.
@@ -229,6 +231,9 @@ func (p *process) part(member *roster.Member, wait time.Duration) {
 func (p *process) Path(to wire.MachineID) wire.Path {
 	w, peer := p.node.world, p.machineAt(to)
 	link := wire.Path{State: wire.Up, Offers: wire.Offered, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
+	if w.Unpaired {
+		link.Offers &^= wire.OffersRegister
+	}
 	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
 		link.State = wire.Down
 	}

@@ -3,9 +3,13 @@ package sim
 import (
 	"slices"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/register"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
 )
 
 // Either machine of a paired archive takes writes. The model does not follow which disk has which entry of a register. It
@@ -13,7 +17,7 @@ import (
 
 // machineOf returns the node, or now and then a process of its mirror.
 func (c *clients) machineOf(n *Node) *Node {
-	if m := n.Mirror; c.FailOver && m != nil && c.eitherMachine && c.chance(0.4) {
+	if m := n.Mirror; !c.Unpaired && m != nil && c.eitherMachine && c.chance(0.4) {
 		if m.twin != nil && m.twin.Running() && c.chance(0.5) {
 			return m.twin
 		}
@@ -67,4 +71,19 @@ func (p *process) logRegister() {
 		p.stance = r.Status().Stance
 		p.node.world.logf("%s: %+v", p.node.Archive, p.stance)
 	}
+}
+
+func witnessing(kind wire.Kind) bool { return kind == wire.Witness || kind == wire.Register }
+
+// kindOf returns that of a message of the register's, which comes first, or zero for any other.
+func kindOf(kind wire.Kind, body []byte) register.Kind {
+	if f := wire.NewFields(body); kind == wire.Register && f.Next() {
+		return register.Kind(f.Uint())
+	}
+	return 0
+}
+
+// mirrorVouches reports whether a member's mirror has taken over, and beats in the place of its node.
+func mirrorVouches(e *view.Entry, now clock.Instant) bool {
+	return e.Manifest != nil && e.Manifest.Machine != 0 && now.Age(e.Vouched) < manifest.Lease/2
 }

@@ -52,7 +52,9 @@ type Node struct {
 	names     int // counts its changes of host name
 	boots     int // counts its losses of power
 	removed   bool
-	pledged   []*Node // its witnesses, when it last answered
+	// uncopied, if not nil, is the writes that its disk has if the last copy from its mirror was lost with the power.
+	uncopied *[]*Write
+	pledged  []*Node // its witnesses, when it last answered
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
 	loyal                    []*Node   // the members that reach this twin in place of the original
@@ -134,7 +136,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: lag, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
-		Restart:  p.restart, Mirror: n.Mirror.public(), FailOver: n.world.FailOver, Log: n.logger(),
+		Restart:  p.restart, Mirror: n.Mirror.public(), Log: n.logger(),
 		Stop: p.stop, Shelves: p.shelfHost(),
 	}
 }

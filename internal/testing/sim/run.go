@@ -56,9 +56,6 @@ func RunShelved(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, shelved)
 }
 
-// failOver lets the nodes of every run pair with their mirrors.
-var failOver bool
-
 type variant int
 
 const (
@@ -81,7 +78,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || (kind == copying || kind == shelved) && i%2 == 0
 	})
-	w.FailOver = failOver
+	w.Unpaired = seed%5 == 0
 	if w.Log, w.maxEvents = log, maxEvents; kind == packets {
 		w.connect(seed)
 	}

@@ -77,5 +77,3 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
-
-func init() { flag.BoolVar(&failOver, "fail-over", false, "let nodes pair with their mirrors") }

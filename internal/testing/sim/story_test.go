@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"os"
@@ -36,14 +37,25 @@ func TestSeedsThatOnceFailed(t *testing.T) { playStories(t, true) }
 func playStories(t *testing.T, found bool) {
 	for _, path := range must(filepath.Glob("testdata/*")) {
 		if name := filepath.Base(path); strings.HasPrefix(name, "found-") == found {
-			t.Run(name, func(t *testing.T) { playStory(t, path) })
+			paired := strings.Contains(name, "paired-")
+			t.Run(name, func(t *testing.T) { playStory(t, path, paired, true) })
+			if !paired && bytes.Contains(must(os.ReadFile(path)), []byte("mirror")) {
+				t.Run(name+", paired", func(t *testing.T) { playStory(t, path, true, !slices.Contains(otherIfPaired, name)) })
+			}
 		}
 	}
 }
 
-func playStory(t *testing.T, path string) {
+// A story with a mirror is played twice: unpaired, as beside release 0.3.0, and paired. These have other outcomes when
+// paired, mostly writes that go on without the mirror, and are then held only to the judge.
+var otherIfPaired = []string{
+	"mirror-answers", "mirror-delete-races-answer", "mirror-dropped", "mirror-forgotten-by-a-backup", "mirror-lacks-a-failed-write",
+	"mirror-old-beside-an-old-witness", "mirror-old-folder", "unproven-forgotten-setting",
+}
+
+func playStory(t *testing.T, path string, paired, compared bool) {
 	t.Parallel()
-	s := &story{t: t, copies: map[*Node]Disk{}}
+	s := &story{t: t, unpaired: !paired, copies: map[*Node]Disk{}}
 	datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 		s.out.Reset()
 		for line := range strings.Lines(d.Input) {
@@ -54,6 +66,9 @@ func playStory(t *testing.T, path string) {
 				d.Fatalf(t, "%s: %v", line, s.Err())
 			}
 		}
+		if !compared {
+			return d.Expected
+		}
 		return s.out.String()
 	})
 }
@@ -63,14 +78,15 @@ const far = 80 * time.Millisecond
 
 type story struct {
 	*World
-	t       *testing.T
-	out     strings.Builder
-	copies  map[*Node]Disk
-	trusted *roster.Roster // the one on which "set-stewards" is signed
-	serial  int
-	write   *Write    // the last one acknowledged
-	unheard *Write    // the last one sent
-	open    []*Search // started with "begin"
+	t        *testing.T
+	out      strings.Builder
+	copies   map[*Node]Disk
+	trusted  *roster.Roster // the one on which "set-stewards" is signed
+	serial   int
+	unpaired bool
+	write    *Write    // the last one acknowledged
+	unheard  *Write    // the last one sent
+	open     []*Search // started with "begin"
 }
 
 // command is a verb, groups of nodes that "/" divides, and options.
@@ -221,7 +237,7 @@ func (s *story) step(nodes []*Node) {
 // The node that "but" names keeps the default pledge.
 func (s *story) found(c command) {
 	s.World = NewMirrored(1, c.number("size"), func(i int) bool { return c.has("mirrors") && i < c.number("mirrors") })
-	if testing.Verbose() {
+	if s.Unpaired = s.unpaired; testing.Verbose() {
 		s.Log = os.Stdout
 	}
 	if c.has("sites") {

@@ -51,7 +51,7 @@ func (n *Node) hidden(to *Node, kind wire.Kind) bool {
 	if n.original == nil {
 		return n.parted() && slices.Contains(n.twin.loyal, to)
 	}
-	return kind != wire.Witness && n.loyal == nil || n.deceived != nil && n.deceived != to || n.loyal != nil && !slices.Contains(n.loyal, to)
+	return !witnessing(kind) && n.loyal == nil || n.deceived != nil && n.deceived != to || n.loyal != nil && !slices.Contains(n.loyal, to)
 }
 
 // isReply reports whether a witness's message is an echo, a receipt or a testimony. A liar's twin sends no other, since
@@ -76,7 +76,7 @@ func (n *Node) receivers(from *Node, kind wire.Kind) []*process {
 		}
 	case twin != nil && kind == wire.Ask && twin.process != nil && slices.Contains(twin.loyal, from):
 		all[0] = twin.process
-	case twin == nil || twin.process == nil || kind != wire.Witness:
+	case twin == nil || twin.process == nil || !witnessing(kind):
 	case twin.deceived == nil:
 		all = append(all, twin.process)
 	case twin.deceived == from:

@@ -27,9 +27,10 @@ type World struct {
 	Weather Weather
 	// Sites, if set, has the round trips between sites, beyond the weather's. Nodes are dealt to the sites in turn.
 	Sites [][]time.Duration
+	// Unpaired has no member offer the register, like those of release 0.3.0, so that no node pairs with its mirror.
+	Unpaired bool
 	// Dawdle, if set, is the longest that a write's goroutine stands still between two steps, while the node's tasks run on.
-	FailOver bool // lets nodes pair with their mirrors
-	Dawdle   time.Duration
+	Dawdle time.Duration
 	// Log, if set, is told of faults, writes and searches.
 	Log io.Writer
 	// Unjudged turns off the judging of searches, for stores that were filled behind the model's back.
