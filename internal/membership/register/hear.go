@@ -20,7 +20,7 @@ func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) (asked cloc
 		if p == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent {
 			return
 		}
-		if r.Epoch < m.spent() {
+		if r.Epoch < m.spent() || m.predatesReset(r.Tail) {
 			r.Position, r.Tail = Position{}, nil
 		}
 		a, t := &m.cfg.Archive, r.Tail
@@ -46,6 +46,15 @@ func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) (asked cloc
 		}
 	})
 	return asked, ok
+}
+
+// predatesReset reports whether a tail is of a register that the node has gone on without, since its witnesses were reset.
+func (m *Machine) predatesReset(t *Tail) bool {
+	if t == nil || m.open() || t.newest().Number >= m.mandate.LeastNumber || !m.cfg.Archive.madeTail(t) {
+		return false
+	}
+	m.highest = max(m.highest, t.Epoch)
+	return true
 }
 
 // hearTail takes a tail that one of the archive's machines has made.

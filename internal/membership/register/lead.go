@@ -101,9 +101,23 @@ func (m *Machine) yielded() bool {
 	return m.state == Yielding && m.shown == m.last && len(m.reign.tickets) == 0
 }
 
-// stuck reports whether the leader has long been waiting for its witnesses or its disk.
+// stuck reports whether the leader has long been waiting for its disk, or in vain for its witnesses.
 func (m *Machine) stuck(now clock.Instant) bool {
-	return now.Mono >= min(m.reign.waitingAt+m.reign.usual, m.unsyncedAt)+stuckTime
+	return now.Mono >= m.unsyncedAt+stuckTime || m.cutOff(now)
+}
+
+func (m *Machine) cutOff(now clock.Instant) bool {
+	return now.Mono >= m.reign.waitingAt+m.reign.usual+stuckTime && !m.votesComing(now)
+}
+
+// votesComing reports whether a quorum answer, of which some have just started and will soon vote.
+func (m *Machine) votesComing(now clock.Instant) bool {
+	starting := func(p *peer) bool {
+		return p.heard.fresh(now) && (p.ripeIn > 0 || p.ripeAt != 0 && now.Mono < p.ripeAt+stuckTime)
+	}
+	return slices.ContainsFunc(m.witnesses, starting) && m.agree(m.inForce(), toAppend, func(p *peer) (bool, Standing) {
+		return starting(p) || p.heard.fresh(now) && p.heard.standing == Voting, Voting
+	})
 }
 
 func (m *Machine) roundDue(now clock.Instant) bool {
@@ -147,7 +161,7 @@ func (m *Machine) beginRound(now clock.Instant) error {
 		}
 		next.entries, next.bytes, t.lastChain = append(next.entries, sealed), next.bytes+len(sealed)+entryOverhead, t.lastChain.with(sealed)
 	}
-	if r.covered = r.covered || m.Status().Leased(now); r.covered {
+	if r.covered = r.covered || !t.newest().Final; r.covered {
 		if err := m.cfg.Witnesses.Cover(now, r.epoch, t.named()); err != nil {
 			return err
 		}

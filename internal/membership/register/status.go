@@ -30,7 +30,9 @@ type Stance struct {
 	Open, Closed bool
 	// Paired says that the other machine has confirmed the register's first entry, and InStep that it is keeping up with a leader.
 	Paired, InStep bool
-	DeletesOnly    bool
+	// Backed says that every witness that answers a leader votes, so that the other machine could do without it.
+	Backed      bool
+	DeletesOnly bool
 	// Alone says that no other process of the first machine has a lease at a quorum of the witnesses. It is kept only until this one may lead.
 	Alone bool
 	// Answers says that the machine had a lease, or needed none.
@@ -58,6 +60,7 @@ func (m *Machine) publish(now clock.Instant) {
 			return p.heard.fresh(now) && !slices.ContainsFunc(p.heard.leases, runs), p.heard.standing
 		})
 	}
+	next.Backed = m.state.Leads() && !slices.ContainsFunc(m.witnesses, func(p *peer) bool { return p.heard.fresh(now) && p.heard.standing != Voting })
 	if m.regrant {
 		next.leased, next.led = m.leases(now)
 		m.regrant = false

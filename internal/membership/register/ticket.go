@@ -53,7 +53,7 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 		return ErrUnpaired
 	case room < 0 && m.reign.sent.bytes > 0:
 		return ErrFull
-	case now.Mono >= m.reign.waitingAt+m.reign.usual+stuckTime || !m.agree(m.inForce(), toAppend, inReach):
+	case m.cutOff(now) || !m.agree(m.inForce(), toAppend, inReach):
 		return ErrCutOff
 	}
 	return nil
@@ -93,9 +93,9 @@ type Progress uint8
 
 // The steps of a write.
 const (
-	Sent      Progress = iota
-	Committed          // it will be shown, once leases have run out
-	Done               // it may be acknowledged, unless there is an error. A delete must then Drain
+	Sent     Progress = iota
+	Expected          // it waits only for leases to run out, or for witnesses that have just started
+	Done              // it may be acknowledged, unless there is an error. A delete must then Drain
 )
 
 // Progress returns the ticket's. Its wake is called once it is Done.
@@ -105,8 +105,8 @@ func (t *Ticket) Progress() (Progress, error) {
 	switch {
 	case t.done:
 		return Done, t.err
-	case t.round != nil:
-		return Committed, nil
+	case t.round != nil || t.machine.votesComing(t.machine.cfg.Clock()):
+		return Expected, nil
 	}
 	return Sent, nil
 }

@@ -51,7 +51,7 @@ func (m *Member) pairReady() error {
 	now, s := m.cfg.Clock().Mono, m.Register.Status()
 	m.answeredAt.CompareAndSwap(0, int64(now))
 	joining := m.Leader != nil && (m.Leader.Status().Connecting() || m.Leader.Up() && (!s.Paired || !s.InStep))
-	if !m.wasReady.Load() && (s.State != register.Leading || joining) && now < time.Duration(m.answeredAt.Load())+pairWait {
+	if !m.wasReady.Load() && (s.State != register.Leading || !s.Backed || joining) && now < time.Duration(m.answeredAt.Load())+pairWait {
 		return errors.New("starting: taking the lead of the archive, and bringing its mirror level")
 	}
 	m.wasReady.Store(true)

@@ -12,6 +12,9 @@ import (
 
 // The steps of a Write to an archive whose machines are paired.
 
+// expectedWait is the longest that a write waits while nothing but time stands in its way.
+const expectedWait = 15 * time.Second
+
 // takeOverWait is how long a write waits at a second machine for that to win the lead, beyond WriteWait.
 const takeOverWait = 2 * time.Second
 
@@ -85,8 +88,8 @@ func (w *Write) awaitRegister() time.Duration {
 	switch progress, err := w.proposed.Progress(); {
 	case err != nil:
 		return w.fail(err)
-	case progress == register.Committed && !w.quorum: // a lease may have to run out, which takes no longer than this wait
-		w.quorum, w.began = true, w.now()+time.Second
+	case progress == register.Expected:
+		w.began = max(w.began, min(w.now(), w.arrived+expectedWait-WriteWait))
 		fallthrough
 	case progress != register.Done:
 		return w.stay(time.Second)

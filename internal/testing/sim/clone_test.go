@@ -45,7 +45,7 @@ func TestACloneThatIsWipedAtOnceStillWaitsOutItsOriginalsLease(t *testing.T) {
 }
 
 func TestACopyThatMustWaitLeavesTheMirrorToItsOriginal(t *testing.T) {
-	s := tell(t, "found size=4 mirrors=1; pause n0; advance by=10s")
+	s := tell(t, "found size=4 mirrors=1 unpaired; pause n0; advance by=10s")
 	n := s.Nodes[0]
 	copied := &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, Mirror: n.Mirror, world: s.World, seed: n.seed, original: n, host: -1, disk: n.Copy().ByFiles()}
 	n.twin = copied

@@ -237,7 +237,7 @@ func (s *story) step(nodes []*Node) {
 // The node that "but" names keeps the default pledge.
 func (s *story) found(c command) {
 	s.World = NewMirrored(1, c.number("size"), func(i int) bool { return c.has("mirrors") && i < c.number("mirrors") })
-	if s.Unpaired = s.unpaired; testing.Verbose() {
+	if s.Unpaired = s.unpaired || c.has("unpaired"); testing.Verbose() {
 		s.Log = os.Stdout
 	}
 	if c.has("sites") {
