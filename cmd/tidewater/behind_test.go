@@ -20,6 +20,7 @@ func TestAFolderThatItsMirrorShowsToBeOldDoesNotPassForWhole(t *testing.T) {
 	check(t, os.CopyFS(old, os.DirFS(dir)))
 	c.Up()
 	l.write("late", 1)
+	l.outlastWitnesses()
 	c.Stop(0)
 	for _, name := range []string{"mark", config.DataDir} {
 		check(t, os.RemoveAll(filepath.Join(dir, name)))

@@ -74,6 +74,13 @@ func (l *ledger) verify(after string) {
 	}
 }
 
+// outlastWitnesses waits until they have let go of the last write, so that only a copy of files can bring it to a machine.
+func (l *ledger) outlastWitnesses() {
+	for range 2 { // each write tells the mirror that both have the one before, and the next syncs that
+		l.write("later", 1)
+	}
+}
+
 func (l *ledger) waitsFor(text string) {
 	l.t.Helper()
 	clustertest.Eventually(l.t, "the node says "+text, func() bool {
@@ -147,11 +154,12 @@ func TestAMirrorBringsEverythingBack(t *testing.T) {
 	}
 
 	stopMirror()
-	if l.tryWrite("refused", 1) == nil {
-		t.Fatal("a write was acknowledged without the mirror")
-	}
+	l.write("alone", 1)
 	l.verify("stopping the mirror")
+	c.Kill(0)
+	check(t, os.RemoveAll(filepath.Join(c.Folder(0), config.DataDir)))
 	c.Up()
+	l.verify("losing the only disk that had a write")
 	l.write("resumed", 1)
 }
 

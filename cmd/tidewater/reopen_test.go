@@ -38,6 +38,7 @@ func TestNoVersionFallsWhenANodeReopensToCopyFromItsMirror(t *testing.T) {
 	check(t, os.CopyFS(old, os.DirFS(c.Folder(0))))
 	c.Launch(0)
 	l.write("late", 1)
+	l.outlastWitnesses()
 	c.Stop(c.MirrorOf(0))
 	c.Stop(0)
 	check(t, errors.Join(os.RemoveAll(c.Folder(0)), os.CopyFS(c.Folder(0), os.DirFS(old))))
@@ -56,6 +57,7 @@ func TestNoVersionFallsWhenANodeReopensToCopyFromItsMirror(t *testing.T) {
 	before := version()
 	for i := 1; i < 4; i++ { // so that gossip cannot bring that back
 		c.Kill(i)
+		c.Kill(c.MirrorOf(i))
 	}
 	c.Launch(c.MirrorOf(0))
 	clustertest.Eventually(t, "the node has opened again", func() bool {

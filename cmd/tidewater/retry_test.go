@@ -15,9 +15,10 @@ import (
 )
 
 // A delete reaches the node's disk and not its mirror's. No second attempt may then find that there is nothing to do.
+// Only a node that is not paired shows such a delete.
 func TestARetryIsNotToldDoneByAnUnacknowledgedDelete(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true, Adjust: func(_ int, s *config.Settings) { s.Pledge = "anything" }})
 	c.Up()
 	o, l := ownerOf(t, c, 0), newLedger(t, c.Nodes[0])
 	kept := "id,date,title\n1,2020-01-01,dune\n"

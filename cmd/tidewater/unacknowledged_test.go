@@ -21,10 +21,14 @@ func TestAFailedWriteThatWasReadStaysVisible(t *testing.T) {
 		return gjson.Get(textAt(c.Nodes[1].URL+"/network"), "members.0.mirror.named").Bool()
 	})
 	c.Pause(c.MirrorOf(0))
+	c.Pause(1)
+	c.Pause(2)
 	if owner.tryWrite("failed", 1) == nil {
-		t.Fatal("the write was acknowledged without the mirror")
+		t.Fatal("the write was acknowledged without the mirror or a witness")
 	}
 	c.Kill(c.MirrorOf(0))
+	c.Resume(1)
+	c.Resume(2)
 	read := func() (status int) {
 		clustertest.Eventually(t, "the archive answers", func() bool {
 			status = reader.item(http.MethodGet, "failed0")
@@ -32,11 +36,10 @@ func TestAFailedWriteThatWasReadStaysVisible(t *testing.T) {
 		})
 		return status
 	}
-	first := read()
+	clustertest.Eventually(t, "the write shows", func() bool { return read() == http.StatusOK })
 	c.Kill(0)
 	c.Launch(c.MirrorOf(0))
-	if second := read(); first != http.StatusOK || second != http.StatusNotFound {
-		t.Fatalf("got %d and then %d. If this known bug no longer shows, make this an ordinary test, and take it out of docs/known-issues.md", first, second)
+	if status := read(); status != http.StatusOK {
+		t.Errorf("the node gave the record, and then its mirror a %d", status)
 	}
-	t.Log("fails as expected: the node gave the record, and then its mirror a 404")
 }

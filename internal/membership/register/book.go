@@ -19,6 +19,7 @@ type book struct {
 
 	synced        Position
 	syncedPromise uint64
+	syncedPaired  bool
 	// unsyncedAt is since when a sync has been needed, and untidyAt since when only the floor or what is shown has moved. Both may be never.
 	unsyncedAt, untidyAt time.Duration
 	// closed says that the disk has the final setup as shown.

@@ -56,7 +56,7 @@ func (m *Machine) changeTerms() error {
 	case beginChange:
 		s := m.mandate.Want
 		s.Origin = m.terms.origin()
-		next.terms = Terms{Setups: []*Setup{m.terms.newest(), m.signSetup(s)}, Changed: e.Seq}
+		next.terms = Terms{Setups: []*Setup{m.terms.newest(), m.signSetup(s)}, Changed: e.Seq, Paired: m.terms.Paired}
 	case endChange:
 		next.terms.Ended = e.Seq
 	case closeRegister:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/entry"
 )
 
 // reign is a machine's state of one epoch that it claims or leads.
@@ -22,6 +23,8 @@ type reign struct {
 	// sent is what the witnesses are to hold, and notice the same tail for the other machine, with the latest of what is shown.
 	sent   window
 	notice *Tail
+	// mirrored is the last entry that raiseFloor has found at both machines.
+	mirrored uint64
 	// covered says that a manifest has been signed.
 	covered bool
 
@@ -63,12 +66,11 @@ func (m *Machine) resign() {
 func (m *Machine) lead(now clock.Instant) {
 	r := &m.reign
 	m.tally(now)
-	if m.other.receipt.holds.Epoch == r.epoch { // rule 11
-		if floor := min(m.shown, m.other.receipt.holds.Seq); floor > m.floor {
-			m.floor = floor
-			m.untidy(now)
-		}
+	if confirmed := m.other.receipt.holds.Epoch == r.epoch; !m.terms.Paired && (confirmed || !m.first) {
+		m.terms.Paired = true
+		m.needSync(now)
 	}
+	m.raiseFloor(now)
 	if m.roundDue(now) {
 		if err := m.beginRound(now); err != nil {
 			m.cfg.Failed(err)
@@ -77,7 +79,7 @@ func (m *Machine) lead(now clock.Instant) {
 			return
 		}
 	}
-	if t := r.notice; t != nil && (t.Shown < min(m.shown, t.Seq) || t.Floor <= t.origin().Seq && t.Floor < m.floor) {
+	if t := r.notice; t != nil && t.Shown < min(m.shown, t.Seq) {
 		r.notice = m.describe(t.Seq, t.Terms).unsigned()
 	}
 	m.endTickets(now)
@@ -94,6 +96,24 @@ func (m *Machine) lead(now clock.Instant) {
 		r.yieldAfter = now.Mono + refreshEvery
 		m.enter(now, Leading)
 	}
+}
+
+// raiseFloor is rule 11. The floor stays below the setups that follow the last write, so that a backup which lacks only
+// those can fetch them, and is not taken for old.
+func (m *Machine) raiseFloor(now clock.Instant) {
+	both := min(m.shown, m.other.receipt.holds.Seq)
+	from := max(m.floor, m.reign.mirrored)
+	if both <= from {
+		return
+	}
+	entries, _ := m.cfg.Log.Entries(from) // which are above the floor
+	for _, e := range entries {
+		if e.Seq <= both && e.Kind != entry.Setup {
+			m.floor = e.Seq
+			m.untidy(now)
+		}
+	}
+	m.reign.mirrored = both
 }
 
 // yielded reports whether the first machine may claim without failing a write.

@@ -76,8 +76,8 @@ func (m *Machine) sync() error {
 	began := m.cfg.Clock().Mono
 	due := m.unsyncedAt != never || began >= m.untidyAt+tidyAfter
 	at, mark := Position{m.epoch, m.last, min(m.floor, m.shown), m.shown}, entry.Mark{}
-	promise, closes := m.claim.Epoch, m.terms.closedAt(m.shown)
-	if mark.Floor = at.Floor; promise != m.syncedPromise {
+	promise, closes, paired := m.claim.Epoch, m.terms.closedAt(m.shown), m.terms.Paired
+	if mark.Floor = at.Floor; promise != m.syncedPromise || paired != m.syncedPaired {
 		mark.Note = m.encode()
 	}
 	m.mu.Unlock()
@@ -92,7 +92,7 @@ func (m *Machine) sync() error {
 	}
 	m.update(func(now clock.Instant) {
 		m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt, m.closed = at, promise, never, never, closes
-		if at.Seq != m.last || promise != m.claim.Epoch || closes != m.terms.closedAt(m.shown) {
+		if m.syncedPaired = paired; paired != m.terms.Paired || at.Seq != m.last || promise != m.claim.Epoch || closes != m.terms.closedAt(m.shown) {
 			m.needSync(now)
 		} else if at.Shown != m.shown || at.Floor != min(m.floor, m.shown) {
 			m.untidyAt = now.Mono

@@ -95,6 +95,8 @@ type Terms struct {
 	Setups []*Setup
 	// Changed is the sequence of the last change, and Ended that of its end, or zero if it has none yet.
 	Changed, Ended uint64
+	// Paired says that the second machine has confirmed the register's first entry, and so all writes before it (rule 17).
+	Paired bool
 }
 
 // The fields of Terms, within a tail or a note.
@@ -102,13 +104,14 @@ const (
 	termsSetup   = 1*wire.Field | wire.Blob | wire.Required // one for each
 	termsChanged = 2*wire.Field | wire.Number | wire.Required
 	termsEnded   = 3*wire.Field | wire.Number | wire.Required
+	termsPaired  = 13*wire.Field | wire.Number
 )
 
 func (t *Terms) append(b []byte) []byte {
 	for _, s := range t.Setups {
 		b = wire.AppendBlob(b, termsSetup, s.signed)
 	}
-	return wire.AppendUint(wire.AppendUint(b, termsChanged, t.Changed), termsEnded, t.Ended)
+	return wire.AppendUint(wire.AppendUint(wire.AppendFlag(b, termsPaired, t.Paired), termsChanged, t.Changed), termsEnded, t.Ended)
 }
 
 // read takes one field, which may be unknown.
@@ -122,6 +125,8 @@ func (t *Terms) read(f *wire.Fields) {
 		t.Setups = append(t.Setups, s)
 	case termsChanged:
 		t.Changed = f.Uint()
+	case termsPaired:
+		t.Paired = f.Flag()
 	case termsEnded:
 		t.Ended = f.Uint()
 	default:

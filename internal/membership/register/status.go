@@ -49,7 +49,7 @@ func (m *Machine) publish(now clock.Instant) {
 	next := Status{Floor: min(m.floor, m.shown), Mirrored: min(m.shown, m.other.receipt.holds.Seq), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
 	next.Stance = Stance{
 		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
-		Paired: m.floor > newest.Seq, InStep: m.inStep(now), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),
+		Paired: terms.Paired, InStep: m.inStep(now), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),
 	}
 	if newest != &noSetup && m.shown > newest.Seq {
 		next.Settled = terms.Setups[0].Number

@@ -49,7 +49,7 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 			m.cfg.Wake(Talking)
 		}
 		return ErrNotLeading
-	case m.floor <= m.terms.origin().Seq: // rule 17
+	case !m.terms.Paired:
 		return ErrUnpaired
 	case room < 0 && m.reign.sent.bytes > 0:
 		return ErrFull

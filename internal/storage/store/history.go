@@ -20,6 +20,9 @@ type Position = summary.Position
 func (snap *Snapshot) pass(e *decoded) {
 	snap.seq = e.Seq
 	snap.past.note(e)
+	if e.Seq == 1 && e.Epoch != 0 && snap.runOf(1).Epoch == 0 { // a released store that was empty has a run with no entry
+		snap.runs = nil
+	}
 	// Of epoch 0, only the first entry of a run names its process. At a replay the catalogue may have the run already.
 	if last := snap.runOf(math.MaxUint64); e.Process != 0 && !last.Made(e.Entry) && last.First < e.Seq {
 		snap.runs = append(slices.Clip(snap.runs[max(len(snap.runs)+1-maxRuns, 0):]), entry.Run{Epoch: e.Epoch, Process: e.Process, First: e.Seq})
