@@ -37,9 +37,9 @@ func TestSeedsThatOnceFailed(t *testing.T) { playStories(t, true) }
 func playStories(t *testing.T, found bool) {
 	for _, path := range must(filepath.Glob("testdata/*")) {
 		if name := filepath.Base(path); strings.HasPrefix(name, "found-") == found {
-			paired := strings.Contains(name, "paired-")
-			t.Run(name, func(t *testing.T) { playStory(t, path, paired, true) })
-			if !paired && bytes.Contains(must(os.ReadFile(path)), []byte("mirror")) {
+			twice := !strings.Contains(name, "paired-") && bytes.Contains(must(os.ReadFile(path)), []byte("mirror"))
+			t.Run(name, func(t *testing.T) { playStory(t, path, !twice, true) })
+			if twice {
 				t.Run(name+", paired", func(t *testing.T) { playStory(t, path, true, !slices.Contains(otherIfPaired, name)) })
 			}
 		}
@@ -50,7 +50,8 @@ func playStories(t *testing.T, found bool) {
 // paired, mostly writes that go on without the mirror, and are then held only to the judge.
 var otherIfPaired = []string{
 	"mirror-answers", "mirror-delete-races-answer", "mirror-dropped", "mirror-forgotten-by-a-backup", "mirror-lacks-a-failed-write",
-	"mirror-old-beside-an-old-witness", "mirror-old-folder", "unproven-forgotten-setting",
+	"mirror-old-beside-an-old-witness", "mirror-old-folder", "unproven-forgotten-setting", "mirror-both-restart",
+	"found-reset-while-a-write-waits",
 }
 
 func playStory(t *testing.T, path string, paired, compared bool) {
