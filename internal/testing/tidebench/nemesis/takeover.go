@@ -45,7 +45,9 @@ func (n *nemesis) takeOverRound(ctx context.Context, dice *rand.Rand, round int)
 		clock.Sleep(ctx, rest/2)
 	}
 	err := n.holdAll(ctx, faults, length)
-	clock.Sleep(ctx, rest)
+	if round%3 < 2 || round+1 < n.Rounds { // the gaps after a return are timed too
+		clock.Sleep(ctx, rest)
+	}
 	return err
 }
 
