@@ -12,7 +12,7 @@ import (
 )
 
 // ErrWait says that a batch can be decided only once the pending entries are shown or dropped. See EntryOp.
-var ErrWait = errors.New("an earlier entry must be shown first")
+var ErrWait = errors.New("an earlier change to the archive has yet to be confirmed")
 
 // Propose decides a batch against the whole log, and makes its entry pending, in memory.
 // With an error that is Refused, seq is the entry on which the refusal rests.
