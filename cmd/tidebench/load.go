@@ -63,8 +63,8 @@ func (r loadResult) String() string {
 }
 
 func (o *loadOptions) run(cmd *cobra.Command) error {
-	if min(o.Connections, o.PerArchive) < 1 || min(o.Batch, o.AtOnce) < 0 {
-		return errors.New("--connections and --per-archive must be at least 1, and --batch and --at-once at least 0")
+	if min(o.Connections, o.PerArchive) < 1 || o.Batch < 1 && cmd.Flags().Changed("batch") || o.AtOnce < 0 {
+		return errors.New("--batch, --connections and --per-archive must be at least 1, and --at-once at least 0")
 	}
 	cluster, err := testbed.Open(o.dir)
 	if err != nil {

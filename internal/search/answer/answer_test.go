@@ -233,7 +233,8 @@ func TestDamageToAPageInUseIsFoundWithinAMinute(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if at := bytes.Index(file.Bytes(), []byte(first)); at >= 0 && strings.HasSuffix(name, ".seg") {
+		// A segment stores what its ids share once, apart from their numbers.
+		if at := bytes.Index(file.Bytes(), []byte("record")); at >= 0 && strings.HasSuffix(name, ".seg") {
 			file.Bytes()[at] ^= 1
 		}
 	}
