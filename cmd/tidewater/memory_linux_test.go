@@ -47,8 +47,25 @@ func TestABulkOfWordsThatNeverRepeatTakesBoundedMemory(t *testing.T) {
 		}
 		lines = append(lines, "\"}}\n"...)
 	}
+	checkPeakOfBulk(t, lines, 300, mostMiB)
+}
+
+func TestABulkOfLongLinesTakesBoundedMemory(t *testing.T) {
+	t.Parallel()
+	var lines []byte
+	dice := rand.New(rand.NewPCG(1, 1))
+	for i := range 55_000 { // 8 MiB
+		x, y := dice.IntN(301)-150, dice.IntN(121)-60
+		lines = fmt.Appendf(lines, `{"type":"Feature","id":"r%d","geometry":{"type":"LineString","coordinates":[[%d,%d],[%d,%d]]},`+
+			`"properties":{"datetime":"2023-04-02T09:30:00Z","title":"kelp survey"}}`+"\n", i, x, y, x+10+dice.IntN(11), y+10+dice.IntN(11))
+	}
+	checkPeakOfBulk(t, lines, 100, 160)
+}
+
+// checkPeakOfBulk gives the node a target of memory, so that its peak is not garbage.
+func checkPeakOfBulk(t *testing.T, lines []byte, targetMiB, mostMiB int) {
 	c := clustertest.New(t, cluster.Spec{Nodes: 1})
-	serve := exec.Command(clustertest.Binary(t), "serve", "--dir", c.Folder(0), "--memory-mib", "300") // so that the peak is not garbage
+	serve := exec.Command(clustertest.Binary(t), "serve", "--dir", c.Folder(0), fmt.Sprint("--memory-mib=", targetMiB))
 	serve.Env = append(serve.Environ(), "GOMAXPROCS=3")
 	check(t, serve.Start())
 	defer func() { _, _ = serve.Process.Kill(), serve.Wait() }()

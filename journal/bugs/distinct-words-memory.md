@@ -1,4 +1,4 @@
-# A bulk of words or names that never repeat took far more memory than it was charged (open for long lines, tags and names)
+# A bulk of words or names that never repeat took far more memory than it was charged (open for tags and names)
 
 **Found by** us, among [the writes that passed their budget](writes-passed-their-budget.md).
 
@@ -28,4 +28,6 @@ a filter on a common one went from 1 ms to a refusal, in any search that asked s
 To bound them lower would change what summaries can rule out. The parsed records of short tags alone take 4.5 times their text. Refusing either bulk would break the promise to take any 64 MiB.
 
 **Test.** `store.TestWordsThatNeverRepeatMakeShorterRuns`, and `TestABulkOfWordsThatNeverRepeatTakesBoundedMemory` in `cmd/tidewater`, which measures a real node. The sort gives the same order as before, and was only measured.
-`bugs/run long-lines-memory distinct-names-memory` is expected to fail.
+`bugs/run distinct-names-memory` is expected to fail.
+
+**Long lines were cured** by [the new tiers](../manifest-format.md), which list a large footprint in at most nine coarse squares. A bulk of 8 MiB took a node to 71 MiB, and 64 MiB were not run again. The test is `TestABulkOfLongLinesTakesBoundedMemory`.
