@@ -1,0 +1,30 @@
+"""The rules by which an archive with shelves answers as one without, and loses no file."""
+from fault import Fault, Tests
+
+TESTS = (Tests("storage/shelf/server"), Tests("storage/shelf/shelver"))
+VAULT = (Tests("storage/backup", "Vault|TestKeep"),)
+
+
+def rule(name: str, file: str, old: str, new: str) -> Fault:
+    return Fault(name, f"storage/{file}.go", old, new)
+
+
+FAULTS = [
+    rule("A shelf trusts the count of a version alone", "shelf/server/versions", "return v.known.Sum-layout.SumOf(v.known.Docs[p.Deleted:]) == p.Sum", "return true"),
+    rule("A shelf searches its newest version", "shelf/server/versions", "return b.With(v.known.Docs[b.Len():p.Deleted]...), true", "return b.With(v.known.Docs[b.Len():]...), true"),
+    rule("A drop ignores the stamp", "shelf/server/files", " || f.stamp != stamp", ""),
+    rule("A drop ignores readers", "shelf/server/files", " || s.cfg.Host.Now() < f.heldUntil", ""),
+    rule("A shelf obeys an earlier leader", "shelf/server/server", "case epoch < s.orders.Epoch:", "case false:"),
+    rule("Files go before their entry is below the floor", "shelf/shelver/forget", "return floor >= seq", "return floor >= seq || true"),
+    rule("A stray file goes at once", "shelf/shelver/forget", "p.now-since >= strayTime", "true"),
+    rule("A hand-over forgets late deletes", "shelf/shelver/handover", "Deleted: late[i]}", "Deleted: late[i][:0]}"),
+    rule("A merge forgets late deletes", "shelf/shelver/merge", "c.Added[i].Deleted = late[i]", "c.Added[i].Deleted = nil"),
+    rule("A fence leaves the buffer open", "store/shelved", "\t\ts.freezeBuffer(next)\n", ""),
+    rule("A merge crosses the fence", "store/policy", " && !snap.fenced(i)", ""),
+    rule("A write does not seek what was shelved since", "store/shelvedids", "if t == b.shelved.seen {", "if b.shelved.seen != nil {"),
+    rule("A replay kills shelved docs twice", "store/shelved", "e.Seq > s.catalogued && ", ""),
+    rule("A purge passes over a shelf that is down", "shelf/shelver/purge", "\t\t\tswept = false\n", ""),
+    rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),
+    Fault("A vault's damage goes unseen", "storage/backup/pool.go", "sound = err == nil && bytes.Equal(found, sum)", "sound = err == nil || bytes.Equal(found, sum)", VAULT),
+    Fault("Two commands change a vault", "storage/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),
+]
