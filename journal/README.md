@@ -39,6 +39,8 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
 | [store-log](store-log.md) | Pending entries, marks, runs and the gone in the store's log and catalogue |
+| [shelves](shelves.md) | One archive on many machines |
+| [shared-backups](shared-backups.md) | Backups that copy each segment once, to a folder or a bucket |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |
 | [swing](swing.md) | Why that price swung among 1,000, and the median lag in its place |
@@ -50,7 +52,9 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [stems](stems.md) | Other forms of a word |
 | [transport](transport.md) | Links between nodes |
 | [link-core](link-core.md) | A core for the link, and requests in `wire.Net` |
-| [link-format](link-format.md) | The next format of the link, for pacing, retries and relays (a design) |
+| [link-format](link-format.md) | Version 4 of the link |
+| [pacing](pacing.md) | One paced queue for each node, and retries by datagram |
+| [relays](relays.md) | Relays for members behind NAT |
 | [engine](engine.md) | A segment format of our own |
 | [one-node](one-node.md) | What limits one node, and what each change gained |
 | [cost-of-writes](cost-of-writes.md) | What a written record costs |

@@ -153,14 +153,13 @@ An entry has the same bytes in both machines' logs, and is never rewritten. A wi
 | 3 change, 4 end | None |
 | 5 reset | None. It is a change that needs no quorum of the old setup, and has no end |
 | 6 loss | Whether there are gaps. `accept-loss` adopts the machine's own log, and appends this. Tokens of what was given up fail for good |
-| 7 hand-over | For each new shelved segment: digest, size, outline, its two shelves. Which records leave the head, by a sequence and a range of sort times, since the two machines' own segments differ. [segment-format.md](segment-format.md#the-log) has each of the store's bodies |
-| 8 merge, 9 move, 10 forget | Shelved segments by digest: these became those, this has other shelves, these are gone |
-| 11 purge, 12 lapse | The store's |
+| 7 shelving | A step that concerns [shelves](shelves.md). [segment-format.md](segment-format.md#the-log) has each of the store's bodies |
+| 12 lapse | The store's |
 
 A witness sees only kinds 3 to 5 and, for any other, the kind 1. So field 3 enters the chain as it sees it. A machine that meets a kind that it does not know stops following, and says so. A leader makes one only once the other machine has announced it.
 
 **Shelves.** A hand-over is appended once both shelves have synced and checked their files. Only the leader commands a shelf, with its Claim, and a shelf refuses a lower epoch than it has synced. It is sent only deletes that are shown.
-It drops a file only for a *forget* at or below the floor, which the leader appends once neither machine's snapshots or backups name that file.
+It drops a file only for a *forget* at or below the floor, and not within 15 s of its last read.
 
 **Sealing.** A machine's X25519 key is HKDF-SHA-256 of its key's seed, with the label `tidewater seal 1`. The key of an epoch is HKDF-SHA-256 of the two machines' shared secret, with the alliance, the archive, the epoch and its process.
 Field 8 is AES-256-GCM of the true kind and the body, with the sequence as its nonce. An epoch makes each sequence once, so no nonce repeats, and either machine can make the same bytes again. A machine with only its saved key can open them.
@@ -203,7 +202,7 @@ An unsigned report that keeps a grant from counting only costs that one grant. A
 | Type | Fields |
 | --- | --- |
 | 6 Stage | 6 `#!` epoch. 7 `[]!` digest. 8 `#` size. 9 `#` offset. 10 `[]` bytes. 11 `#` it is given up. The reply is a Report, once the whole is synced |
-| 7 Applied | 6 `#` the sequence applied. 7 `#` the sequence before which none of this process's searches is on its way. 8 `[]*` shelved segments that its snapshots and backups name |
+| 7 Applied | 6 `#` the sequence applied. 7 `#` the sequence before which none of this process's searches is on its way |
 | 8 Forward | 6 `#!` epoch. 7 `#!` when it is void, on the leader's clock, which each Append gives. 8 `[]!` the request, in parts |
 | 9 Outcome | 6 `#` status. 7 `[]` token. 8 `[]` reply |
 

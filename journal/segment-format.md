@@ -1,6 +1,6 @@
 # Segment 5, the catalogue and the log's bodies (a design)
 
-**Status: the segment, the sorted build and the log are built.** [segment-5](segment-5.md) says where the first two depart from this, and has their figures. [store-log](store-log.md) does so for the log and the catalogue. The figures here are a prototype's.
+**Status: the segment, the sorted build, the log, shelves and backups are built.** [segment-5](segment-5.md) says where the first two depart from this, and has their figures. [store-log](store-log.md) does so for the log and the catalogue, and [shelves](shelves.md) for the rest. The figures here are a prototype's.
 That had the order, the codings, the summary from postings, the sorted build and the merges. Nothing of the catalogue, the log or shelves was built, and figures marked *est.* were not measured.
 
 One format must serve an archive of 3 billion records on shelves, a mirror that takes over, hidden records and `/changes`. Each change of format rewrites every archive, so they come together.
@@ -320,25 +320,19 @@ Frames, entries and marks are [the register's](register.md#a-machines-log), and 
 | --- | --- |
 | 1 write | 1 `#` the leader's time, in seconds. 2 `[]*!` Change |
 | 2 staged | 1 `#` time. 3 `[]*!` Segment. 2 `[]*!` Change, for each record that they replace, or 4 `[]!` the digest and size of a staged file of those |
-| 7 hand-over | 3 `[]*!` Segment, with its shelves. 5 `#!` a sequence S. 6 `#!`, 7 `#!` a range of sort times. 8 `#!` how many live records leave. 9 `[]*!` Late |
-| 8 merge | 10 `[]*!` the digest of each input. 3 `[]*!` Segment. 8 `#!` their live records. 9 `[]*!` Late |
-| 9 move | 10 `[]!` digest. 11 `[]*!` the key of each shelf that now has it |
-| 10 forget | 10 `[]*!` digest |
-| 11 purge | 12 `#!` 1 it begins, 2 it has ended |
+| 7 shelving | One step: set-up, fence, hand-over, merge, move, forget, the two ends of a purge, adoption or loss. See `layout.Change` |
 | 12 lapse | 13 `#!` the clock |
 
 | Part | Fields |
 | --- | --- |
 | Change | 1 `[]!` the JSON to write, or 2 `[]!` an id. 3 `#!` what had the id: 0 nothing, or 1 + its audience at that moment. If that is shelved, 4 `[]!` the first 8 bytes of its segment's digest and 5 `#!` its doc. Otherwise 6 `#` its sort time |
 | Segment | 1 `[]!` digest. 2 `#!` size. 3 `[]` Bounds. 4 `[]*!` shelves. 5 `#!` default sequence, or 0 for this entry's. 6 `#` the purge that it follows. 7 `[]` the digest and size of a staged copy of its outline section |
-| Late | 1 `#!` which of the entry's segments. 2 `[]!` its docs that were deleted while it was made |
 
 A change that found nothing needs no search at a replay or at the other machine, and that is 93% of `field`'s. Any other is sought only in the segments whose envelopes hold its sort time.
 The leader decides each change against the log before it, pending entries included. So it appends a hand-over or a merge only when it can name every doc after it, and refuses a digest whose first 8 bytes it already has.
 
-**A hand-over names no id.** Each machine deletes from its own segments the live records that were written at or before S, and whose sort times are in the range. Both flush up to S first, and the leader gives the hand-over up if a purge begins meanwhile. So S is not below either's horizon, and that is exact.
-The count must agree, or the machine is refilled. It takes no region, since that would make the tiles part of the format: the pieces are by region, and all go at once.
-A machine finds those docs when the files are staged, so applying the entry takes no scan. The old segments then go by ordinary merges.
+**A hand-over names no id.** Each machine deletes from its own segments the live records that were written before a fence, and whose sort times are up to a limit. The count must agree.
+It takes no region, since that would make the tiles part of the format: the pieces are by region, and all go at once. The old segments then go by ordinary merges.
 
 ## The catalogue
 
@@ -359,22 +353,21 @@ It is a state file of format 2, of tagged fields. An archive with no shelves and
 
 | File | Holds |
 | --- | --- |
-| `N.shelved` | For each shelved segment: Segment, the count and the sum of its deletions, its ".del" file, and whether it waits to be forgotten. Then the union of their outlines, for each audience. About 1 KB a segment. Only entries 2 and 7 to 10, and a spill, replace it |
-| `DIGEST.outline` | One shelved segment's outline section. It is read only to narrow the union |
-| `N.del` | As today. For a shelved segment it is of format 2, which starts with the digest and the sum |
+| `N.shelved` | The shelves. For each shelved segment: its description, its copies and its deleted docs, in the order of the log. Then the union of their outlines. Only an entry of kind 7, or a spill, replaces it |
+| `N.del` | As today |
 | `N.gone` | `sequence, less the one before uvarint | audience u8 | length, id`, for each record that was deleted or replaced, in blocks that each start with their whole sequence. A flush writes one, small ones are joined, and one that is all below the horizon goes |
 | `DIGEST.seg`, `DIGEST.staged` | A segment on a shelf or in a backup, and any file that waits for its entry |
 
 **Versions of deletions.** A segment's deletions only grow, in the order of the log. So a version is **their count**, with the sum of a 64-bit hash of each doc as a check, and it is the same at both machines.
-A request to a shelf names each segment's digest and version, and the clock, and carries the docs that the shelf has not confirmed. The shelf searches exactly that version, from the last few thousand that `Bitmap` remembers, or refuses.
-A sum that differs, as after `accept-loss`, has it fetch the list again. The head keeps no bitmap of a shelved segment: it has the count, the sum and the recent docs.
+A request to a shelf names each segment's digest and version, and the clock, and carries the docs that the shelf has not confirmed. The shelf searches exactly that version, or refuses.
+A sum that differs, as after `accept-loss`, has the head send the whole list. The head keeps no bitmap of a shelved segment.
 
 A replay leaves shelved segments alone up to the catalogue's sequence, so nothing is counted twice.
 
 **The gone** give `/changes` its deletes: the ids after the cursor that the reader could see, less those that match now. A purge deletes those files, and if any had an id, raises the horizon to its own sequence. So does a loss with gaps. The runs tell a cursor of a history that was given up.
 
-**Backups** are a folder or bucket with `segments/DIGEST.seg`, shared by all, and a folder for each backup with its other files and, last, its label, which lists its digests. A segment that is there is not copied again.
-One of an earlier format is hashed as it is copied. A file is removed only when no label names it. The head's own segments differ between the two machines, so only shelved ones are shared between their backups.
+**Backups** are a folder or bucket of files that are named by their content, and a list for each backup, which is written last. A segment that is there is not copied again.
+A file is removed only when no list names it. The head's own segments differ between the two machines, so only shelved ones are shared between their backups.
 
 ## The sorted build
 
