@@ -54,7 +54,11 @@ func (t *Ticket) Drain(ids []string) time.Duration {
 func (m *Machine) hearDrained(now time.Duration, r *Message) {
 	if i := slices.IndexFunc(m.drains.asking, func(t *Ticket) bool { return t.askedAt == r.Sent }); i >= 0 {
 		t := m.drains.asking[i]
-		t.spoke, t.clearAt, m.drains.asking = r.Process, now+r.Wait, slices.Delete(m.drains.asking, i, i+1)
+		// Each estimate is safe by itself, and a later one may count searches that began after the delete.
+		if t.spoke != r.Process || now+r.Wait < t.clearAt {
+			t.spoke, t.clearAt = r.Process, now+r.Wait
+		}
+		m.drains.asking = slices.Delete(m.drains.asking, i, i+1)
 	}
 }
 
