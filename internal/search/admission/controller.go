@@ -44,6 +44,7 @@ type Controller struct {
 	// lag came with the last wait, and mean is what planning stood at when the last search began.
 	lag, mean time.Duration
 	panel     panel
+	work      work
 	// price is the alliance's, and lasting is its integral part. They were set at stepped, from the median lag.
 	price, lasting  Price
 	stepped, median time.Duration
@@ -76,11 +77,11 @@ func (c *Controller) note(now, lag, wait time.Duration) {
 }
 
 // AdmitAsk notes how long an ask waits to be read, and then for a worker. It reports whether its bid meets this node's own price,
-// and the price of its member's line.
+// and the price of its member's line. The wait to be read does not count at a node that is merely slow.
 func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) bool {
 	c.passage.noteSearch(now)
 	c.note(now, lag, lag+queued.Common)
-	return bid.Meets(max(c.OwnPrice(now), ownPrice(queued.Line)))
+	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.merelySlow(now))
 }
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.

@@ -169,7 +169,9 @@ func (a *Answerer) Serve() (more bool) {
 		return a.serveApart(j, start)
 	}
 	again := a.serve(j, start, nil)
-	return a.queue.Done(a.cfg.Clock().Mono, j, again)
+	end := a.cfg.Clock().Mono
+	a.cfg.Admission.Worked(start, end)
+	return a.queue.Done(end, j, again)
 }
 
 // serve replies to an ask, or reports that it is to be run again.
@@ -240,7 +242,7 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 		return nil, store.ErrStopped
 	case j.Work.Op == ask.OpProve:
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
-		s.payload, err = manifest.Prove(s.payload[:0], j.Work.Payload, a.cfg.Layers)
+		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs())
 		return s.payload, err
 	case !a.cfg.Current(&j.Work):
 		return nil, errNotCurrent

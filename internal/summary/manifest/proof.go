@@ -125,9 +125,14 @@ var provers = sync.Pool{New: func() any { return &prover{area: cells.Area{}} }}
 
 // Prove is a keeper's side: it appends the reply to a request.
 func Prove(dst, request []byte, layers Layers) ([]byte, error) {
+	return ProveWithin(dst, request, layers, maxProofBytes)
+}
+
+// ProveWithin is Prove, but stops proving once the reply has some bytes.
+func ProveWithin(dst, request []byte, layers Layers, bytes int) ([]byte, error) {
 	p, _ := provers.Get().(*prover)
 	defer provers.Put(p)
-	p.claims, p.full = 0, len(dst)+maxProofBytes
+	p.claims, p.full = 0, len(dst)+min(bytes, maxProofBytes)
 	f := wire.NewFields(request)
 	for f.Next() {
 		if f.Tag != tagProbe {
