@@ -114,8 +114,7 @@ func (m *machine) openNode(cfg core.Config, node *link.Node) (err error) {
 	if m.member, err = core.Open(cfg); err != nil {
 		return err
 	}
-	m.member.Gossip.SetVerifier(a.versions.verify)
-	m.member.Gossip.SetAssembler(a.versions.assemble)
+	a.versions.shareWith(m.member.Gossip)
 	m.member.Gossip.SetStock(a.stock)
 	m.member.Publisher.UseKey(manifesttest.RSAKey(int(m.member.Self.ID)))
 	if m.core = m.member; cfg.Mirror != nil {
@@ -134,6 +133,9 @@ func (m *machine) openMirror(cfg core.Config, node *link.Node) (err error) {
 	}
 	if m.mirror, err = core.OpenMirror(cfg, a.corpus.Archives[m.archive].Name, nil, nil); err != nil {
 		return err
+	}
+	if planning, _ := m.mirror.Planning(); planning != nil {
+		a.versions.shareWith(planning.Gossip)
 	}
 	m.sockets.ServeMirror(&m.mirror.Follower.Port, rostertest.Public(a.keys[m.archive]))
 	m.core, node.Chain, node.CatchUp = m.mirror, m.mirror.Chain(), func(entry []byte) error { return m.mirror.CatchUp(entry) }

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
+	"tidewater/internal/transport/gossip"
 	"tidewater/internal/transport/wire"
 )
 
@@ -94,4 +95,10 @@ func (s stock) Held(owner wire.NodeID, slice int) []*tier.Slice {
 		return held[slice]
 	}
 	return nil
+}
+
+// shareWith makes a machine use the shared manifests.
+func (v *versions) shareWith(g *gossip.Gossip) {
+	g.SetVerifier(v.verify)
+	g.SetAssembler(v.assemble)
 }
