@@ -65,8 +65,8 @@ func (p *Planning) receive(now clock.Instant, from wire.MachineID, kind wire.Kin
 func (p *Planning) LinkDown(peer wire.MachineID) { p.Planner.LinkDown(peer) }
 
 // withLoopback returns a network on which a planner asks its own machine like any other.
-func (p *Planning) withLoopback(others wire.Net, receive loopback) wire.Net {
-	own := wire.Over(receive)
+func (p *Planning) withLoopback(others wire.Net, receive func(wire.ReturnAddress, wire.Kind, []byte) error) wire.Net {
+	own := wire.Over(loopback{receive, others})
 	return wire.Switch(func(to wire.MachineID) wire.Net {
 		if to == p.Machine {
 			return own
@@ -75,10 +75,17 @@ func (p *Planning) withLoopback(others wire.Net, receive loopback) wire.Net {
 	})
 }
 
-type loopback func(from wire.ReturnAddress, kind wire.Kind, body []byte) error
-
-func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	return l(wire.ReturnAddress{Machine: to}, kind, body) == nil
+type loopback struct {
+	receive func(from wire.ReturnAddress, kind wire.Kind, body []byte) error
+	others  wire.Net
 }
 
-func (loopback) Path(wire.MachineID) wire.Path { return wire.Path{State: wire.Up} }
+func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
+	return l.receive(wire.ReturnAddress{Machine: to}, kind, body) == nil
+}
+
+// Path has the machine's own uplink.
+func (l loopback) Path(self wire.MachineID) wire.Path {
+	line := l.others.Path(self)
+	return wire.Path{State: wire.Up, Rate: line.Rate, Used: line.Used}
+}

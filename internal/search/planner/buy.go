@@ -23,7 +23,7 @@ const (
 
 // spareChance is the chance that learning when and where an archive had a word spares an ask, by how many of its
 // words have been claimed before.
-var spareChance = [...]float64{0.6, 0.5, 0.3, 0.15, 0}
+var spareChance = [...]float64{0.6, 0.5, 0.35, 0.3, 0.25, 0.2, 0}
 
 // market is the part of a prober that collects claims, and prices them.
 type market struct {
@@ -84,7 +84,7 @@ func (p *prober) consider(t *target, tries int, need float64) {
 			if chance = lacking; p.pruner.Timed(key) {
 				chance = max(chance, spareChance[min(bits.OnesCount64(uint64(claimed))/keys, len(spareChance)-1)])
 			}
-			l := p.lotOf(key, p.groupOf(t, key))
+			l := p.lotOf(key, p.pruner.Keepers(t.manifest, key, len(p.groups.members)))
 			l.targets, l.spares = append(l.targets, t), l.spares+need*chance/float64(keys)
 		}
 		claimed, need = claimed|wanted, need*(1-min(chance, spareChance[0]))
@@ -140,32 +140,51 @@ func (m *market) recycle(q *inquiry) {
 	m.spare = append(m.spare, q)
 }
 
-// buy sends the lots that are worth their cost, and discards the others. It reports whether it sent any.
-func (p *prober) buy(now time.Duration) bool {
-	before := p.sent
-	for _, l := range p.lots {
-		if k, found := p.chooseKeeper(now, l.inquiry, len(l.targets)); found && p.pays(l, k) {
-			slices.SortFunc(l.targets, func(a, b *target) int { return cmp.Compare(a.id, b.id) })
-			p.share(now, l.inquiry, k)
-		} else {
-			p.recycle(l.inquiry)
-		}
-	}
-	p.lots = p.lots[:0]
-	return p.sent > before
+// partOf returns an inquiry like another, with no targets.
+func (m *market) partOf(q *inquiry) *inquiry {
+	part := m.newInquiry(q.key, q.group)
+	part.floor, part.worth = q.floor, q.worth
+	return part
 }
 
-// pays reports whether a lot costs less than the asks that it spares. The keeper's route stands for the targets'.
-func (p *prober) pays(l lot, k keeperChoice) bool {
-	n := len(l.targets)
+// buy sends the lots that are worth their cost, and discards the others. It reports whether it sent any. Unless floor
+// is noFloor, keepers may leave out the proofs that do not bring a bound under it.
+func (p *prober) buy(now time.Duration, floor int64) bool {
+	if floor == noFloor && !p.Page.Count { // a count has use only for the proofs that rule out
+		floor = manifest.NoFloor
+	}
+	before, claims := len(p.inquiries), 0
+	for _, l := range p.lots {
+		l.floor, l.worth = floor, l.spares/float64(len(l.targets))
+		p.offer(now, l.inquiry)
+	}
+	p.lots = p.lots[:0]
+	for _, q := range p.inquiries[before:] {
+		claims += len(q.claims)
+	}
+	for _, q := range p.inquiries[before:] { // their proofs share this machine's downlink
+		q.hedgeAt += p.timeToReceive(claims * p.proofBytes)
+	}
+	return claims > 0
+}
+
+// offer sends an inquiry if it costs less than the asks that it spares. The keeper's route stands for the targets'.
+func (p *prober) offer(now time.Duration, q *inquiry) {
+	n := len(q.targets)
+	k, found := p.chooseKeeper(now, q, n)
 	cost := p.cost(probeCPU+time.Duration(n)*proofCPU, k.path, askBytes+n*claimBytes, emptyBytes+n*p.proofBytes)
-	return float64(cost) < l.spares*float64(p.askCost(k.path))
+	if !found || float64(cost)+delayPrice*float64(k.path.RTT) >= q.worth*float64(n)*float64(p.askCost(k.path)) {
+		p.recycle(q)
+		return
+	}
+	slices.SortFunc(q.targets, func(a, b *target) int { return cmp.Compare(a.id, b.id) })
+	p.share(now, q, k)
 }
 
 // share sends an inquiry to a keeper, or parts of it to several if its proofs then come sooner.
 func (p *prober) share(now time.Duration, q *inquiry, k keeperChoice) {
 	for shares := min(1+int(p.timeToProve(k.path, len(q.targets))/shareTime), mostShares, len(q.targets)); shares > 1; shares-- {
-		part, kept := p.newInquiry(q.key, q.group), len(q.targets)-len(q.targets)/shares
+		part, kept := p.partOf(q), len(q.targets)-len(q.targets)/shares
 		part.keepers = append(part.keepers, k.id) // so that another is chosen
 		other, found := p.chooseKeeper(now, part, len(q.targets)-kept)
 		if !found || other.takes+near >= k.takes {
@@ -180,10 +199,18 @@ func (p *prober) share(now time.Duration, q *inquiry, k keeperChoice) {
 	p.inquire(now, q, k)
 }
 
-// keepersAreNear reports whether a round of probes for the first lot takes so little time that another may follow it.
-func (p *prober) keepersAreNear(now time.Duration) bool {
+// wantsSecondKey reports whether the round in the lots should be of two keys at once: the keepers are too far for
+// another to follow it, and the proofs do not fill this machine's downlink.
+func (p *prober) wantsSecondKey(now time.Duration) bool {
+	claims := 0
+	for _, l := range p.lots {
+		claims += len(l.targets)
+	}
+	if claims == 0 || len(p.odds) < 2 || p.timeToReceive(claims*p.proofBytes) > shareTime {
+		return false
+	}
 	k, _ := p.chooseKeeper(now, p.lots[0].inquiry, 0)
-	return k.path.RTT <= cheapTrip
+	return k.path.RTT > cheapTrip
 }
 
 // discard empties the lots.

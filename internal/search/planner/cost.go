@@ -8,7 +8,7 @@ import (
 )
 
 // A message has one cost, in time: the CPU that it takes at both ends, and a share of the time for which its bytes
-// occupy the sender's uplink and the receiver's downlink. Costs only choose between an ask and a proof, and between keepers.
+// occupy its sender's uplink. Costs only choose between an ask and a proof, and between keepers.
 // The measurements are in journal/one-planner.md.
 const (
 	askCPU, probeCPU, proofCPU = 200 * time.Microsecond, 200 * time.Microsecond, 12 * time.Microsecond
@@ -16,28 +16,43 @@ const (
 	farRisk = 600 * time.Microsecond
 	// linePrice is what a line's time costs, as a share of a CPU's.
 	linePrice = 0.3
+	// delayPrice is the same for the time that a search waits for a keeper.
+	delayPrice = 0.02
 
 	// askBytes is an ask on the wire, less its query, and emptyBytes a reply with no hits.
 	askBytes, emptyBytes = 120, 100
 
-	// assumedRate stands for the uplink of a machine that has found no limit, unless it is near: 50 Mbit/s, as at an office.
-	assumedRate = 50e6 / 8
-	// downFactor is how many times faster than its uplink a machine's downlink is taken to be.
+	// claimBytes is the size of a claim. A proof has about proofBytes, or placedProofBytes in a search with an area.
+	claimBytes, proofBytes, placedProofBytes = 3, 250, 440
+
+	// These stand for the uplink of a machine that has named no limit, unless it is near: 50 Mbit/s, as at an office, or
+	// 3 if it cannot be dialled, as on most poor lines.
+	assumedRate, assumedPoorRate = 50e6 / 8, 3e6 / 8
+	// downFactor is how many times faster than its uplink this machine's downlink is taken to be.
 	downFactor = 4
 )
 
-// spareRate returns the bytes a second that a machine's uplink has left.
-func spareRate(p wire.Path) float64 {
-	return cmp.Or(float64(p.Rate), assumedRate) * max(1-float64(p.Used)/100, 0.1)
+// spareRate returns the bytes a second that an uplink has left, of its own rate or else of an assumed one.
+func spareRate(p wire.Path, assumed float64) float64 {
+	return cmp.Or(float64(p.Rate), assumed) * max(1-float64(p.Used)/100, 0.25)
 }
 
-// transfer returns the time that a request of out bytes and a reply of back bytes take on the lines of a route.
+func timeAt(rate float64, bytes int) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+// transfer returns the time that a request of out bytes and a reply of back bytes take on the uplinks of a route.
 func (j *job) transfer(r wire.Path, out, back int) time.Duration {
-	if r.RTT <= cheapTrip && r.Rate == 0 && j.line.Rate == 0 {
+	assumed := assumedRate
+	switch {
+	case r.Grade() == wire.Fair:
+		assumed = assumedPoorRate
+	case r.RTT <= cheapTrip && r.Rate == 0 && j.line.Rate == 0:
 		return 0
+	case j.line.Rate != 0: // others' lines may be like this one
+		assumed = min(max(float64(j.line.Rate), wire.PoorRate/2), assumed)
 	}
-	ours, theirs := 1/spareRate(j.line), 1/spareRate(r)
-	return time.Duration((float64(out)*(ours+theirs/downFactor) + float64(back)*(theirs+ours/downFactor)) * float64(time.Second))
+	return timeAt(spareRate(j.line, assumedRate), out) + timeAt(spareRate(r, assumed), back)
 }
 
 // cost returns that of a request and its reply.
@@ -61,5 +76,13 @@ func (j *job) timeToSend(n int) time.Duration {
 	if j.line.Rate == 0 {
 		return 0
 	}
-	return time.Duration(float64(n*(askBytes+len(j.encoded))) / spareRate(j.line) * float64(time.Second))
+	return timeAt(spareRate(j.line, 0), n*(askBytes+len(j.encoded)))
+}
+
+// timeToReceive returns how long some bytes take on this machine's downlink, if it has found its uplink's limit.
+func (j *job) timeToReceive(bytes int) time.Duration {
+	if j.line.Rate == 0 {
+		return 0
+	}
+	return timeAt(downFactor*float64(j.line.Rate), bytes)
 }

@@ -92,7 +92,9 @@ func TestAFarMemberIsAskedInTimeThoughTheFirstWaveIsSlow(t *testing.T) {
 	}
 	g.owners[0].link.RTT = 500 * ms
 	g.loosen = func(member int, _ int64) int64 { return 1<<60 + int64(member) } // so that the best looks the worst
-	r, _ := g.search(pageOf(10))
+	req := pageOf(10)
+	req.Query.Op = query.Prefix // whose bounds are loose
+	r, _ := g.search(req)
 	wantMissing(t, r, coverage.Complete)
 }
 
@@ -164,5 +166,14 @@ func TestExplainGivesEachRequestsTimes(t *testing.T) {
 	}
 	if !slices.Equal(r.Coverage.Requests, want) {
 		t.Errorf("%+v", r.Coverage.Requests)
+	}
+}
+
+func TestWhatOneKeeperLeavesUnprovedGoesToAnother(t *testing.T) {
+	w := wordy(t)
+	w.proofRoom = 8000
+	r, _ := w.search(w.request("petrel", 5))
+	if probes := requestsFor(r, "probe"); len(probes) < 2 || probes[1].SentMS == 0 || probes[0].Archive == probes[1].Archive || r.Coverage.Asked > 10 {
+		t.Errorf("asked %d after %+v", r.Coverage.Asked, probes)
 	}
 }

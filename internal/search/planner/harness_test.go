@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -51,17 +52,18 @@ type parcel struct {
 
 // world is one planner, member 0, among owners, in virtual time.
 type world struct {
-	t       testing.TB
-	now     clock.Instant
-	owners  []*owner
-	copies  map[wire.MachineID]*owner // the machines other than the members' first
-	view    *view.Table
-	planner *Planner
-	members *rostertest.Alliance
-	mail    []parcel
-	probes  int
-	lag     time.Duration
-	blamed  []string
+	t         testing.TB
+	now       clock.Instant
+	owners    []*owner
+	copies    map[wire.MachineID]*owner // the machines other than the members' first
+	view      *view.Table
+	planner   *Planner
+	members   *rostertest.Alliance
+	mail      []parcel
+	probes    int
+	proofRoom int // the most bytes that a keeper sends, unless it is zero
+	lag       time.Duration
+	blamed    []string
 	// perReading is how long the work between two readings of the clock takes, within a step.
 	perReading time.Duration
 }
@@ -185,7 +187,7 @@ func (w *world) answer(l parcel) {
 	switch req.Op {
 	case ask.OpProve:
 		w.probes++
-		reply.Payload, err = manifest.Prove(nil, req.Payload, keeper{w, l.to.Member()})
+		reply.Payload, err = manifest.ProveWithin(nil, req.Payload, keeper{w, l.to.Member()}, cmp.Or(w.proofRoom, 1<<20))
 		must(w.t, err)
 	case ask.OpStats:
 		reply.Payload = o.stats(w.decode(req.Payload))

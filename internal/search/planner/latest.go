@@ -9,20 +9,31 @@ const (
 	together = 10 * time.Millisecond
 	// surveyAfter is how long a search among near members runs before it looks up its targets' round trips. Most end sooner.
 	surveyAfter = 60 * time.Millisecond
+	// slowWork is the time that a slow machine may take. Among the many that loose bounds leave, some are slow.
+	slowWork = 450 * time.Millisecond
+	// fewUnready is so few targets that asking the farthest costs less than the risk of waiting for their proofs.
+	fewUnready = 32
+	// A target with so many pages' worth of tight bounds ahead of it waits for a wave, however distant it is.
+	farBehind = 8
 )
 
 // latest returns when a target must be asked. If it is likely to be needed, that leaves time for a retry. Otherwise, and
-// while its proofs are on their way, it leaves time for one try.
-func (s *schedule) latest(t *target, likely bool) time.Duration {
-	trip := s.tripTo(t)
+// while many wait for their proofs, it leaves time for one try. lead is the time that the likely ones' asks take to leave.
+func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
+	s := &a.times
+	trip := s.tripTo(p.target)
 	last := s.ends - trip - min(turnaround, s.Deadline/4) - 2*s.lag
 	switch {
-	case t.inquiries > 0 && s.began+trip >= s.ends: // only a proof can help
+	case p.inquiries > 0 && s.began+trip+a.timeToSend(a.queue.unready) >= s.ends: // only a proof can help
 		return never
-	case t.inquiries > 0:
-		return max(last, min(t.provedBy, s.ends-trip-waveWait))
-	case likely:
-		return last - trip
+	case p.inquiries > 0 && a.proofsSpareMost():
+		return max(last, s.ends-trip-lastSlack)
+	case p.inquiries == 0 && trip > cheapTrip && s.loose(p):
+		return min(last-trip, s.ends-trip-slowWork) - lead
+	case p.inquiries > 0, p.bound == unbounded, s.likely(p):
+		return last - trip - lead
+	case int(p.place) > farBehind*s.Page.Limit && a.page.floor() == noFloor:
+		return never
 	}
 	return last
 }
@@ -38,15 +49,29 @@ func (s *schedule) tripTo(t *target) time.Duration {
 // likely reports whether a target has a fair chance of a record on the page. If bounds are tight, each of the targets
 // that are ahead of it has a better record.
 func (s *schedule) likely(p prospect) bool {
-	return int(p.place) < 2*s.Page.Limit+leaders || !s.tight || p.judgement.Open != 0 && s.worded
+	return int(p.place) < 2*s.Page.Limit+leaders || s.loose(p)
+}
+
+func (s *schedule) loose(p prospect) bool { return !s.tight || p.judgement.Open != 0 && s.worded }
+
+// proofsSpareMost reports whether many targets wait for proofs, and those that have come left few likely ones.
+func (a *asker) proofsSpareMost() bool {
+	q := a.queue
+	left := q.taken + len(q.waiting) - q.unready
+	return q.unready > fewUnready && (a.times.tight || left <= (q.targets-q.unready)/3+fewUnready)
 }
 
 // takeDue takes the targets whose latest times have come out of the queue, and sets when the next one's will.
 func (a *asker) takeDue(now time.Duration, floor int64) []prospect {
-	lead := a.timeToSend(a.queue.contenders(floor))
+	likely := 0
+	for _, p := range a.queue.waiting {
+		p.place = int32(a.queue.taken + likely)
+		likely += one(p.inquiries == 0 && p.bound >= floor && a.times.likely(p))
+	}
+	lead := a.timeToSend(likely)
 	a.dueAt = never
 	return a.queue.take(floor, a.queue.left(), func(p prospect, ahead int) bool {
-		at := a.times.latest(p.target, p.bound == unbounded || a.times.likely(p)) - lead
+		at := a.latest(p, lead)
 		if at > now+together {
 			a.dueAt = min(a.dueAt, at)
 		}

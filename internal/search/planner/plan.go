@@ -98,7 +98,6 @@ func (t *target) ruledOut() bool { return t.judgement.RuledOut() && !t.answered 
 // proving is the state of a target's proofs.
 type proving struct {
 	claimed   manifest.KeySet // the keys that keepers have been asked about
-	provedBy  time.Duration   // when their proofs should have come
 	silentAt  time.Duration   // when to insist on its proofs, if it has been asked and has not answered
 	inquiries int16           // that are open, and have a claim about it
 	insisted  bool

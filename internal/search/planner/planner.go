@@ -3,19 +3,23 @@
 // A search passes through these stages in order, each with state of its own:
 //
 //	eliminator  rules members out by the manifests that this node holds, and writes a plan
-//	prober      asks keepers for proofs that rule more of them out
+//	screener    buys the keepers' proofs that are worth having before anybody is asked
 //	weigher     fixes the weights of the words, for a search by relevance
 //	asker       asks the members that are left, in waves, until no other reply could change the page
 //	counter     replaces the asker in an aggregation, and adds up the members' counts
+//
+// A prober runs beside them. It gets the proofs that a stage has bought, and those of the members that stay silent.
 //
 // The comments use these terms:
 //
 //	target     a member that is eligible: nothing has proved that it holds no match
 //	bystander  a searched member that has records and is no target; a search by relevance needs its word statistics
 //	leader     the machine of a member that takes its writes and sends its beats
-//	silent     said of a member with no beat younger than the lease
+//	silent     said of a member with no beat younger than the lease, or whose reply is overdue
 //	ask        a request for a member's matches
 //	probe      a request to a keeper, which holds other members' filters, for proofs
+//	claim      the part of a probe that is about one key of one target
+//	ready      said of a target about which no proof is on its way
 //	hit        a match's id and rank; its body is the record, which a reply may leave out
 //	wave       the first asks that are sent together
 //	bound      the best rank that any match of a target could have

@@ -24,6 +24,8 @@ type inquiry struct {
 	key, group int
 	targets    []*target // in order of id
 	claims     []manifest.Claim
+	floor      int64   // only proofs that bring a bound under it are wanted, unless it is manifest.NoFloor
+	worth      float64 // the asks that a claim is expected to spare
 	payload    []byte
 
 	keepers  []wire.NodeID // asked so far
@@ -54,12 +56,12 @@ type prober struct {
 func (p *prober) inquire(now time.Duration, q *inquiry, k keeperChoice) {
 	p.inquiries, p.open = append(p.inquiries, q), p.open+1
 	for _, t := range q.targets {
-		q.claims = append(q.claims, t.claim(q.key))
+		q.claims = append(q.claims, manifest.Claim{Manifest: t.manifest, Judgement: &t.judgement, Key: q.key})
 	}
-	p.encode(q)
+	q.payload = p.pruner.AppendRequest(q.payload, q.claims, q.floor)
 	p.probe(now, len(p.inquiries)-1, k)
 	for _, t := range q.targets {
-		t.claimed, t.inquiries, t.provedBy = t.claimed|1<<q.key, t.inquiries+1, max(t.provedBy, q.hedgeAt)
+		t.claimed, t.inquiries = t.claimed|1<<q.key, t.inquiries+1
 	}
 }
 
@@ -125,9 +127,9 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best k
 		transfer := p.timeToProve(r.Path, claims)
 		takes := r.RTT + r.loadAt(now) + transfer + p.backlog(id)
 		if r.Relayed { // the relay's lines carry it too
-			takes += transfer
+			takes += transfer + waveWait
 		}
-		if r.State == wire.Cold || r.doubtful(now) {
+		if r.State == wire.Cold || r.doubtful(now) || !r.Offers.Has(wire.OffersTiers) {
 			takes += time.Second
 		}
 		if takes+near < best.takes {
@@ -176,11 +178,27 @@ func (p *prober) onReply(index int, reply *ask.Reply) error {
 	if q.resolved {
 		return nil
 	}
-	err := p.check(q, reply.Payload)
+	err := p.pruner.Check(q.claims, reply.Payload)
 	if err == nil {
 		p.resolve(q)
+		p.passOn(q)
 	}
 	return err
+}
+
+// passOn puts the claims whose layers a keeper did not hold to another, if that pays.
+func (p *prober) passOn(q *inquiry) {
+	rest, now := p.partOf(q), p.clock().Mono
+	for i, t := range q.targets {
+		if q.claims[i].Outcome == manifest.NotHeld && !t.answered && !t.ruledOut() {
+			rest.targets = append(rest.targets, t)
+		}
+	}
+	if rest.keepers = append(rest.keepers, q.keepers...); len(rest.targets) == 0 || len(rest.keepers) == maxKeepers {
+		p.recycle(rest)
+		return
+	}
+	p.offer(now, rest)
 }
 
 func (p *prober) onFailure(index int, _ coverage.Reason) {

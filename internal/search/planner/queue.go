@@ -42,9 +42,8 @@ type queue struct {
 	chosen   []prospect // what take last returned
 	best     int64      // the highest bound among the waiting
 	slack    int        // how many targets may be missing at the coverage wanted; negative if it cannot be reached
-	// ready is the share of all the plan's targets that were ready, asked or ruled out when the queue was last sorted.
-	ready   float64
-	targets int
+	unready  int        // how many of the waiting are not ready
+	targets  int        // of the plan, with those that are ruled out
 
 	taken int // how many targets take has returned
 	most  int // the limit on taken
@@ -140,12 +139,10 @@ func (q *queue) sort() {
 }
 
 func (q *queue) findBest() {
-	unready := 0
-	q.best = noFloor
+	q.best, q.unready = noFloor, 0
 	for _, p := range q.waiting {
-		q.best, unready = max(q.best, p.bound), unready+one(q.prober.open > 0 && p.inquiries > 0)
+		q.best, q.unready = max(q.best, p.bound), q.unready+one(q.prober.open > 0 && p.inquiries > 0)
 	}
-	q.ready = ratio(q.targets-unready, q.targets)
 }
 
 // allowed returns the targets that will be asked if none is outranked.

@@ -22,10 +22,11 @@ func (j *job) screeningEnds() time.Duration { return j.start.Mono + j.Deadline*2
 
 func newScreener(j *job, p *plan) screener {
 	s := screener{job: j, ends: j.screeningEnds()}
-	if !p.refused {
+	s.thorough = j.Aggregate || j.Page.Order == query.Relevance || len(p.targets) > j.mostAsks()
+	// With no word, the manifests' own bounds leave few to ask.
+	if !p.refused && (j.Page.Count || worded(j.Query)) {
 		s.targets = p.targets
 	}
-	s.thorough = j.Aggregate || j.Page.Order == query.Relevance || len(s.targets) > j.mostAsks()
 	return s
 }
 
@@ -50,11 +51,11 @@ func (s *screener) beginRound(now time.Duration) bool {
 	if s.MaxFanout >= 0 && left > s.MaxFanout { // any proof may bring the search within its limit
 		need = atAnyCost
 	}
-	if s.consider(1, need); len(s.prober.lots) > 0 && len(s.prober.odds) > 1 && !s.prober.keepersAreNear(now) {
+	if s.consider(1, need); s.prober.wantsSecondKey(now) {
 		s.prober.discard()
-		s.consider(2, need) // there may be no time for another round
+		s.consider(2, need)
 	}
-	return s.prober.buy(now)
+	return s.prober.buy(now, noFloor)
 }
 
 func (s *screener) consider(tries int, need float64) {

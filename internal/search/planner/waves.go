@@ -126,7 +126,7 @@ func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
 		waveEnds = min(waveEnds, a.fetchAt())
 	}
 	inWave := now < waveEnds && slices.ContainsFunc(a.wave, a.awaits)
-	widens := !inWave && (a.begun == 0 || a.queue.ready == 1)
+	widens := !inWave && (a.begun == 0 || a.queue.unready == 0)
 	switch {
 	case !widens && !a.lateReady && now < a.dueAt:
 		if inWave {
@@ -152,16 +152,16 @@ func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
 // random part of the targets, so the wave is filled in proportion.
 func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
 	q := a.queue
-	if !q.outranks && q.ready == 1 && q.taken == 0 && a.buy(now, floor) {
+	if !q.outranks && q.unready == 0 && q.taken == 0 && a.buy(now, floor) {
 		return nil
 	}
 	n, certain := q.taken, 0
 	for _, p := range q.waiting {
-		ready := p.bound >= floor && (q.ready == 1 || p.inquiries == 0)
+		ready := p.bound >= floor && (q.unready == 0 || p.inquiries == 0)
 		n, certain = n+one(ready), certain+one(ready && p.bound == unbounded)
 	}
 	size := a.times.firstSize(now, q, n, certain)
-	if q.taken == 0 && q.ready == 1 && certain < n && size < n && a.times.slowest > cheapTrip {
+	if q.taken == 0 && q.unready == 0 && certain < n && size < n && a.times.slowest > cheapTrip {
 		// The near ones reply quickly, and give a floor for the others.
 		near := q.take(floor, size, func(p prospect, ahead int) bool { return ahead < size && a.times.tripTo(p.target) <= cheapTrip })
 		if len(near) > 0 {
@@ -189,7 +189,7 @@ func (a *asker) widen(now time.Duration, floor int64) {
 
 // buy gets the proofs that are worth having of the targets that a floor leaves, if there is time, and reports whether there are any.
 func (a *asker) buy(now time.Duration, floor int64) bool {
-	if now >= a.screeningEnds() {
+	if now >= a.screeningEnds() || a.times.slowest > distant && now >= a.start.Mono+a.Deadline/5 {
 		return false
 	}
 	need := 1 - min(leaders*pageFactor(a.job)/float64(a.queue.contenders(floor)), 1)
@@ -198,7 +198,7 @@ func (a *asker) buy(now time.Duration, floor int64) bool {
 			a.prober.consider(p.target, 1, need)
 		}
 	}
-	bought := a.prober.buy(now)
+	bought := a.prober.buy(now, floor)
 	if bought {
 		a.queue.findBest()
 	}
@@ -210,43 +210,42 @@ func (s *schedule) doubles(now time.Duration) bool {
 	return s.slowest+s.lag <= cheapTrip && now < s.began+doublingTime
 }
 
-// firstSize returns how many of n ready targets the first wave asks. Those that are certain have no bound, and must be
-// asked in any case. They are added on top of the wave's size, since many of them are down.
+// firstSize returns how many of n targets, which are ready or asked, the first wave asks. Those that are certain have no
+// bound, and must be asked in any case. They are added on top of the wave's size, since many of them are down.
 func (s *schedule) firstSize(now time.Duration, q *queue, n, certain int) int {
+	size := certain + int(leaders*pageFactor(s.job))
 	switch {
-	case certain == n && n >= floorFrom && s.slowest <= distant/4 && q.ready == 1:
-		return s.fit(now, q, leaders, n, certain)
+	case certain == n && n >= floorFrom && s.slowest <= distant/4 && q.unready == 0:
+		size = leaders
 	case !q.outranks:
 		return n
-	case s.doubles(now):
-		return s.fit(now, q, certain+int(leaders*pageFactor(s.job)), n, certain)
+	case !s.doubles(now):
+		ready := ratio(q.targets-q.unready, q.targets)
+		size = certain + int(math.Ceil(float64(firstWave(s.job, int(float64(n-certain)/max(ready, 0.01))))*ready))
 	}
-	all := int(float64(n-certain) / max(q.ready, 0.01))
-	return s.fit(now, q, certain+int(math.Ceil(float64(firstWave(s.job, all))*q.ready)), n, certain)
+	return s.fit(now, q, size, n, certain)
 }
 
 // nextSize returns how many targets a later wave asks, out of those that floor does not outrank.
 func (s *schedule) nextSize(now time.Duration, q *queue, floor int64) int {
-	n, certain := q.contenders(floor), q.contenders(unbounded)
+	n, certain, size := q.contenders(floor), q.contenders(unbounded), max(q.taken, 1)
 	switch {
-	case !s.doubles(now):
+	case !s.doubles(now) && (floor != noFloor || !s.tight):
 		return n
 	case floor == noFloor:
-		return s.fit(now, q, certain+max(hungryGrowth*q.taken, 1), n, certain)
+		size *= hungryGrowth
 	}
-	return s.fit(now, q, certain+q.taken, n, certain)
+	return s.fit(now, q, certain+size, n, certain)
 }
 
 // fit adjusts the size of a wave out of n targets to the time and the asks that are left.
 func (s *schedule) fit(now time.Duration, q *queue, size, n, certain int) int {
-	switch {
-	case n <= q.left() || certain == n:
-	case now+s.patience(s.slowest)+s.slowest+turnaround/2 > s.ends: // no other wave would fit
+	switch limited := q.left() < min(n, len(q.waiting)) && certain < n; {
+	case limited && now+s.patience(s.slowest)+s.slowest+turnaround/2 > s.ends: // no other wave would fit
 		return n
-	default: // each wave's floor may save asks for the next
+	case limited: // each wave's floor may save asks for the next
 		return min(size, (q.left()+1)/2)
-	}
-	if 2*n <= 3*size {
+	case 2*n <= 3*size:
 		return n
 	}
 	return size

@@ -9,8 +9,8 @@ import (
 const (
 	// maxPiece is the most of a body that one datagram holds, however wide the path.
 	maxPiece = 16 << 10
-	// groupSize is the most pieces that share a parity.
-	groupSize = 4
+	// groupSize is the most pieces that share a parity in a short body. A long one has a parity for each longGroupSize, and two more.
+	groupSize, longGroupSize = 4, 16
 	// maxPieces leaves room in a set for the parities.
 	maxPieces = setSize * groupSize / (groupSize + 1)
 )
@@ -31,7 +31,7 @@ func cutInto(length, room int) cut {
 func divideUp(a, b int) int { return (a + b - 1) / b }
 
 func (c cut) whole() bool { return c.size == c.length }
-func (c cut) groups() int { return divideUp(c.count(), groupSize) }
+func (c cut) groups() int { return min(divideUp(c.count(), groupSize), 2+c.count()/longGroupSize) }
 
 func (c cut) count() int {
 	if c.whole() {

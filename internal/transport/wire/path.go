@@ -70,7 +70,7 @@ const (
 )
 
 // Offered is what every machine of this build offers above the link, which adds its own.
-const Offered Offers = OffersRegister | OffersPackedOutlines
+const Offered Offers = OffersRegister | OffersTiers | OffersPackedOutlines
 
 // Has reports whether o includes all of wanted.
 func (o Offers) Has(wanted Offers) bool { return o&wanted == wanted }
