@@ -13,5 +13,5 @@ FAULTS = [
     Fault("A receipt confirms one write too many", "storage/mirror/session.go", "l.confirmed.Store(reply.Seq)", "l.confirmed.Store(reply.Seq + 1)", (sim("TestReadsBesideWrites"),)),
     Fault("Versions are not saved", "node/versions.go", "vfs.SaveCBOR(s.home, datadir.ShownFile, datadir.ShownFormat, next)", "nil", VERSIONS),
     Fault("A version is shown though its save failed", "node/versions.go", "next); err == nil {", "next); true {", VERSIONS),
-    Fault("A start does not load the versions", "node/node.go", "n.shown.load(); err != nil {", "n.shown.load(); func() bool { clear(n.shown.saved); return err != nil }() {", VERSIONS),
+    Fault("A start does not load the versions", "node/host.go", "n.shown.load(); err != nil {", "n.shown.load(); func() bool { clear(n.shown.saved); return err != nil }() {", VERSIONS),
 ]

@@ -21,9 +21,12 @@
 //   - An owner whose writes are witnessed reads its records only for a moment after its witnesses have shown that no
 //     other process has taken over (ownlease.go).
 //   - A process of the owner's mirror answers only for a moment after it has asked a read quorum, and no write is
-//     acknowledged while one that lacks it may be answering (lease.go).
+//     acknowledged while one that lacks it may be answering (unpaired_lease.go).
 //   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
 //     (standing.go).
+//
+// A node that is paired with its mirror leaves its writes, reads and manifests to package register (paired.go), and a
+// witness keeps that package's wards (registers.go). For any node, one register.State says what it may do (voice.go).
 //
 // The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
 package witness

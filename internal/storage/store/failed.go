@@ -34,7 +34,7 @@ func (s *Store) skipToLocked(seq uint64, in room) error {
 // that Open is like one after a crash.
 func (s *Store) endLog() {
 	if s.log != nil && !s.released.Load() && !s.cfg.ShowsPending {
-		_ = s.sync(true) // or else the register shows those entries again
+		_ = s.sync() // or else the register shows those entries again
 	}
 	if s.log != nil && s.log.DiscardFailed() == nil && s.Seq() >= max(s.offered, s.owed) {
 		_ = s.log.Seal()

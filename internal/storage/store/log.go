@@ -182,11 +182,10 @@ func (s *Store) Sync() error {
 	if err := s.migrate(); err != nil {
 		return err
 	}
-	return s.sync(true)
+	return s.sync()
 }
 
-// sync writes a frame for nothing but the floor and what is shown only if forShown is set.
-func (s *Store) sync(forShown bool) error {
+func (s *Store) sync() error {
 	s.logging.Lock()
 	defer s.logging.Unlock()
 	t := &s.tail
@@ -194,7 +193,7 @@ func (s *Store) sync(forShown bool) error {
 	t.mu.Lock()
 	frame, noted, mark, last, unchanged := s.frame, s.noted, t.mark, t.last(), t.synced
 	due := len(frame) > 0 || noted || mark.Epoch != t.durable.Epoch ||
-		forShown && s.current.Load().Position().Epoch != 0 && (mark.Shown > t.durable.Shown || mark.Floor > t.durable.Floor)
+		s.current.Load().Position().Epoch != 0 && (mark.Shown > t.durable.Shown || mark.Floor > t.durable.Floor)
 	s.frame, s.spareFrame, s.noted, t.syncing = s.spareFrame, nil, false, last
 	t.mu.Unlock()
 	s.unlock()
