@@ -75,7 +75,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [forks](forks.md) | A roster as a function of its entries |
 | [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
 | [takeover](takeover.md) | One process for each key |
-| [register](register.md) | One replicated log for each archive, so that either machine may lead (a design) |
+| [register](register.md) | One replicated log for a node and its mirror, so that either may lead |
 | [second-machine](second-machine.md) | A mirror that plans, forwards and stages, and the checks of a take-over |
 | [faulty-member](faulty-member.md) | One member with a buggy build |
 | [next-formats](next-formats.md) | The four new formats, and what was agreed where they meet |

@@ -1,6 +1,65 @@
-# One register for each archive (a design)
+# A register for a node and its mirror
 
-**Status: modelled, and not built.** This is the specification. [experiments/register](../experiments/register) checks it, and says exactly what was checked. Every time below follows from the rules, and was not measured.
+**Status: built, and the default for every admitted mirror.** [What was built](#what-was-built) comes first. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
+The code's comments cite its rules. [experiments/register](../experiments/register) checks those rules exhaustively, and **not** the departures below: only seeds have tested those.
+
+## What was built
+
+Measured on real processes that shared a busy machine ([the checks](second-machine.md)):
+
+| | |
+| --- | --- |
+| Either machine is killed, paused, cut off or destroyed | Writes go on after 2.1 to 3.0 s, and deletes after 12.2 to 13.1 s. None of 4,023 searches lacked the archive. The history is linearizable |
+| A rolling upgrade from 0.3.0, with lost disks and pauses | Every check holds, and every archive ends paired |
+| The median write across three sites | 202 to 206 ms, from 288 to 297. That is 0.69, and **misses** the aim of 0.6. It equals the round trip to the farthest witness, so we suspect rule 7's wait for all that answer. We kept that, since it is what bears a liar |
+
+### Only paired archives have a register
+
+The plan was one protocol for every archive, and then to delete the old one. We stopped short of both. Package `witness` still speaks for the *member*: it shows that a node is its key's only process,
+checks the roster and chooses witnesses, which is rules 14 and 25. It also still runs every archive that is not paired.
+
+| Lines, without tests | |
+| --- | --- |
+| `register` | 4,280 |
+| `witness`, before and after | 6,890 and 7,670 |
+| Of that, what a register for one machine would replace: `rounds`, `extent`, `overlap`, `ownlease` | 680 |
+| And what serves only mirrors that answer and are not paired: `unpaired_*` | 400 |
+
+So the whole grew by about 5,000 lines. None of those 1,080 can go while a witness may run 0.3.0, and a register for one machine would meanwhile add the holder's lease, rule 20 and a change-over for every archive, with nothing for a user.
+Once 0.3.0 is unsupported the 400 can simply go. The 680 are then worth another look, though `ownlease` and `overlap` also serve rule 14. Both packages share one table of states, `register.State`.
+
+### Departures
+
+| The specification | What was built, and why |
+| --- | --- |
+| Rule 19's change-over, and the marker | A pledge that is `Paired` turns the register on, once a write quorum have its header. So every later start knows to ask it, by machinery that was already tested |
+| Dropping the second machine is a change | It is a *final* setup, which closes the register. So are the pledge `anything`, a reset, `accept-loss` and a witness of 0.3.0 |
+| Either machine makes changes | Only the node makes and signs setups. The mirror can only finish one, and the first machine cannot be dropped |
+| A tail is a signed manifest | It is signed by itself, and its chain covers one epoch. Logs are matched by their runs |
+| Rule 9's polls | A leader reads past its pending entries in the first 1.5 s of a lease, and whoever adopts its log waits that out. It costs no message |
+| Rule 21 | The mirror takes over only for a write or an entry in doubt, after 1.5 s of quiet. The node has odd epochs and the mirror even ones, and the mirror yields |
+| Rule 14 | A node votes for others while it follows too, since its key's claim is apart from the register |
+| The first machine stands in at a merge | Not needed, since the machines never swap places |
+| Rule 7 stands in for `vouch` | A copy of the node takes over only once the witnesses list no lease of the original |
+| Rule 25 | After a reset, the mirror's word stands in for `vouch` only if its process has had a lease |
+| Formats | Kinds 3 to 6 are one, `entry.Setup`. A ward's record shares `witness-addenda`. The files beside the key are as they were. `register/message.go`, `tail.go` and `record.go` have the fields as built |
+
+### What the tests found
+
+`register.TestSeeds` runs the package alone under faults, and the simulation runs it whole. One seed in five there is unpaired, and every story with a mirror is played both ways.
+`experiments/planted/register.py` takes out 45 parts of rules.
+
+| Found | Cure |
+| --- | --- |
+| A mirror that took over signed a manifest without what it had been shipped before pairing, so searches ruled those records out | It widens its summary for those too |
+| A stray copy of the node fenced its living original | It waits until no lease of the original is listed |
+| After a reset, an old mirror vouched for an old node | It must have had a lease |
+| Two claims split the votes again and again | Odd and even epochs, and the node's priority |
+| A delete forgot whom to wait for when the register closed | It keeps its list |
+| A backup that lacked only setups counted as old | The floor stays below trailing setups |
+| Shipping looped without end, and one seed took 82 GB | A guard in `mirror/session.go`. That seed was not found again, so the cause is not confirmed |
+
+Some rare seeds [still fail](bugs/paired-seeds.md), none with a wrong answer.
 
 ## The problem
 
@@ -92,19 +151,7 @@ These are for progress and order, and are **not modelled**:
 
 ## The states of a machine
 
-| State | It | Answers | Writes | Votes for others | Leaves for |
-| --- | --- | --- | --- | --- | --- |
-| Starting | has heard no quorum yet | no | no | no | Following, Claiming, Behind, Stranded |
-| Behind | lacks entries that no append can bring | no | no | no | Following once it is refilled, or Claiming by `accept-loss` |
-| Following | stores what a leader sends | under a lease | forwards | no | Claiming (rules 21, 22), Behind |
-| Claiming | asks for promises | under a lease | waits | no | Settling, Following, Behind |
-| Settling | has won, and not shown its adopted log | under a lease | waits | by rule 14 | Leading, Following |
-| Leading | | under a lease | yes | by rule 14 | Following, on a higher epoch or by rule 21 or 22 |
-| Stranded | cannot be shown current, because of a roster's step | no | no | no | Claiming, by `vouch` |
-| Retired | is in no setup in force, or its member was removed | no | no | no | |
-
-For each archive that it witnesses, a member is **Lost** (rule 25), **Abstaining** or **Voting**.
-Two processes of one key that both run would take the lead from each other for ever. So one that has led, and then sees a higher claim of its own key, is Retired until it is restarted, as today.
+They are in [register/state.go](../internal/membership/register/state.go), with what each may do.
 
 ## What is stored
 
@@ -346,20 +393,3 @@ One wrong guess: we expected six witnesses to lose a *write* without abstaining.
 - A clone of a process's memory is unsafe. The two machines trust each other.
 - While the second machine leads, its member is off as a witness. Among three members, no other member can then restart until the first is back, as today.
 - If every archive of a small alliance is amid a change of its first machine when all restart, none can go first.
-
-## Steps, each of which lands alone
-
-Already there: an archive is a list of machines, and the write and the start run in `core`. No archive changes over by default before step 8.
-
-1. **The net.** Seeds that mix clones, forks, mirrors and old disks. A linearizability checker for recorded histories. Each planted fault of the model gets a twin in the real code, as its rule lands.
-2. **The store** keeps pending entries and marks, can drop, and parks reads. For now an entry is shown at once. Runs go into the catalogue.
-3. **Manifests** carry a Position, and are accepted under either machine's key. Only the node signs.
-4. **The package `register`,** with no I/O: quorums, witness and machine, tested by the model's traces as stories. Ship the witness, its record, the marker and *changed*, and announce them.
-5. **One machine,** switched off: rules 1 to 5, 7, 8, 10, 12 to 16, 19 and 25. It has today's quorums and timing, so every script about members must hold unchanged.
-6. **Two machines,** with every write staged on both: rules 6, 9, 17, 18, 20 and 21. The second leads only to show what is pending. No read goes back any more.
-7. **Bodies:** rules 11 and 23. A write takes one round trip, and goes on without the mirror.
-8. **Take-over:** the second writes and signs, with rules 22 and 24. Once the history checker and a rolling upgrade from 0.3.0 pass under faults, switch the change-over on.
-9. **Delete** what is replaced: the claim's `Place` but for its locks, both leases, `overlap`, `behind`, `withheld`, `mirror.History`, and the 40 s after a drop. What a member of 0.3.0 needs moves to a package of its own.
-10. A mirror hosted by another member, and the entries for shelves.
-
-The one-machine case comes first, unlike in the first design, since it is now the same protocol less bodies, and can be compared with today's run for run.

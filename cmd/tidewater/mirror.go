@@ -23,9 +23,9 @@ func newMirrorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init", Short: "Make the folder of a node's mirror, on a second machine", Args: cobra.NoArgs,
 		Long: `A mirror stores each of a node's writes before it is acknowledged, so that the
-loss of either disk loses nothing. While it is away, the node takes no writes.
-That begins once it has been filled, when the node logs "the mirror is in step".
-Once a steward has admitted it, it answers searches too, even while the node is down.`,
+loss of either disk loses nothing. That begins once it has been filled, when the
+node logs "the mirror is in step". Until a steward has admitted it, every write
+needs both machines. After that, either answers and takes writes without the other.`,
 		Example: "  tidewater mirror init --dir harbor-mirror --card card.json --addr spare.example.org:7702",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runMirrorInit(o, cmd.OutOrStdout()) },
 	}

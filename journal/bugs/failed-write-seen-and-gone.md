@@ -1,4 +1,4 @@
-# With a mirror, a failed write shows in one read and not in the next (open)
+# With a mirror, a failed write shows in one read and not in the next
 
 **Found by** us (N6), and seen in the independent record of a cluster under faults.
 
@@ -7,7 +7,7 @@ The same of a write that is in flight, with no fault, [is cured](reads-went-back
 
 **Cause.** The node applies a write before it ships it, and each machine answers from its own store.
 
-**Fix.** None is possible between the two machines, while either answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
+**Fix.** [The register](../register.md): both machines hide a write until the witnesses have it. A mirror that is not paired still has the bug, since no fix is possible between the two machines, while either answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
 
 - If only the receipt was lost, the mirror may have served the record. So the node must serve it too.
 - If the write was lost, the node sees exactly the same, and so serves it. When the node is down and the mirror is back, the mirror sees what it would have if no write had been tried. It must answer, and has no such record.
@@ -19,6 +19,6 @@ and the story `mirror-answers` failed. Any mirror that dies under a load does th
 
 A third party could break the tie: the node would tell its witnesses of the write before serving it, and a mirror that lacks it would refuse. But then one failed write silences the mirror for as long as the node is down,
 which [was itself a bug](failed-write-silenced-the-mirror.md), and a node that loses its disk could not be refilled without `accept-loss`. That gives up acknowledged data's protection for the sake of a write that nobody was promised.
-Or both machines could hide a write until the witnesses have it, which needs a store that serves an earlier state, after a restart too. Neither was built.
+Or both machines could hide a write until the witnesses have it, which needs a store that serves an earlier state, after a restart too. The register does that.
 
-**Test.** `TestAFailedWriteThatWasReadStaysVisible` in `cmd/tidewater`, which is expected to fail.
+**Test.** `TestAFailedWriteThatWasReadStaysVisible` in `cmd/tidewater`, and the story `paired-reads-go-forward`.

@@ -1,4 +1,4 @@
-# The simulation takes a refill that lost power for done (open)
+# The simulation takes a refill that lost power for done
 
 **Found by** `TestMixed`, seed 1799418392, one of 3,500 new seeds: "a0000 did not save r13".
 
@@ -7,4 +7,6 @@ Here the power failed before the swap was durable, and the next start was cut of
 
 **The product was right.** With the model left at the old writes, the seed passes to its end: the node says `recovering`, refuses writes, and is refilled once the cut heals.
 
-**What is needed.** The model must allow either disk until the next start shows which it is, and then hold the node to that one whole. Skipping `noteCopy` after a loss of power would be wrong whenever the swap did last.
+**Fix.** The model allows either disk until the next start shows which it is, and then holds the node to that one whole. Skipping `noteCopy` after a loss of power would be wrong whenever the swap did last.
+
+**Test.** None. The seed plays another history by now, so the fix was not seen to cure it.
