@@ -24,6 +24,7 @@ FAULTS = [
     rule("A write does not seek what was shelved since", "store/shelvedids", "if t == b.shelved.seen {", "if b.shelved.seen != nil {"),
     rule("A replay kills shelved docs twice", "store/shelved", "e.Seq > s.catalogued && ", ""),
     rule("A purge passes over a shelf that is down", "shelf/shelver/purge", "\t\t\tswept = false\n", ""),
+    rule("An unpurged head lends its phrase book", "shelf/shelver/handover", "\t\tleaving.Like = nil\n", ""),
     rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),
     Fault("A vault's damage goes unseen", "storage/backup/pool.go", "sound = err == nil && bytes.Equal(found, sum)", "sound = err == nil || bytes.Equal(found, sum)", VAULT),
     Fault("Two commands change a vault", "storage/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),

@@ -3,6 +3,7 @@ package shelver
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -38,6 +39,7 @@ type rig struct {
 	epoch    atomic.Uint64
 	floor    atomic.Uint64 // the most that Authority gives
 	serial   int
+	logged   strings.Builder
 
 	disks              [2]*vfs.Mem
 	head, mirror, twin *store.Store
@@ -167,7 +169,7 @@ func (r *rig) start() {
 	r.head, r.mirror = head, mirror
 	r.epoch.Add(1)
 	r.shelver = New(Config{
-		Store: head, Host: r, Home: r.home, Log: slog.New(slog.NewTextHandler(r.Output(), nil)),
+		Store: head, Host: r, Home: r.home, Log: slog.New(slog.NewTextHandler(io.MultiWriter(r.Output(), &r.logged), nil)),
 		Authority: func() (bool, uint64, uint64) { return true, r.epoch.Load(), min(head.Seq(), r.floor.Load()) },
 		Write:     func(op store.Op, _ func() bool) (uint64, error) { return head.Apply([]store.Op{op}) },
 		Widen:     func(*summary.Summary) func() { return func() {} },

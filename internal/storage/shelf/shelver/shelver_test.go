@@ -80,9 +80,40 @@ func TestRecordsThatAreDeletedWhileASegmentIsMadeStayDeleted(t *testing.T) {
 		for range 8 {
 			r.fill(20)
 		}
-		r.ship()
+		if r.ship(); strings.Contains(r.logged.String(), "level=WARN") {
+			r.Error("a job has failed, as one does whose records do not add up")
+		}
 		if r.compare(100); len(r.head.Shelved().Replaced) == 0 || r.twin.Stats().Records != int64(160-made) {
 			r.Errorf("there was no merge, or not every delete found its record")
+		}
+	})
+}
+
+func TestNeitherMachineMergesAcrossAFence(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(20)
+		r.shelver.Close()
+		time.Sleep(time.Second)
+		write := func(batches int) {
+			for range batches {
+				ops := make([]store.Op, 300) // enough to be a segment of its own
+				for i := range ops {
+					ops[i].Record = r.record(fmt.Sprint("r", r.serial), strings.Repeat(".", 900))
+				}
+				r.apply(ops...)
+			}
+			time.Sleep(time.Minute)
+		}
+		write(1)
+		fence, err := r.head.Apply([]store.Op{store.ShelvingOp(layout.Fence, func(*store.Snapshot) (*layout.Change, error) { return &layout.Change{}, nil })})
+		r.must(err)
+		write(8)
+		for _, machine := range []*store.Store{r.head, r.mirror} {
+			leaving, err := machine.Leaving(fence, 0, mostLeaving)
+			r.must(err)
+			if leaving.Release(); leaving.Records != 300 {
+				r.Errorf("%d records seem to be from before the fence", leaving.Records)
+			}
 		}
 	})
 }
@@ -314,6 +345,41 @@ func TestAPurgeReachesEveryCopyAndWaitsForAShelfThatIsDown(t *testing.T) {
 		}
 		r.ship()
 		r.compare(30)
+	})
+}
+
+// A mirror is purged after the shelves, and may lead meanwhile.
+func TestAnUnpurgedHeadHandsNoDeletedWordsToPurgedShelves(t *testing.T) {
+	inRig(t, 2, 2000, func(r *rig) {
+		const secret = "the name of a witness"
+		var writes, deletes []store.Op
+		for i := range 2000 {
+			id, text := fmt.Sprint("r", r.serial), ""
+			if i%4 == 0 {
+				text, deletes = secret, append(deletes, store.Op{Kind: store.Delete, ID: id})
+			}
+			writes = append(writes, store.Op{Record: r.record(id, text)})
+		}
+		holdsSecret := func(disk *vfs.Mem) bool {
+			return slices.ContainsFunc(disk.Names(), func(name string) bool {
+				content, _ := vfs.ReadFile(disk, name)
+				return strings.HasSuffix(name, ".seg") && bytes.Contains(content, []byte("witness"))
+			})
+		}
+		r.apply(writes...)
+		r.settle()
+		r.apply(deletes...)
+		r.settings.PurgeAfter = r.head.Seq()
+		r.must(r.settings.Save(r.home))
+		r.eventually("the purge ends", func() bool { return r.head.Shelved().PurgeDone > r.settings.PurgeAfter })
+		if !holdsSecret(r.disks[0]) {
+			r.Fatal("the head has nothing to leak")
+		}
+		r.settings.HeadRecords = 0
+		r.must(r.settings.Save(r.home))
+		if r.settle(); holdsSecret(r.shelves[0].data) {
+			r.Error("a shelf has got deleted words")
+		}
 	})
 }
 
