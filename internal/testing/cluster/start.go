@@ -58,6 +58,8 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	if l.Neighbours > crowd {
 		// Such nodes' heaps are alike and fill with the same gossip, so they would all collect at once.
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOGC=", 50+rand.N(50)))
+		// With cold caches, sampling allocations as often as Go does takes a 200th of their CPU.
+		cmd.Env = append(cmd.Env, fmt.Sprint("GODEBUG=memprofilerate=", 8<<20))
 		cmd.Args = append(cmd.Args, fmt.Sprint("--memory-mib=", crowdMiB))
 	}
 	if tuning.Wanted() {
