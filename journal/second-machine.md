@@ -45,6 +45,9 @@ Porcupine judges each record's writes, gets and search hits as one register. Two
 - It gave up on a record with 75 calls. Each write in doubt may take effect at any later time, so it tried every set of them. Those that no read has seen are alike, so they now take effect in order, and one that was seen ends at that read. That history then passed.
 - It found reads that went back *before* an upgrade began. That is 0.3.0's own fault, so reads that overlap its writes are left out.
 
+The checker found one fault in forwarding, with a node that was paused over and over. The order of writes trusts two requests of one connection to be served in turn.
+But a follower that has given up on the first serves the second while the leader still has both, and a bulk with a 503 then undid a later delete. A connection now gets a new serial after any write is given up.
+
 The race detector found the one loss of data, in the [store](store-log.md): a flush switched logs while a frame was being synced.
 
 ## Results

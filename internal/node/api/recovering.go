@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/query"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -14,7 +15,11 @@ import (
 
 // lastKnownChain returns the rosters by which a node that is not open words its refusals.
 func lastKnownChain(home vfs.FS, cfg *config.Config) (*roster.Chain, error) {
-	if cfg.OfMirror { // which is served as soon as it has any
+	if cfg.OfMirror { // whose own chain is open already, and which has no roster until its node sends one
+		file, _ := vfs.ReadFile(home, config.RosterFile)
+		if chain, err := roster.OpenChain(vfs.NewMem(), file); err == nil {
+			return chain, nil
+		}
 		return nil, nil
 	}
 	chain, err := roster.OpenChain(home, cfg.Roster)
@@ -35,7 +40,9 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 	})
 	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
 		if chain == nil {
-			return problemf(http.StatusServiceUnavailable, "recovering: see /readyz")
+			c := coverage.NoneAsked([]string{s.cfg.Archive}, query.Archives{}, coverage.Recovering, false)
+			c.RosterInDoubt = true
+			return sendJSON(w, http.StatusServiceUnavailable, map[string]any{"code": "ServiceUnavailable", "description": "this mirror has no roster yet; ask another node", "coverage": c})
 		}
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
 			return stillRecovering(chain.Current(), s.cfg.Archive, &asked.Request), nil

@@ -57,6 +57,7 @@ type Forwarder struct {
 	name    uint64
 	began   time.Time
 	heard   atomic.Int64 // since began
+	givenUp atomic.Uint64
 	other   otherClock
 }
 
@@ -80,10 +81,14 @@ func (f *Forwarder) Send(req *Request, arrived arrival.Window) (*Reply, error) {
 	}
 	req.Clock, req.NotBefore, req.Waited = theirs.Clock, theirs.atLeast(arrived.Earliest), time.Since(arrived.Latest)
 	if req.Serial != 0 {
-		req.Serial = req.Serial ^ f.name | 1<<63 // apart from the receiver's own
+		// The receiver takes requests with one serial to be served one after the other. That ends with any that is given up.
+		req.Serial = (req.Serial ^ f.name ^ f.givenUp.Load()<<32) | 1<<63
 	}
 	reply := new(Reply)
-	return reply, f.call(mirror.Forward, req, reply)
+	if err = f.call(mirror.Forward, req, reply); err != nil {
+		f.givenUp.Add(1)
+	}
+	return reply, err
 }
 
 func (f *Forwarder) call(errand mirror.Errand, request, reply any) error {

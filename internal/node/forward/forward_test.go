@@ -47,7 +47,12 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 			return p.InTurn(idset.Of([]uint64{1}), false, func(func()) error { stored.Store(value); return nil })
 		}
 		leader.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if body, _ := io.ReadAll(r.Body); write(order.Join(Of(r).Origin()), string(body)) != nil {
+			body, _ := io.ReadAll(r.Body)
+			place := order.Join(Of(r).Origin())
+			if string(body) == "slow" {
+				time.Sleep(5 * time.Second)
+			}
+			if write(place, string(body)) != nil {
 				w.WriteHeader(http.StatusServiceUnavailable)
 			}
 		}))
@@ -61,7 +66,7 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 			time.Sleep(80 * time.Millisecond) // its round trip to the follower
 		}
 		forward := func(value string, arrived arrival.Window) (*Reply, error) {
-			return follower.Send(&Request{Method: http.MethodPut, URI: "/", Body: []byte(value)}, arrived)
+			return follower.Send(&Request{Method: http.MethodPut, URI: "/", Body: []byte(value), Serial: 1}, arrived)
 		}
 
 		direct("first")
@@ -83,6 +88,15 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 		direct("last")
 		if time.Sleep(time.Minute); stored.Load() != "last" {
 			t.Errorf("a write that the link held up left %q", stored.Load())
+		}
+
+		there.delay.Store(0)
+		if _, err := forward("slow", now()); !errors.Is(err, errSilent) {
+			t.Fatal(err)
+		}
+		reply, err := forward("the same connection's next", now())
+		if time.Sleep(time.Minute); err != nil || reply.Status != http.StatusOK || stored.Load() == "slow" {
+			t.Errorf("a write that the leader was slow to begin left %q: %+v, %v", stored.Load(), reply, err)
 		}
 	})
 }
