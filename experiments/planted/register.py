@@ -54,4 +54,5 @@ FAULTS = [
     rule("18: A witness forgets searches at a change", "ward", "w.leases.anyone = max(w.leases.anyone, now-leaseTime)", ""),
     rule("23: Witnesses hold any amount", "ticket", "case room < 0 &&", "case room < -Limit &&"),
     rule("25: Any mirror stands in for witnesses that were reset", "follow", "if m.wasLeased {", "if true {"),
+    Fault("25: A claim outdates the operator's word", "membership/register/claim.go", "m.lossClaim = c.Epoch", "", (Tests("testing/sim", "TestStories/paired-closing"),)),
 ]

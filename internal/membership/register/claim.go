@@ -48,6 +48,11 @@ func (m *Machine) givesUp() bool {
 	return m.best != &noTail && min(m.best.Epoch, m.best.Tick) <= m.mandate.GivesUp && m.mandate.GivesUp > 0 && m.mandate.Want.Final
 }
 
+// lossAccepted reports whether the operator has given up every epoch that this machine knows of, but for its own claims since.
+func (m *Machine) lossAccepted() bool {
+	return m.mandate.GivesUp >= m.promised() || m.mandate.GivesUp > 0 && m.promised() == m.lossClaim
+}
+
 // beginClaim is rule 2. The witnesses are asked once the machine's own promise is synced.
 func (m *Machine) beginClaim(now clock.Instant) {
 	c := Claim{Epoch: max(m.highest+1, m.mandate.LeastEpoch, m.spent(), TickAt(now.Wall)), Process: m.cfg.Process, Machine: m.self}
@@ -55,6 +60,9 @@ func (m *Machine) beginClaim(now clock.Instant) {
 		c.Epoch++
 	}
 	c.signed = m.cfg.Archive.sign(m.cfg.Key, signsClaim, c.fields())
+	if m.lossAccepted() {
+		m.lossClaim = c.Epoch
+	}
 	m.claim, m.highest, m.ableSince = c, c.Epoch, never
 	m.reign = reign{epoch: c.Epoch, unfit: m.state == Behind}
 	m.enter(now, Claiming)

@@ -23,6 +23,8 @@ type lessee struct {
 	eagerSince time.Duration
 	// vouchedAt is when the operator gave their word that this folder is the newest, or never. It holds until there is a lease.
 	vouchedAt time.Duration
+	// lossClaim is the last epoch that this process has claimed on the strength of accept-loss.
+	lossClaim uint64
 }
 
 func newLessee() lessee {

@@ -84,7 +84,7 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 		return min(at, all)
 	case why >= toRead:
 		return at
-	case m.vouchedAt != never || m.mandate.GivesUp >= m.promised():
+	case m.vouchedAt != never || m.lossAccepted():
 		return longAgo
 	}
 	if byOther, standing := of(&m.other); standing == Voting {

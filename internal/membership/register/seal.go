@@ -43,6 +43,9 @@ type sealer struct {
 }
 
 func (s *sealer) use(other Key, run entry.Run) error {
+	if other == (Key{}) { // the register is closed from its start, and the mirror has been dropped
+		other = s.archive.First
+	}
 	if run.First = 0; s.aead != nil && s.other == other && s.run == run {
 		return nil
 	}
