@@ -41,13 +41,14 @@ Once 0.3.0 is unsupported the 400 can simply go. The 680 are then worth another 
 | Rule 14 | A node votes for others while it follows too, since its key's claim is apart from the register |
 | The first machine stands in at a merge | Not needed, since the machines never swap places |
 | Rule 7 stands in for `vouch` | A copy of the node takes over only once the witnesses list no lease of the original |
+| Rules 23 and 24 | [second-machine.md](second-machine.md) has staging and forwarding as built |
 | Rule 25 | After a reset, the mirror's word stands in for `vouch` only if its process has had a lease |
 | Formats | Kinds 3 to 6 are one, `entry.Setup`. A ward's record shares `witness-addenda`. The files beside the key are as they were. `register/message.go`, `tail.go` and `record.go` have the fields as built |
 
 ### What the tests found
 
 `register.TestSeeds` runs the package alone under faults, and the simulation runs it whole. One seed in five there is unpaired, and every story with a mirror is played both ways.
-`experiments/planted/register.py` takes out 45 parts of rules.
+`experiments/planted/register.py` takes out 46 parts of rules.
 
 | Found | Cure |
 | --- | --- |
@@ -57,6 +58,8 @@ Once 0.3.0 is unsupported the 400 can simply go. The 680 are then worth another 
 | Two claims split the votes again and again | Odd and even epochs, and the node's priority |
 | A delete forgot whom to wait for when the register closed | It keeps its list |
 | A backup that lacked only setups counted as old | The floor stays below trailing setups |
+| `accept-loss` never ended after a reset, since the node's own claim outdated it | It covers that claim too |
+| `accept-loss` failed if the mirror was dropped at the same start, for want of a key to seal with | The node seals for itself |
 | Shipping looped without end, and one seed took 82 GB | A guard in `mirror/session.go`. That seed was not found again, so the cause is not confirmed |
 
 Some rare seeds [still fail](bugs/paired-seeds.md), none with a wrong answer.

@@ -61,7 +61,7 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	const longWait = 30 * time.Second
 	defer time.AfterFunc(longWait, func() {
 		fmt.Fprintln(notes, "Still purging. If a full disk or damage holds it up, the log of the node or mirror says so. "+
-			"A node also waits while its mirror lacks a write: start the mirror, or stop the node and run this again. "+
+			"A node also waits while its mirror lacks a write: start the mirror, or drop it. "+
 			"It waits for each shelf that is down, until that is back or retired.")
 	}).Stop()
 	if err := purge(ctx, dir); err != nil {

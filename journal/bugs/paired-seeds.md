@@ -1,13 +1,12 @@
 # Rare seeds in which a paired archive is unavailable (open)
 
-**Found by** `TestMixed`: 8 of 1,500 seeds. None gave a wrong answer or lost a write. A seed plays another history after any change, so they are told apart by their messages.
+**Found by** `TestMixed`: about one seed in 300. None gave a wrong answer or lost a write. A seed plays another history after any change, so they are told apart by their messages.
 
 | The judge says | Cause | What would cure it |
 | --- | --- | --- |
 | "takes no write after healing" | Among two members, a witness that took over from its own copy abstains for 13 s, and is ready before that | Its readiness should wait for a ward that it has yet to hear of |
 | "cannot judge … a lease after it stopped" | Among three members, a witness stops within milliseconds of another node's pairing. The register's first claim needs both witnesses, like any start | Claim before the gate closes |
-| "needs its operator" | Witnesses were reset while the mirror was away or had restarted | Nothing: only the mirror knows whether it has led. The model should allow it |
 | "reports a loss that never happened" | A folder from before a register closed fetches the final setup, but lacks the era that began after it | Name that era after the final entry. An equal sequence is not enough, since `accept-loss` can reuse one |
-| Over 150,000 events | With 14 or 15 members, pairs make about 1.4 times the events | Fewer lease requests |
+| Over 150,000 events | From ten members on. Pairs make about 1.4 times the events. One such seed was run without the limit, and passed | Fewer lease requests |
 
-**Test.** `sim.TestKnownIssues` has the fourth.
+**Test.** `sim.TestKnownIssues` has the third.

@@ -33,7 +33,7 @@ const (
 var (
 	errTakingOver = fmt.Errorf("%w, and takes no writes for about 20 s after a reboot or vouch, until any other process with its key has stopped answering", ErrRecovering)
 	errNoLease    = errors.New("this node has heard from none or too few of its witnesses for 10 s, so a copy of it may have taken over. " +
-		"Check that they are up, and the peer port both ways. If you know that no copy is running, `tidewater vouch --dir NODE_DIR` lets it answer until they are back")
+		"Check that they are up, and the peer port both ways. If you know that no copy is running and no mirror is taking writes, `tidewater vouch --dir NODE_DIR` lets it answer until they are back")
 )
 
 // lessee is the owner's state of its own lease, and of its wait for a predecessor's.

@@ -82,7 +82,11 @@ func (w *Witness) describeLoss() string {
 }
 
 func (w *Witness) describeWait() string {
-	const vouch = ". If you know that this folder is the node's newest and that no copy of it is running, run `tidewater vouch --dir NODE_DIR`"
+	vouch := ". If you know that this folder is the node's newest and that no copy of it is running"
+	if w.paired() {
+		vouch += ", and that its mirror has taken no write without it and will take none"
+	}
+	vouch += ", run `tidewater vouch --dir NODE_DIR`"
 	remedy := ". If they are gone for good, a steward can remove them or reset this node's witnesses"
 	if w.phase == checking {
 		remedy = vouch + ". If members are gone for good, a steward can remove them or reset this node's witnesses"
