@@ -87,20 +87,3 @@ func kindOf(kind wire.Kind, body []byte) register.Kind {
 func mirrorVouches(e *view.Entry, now clock.Instant) bool {
 	return e.Manifest != nil && e.Manifest.Machine != 0 && now.Age(e.Vouched) < manifest.Lease/2
 }
-
-func (n *Node) leasedMirror() *process {
-	if n.Mirror == nil || !n.Mirror.Running() {
-		return nil
-	}
-	if r := n.Mirror.process.mirror.Register(); r == nil || !r.Status().Answers {
-		return nil
-	}
-	return n.Mirror.process
-}
-
-// mirrorMissedReset reports whether the node is Stranded for want of a mirror that has been current and in touch since its
-// witnesses were reset. Nobody else can say whether the mirror has led.
-func (n *Node) mirrorMissedReset() bool {
-	return n.resetAt > 0 && n.process.Register.Status().State == register.Stranded &&
-		(n.standIn == nil || n.Mirror == nil || n.Mirror.process != n.standIn || !n.world.inTouch(n, n.Mirror, n.resetAt))
-}

@@ -55,9 +55,6 @@ type Node struct {
 	// uncopied, if not nil, is the writes that its disk has if the last copy from its mirror was lost with the power.
 	uncopied *[]*Write
 	pledged  []*Node // its witnesses, when it last answered
-	// standIn is the process of its mirror that had a lease at resetAt, when its witnesses were last reset.
-	standIn *process
-	resetAt time.Duration
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
 	loyal                    []*Node   // the members that reach this twin in place of the original

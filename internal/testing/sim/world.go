@@ -98,7 +98,6 @@ func (w *World) Remove(n, via *Node) {
 // Reset has the steward reset n's witnesses, and hand the entry to via.
 func (w *World) Reset(n, via *Node) {
 	w.logf("the witnesses of %s are reset through %s", n.Archive, via.Archive)
-	n.resetAt, n.standIn = w.now, n.leasedMirror()
 	w.alliance.Step(roster.Step{Action: roster.ResetWitnesses, Archive: n.Archive})
 	w.Submit(via)
 }
