@@ -46,7 +46,7 @@ def found(root, programs, pledges, mirrored=False):
             start(machine, program)
     up(nodes)
     for node, program, pledge in zip(nodes, programs, pledges):
-        node.must_put(record("first", "survey", HOME), record("second", "survey", HOME))
+        node.must_put(record("first", "survey", HOME, instruments=["lidar"]), record("second", "survey", HOME))
         if pledge == "sealed":
             node.stop()
             node.set(pledge=pledge)
@@ -156,13 +156,15 @@ def old_members_cut_off(root):
     shows(new[0], area, "anything")
     time.sleep(5)
     cut([area, sealed], nodes[2:])
-    need(area.put(record("inside", "erosion", NEARBY))[0] == 200, "the old node takes no write inside its area")
+    need(area.put(record("inside", "erosion", NEARBY, instruments=["sonar"]))[0] == 200, "the old node takes no write inside its area")
     written = time.time()
     need(area.put(record("outside", "erosion", FAR))[0] == 503, "the old node takes a write outside its area")
     need(deletes(sealed, "first"), "the old sealed node takes no delete")
     never_hidden([old_planner, *new], area, written, q="erosion")
     for planner in new:
-        expect(planner, [area], [], q="erosion")
+        expect(planner, [area], [], instruments="sonar")
+        expect(planner, [area, sealed], [], instruments="lidar")
+        expect(planner, [area, sealed], [], q="erosion")  # neither release reads the other's words
         expect(planner, [area], [], bbox=around(SEA))
         expect(planner, [area, sealed], [], q="survey", bbox=around(HOME))
     expect(old_planner, [], [], bbox=around(SEA))
@@ -199,9 +201,11 @@ def upgraded(root, pledge, witnesses, mirror):
     if pledge == "area":
         never_hidden(others, node, written, q="erosion")
     time.sleep(max(written + SILENT_AFTER + 3 - time.time(), 0))
-    for planner in others:
-        expect(planner, [], [], q="seagrass")
-        expect(planner, *(([], ["first"]) if node.mirror else ([node], [])), q="survey")
+    for planner, program in zip(others, programs):
+        expect(planner, [], [], instruments="sonar")
+        expect(planner, [] if node.mirror or program == NEW else [node], [], q="seagrass")  # 0.3.0 cannot read its words
+        for conditions in {"q": "survey"}, {"instruments": "lidar"}:
+            expect(planner, *(([], ["first"]) if node.mirror else ([node], [])), **conditions)
     start(node, NEW)
     up([node])
     expect(others[0], [], ["first"] if pledge == "sealed" else ["far", "first"], q="survey OR erosion")
