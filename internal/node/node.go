@@ -123,6 +123,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
 		Handle:  n.receive, LinkDown: func(id wire.MachineID) { n.member.LinkDown(id) },
+		Defers: func() bool { return n.member.Witness.Status().State.MayBeACopy() },
 	}})
 	if err != nil {
 		return nil, err

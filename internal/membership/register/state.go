@@ -149,3 +149,6 @@ var (
 	ErrFull       = errors.New("the archive's other machine is away, and its witnesses hold all the 64 MiB of writes that they keep for it. " +
 		"Bring that machine back. Or, to drop a mirror, take `mirror` and `mirror_key` out of the node's settings and restart it")
 )
+
+// MayBeACopy reports whether s is a state in which a copy of a node stays while its original runs.
+func (s State) MayBeACopy() bool { return s == Rivalled || s == Lost || s == Fenced }

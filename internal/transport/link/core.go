@@ -30,7 +30,10 @@ type Node struct {
 	// LinkDown reports that a connection broke or a dial failed, so messages to
 	// and from that peer may be lost. It never runs inside a call of wire.Net.
 	LinkDown func(wire.MachineID)
-	Log      *slog.Logger
+	// Defers, if set, reports that this process is to take no link from another with its key. It must not block.
+	// A copy of a machine that cannot be dialled does not find its original, and so runs beside it.
+	Defers func() bool
+	Log    *slog.Logger
 	Limits
 }
 

@@ -53,6 +53,21 @@ func TestADialThatIsDeclinedInFavourOfOneThatFailsIsMadeAgain(t *testing.T) {
 	}
 }
 
+func TestACopyThatDefersLeavesTheLinkToItsOriginal(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	member := w.start(0)
+	copied := w.start(1, func(m *Core) { m.cfg.Defers = func() bool { return true } })
+	w.until("the copy has the link", func() bool { return copied.Path(0).State == wire.Up })
+	original := w.start(1)
+	delete(w.machines, original.addr) // so neither can be dialled
+	w.until("the original has the link", func() bool { return original.Path(0).State == wire.Up })
+	if w.run(time.Minute); len(original.downs) > 0 || member.Path(1).State != wire.Up {
+		t.Fatalf("the original lost its link %d times", len(original.downs))
+	}
+	original.stop()
+	w.until("the copy has the link again", func() bool { return copied.Path(0).State == wire.Up })
+}
+
 func TestADeadMachineDrawsFewDialsAndIsFoundWhenItReturns(t *testing.T) {
 	w := newWorld(t, 2, 1)
 	survivor, victim := w.pair()

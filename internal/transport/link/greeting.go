@@ -29,6 +29,7 @@ type greeting struct {
 	offers          wire.Offers
 	seen            netip.Addr // where the receiver's connection comes from
 	uplink          uint32     // the sender's bytes a second, or zero
+	defers          bool       // see Node.Defers
 	standing
 }
 
@@ -79,6 +80,7 @@ const (
 	tagHomes        = 9*wire.Field | wire.Blob
 	tagUplink       = 10*wire.Field | wire.Number
 	tagOutboundOnly = 11*wire.Field | wire.Number
+	tagDefers       = 12*wire.Field | wire.Number
 )
 
 func (c *Conn) nextGreetingLocked() greeting {
@@ -86,7 +88,10 @@ func (c *Conn) nextGreetingLocked() greeting {
 	_, seen := c.stream.Addrs()
 	c.said = m.standing.Load()
 	rate, _ := m.pacer.load(m.now())
-	return greeting{process: m.process, ticket: m.tickets.Add(1), offers: m.offers(), seen: seen.Unmap(), uplink: rate, standing: *c.said}
+	return greeting{
+		process: m.process, ticket: m.tickets.Add(1), offers: m.offers(), seen: seen.Unmap(), uplink: rate,
+		defers: m.cfg.Defers != nil && m.cfg.Defers(), standing: *c.said,
+	}
 }
 
 func (c *Conn) greet(g greeting) {
@@ -104,6 +109,7 @@ func (g greeting) encode(speaks versions) []byte {
 	b = wire.AppendUint(b, tagNewest, speaks.newest)
 	b = wire.AppendUint(b, tagRoster, g.roster)
 	b = wire.AppendUint(b, tagOffers, g.offers)
+	b = wire.AppendFlag(b, tagDefers, g.defers)
 	b = g.append(wire.AppendUint(b, tagUplink, g.uplink))
 	if g.seen.IsValid() {
 		b = wire.AppendBlob(b, tagSeen, g.seen.AsSlice())
@@ -140,6 +146,8 @@ func (c *Conn) readGreeting(b []byte) error {
 			c.peer.seen, _ = netip.AddrFromSlice(f.Blob())
 		case tagUplink:
 			c.peer.uplink = uint32(f.Bounded(math.MaxUint32))
+		case tagDefers:
+			c.peer.defers = f.Flag()
 		default:
 			c.peer.read(&f)
 		}

@@ -142,6 +142,9 @@ func (c *Conn) takeGreeting(b []byte) error {
 		return err
 	case l.retired:
 		return errRetired
+	case c.peer.defers && l.sessionLocked() != nil && l.conn.peer.process != c.peer.process:
+		l.sessionLocked().nudgeLocked() // which ends that connection if its process has gone
+		return errDeclined
 	case l.declinesLocked(c.peer):
 		l.core.crossed.Add(1)
 		c.greetLocked(greeting{})
