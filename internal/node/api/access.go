@@ -16,15 +16,10 @@ import (
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		port.NoWrite(r)
-		switch current := s.cfg.Current(); {
+		switch {
 		case s.cfg.Public:
-		case current.ReaderTokens != nil:
-			given := bearer(r)
-			if _, password, ok := r.BasicAuth(); ok { // what browsers and GIS programs can send
-				given = password
-			}
-			matches := func(token string) bool { return sameToken(given, token) }
-			if !matches(current.WriteToken) && !slices.ContainsFunc(current.ReaderTokens, matches) {
+		case s.cfg.Current().ReaderTokens != nil:
+			if s.validToken(r) == "" {
 				w.Header()["Www-Authenticate"] = []string{`Basic realm="Tidewater"`, "Bearer"}
 				return problemf(http.StatusUnauthorized, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
 			}
@@ -36,6 +31,19 @@ func (s *server) forReaders(next handler) handler {
 		}
 		return next(w, r)
 	}
+}
+
+// validToken returns the request's token if it is a reader's or the writer's, and otherwise "".
+func (s *server) validToken(r *http.Request) string {
+	given, current := bearer(r), s.cfg.Current()
+	if _, password, ok := r.BasicAuth(); ok { // what browsers and GIS programs can send
+		given = password
+	}
+	matches := func(token string) bool { return sameToken(given, token) }
+	if given == "" || !matches(current.WriteToken) && !slices.ContainsFunc(current.ReaderTokens, matches) {
+		return ""
+	}
+	return given
 }
 
 // forMonitors is forReaders at a node. A mirror's metrics have never needed a token.

@@ -96,7 +96,7 @@ func (p params) aggregation() (a *aggregation, page query.Page, err error) {
 func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) {
 	status, b := http.StatusOK, s.appendCounts(nil, result)
 	if result.Coverage.Status == coverage.Refused {
-		status = http.StatusServiceUnavailable
+		status = refusalStatus(result)
 	}
 	write := func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) }
 	sendSlowly(w, s.Memory, func() {

@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/schema"
+	"tidewater/internal/node/shares"
 	"tidewater/internal/node/writeorder"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -65,9 +66,11 @@ type server struct {
 	order    *writeorder.Order
 	permits  permit.Registry
 	rewrites rewrites
+	shares   *shares.Gate
 
 	gdalAliases  *aliases
 	unauthorized atomic.Uint64
+	overShare    atomic.Uint64
 }
 
 // A handler that returns an error has written nothing, unless it panicked.
@@ -90,6 +93,7 @@ func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
 		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(underLimit(transitBudget, cfg.Memory, transitShare)), uploads: newUploads(cfg.Memory), order: new(writeorder.Order),
 		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings), gdalAliases: openAliases(cfg.Dir, logs.Bounded(log)),
+		shares: shares.New(runtime.GOMAXPROCS(0)),
 	}
 }
 

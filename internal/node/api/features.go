@@ -33,7 +33,7 @@ func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *by
 	case len(result.Hits) > 0 && s.lease.Expired(): // a refusal tells more than hanging up would
 		return s.reply(w, result.Withheld(), buffer)
 	case result.Coverage.Status == coverage.Refused:
-		sendSlowly(w, s.Memory, func() { send(w, http.StatusServiceUnavailable, geoJSONType, page) })
+		sendSlowly(w, s.Memory, func() { send(w, refusalStatus(result), geoJSONType, page) })
 	case len(page) < largeReply:
 		s.sendUnlessExpired(w, result, rest, func() { send(w, http.StatusOK, geoJSONType, page) })
 	default:

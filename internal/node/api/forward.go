@@ -104,7 +104,9 @@ func (s *server) sendForwarded(w http.ResponseWriter, r *http.Request, reply *fo
 	req, _ := params{}.options() // the defaults are valid
 	req.Memory = account
 	held.Start(arrival.Receipt{Whole: now, Ready: now, Read: now}, &req)
-	hit, err := s.find(context.WithoutCancel(r.Context()), held, req, s.cfg.Archive, gjson.GetBytes(reply.Body, "id").Str)
+	hit, err := s.find(req, s.cfg.Archive, gjson.GetBytes(reply.Body, "id").Str, func(req planner.Request) planner.Result {
+		return held.Search(context.WithoutCancel(r.Context()), req)
+	})
 	if err != nil {
 		w.Header().Del("Content-Type")
 		w.Header().Del("Content-Length")

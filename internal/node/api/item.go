@@ -28,10 +28,14 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	}
 	held := permit.NewLease(r, s.node, s.transit, s.log)
 	defer held.Close()
-	held.Start(received, &req)
 	req.Memory = s.transit.Open()
 	defer req.Memory.Release()
-	hit, err := s.find(context.WithoutCancel(r.Context()), held, req, r.PathValue("archive"), r.PathValue("id"))
+	hit, err := s.find(req, r.PathValue("archive"), r.PathValue("id"), func(req planner.Request) planner.Result {
+		return s.inTurn(r, &req, func() planner.Result {
+			held.Start(received, &req)
+			return held.Search(context.WithoutCancel(r.Context()), req)
+		})
+	})
 	if err != nil {
 		return err
 	}
@@ -45,7 +49,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 
 // find reads one record from its owner. A manifest may lag a write, so it is no
 // proof of absence: a token for no write at all makes the planner ask anyway.
-func (s *server) find(ctx context.Context, held *permit.Lease, req planner.Request, archive, id string) (planner.Hit, error) {
+func (s *server) find(req planner.Request, archive, id string, search func(planner.Request) planner.Result) (planner.Hit, error) {
 	req.Query = query.AnyID(id)
 	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
 	known := s.isCollection(archive)
@@ -57,7 +61,9 @@ func (s *server) find(ctx context.Context, held *permit.Lease, req planner.Reque
 	} else if req.Archives.Only = []string{archive}; known {
 		req.After = append(req.After, planner.Token{Archive: archive})
 	}
-	switch result := held.Search(ctx, req); {
+	switch result := search(req); {
+	case result.Refusal == overShare:
+		return planner.Hit{}, problemf(http.StatusTooManyRequests, overShare)
 	case len(result.Hits) > 1:
 		return planner.Hit{}, problemf(http.StatusConflict, "%s and %s each have a record %.200q; name the archive, or search with ids",
 			result.Hits[0].Archive, result.Hits[1].Archive, id)

@@ -79,7 +79,7 @@ const drainedByServer = 256 << 10
 func send(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header()["Content-Type"] = []string{contentType}
 	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	if status == http.StatusServiceUnavailable {
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		w.Header()["Retry-After"] = []string{"1"}
 	}
 	w.WriteHeader(status)

@@ -40,11 +40,13 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 	defer held.Close()
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
 		asked.lease = held
-		held.Start(asked.received, &asked.Request)
-		wanted, done := port.WhileWanted(r, asked.Deadline)
-		result := held.Search(wanted, asked.Request)
-		done()
-		if archive := r.PathValue("archive"); archive != "" && s.provesUnknown(&result, archive) {
+		result := s.inTurn(r, &asked.Request, func() planner.Result {
+			held.Start(asked.received, &asked.Request)
+			wanted, done := port.WhileWanted(r, asked.Deadline)
+			defer done()
+			return held.Search(wanted, asked.Request)
+		})
+		if archive := r.PathValue("archive"); archive != "" && result.Refusal != overShare && s.provesUnknown(&result, archive) {
 			return nil, noCollection(archive)
 		}
 		return &result, nil

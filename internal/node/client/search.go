@@ -65,7 +65,7 @@ func (c Client) post(ctx context.Context, path string, deadlineMS int64, s any) 
 		return nil, fmt.Errorf("encoding the search: %w", err)
 	}
 	_, reply, err := c.do(ctx, readPatience+time.Duration(deadlineMS)*time.Millisecond, http.MethodPost, path, body)
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+	if refusal, ok := errors.AsType[*Error](err); ok && (refusal.Status == http.StatusServiceUnavailable || refusal.Status == http.StatusTooManyRequests) && gjson.GetBytes(refusal.body, "coverage").Exists() {
 		reply = refusal.body
 	} else if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -25,19 +26,20 @@ import (
 
 // Settings is the content of the settings file, whose comments explain each.
 type Settings struct {
-	Archive    string     `toml:"archive"`
-	Listen     string     `toml:"listen"`
-	PeerListen string     `toml:"peer_listen"`
-	Public     bool       `toml:"public"`
-	BaseURL    string     `toml:"base_url"`
-	TLSCert    string     `toml:"tls_cert"`
-	TLSKey     string     `toml:"tls_key"`
-	Pledge     string     `toml:"pledge"`
-	Places     string     `toml:"places"`
-	KeptMiB    int64      `toml:"kept_mib"`
-	Mirror     string     `toml:"mirror"`
-	MirrorKey  PublicKey  `toml:"mirror_key"`
-	LogLevel   slog.Level `toml:"log_level"`
+	Archive        string         `toml:"archive"`
+	Listen         string         `toml:"listen"`
+	PeerListen     string         `toml:"peer_listen"`
+	Public         bool           `toml:"public"`
+	BaseURL        string         `toml:"base_url"`
+	TLSCert        string         `toml:"tls_cert"`
+	TLSKey         string         `toml:"tls_key"`
+	Pledge         string         `toml:"pledge"`
+	Places         string         `toml:"places"`
+	KeptMiB        int64          `toml:"kept_mib"`
+	Mirror         string         `toml:"mirror"`
+	MirrorKey      PublicKey      `toml:"mirror_key"`
+	LogLevel       slog.Level     `toml:"log_level"`
+	TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
 	Line
 	about.About
 }

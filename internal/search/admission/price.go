@@ -92,9 +92,12 @@ func NewTicket(members int, draw float64) Ticket {
 	return ticketOf(3*math.Sqrt(float64(members)), draw)
 }
 
+// Lucky returns a ticket that fits any price.
+func Lucky() Ticket { return Ticket{math.Inf(1)} }
+
 func ticketOf(sure, draw float64) Ticket {
 	if draw >= 1-lucky {
-		return Ticket{math.Inf(1)}
+		return Lucky()
 	}
 	return Ticket{sure / (1 - draw)}
 }

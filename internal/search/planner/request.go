@@ -24,6 +24,8 @@ type Request struct {
 	Deadline time.Duration
 	// Waited is how long ago the request arrived at this node.
 	Waited time.Duration
+	// Favoured says that any overload is the doing of other clients, so that this search runs at any price.
+	Favoured bool
 	// MaxFanout limits how many members are asked. If it is negative, only admission limits them.
 	MaxFanout int
 	// MinCoverage is the share of eligible archives that must answer or be outranked, or the search is refused.

@@ -77,6 +77,9 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
+		if req.Favoured {
+			s.job.ticket.chance = admission.Lucky()
+		}
 		e := &s.eliminator
 		*e = eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
 		s.job.prober.begin(&s.job, s.pruner, groups, p.cfg.Layers)
