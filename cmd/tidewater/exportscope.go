@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/files/exporter"
 	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/about"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
@@ -22,36 +26,73 @@ import (
 
 // fetch gathers the records of an export, and fails rather than leave out an archive that was meant.
 // A page's coverage cannot show that, since it counts only those that are members at the time.
-func (o *exportOptions) fetch(ctx context.Context, search client.Search, progress func(int)) (*exporter.Result, error) {
+func (o *exportOptions) fetch(ctx context.Context, job exporter.Job) (_ *exporter.Result, receipt exporter.Receipt, _ error) {
 	if o.dir != "" {
-		return fetchFolder(ctx, o.dir, progress)
+		result, err := fetchFolder(ctx, o.dir, job.Progress)
+		if err != nil {
+			return nil, receipt, err
+		}
+		settings, err := config.LoadSettings(o.dir)
+		return result, result.Receipt(map[string]about.About{settings.Archive: settings.About}), err
 	}
-	named := slices.DeleteFunc(slices.Clone(search.Collections), func(name string) bool { return name == "all" })
+	named := slices.DeleteFunc(slices.Clone(job.Search.Collections), func(name string) bool { return name == "all" })
 	// An archive in after is asked whatever its manifest says, and is missing if it is no member.
 	for _, archive := range named {
-		search.After = append(search.After, planner.Token{Archive: archive}.String())
+		job.Search.After = append(job.Search.After, planner.Token{Archive: archive}.String())
 	}
-	if len(named) > 0 && len(named) == len(search.Collections) {
-		return exporter.Fetch(ctx, o.node, search, progress)
-	}
-	before, err := o.node.Network(ctx)
+	described, err := o.describeMembers(ctx, job.FirstPatience, false)
 	if err != nil {
-		return nil, err
+		return nil, receipt, err
 	}
-	result, err := exporter.Fetch(ctx, o.node, search, progress)
+	job.Members, job.Count = slices.Sorted(maps.Keys(described)), o.countMatches
+	result, err := exporter.Fetch(ctx, job)
 	if err != nil {
-		return nil, err
+		return nil, receipt, err
 	}
-	after, err := o.node.Network(ctx)
-	for _, m := range before.Members {
-		if err == nil && !after.Has(m.Archive) && !slices.Contains(search.Exclude, m.Archive) {
-			err = fmt.Errorf("%s left the alliance during the export, and nothing was written; run it again", m.Archive)
+	if len(named) == 0 || len(named) < len(job.Search.Collections) {
+		if err := o.checkNoneLeft(ctx, result.FirstMembers(), job.Search.Exclude); err != nil {
+			return nil, receipt, errors.Join(err, result.Close())
 		}
 	}
-	if err != nil {
-		return nil, errors.Join(err, result.Close())
+	receipt = result.Receipt(described)
+	receipt.Node = o.node.Address()
+	return result, receipt, nil
+}
+
+// countMatches returns the matches of each archive that can count them within the default deadline.
+func (o *exportOptions) countMatches(ctx context.Context, search client.Search) map[string]int64 {
+	search.MinCoverage, search.DeadlineMS = 0, 0
+	matches := map[string]int64{}
+	counts, _, _ := o.node.Aggregate(ctx, client.Aggregate{Search: search, Names: []string{"collection_frequency"}})
+	for _, byArchive := range counts {
+		for _, bucket := range byArchive.Buckets {
+			matches[bucket.Key] = bucket.Frequency
+		}
 	}
-	return result, nil
+	return matches
+}
+
+// describeMembers returns what each member says of itself. It waits for a node that is busy, and once begun for one that is away.
+func (o *exportOptions) describeMembers(ctx context.Context, patience time.Duration, begun bool) (map[string]about.About, error) {
+	network, err := o.node.Network(ctx)
+	for end := time.Now().Add(patience); err != nil && client.MayPass(err, begun) && time.Now().Before(end) && clock.Sleep(ctx, time.Second/2); {
+		network, err = o.node.Network(ctx)
+	}
+	described := map[string]about.About{}
+	for _, m := range network.Members {
+		described[m.Archive] = m.About
+	}
+	return described, err
+}
+
+func (o *exportOptions) checkNoneLeft(ctx context.Context, before, excluded []string) error {
+	now, err := o.describeMembers(ctx, o.retryFor, true)
+	for _, archive := range before {
+		if _, stays := now[archive]; err == nil && !stays && !slices.Contains(excluded, archive) {
+			return fmt.Errorf("%s left the alliance during the export, and nothing was written; start it over", archive)
+		}
+	}
+	return err
 }
 
 // fetchFolder reads every record of a stopped node, whether or not it is still a member.
@@ -84,7 +125,7 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	defer st.Close()
 	f := &folder{snap: st.Snapshot(), archive: settings.Archive, baseURL: "http://" + settings.Listen}
 	defer f.snap.Release()
-	result, err := exporter.Fetch(ctx, f, client.Search{}, progress)
+	result, err := exporter.Fetch(ctx, exporter.Job{Node: f, Progress: progress})
 	if err == nil && (!acknowledged.Known() || acknowledged.HeldBy(dataOf(dir), f.snap.Seq()) != nil) {
 		result.Partial, result.Missing = true, []coverage.Missing{{Archive: settings.Archive, Reason: coverage.Recovering}}
 	}

@@ -3,22 +3,20 @@ package exporter
 
 import (
 	"bufio"
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
-	"github.com/tidwall/pretty"
 
 	"tidewater/internal/files/spreadsheet"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/storage/vfs"
 )
 
 // Result holds all the matches on disk. Nothing is written out until the last
@@ -29,74 +27,68 @@ type Result struct {
 	Partial bool
 	Missing []coverage.Missing
 
-	spool *os.File // one Feature a line
+	plan   *plan
+	counts map[string]int // by archive
+	asOf   time.Time      // the earliest of any page
+	spool  spool
+	frames []place          // by lane and in the order of the search, once all are in
+	left   map[name]stretch // those that have more pages
 }
 
-// Searcher gives the pages of a search, as client.Client does.
-type Searcher interface {
-	Search(context.Context, client.Search) (*client.Page, error)
+// place is where a page is in the spool, and the name of its stretch.
+type place struct {
+	name
+	at int64
 }
 
-// Fetch pages through a search, and reports the number of records so far after each page.
-func Fetch(ctx context.Context, node Searcher, search client.Search, progress func(records int)) (*Result, error) {
-	spool, err := vfs.ScratchFile()
-	if err != nil {
-		return nil, err
-	}
-	r := &Result{spool: spool}
-	if err := r.fetch(ctx, node, search, progress); err != nil {
-		return nil, errors.Join(err, r.Close())
-	}
-	return r, nil
+func newResult(file *os.File) *Result {
+	return &Result{spool: spool{file: file}, counts: map[string]int{}, left: map[name]stretch{}}
 }
 
 // Close releases the records.
-func (r *Result) Close() error { return r.spool.Close() }
+func (r *Result) Close() error { return r.spool.file.Close() }
 
-func (r *Result) fetch(ctx context.Context, node Searcher, search client.Search, progress func(int)) error {
-	pages := newPager(node, search)
-	page, err := pages.fetch(ctx)
-	if err != nil {
-		return err
+// FirstMembers returns the Members of the Job that fetched the first page.
+func (r *Result) FirstMembers() []string { return r.plan.Members }
+
+// count takes in the note of a frame that is in the spool.
+func (r *Result) count(n *note, at int64) {
+	if n.Plan != nil {
+		r.plan = n.Plan
 	}
-	ranked := rankingFor(search.Q, search.Stem, page.Next)
-	if ranked != nil {
-		pages.search.SortBy = ""
-		page, err = pages.fetch(ctx)
+	r.frames = append(r.frames, place{n.Of, at})
+	delete(r.left, n.Of)
+	for _, s := range n.Rest {
+		r.left[s.name] = s
 	}
-	for ; err == nil; page, err = pages.fetch(ctx) {
-		if err = r.keep(page, ranked); err != nil || page.Next == "" {
-			break
-		}
-		pages.search.Cursor = page.Next
-		progress(r.Records)
+	for archive, records := range n.Counts {
+		r.counts[strings.Clone(archive)] += records
+		r.Records += records
 	}
-	if err != nil || ranked == nil {
-		return err
+	r.Partial, r.Missing = r.Partial || n.Partial, append(r.Missing, without(n.Missing, r.Missing)...)
+	if r.asOf.IsZero() || n.AsOf.Before(r.asOf) {
+		r.asOf = n.AsOf
 	}
-	sorted, err := ranked.sort(r.spool)
-	if err == nil {
-		err, r.spool = r.spool.Close(), sorted
-	}
-	return err
 }
 
-// keep adds a page to the spool, and to the ranking unless that is nil.
-func (r *Result) keep(page *client.Page, ranked *ranking) error {
-	lines := make([]byte, 0, len(page.JSON))
-	for _, feature := range page.Features {
-		feature = pretty.UglyInPlace(feature)
-		if lines = append(append(lines, feature...), '\n'); ranked != nil {
-			if err := ranked.add(feature); err != nil {
-				return err
-			}
-		}
+// replay takes in the frames that an earlier run left in the spool, and cuts it off at the first that is damaged.
+func (r *Result) replay() (err error) {
+	if r.spool.size, err = r.spool.file.Seek(0, io.SeekEnd); err != nil {
+		return err
 	}
-	r.Records += len(page.Features)
-	r.Partial = r.Partial || page.Coverage.Status != coverage.Complete
-	r.Missing = append(r.Missing, without(page.Coverage.Missing, r.Missing)...)
-	_, err := r.spool.Write(lines)
-	return err
+	var f frame
+	for at := int64(0); at < r.spool.size; at += int64(len(f.whole)) {
+		var n note
+		if err = r.spool.read(&f, at); errors.Is(err, errDamagedSpool) {
+			r.spool.size = at
+			return r.spool.file.Truncate(at)
+		}
+		if err = cmp.Or(err, json.Unmarshal(f.note, &n)); err != nil {
+			return err
+		}
+		r.count(&n, at)
+	}
+	return nil
 }
 
 // ListMissing names each archive and its reason, to end a message with.
@@ -105,24 +97,6 @@ func ListMissing(missing []coverage.Missing) (text string) {
 		text += fmt.Sprintf("; missing: %s (%s)", m.Archive, m.Reason)
 	}
 	return text
-}
-
-// each calls visit with every Feature, in the order of the search.
-func (r *Result) each(visit func(feature string) error) error {
-	if _, err := r.spool.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	lines := bufio.NewReaderSize(r.spool, 1<<16)
-	for range r.Records {
-		line, err := lines.ReadString('\n')
-		if err != nil {
-			return err
-		}
-		if err := visit(line[:len(line)-1]); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // coverage says, in JSON, whether the export is whole.
@@ -140,7 +114,8 @@ func (r *Result) WriteGeoJSON(w io.Writer) error {
 	out, separator := bufio.NewWriterSize(w, 1<<16), "\n"
 	fmt.Fprintf(out, `{"type":"FeatureCollection","coverage":%s,"features":[`, r.coverage())
 	err := r.each(func(feature string) error {
-		_, err := fmt.Fprint(out, separator, unmistakable(feature))
+		_, _ = out.WriteString(separator) // the next write has the error
+		_, err := out.WriteString(unmistakable(feature))
 		separator = ",\n"
 		return err
 	})
@@ -155,8 +130,8 @@ func (r *Result) WriteGeoJSON(w io.Writer) error {
 func (r *Result) WriteNDJSON(w io.Writer) error {
 	out := bufio.NewWriterSize(w, 1<<16)
 	err := r.each(func(feature string) error {
-		_, err := fmt.Fprintln(out, unmistakable(feature))
-		return err
+		_, _ = out.WriteString(unmistakable(feature)) // the next write has the error
+		return out.WriteByte('\n')
 	})
 	if err != nil {
 		return err

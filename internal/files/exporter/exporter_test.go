@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater/internal/model/query"
@@ -19,6 +20,7 @@ import (
 type scanner struct {
 	records []*record.Record
 	needsMS int64
+	mu      sync.Mutex
 	asked   []client.Search
 }
 
@@ -36,19 +38,20 @@ func newScanner(t *testing.T, count int) *scanner {
 }
 
 func (n *scanner) Search(_ context.Context, s client.Search) (*client.Page, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.asked = append(n.asked, s); s.DeadlineMS < n.needsMS {
 		return &client.Page{Coverage: coverage.Report{Status: coverage.Refused}}, nil
 	}
 	q, err := query.ParseText(s.Q)
 	page := query.Page{Weights: query.Weights{IDF: []float32{0.5, 3}, MeanWords: 6}}
-	if s.SortBy == "relevance" {
-		page.Order = query.Relevance
-	}
+	page.Order = map[string]query.Order{"relevance": query.Relevance, "oldest": query.Oldest}[s.SortBy]
 	cursor, resumed := query.ParseCursor(s.Cursor)
 	var hits []planner.Hit
 	for i, r := range n.records {
 		at := query.Position{Rank: page.Rank(r, q.ScoredWords()), Archive: fmt.Sprint("a", i%3), ID: r.ID}
-		if !resumed || at.Compare(cursor.After) > 0 {
+		wanted := (s.Collections == nil || slices.Contains(s.Collections, at.Archive)) && !slices.Contains(s.Exclude, at.Archive)
+		if wanted && (!resumed || at.Compare(cursor.After) > 0) {
 			hits = append(hits, planner.Hit{Position: at, Body: r.JSON})
 		}
 	}
@@ -64,7 +67,7 @@ func (n *scanner) Search(_ context.Context, s client.Search) (*client.Page, erro
 }
 
 func export(t *testing.T, n *scanner, s client.Search) string {
-	result, err := Fetch(t.Context(), n, s, func(int) {})
+	result, err := Fetch(t.Context(), Job{Node: n, Search: s})
 	if err != nil {
 		t.Fatal(err)
 	}

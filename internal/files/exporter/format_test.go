@@ -8,14 +8,7 @@ import (
 )
 
 func TestAFileHoldsTheFormatThatItsNamePromises(t *testing.T) {
-	spool, err := vfs.ScratchFile()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer spool.Close()
-	if _, err := spool.WriteString(`{"id":"a"}` + "\n"); err != nil {
-		t.Fatal(err)
-	}
+	r := holding(t, Result{}, `{"id":"a"}`)
 	const geojson, ndjson, csv = `{"type":"FeatureCollection"`, `{"id":"a"}`, "\ufeffid,"
 	for _, c := range []struct{ format, path, want string }{
 		{"", "", geojson}, {"", "a.json", geojson}, {"", "tmp.x7Kq2Lw9aB", geojson}, {"", "dump.2024", geojson},
@@ -26,7 +19,7 @@ func TestAFileHoldsTheFormatThatItsNamePromises(t *testing.T) {
 		var got strings.Builder
 		write, err := Writer(c.format, c.path)
 		if err == nil {
-			err = write(&Result{Records: 1, spool: spool}, &got)
+			err = write(r, &got)
 		}
 		if err != nil {
 			got.WriteString(err.Error())
@@ -35,4 +28,21 @@ func TestAFileHoldsTheFormatThatItsNamePromises(t *testing.T) {
 			t.Errorf("%+v: got %s", c, &got)
 		}
 	}
+}
+
+// holding returns r with a spool of some features.
+func holding(t *testing.T, r Result, features ...string) *Result {
+	var err error
+	if r.spool.file, err = vfs.ScratchFile(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { r.Close() })
+	for _, feature := range features {
+		at, err := r.spool.add(appendFrame(nil, new(note), []byte(feature+"\n")))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.frames = append(r.frames, place{at: at})
+	}
+	return &r
 }

@@ -55,7 +55,7 @@ func TestAnExportWaitsLongOnlyOnceForASilentArchive(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began, node := time.Now(), laggards{newScanner(t, 2500), c.needs}
-			result, err := Fetch(t.Context(), node, client.Search{Q: "dune", DeadlineMS: 10_000, MinCoverage: c.minCoverage}, func(int) {})
+			result, err := Fetch(t.Context(), Job{Node: node, Search: client.Search{Q: "dune", DeadlineMS: 10_000, MinCoverage: c.minCoverage}})
 			if took := time.Since(began); took > c.most {
 				t.Errorf("%s: it took %v", name, took)
 			}

@@ -11,22 +11,12 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/storage/vfs"
 )
 
 func parquetOf(t *testing.T, r Result, features ...string) *parquet.File {
 	t.Helper()
-	var err error
-	if r.spool, err = vfs.ScratchFile(); err != nil {
-		t.Fatal(err)
-	}
-	defer r.Close()
-	for _, feature := range features {
-		fmt.Fprintln(r.spool, feature)
-	}
-	r.Records = len(features)
 	var out bytes.Buffer
-	if err := r.WriteParquet(&out); err != nil {
+	if err := holding(t, r, features...).WriteParquet(&out); err != nil {
 		t.Fatal(err)
 	}
 	file, err := parquet.OpenFile(bytes.NewReader(out.Bytes()), int64(out.Len()))

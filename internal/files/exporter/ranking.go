@@ -2,9 +2,10 @@ package exporter
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"slices"
 	"strings"
 	"unique"
@@ -22,12 +23,10 @@ import (
 type ranking struct {
 	page   query.Page
 	scored []string
-	lines  []line
-	end    int64
 	buffer []byte
 }
 
-// line is where a record lies in the spool, and where it belongs.
+// line is where a record lies in a plain copy of the spool, and where it belongs.
 type line struct {
 	query.Position
 	start, size int64
@@ -46,10 +45,9 @@ func rankingFor(text string, stem bool, next string) *ranking {
 	return &ranking{page: query.Page{Order: query.Relevance, Weights: cursor.Weights}, scored: q.ScoredWords()}
 }
 
-// add takes the next line of the spool, without its end.
-func (k *ranking) add(feature []byte) error {
+func (k *ranking) positionOf(feature string) (query.Position, error) {
 	var archive, id, properties string
-	for key, value := range gjson.ParseBytes(feature).ForEach {
+	for key, value := range gjson.Parse(feature).ForEach {
 		switch key.Str {
 		case "collection":
 			archive = value.Str
@@ -62,31 +60,58 @@ func (k *ranking) add(feature []byte) error {
 	k.buffer = append(append(append(k.buffer[:0], `{"type":"Feature","id":"0","geometry":null,"properties":`...), properties...), '}')
 	r, err := record.ParseStored(k.buffer)
 	if err != nil {
-		return fmt.Errorf("ranking the record %.200q: %w", id, err)
+		return query.Position{}, fmt.Errorf("ranking the record %.200q: %w", id, err)
 	}
-	at := query.Position{Rank: k.page.Rank(r, k.scored), Archive: unique.Make(archive).Value(), ID: id}
-	k.lines = append(k.lines, line{at, k.end, int64(len(feature)) + 1})
-	k.end += int64(len(feature)) + 1
+	return query.Position{Rank: k.page.Rank(r, k.scored), Archive: unique.Make(archive).Value(), ID: id}, nil
+}
+
+// sort gives a result another spool, which has its records in order.
+func (k *ranking) sort(r *Result) error {
+	plain, err := vfs.ScratchFile()
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	lines, err := k.unpack(r, plain)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(lines, func(a, b line) int { return a.Compare(b.Position) })
+	sorted, err := vfs.ScratchFile()
+	if err != nil {
+		return err
+	}
+	defer r.spool.file.Close()
+	r.spool, r.frames = spool{file: sorted}, nil
+	const frameBytes = 1 << 20
+	var room buffers
+	for i, l := range lines {
+		start := len(room.lines)
+		room.lines = slices.Grow(room.lines, int(l.size))[:start+int(l.size)]
+		if _, err := plain.ReadAt(room.lines[start:], l.start); err != nil {
+			return err
+		}
+		if len(room.lines) < frameBytes && i < len(lines)-1 {
+			continue
+		}
+		room.frame, room.lines = appendFrame(room.frame, new(note), room.lines), room.lines[:0]
+		at, err := r.spool.add(room.frame)
+		if err != nil {
+			return err
+		}
+		r.frames = append(r.frames, place{at: at})
+	}
 	return nil
 }
 
-// sort returns a copy of the spool with its lines in order.
-func (k *ranking) sort(spool *os.File) (*os.File, error) {
-	sorted, err := vfs.ScratchFile()
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(k.lines, func(a, b line) int { return a.Compare(b.Position) })
-	out := bufio.NewWriterSize(sorted, 1<<16)
-	for _, l := range k.lines {
-		k.buffer = slices.Grow(k.buffer[:0], int(l.size))[:l.size]
-		if _, err := spool.ReadAt(k.buffer, l.start); err != nil {
-			return nil, errors.Join(err, sorted.Close())
-		}
-		_, _ = out.Write(k.buffer) // Flush has the error
-	}
-	if err := out.Flush(); err != nil {
-		return nil, errors.Join(err, sorted.Close())
-	}
-	return sorted, nil
+// unpack writes a result's records, one a line, and ranks them.
+func (k *ranking) unpack(r *Result, w io.Writer) (lines []line, _ error) {
+	out, end := bufio.NewWriterSize(w, 1<<16), int64(0)
+	err := r.each(func(feature string) error {
+		at, err := k.positionOf(feature)
+		size, errWrite := fmt.Fprintln(out, feature)
+		lines, end = append(lines, line{at, end, int64(size)}), end+int64(size)
+		return errors.Join(err, errWrite)
+	})
+	return lines, cmp.Or(err, out.Flush())
 }

@@ -3,9 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -99,12 +97,7 @@ func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := request(attempt)
 		cancel()
-		passing := evenUnanswered
-		if refusal, ok := errors.AsType[*client.Error](err); ok {
-			passing = refusal.Status >= http.StatusBadGateway && refusal.Status <= http.StatusGatewayTimeout ||
-				refusal.Status == http.StatusTooManyRequests
-		}
-		if err == nil || !passing || maxBytes(err) > 0 || ctx.Err() != nil {
+		if err == nil || !client.MayPass(err, evenUnanswered) || maxBytes(err) > 0 || ctx.Err() != nil {
 			return err
 		}
 		if giveUp.IsZero() {

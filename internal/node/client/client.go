@@ -27,6 +27,14 @@ type Error struct {
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Description, e.Status) }
 
+// MayPass reports whether a request that failed is worth sending again. Unanswered says whether one that got no answer is.
+func MayPass(err error, unanswered bool) bool {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal.Status >= http.StatusBadGateway && refusal.Status <= http.StatusGatewayTimeout || refusal.Status == http.StatusTooManyRequests
+	}
+	return unanswered
+}
+
 func (c Client) decode(reply []byte, into any) error {
 	if err := json.Unmarshal(reply, into); err != nil {
 		return fmt.Errorf("%s did not answer like a Tidewater node: %w", c.URL, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strings"
 	"sync"
@@ -29,6 +30,16 @@ var (
 
 func splitURLs(list string) []string {
 	return strings.Split(nextURL.ReplaceAllString(list, "\x00$1"), "\x00")
+}
+
+// Address returns the first machine's URL, without any user or password.
+func (c Client) Address() string {
+	u, err := url.Parse(splitURLs(c.URL)[0])
+	if err != nil {
+		return ""
+	}
+	u.User = nil
+	return u.String()
 }
 
 // do returns the header and body of a 2xx reply, and an *Error for any other. The path may have a query.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"tidewater/internal/node/config"
@@ -27,6 +28,9 @@ const (
 const maxRedirects = 10
 
 var httpClient = &http.Client{CheckRedirect: followSameRequest}
+
+// replies holds buffers that have grown to the size of a reply, which a large one does not announce.
+var replies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // CheckURL returns an error unless a node can be at each URL of a list.
 func CheckURL(list string) error {
@@ -82,7 +86,11 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 		return nil, nil, fmt.Errorf("no node answered; check that one is running at %s, or give another --url: %w", c.URL, err)
 	}
 	defer resp.Body.Close()
-	reply, err := io.ReadAll(io.TeeReader(resp.Body, postponer{silence, patience}))
+	buffer := replies.Get().(*bytes.Buffer)
+	defer replies.Put(buffer)
+	buffer.Reset()
+	_, err = buffer.ReadFrom(io.TeeReader(resp.Body, postponer{silence, patience}))
+	reply := bytes.Clone(buffer.Bytes())
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading the reply of %s: %w", c.URL, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+	"unsafe"
 
 	"tidewater/internal/search/coverage"
 
@@ -43,11 +44,13 @@ type Search struct {
 
 // Page is the reply to a search.
 type Page struct {
-	Features []json.RawMessage
+	Features []json.RawMessage // parts of JSON, so neither may be changed
 	Matched  *int64
 	Coverage coverage.Report
 	// Refusal says why, if the coverage's status is coverage.Refused.
 	Refusal string
+	// OverShare says that the refusal is only because this client sends too much at once.
+	OverShare bool
 	// Next is the cursor of the next page, or empty on the last.
 	Next string
 	// JSON is the whole reply.
@@ -65,12 +68,18 @@ func (c Client) post(ctx context.Context, path string, deadlineMS int64, s any) 
 		return nil, fmt.Errorf("encoding the search: %w", err)
 	}
 	_, reply, err := c.do(ctx, readPatience+time.Duration(deadlineMS)*time.Millisecond, http.MethodPost, path, body)
-	if refusal, ok := errors.AsType[*Error](err); ok && (refusal.Status == http.StatusServiceUnavailable || refusal.Status == http.StatusTooManyRequests) && gjson.GetBytes(refusal.body, "coverage").Exists() {
+	refusal, refused := errors.AsType[*Error](err)
+	overShare := refused && refusal.Status == http.StatusTooManyRequests
+	if refused && (refusal.Status == http.StatusServiceUnavailable || overShare) && gjson.GetBytes(refusal.body, "coverage").Exists() {
 		reply = refusal.body
 	} else if err != nil {
 		return nil, err
 	}
-	return c.readPage(reply)
+	page, err := c.readPage(reply)
+	if err == nil {
+		page.OverShare = overShare
+	}
+	return page, err
 }
 
 // readPage only finds where each record lies. encoding/json would take longer over them than the node did.
@@ -79,11 +88,11 @@ func (c Client) readPage(reply []byte) (*Page, error) {
 		return nil, c.decode(reply, new(any)) // which says why
 	}
 	page := &Page{JSON: reply}
-	for key, value := range gjson.ParseBytes(reply).ForEach {
+	for key, value := range gjson.Parse(unsafe.String(unsafe.SliceData(reply), len(reply))).ForEach {
 		switch key.Str {
 		case "features":
 			for _, feature := range value.ForEach {
-				page.Features = append(page.Features, json.RawMessage(feature.Raw))
+				page.Features = append(page.Features, unsafe.Slice(unsafe.StringData(feature.Raw), len(feature.Raw)))
 			}
 		case "numberMatched":
 			page.Matched = new(value.Int())
