@@ -12,6 +12,8 @@ tests:
       - { series: 'tidewater_segments_damaged{instance="n"}', values: 0x9 2x13 }
       - { series: 'tidewater_members_forked{instance="n"}', values: 0 0 3 0x6 3x13 }
       - { series: 'tidewater_roster_forks_merged{instance="n"}', values: 1x9 2x13 }
+      - { series: 'tidewater_disk_free_bytes{instance="n"}', values: 1e11x9 1e8x13 }
+      - { series: 'tidewater_certificate_expiry_timestamp_seconds{instance="n"}', values: 1e7x9 1e6x13 }
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[9m])
         eval_time: 9m
@@ -26,3 +28,15 @@ tests:
           - { labels: '{alertname="TidewaterDamage",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterRosterFork",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterRosterForkMerged",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterDiskFilling",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterCertificateExpiring",instance="n"}', value: 1 }
+  - interval: 4m
+    input_series:
+      - { series: 'tidewater_last_backup_timestamp_seconds{instance="once"}', values: 1x800 }
+      - { series: 'tidewater_last_backup_timestamp_seconds{instance="daily"}', values: 1x360 86400x440 }
+      - { series: 'tidewater_last_backup_timestamp_seconds{instance="never"}', values: 0x800 }
+    promql_expr_test:
+      - expr: count without (alertstate) (ALERTS)
+        eval_time: 49h
+        exp_samples:
+          - { labels: '{alertname="TidewaterBackupOld",instance="once"}', value: 1 }

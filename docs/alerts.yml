@@ -31,3 +31,16 @@ groups:
         expr: delta(tidewater_roster_forks_merged[1h]) > 0
         annotations:
           summary: "{{ $labels.instance }} has merged two rosters. Have the stewards check its members."
+      - alert: TidewaterDiskFilling
+        expr: tidewater_disk_free_bytes < 2^30 or predict_linear(tidewater_disk_free_bytes[6h], 86400) < 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has under 1 GiB of disk left, or will have none in a day. It then refuses writes."
+      - alert: TidewaterBackupOld
+        expr: time() - (tidewater_last_backup_timestamp_seconds > 0) > 2 * 86400
+        annotations:
+          summary: "{{ $labels.instance }} was last backed up over two days ago."
+      - alert: TidewaterCertificateExpiring
+        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks. Replace it, and send SIGHUP."

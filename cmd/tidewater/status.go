@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/schema"
-	"tidewater/internal/search/planner"
 )
 
 type statusOptions struct {
@@ -52,11 +51,13 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	problems := memberProblems(ctx, o.node, network)
 	if !o.json {
 		printNetwork(out, network, silentMirrors(ctx, o.node, network))
+		printProblems(out, problems)
 		printPair(out, network)
 		printShelves(out, network.Shelves)
-	} else if err := json.NewEncoder(out).Encode(statusJSON(network)); err != nil {
+	} else if err := json.NewEncoder(out).Encode(statusJSON(network, problems)); err != nil {
 		return err
 	}
 	if err := o.node.Ready(ctx); err != nil {
@@ -70,19 +71,18 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 
 // silentMirrors returns the archives whose node is out of reach, and whose mirror has a link but does not answer in its place.
 func silentMirrors(ctx context.Context, node client.Client, network schema.Network) (silent []string) {
-	probe := client.Search{Limit: 1, IDs: []string{"-"}}
+	var suspects []string
 	for _, m := range network.Members {
 		if m.Link == "down" && describeMirror(m.Mirror) == "answers" {
-			// An archive in after is asked whatever its manifest says.
-			probe.Collections, probe.After = append(probe.Collections, m.Archive), append(probe.After, planner.Token{Archive: m.Archive}.String())
+			suspects = append(suspects, m.Archive)
 		}
 	}
-	if probe.Collections == nil {
+	if suspects == nil {
 		return nil
 	}
-	page, err := node.Search(ctx, probe)
+	page, err := askEach(ctx, node, suspects)
 	if err != nil {
-		return probe.Collections
+		return suspects
 	}
 	for _, missing := range page.Coverage.Missing {
 		silent = append(silent, missing.Archive)
@@ -162,7 +162,7 @@ func describeMirror(m *schema.Mirror) string {
 }
 
 // statusJSON returns what --json prints. Scripts read it, so it keeps its own names, which are not all those of /network.
-func statusJSON(network schema.Network) any {
+func statusJSON(network schema.Network, problems map[string]string) any {
 	type mirror struct {
 		Named bool   `json:"named"`
 		Link  string `json:"link"`
@@ -181,10 +181,11 @@ func statusJSON(network schema.Network) any {
 		Mirror                *mirror `json:"mirror,omitzero"`
 		RoundTripMS           float64 `json:"round_trip_ms,omitzero"`
 		schema.Line
+		Problem string `json:"problem,omitzero"`
 	}
 	members := make([]member, len(network.Members))
 	for i, m := range network.Members {
-		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil, m.RoundTripMS, m.Line}
+		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil, m.RoundTripMS, m.Line, problems[m.Archive]}
 		if m.Mirror != nil {
 			members[i].Mirror = &mirror{m.Mirror.Named, m.Mirror.Link}
 		}

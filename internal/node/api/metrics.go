@@ -3,13 +3,17 @@ package api
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"path/filepath"
 	"regexp"
 	"strings"
 
 	"github.com/VictoriaMetrics/metrics"
 
 	"tidewater/docs"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
 )
 
 const metricPrefix = "tidewater_"
@@ -24,8 +28,18 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	metrics.WriteGaugeUint64(&samples, metricPrefix+"request_bytes", uint64(s.transit.Held()))
 	metrics.WriteCounterUint64(&samples, metricPrefix+"unauthorized_total", s.unauthorized.Load())
 	metrics.WriteCounterUint64(&samples, metricPrefix+"over_share_total", s.overShare.Load())
+	s.writeUpkeep(&samples)
 	metrics.WriteProcessMetrics(&samples)
 	return s.sendDocument(w, r, "text/plain; version=0.0.4; charset=utf-8", withMetadata(samples.String(), metricHelp(docs.Metrics)))
+}
+
+// writeUpkeep writes what an operator must see to in time.
+func (s *server) writeUpkeep(w io.Writer) {
+	metrics.WriteGaugeUint64(w, metricPrefix+"disk_free_bytes", uint64(vfs.OS(filepath.Join(s.cfg.Dir, config.DataDir)).Room()))
+	metrics.WriteGaugeFloat64(w, metricPrefix+"last_backup_timestamp_seconds", float64(config.LastBackup(s.cfg.Dir).Unix()))
+	if certificate := s.cfg.Current().Certificate; certificate != nil {
+		metrics.WriteGaugeFloat64(w, metricPrefix+"certificate_expiry_timestamp_seconds", float64(certificate.Leaf.NotAfter.Unix()))
+	}
 }
 
 // metricHelp reads tables whose rows name some metrics and then say what they mean.

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -58,17 +59,18 @@ func (s *Settings) checkMirror() error {
 
 // Mirror is the content of a mirror's folder, apart from its data.
 type Mirror struct {
-	Archive      string             `toml:"archive"`
-	Listen       string             `toml:"listen"`
-	ClientListen string             `toml:"client_listen"`
-	Public       bool               `toml:"public"`
-	BaseURL      string             `toml:"base_url"`
-	TLSCert      string             `toml:"tls_cert"`
-	TLSKey       string             `toml:"tls_key"`
-	Places       string             `toml:"places"`
-	StatusListen string             `toml:"status_listen"` // release 0.3.0's name for client_listen
-	NodeKey      PublicKey          `toml:"node_key"`
-	Key          ed25519.PrivateKey `toml:"-"`
+	Archive        string             `toml:"archive"`
+	Listen         string             `toml:"listen"`
+	ClientListen   string             `toml:"client_listen"`
+	Public         bool               `toml:"public"`
+	BaseURL        string             `toml:"base_url"`
+	TrustedProxies []netip.Prefix     `toml:"trusted_proxies"`
+	TLSCert        string             `toml:"tls_cert"`
+	TLSKey         string             `toml:"tls_key"`
+	Places         string             `toml:"places"`
+	StatusListen   string             `toml:"status_listen"` // release 0.3.0's name for client_listen
+	NodeKey        PublicKey          `toml:"node_key"`
+	Key            ed25519.PrivateKey `toml:"-"`
 	Line
 }
 

@@ -189,7 +189,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
-		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring),
+		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {

@@ -43,6 +43,8 @@ type Config struct {
 	HearsOfAllDeletes bool
 	// Incarnation returns the one under which the node answers. A mirror has nil.
 	Incarnation func() uint64
+	// Problem, unless it is nil, says briefly why the machine is recovering.
+	Problem func() string
 	// Roster returns the highest roster number stored.
 	Roster func() uint64
 	// Cores is how many goroutines can run at once. admission.Workers says how many should call Serve.
@@ -215,6 +217,8 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 	case err == nil:
 		a.Stats.Answered.Add(1)
 		return ask.OK, payload
+	case errors.Is(err, errNotCurrent) && a.cfg.Problem != nil:
+		return ask.Recovering, []byte(a.cfg.Problem())
 	case errors.Is(err, errNotCurrent):
 		return ask.Recovering, nil
 	case errors.Is(err, store.ErrStopped) && j.Yields():

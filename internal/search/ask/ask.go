@@ -221,7 +221,7 @@ type Status uint8
 const (
 	OK         Status = iota + 1
 	Busy              // shed, or it could no longer meet its deadline
-	Recovering        // the node does not know that its disk is current
+	Recovering        // the node does not know that its disk is current; any payload says why, as text
 	Failed
 	Unsupported // the node's release lacks something that the ask needs
 )

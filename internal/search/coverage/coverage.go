@@ -70,6 +70,8 @@ type Request struct {
 	Relayed     bool    `json:"relayed,omitzero"`
 	Replied     bool    `json:"replied"`
 	Failure     Reason  `json:"failure,omitzero"`
+	// Said is why the machine is recovering, in its own words.
+	Said string `json:"said,omitzero"`
 }
 
 // NoneAsked returns the report of a search that was refused before it was planned. Nobody was
