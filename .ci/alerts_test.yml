@@ -14,6 +14,7 @@ tests:
       - { series: 'tidewater_roster_forks_merged{instance="n"}', values: 1x9 2x13 }
       - { series: 'tidewater_disk_free_bytes{instance="n"}', values: 1e11x9 1e8x13 }
       - { series: 'tidewater_certificate_expiry_timestamp_seconds{instance="n"}', values: 1e7x9 1e6x13 }
+      - { series: 'tidewater_source_failing{instance="n"}', values: 0 0 1 0x6 1x13 }
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[9m])
         eval_time: 9m
@@ -30,6 +31,7 @@ tests:
           - { labels: '{alertname="TidewaterRosterForkMerged",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFilling",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterCertificateExpiring",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterSourceFailing",instance="n"}', value: 1 }
   - interval: 4m
     input_series:
       - { series: 'tidewater_last_backup_timestamp_seconds{instance="once"}', values: 1x800 }

@@ -44,3 +44,8 @@ groups:
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks. Replace it, and send SIGHUP."
+      - alert: TidewaterSourceFailing
+        expr: tidewater_source_failing == 1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} cannot follow its source {{ $labels.source }}. Its log says why."

@@ -24,10 +24,11 @@ type importOptions struct {
 func newImportCommand() *cobra.Command {
 	var o importOptions
 	cmd := &cobra.Command{
-		Use:   "import FILE",
+		Use:   "import FILE|URL",
 		Short: "Load a CSV, xlsx, GeoJSON, NDJSON or STAC file into a node's archive",
 		Long: `Load a CSV, xlsx, GeoJSON, NDJSON or STAC file into a node's archive.
-It may be compressed with gzip.
+It may be compressed with gzip. A URL is that of such a file, or of a STAC API's
+search or items, whose pages are all fetched.
 
 Columns with usual names are found without flags, and the choices are printed.
 Other columns are kept as properties, and their text is searched.
@@ -116,7 +117,7 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	if err := o.Check(); err != nil {
 		return misuse(err)
 	}
-	im, err := importer.Open(ctx, path, o.Options)
+	im, err := o.open(ctx, path)
 	if err != nil {
 		return printableError{err}
 	}

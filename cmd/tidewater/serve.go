@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -138,6 +139,12 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 	if err != nil {
 		return err
 	}
+	var following sync.WaitGroup
+	following.Go(func() { clients.Sources.Run(ctx) })
+	defer func() { // so that no source's command outlives the node
+		stop()
+		following.Wait()
+	}()
 	for {
 		n, err := process.Start(ctx)
 		if n == nil {

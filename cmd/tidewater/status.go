@@ -57,6 +57,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 		printProblems(out, problems)
 		printPair(out, network)
 		printShelves(out, network.Shelves)
+		printSources(out, network.Sources)
 	} else if err := json.NewEncoder(out).Encode(statusJSON(network, problems)); err != nil {
 		return err
 	}
@@ -195,5 +196,6 @@ func statusJSON(network schema.Network, problems map[string]string) any {
 		ForksMerged int `json:"forks_merged,omitzero"`
 		Members     []member
 		Shelves     *schema.Shelves `json:"shelves,omitzero"`
-	}{network.Archive, network.ForksMerged, members, network.Shelves}
+		Sources     []schema.Source `json:"sources,omitzero"`
+	}{network.Archive, network.ForksMerged, members, network.Shelves, network.Sources}
 }

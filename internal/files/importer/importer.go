@@ -47,7 +47,37 @@ type Import struct {
 
 // Open prepares the import of a file. It fails if an option does not suit the
 // file, or if most of its first rows raise a question.
-func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
+func Open(ctx context.Context, path string, o Options) (*Import, error) {
+	im, err := newImport(o)
+	if err != nil {
+		return nil, err
+	}
+	if err = im.openSeekable(path); err != nil {
+		return nil, err
+	}
+	if err := im.prepare(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), im.Close())
+	}
+	return im, nil
+}
+
+// OpenCopy is Open for a scratch file that nothing will write again.
+func OpenCopy(ctx context.Context, file *os.File, o Options) (*Import, error) {
+	im, err := newImport(o)
+	if err != nil {
+		return nil, err
+	}
+	im.file = file
+	if im.size, err = file.Seek(0, io.SeekEnd); err == nil {
+		err = im.prepare(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, im.Close())
+	}
+	return im, nil
+}
+
+func newImport(o Options) (*Import, error) {
 	o.Text = slices.Clone(o.Text)
 	im := &Import{options: o, encoding: encoding.Nop}
 	im.namesColumns = slices.ContainsFunc(o.columns(), func(c namedColumn) bool { return *c.name != "" })
@@ -56,12 +86,6 @@ func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
 	}
 	if o.Encoding != "" {
 		im.encoding, _ = htmlindex.Get(o.Encoding) // which Check has found
-	}
-	if err = im.openSeekable(path); err != nil {
-		return nil, err
-	}
-	if err := im.prepare(ctx); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), im.Close())
 	}
 	return im, nil
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"tidewater/internal/files/remote"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
@@ -82,10 +83,13 @@ type Report struct {
 // Saved counts the rows that the archive holds.
 func (r *Report) Saved() int { return r.Added + r.Replaced + r.Unchanged }
 
-// SourceOf returns the default source of a file: a hash of its full path, with links resolved,
+// SourceOf returns the default source of a file: a hash of its web address, or of its full path with links resolved,
 // and of the sheet if one is named, so that syncing one sheet deletes nothing of another.
 // Changing it would turn the next import of every file into conflicts.
 func SourceOf(path, sheet string) (string, error) {
+	if remote.IsURL(path) {
+		return hashedSource("url-", path, sheet), nil
+	}
 	full, err := filepath.Abs(path)
 	if err != nil {
 		return "", err
@@ -93,11 +97,15 @@ func SourceOf(path, sheet string) (string, error) {
 	if info, err := os.Stat(full); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
 		return "", fmt.Errorf("%s is a pipe, which has no lasting name: give --source", path)
 	}
-	if full = resolve(full); sheet != "" {
-		full += "\x00" + strings.ToLower(sheet)
+	return hashedSource("file-", resolve(full), sheet), nil
+}
+
+func hashedSource(kind, name, sheet string) string {
+	if sheet != "" {
+		name += "\x00" + strings.ToLower(sheet)
 	}
-	sum := sha256.Sum256([]byte(full))
-	return "file-" + hex.EncodeToString(sum[:8]), nil
+	sum := sha256.Sum256([]byte(name))
+	return kind + hex.EncodeToString(sum[:8])
 }
 
 // resolve follows the links in as much of an absolute path as exists.

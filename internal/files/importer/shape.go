@@ -24,7 +24,7 @@ func (it *item) bareGeometry() (geometry string, from [2]string) {
 	return fmt.Sprintf(`{"type":%q,%q:%s}`, kind.text, parts, list), [2]string{"type", parts}
 }
 
-// readShape takes GeoJSON or WKT.
+// readShape takes GeoJSON, WKT, or WKB in hex.
 func readShape(text string) (string, error) {
 	if strings.Count(text, "(")+strings.Count(text, "[") > 1<<18 { // both parsers recurse
 		return "", fmt.Errorf("%.60q has too many parts", text)
@@ -33,6 +33,11 @@ func readShape(text string) (string, error) {
 		return text, nil
 	}
 	shape, err := geom.UnmarshalWKT(strings.TrimPrefix(text, "SRID=4326;"), geom.NoValidate{})
+	if strings.HasPrefix(text, "01") || strings.HasPrefix(text, "00") {
+		if shape, err = readHexWKB(text); err != nil {
+			return "", fmt.Errorf("%.60q cannot be read as WKB: %w", text, err)
+		}
+	}
 	if err != nil {
 		return "", fmt.Errorf("%.60q is neither GeoJSON nor WKT: %w", text, err)
 	}

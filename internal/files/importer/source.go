@@ -24,6 +24,9 @@ const (
 	maxRow = 4 * record.MaxSize
 )
 
+// ErrEmpty refuses a file that has nothing but white space.
+var ErrEmpty = errors.New("the file is empty")
+
 var errTooLong = errors.New("the row is larger than 16 MiB")
 
 // row is one record as the file has it: cells of a table, or JSON text.
@@ -103,7 +106,7 @@ func (im *Import) detectFormat() (format, error) {
 	case p.err != nil:
 		return nil, p.err
 	case head == "":
-		return nil, errors.New("the file is empty")
+		return nil, ErrEmpty
 	case strings.Contains(head[:min(len(head), 64)], "\x00"):
 		return nil, errors.New("this is not a text file: unpack it; give --encoding utf-16le if it is UTF-16; or, if it is a .dbf or other GIS data, " + convertAdvice)
 	case startsJSON(head):

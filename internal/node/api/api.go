@@ -68,6 +68,7 @@ type server struct {
 	rewrites rewrites
 	shares   *shares.Gate
 
+	sources      func() []schema.Source
 	gdalAliases  *aliases
 	unauthorized atomic.Uint64
 	overShare    atomic.Uint64
@@ -93,7 +94,7 @@ func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
 		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(underLimit(transitBudget, cfg.Memory, transitShare)), uploads: newUploads(cfg.Memory), order: new(writeorder.Order),
 		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings), gdalAliases: openAliases(cfg.Dir, logs.Bounded(log)),
-		shares: shares.New(runtime.GOMAXPROCS(0)),
+		shares: shares.New(runtime.GOMAXPROCS(0)), sources: func() []schema.Source { return nil },
 	}
 }
 

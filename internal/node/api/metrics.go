@@ -29,6 +29,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	metrics.WriteCounterUint64(&samples, metricPrefix+"unauthorized_total", s.unauthorized.Load())
 	metrics.WriteCounterUint64(&samples, metricPrefix+"over_share_total", s.overShare.Load())
 	s.writeUpkeep(&samples)
+	s.writeSources(&samples)
 	metrics.WriteProcessMetrics(&samples)
 	return s.sendDocument(w, r, "text/plain; version=0.0.4; charset=utf-8", withMetadata(samples.String(), metricHelp(docs.Metrics)))
 }

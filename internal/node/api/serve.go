@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/follow"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/writeorder"
 	"tidewater/internal/storage/vfs"
@@ -29,6 +30,9 @@ const (
 // Port is a node's port for clients. It stays open for the life of the process, so that no start or reopening of the node
 // hangs up on a client. While it has no node, it refuses each request as recovering.
 type Port struct {
+	// Sources are those that the node follows, once whoever opened the port runs them.
+	Sources *follow.Sources
+
 	cfg *config.Config
 	why func() error
 	log *slog.Logger
@@ -45,7 +49,7 @@ type Port struct {
 
 // Listen opens the port of the node whose folder is home. Why says what keeps the node from opening, and failed is called if the port stops by itself.
 func Listen(cfg *config.Config, home vfs.FS, why func() error, failed func(), log *slog.Logger) (_ *Port, err error) {
-	p := &Port{cfg: cfg, why: why, log: log, order: new(writeorder.Order), transit: memory.NewBudget(transitBudget), ended: make(chan error, 1)}
+	p := &Port{Sources: follow.New(cfg, log), cfg: cfg, why: why, log: log, order: new(writeorder.Order), transit: memory.NewBudget(transitBudget), ended: make(chan error, 1)}
 	chain, err := lastKnownChain(home, cfg)
 	if err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
@@ -66,7 +70,7 @@ func Listen(cfg *config.Config, home vfs.FS, why func() error, failed func(), lo
 
 func (p *Port) newServer(n Node) *server {
 	s := newServer(p.cfg, n, p.log)
-	s.order, s.transit = p.order, p.transit
+	s.order, s.transit, s.sources = p.order, p.transit, p.Sources.States
 	return s
 }
 

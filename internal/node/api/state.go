@@ -27,7 +27,7 @@ var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	members := s.node.ShowMembers(r.Context())
-	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks(), Shelves: s.node.Shelves()}
+	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks(), Shelves: s.node.Shelves(), Sources: s.sourcesFor(r)}
 	if p := s.node.Pairing(); p != nil {
 		reply.Pair = &schema.Pair{Mirror: s.cfg.OfMirror, State: p.State.String(), Leads: p.State.Leads(), InStep: p.InStep, Epoch: p.Epoch, BacklogBytes: p.Backlog}
 	}

@@ -14,6 +14,8 @@ import (
 type Client struct {
 	URL   string // or several, with commas between; see either.go
 	Token string // a reader or write token, if the node needs one
+
+	transport http.RoundTripper // nil for the default
 }
 
 // Error is a node's refusal of a request.

@@ -56,7 +56,7 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 	var refusal, unanswered error
 	for i, start := 0, int(first.Load()); i < len(urls) && ctx.Err() == nil; i++ {
 		at := (start + i) % len(urls)
-		one, next := Client{urls[at], c.Token}, Client{urls[(at+1)%len(urls)], c.Token}
+		one, next := Client{urls[at], c.Token, c.transport}, Client{urls[(at+1)%len(urls)], c.Token, c.transport}
 		watched, end := context.WithCancelCause(ctx)
 		go one.watch(watched, next, end)
 		header, reply, err := one.doOnce(watched, patience, method, path, body)

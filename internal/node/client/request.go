@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/stall"
 	"tidewater/internal/node/config"
 )
 
@@ -26,8 +27,6 @@ const (
 )
 
 const maxRedirects = 10
-
-var httpClient = &http.Client{CheckRedirect: followSameRequest}
 
 // replies holds buffers that have grown to the size of a reply, which a large one does not announce.
 var replies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -58,12 +57,8 @@ func checkURL(url string) error {
 
 // doOnce is do for one machine.
 func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path string, body []byte) (http.Header, []byte, error) {
-	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, pathKey{}, path))
-	defer cancel(nil)
-	silence := time.AfterFunc(patience+time.Duration(len(body)/slowestUplink)*time.Second, func() {
-		cancel(fmt.Errorf("it sent nothing for %v", patience))
-	})
-	defer silence.Stop()
+	ctx, watch := stall.Watch(context.WithValue(ctx, pathKey{}, path), patience, time.Duration(len(body)/slowestUplink)*time.Second)
+	defer watch.Stop()
 
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
@@ -75,7 +70,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 	if config.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
 		req.Header.Set("Accept-Encoding", "identity")
 	}
-	resp, err := httpClient.Do(req)
+	resp, err := (&http.Client{Transport: c.transport, CheckRedirect: followSameRequest}).Do(req)
 	if redirected, ok := errors.AsType[*Error](err); ok {
 		return nil, nil, redirected
 	}
@@ -89,7 +84,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 	buffer := replies.Get().(*bytes.Buffer)
 	defer replies.Put(buffer)
 	buffer.Reset()
-	_, err = buffer.ReadFrom(io.TeeReader(resp.Body, postponer{silence, patience}))
+	_, err = buffer.ReadFrom(io.TeeReader(resp.Body, watch))
 	reply := bytes.Clone(buffer.Bytes())
 	if err != nil {
 		return nil, nil, fmt.Errorf("reading the reply of %s: %w", c.URL, err)
@@ -105,17 +100,6 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 		return nil, nil, &Error{resp.StatusCode, problem.Description, problem.MaxBytes, reply}
 	}
 	return resp.Header, reply, nil
-}
-
-// postponer restarts a timer whenever it is written to.
-type postponer struct {
-	timer *time.Timer
-	by    time.Duration
-}
-
-func (p postponer) Write(b []byte) (int, error) {
-	p.timer.Reset(p.by)
-	return len(b), nil
 }
 
 // pathKey holds, in a request's context, the part of its URL that follows the node's.

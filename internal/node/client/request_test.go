@@ -58,7 +58,7 @@ func TestAServerThatAnswersAnythingWithJSONIsNoNode(t *testing.T) {
 // trickle stands in for a node that sends its reply a byte at a time, after each of these pauses, and then falls silent.
 func trickle(t *testing.T, pauses ...time.Duration) Client {
 	const reply = `{"coverage":{"status":"complete"}}`
-	httpClient.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
 		go func() {
 			request, err := http.ReadRequest(bufio.NewReader(far))
@@ -79,8 +79,7 @@ func trickle(t *testing.T, pauses ...time.Duration) Client {
 		}()
 		return near, nil
 	}}
-	t.Cleanup(func() { httpClient.Transport = nil })
-	return Client{URL: "http://localhost"}
+	return Client{URL: "http://localhost", transport: transport}
 }
 
 func TestASilentNodeIsGivenUpAndASlowOneIsNot(t *testing.T) {

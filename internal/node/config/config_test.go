@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -36,7 +37,7 @@ func TestSettingsSurviveTheFile(t *testing.T) {
 	dir := newFolder(t, want)
 	want.Places = filepath.Join(dir, "bays.json")
 	c, err := LoadSettings(dir)
-	if err != nil || c != want {
+	if err != nil || !reflect.DeepEqual(c, want) {
 		t.Fatalf("got %+v, %v", c, err)
 	}
 }

@@ -40,6 +40,7 @@ type Settings struct {
 	MirrorKey      PublicKey      `toml:"mirror_key"`
 	LogLevel       slog.Level     `toml:"log_level"`
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
+	Sources        []Source       `toml:"source"`
 	Line
 	about.About
 }
@@ -100,7 +101,7 @@ func (s *Settings) Check() error {
 	if s.KeptMiB < 0 || s.KeptMiB > 1<<30 {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
-	return errors.Join(s.checkLine(), checkTLS(s.TLSCert, s.TLSKey), s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(s.checkLine(), checkSources(s.Sources), checkTLS(s.TLSCert, s.TLSKey), s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
 }
 
 func checkTLS(cert, key string) error {

@@ -1,6 +1,9 @@
 package core
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // briefProblem is what other members are told of why the node does not answer. It leaves out the remedy, and any error
 // of the system, which may name a file.
@@ -9,7 +12,8 @@ func (m *Member) briefProblem() string {
 	if err == nil {
 		return ""
 	}
-	text, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(err.Error(), "recovering: "), "starting: "), ". ")
+	text := cmp.Or(m.Witness.Status().Problem, err.Error())
+	text, _, _ = strings.Cut(strings.TrimPrefix(strings.TrimPrefix(text, "recovering: "), "starting: "), ". ")
 	text, _, _ = strings.Cut(text, "; ")
 	text, _, _ = strings.Cut(text, ": ")
 	return text

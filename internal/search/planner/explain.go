@@ -146,7 +146,7 @@ func (cs *calls) explain(now time.Duration) []coverage.Request {
 		c := &cs.list[i]
 		member, _ := cs.job.roster.ByID(c.to.Member())
 		requests[i] = coverage.Request{
-			Archive: member.Archive, Mirror: !c.to.IsFirst(), For: c.request.Purpose().String(), Relayed: c.path.Relayed, Replied: c.took > 0, Failure: c.why,
+			Archive: member.Archive, Mirror: !c.to.IsFirst(), For: c.request.Purpose().String(), Relayed: c.path.Relayed, Replied: c.took > 0, Failure: c.why, Said: c.said,
 			SentMS: millis(c.sent - cs.job.start.Mono), WaitedMS: millis(cmp.Or(c.took, now-c.sent)), RoundTripMS: millis(c.path.RTT),
 		}
 	}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"tidewater/internal/files/importer"
+	"tidewater/internal/files/remote"
+	"tidewater/internal/storage/vfs"
+)
+
+// open opens a file, or fetches all that is at a web address.
+func (o *importOptions) open(ctx context.Context, name string) (*importer.Import, error) {
+	if strings.HasPrefix(name, "postgres://") || strings.HasPrefix(name, "postgresql://") {
+		return nil, errors.New("import reads no database: give the node a [[source]] with postgres and query in its tidewater.toml")
+	}
+	if !remote.IsURL(name) {
+		return importer.Open(ctx, name, o.Options)
+	}
+	file, err := vfs.ScratchFile()
+	if err != nil {
+		return nil, err
+	}
+	var im *importer.Import
+	framed, err := remote.Web(ctx, file, name)
+	if o.load.Whole = o.load.Whole || framed; err == nil {
+		im, err = importer.OpenCopy(ctx, file, o.Options)
+	}
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", remote.Shown(name), err)
+	}
+	return im, nil
+}

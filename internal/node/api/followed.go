@@ -1,0 +1,33 @@
+package api
+
+import (
+	"io"
+	"net/http"
+
+	"github.com/VictoriaMetrics/metrics"
+
+	"tidewater/internal/node/schema"
+)
+
+// sourcesFor returns the state of the node's sources. Their problems may name hosts and quote rows, so only the operator gets those.
+func (s *server) sourcesFor(r *http.Request) []schema.Source {
+	states, current := s.sources(), s.cfg.Current()
+	if (s.cfg.Public || current.ReaderTokens != nil) && !sameToken(bearer(r), current.WriteToken) {
+		for i := range states {
+			states[i].Problem = ""
+		}
+	}
+	return states
+}
+
+func (s *server) writeSources(w io.Writer) {
+	states := s.sources()
+	family := func(name string, value func(schema.Source) int64) {
+		for _, state := range states {
+			metrics.WriteGaugeUint64(w, metricPrefix+name+`{source="`+state.Name+`"}`, uint64(max(value(state), 0)))
+		}
+	}
+	family("source_last_success_timestamp_seconds", func(s schema.Source) int64 { return s.LastSuccess.Unix() })
+	family("source_bad_rows", func(s schema.Source) int64 { return int64(s.BadRows) })
+	family("source_failing", func(s schema.Source) int64 { return map[bool]int64{true: 1}[s.Failing] })
+}
