@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"strings"
 
 	"tidewater/internal/files/importer"
 	"tidewater/internal/files/remote"
@@ -13,9 +11,6 @@ import (
 
 // open opens a file, or fetches all that is at a web address.
 func (o *importOptions) open(ctx context.Context, name string) (*importer.Import, error) {
-	if strings.HasPrefix(name, "postgres://") || strings.HasPrefix(name, "postgresql://") {
-		return nil, errors.New("import reads no database: give the node a [[source]] with postgres and query in its tidewater.toml")
-	}
 	if !remote.IsURL(name) {
 		return importer.Open(ctx, name, o.Options)
 	}

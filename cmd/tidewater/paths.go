@@ -8,10 +8,12 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"tidewater/internal/files/remote"
 )
 
 // pathFlags are the flags, of any command, that name a file or a folder.
-var pathFlags = []string{"dir", "to", "into", "from", "s3", "card", "output", "file", "token-file", "backup-dir", "places", "area"}
+var pathFlags = []string{"dir", "to", "into", "from", "s3", "card", "output", "receipt", "file", "token-file", "backup-dir", "places", "area"}
 
 // pathArgument matches the usage line of a command whose arguments are files.
 var pathArgument = regexp.MustCompile(` (FILE|CARD)\b`)
@@ -30,7 +32,9 @@ func checkPaths(cmd *cobra.Command) error {
 	}
 	if pathArgument.MatchString(cmd.Use) {
 		for _, arg := range cmd.Flags().Args() {
-			if err := checkPath(arg); err != nil {
+			if err := checkPath(arg); strings.HasPrefix(arg, "postgres") && err != nil {
+				return errors.New("this command reads no database: give the node a [[source]] with postgres and query in its tidewater.toml")
+			} else if err != nil && (!remote.IsURL(arg) || !strings.HasSuffix(cmd.Use, "|URL")) {
 				return fmt.Errorf("the file %w", err)
 			}
 		}

@@ -144,7 +144,7 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 	}
 	from, _ := query.ParseCursor(rest.Cursor)
 	// A share of all archives that must answer cannot be asked of each lane.
-	if page.Next != "" && f.Count != nil && f.Search.MinCoverage == 1 && from.Order != query.Relevance {
+	if page.Next != "" && f.Count != nil && f.Search.MinCoverage == 1 && !f.namesOneArchive() && from.Order != query.Relevance {
 		n.Plan.Order, n.Plan.Apart = from.Order, largest(f.Count(ctx, f.Search))
 	}
 	if page.Next != "" {
@@ -153,6 +153,10 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 		}
 	}
 	return f.keep(new(buffers), n, page.Features)
+}
+
+func (f *fetcher) namesOneArchive() bool {
+	return len(f.Search.Collections) == 1 && f.Search.Collections[0] != "all"
 }
 
 // follow fetches a stretch. While there is room for another stream, it hands the far part on to one.

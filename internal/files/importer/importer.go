@@ -90,6 +90,13 @@ func newImport(o Options) (*Import, error) {
 	return im, nil
 }
 
+// ForPart returns the options for some rows of the same table. They name the columns that were chosen by their values.
+func (im *Import) ForPart() Options {
+	o := im.options
+	o.Time, o.Title = im.layout.times.start, im.layout.title
+	return o
+}
+
 // Size is that of the file once unpacked, in bytes.
 func (im *Import) Size() int64 { return im.size }
 

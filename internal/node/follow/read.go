@@ -31,6 +31,7 @@ type reader struct {
 	// These are of the last full read.
 	bad     badRows
 	choices []importer.Choice
+	forPart importer.Options
 
 	// The rest is for a changed column. Each read begins at the mark of the last but one, so that it overlaps the last.
 	since, mark string
@@ -91,7 +92,11 @@ func (r *reader) read(ctx context.Context, to *importer.Uploader, since string, 
 	if err != nil {
 		return extent, err
 	}
-	im, err := importer.OpenCopy(ctx, file, r.options())
+	options := r.forPart
+	if full {
+		options = r.options()
+	}
+	im, err := importer.OpenCopy(ctx, file, options)
 	switch {
 	case errors.Is(err, importer.ErrEmpty) && full:
 		return extent, r.checkEmpty(ctx, to)
@@ -101,7 +106,8 @@ func (r *reader) read(ctx context.Context, to *importer.Uploader, since string, 
 		return extent, err
 	}
 	defer im.Close()
-	if !full && !slices.Equal(im.Choices, r.choices) {
+	choices := slices.DeleteFunc(im.Choices, func(c importer.Choice) bool { return c.Part == "format" })
+	if !full && !slices.Equal(choices, r.choices) {
 		return extent, errUnlikeWhole
 	}
 	report, err := im.Load(ctx, to, importer.Load{
@@ -111,7 +117,7 @@ func (r *reader) read(ctx context.Context, to *importer.Uploader, since string, 
 	})
 	*done = changes{done.added + report.Added, done.replaced + report.Replaced, done.deleted + report.Deleted}
 	if full {
-		r.bad, r.choices = bad, im.Choices
+		r.bad, r.choices, r.forPart = bad, choices, im.ForPart()
 	} else if bad.count > r.bad.count {
 		return extent, errUnlikeWhole
 	}

@@ -217,8 +217,6 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 	case err == nil:
 		a.Stats.Answered.Add(1)
 		return ask.OK, payload
-	case errors.Is(err, errNotCurrent) && a.cfg.Problem != nil:
-		return ask.Recovering, []byte(a.cfg.Problem())
 	case errors.Is(err, errNotCurrent):
 		return ask.Recovering, nil
 	case errors.Is(err, store.ErrStopped) && j.Yields():

@@ -51,7 +51,11 @@ func (g *Gate) Receive(now clock.Instant, sender wire.ReturnAddress, body []byte
 	case err != nil || req.Op != ask.OpSearch || refusal == nil && !g.touches(&req):
 		return a.Receive(now, sender, body)
 	case refusal != nil:
-		a.turnAway(now.Mono, sender, req.Purpose(), ask.Reply{ID: req.ID, Status: ask.Recovering})
+		reply := ask.Reply{ID: req.ID, Status: ask.Recovering}
+		if a.cfg.Problem != nil {
+			reply.Payload = []byte(a.cfg.Problem())
+		}
+		a.turnAway(now.Mono, sender, req.Purpose(), reply)
 		return nil
 	}
 	w := waiting{sender, bytes.Clone(body), now, now.Mono + req.Budget, seq}
