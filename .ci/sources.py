@@ -27,9 +27,9 @@ def get(node: dict[str, str], path: str) -> Any:
         return json.load(reply)
 
 
-def records(source: str) -> dict[str, Any]:
-    """Returns a source's records as another member finds them."""
-    page = get(OTHER, f"/search?limit=1000&min_coverage=0&filter=%22tidewater:source%22='{source}'")
+def records(source: str, node: dict[str, str] = OWNER) -> dict[str, Any]:
+    """Any node but the owner may lack the newest, even after it has shown them."""
+    page = get(node, f"/search?limit=1000&min_coverage=0&filter=%22tidewater:source%22='{source}'")
     return {feature["id"]: feature for feature in page["features"]}
 
 
@@ -119,6 +119,7 @@ def check_failures() -> None:
         assert state("frail")["failing"] and len(records("frail")) == 900
     sql("INSERT INTO frail SELECT * FROM away LIMIT 300")
     until("it follows again", lambda: len(records("frail")) == 300 and not state("frail")["failing"])
+    until("another member finds them", lambda: len(records("frail", OTHER)) == 300)
     assert "read-only" in state("writer")["problem"]
     assert not state("large")["failing"], "a source may begin empty"
 

@@ -147,12 +147,15 @@ func unmistakable(feature string) string {
 			feature = fmt.Sprintf("%s{%q:%s,%s", feature[:self.Index], spreadsheet.StoredDatetime, datetime.Raw, feature[self.Index+1:])
 		}
 	}
+	if !strings.Contains(feature, "Topology") { // a rare first byte is far quicker to look for
+		return feature
+	}
 	return strings.ReplaceAll(feature, `"type":"Topology"`, `"type":"\u0054opology"`)
 }
 
 // outsideSpan returns a Feature's datetime if it lies outside the Feature's span, and otherwise nothing.
 func outsideSpan(feature string) gjson.Result {
-	if !strings.Contains(feature, "end_datetime") && !strings.Contains(feature, `\u00`) { // a name may be escaped
+	if !strings.Contains(feature, "_datetime") && !strings.Contains(feature, `\u00`) { // a name may be escaped
 		return gjson.Result{}
 	}
 	properties := gjson.Get(feature, "properties")
