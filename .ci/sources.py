@@ -80,7 +80,7 @@ def set_up() -> None:
     follow("frail", "SELECT id, date, lon, lat, 1 / divisor AS depth FROM frail")
     follow("writer", "SELECT nextval('counter') AS id")
     sql("CREATE SEQUENCE counter; CREATE TABLE large (LIKE log); CREATE INDEX ON large (changed)")
-    follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'")
+    follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'\ntime = 'time'")
     tidewater("cluster", "up", "--dir", f"{WORK}/cluster")
 
 
@@ -129,13 +129,13 @@ def time_large() -> None:
         return int(get(OWNER, f"/search?q={words}&count=true&deadline_ms=5000&min_coverage=0")["numberMatched"])
     sql(f"""INSERT INTO large SELECT n, 'sounding ' || md5(n::text), timestamptz '2020-01-01Z' + n * interval '1 min',
         ST_Point(-76 + random(), 37 + random()), now() - interval '59 s' FROM generate_series(1, {ROWS}) n""")
-    until(f"{ROWS} rows load", lambda: count("sounding") == ROWS, 600)
-    settle("large", seconds=600)
+    until(f"{ROWS} rows load", lambda: count("sounding") == ROWS, 150)
+    settle("large", seconds=150)
     settle("large", reads=10)
     sql("UPDATE large SET title = 'edited', changed = now() WHERE id <= 2")
     until("two edits show", lambda: count("edited") == 2)
     sql("DELETE FROM large WHERE id = 1")
-    until("a delete shows", lambda: count("edited") == 1, 600)
+    until("a delete shows", lambda: count("edited") == 1, 150)
 
 
 set_up()

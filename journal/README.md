@@ -99,6 +99,9 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [importing](importing.md) | Importing files that people made |
 | [columns](columns.md) | One reading for each column |
 | [file-formats](file-formats.md) | Workbooks, gzip, GeoParquet, and CSV for DuckDB |
+| [following](following.md) | Following a database or a service |
+| [exports](exports.md) | Exports that retry, resume and run in lanes |
+| [shares](shares.md) | Fair shares for clients |
 | [sources](sources.md) | Imports that cannot lose records |
 | [cut-and-edited-files](cut-and-edited-files.md) | Files that were cut, edited or paged |
 | [odd-records](odd-records.md) | Records that break a client |

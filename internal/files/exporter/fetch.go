@@ -136,7 +136,7 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 		return err
 	}
 	n, rest := noteOf(everything, page), everything
-	n.Plan = &plan{Search: conditions(f.Search), Members: f.Job.Members}
+	n.Plan = &plan{Search: conditions(f.Search), Members: f.Members}
 	if rankingFor(f.Search.Q, f.Search.Stem, page.Next) == nil {
 		rest.Cursor = page.Next
 	} else {
