@@ -2,18 +2,22 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/shelf/shelver"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -35,14 +39,14 @@ two at least. The alliance still sees one member.`,
 	add := &cobra.Command{
 		Use: "add", Short: "Give a node's archive a shelf, or a shelf a new address", Args: cobra.NoArgs,
 		Long: "The node need not restart. Segments move to the shelf in the background, until all shelves have about as many.",
-		RunE: func(cmd *cobra.Command, _ []string) error { return runShelfAdd(o, cmd.OutOrStdout()) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return runShelfAdd(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
 	requiredFlag(add, &o.key, "key", "the shelf's public key, as init printed it")
 	add.Flags().StringVar(&o.site, "site", "", "a name for where it stands; the copies of a segment go to different sites")
 	retire := &cobra.Command{
 		Use: "retire", Short: "Move all segments off a shelf, for good", Args: cobra.NoArgs,
 		Long: "Keep the shelf running until `tidewater status` shows it as retired. It is then empty, unless it was down.",
-		RunE: func(cmd *cobra.Command, _ []string) error { return runShelfRetire(o, cmd.OutOrStdout()) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return runShelfRetire(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
 	acceptLoss := &cobra.Command{
 		Use: "accept-loss", Short: "Give up the segments that no shelf has", Args: cobra.NoArgs,
@@ -96,12 +100,12 @@ func changeShelves(dir string, change func(*shelver.Settings) error) error {
 	}
 	defer unlock()
 	settings, err := shelver.LoadSettings(vfs.OS(dir))
-	if errors.Is(err, fs.ErrNotExist) { // the archive may have been given shelves at its other machine
-		if placed, _ := placementIn(dir); placed != nil {
-			settings.Adopt(placed.Setup)
-		}
-	} else if err != nil {
+	missing := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !missing {
 		return err
+	}
+	if placed, _ := placementIn(dir); placed != nil && (missing || settings.Edition < placed.Edition) {
+		settings.Adopt(placed.Setup) // they were last changed at the other machine
 	}
 	if err := change(&settings); err != nil {
 		return err
@@ -109,12 +113,40 @@ func changeShelves(dir string, change func(*shelver.Settings) error) error {
 	return settings.Save(vfs.OS(dir))
 }
 
-func runShelfAdd(o shelfOptions, out io.Writer) error {
+// errNotLeading ends a command whose change has not reached the log.
+var errNotLeading = errors.New("the change is saved, but takes effect only once this machine leads the archive and can write: see `tidewater status`. " +
+	"If the other machine leads, run this there instead")
+
+// changeSetup makes a new edition of the settings. If a process is running in dir, it waits until that has logged it.
+func changeSetup(ctx context.Context, dir string, out io.Writer, change func(*shelver.Settings) error) error {
+	const patience = 15 * time.Second
+	var edition uint64
+	err := changeShelves(dir, func(s *shelver.Settings) error {
+		s.Edition = max(s.Edition+1, uint64(time.Now().UnixMilli())) // so that it also follows one which the other machine has not logged
+		edition = s.Edition
+		return change(s)
+	})
+	if err != nil {
+		return err
+	}
+	if pid, _ := config.Running(dir); pid == 0 {
+		_, err := fmt.Fprintf(out, "Nothing is running in %s, so this takes effect only once that machine leads the archive.\n", dir)
+		return err
+	}
+	for began := time.Now(); time.Since(began) < patience && clock.Sleep(ctx, time.Second/4); {
+		if shown, err := store.Placements(storeOf(dir)); err == nil && shown[0].Edition >= edition {
+			return nil
+		}
+	}
+	return cmp.Or(ctx.Err(), errNotLeading)
+}
+
+func runShelfAdd(ctx context.Context, o shelfOptions, out io.Writer) error {
 	added := shelver.Listed{Addr: o.addr, Site: o.site}
 	if err := cmp.Or(roster.CheckAddr(o.addr), added.Key.UnmarshalText([]byte(o.key))); err != nil {
 		return misuse(err)
 	}
-	err := changeShelves(o.dir, func(s *shelver.Settings) error {
+	err := changeSetup(ctx, o.dir, out, func(s *shelver.Settings) error {
 		if slices.ContainsFunc(s.Shelves, func(l shelver.Listed) bool { return l.Addr == o.addr && l.Key != added.Key && !l.Retired }) {
 			return fmt.Errorf("a shelf with another key is at %s: retire that first", o.addr)
 		}
@@ -129,13 +161,13 @@ func runShelfAdd(o shelfOptions, out io.Writer) error {
 		return nil
 	})
 	if err == nil {
-		_, err = fmt.Fprintf(out, "Added the shelf at %s. Within seconds `tidewater status` shows it.\n", o.addr)
+		_, err = fmt.Fprintf(out, "Added the shelf at %s. `tidewater status` shows its state.\n", o.addr)
 	}
 	return err
 }
 
-func runShelfRetire(o shelfOptions, out io.Writer) error {
-	err := changeShelves(o.dir, func(s *shelver.Settings) error {
+func runShelfRetire(ctx context.Context, o shelfOptions, out io.Writer) error {
+	err := changeSetup(ctx, o.dir, out, func(s *shelver.Settings) error {
 		active := slices.DeleteFunc(slices.Clone(s.Shelves), func(l shelver.Listed) bool { return l.Retired })
 		at := slices.IndexFunc(s.Shelves, func(l shelver.Listed) bool { return l.Addr == o.addr && !l.Retired })
 		switch {

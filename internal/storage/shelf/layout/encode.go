@@ -34,6 +34,7 @@ const (
 	tagPurgeBegun = 12*wire.Field | number
 	tagPurgeDone  = 13*wire.Field | number
 	tagAdopted    = 14*wire.Field | blob // names
+	tagEdition    = 15*wire.Field | number
 )
 
 // The fields of a Shelf.
@@ -182,7 +183,7 @@ func (c *Change) Append(dst []byte) []byte {
 	for _, m := range c.Moves {
 		dst = wire.AppendBlob(dst, tagMove, appendNumbers(AppendNames(nil, []Name{m.Segment}), m.Copies))
 	}
-	dst = wire.AppendUint(dst, tagFence, c.Fence)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagFence, c.Fence), tagEdition, c.Setup.Edition)
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendInt(dst, tagUntil, c.Until), tagOutline, c.Outline), tagLoad, c.Load)
 }
 
@@ -211,6 +212,8 @@ func (c *Change) read(f *wire.Fields) {
 		}
 	case tagShelf:
 		c.Setup.Shelves = append(c.Setup.Shelves, ReadShelf(f))
+	case tagEdition:
+		c.Setup.Edition = f.Uint()
 	case tagCopies:
 		c.Setup.Copies = f.Bounded(MaxCopies)
 	case tagHeadRecords:

@@ -78,6 +78,8 @@ type Setup struct {
 	Copies int
 	// HeadRecords is about how many records the head keeps for itself.
 	HeadRecords int64
+	// Edition orders the choices, which may be made at either machine.
+	Edition uint64
 }
 
 // File is what a segment's bytes determine.

@@ -27,6 +27,8 @@ const (
 type Settings struct {
 	HeadRecords int64 `toml:"head_records"`
 	Copies      int   `toml:"copies"`
+	// Edition rises with each command that changes the shelves. An earlier one than the log has changes nothing.
+	Edition uint64 `toml:"edition,omitzero"`
 	// PurgeAfter asks for a purge that begins after the write with this sequence.
 	PurgeAfter uint64 `toml:"purge_after,omitzero"`
 	// Lose has the digests of segments that may be given up if no shelf has them.
@@ -98,6 +100,7 @@ func (s *Settings) Check() error {
 
 // Adopt makes the settings those of a setup from the log, unless that has no shelves.
 func (s *Settings) Adopt(logged layout.Setup) {
+	s.Shelves, s.Edition = nil, logged.Edition
 	for _, known := range logged.Shelves {
 		s.Copies, s.HeadRecords = logged.Copies, logged.HeadRecords
 		s.Shelves = append(s.Shelves, Listed{known.Addr, known.Key, known.Site, known.Service != layout.Active})
@@ -107,7 +110,11 @@ func (s *Settings) Adopt(logged layout.Setup) {
 // Over returns the setup that follows from the settings and the one in the log, and reports whether those differ. The
 // archive's other machine may have other settings, so no shelf is dropped, and none comes back from retirement.
 func (s *Settings) Over(logged layout.Setup) (next layout.Setup, differs bool) {
-	next = layout.Setup{Shelves: slices.Clone(logged.Shelves), Copies: s.Copies, HeadRecords: s.HeadRecords}
+	if s.Edition < logged.Edition {
+		logged.Shelves = slices.Clone(logged.Shelves)
+		return logged, false
+	}
+	next = layout.Setup{Shelves: slices.Clone(logged.Shelves), Copies: s.Copies, HeadRecords: s.HeadRecords, Edition: s.Edition}
 	for _, l := range s.Shelves {
 		at := slices.IndexFunc(next.Shelves, func(known layout.Shelf) bool { return known.Key == l.Key })
 		if at < 0 {
@@ -118,5 +125,5 @@ func (s *Settings) Over(logged layout.Setup) (next layout.Setup, differs bool) {
 			shelf.Service = max(shelf.Service, layout.Retiring)
 		}
 	}
-	return next, next.Copies != logged.Copies || next.HeadRecords != logged.HeadRecords || !slices.Equal(next.Shelves, logged.Shelves)
+	return next, next.Edition != logged.Edition || next.Copies != logged.Copies || next.HeadRecords != logged.HeadRecords || !slices.Equal(next.Shelves, logged.Shelves)
 }

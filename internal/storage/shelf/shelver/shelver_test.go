@@ -289,6 +289,20 @@ func TestShelvesAreAddedAndRetiredAndCopiesKeptInDifferentSites(t *testing.T) {
 	})
 }
 
+func TestEarlierSettingsUndoNothing(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.settings.Edition = 2
+		r.must(r.settings.Save(r.home))
+		r.fill(10)
+		r.settings.Edition, r.settings.Copies, r.settings.Shelves[0].Addr = 1, 1, "former:1"
+		r.must(r.settings.Save(r.home))
+		r.crash()
+		if r.settle(); r.head.Shelved().Copies != 2 || r.head.Shelved().Shelves[0].Addr != "m0:1" || len(r.shelver.Status().Problems) != 1 {
+			r.Errorf("the setup is now %+v", r.head.Shelved().Setup)
+		}
+	})
+}
+
 func TestNoFileIsDroppedAboveTheFloor(t *testing.T) {
 	inRig(t, 2, 0, func(r *rig) {
 		r.fill(10)

@@ -66,6 +66,9 @@ func (p *plan) stateOf(at int) string {
 
 func (p *plan) problems() []string {
 	problems := []string{}
+	if p.settings != nil && p.settings.Edition < p.Edition {
+		problems = append(problems, SettingsFile+" is ignored, since the shelves were changed after it was written: remove it, or copy the other machine's")
+	}
 	if p.settingsErr != nil {
 		problems = append(problems, p.settingsErr.Error())
 	}
