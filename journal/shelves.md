@@ -32,6 +32,8 @@ The shelver is blocking code over a small `Host`, and the simulation runs it as 
 - **A write can seek its ids once.** A hand-over may come between that and its turn. It then asks again, with the turn, about the new segments alone.
 - **A goroutine for each ask is free.** Growing their stacks was 6% of the head. They are reused.
 - **A purge ends when the files are gone.** The simulation found one held up for good by the draft of an upload that had been given up.
+- **Settings can simply be logged by whoever leads.** A take-over then brought back the addresses in an older file. They now have editions.
+- **Some machine always leads.** A mirror takes over only for a write, so with none it replaced no lost shelf. That is now a reason too.
 
 ## Figures
 

@@ -22,8 +22,7 @@ func newNemesisCommand() *cobra.Command {
 	var r recording
 	var faults nemesis.Config
 	var binary, earlier, keep string
-	var spec cluster.Spec
-	spec = cluster.Spec{Adjust: func(node int, s *config.Settings) {
+	spec := cluster.Spec{Adjust: func(node int, s *config.Settings) {
 		if earlier != "" {
 			s.Pledge = "area" // which every release knows
 		}

@@ -26,6 +26,7 @@ FAULTS = [
     rule("A purge passes over a shelf that is down", "shelf/shelver/purge", "\t\t\tswept = false\n", ""),
     rule("An unpurged head lends its phrase book", "shelf/shelver/handover", "\t\tleaving.Like = nil\n", ""),
     rule("Earlier settings are logged over later ones", "shelf/shelver/settings", "if s.Edition < logged.Edition {", "if false {"),
+    rule("A mirror that is alone replaces no copy", "shelf/shelver/shelver", "} else if p.needsLeader() {", "} else if false {"),
     rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),
     Fault("A vault's damage goes unseen", "storage/backup/pool.go", "sound = err == nil && bytes.Equal(found, sum)", "sound = err == nil || bytes.Equal(found, sum)", VAULT),
     Fault("Two commands change a vault", "storage/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),

@@ -28,6 +28,7 @@ func (r *replica) openShelver(other ed25519.PublicKey, authority func() (bool, u
 	}
 	r.Shelver = shelver.New(shelver.Config{
 		Store: r.Store, Host: r.cfg.Shelves, Home: r.cfg.Home, Log: r.cfg.Log, Authority: authority, Heads: heads, Widen: r.Publisher.WidenBy,
+		WantLead: func() { _ = r.Register.Admit(0) }, // it refuses, and takes note
 		Write: func(op store.Op, stop func() bool) (uint64, error) {
 			if r.Store.PeerFormat() < store.Format && !r.Register.Status().Open {
 				return 0, errors.New("the mirror has not said that its release knows of shelves")

@@ -38,6 +38,7 @@ type rig struct {
 	settings Settings
 	epoch    atomic.Uint64
 	floor    atomic.Uint64 // the most that Authority gives
+	follows  atomic.Bool
 	serial   int
 	logged   strings.Builder
 
@@ -170,9 +171,12 @@ func (r *rig) start() {
 	r.epoch.Add(1)
 	r.shelver = New(Config{
 		Store: head, Host: r, Home: r.home, Log: slog.New(slog.NewTextHandler(io.MultiWriter(r.Output(), &r.logged), nil)),
-		Authority: func() (bool, uint64, uint64) { return true, r.epoch.Load(), min(head.Seq(), r.floor.Load()) },
-		Write:     func(op store.Op, _ func() bool) (uint64, error) { return head.Apply([]store.Op{op}) },
-		Widen:     func(*summary.Summary) func() { return func() {} },
+		Authority: func() (bool, uint64, uint64) {
+			return !r.follows.Load(), r.epoch.Load(), min(head.Seq(), r.floor.Load())
+		},
+		WantLead: func() { r.follows.Store(false) },
+		Write:    func(op store.Op, _ func() bool) (uint64, error) { return head.Apply([]store.Op{op}) },
+		Widen:    func(*summary.Summary) func() { return func() {} },
 	})
 	r.shelver.Start()
 	ended, done := make(signal, 1), make(signal, 1)

@@ -33,6 +33,8 @@ type Config struct {
 	Home vfs.FS
 	// Authority says whether this machine leads the archive, in which epoch, and up to which sequence the log is final at both machines.
 	Authority func() (leads bool, epoch, floor uint64)
+	// WantLead gives this machine a reason to take over if the other is gone, as a write does.
+	WantLead func()
 	// Heads are the keys of the archive's machines.
 	Heads []layout.Key
 	// Write returns the sequence of an op once it is acknowledged, as any write is. It waits only through Host, and gives up once stop says so.
@@ -132,6 +134,8 @@ func (s *Shelver) round() {
 			p.balance()
 		}
 		p.forget()
+	} else if p.needsLeader() {
+		p.due = append(p.due, s.cfg.WantLead)
 	}
 	p.survey()
 	s.mu.Unlock()
@@ -185,6 +189,15 @@ func (s *Shelver) newPlan() *plan {
 		}
 	}
 	return p
+}
+
+// needsLeader reports whether a command or a missing copy is waiting.
+func (p *plan) needsLeader() bool {
+	return p.settings != nil && p.settings.Edition > p.Edition || slices.ContainsFunc(p.Segments, func(seg layout.Segment) bool {
+		return slices.ContainsFunc(seg.Copies, func(at int) bool {
+			return p.lost(at) || p.seen[at].state == up && !p.seen[at].hasSound(seg.Digest.Name())
+		})
+	})
 }
 
 // job is some work that ends in an entry of the log. Shelver.mu guards its fields.

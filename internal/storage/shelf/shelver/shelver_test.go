@@ -162,6 +162,19 @@ func TestALostShelfIsReplacedAndGivesUpItsFilesIfItComesBack(t *testing.T) {
 	})
 }
 
+func TestALostShelfIsAReasonToTakeOver(t *testing.T) {
+	inRig(t, 3, 0, func(r *rig) {
+		r.fill(300)
+		r.follows.Store(true)
+		if time.Sleep(time.Minute); !r.follows.Load() {
+			r.Fatal("it wants the lead for no reason")
+		}
+		r.stopShelf(0)
+		time.Sleep(5 * time.Second)
+		r.settle()
+	})
+}
+
 func TestARestartMovesNothing(t *testing.T) {
 	inRig(t, 3, 10, func(r *rig) {
 		r.fill(500)
