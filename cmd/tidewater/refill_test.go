@@ -18,7 +18,7 @@ func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
 	c.Up()
-	l, dir, saved, second := newLedger(t, c.Nodes[0]), c.Folder(0), t.TempDir(), t.TempDir()
+	l, dir, saved, second := newLedger(t, c.Nodes[0]), c.Folder(0), t.TempDir(), newCharter(t, c)
 	l.write("early", 1)
 	copyRoster(t, dir, saved)
 	useRoster := func(from string) {
@@ -26,12 +26,6 @@ func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {
 		copyRoster(t, from, dir)
 		check(t, os.RemoveAll(filepath.Join(dir, "roster")))
 	}
-	key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
-	check(t, err)
-	card := steward.Card{Archive: c.Nodes[0].Archive, Key: key.Public().(ed25519.PublicKey), Addr: c.Nodes[0].PeerAddr}
-	check(t, card.Write(filepath.Join(dir, "card.json")))
-	clustertest.MustRun(t, "steward", "init", "--dir", second)
-	clustertest.MustRun(t, "steward", "found", "--dir", second, "--name", "Second", filepath.Join(dir, "card.json"))
 	useRoster(second)
 	c.Launch(0)
 	l.write("late", 1)
@@ -45,6 +39,32 @@ func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {
 	c.Launch(0)
 	l.write("last", 1)
 	l.verify("the refill")
+}
+
+func TestAPairedNodeMovesToANewCharter(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c.Up()
+	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
+	l.write("early", 2)
+	c.Stop(0)
+	copyRoster(t, newCharter(t, c), dir)
+	check(t, os.RemoveAll(filepath.Join(dir, "roster")))
+	c.Launch(0)
+	l.write("late", 1)
+	l.verify("a new charter")
+}
+
+// newCharter returns the steward's folder of a new alliance, whose only member is a cluster's first node.
+func newCharter(t *testing.T, c *clustertest.Cluster) string {
+	dir, second := c.Folder(0), t.TempDir()
+	key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
+	check(t, err)
+	card := steward.Card{Archive: c.Nodes[0].Archive, Key: key.Public().(ed25519.PublicKey), Addr: c.Nodes[0].PeerAddr}
+	check(t, card.Write(filepath.Join(dir, "card.json")))
+	clustertest.MustRun(t, "steward", "init", "--dir", second)
+	clustertest.MustRun(t, "steward", "found", "--dir", second, "--name", "Second", filepath.Join(dir, "card.json"))
+	return second
 }
 
 func TestARestoreAfterAMoveOfTheRunningNodeIsNotLeftBehind(t *testing.T) {

@@ -94,6 +94,14 @@ func (w *Witness) registerHas(p position) bool {
 	return (w.logged.Open || w.logged.Closed) && p.incarnation < w.logged.LogEpoch
 }
 
+// hadBeforeCharter reports whether the log holds an entry of a register that it has forgotten, as it does under a new charter.
+func (w *Witness) hadBeforeCharter(p position) bool {
+	if p.nonce != inRegister || p.incarnation == 0 || w.logged.Open || w.logged.Closed {
+		return false
+	}
+	return p.seq <= w.cfg.Store.Seq() && w.cfg.Store.RunOf(p.seq).Epoch == p.incarnation
+}
+
 // justClosed reports whether the register is closed, and no era has begun since.
 func (w *Witness) justClosed() bool {
 	return w.logged.Closed && w.spent() <= w.logged.LogEpoch && !w.paired()

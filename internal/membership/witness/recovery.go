@@ -92,6 +92,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 		w.marksData = w.mark.written != position{} || used == saved[len(saved)-1].Incarnation
 		used = max(used, saved[len(saved)-1].Incarnation)
 	}
+	if w.hadBeforeCharter(w.mark.written) {
+		used = max(used, w.mark.written.incarnation)
+	}
 	w.trustsUnbound = w.state.Writer == nil
 	w.ranBefore = used > 0 || w.accepting
 	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
@@ -160,7 +163,7 @@ func (w *Witness) expect(p position) {
 	switch {
 	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
 		w.told = max(w.told, p.seq)
-	case p.nonce != inRegister && w.registerHas(p):
+	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p):
 	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
 	case p.nonce == inRegister && w.registerHas(position{}):
