@@ -74,7 +74,8 @@ def set_up() -> None:
         INSERT INTO shapes VALUES {values}, ('none', NULL), ('utm', 'SRID=32618;POINT(500000 0)'), ('arc', 'CIRCULARSTRING(0 0,1 1,2 0)');
         CREATE TABLE log (id int, title text, time timestamptz, place geography, changed timestamptz);
         INSERT INTO log SELECT n, 'first', timestamptz '2020-01-01Z' + n * interval '7 h', 'POINT(-76 37)', now() - interval '1 day' FROM generate_series(1, 100) n;
-        CREATE TABLE frail AS SELECT 'f' || n AS id, date '2020-01-01' AS date, -76.5 AS lon, 37.5 AS lat, 1 AS divisor FROM generate_series(1, 900) n""")
+        CREATE TABLE frail AS SELECT 'f' || n AS id, date '2020-01-01' AS date, -76.5 AS lon, 37.5 AS lat, 1 AS divisor
+            FROM generate_series(1, 900) n""")
     follow("shapes", "SELECT * FROM shapes; ", "time = 'seen'")
     follow("log", "SELECT * FROM log -- all of it", "changed_column = 'changed'")
     follow("frail", "SELECT id, date, lon, lat, 1 / divisor AS depth FROM frail")
