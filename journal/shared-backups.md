@@ -12,3 +12,4 @@ A full copy each night is too much for a large archive, and segments never chang
 | minio-go | The AWS SDK | One client for any endpoint, with uploads in parts, and no search for credentials unless it is asked for |
 
 `.ci/s3` runs it against SeaweedFS, and no other server has been tried. The first backup of a million shelved records copied 186.5 MB. After one more write, the second copied 1.0 MB.
+The client and shelves together add 2.5 MB to the program, and 0.4 MB to what it allocates at its start.

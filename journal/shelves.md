@@ -51,6 +51,7 @@ The node, all shelves and the driver shared three cores of a busy machine, and e
 - Among 64, a page by area or subject makes 5 or 6 calls. One by a rare word with no area makes 64, since Bounds say nothing of words. Such searches make most of the calls.
 - Among 64, with 500 searches and 500 written records a second, one shelf was destroyed and another paused for 6 s. All 15,198 searches were complete, with a p99 of 25 ms. Every segment had two copies again after 11 s.
 - The loads took 25 to 55 s. The archive was ruled out for absent words 20 s later with 4 shelves, and over a minute later with 16.
+- Ten nodes with no shelves took 3.96 to 4.00 ms of CPU a search before the node was wired to shelves, and 4.01 to 4.08 after, in three runs each on a busy machine. The cause of that 2% was not found.
 
 To repeat it: `tidewater cluster up --dir net --nodes 1 --shelves 64`, `tidebench load --dir net --records 4000000`, and `tidebench run --dir net --rate 500 --writes 0.25`. The calls are `shelf_calls_total`, and the CPU is from `/proc`.
 
