@@ -99,3 +99,8 @@ With a flatter trend, 6.5 and 38%, it holds 1.5 and 2.0. **Those are extrapolati
 
 We had expected visits to need a tight budget. They mattered in one archive of six, so the budget is loose: half a visit a record, and at least 17 million. What it costs in contenders was not measured.
 Building the tier of 67 million took 9 s, or 21 to 32 s with a budget.
+
+## Two things that the first tests missed
+
+- **Dead layers after short runs.** A keeper freed no pack in its first two minutes, in case a manifest still named one of its layers. Among 1,000 nodes, each run of two minutes left 4 GB more. Now an owner's unlisted layers go once its manifest is known.
+- **Three of 44 planted faults.** The random histories have a few hundred records, so no word was too rare to list its visits, no load overtook a fold, and no prefix was checked that a bottom tier had passed by chance. Each now has a test of its own.

@@ -2,11 +2,13 @@ package manifest_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater/internal/model/query"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
 )
@@ -112,5 +114,47 @@ func TestManyArchivesThatLoadSlowlyAtOnceMakeFewTiers(t *testing.T) {
 	_, all := keeper.fetch(m, o).sent()
 	if _, live := (kept{}).fetch(m, o).sent(); all > live*3/2 || !ruledOut(t, wordQuery("kelp"), m, keeper) {
 		t.Errorf("keepers were sent %d bytes, of which %d are in use", all, live)
+	}
+}
+
+func TestNoMatchIsEliminatedForAWordTooRareToListItsVisits(t *testing.T) {
+	o, m := harbour()
+	if j := proved(t, prunerOf(query.All(wordQuery("w7"), query.Intersecting(box(9.9, 49.9, 10.1, 50.1)))), m, o); j.RuledOut() || j.Bound() < 1e15 {
+		t.Errorf("%+v", j)
+	}
+}
+
+func TestNoMatchIsEliminatedByAFoldThatALoadOvertook(t *testing.T) {
+	o, _ := layered(t, 40_000)
+	o.write(notes("before", 9000))
+	o.Tick(o.now)
+	if o.now = o.now.Add(5 * time.Second); !must(o.Maintain(o.now)) {
+		t.Fatal("no fold was due")
+	}
+	o.write(notes("during", 9000))
+	if m := o.run(0).Manifest; len(m.Stack()) != 2 || ruledOut(t, wordQuery("during7"), m, o) {
+		t.Errorf("the load's word is ruled out, or the fold is not among the %d tiers", len(m.Stack()))
+	}
+}
+
+// Runs leave out the prefixes that the bottom tier passes, and it passes one in a few hundred by chance. The next one will not.
+func TestNoMatchIsEliminatedByANewBottomTier(t *testing.T) {
+	o, _ := layered(t, 9000)
+	first, d := o.settle().Stack()[0].Name, dice{rand.New(rand.NewPCG(1, 1))}
+	var words []string
+	for range 4 {
+		records := notes(fmt.Sprint("r", len(words), "x"), 3000)
+		for _, r := range records {
+			r.Text = fmt.Sprintf("q%07d", d.IntN(1e7))
+			words = append(words, r.Text)
+		}
+		o.write(records)
+		o.settle()
+	}
+	m := o.settle()
+	for _, word := range words {
+		if m.Stack()[0].Name == first || prunerOf(&query.Query{Op: query.Prefix, Words: []string{word}}).Judge(m, o).RuledOut() {
+			t.Fatalf("%s* is ruled out, or the bottom tier is the same", word)
+		}
 	}
 }
