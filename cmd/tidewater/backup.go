@@ -26,8 +26,8 @@ func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "backup", Short: "Copy a node's records and state into a folder or a bucket, while it runs", Args: cobra.NoArgs,
 		Long: `Copies every write acknowledged so far, and checks each byte on the way. It refuses
-data that lacks such a write. It also works on the folder of a mirror that is running
-and in step with its node. Keys, tokens and settings are not copied.
+data that lacks such a write. With a mirror it works on either machine's folder, if that
+machine is running and in step. Keys, tokens and settings are not copied.
 
 With --into, backups share their files, so each copies only what is new.`,
 		Example: `  tidewater backup --dir harbor --to /backups/harbor-2027-01-05
@@ -45,7 +45,7 @@ With --into, backups share their files, so each copies only what is new.`,
 	for _, flag := range []string{"into", "keep", "verify", "s3"} {
 		cmd.MarkFlagsMutuallyExclusive("to", flag)
 	}
-	cmd.Flags().BoolVar(&o.allowStale, "allow-stale", false, "back up data that may lack writes: a mirror that is not in touch with its node, or a node that has lost its mark")
+	cmd.Flags().BoolVar(&o.allowStale, "allow-stale", false, "back up data that may lack writes: one of two machines that is stopped or cut off, or a node that has lost its mark")
 	return cmd
 }
 
@@ -65,8 +65,10 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		return errors.Join(errors.New("there is no data to back up"), err)
 	}
 	word := backup.Word{Given: o.allowStale}
-	if config.IsMirror(dir) && !o.allowStale {
-		if word.LastWrite, word.Given = awaitInStep(ctx, dir); !word.Given {
+	if either := paired(dir); (either || config.IsMirror(dir)) && !o.allowStale {
+		if word.LastWrite, word.Given = awaitInStep(ctx, dir); !word.Given && either {
+			return refuseLagging(dir)
+		} else if !word.Given {
 			return fmt.Errorf("the mirror in %s is stopped or not in step with a ready node, so it may lack acknowledged writes. "+
 				"Back up the node, or pass --allow-stale to save what the mirror has", dir)
 		}
@@ -88,6 +90,14 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		}
 	}
 	return err
+}
+
+// refuseLagging is for a paired machine that is not in step. No flag helps a node that is known to lack a write.
+func refuseLagging(dir string) error {
+	if err := holdsDeletes(dir); err != nil && !config.IsMirror(dir) && !errors.Is(err, backup.ErrUnchecked) {
+		return err
+	}
+	return fmt.Errorf("%w. Back up that one, or pass --allow-stale to save what this one has", errMayLag)
 }
 
 func backUpTo(ctx context.Context, from backup.Source, to string, out io.Writer) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,19 +12,30 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/register"
+	"tidewater/internal/storage/store"
 )
 
-// inStepFile lies in a mirror's folder, and changes each time the node says that the mirror holds every
+// inStepFile lies in the folder of a mirror or a paired node, and changes each time that is found to hold every
 // acknowledged write. Only a change counts, so no clock, crash or copy of the folder can pass for one.
-// It holds random text, a space and the last write that the mirror has confirmed.
+// It holds random text, a space and the last write that the machine has confirmed.
 const inStepFile = "in-step"
+
+var errMayLag = errors.New("this machine is stopped, cut off or behind, so it may lack writes that the archive's other machine has acknowledged")
+
+// paired reports whether the archive's other machine can acknowledge writes without the one in dir.
+func paired(dir string) bool {
+	mark, _ := store.LastMark(storeOf(dir)) // whoever reads the store next reports its damage
+	open, _ := register.Inspect(mark)
+	return open
+}
 
 // noteInStep leaves a failure for awaitInStep to notice.
 func noteInStep(dir string, lastWrite uint64) {
 	_ = os.WriteFile(filepath.Join(dir, inStepFile), fmt.Appendf(nil, "%s %d", rand.Text(), lastWrite), 0o600)
 }
 
-// awaitInStep reports whether the mirror in dir is heard to be in step within a few seconds, and at which write.
+// awaitInStep reports whether the machine in dir is heard to be in step within a few seconds, and at which write.
 // That is zero if the mirror runs a release that does not say.
 func awaitInStep(ctx context.Context, dir string) (lastWrite uint64, heard bool) {
 	const patience, poll = 5 * time.Second, 50 * time.Millisecond

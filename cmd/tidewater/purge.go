@@ -123,12 +123,20 @@ func purgeNode(ctx context.Context, dir string) error {
 	release, err := config.Claim(dir)
 	if err == nil {
 		defer release()
-		return purgeStopped(ctx, dir)
+		if err = purgeStopped(ctx, dir); paired(dir) {
+			err = errors.Join(err, fmt.Errorf("%w. %s", errMayLag, checkPair))
+		}
+		return err
 	} else if !errors.Is(err, config.ErrClaimed) {
 		return err
 	}
 	if err := holdsDeletes(dir); err != nil {
 		return err
+	}
+	if paired(dir) {
+		if _, heard := awaitInStep(ctx, dir); !heard {
+			return fmt.Errorf("%w. %s", errMayLag, checkPair)
+		}
 	}
 	if err := awaitPurge(ctx, dir, func() error { return nil }); err != nil {
 		return err

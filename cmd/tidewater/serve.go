@@ -153,7 +153,8 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
 		process.Close(serveOver(ctx, n.Run, func(serving context.Context) error {
 			clients.Serve(n)
-			if <-serving.Done(); errors.Is(context.Cause(serving), core.ErrRestart) {
+			n.NoteInStep(serving, func(lastWrite uint64) { noteInStep(dir, lastWrite) })
+			if errors.Is(context.Cause(serving), core.ErrRestart) {
 				clients.Withdraw(n)
 			} else if _ = clients.Close(); ctx.Err() != nil { // its error is returned above
 				n.Finish()

@@ -83,7 +83,7 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 	return m, err
 }
 
-// Run works until ctx ends, or the mirror proves to be a copy that was left behind. InStep is called about once a second while a node says that the mirror holds every acknowledged write.
+// Run works until ctx ends, or the mirror proves to be a copy that was left behind. InStep is called about once a second while the mirror is known to hold every acknowledged write.
 func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	ctx, m.stop = context.WithCancelCause(ctx)
 	defer m.stop(nil)
@@ -95,11 +95,12 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	running.Go(func() { m.partner.keep(ctx, (*mirror.Link).DialBack, dialFrom(m.cfg.Listen, m.nodeAddr)) })
 	running.Go(func() {
 		for ctx.Err() == nil {
-			if wait(ctx, noting, core.Idle) && follower.InStep() {
+			if wait(ctx, noting, core.Idle) && follower.InStep() && m.Pairing() == nil {
 				inStep(follower.Confirmed())
 			}
 		}
 	})
+	running.Go(func() { m.NoteInStep(ctx, inStep) })
 	running.Go(func() { m.keepMesh(ctx) })
 	m.tasks.run(ctx, m.step)
 	running.Wait()

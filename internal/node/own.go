@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/store"
 )
@@ -17,6 +19,19 @@ func (n *host) Snapshot() (*store.Snapshot, error) {
 		return nil, fmt.Errorf("this node cannot answer for its records: %w", err)
 	}
 	return records.Snapshot(), nil
+}
+
+// NoteInStep calls inStep each second in which a paired machine leads or follows the other, and holds every write that either has
+// acknowledged, until ctx ends.
+func (n *host) NoteInStep(ctx context.Context, inStep func(lastWrite uint64)) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, time.Second) {
+		if pair := n.Pairing(); pair == nil || !pair.InStep && !pair.State.Leads() {
+			continue
+		}
+		if records, err := n.awaitShown(); err == nil {
+			inStep(records.Seq())
+		}
+	}
 }
 
 // awaitShown returns the store once it shows all that any of the archive's machines has shown.
