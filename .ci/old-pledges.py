@@ -255,7 +255,7 @@ def snapshot(root, pledge, release):
 
 def forgotten_area(root):
     """The disk goes back to before a time under release 0.3.0 and area, whose delete only the mirror knows of. The node waits for that."""
-    node, *others = found(root, [NEW] * 3, ["manifest"], mirrored=True)
+    node, *others = found(root, [OLD, NEW, NEW], ["manifest"], mirrored=True)
     take_snapshot(node)
     node.stop()
     node.set(pledge="area")
