@@ -100,31 +100,6 @@ func TestWritesThatWaitTogetherShareOneAddendum(t *testing.T) {
 	}
 }
 
-func TestUnderStrainWritesCloseInTimeShareARound(t *testing.T) {
-	net, n := witnessedNet(t, 7)
-	net.run(time.Second)
-	net.strain = 1
-	before := n.Stats()
-	first := n.mustBegin("0")
-	net.done(first) // which begins its round
-	if net.run(10 * time.Millisecond); !net.done(first) {
-		t.Fatal("the first write in a while was held")
-	}
-	var tickets []*Ticket
-	for i := 1; i < 10; i++ {
-		tickets = append(tickets, n.mustBegin(fmt.Sprint(i)))
-		net.done(tickets[i-1])
-		net.run(10 * time.Millisecond)
-	}
-	net.run(strainedGap)
-	net.done(tickets[0]) // which begins the round
-	net.run(10 * time.Millisecond)
-	waits := func(ticket *Ticket) bool { return !net.done(ticket) }
-	if sent := n.Stats().Addenda - before.Addenda; slices.ContainsFunc(tickets, waits) || sent != 12 || net.holders("9", 10) != 6 {
-		t.Errorf("10 writes sent %d addenda, and %d witnesses hold them", sent, net.holders("9", 10))
-	}
-}
-
 // The log may not grow into the room that a full disk keeps for deletes. Only a new log, which replaces it, may borrow that.
 func TestAFullWitnessWritesItsLogAfresh(t *testing.T) {
 	net, n := witnessedNet(t, 4)

@@ -19,8 +19,6 @@ const (
 	quorumTime = 3 * time.Second
 	// While a round is unanswered, the next starts after an eighth of the usual wait, but no sooner than minRoundGap.
 	minRoundGap = 5 * time.Millisecond
-	// strainedGap is the least time between two rounds while the alliance is short of CPU. A round costs six syncs.
-	strainedGap = 250 * time.Millisecond
 	// mostLinger is the longest that a write which a quorum has stored waits for the other witnesses.
 	mostLinger = 250 * time.Millisecond
 )
@@ -99,7 +97,7 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 		return wait, wait == 0, nil
 	}
 	if r.round < t.round {
-		if wait := r.beganAt + r.gap(now.Mono) - now.Mono; wait > 0 {
+		if wait := r.beganAt + max(r.usual/8, minRoundGap) - now.Mono; r.complete < r.round && wait > 0 {
 			return wait, false, nil
 		}
 		if err := r.begin(now); err != nil {
@@ -112,17 +110,6 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 		due = min(due, r.press(now, set))
 	}
 	return max(due-now.Mono, time.Millisecond), false, nil
-}
-
-// gap returns how long after the latest round the next may begin.
-func (r *rounds) gap(now time.Duration) (gap time.Duration) {
-	if r.complete < r.round {
-		gap = max(r.usual/8, minRoundGap)
-	}
-	if r.round > 0 && now-r.beganAt < strainedGap {
-		gap = max(gap, time.Duration(r.w.cfg.Strain(now)*float64(strainedGap)))
-	}
-	return gap
 }
 
 // linger returns how much longer a ticket that is done waits for witnesses, or zero if it does not.

@@ -93,8 +93,6 @@ type Config struct {
 	Rand       *rand.Rand
 	// Wake asks for an early Tick. Changed says that the status or the pledge has moved. Neither may block.
 	Wake, Changed func()
-	// Strain says how short of CPU the alliance is, from 0 to 1.
-	Strain func(now time.Duration) float64
 	// Stop asks for the process to end, and says why. It must not block.
 	Stop func(error)
 	// Announce starts gossiping the publisher's newest version at once.

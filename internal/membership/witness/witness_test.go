@@ -33,7 +33,6 @@ type testNet struct {
 	mu       sync.Mutex // held by run to change now, and by writers to read it
 	now      clock.Instant
 	rng      *rand.Rand
-	strain   float64
 	// A test with goroutines sets these.
 	clock clock.Clock
 	loses func() bool
@@ -113,7 +112,7 @@ func (n *testNode) open() {
 		Self:     n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: n.setting,
 		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: wire.Over(n),
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, Changed: nothing, Announce: nothing,
-		Relay: func(*manifest.Manifest) {}, Strain: func(time.Duration) float64 { return net.strain },
+		Relay: func(*manifest.Manifest) {},
 	}, net.now)
 	must(net.t, err)
 }

@@ -140,7 +140,7 @@ func (c *Controller) stepLocked(now time.Duration) {
 	c.lasting = clamp(c.lasting - integral*mostExcess*Price((gap-known).Seconds()))
 
 	typical, high, heard := c.panel.median(now, c.reportLocked(now))
-	target := lagTarget(c.members())
+	target := time.Duration(float64(Target) * math.Sqrt(smallAlliance/float64(max(c.members(), smallAlliance))))
 	delay, least, starves := min(typical.Lag, maxWait), leastTarget, high > max(starving, 2*typical.Lag)
 	if !heard { // a node that hears nobody knows only its own waits, which may be those of a slow machine
 		if delay = c.mean; now-c.searches.noted > stillness {
