@@ -21,7 +21,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [freshness](freshness.md) | When a manifest may rule a node out |
 | [gossip](gossip.md) | Six neighbours, a tree for each origin, and rounds |
 | [seals](seals.md) | Taking a version without checking its signature, and why that was given up |
-| [manifest-format](manifest-format.md) | The next format: one tree for all tiers, words by square, and heads inside their signatures |
+| [manifest-format](manifest-format.md) | One tree for all tiers, words by square, and heads inside their signatures |
 | [tiers](tiers.md) | Tiers, runs, folds and keepers, as built; an owner that dies after signing; what a keeper holds at 60 billion |
 | [heads](heads.md) | RSA heads, edits, short beats and the switch from 0.3.0, as built |
 
@@ -38,7 +38,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [largest-node](largest-node.md) | Costs that grew with the number of segments |
 | [cuts](cuts.md) | Rewriting full segments by era and place |
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
-| [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
+| [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves |
 | [store-log](store-log.md) | Pending entries, marks, runs and the gone in the store's log and catalogue |
 | [shelves](shelves.md) | One archive on many machines |
 | [shared-backups](shared-backups.md) | Backups that copy each segment once, to a folder or a bucket |
@@ -133,5 +133,6 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |
+| [whole-machine](whole-machine.md) | Sessions for busy nodes, spaced rounds that gained nothing, and the rate after the new formats |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
 | [ten-billion](ten-billion.md) | The same with `field`, at one and ten billion records |

@@ -1,6 +1,8 @@
 # The four new formats, and where they meet
 
-**Status: agreed, and not built.** Four redesigns change what members store and send. Each change of a format costs every archive a migration, so each part gets one new format, designed before any of it is built.
+**Status: built, with departures.** This is the agreement as it was made. [heads](heads.md), [tiers](tiers.md), [segment-5](segment-5.md), [link-format](link-format.md) and [register](register.md) say what was built.
+
+Four redesigns change what members store and send. Each change of a format costs every archive a migration, so each part gets one new format, designed before any of it is built.
 
 | Part | Specification | Rests on | Serves |
 | --- | --- | --- | --- |
