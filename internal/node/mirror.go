@@ -148,6 +148,7 @@ func (m *Mirror) keepMesh(ctx context.Context) {
 func (m *Mirror) runMesh(ctx context.Context, plans *core.Planning, chain *roster.Chain) error {
 	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), TwinUnchecked: m.twinUnchecked, Node: link.Node{
 		Key: m.cfg.Key, Chain: chain, Log: m.log, Limits: m.cfg.Limits(), CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: plans.LinkDown,
+		Defers: func() bool { return !m.core.Follower.InStep() },
 		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
 				m.noisy.Warn("rejected a message", "member", from.Machine, "error", err)

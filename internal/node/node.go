@@ -147,6 +147,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		port = &n.member.Leader.Port
 	}
 	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands))
+	n.partner.entries.KeepsFirst, n.partner.errands.KeepsFirst = true, true
 	n.metrics.RegisterMetricsWriter(n.writeMetrics)
 	return n, nil
 }

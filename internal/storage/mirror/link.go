@@ -124,9 +124,12 @@ type Link struct {
 	End  Endpoint
 	// Alive, if set, is called about once a second while the other machine is connected.
 	Alive func()
+	// KeepsFirst says that a connection which is still heard gives way to no other. A node sets it, since two copies of its mirror may both dial it.
+	KeepsFirst bool
 
-	open  atomic.Int32 // connections
-	links sync.Map     // the *lanes of each that the other machine has dialled, by its name
+	open  atomic.Int32  // connections
+	heard atomic.Uint64 // messages, empty ones included
+	links sync.Map      // the *lanes of each that the other machine has dialled, by its name
 }
 
 // Up reports whether the link has a connection.
@@ -244,6 +247,9 @@ func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 		return err
 	}
 	if !l.Lane {
+		if k.KeepsFirst && k.staysUp(ctx) {
+			return errSecondMirror
+		}
 		ls := newLanes(ctx, hangUp)
 		k.links.Store(l.Link, ls)
 		defer k.links.Delete(l.Link)
@@ -254,6 +260,17 @@ func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 		ls.carry(conn)
 	}
 	return nil
+}
+
+var errSecondMirror = errors.New("another process with the mirror's key is connected, so one of the two is a copy, and must be stopped")
+
+// staysUp reports whether the link has a connection that outlasts its next ping. A process that dials again has hung up first.
+func (k *Link) staysUp(ctx context.Context) bool {
+	const poll = 10 * time.Millisecond
+	heard := k.heard.Load()
+	for end := time.Now().Add(pingEvery * 3 / 2); k.Up() && time.Now().Before(end) && clock.Sleep(ctx, poll); {
+	}
+	return k.Up() && k.heard.Load() > heard
 }
 
 // outbox is what waits to be written to a socket. It implements Conn. The cores' windows bound its size.
@@ -296,7 +313,7 @@ func (k *Link) carry(conn *tls.Conn, ls *lanes) {
 	k.End.Opened(out)
 	out.Send(nil) // the first ping
 	err := readAll(conn, ls, func(body []byte) {
-		if len(body) > 0 {
+		if k.heard.Add(1); len(body) > 0 {
 			k.End.Received(out, body)
 		} else if k.Alive != nil {
 			k.Alive()
