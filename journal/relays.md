@@ -37,4 +37,4 @@ On the profile, what relays carry is a third of the bytes that are charged to a 
 - A pair's datagram key ends with its circuit, so its asks fail while a lost relay is replaced.
 - Gossip chooses its neighbours with no regard for their lines, so some of it is relayed. Witnesses prefer good lines, and an owner avoids poor ones when it sends out layers.
 - No hole is punched.
-- A second copy of a node with no address cannot be found by dialling that address, so the two take each other's links.
+- A second copy of a node with no address cannot be found by dialling that address, so it [runs on, and leaves the links to its original](bugs/copies-behind-nat.md).

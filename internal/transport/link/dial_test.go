@@ -58,9 +58,11 @@ func TestACopyThatDefersLeavesTheLinkToItsOriginal(t *testing.T) {
 	member := w.start(0)
 	copied := w.start(1, func(m *Core) { m.cfg.Defers = func() bool { return true } })
 	w.until("the copy has the link", func() bool { return copied.Path(0).State == wire.Up })
-	original := w.start(1)
+	original := w.start(1, func(m *Core) { m.reach.state.Store(uint32(OutboundOnly)) })
 	delete(w.machines, original.addr) // so neither can be dialled
 	w.until("the original has the link", func() bool { return original.Path(0).State == wire.Up })
+	w.run(10 * time.Second) // for it to say that it cannot be dialled
+	original.downs = nil
 	if w.run(time.Minute); len(original.downs) > 0 || member.Path(1).State != wire.Up {
 		t.Fatalf("the original lost its link %d times", len(original.downs))
 	}

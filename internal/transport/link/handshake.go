@@ -142,7 +142,8 @@ func (c *Conn) takeGreeting(b []byte) error {
 		return err
 	case l.retired:
 		return errRetired
-	case c.peer.defers && l.sessionLocked() != nil && l.conn.peer.process != c.peer.process:
+	case c.peer.defers && l.sessionLocked() != nil && l.conn.peer.outboundOnly && l.conn.peer.process != c.peer.process:
+		// A copy of a machine that can be dialled is let in, since it may need the roster to find its original and exit.
 		l.sessionLocked().nudgeLocked() // which ends that connection if its process has gone
 		return errDeclined
 	case l.declinesLocked(c.peer):
