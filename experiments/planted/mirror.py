@@ -8,7 +8,7 @@ FAULTS = [
     Fault("A planner asks a mirror that nobody vouches for", "search/planner/eliminate.go", "!el.pledges.Newest(member.ID, p)", "false"),
     Fault("A delete waits only for the node's searches", "node/core/writewait.go", "max(w.receipt.Held, receipt.Held)", "time.Duration(0)"),
     Fault("A mirror answers without a check", "node/core/mirror.go", "!m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed)", "false"),
-    Fault("The check ignores how far the node has written", "membership/witness/unpaired_inquirer.go", " || !r.lineage.explains(m.stamps[progress].position(), reached)", ""),
+    Fault("The check ignores how far the node has written", "membership/witness/unpaired_inquirer.go", " || !r.lineage.explainsWith(log, m.stamps[progress].position(), reached)", ""),
     Fault("Witnesses may follow the mirror at any distance", "node/core/writewait.go", "now.Age(asked) >= witness.MirrorTime", "false"),
     Fault("A write does not wait for the mirror", "storage/mirror/ticket.go", "case !s.Awaited:", "case !s.Awaited || s.Problem == nil:"),
     Fault("A manifest shows a pledge that the mirror lacks", "membership/witness/pledging.go", "if w.mirrorLacksPending() {", "if false {"),

@@ -70,7 +70,8 @@ func (m *Machine) lead(now clock.Instant) {
 		m.terms.Paired = true
 		m.needSync(now)
 	}
-	m.raiseFloor(now)
+	both := min(m.shown, m.other.receipt.holds.Seq)
+	m.raiseFloor(now, both)
 	if m.roundDue(now) {
 		if err := m.beginRound(now); err != nil {
 			m.cfg.Failed(err)
@@ -100,20 +101,19 @@ func (m *Machine) lead(now clock.Instant) {
 
 // raiseFloor is rule 11. The floor stays below the setups that follow the last write, so that a backup which lacks only
 // those can fetch them, and is not taken for old.
-func (m *Machine) raiseFloor(now clock.Instant) {
-	both := min(m.shown, m.other.receipt.holds.Seq)
+func (m *Machine) raiseFloor(now clock.Instant, upTo uint64) {
 	from := max(m.floor, m.reign.mirrored)
-	if both <= from {
+	if upTo <= from {
 		return
 	}
 	entries, _ := m.cfg.Log.Entries(from) // which are above the floor
 	for _, e := range entries {
-		if e.Seq <= both && e.Kind != entry.Setup {
+		if e.Seq <= upTo && e.Kind != entry.Setup {
 			m.floor = e.Seq
 			m.untidy(now)
 		}
 	}
-	m.reign.mirrored = both
+	m.reign.mirrored = upTo
 }
 
 // yielded reports whether the first machine may claim without failing a write.

@@ -77,6 +77,9 @@ func (m *Machine) sync() error {
 	due := m.unsyncedAt != never || began >= m.untidyAt+tidyAfter
 	at, mark := Position{m.epoch, m.last, min(m.floor, m.shown), m.shown}, entry.Mark{}
 	promise, closes, paired := m.claim.Epoch, m.terms.closedAt(m.shown), m.terms.Paired
+	if closes { // the witnesses keep the last setups
+		at.Floor = at.Shown
+	}
 	if mark.Floor = at.Floor; promise != m.syncedPromise || paired != m.syncedPaired {
 		mark.Note = m.encode()
 	}
@@ -92,6 +95,7 @@ func (m *Machine) sync() error {
 	}
 	m.update(func(now clock.Instant) {
 		m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt, m.closed = at, promise, never, never, closes
+		m.floor = max(m.floor, at.Floor)
 		if m.syncedPaired = paired; paired != m.terms.Paired || at.Seq != m.last || promise != m.claim.Epoch || closes != m.terms.closedAt(m.shown) {
 			m.needSync(now)
 		} else if at.Shown != m.shown || at.Floor != min(m.floor, m.shown) {
@@ -117,7 +121,7 @@ func (m *Machine) show() time.Duration {
 				m.drains.changedAt = now.Mono
 			}
 			if m.shown = max(m.shown, to); m.terms.closedAt(to) {
-				m.floor = to // nobody fetches any more
+				m.raiseFloor(now, to) // nobody fetches a write any more
 				m.needSync(now)
 			}
 			m.untidy(now)

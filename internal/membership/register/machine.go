@@ -52,6 +52,8 @@ type Mandate struct {
 
 	// Governs says that the pledge pairs the machines, or that the log has a register which may still be open.
 	Governs bool
+	// Shown is an entry of the log that an earlier process is known to have shown, or zero.
+	Shown uint64
 	// Spent is an epoch below which every register is known to be closed, and LeastEpoch the lowest that may be claimed.
 	Spent, LeastEpoch uint64
 	// MayLead says that this is the only process of the first machine, and that its roster is current.
@@ -193,6 +195,9 @@ func (m *Machine) review(now clock.Instant) {
 	if m.best.Epoch != 0 && m.best.Epoch < m.spent() {
 		m.best = &noTail
 		m.meet()
+	}
+	if m.mandate.Shown > m.showable {
+		m.reveal(m.mandate.Shown)
 	}
 	switch newest := m.terms.newest(); {
 	case m.first && (!m.mandate.Governs || m.closed && (m.state.Leads() || newest.Number >= m.mandate.Want.Number)), !m.first && newest == &noSetup:

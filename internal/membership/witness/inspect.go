@@ -80,7 +80,7 @@ func (a Acknowledged) HeldBy(data vfs.FS, seq uint64) error {
 		return err
 	}
 	for _, p := range []position{a.missing, a.written} {
-		if !s.Lineage.explains(p, seq) && (p.nonce != inRegister || seq < p.seq) {
+		if !s.Lineage.explains(p, seq) && !s.Lineage.mayClose(p, seq) && (p.nonce != inRegister || seq < p.seq) {
 			return fmt.Errorf("the data lacks write %d, which this node has acknowledged: it is an older copy or another history, and ends at write %d", p.seq, seq)
 		}
 	}

@@ -117,6 +117,12 @@ func (m *mark) sync() error {
 	return nil
 }
 
+func (m *mark) lastWritten() position {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.written
+}
+
 // noteWrite records p as acknowledged, without a sync. It skips the lock and the file if the mark holds p already, as
 // it often does when writes have shared a commit.
 func (m *mark) noteWrite(p position) error {

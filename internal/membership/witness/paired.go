@@ -65,7 +65,7 @@ type terms struct {
 	roster                 *roster.Roster
 	own, pending, agreedTo *pledge.Pledge
 
-	incarnation, spent, givesUp, leastSeq              uint64
+	incarnation, spent, givesUp, leastSeq, shown       uint64
 	governs, mayLead, mayBegin, final, isFresh, sawEnd bool
 }
 
@@ -196,6 +196,9 @@ func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
 		if t.mayBegin = w.newestPledge().Paired && (t.pending == nil || t.pending == t.agreedTo || t.final); w.waives(0) {
 			t.givesUp = w.upTo
 		}
+		if w.phase == lost && w.missing.namesEntryOf(w.cfg.Store) {
+			t.shown = w.missing.seq
+		}
 	}
 	if t != w.given {
 		w.given = t
@@ -211,7 +214,7 @@ func (w *Witness) mandate(t *terms) register.Mandate {
 		return m
 	}
 	m.Governs, m.MayLead, m.MayBegin, m.LeastEpoch, m.LeastSeq = true, t.mayLead, t.mayBegin, t.incarnation+1, t.leastSeq
-	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp
+	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp, m.Shown = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp, t.shown
 	for _, p := range []*pledge.Pledge{t.own, t.pending} {
 		if p != nil {
 			m.Pledged = append(m.Pledged, &register.Setup{Number: p.Number, Witnesses: keysOf(t.roster, p.Witnesses)})

@@ -24,7 +24,7 @@ const (
 
 // phase is how far the owner has come with its check, which finds out whether its disk holds every acknowledged write
 // and its newest pledge. A process starts in checking, and goes to checked when enough members and witnesses have
-// answered. recheck takes it back. Either can lead to lost or fenced, which last until the process ends.
+// answered. recheck takes it back. Either can lead to lost or fenced, which last until the process ends, but for retractLoss.
 type phase uint8
 
 const (
@@ -161,14 +161,14 @@ func (w *Witness) recheck(now clock.Instant) {
 // the write as lost.
 func (w *Witness) expect(p position) {
 	switch {
-	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
+	case w.explains(p):
 		w.told = max(w.told, p.seq)
-	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p):
+	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p), w.closedAt(p):
 	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
 	case p.nonce == inRegister && w.registerHas(position{}):
 		w.leastSeq = max(w.leastSeq, p.seq)
-	default:
+	case w.phase != lost || !w.missing.after(p):
 		w.phase, w.missing = lost, p
 	}
 }
@@ -187,7 +187,7 @@ func (w *Witness) isNews(slot int, s stamp) bool {
 	case claim:
 		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s)
 	case progress:
-		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq()) && !w.registerHas(s.position())
+		return !w.explains(s.position()) && !w.registerHas(s.position())
 	}
 	return s.outranks(w.newest) || s.forGood() && !w.forGood
 }
@@ -325,6 +325,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 			w.cfg.Stop(err)
 		}
 	}
+	w.retractLoss(now)
 	if w.followClosing(now); w.phase == checking {
 		w.check(now)
 	}
@@ -440,13 +441,13 @@ func (w *Witness) begin(now clock.Instant) {
 	if w.withheld = 0; w.cfg.Mirror != nil && w.told < e.Start && !e.Loss && !w.vouched && !s.Lineage.lostAfter(w.told) {
 		reported, w.withheld = w.told, e.Start
 	}
-	w.reporter.begin(e, s.Lineage.position(reported))
+	w.reporter.begin(e, w.reportable(reported))
 }
 
 // reportWithheld lets the witnesses be told of all that the process found on its disk, once the mirror has that.
 func (w *Witness) reportWithheld() {
 	if w.withheld != 0 && w.mirrorLevel() {
-		w.reporter.advance(w.state.Lineage.position(w.withheld))
+		w.reporter.advance(w.reportable(w.withheld))
 		w.withheld = 0
 	}
 }

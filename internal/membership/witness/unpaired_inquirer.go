@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/transport/wire"
 )
 
@@ -133,7 +134,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 
 // Receive takes a testimony. No one witness decides anything, so no signature needs a check. Reached is the sequence of
 // the mirror's store. It returns any steps of the roster that the witness has sent, which the node cannot while it is away.
-func (q *Inquirer) Receive(from wire.MachineID, body []byte, r *Replica, reached uint64) (steps [][]byte, err error) {
+func (q *Inquirer) Receive(from wire.MachineID, body []byte, r *Replica, log *store.Store, reached uint64) (steps [][]byte, err error) {
 	m, err := decode(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		return nil, nil
@@ -147,7 +148,7 @@ func (q *Inquirer) Receive(from wire.MachineID, body []byte, r *Replica, reached
 	s, h, sent := q.standing(from.Member()), m.stamps[header], q.asked[at]
 	inForce := h.Major <= q.pledge.Number || m.joint && h.Major == q.pledge.Number+1 && q.pledge.Kind == pledge.Manifest
 	pending := q.next != nil && h.Major == q.next.Number && h.Tag|1 == digest(q.next)
-	s.ahead = !inForce && !pending || !r.lineage.explains(m.stamps[progress].position(), reached)
+	s.ahead = !inForce && !pending || !r.lineage.explainsWith(log, m.stamps[progress].position(), reached)
 	if !s.ahead && !m.doubt && h.exists() && m.asker == sent.nonce {
 		if s.leasedAt = later(s.leasedAt, &sent.at); inForce {
 			s.inForceAt = later(s.inForceAt, &sent.at)

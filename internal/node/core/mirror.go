@@ -189,7 +189,7 @@ func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) e
 		return s.receiveRegister(from, body, nil)
 	case kind == wire.Witness && s.Store != nil:
 		reached := s.Store.Seq() // first, since the replica has the era of every write that the store shows
-		steps, err := s.inquirer.Receive(from.Machine, body, m.lineage.Load(), reached)
+		steps, err := s.inquirer.Receive(from.Machine, body, m.lineage.Load(), s.Store, reached)
 		if len(steps) > 0 {
 			_ = m.CatchUp(steps...) // a step that it cannot take is for its node to bring, or is sent again
 		}

@@ -50,10 +50,6 @@ func TestKnownIssues(t *testing.T) {
 				"kill n0; start m0; advance by=10s; search n1 text=survey of=a0000",
 			"[n0/a n0/first]\nsearch n1: complete, 1 eligible, 1 asked; found [n0/first]",
 		},
-		"a folder from before a mirror was dropped": {
-			"found size=4 mirrors=1; copy n0; unmirror n0; restart n0; advance by=30s; rollback n0 machine; start n0; advance by=30s; status n0",
-			"answers=false",
-		},
 		"the mirror of one of two members": {
 			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
 			"n0 unreachable; found []\nsearch n1: complete",

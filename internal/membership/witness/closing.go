@@ -1,0 +1,75 @@
+package witness
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/store"
+)
+
+// The era that follows a register is reported before it has a write, so that a folder which lacks some of the register's entries
+// is found out. A folder from before that era may have them all, or fetch them. So until its first write the era is reported by
+// a closing position, which names the register's final entry.
+
+// closing returns p with the lower half of its nonce taken from the register's entry at its sequence, if the log has one there.
+// The upper half stays for startTick.
+func (p position) closing(log *store.Store) (_ position, ok bool) {
+	run := log.RunOf(p.seq)
+	if run.Epoch == 0 || p.seq > log.Last() {
+		return p, false
+	}
+	name := make([]byte, 0, 32)
+	for _, field := range [...]uint64{run.Epoch, run.Process, p.seq, p.incarnation} {
+		name = binary.BigEndian.AppendUint64(name, field)
+	}
+	sum := sha256.Sum256(name)
+	p.nonce = p.nonce>>randomBits<<randomBits | uint64(binary.BigEndian.Uint32(sum[:]))
+	return p, true
+}
+
+// namesEntryOf reports whether p is a closing position whose entry a log has, if only as a pending one.
+func (p position) namesEntryOf(log *store.Store) bool {
+	closing, ok := p.closing(log)
+	return ok && closing == p
+}
+
+// explainsWith is explains, and also knows the closing positions of the lineage's eras.
+func (l lineage) explainsWith(log *store.Store, p position, seq uint64) bool {
+	return l.explains(p, seq) || l.mayClose(p, seq) && p.namesEntryOf(log)
+}
+
+// mayClose reports whether p has all that the lineage alone can tell of a closing position, on a disk that has reached seq.
+func (l lineage) mayClose(p position, seq uint64) bool {
+	e, end, ok := l.find(p.incarnation, seq)
+	return ok && e.Loss && e.Nonce>>randomBits == p.nonce>>randomBits && p.seq == e.Start && p.seq <= end
+}
+
+func (w *Witness) explains(p position) bool {
+	return w.state.Lineage.explainsWith(w.cfg.Store, p, w.cfg.Store.Seq())
+}
+
+// reportable returns the position by which the mark and the witnesses know that the disk has reached seq.
+func (w *Witness) reportable(seq uint64) position {
+	p := w.state.Lineage.position(seq)
+	if w.state.Lineage.mayClose(p, seq) {
+		p, _ = p.closing(w.cfg.Store)
+	}
+	return p
+}
+
+// closedAt reports whether p is a closing position, and the disk ends with its entry and has begun no era since.
+func (w *Witness) closedAt(p position) bool {
+	return w.justClosed() && p.seq == w.cfg.Store.Seq() && p.incarnation < w.incarnation && p.namesEntryOf(w.cfg.Store)
+}
+
+// retractLoss starts the check again if all that the disk was found to lack is the end of a register, which it has since fetched.
+func (w *Witness) retractLoss(now clock.Instant) {
+	if w.phase != lost || !w.closedAt(w.missing) || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
+		return
+	}
+	w.phase, w.mirrored = checking, 0
+	if w.expect(w.mark.lastWritten()); w.phase == checking {
+		w.claimIncarnation(now, w.incarnation+1) // every witness is asked afresh, since their echoes went unheard
+	}
+}
