@@ -60,6 +60,8 @@ Once 0.3.0 is unsupported the 400 can simply go. The 680 are then worth another 
 | A backup that lacked only setups counted as old | The floor stays below trailing setups |
 | `accept-loss` never ended after a reset, since the node's own claim outdated it | It covers that claim too |
 | `accept-loss` failed if the mirror was dropped at the same start, for want of a key to seal with | The node seals for itself |
+| Among three members, a node went stale if a witness stopped as it paired, so nobody could judge that witness | It publishes under its own lease until the register begins. The replies to the first claim can serve as rule 13's poll |
+| A clone began the register while its original, which had just paired, still answered | It first waits out the original's own lease |
 | Shipping looped without end, and one seed took 82 GB | A guard in `mirror/session.go`. That seed was not found again, so the cause is not confirmed |
 
 Some rare seeds [still fail](bugs/paired-seeds.md), none with a wrong answer.

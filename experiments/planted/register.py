@@ -55,4 +55,5 @@ FAULTS = [
     rule("23: Witnesses hold any amount", "ticket", "case room < 0 &&", "case room < -Limit &&"),
     rule("25: Any mirror stands in for witnesses that were reset", "follow", "if m.wasLeased {", "if true {"),
     Fault("25: A claim outdates the operator's word", "membership/register/claim.go", "m.lossClaim = c.Epoch", "", (Tests("testing/sim", "TestStories/paired-closing"),)),
+    Fault("14: A clone begins a register at once", "membership/witness/status.go", " && !w.outwaitsStandIn()", "", (Tests("testing/sim", "TestACloneOutwaitsANodeThatHasJustPaired"),)),
 ]

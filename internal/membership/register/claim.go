@@ -66,7 +66,7 @@ func (m *Machine) beginClaim(now clock.Instant) {
 	m.claim, m.highest, m.ableSince = c, c.Epoch, never
 	m.reign = reign{epoch: c.Epoch, unfit: m.state == Behind}
 	m.enter(now, Claiming)
-	m.eachPeer(func(p *peer) { p.subject = subject{} })
+	m.eachPeer(func(p *peer) { p.subject = subject{ripeBefore: p.ripeAt} })
 	m.needSync(now)
 }
 

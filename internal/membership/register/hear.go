@@ -97,7 +97,7 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 		}
 	}
 	if !r.has(ripe) {
-		p.ripeAt, p.nonceSent = 0, false
+		p.ripeAt, p.ripeBefore, p.nonceSent = 0, 0, false
 	} else if p.ripeAt == 0 {
 		if p.ripeAt, m.eagerSince = m.stamp(now), never; m.state.Leads() {
 			m.sweptAt = longAgo

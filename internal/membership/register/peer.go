@@ -51,6 +51,8 @@ type subject struct {
 	ripeAt    time.Duration
 	nonceSent bool
 	yieldSent bool
+	// ripeBefore is what ripeAt was when the claim began.
+	ripeBefore time.Duration
 }
 
 // reply is what is kept of a Report. The zero value is none.

@@ -69,10 +69,15 @@ func (m *Machine) lacksTail(p *peer) bool {
 }
 
 // polled reports whether a leader may catch a witness up: a quorum have shown no higher epoch since that was heard to be ripe (rule 13).
+// No witness votes in a new register before that. So if one stops just after the first claim, the replies to that serve as the poll.
 func (m *Machine) polled(now clock.Instant, p *peer) bool {
+	ripeAt := p.ripeAt
+	if m.mandate.Fresh && m.state == Settling && m.reign.source == 0 && now.Mono >= m.reign.wonAt+retryLeast {
+		ripeAt = cmp.Or(p.ripeBefore, ripeAt)
+	}
 	return p.ripeAt != 0 && !slices.ContainsFunc(m.inForce(), func(s *Setup) bool {
 		return !m.agree([]*Setup{s}, toRead, func(q *peer) (bool, Standing) {
-			return q.heard.fresh(now) && q.heard.asked.Mono > p.ripeAt && q.promised <= m.reign.epoch, q.heard.standing
+			return q.heard.fresh(now) && q.heard.asked.Mono > ripeAt && q.promised <= m.reign.epoch, q.heard.standing
 		})
 	})
 }

@@ -25,6 +25,7 @@ type Courier struct {
 	// own is the pledge of the setup that the manifest names, and nil unless the register leads.
 	own   *pledge.Pledge
 	setup *register.Setup
+	epoch uint64 // the last that the register has signed under
 
 	manifest *manifest.Manifest // of the last Cover
 	signedAt time.Duration
@@ -72,12 +73,27 @@ func (c *Courier) Cover(now clock.Instant, epoch uint64, s *register.Setup) (err
 	if starts := c.own == nil; c.setup != s {
 		c.own, c.setup = pairedPledge(s.Number, idsOf(c.roster(), s.Witnesses), s.Second[:]), s
 		if c.showLocked(); starts {
+			c.epoch = epoch
 			c.Start(epoch)
 		}
 	}
 	c.signedAt = now.Mono
 	c.manifest, err = c.Addendum(now)
 	return err
+}
+
+// StandIn lets the publisher sign under the node's incarnation, or halts it if that is zero. It leaves the publisher alone
+// once a register has taken that over, which the Witness learns only later.
+func (c *Courier) StandIn(incarnation uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.own != nil:
+	case incarnation > c.epoch:
+		c.Start(incarnation)
+	default:
+		c.Halt()
+	}
 }
 
 // idsOf is the reverse of keysOf: a witness that was removed gets an ID that nobody has.

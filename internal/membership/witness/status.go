@@ -72,11 +72,12 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	if unsaved == nil {
 		w.showStanding()
 	}
+	w.stepStandIn(now, &status)
 	if publishes && w.shown.started == 0 {
 		w.cfg.Publisher.Start(status.Incarnation)
 		w.shown.started = status.Incarnation
 	}
-	w.instruct(now, status.Paired, unsaved == nil && old != nil && old.Paired)
+	w.instruct(now, status.Paired, unsaved == nil && old != nil && old.Paired && !w.outwaitsStandIn())
 	changed := old == nil || *old != status
 	if changed {
 		w.status.Store(new(status))

@@ -84,6 +84,8 @@ type Config struct {
 	// HeldAt is as for a Courier. It lets the register's requests renew the node's own lease too.
 	HeldAt   func(witness wire.NodeID, name uint64) clock.Instant
 	Register *register.Machine
+	// StandIn is as for a Courier.
+	StandIn func(incarnation uint64)
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store
@@ -133,7 +135,8 @@ type Witness struct {
 	dirty    bool // state differs from its file
 	wardship wardship
 	owner
-	shown shown
+	shown   shown
+	standIn standIn
 }
 
 // Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.

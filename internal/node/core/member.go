@@ -170,7 +170,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Store: m.Store, Publisher: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
-		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register, HeldAt: m.courier.HeldAt,
+		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register, HeldAt: m.courier.HeldAt, StandIn: m.courier.StandIn,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
 	}, cfg.Clock())
