@@ -41,9 +41,14 @@ func (w *Witness) stepOverlap(now clock.Instant) {
 	}
 }
 
+// overlaps reports whether the original may still be vouching.
+func (w *Witness) overlaps(now clock.Instant) bool {
+	return w.takingOver && (w.overlapEnds == 0 || now.Mono < w.overlapEnds)
+}
+
 // outrunsOriginal reports whether an owner's message has a write or a pledge that this process may not confirm yet.
 func (w *Witness) outrunsOriginal(now clock.Instant, in *received) bool {
-	if !w.takingOver || w.overlapEnds != 0 && now.Mono >= w.overlapEnds {
+	if !w.overlaps(now) {
 		return false
 	}
 	shared := w.shared[in.from]

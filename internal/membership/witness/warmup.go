@@ -11,7 +11,7 @@ import (
 // WarmingUp describes what a node that has just started is still doing, or returns "" once it is done: having its
 // witnesses store its pledge, or merging its silent wards. Until then, stopping another node could leave more searches
 // incomplete than necessary, so an operator should wait. Correctness does not depend on it, so once the check has
-// passed it lasts a few seconds at most.
+// passed it lasts a few seconds at most, or 15 s after a takeover.
 func (w *Witness) WarmingUp() string { return *w.warmingUp.Load() }
 
 func (w *Witness) noteWarmUp(now clock.Instant) {
@@ -25,6 +25,8 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	switch own := w.state.Own.p; {
 	case now.Mono < max(w.wardship.mergeFrom, w.originalEnds+mergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains):
 		doing = "starting: learning what other members have written, so as to be their witness again"
+	case w.paired() && w.overlaps(now): // any other node is Outwaiting
+		doing = "starting: waiting about 10 s after a reboot or vouch, so as to be the other members' witness again"
 	case now.Mono >= w.wardship.mergeFrom+patience:
 	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && !w.paired() && w.rounds.unheld(own):
 		doing = storingPledge
