@@ -87,7 +87,12 @@ func (w *Witness) followRoster(now clock.Instant) {
 		if w.roster, w.nextWatch = r, now.Mono; voted && w.origin() == 0 {
 			w.prepareParting()
 		}
-		w.restart(now)
+		// A paired node's check leaves it to the register to find the folder current, unless this process began that register.
+		// If the log lacks the register, a reset ends the pairing with that question open.
+		unproven := w.paired() && w.pairing != fresh
+		if w.restart(now); unproven && !w.paired() {
+			w.vetted, w.vettedByOthers = false, false
+		}
 	}
 }
 
