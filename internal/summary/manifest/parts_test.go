@@ -164,6 +164,68 @@ func TestACapThatDoesNotFitItsStackIsTheOwnersFault(t *testing.T) {
 	}
 }
 
+// ownersLayers is a keeper of one tier for several owners. Like a real one, it takes it as signed
+// only if a provable manifest names it.
+type ownersLayers struct {
+	built     *tier.Tier
+	manifests []*Manifest
+}
+
+func (k ownersLayers) Held(owner wire.NodeID, slice int) []*tier.Slice {
+	held := tier.SliceOf(k.built.Slice(slice).Layers)
+	m := k.manifests[owner]
+	held.Signed.Store(m.Provable() && m.stack[len(m.stack)-1].Name == held.Name)
+	return []*tier.Slice{held}
+}
+
+func TestAFaultyOwnerSpoilsOnlyTheProofsAboutItself(t *testing.T) {
+	built := someTier(t)
+	stackOf := func(tiers ...tier.Listed) []byte {
+		part := []byte{entry.Version, 0}
+		for _, listed := range tiers {
+			part = listed.Append(part)
+		}
+		return part
+	}
+	type owner struct {
+		cap   tier.Cap
+		stack []byte
+	}
+	larger, err := tier.Build(entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(1, 1)), 5000)), nil, tier.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	right, wrong := built.Listed, built.Listed
+	wrong.Shape = larger.Shape // of more pages
+	p := NewPruner(&query.Query{Op: query.Word, Words: []string{"unwritten"}}, query.Page{Count: true})
+	for name, faulty := range map[string]owner{
+		"a wrong cap":                     {tier.Cap{}, stackOf(right)},
+		"a wrong shape":                   {built.Cap, stackOf(wrong)},
+		"a wrong shape below a right one": {built.Cap, stackOf(wrong, right)},
+	} {
+		var claims []Claim
+		keeper := ownersLayers{built: built}
+		for id, o := range []owner{faulty, {built.Cap, stackOf(right)}} {
+			h := ours()
+			h.Records, h.signedGaps, h.Cap = 50, summary.AnyPlace, o.cap
+			m, err := signParts(h, nil, nil, content{partStack, o.stack})
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.owner = wire.NodeID(id)
+			keeper.manifests = append(keeper.manifests, m)
+			claims = append(claims, Claim{Manifest: m, Judgement: new(p.Judge(m, noLayers{}))})
+		}
+		reply, err := Prove(nil, p.AppendRequest(nil, claims, NoFloor), keeper)
+		if err == nil {
+			err = p.Check(claims, reply)
+		}
+		if err != nil || claims[0].Judgement.RuledOut() || claims[1].Outcome != Proved || !claims[1].Judgement.RuledOut() {
+			t.Errorf("%s: %v; of the faulty owner %+v, and of the next %+v", name, err, claims[0].Judgement, claims[1].Judgement)
+		}
+	}
+}
+
 func TestAManifestWithNoStackThatCanBeReadMatchesAnyWord(t *testing.T) {
 	for _, part := range [][]byte{nil, {entry.Version + 1, 0}, {entry.Version, 0, 1}} {
 		if m, err := signParts(ours(), nil, nil, content{partStack, part}); err != nil || m.gaps&summary.AnyWord == 0 || m.KeepsTiers() != (part != nil) {
