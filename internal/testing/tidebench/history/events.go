@@ -144,6 +144,7 @@ const (
 	Up         = "up"          // they are about to run again
 	Lost       = "lost"        // the machines are out of reach, and their archives must go on without them
 	Back       = "back"        // they are about to return
+	Partition  = "partition"   // some links are cut, also to machines that it does not name
 	OldDisk    = "old-disk"    // the stopped nodes now have the disk of Copied, or an empty one if that is zero
 	Restore    = "restore"     // the stopped nodes have their current disk again
 	AcceptLoss = "accept-loss" // the stopped nodes will go on from their old disk

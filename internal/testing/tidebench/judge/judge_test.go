@@ -110,6 +110,13 @@ func (s *story) takeOver(write, deletion float64) {
 	w.Mirror, d.Mirror, d.Kind = true, true, history.Delete
 }
 
+// showLessAfter pairs the second archive, whose node shows a lower version than a peer did after a fault of some machine.
+func (s *story) showLessAfter(kind, machine string) {
+	s.Paired, s.Polls[1].Versions[1] = []int{1}, 7
+	s.Faults = slices.Insert(s.Faults, 0, &history.Fault{At: at(19), Kind: kind, Archives: []string{machine}})
+	s.Polls = slices.Insert(s.Polls, 2, &history.Poll{Call: call(1, 22, 200), Network: true, Versions: []int64{5, 6}})
+}
+
 // story is an honest history of two archives, in which every check has something to judge.
 type story struct {
 	history.History
@@ -270,6 +277,10 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"a page comes just after a delete":            {func(s *story) { s.racing.Done = at(60.81) }, []Check{DeletedInFlight}},
 		"a planner stalls unnoted and keeps its page": {func(s *story) { stall(s.racing, 63, 60, 63) }, []Check{DeletedInFlight, OnTime}},
 		"an owner shows less than a peer did":         {func(s *story) { s.Polls[1].Versions[1], s.Polls[4].Versions[1] = 8, 8 }, []Check{OwnVersion}},
+		"a paired one does after another's fault":     {func(s *story) { s.showLessAfter(history.Up, "a") }, []Check{OwnVersion}},
+		"it may after its own":                        {func(s *story) { s.showLessAfter(history.Up, "b") }, nil},
+		"or after its mirror's":                       {func(s *story) { s.showLessAfter(history.Up, "b-mirror") }, nil},
+		"or after any partition":                      {func(s *story) { s.showLessAfter(history.Partition, "a") }, nil},
 		"partial lacks nobody":                        {func(s *story) { s.later.Coverage.Status = "partial" }, []Check{TrueCoverage}},
 		"complete is in doubt":                        {func(s *story) { s.later.Coverage.InDoubt = true }, []Check{TrueCoverage}},
 		"a 503 is bare":                               {func(s *story) { s.Polls[2].Omits = "Retry-After" }, []Check{Errors}},

@@ -38,8 +38,9 @@ func (j *judge) polls() {
 		// A version that any node has shown was the owner's, so the owner may never show less. But once a fault
 		// may have let its mirror sign, the node learns of that by gossip, and is held to it only in the audit.
 		var highest int64
+		disturbed := j.firstDisturbed(p.Node)
 		for _, earlier := range shown {
-			known := !j.TakesOver(p.Node) || machineOf(&earlier.Call) == m || len(j.Faults) == 0 || earlier.Done < j.Faults[0].At ||
+			known := !j.TakesOver(p.Node) || machineOf(&earlier.Call) == m || earlier.Done < disturbed ||
 				p.Final && p.Current == len(j.Archives) && !earlier.Final
 			if known && earlier.Done <= p.Sent {
 				highest = max(highest, earlier.Versions[p.Node])
@@ -50,6 +51,17 @@ func (j *judge) polls() {
 		}
 		shown = append(shown, p)
 	}
+}
+
+// firstDisturbed returns the time of the first partition, or other fault of either machine of an archive.
+func (j *judge) firstDisturbed(archive int) history.Time {
+	name := j.Archives[archive]
+	for _, f := range j.Faults {
+		if f.Kind == history.Partition || slices.Contains(f.Archives, name) || slices.Contains(f.Archives, name+history.MirrorSuffix) {
+			return f.At
+		}
+	}
+	return never
 }
 
 // keptFolder reports whether a node had the same folder at two polls, and ran a release that saves the versions which it shows.

@@ -57,7 +57,7 @@ func (n *nemesis) filter(name, rules, shape string, side ...cluster.Node) fault 
 		if err := command(ctx, table, "nft", "-f", "-"); err != nil {
 			return err
 		}
-		n.note(history.Fault{Kind: "partition", Detail: shape}, side...)
+		n.note(history.Fault{Kind: history.Partition, Detail: shape}, side...)
 		hold()
 		n.note(history.Fault{Kind: "heal"}, side...)
 		return command(ctx, "", "nft", "delete", "table", "ip", name)
