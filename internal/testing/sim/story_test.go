@@ -38,23 +38,19 @@ func playStories(t *testing.T, found bool) {
 	for _, path := range must(filepath.Glob("testdata/*")) {
 		if name := filepath.Base(path); strings.HasPrefix(name, "found-") == found {
 			twice := !strings.Contains(name, "paired-") && bytes.Contains(must(os.ReadFile(path)), []byte("mirror"))
-			t.Run(name, func(t *testing.T) { playStory(t, path, !twice, true) })
+			t.Run(name, func(t *testing.T) { playStory(t, path, !twice) })
 			if twice {
-				t.Run(name+", paired", func(t *testing.T) { playStory(t, path, true, !slices.Contains(otherIfPaired, name)) })
+				t.Run(name+", paired", func(t *testing.T) { playStory(t, path, true) })
 			}
 		}
 	}
 }
 
-// A story with a mirror is played twice: unpaired, as beside release 0.3.0, and paired. These have other outcomes when
-// paired, mostly writes that go on without the mirror, and are then held only to the judge.
-var otherIfPaired = []string{
-	"mirror-answers", "mirror-delete-races-answer", "mirror-dropped", "mirror-forgotten-by-a-backup", "mirror-lacks-a-failed-write",
-	"mirror-old-beside-an-old-witness", "mirror-old-folder", "unproven-forgotten-setting", "mirror-both-restart",
-	"found-reset-while-a-write-waits",
-}
+// A story with a mirror is played twice: unpaired, as beside release 0.3.0, and paired. Where a block's outcomes
+// differ, it gives both, and this line comes between them.
+const ifPaired = "if paired:\n"
 
-func playStory(t *testing.T, path string, paired, compared bool) {
+func playStory(t *testing.T, path string, paired bool) {
 	t.Parallel()
 	s := &story{t: t, unpaired: !paired, copies: map[*Node]Disk{}}
 	datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
@@ -67,8 +63,11 @@ func playStory(t *testing.T, path string, paired, compared bool) {
 				d.Fatalf(t, "%s: %v", line, s.Err())
 			}
 		}
-		if !compared {
-			return d.Expected
+		switch first, second, differs := strings.Cut(d.Expected, ifPaired); {
+		case differs && paired:
+			return first + ifPaired + s.out.String()
+		case differs:
+			return s.out.String() + ifPaired + second
 		}
 		return s.out.String()
 	})
@@ -410,7 +409,7 @@ func (s *story) status(n *Node, why bool) {
 	status := n.process.Witness.Status()
 	line := fmt.Sprintf("status n%d: answers=%v writes=%v", n.ID, status.Answers, status.Writes)
 	if why {
-		line += "\n  " + cmp.Or(status.Problem, status.Notice)
+		line += "\n  " + cmp.Or(status.Problem, status.Notice, "no reason is given")
 	}
 	s.printf("%s", line)
 }
