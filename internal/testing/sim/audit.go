@@ -51,9 +51,17 @@ func (n *Node) unsaved(writes []*Write) string {
 			allowed[v.id] = append(allowed[v.id], v.record)
 		}
 	}
+	settled := map[string]uint64{} // the last acknowledged entry of each id that the store says it shows
+	for _, write := range n.writes {
+		if write.registered && write.acked != never && write.Err == nil && !write.forgiven && write.Token.Seq <= n.process.Store.Seq() && n.has(write) {
+			for _, v := range write.values {
+				allowed[v.id], settled[v.id] = nil, max(settled[v.id], write.Token.Seq)
+			}
+		}
+	}
 	for _, write := range n.writes {
 		for _, v := range write.values {
-			if write.registered {
+			if write.Token.Seq >= settled[v.id] && (write.registered || settled[v.id] > 0) {
 				allowed[v.id] = append(allowed[v.id], v.record)
 			}
 		}
