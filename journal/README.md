@@ -123,6 +123,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [last-check](last-check.md) | Each promise on the last code: cases and violations |
 | [check-of-the-seams](check-of-the-seams.md) | Held reads, lazy releases and the new cores, under load and faults |
 | [check-of-links-and-tiers](check-of-links-and-tiers.md) | Relays, heads, tiers and the planner, under load and faults |
+| [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [check-of-fail-over-and-shelves](check-of-fail-over-and-shelves.md) | Either machine, and shelves, under load and faults: cases and violations |
 | [checks](checks.md) | Checks side by side, and tests of whole nodes |
 | [planted-faults](planted-faults.md) | Breaking the product to see that a test fails, and a second look at changed fault tests |
