@@ -20,6 +20,7 @@ import (
 type Node struct {
 	Archive, URL, Token, Dir string
 	MirrorURL                string `json:"mirror_url"`
+	MirrorDir                string `json:"mirror_dir"`
 	Shelves                  []Node // each has only its URL and Dir
 }
 

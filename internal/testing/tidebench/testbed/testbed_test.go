@@ -93,6 +93,10 @@ func TestProcessesAreFoundByPidFile(t *testing.T) {
 	if got := c.Processes(); got[pid].AnonMiB <= 0 {
 		t.Errorf("got %v", got)
 	}
+	c.Nodes[0].Dir, c.Nodes[0].MirrorDir = "stopped", "."
+	if got := c.Processes(); got[pid].AnonMiB <= 0 {
+		t.Errorf("of a mirror, got %v", got)
+	}
 }
 
 func FuzzLedger(f *testing.F) {

@@ -16,11 +16,15 @@ type Usage struct {
 // Processes holds the Usage of processes, by id.
 type Processes map[string]Usage
 
-// Processes reads the usage of the nodes and shelves that run on this machine, which must have Linux's /proc.
+// Processes reads the usage of the nodes, mirrors and shelves that run on this machine, which must have Linux's /proc.
 func (c *Cluster) Processes() Processes {
 	all := Processes{}
 	for _, node := range c.Nodes {
-		for _, process := range append([]Node{node}, node.Shelves...) {
+		processes := append([]Node{node}, node.Shelves...)
+		if node.MirrorDir != "" {
+			processes = append(processes, Node{Dir: node.MirrorDir})
+		}
+		for _, process := range processes {
 			pid := strconv.Itoa(c.pid(process))
 			if usage, ok := ReadUsage(pid); ok {
 				all[pid] = usage
