@@ -2,6 +2,7 @@ package index
 
 import (
 	"io"
+	"math"
 
 	"tidewater/internal/model/record"
 )
@@ -51,7 +52,8 @@ func Build(w io.Writer, docs int, at func(i int) *record.Record, like *Segment) 
 // its pieces are only estimates.
 type Division struct {
 	regions *Regions
-	starts  []uint64 // the least key of each piece but the first
+	starts  []uint64               // the least key of each piece but the first
+	before  [math.MaxUint8 + 2]int // how many of those lie in earlier regions
 }
 
 // NewDivision divides that many records, of which sample is a random part, into pieces of about pieceDocs.
@@ -65,11 +67,20 @@ func NewDivision(sample []Place, docs, pieceDocs int) *Division {
 	for piece := 1; piece < pieces; piece++ {
 		d.starts = append(d.starts, keys[len(keys)*piece/pieces])
 	}
+	for region := range len(d.before) - 1 {
+		d.before[region+1] = countUpTo(d.starts, cutKey(uint8(region), record.MinTime))
+	}
 	return d
 }
 
 // Pieces is the number of pieces. Some may get no record.
 func (d *Division) Pieces() int { return len(d.starts) + 1 }
 
-// PieceOf returns the piece of a record.
-func (d *Division) PieceOf(p Place) int { return countUpTo(d.starts, d.regions.key(p.mark())) }
+// RegionOf returns the number of the region that a record lies in.
+func (d *Division) RegionOf(p Place) uint8 { return d.regions[p.mark().tile] }
+
+// PieceOf returns the piece of a record of that region and sort time.
+func (d *Division) PieceOf(region uint8, sort record.Time) int {
+	first, end := d.before[region], d.before[int(region)+1]
+	return first + countUpTo(d.starts[first:end], cutKey(region, sort))
+}

@@ -61,9 +61,11 @@ func RegionsOf(segments []*Bounds, segmentDocs int) *Regions {
 }
 
 // key returns where a doc comes in the order of cuts: by region, and then newest first.
-func (r *Regions) key(m mark) uint64 {
+func (r *Regions) key(m mark) uint64 { return cutKey(r[m.tile], m.sort) }
+
+func cutKey(region uint8, sort record.Time) uint64 {
 	const timeBits, coarsen = 56, 3 // all of time has 59 bits
-	return uint64(r[m.tile])<<timeBits | uint64(record.MaxTime-min(max(m.sort, record.MinTime), record.MaxTime))>>coarsen
+	return uint64(region)<<timeBits | uint64(record.MaxTime-min(max(sort, record.MinTime), record.MaxTime))>>coarsen
 }
 
 // Keys returns where some evenly spread docs of a segment come in the order of cuts. They ascend, and show which

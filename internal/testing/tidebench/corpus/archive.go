@@ -36,6 +36,7 @@ type Archive struct {
 	Live  bool // still taking writes
 	Home  int  // index of its main bay
 
+	dice        Dice // unused; those of its records have two more keys
 	from, to    int64
 	holdings    []holding
 	lottery     Lottery // of holdings
@@ -73,6 +74,7 @@ func (c *Corpus) newArchive(number int, size int64) Archive {
 		Size: size, Reach: Reach(NewLottery(reaches).Draw(&d)), Live: d.Chance(0.75), Home: c.busyBay(&d),
 		from: Present - 7*year - int64(d.Below(40*year)), to: Present,
 		shuffled: d.Chance(0.2), datesOnly: d.Chance(0.15), patchShare: 0.04, idKey: d.Uint64(),
+		dice: NewDice(c.Seed, uint64(number)),
 	}
 	if number < chesapeakeArchives {
 		// The first is worldwide, so that a corpus of one archive is more than one harbor.

@@ -6,13 +6,15 @@ import "math/bits"
 type Dice uint64
 
 // NewDice returns the stream that the keys name.
-func NewDice(keys ...uint64) Dice {
-	var state uint64
+func NewDice(keys ...uint64) (d Dice) {
 	for _, key := range keys {
-		state = scramble(state + golden + key)
+		d = d.with(key)
 	}
-	return Dice(state)
+	return d
 }
+
+// with returns the stream that has one more key than an unused one.
+func (d *Dice) with(key uint64) Dice { return Dice(scramble(uint64(*d) + golden + key)) }
 
 const golden = 0x9e3779b97f4a7c15
 

@@ -56,8 +56,8 @@ func (c *Corpus) Fill(r *Record, v Version) {
 
 // Locate is the quick first part of Fill: only the time, the bay and the footprint. It returns the dice for the rest.
 func (c *Corpus) Locate(r *Record, v Version) Dice {
-	d := NewDice(c.Seed, uint64(v.Archive), v.Index, uint64(v.Stamp))
 	a := &c.Members[v.Archive]
+	d := a.diceOf(v)
 	r.Version = v
 	if c.field {
 		c.fillFieldOccasion(r, a, &d)
@@ -68,10 +68,16 @@ func (c *Corpus) Locate(r *Record, v Version) Dice {
 	return d
 }
 
+func (a *Archive) diceOf(v Version) Dice {
+	d := a.dice.with(v.Index)
+	return d.with(uint64(v.Stamp))
+}
+
 // Occasion is the quick first part of Locate, for the Field corpus: only the time and the bay.
 // It reports whether a mistake puts the record somewhere else.
 func (c *Corpus) Occasion(r *Record, v Version) (misplaced bool) {
-	d, a := NewDice(c.Seed, uint64(v.Archive), v.Index, uint64(v.Stamp)), &c.Members[v.Archive]
+	a := &c.Members[v.Archive]
+	d := a.diceOf(v)
 	r.Version = v
 	c.fillFieldOccasion(r, a, &d)
 	for range spotDraws {
@@ -180,11 +186,20 @@ func (c *Corpus) fillFootprint(r *Record, a *Archive, d *Dice) {
 // spotDraws is how many numbers spot takes from its dice.
 const spotDraws = 3
 
+// offShore is the most degrees from the shore that spot goes.
+const offShore = 0.04
+
+// Spots returns the box in which the records of a bay are placed. Their footprints may reach beyond it.
+func (b *Place) Spots() Box {
+	shore := Bounds(b.shore)
+	return Box{shore.Min.Moved(-offShore, -offShore), shore.Max.Moved(offShore, offShore)}
+}
+
 // spot draws a position within a few kilometres of the shore, most often near its middle.
 func (b *Place) spot(d *Dice) Point {
 	along := (d.bell() + 1) / 2 * float64(len(b.shore)-1)
 	from, to, part := b.shore[int(along)], b.shore[int(along)+1], (along-float64(int(along)))/Degree
-	return from.Moved(float64(to.X-from.X)*part+0.04*d.bell(), float64(to.Y-from.Y)*part+0.04*d.bell())
+	return from.Moved(float64(to.X-from.X)*part+offShore*d.bell(), float64(to.Y-from.Y)*part+offShore*d.bell())
 }
 
 func (c *Corpus) fillWords(r *Record, d *Dice) {

@@ -41,7 +41,7 @@ type Piece struct {
 	Records      []uint32 // their indexes, in ascending order
 }
 
-// Pieces returns those of the share. It locates every record of the
+// Pieces returns those of the share. It draws the time and bay of every record of the
 // archive, on all cores, and holds up to eight bytes for each one of the share.
 func (s Share) Pieces() (pieces []Piece, _ error) {
 	size := int(s.Corpus.Members[s.Archive].Size)
@@ -56,10 +56,11 @@ func (s Share) Pieces() (pieces []Piece, _ error) {
 			found[piece] = make([][]uint32, chunks)
 		}
 	}
+	d := s.newDealer(division, func(piece int) bool { return found[piece] != nil })
 	_ = onAllCores(chunks, func(chunk int) error {
 		m := maker{Share: s}
 		for i := chunk * chunkRecords; i < min((chunk+1)*chunkRecords, size); i++ {
-			if own := found[division.PieceOf(m.place(uint32(i)))]; own != nil {
+			if own := found[d.pieceOf(&m, uint32(i))]; own != nil {
 				own[chunk] = append(own[chunk], uint32(i))
 			}
 		}
@@ -128,14 +129,18 @@ func (m *maker) version(number uint32) corpus.Version {
 }
 
 func (m *maker) place(number uint32) index.Place {
-	const micro = 1e6
 	m.Corpus.Locate(&m.made, m.version(number))
 	if len(m.made.Footprint.Points) == 0 {
 		return index.PlaceOf(nil, record.Time(m.made.Start*micro))
 	}
-	b := corpus.Bounds(m.made.Footprint.Points)
+	return placeOf(corpus.Bounds(m.made.Footprint.Points), m.made.Start)
+}
+
+const micro = 1e6
+
+func placeOf(b corpus.Box, seconds int64) index.Place {
 	box := geo.Box{West: float64(b.Min.X) / micro, South: float64(b.Min.Y) / micro, East: float64(b.Max.X) / micro, North: float64(b.Max.Y) / micro}
-	return index.PlaceOfBox(box, record.Time(m.made.Start*micro))
+	return index.PlaceOfBox(box, record.Time(seconds*micro))
 }
 
 func (m *maker) record(number uint32) *record.Record {

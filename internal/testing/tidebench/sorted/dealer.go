@@ -1,0 +1,71 @@
+package sorted
+
+import (
+	"math"
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/testing/tidebench/corpus"
+)
+
+// dealer finds the pieces of records. Every machine does so for the whole archive, so it goes by a record's bay where
+// that settles the region, and draws no footprint. The few that lie far from their bay only widen their piece.
+type dealer struct {
+	*index.Division
+	taken   func(piece int) bool
+	regions [][]uint8 // that each bay touches, or nil if every record must be located
+	// weeks has, for a region and each week since 1970, the piece that holds all of that week, or else -1.
+	weeks [math.MaxUint8 + 1][]int32
+}
+
+const weekBits, weeks = 19, 1 << 12 // a week is here 2^19 seconds
+
+func (d *dealer) pieceAt(region uint8, seconds int64) int {
+	if week, known := uint64(seconds>>weekBits), d.weeks[region]; week < uint64(len(known)) && known[week] >= 0 {
+		return int(known[week])
+	}
+	return d.PieceOf(region, record.Time(seconds*micro))
+}
+
+func (d *dealer) listWeeks(region uint8) {
+	for week := len(d.weeks[region]); week < weeks; week++ {
+		piece := d.PieceOf(region, record.Time(week<<weekBits*micro))
+		if piece != d.PieceOf(region, record.Time((week+1)<<weekBits*micro)) {
+			piece = -1
+		}
+		d.weeks[region] = append(d.weeks[region], int32(piece))
+	}
+}
+
+func (s Share) newDealer(division *index.Division, taken func(piece int) bool) *dealer {
+	d := &dealer{Division: division, taken: taken}
+	if s.Corpus.Name == corpus.Standard || s.Corpus.Members[s.Archive].Reach == corpus.Roaming {
+		return d
+	}
+	for i := range s.Corpus.Bays {
+		var regions []uint8
+		for _, corner := range s.Corpus.Bays[i].Spots().Ring() {
+			regions = append(regions, division.RegionOf(placeOf(corpus.Box{Min: corner, Max: corner}, 0)))
+			d.listWeeks(regions[len(regions)-1])
+		}
+		slices.Sort(regions)
+		d.regions = append(d.regions, slices.Compact(regions))
+	}
+	return d
+}
+
+// pieceOf returns the piece of a record if that is taken, and otherwise some piece that is not.
+func (d *dealer) pieceOf(m *maker, number uint32) int {
+	if d.regions == nil || m.Corpus.Occasion(&m.made, m.version(number)) {
+		p := m.place(number)
+		return d.PieceOf(d.RegionOf(p), p.Sort)
+	}
+	regions, sort := d.regions[m.made.Bay], m.made.Start
+	if len(regions) > 1 && slices.ContainsFunc(regions, func(region uint8) bool { return d.taken(d.pieceAt(region, sort)) }) {
+		if own := d.RegionOf(m.place(number)); slices.Contains(regions, own) {
+			return d.pieceAt(own, sort)
+		}
+	}
+	return d.pieceAt(regions[0], sort)
+}
