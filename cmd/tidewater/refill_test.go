@@ -5,8 +5,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
@@ -51,6 +53,43 @@ func TestAPairedNodeMovesToANewCharter(t *testing.T) {
 	copyRoster(t, newCharter(t, c), dir)
 	check(t, os.RemoveAll(filepath.Join(dir, "roster")))
 	c.Launch(0)
+	l.write("late", 1)
+	l.verify("a new charter")
+}
+
+func TestANewCharterLosesNoWriteThatOnlyTheMirrorHas(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c.Up()
+	l, mirror, second := newLedger(t, c.Nodes[0]), c.MirrorOf(0), newCharter(t, c)
+	l.write("early", 1)
+	c.Stop(0)
+	l.node.URL = c.Nodes[0].MirrorURL
+	l.write("alone", 1)
+	l.node.URL = c.Nodes[0].URL
+	c.Kill(mirror) // before it has noted that the write is shown
+	launchUnderSecond := func(machine int) {
+		copyRoster(t, second, c.Folder(machine))
+		check(t, os.RemoveAll(filepath.Join(c.Folder(machine), "roster")))
+		c.Launch(machine)
+	}
+
+	file := filepath.Join(c.Folder(0), config.SettingsFile)
+	settings, err := os.ReadFile(file)
+	check(t, err)
+	check(t, os.WriteFile(file, regexp.MustCompile(`(?m)^mirror.*$`).ReplaceAll(settings, nil), 0o600))
+	launchUnderSecond(0)
+	l.waitsFor("may have taken writes")
+	c.Stop(0)
+	check(t, os.WriteFile(file, settings, 0o600))
+
+	c.Launch(0)
+	time.Sleep(3 * time.Second) // longer than a start waits for a mirror that it can do without
+	l.waitsFor("may have taken writes")
+	c.Launch(mirror)
+	l.waitsFor("Copy the steward's current roster.pem")
+	c.Stop(mirror)
+	launchUnderSecond(mirror)
 	l.write("late", 1)
 	l.verify("a new charter")
 }

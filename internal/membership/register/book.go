@@ -68,16 +68,24 @@ func Inspect(mark entry.Mark) (open bool, closedAt uint64) {
 	return err == nil && len(n.terms.Setups) > 0, 0
 }
 
+// Foreign reports whether a log with this mark has an open register from under another key or charter. Its witnesses cannot be
+// asked any more, so only the second machine knows whether that has taken writes.
+func (a *Archive) Foreign(mark entry.Mark) bool {
+	n, err := parseNote(mark.Note)
+	return err == nil && !n.terms.closedAt(mark.Shown) && !a.madeTerms(&n.terms)
+}
+
 func (m *Machine) openBook() (err error) {
 	mark, last := m.cfg.Log.Mark(), m.cfg.Log.Last()
 	if m.note, err = parseNote(mark.Note); err != nil {
 		return err
 	}
-	if !m.cfg.Archive.madeTerms(&m.terms) { // the data is from under another key or alliance, where any entry may have been acknowledged
+	// Under another key or alliance, any entry may have been acknowledged. The second machine leaves its log as it is, for the first to compare.
+	if !m.cfg.Archive.madeTerms(&m.terms) {
 		if m.note = (note{}); m.first {
-			mark.Shown, err = last, m.cfg.Log.Show(last)
+			mark.Shown = last
+			err = errors.Join(m.cfg.Log.Show(last), m.cfg.Log.Add(KeepAll, nil, entry.Mark{Note: m.encode()}), m.cfg.Log.Sync())
 		}
-		err = errors.Join(err, m.cfg.Log.Add(KeepAll, nil, entry.Mark{Note: m.encode()}), m.cfg.Log.Sync())
 	}
 	m.epoch, m.last, m.floor, m.showable, m.shown = mark.Epoch, last, mark.Floor, mark.Shown, mark.Shown
 	m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt = Position{m.epoch, last, m.floor, m.shown}, m.claim.Epoch, never, never

@@ -61,6 +61,9 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 // Known reports whether the mark tells what was acknowledged. One that is new does so only once the node has passed its check.
 func (a Acknowledged) Known() bool { return a.known }
 
+// Accepting reports whether accept-loss takes effect at the next start.
+func (a Acknowledged) Accepting() bool { return a.accepting }
+
 // Seq returns the sequence number of the last acknowledged write.
 func (a Acknowledged) Seq() uint64 { return a.written.seq }
 

@@ -147,6 +147,9 @@ func Open(cfg Config) (_ *Member, err error) {
 			err = errors.Join(err, m.Store.Close())
 		}
 	}()
+	if err := m.checkForeignLog(); err != nil {
+		return nil, err
+	}
 	_ = m.keepReserve() // a full disk is no reason not to start
 	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,

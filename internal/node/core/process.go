@@ -170,7 +170,7 @@ func (p *Process) open() {
 		return
 	case damaged && p.cfg.Mend != nil && p.cfg.Mend():
 		return
-	case errors.Is(err, roster.ErrDamaged): // which says what to do
+	case errors.Is(err, roster.ErrDamaged), errors.Is(err, mirror.ErrForeign): // which say what to do
 	case damaged && p.cfg.Mirrored:
 		datadir.Suspect(p.cfg.Data)
 		err = fmt.Errorf("%w. Restart the node, and it repairs itself from its mirror", err)

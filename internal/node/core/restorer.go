@@ -1,12 +1,18 @@
 package core
 
 import (
+	"crypto/ed25519"
 	"math"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
 )
 
 // restorer is a mirror.Restorer that knows what the node's own folder says of its past, and notes there what the mirror shows.
@@ -31,7 +37,7 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 	}
 	r := new(restorer)
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
+		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Foreign: chain != nil && !acknowledged.Accepting() && hasForeignLog(cfg, chain.Current()), Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
 		Witnessed: chain != nil && cfg.Pledge == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(cfg.Data),
 		Behind:    func(seq uint64) error { return witness.NoteBehind(cfg.Home, seq) },
 		Replacing: func() error {
@@ -52,4 +58,26 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 		},
 	})
 	return r, nil
+}
+
+func hasForeignLog(cfg *ProcessConfig, r *roster.Roster) bool {
+	mark, _ := store.LastMark(vfs.Sub(cfg.Data, datadir.StoreDir)) // the Restorer meets any damage too
+	return isForeign(mark, cfg.Key, r)
+}
+
+func isForeign(mark entry.Mark, key ed25519.PrivateKey, r *roster.Roster) bool {
+	archive := register.Archive{Alliance: r.Alliance(), First: register.KeyOf(key.Public().(ed25519.PublicKey))}
+	return archive.Foreign(mark)
+}
+
+// checkForeignLog stands in for the restorer of a node that has no mirror any more.
+func (m *Member) checkForeignLog() error {
+	if m.cfg.Mirror != nil || !isForeign(m.Store.Mark(), m.cfg.Key, m.cfg.Chain.Current()) {
+		return nil
+	}
+	acknowledged, err := witness.ReadAcknowledged(m.cfg.Home)
+	if err == nil && !acknowledged.Accepting() {
+		return mirror.ErrForeign
+	}
+	return err
 }

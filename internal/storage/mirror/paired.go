@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -100,12 +101,12 @@ func (l *Leader) shipBare(now clock.Instant) {
 
 // logSurvey is what a store's mark says of its register.
 type logSurvey struct {
-	Open                   bool
-	ClosedAt, Floor, Shown uint64
+	Open                          bool
+	ClosedAt, Epoch, Floor, Shown uint64
 }
 
 func surveyLog(mark entry.Mark) logSurvey {
-	s := logSurvey{Floor: mark.Floor, Shown: mark.Shown}
+	s := logSurvey{Epoch: mark.Epoch, Floor: mark.Floor, Shown: mark.Shown}
 	s.Open, s.ClosedAt = register.Inspect(mark)
 	return s
 }
@@ -125,6 +126,11 @@ func (s *survey) needsFilesOf(mirror *survey) bool {
 		return s.Seq < mirror.Log.Floor
 	}
 	return s.Seq < mirror.Log.Shown || s.blank() && !mirror.blank()
+}
+
+// outruns reports whether the log of one folder's register is higher than another's.
+func (s *survey) outruns(other *survey) bool {
+	return cmp.Or(cmp.Compare(s.Log.Epoch, other.Log.Epoch), cmp.Compare(s.Seq, other.Seq)) > 0
 }
 
 // mayRefill reports whether a folder may replace another that the register has found to be Behind.

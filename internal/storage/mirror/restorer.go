@@ -27,6 +27,8 @@ type RestorerConfig struct {
 	Witnessed bool
 	// Refill says that the register has found the node to be Behind.
 	Refill bool
+	// Foreign says that the data has a register whose witnesses cannot be asked. Only the mirror can then show it to be current.
+	Foreign bool
 	// Chain holds the node's rosters, or is nil if they cannot be read, which then keeps the node from opening.
 	Chain *roster.Chain
 	// Overtaken, if set, is called when the mirror has met a later process of the node. An error keeps the folder as it is.
@@ -73,7 +75,9 @@ func (r *Restorer) Problem() error { return *r.problem.Load() }
 func (r *Restorer) Copied() (seq uint64, copied bool) { return r.theirs, r.copied }
 
 func (r *Restorer) report(cause error) {
-	if cause != nil {
+	if cause != nil && r.cfg.Foreign && !r.answered {
+		cause = fmt.Errorf("%w (%w)", ErrForeign, cause)
+	} else if cause != nil {
 		cause = away(cause)
 	}
 	r.problem.Store(&cause)
@@ -89,7 +93,7 @@ func (r *Restorer) Tick(now clock.Instant) time.Duration {
 			r.end(err)
 		}
 	}
-	if r.Problem() == nil || r.answered || r.check() != nil || r.found.Damage != "" || r.found.blank() ||
+	if r.Problem() == nil || r.answered || r.cfg.Foreign || r.check() != nil || r.found.Damage != "" || r.found.blank() ||
 		!r.found.Log.Open && (!r.cfg.Witnessed || r.found.Seq < r.cfg.Acknowledged) {
 		return idle
 	}
@@ -190,6 +194,10 @@ func (r *Restorer) learnRoster(w *welcome) error {
 	}
 }
 
+// ErrForeign keeps a node from opening data whose register is of another charter, until it has met its mirror.
+var ErrForeign = errors.New("this data is from under another charter or key, where its mirror may have taken writes without it. Start that mirror, and name it in " +
+	"this node's settings. If its copy is gone, stop the node and run `tidewater accept-loss`")
+
 // errOtherAlliance stops a folder that is older than its mirror's from choosing between their charters.
 var errOtherAlliance = errors.New("the mirror has a later copy than this node, and its roster is of another alliance, or of other stewards. Copy the steward's current roster.pem " +
 	"into the folder of whichever has the old one, delete the file `roster` there if there is one, and restart it")
@@ -223,7 +231,10 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool
 	if err != nil {
 		return err
 	}
-	behind = behind || r.cfg.Refill && theirs.mayRefill(ours)
+	if r.cfg.Foreign && (theirs.blank() || theirs.Damage != "") {
+		return ErrForeign
+	}
+	behind = behind || r.cfg.Refill && theirs.mayRefill(ours) || r.cfg.Foreign && theirs.outruns(ours)
 	if otherAlliance && (behind || overtaken) {
 		return errOtherAlliance
 	}
