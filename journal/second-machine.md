@@ -85,6 +85,5 @@ We would next let a mirror keep its view only while it has clients or no node. `
 
 ## Open
 
-- A forwarded listing is not withdrawn by a delete, so it can name a record whose delete is acknowledged while it is on its way.
 - A member on a poor line still plans its own searches, and does not hand them to its mirror.
 - A mirror hosted by another member needs the usual steps. There is no one command for it.

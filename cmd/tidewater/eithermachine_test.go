@@ -11,9 +11,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
 	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
@@ -114,5 +116,59 @@ func TestAnImportGoesOnAtAMirrorThatNobodyCanDial(t *testing.T) {
 	awaitStatus(t, c.Nodes[0].URL, "This node leads a0000, and its mirror is in step")
 	if out := clustertest.MustRun(t, append([]string{"delete"}, both...)...); !strings.Contains(strings.ReplaceAll(out, ",", ""), "30000") {
 		t.Errorf("the refilled node deleted: %s", out)
+	}
+}
+
+func TestAForwardedListingNamesNoRecordAfterItsDelete(t *testing.T) {
+	t.Parallel()
+	c, l := startPairs(t, func(*config.Settings) {})
+	atMirror := l.node
+	l.node.URL = c.Nodes[0].URL
+	const records = 30
+	send := func(method, url, body string) *http.Response {
+		request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
+		check(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + l.node.Token}, "Accept-Encoding": {"identity"}}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		if reply.StatusCode >= 300 {
+			t.Fatalf("%s %s: %s", method, url, reply.Status)
+		}
+		return reply
+	}
+	for i := range records { // more than the sockets hold, with the last to be listed first
+		check(t, send("POST", l.node.URL+"/collections/a0000/items", fmt.Sprintf(
+			`{"type":"Feature","id":"dune-%d.","geometry":null,"properties":{"datetime":"%d-01-01T00:00:00Z"},"pad":%q}`, i, 1990+i, strings.Repeat("x", 600_000))).Body.Close())
+	}
+	listing := send("POST", atMirror.URL+"/collections/a0000/list", `{"all":true,"whole":true}`)
+	defer listing.Body.Close()
+	l.delete("dune-0.")
+	if text, _ := io.ReadAll(listing.Body); strings.Contains(string(text), "dune-0.") || !strings.Contains(string(text), "dune-29.") {
+		t.Errorf("after the delete, the listing went on to %d bytes", len(text))
+	}
+	if page, err := atMirror.List(t.Context(), "a0000", client.Selection{All: true}); err != nil || len(page.Records) != records-1 {
+		t.Errorf("the next listing has %d records: %v", len(page.Records), err)
+	}
+}
+
+func TestAMirrorThatForgotItsVersionsShowsNoLowerOneOfItsArchive(t *testing.T) {
+	t.Parallel()
+	c, l := startPairs(t, func(*config.Settings) {})
+	firstShown := func() uint64 {
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+			if network, err := l.node.Network(t.Context()); err == nil && len(network.Members) > 0 {
+				return network.Members[0].ManifestVersion
+			}
+		}
+		return 0
+	}
+	before := firstShown()
+	c.Kill(c.MirrorOf(0))
+	check(t, os.Remove(filepath.Join(c.Folder(c.MirrorOf(0)), datadir.ShownFile)))
+	after := make(chan uint64)
+	go func() { after <- firstShown() }()
+	c.Launch(c.MirrorOf(0))
+	if got := <-after; got < before || before == 0 {
+		t.Errorf("the version went from %d to %d", before, got)
 	}
 }

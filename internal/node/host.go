@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/logs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/permit"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -34,6 +35,7 @@ type host struct {
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
 	shown      shownVersions
+	permits    permit.Registry
 }
 
 // newHost leaves the archive, the partner, the tasks and the line to its caller.
@@ -42,6 +44,7 @@ func newHost(home vfs.FS, log *slog.Logger) *host {
 		clock: clock.System(), log: log, noisy: logs.Bounded(log), shown: shownVersions{home: home},
 		givingWay: make(chan struct{}, 1), share: cpu.NewShare(), longWrites: make(chan struct{}, runtime.GOMAXPROCS(0)+1),
 	}
+	n.permits.Watch = n.watchDeletes
 	n.registerMetrics()
 	if err := n.shown.load(); err != nil {
 		n.failed(err)

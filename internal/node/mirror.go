@@ -41,6 +41,7 @@ type Mirror struct {
 	front   atomic.Pointer[front] // nil unless the roster has this mirror
 	// twinUnchecked is as in peer.Config.
 	twinUnchecked bool
+	opened        time.Time
 
 	rosterChanged chan struct{}
 	stop          context.CancelCauseFunc // ends Run
@@ -51,7 +52,7 @@ var errLeftBehind = errors.New("this mirror has moved")
 // OpenMirror reads the mirror in dir, and opens its socket. Run must follow.
 // Mend repairs what damage it can without the node, and reports whether it did.
 func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
-	m := &Mirror{host: newHost(vfs.OS(dir), log), cfg: cfg, clients: clients, shelves: shelflink.NewHost(cfg.Key), rosterChanged: make(chan struct{}, 1)}
+	m := &Mirror{host: newHost(vfs.OS(dir), log), opened: time.Now(), cfg: cfg, clients: clients, shelves: shelflink.NewHost(cfg.Key), rosterChanged: make(chan struct{}, 1)}
 	spare := spareMerges()
 	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2 + spare.Merges, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
@@ -59,7 +60,7 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 	home, data = datadir.Backed(home, data, reserve)
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: wire.Switch(m.network), Clock: clock.System(), Lag: m.lag,
-		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Shelves: m.shelves, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
+		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Shelves: m.shelves, Replies: &m.permits, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
 		Wake: m.tasks.wake, Release: Release(), Within: work.Within, BadReply: m.badReply, Changed: func() {}, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend, background)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
@@ -45,8 +46,21 @@ func (m *Mirror) Members() []Member {
 	return nil
 }
 
-// ShowMembers is Members with versions that never decrease.
-func (m *Mirror) ShowMembers(context.Context) []Member { return m.settled(m.Members(), "") }
+// ShowMembers is Members with versions that never decrease. The saved ones may have gone back with the mirror's folder,
+// so after a start it waits up to 4 s for a neighbour's versions, and fails without them.
+func (m *Mirror) ShowMembers(ctx context.Context) ([]Member, error) {
+	const patience, poll = 4 * time.Second, 20 * time.Millisecond
+	for ; ; clock.Sleep(ctx, poll) {
+		plans, _ := m.core.Planning()
+		late := time.Since(m.opened) > patience || ctx.Err() != nil
+		switch {
+		case plans == nil, plans.Gossip.HeardPartner(), late && plans.Gossip.Heard():
+			return m.settled(m.Members(), ""), nil
+		case late:
+			return nil, errors.New("recovering: this mirror has heard from no member since its start. Check its peer port")
+		}
+	}
+}
 
 // Chain returns the mirror's rosters, or nil until its node has sent them.
 func (m *Mirror) Chain() *roster.Chain { return m.core.Chain() }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/permit"
 	"tidewater/internal/storage/store"
 )
 
@@ -45,4 +46,23 @@ func (n *host) awaitShown() (*store.Store, error) {
 		time.Sleep(poll)
 	}
 	return records, err
+}
+
+// Permits returns those of the replies that carry records straight from the archive's store.
+func (n *host) Permits() *permit.Registry { return &n.permits }
+
+// watchDeletes is their Watch. A store that has been refilled has shown none of the deletes that it missed.
+func (n *host) watchDeletes() (check func() error) {
+	_, isNode := n.archive.(*core.Member)
+	first, _, _ := n.archive.Readable()
+	return func() error {
+		if isNode && n.Pairing() == nil {
+			return nil
+		}
+		records, err := n.awaitShown()
+		if err == nil && records != first {
+			return errors.New("this machine has just been refilled")
+		}
+		return err
+	}
 }

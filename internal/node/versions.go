@@ -59,11 +59,11 @@ func (s *shownVersions) settle(members []Member, self string) (err error) {
 
 // ShowMembers is Members for a client, with versions that never decrease. For up to 4 s after a start it waits, unless ctx
 // ends: the node's own version could otherwise fall, if its machine went back to a snapshot.
-func (n *Node) ShowMembers(ctx context.Context) []Member {
+func (n *Node) ShowMembers(ctx context.Context) ([]Member, error) {
 	const poll = 20 * time.Millisecond
 	for !n.member.Witness.ShowsVersion(n.clock()) && clock.Sleep(ctx, poll) {
 	}
-	return n.settled(n.Members(), n.member.Self.Archive)
+	return n.settled(n.Members(), n.member.Self.Archive), nil
 }
 
 func (n *host) settled(members []Member, self string) []Member {

@@ -35,3 +35,12 @@ func (s Set) Overlaps(o Set) bool {
 	}
 	return s.HasAny(o)
 }
+
+// OfIDs returns the set of some ids.
+func OfIDs(ids []string) Set {
+	hashes := make([]uint64, len(ids))
+	for i, id := range ids {
+		hashes[i] = Hash(id)
+	}
+	return Of(hashes)
+}

@@ -56,8 +56,13 @@ func (s *server) forMonitors(next handler) handler {
 	}
 }
 
-// forWriter lets in the holder of the write token, for this node's own archive. The URL may have no parameters but flags.
+// forWriter is forOwnArchive for a write, which the machine that leads must make.
 func (s *server) forWriter(next handler, flags ...string) handler {
+	return s.forOwnArchive(s.atLeader(next, s.forwardWrite), flags...)
+}
+
+// forOwnArchive lets in the holder of the write token, for this node's own archive. The URL may have no parameters but flags.
+func (s *server) forOwnArchive(next handler, flags ...string) handler {
 	return s.forOperator(func(w http.ResponseWriter, r *http.Request) error {
 		if archive := r.PathValue("archive"); archive != s.cfg.Archive {
 			return problemf(http.StatusForbidden, "this node holds %s; writes to %.80q go to that archive's own node", s.cfg.Archive, archive)
@@ -66,7 +71,7 @@ func (s *server) forWriter(next handler, flags ...string) handler {
 			return err
 		}
 		defer port.EndWrite(r)
-		return s.admitUpload(w, r, s.atLeader(next))
+		return s.admitUpload(w, r, next)
 	})
 }
 

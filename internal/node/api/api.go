@@ -38,11 +38,12 @@ type Node interface {
 	Write(context.Context, []store.Op) (core.Ack, error)
 	AwaitLeader() (here bool, _ error)
 	Forwarder() *forward.Forwarder
+	Permits() *permit.Registry
 	Pairing() *register.Status
 	Snapshot() (*store.Snapshot, error)
 	Ready() error
 	Members() []node.Member
-	ShowMembers(context.Context) []node.Member
+	ShowMembers(context.Context) ([]node.Member, error)
 	Shelves() *schema.Shelves
 	Chain() *roster.Chain
 	SubmitRoster(entry []byte) error
@@ -64,7 +65,6 @@ type server struct {
 	// listings is the line of those that wait to be made. No write stands in it.
 	listings line
 	order    *writeorder.Order
-	permits  permit.Registry
 	rewrites rewrites
 	shares   *shares.Gate
 
@@ -125,7 +125,7 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
 		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
 		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "dry_run")},
-		"/collections/{archive}/list":         {"POST": write(s.list)},
+		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
 		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},
 		"/collections/{archive}/items":        {"GET": read(s.search), "POST": write(s.create)},
 		"/collections/{archive}/items/{id...}": {

@@ -98,7 +98,7 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 		if len(b.ops) > 0 {
 			b.ops[0].Age = func() time.Duration { return time.Since(placeIn(ctx).Arrived().Earliest) }
 			if b.ops[0].Queued = queued; b.ops[0].Kind == store.Delete {
-				endDelete = s.permits.BeginDelete()
+				endDelete = s.node.Permits().BeginDelete()
 			}
 		}
 		if b.echo != nil {

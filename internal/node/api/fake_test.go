@@ -29,6 +29,7 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/forward"
+	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/schema"
 	"tidewater/internal/search/coverage"
@@ -40,6 +41,9 @@ import (
 
 // fakeNode holds the archive a0000 in a store and in a map, and searches the map by a scan.
 type fakeNode struct {
+	permits permit.Registry
+	follows *forward.Forwarder // if the other machine leads
+
 	mu      sync.Mutex
 	chain   *roster.Chain
 	records map[string]*record.Record
@@ -124,7 +128,9 @@ func (n *fakeNode) Snapshot() (*store.Snapshot, error) {
 	return n.store.Snapshot(), nil
 }
 
-func (n *fakeNode) ShowMembers(context.Context) []node.Member { return n.Members() }
+func (n *fakeNode) ShowMembers(context.Context) ([]node.Member, error) { return n.Members(), nil }
+
+func (n *fakeNode) Permits() *permit.Registry { return &n.permits }
 
 func (n *fakeNode) Members() (members []node.Member) {
 	for _, m := range n.chain.Current().Members {
@@ -257,7 +263,9 @@ const (
 	bulk  = "POST /collections/a0000/bulk"
 )
 
-func (*fakeNode) AwaitLeader() (bool, error)    { return true, nil }
-func (*fakeNode) Forwarder() *forward.Forwarder { return forward.New(new(mirror.Errands)) }
-func (*fakeNode) Pairing() *register.Status     { return nil }
-func (*fakeNode) Shelves() *schema.Shelves      { return nil }
+func (n *fakeNode) AwaitLeader() (bool, error) { return n.follows == nil, nil }
+func (n *fakeNode) Forwarder() *forward.Forwarder {
+	return cmp.Or(n.follows, forward.New(new(mirror.Errands)))
+}
+func (*fakeNode) Pairing() *register.Status { return nil }
+func (*fakeNode) Shelves() *schema.Shelves  { return nil }

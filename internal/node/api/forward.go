@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -28,8 +29,11 @@ func originOf(r *http.Request) (arrival.Window, writeorder.Origin) {
 	return port.OriginOf(r)
 }
 
+// errLeadsNow says that the lead has come to this machine, and that the other has done nothing of a request.
+var errLeadsNow = errors.New("this machine has the lead")
+
 // atLeader runs a write here if this machine leads its archive, and otherwise has the other machine run it.
-func (s *server) atLeader(next handler) handler {
+func (s *server) atLeader(next handler, there func(w http.ResponseWriter, r *http.Request, body []byte) error) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		switch here, err := s.node.AwaitLeader(); {
 		case err != nil:
@@ -43,20 +47,52 @@ func (s *server) atLeader(next handler) handler {
 		if err != nil {
 			return err
 		}
-		reply, err := s.forward(r, body)
-		if err == nil && reply == nil {
-			r.Body = io.NopCloser(bytes.NewReader(body))
-			return next(w, r)
+		if err := there(w, r, body); !errors.Is(err, errLeadsNow) {
+			return err
 		}
-		if err != nil {
-			return notAcknowledged(err)
-		}
-		s.sendForwarded(w, r, reply)
-		return nil
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		return next(w, r)
 	}
 }
 
-// forward returns the leader's reply to a write, or nil if the lead has come to this machine, and nothing was written.
+func (s *server) forwardWrite(w http.ResponseWriter, r *http.Request, body []byte) error {
+	reply, err := s.forward(r, body)
+	if err == nil {
+		s.sendForwarded(w, r, reply)
+	}
+	return err
+}
+
+// listedAtHeader tells the machine that has forwarded a listing at which write sequence it was read.
+const listedAtHeader = "Tidewater-Listed-At"
+
+// forwardListing sends the leader's listing under a permit of this machine's, since the leader cannot withdraw it from here.
+func (s *server) forwardListing(w http.ResponseWriter, r *http.Request, body []byte) error {
+	account, out := s.transit.Open(), s.node.Permits().Open(r)
+	defer account.Release()
+	defer out.Close()
+	reply, err := s.forward(r, body)
+	if err != nil {
+		return err
+	}
+	if reply.Status != http.StatusOK {
+		s.sendForwarded(w, r, reply)
+		return nil
+	}
+	l := listPage{account: account, next: gjson.GetBytes(reply.Body, "next").Str}
+	if l.mark.seq, err = strconv.ParseUint(reply.Header.Get(listedAtHeader), 10, 64); err != nil {
+		return err
+	}
+	for _, listed := range gjson.GetBytes(reply.Body, "records").ForEach {
+		if !l.add(listed.Get("id").Str, []byte(listed.Raw), account.Take) {
+			return errNoRoom
+		}
+	}
+	w.Header().Set(writeHeader, reply.Header.Get(writeHeader))
+	return l.send(w, r, out, func() {})
+}
+
+// forward returns the leader's reply to a request, or errLeadsNow.
 func (s *server) forward(r *http.Request, body []byte) (*forward.Reply, error) {
 	const attempts, pause = 20, 50 * time.Millisecond
 	defer port.Working(r)()
@@ -70,15 +106,21 @@ func (s *server) forward(r *http.Request, body []byte) (*forward.Reply, error) {
 	}
 	for range attempts {
 		req := &forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Header: header, Body: body, Base: baseURL(r), Serial: place.Origin().Serial()}
-		if reply, err := s.node.Forwarder().Send(req, place.Arrived()); err != nil || reply.Status != http.StatusMisdirectedRequest {
-			return reply, err
+		if reply, err := s.node.Forwarder().Send(req, place.Arrived()); err != nil {
+			return nil, notAcknowledged(err)
+		} else if reply.Status == http.StatusForbidden && !s.cfg.OfMirror { // a sealed node forwards nothing
+			return nil, notAcknowledged(errors.New("the mirror still leads, and has yet to learn that the archive is no longer sealed"))
+		} else if reply.Status != http.StatusMisdirectedRequest {
+			return reply, nil
 		}
 		time.Sleep(pause)
-		if here, err := s.node.AwaitLeader(); here || err != nil {
-			return nil, err
+		if here, err := s.node.AwaitLeader(); err != nil {
+			return nil, notAcknowledged(err)
+		} else if here {
+			return nil, errLeadsNow
 		}
 	}
-	return nil, errors.New("each of the archive's machines says that the other has the lead")
+	return nil, notAcknowledged(errors.New("each of the archive's machines says that the other has the lead"))
 }
 
 // sendForwarded passes on the leader's reply. A record in it leaves only while the archive holds back its delete, as

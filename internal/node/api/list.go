@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -18,6 +19,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
+	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/delivery"
@@ -61,7 +63,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer leave()
-	account, out := s.transit.Open(), s.permits.Open(r)
+	account, out := s.transit.Open(), s.node.Permits().Open(r)
 	defer account.Release()
 	defer out.Close()
 	l := listPage{asked: &asked, account: account, mark: s.rewrites.mark()}
@@ -71,13 +73,24 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if err := s.awaitSafe(w, r); err != nil {
 		return err
 	}
+	if forward.Of(r) != nil {
+		w.Header().Set(listedAtHeader, strconv.FormatUint(l.mark.seq, 10))
+	}
+	return l.send(w, r, out, leave)
+}
+
+// send replies with those of the records that are not deleted. It calls encoded before the client sets the pace.
+func (l *listPage) send(w http.ResponseWriter, r *http.Request, out *permit.Local, encoded func()) error {
+	if err := out.Check(); err != nil {
+		return problemf(http.StatusServiceUnavailable, "this machine cannot tell which records are deleted, so ask the archive's other one: %v", err)
+	}
 	if err := l.dropDeleted(out); err != nil {
 		return err
 	}
 	body, ends := l.encode()
 	out.Locate(ends)
-	leave()
-	sendSlowly(w, account, func() { port.SendRecords(w, r, out, func() { sendCompressed(w, r, account, jsonType, body) }) })
+	encoded()
+	sendSlowly(w, l.account, func() { port.SendRecords(w, r, out, func() { sendCompressed(w, r, l.account, jsonType, body) }) })
 	return nil
 }
 
@@ -159,10 +172,9 @@ func (l *listPage) gather(snap *store.Snapshot, hits []store.Hit) (err error) {
 		if l.size >= listClaim {
 			take = l.account.TakeSpare
 		}
-		if !take(2*len(text) + entryOverhead) { // it is copied into the reply
+		if !l.add(hit.ID, text, take) {
 			break
 		}
-		l.entries, l.size = append(l.entries, entry{idset.Hash(hit.ID), text}), l.size+len(text)
 		if read += len(hit.ID) + len(hit.Body); read >= listBytes {
 			break
 		}
@@ -171,6 +183,15 @@ func (l *listPage) gather(snap *store.Snapshot, hits []store.Hit) (err error) {
 		return errNoRoom
 	}
 	return nil
+}
+
+// add appends a record, if take grants the memory.
+func (l *listPage) add(id string, text []byte, take func(int) bool) bool {
+	if !take(2*len(text) + entryOverhead) { // it is copied into the reply
+		return false
+	}
+	l.entries, l.size = append(l.entries, entry{idset.Hash(id), text}), l.size+len(text)
+	return true
 }
 
 func listedOf(hit store.Hit, mark string, whole bool) sources.Listed {

@@ -84,8 +84,8 @@ func TestEveryByteOfAListingLeavesUnderItsPermit(t *testing.T) {
 			conn := f.begin(listingOf, "Connection: close\r\nAccept-Encoding: "+encoding+"\r\n"+sized(all))
 			f.transmit(conn, all)
 			text, err := io.ReadAll(conn)
-			if got := int64(len(strings.TrimSuffix(string(text), lastChunk))); err != nil || got == 0 || got != s.permits.Sent() {
-				t.Errorf("%d records as %s: %d bytes came, %d under the permit, %v", records, encoding, got, s.permits.Sent(), err)
+			if got := int64(len(strings.TrimSuffix(string(text), lastChunk))); err != nil || got == 0 || got != s.node.Permits().Sent() {
+				t.Errorf("%d records as %s: %d bytes came, %d under the permit, %v", records, encoding, got, s.node.Permits().Sent(), err)
 			}
 		}
 	}

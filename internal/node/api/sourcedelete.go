@@ -36,7 +36,7 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 		deletes[i] = store.Op{Kind: store.Delete, ID: v.ID, MayBeAbsent: true}
 	}
 	if len(deletes) == 0 {
-		s.permits.AwaitDeletes()
+		s.node.Permits().AwaitDeletes()
 	}
 	var result sources.Deletion
 	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {

@@ -26,7 +26,10 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
-	members := s.node.ShowMembers(r.Context())
+	members, err := s.node.ShowMembers(r.Context())
+	if err != nil {
+		return problemf(http.StatusServiceUnavailable, "%v", err)
+	}
 	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks(), Shelves: s.node.Shelves(), Sources: s.sourcesFor(r)}
 	if p := s.node.Pairing(); p != nil {
 		reply.Pair = &schema.Pair{Mirror: s.cfg.OfMirror, State: p.State.String(), Leads: p.State.Leads(), InStep: p.InStep, Epoch: p.Epoch, BacklogBytes: p.Backlog}

@@ -16,7 +16,7 @@ import (
 
 // writeAndEcho writes one record, and replies with it. The record is read from op once it has been written.
 func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int, b batch, op *store.Op) error {
-	b.echo = s.permits.Open(r)
+	b.echo = s.node.Permits().Open(r)
 	defer b.echo.Close()
 	if err := s.writeInTurn(w, r, b); err != nil {
 		return err

@@ -79,6 +79,8 @@ type Config struct {
 	Background func(func())
 	// Shelves reaches the archive's shelves. It may be nil if there can be none.
 	Shelves shelf.Host
+	// Replies may be nil.
+	Replies Replies
 	// Wake says that a task is due. It must not block.
 	Wake func(Task)
 	// LastingAsk, if not nil, says that an ask is keeping its worker for long. It must not block.

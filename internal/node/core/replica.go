@@ -54,7 +54,13 @@ func (r *replica) openRegister(owner *roster.Member, process uint64, link regist
 	r.Register, err = register.Open(register.Config{
 		Archive: register.Archive{Alliance: current().Alliance(), First: r.key}, Key: cfg.Key, Process: process,
 		Log: replicaLog{r.Store, r}, Link: link, Witnesses: r.courier, Clock: cfg.Clock, Holds: holds, Failed: cfg.Failed,
-		Deleted: func(seq uint64, ids []string) time.Duration { return r.Answerer.Deleted(cfg.Clock(), seq, ids...) },
+		Deleted: func(seq uint64, ids []string) time.Duration {
+			wait := r.Answerer.Deleted(cfg.Clock(), seq, ids...)
+			if cfg.Replies != nil {
+				wait = max(wait, cfg.Replies.Held(ids))
+			}
+			return wait
+		},
 		Wake:    func(job register.Job) { cfg.Wake(Talking + Task(job)) },
 		Changed: func() { cfg.Wake(Witnessing); r.changed() },
 		Shown:   r.turnedAway.changed,
@@ -139,6 +145,7 @@ func (l replicaLog) Sync() error {
 func (l replicaLog) Show(seq uint64) error {
 	entries, err := l.Entries(l.Seq())
 	if err == nil {
+		l.at.withdrawReplies(entries, seq)
 		err = l.Store.Show(seq)
 	}
 	shown := l.Seq()

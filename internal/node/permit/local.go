@@ -22,17 +22,26 @@ const DeleteWait = ask.DefaultDeadline
 const UnknownSeq = math.MaxUint64
 
 // Registry has the permits of the replies that carry records straight from this node's store: listings, and the echoes of writes.
-// The process that sends them also acknowledges the deletes, so they need no lease. The zero value is empty.
+// This process's own deletes withdraw them, and pair.go has those of the archive's other machine. The zero value is empty.
 type Registry struct {
+	// Watch, unless it is nil, returns a check that passes only while the registry has been told of every delete that was acknowledged
+	// since the call, and no other can be for ask.Linger. The check may wait.
+	Watch func() (check func() error)
+
 	sent atomic.Int64
 
 	mu       sync.Mutex
 	open     map[*Local]struct{}
 	deleting map[chan struct{}]struct{} // each is closed when a delete has dealt with the open permits
+	// travelling has the ids of each of the other machine's deletes that waits for bytes to reach a client.
+	travelling []*idset.Set
 }
 
 // Local is the permit of one such reply. It is opened before its records are read or written.
 type Local struct {
+	// Check is what Watch returned.
+	Check func() error
+
 	of        *Registry
 	far       *delivery.Writer // nil unless the client is on another machine
 	closed    chan struct{}    // once the reply sends no more
@@ -62,6 +71,9 @@ func (s *Registry) Sent() int64 { return s.sent.Load() }
 // Open returns the permit of the reply to a request. The caller closes it.
 func (s *Registry) Open(r *http.Request) *Local {
 	o := &Local{of: s, far: port.Follow(r), closed: make(chan struct{}), forgotten: make(chan struct{})}
+	if o.Check = func() error { return nil }; s.Watch != nil {
+		o.Check = s.Watch()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil {
@@ -114,14 +126,18 @@ func (o *Local) hasYetToSendLocked(ids idset.Set) bool {
 	return slices.ContainsFunc(ids, func(id uint64) bool { return o.ends[id] > left })
 }
 
-// Use sends unless a delete has withdrawn the permit.
+// Use sends unless a delete has withdrawn the permit, or may have been missed.
 func (o *Local) Use(send func(due time.Time) int) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.withdrawn > o.seq {
+	due := time.Now().Add(ask.Linger)
+	if o.Check() != nil {
 		return false
 	}
-	n := send(time.Now().Add(ask.Linger))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.withdrawn > o.seq || time.Now().After(due) {
+		return false
+	}
+	n := send(due)
 	o.sent += n
 	o.of.sent.Add(int64(n))
 	return true
@@ -155,13 +171,16 @@ func (s *Registry) AwaitDeletes() {
 	}
 }
 
-func (s *Registry) withdraw(r Removal) {
+func (s *Registry) opened() []*Local {
 	s.mu.Lock()
-	open := slices.Collect(maps.Keys(s.open))
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.open))
+}
+
+func (s *Registry) withdraw(r Removal) {
 	limit := time.Now().Add(DeleteWait)
 	var waiting sync.WaitGroup
-	for _, o := range open {
+	for _, o := range s.opened() {
 		if o.tell(r) {
 			waiting.Go(func() { o.withdraw(r, limit) })
 		}
@@ -178,15 +197,20 @@ func (o *Local) withdraw(r Removal, limit time.Time) {
 		select {
 		case <-o.closed:
 		case <-time.After(time.Until(limit)):
-			o.mu.Lock()
-			if o.hasYetToSendLocked(r.IDs) {
-				o.withdrawn = max(o.withdrawn, r.Seq)
-			}
-			o.mu.Unlock()
+			o.cutOff(r)
 		}
 	}
 	if o.far != nil {
 		o.far.Await(o.forgotten)
+	}
+}
+
+// cutOff ends the reply, unless the removed records have left.
+func (o *Local) cutOff(r Removal) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.hasYetToSendLocked(r.IDs) {
+		o.withdrawn = max(o.withdrawn, r.Seq)
 	}
 }
 

@@ -89,7 +89,7 @@ func (h *handouts) release(from wire.MachineID, cancel *ask.Request) {
 // Deleted registers that the store has lacked ids since write sequence seq or
 // earlier. It returns how long to wait before telling a client so, unless Held gives less later.
 func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Duration {
-	set := setOf(ids)
+	set := idset.OfIDs(ids)
 	a.lately.note(set, now.Mono)
 	a.handouts.delete(set, seq, now.Mono)
 	return a.held(now.Mono, set)
@@ -98,7 +98,7 @@ func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Du
 // Held returns how long searches may still return one of ids, which have been passed to Deleted. Like that, it asks the
 // planners that have not released one of them, so a later call may give less.
 func (a *Answerer) Held(now clock.Instant, ids ...string) time.Duration {
-	return a.held(now.Mono, setOf(ids))
+	return a.held(now.Mono, idset.OfIDs(ids))
 }
 
 func (a *Answerer) held(now time.Duration, ids idset.Set) time.Duration {
@@ -108,14 +108,6 @@ func (a *Answerer) held(now time.Duration, ids idset.Set) time.Duration {
 		a.cfg.Net.Send(r.machine, wire.ForRelease, (&ask.Request{Op: ask.OpRecall, Released: ask.Released{Planner: r.process}, Asks: r.asks}).Append(nil))
 	}
 	return max(until-now, 0)
-}
-
-func setOf(ids []string) idset.Set {
-	hashes := make([]uint64, len(ids))
-	for i, id := range ids {
-		hashes[i] = hashID(id)
-	}
-	return idset.Of(hashes)
 }
 
 // delete makes the searches that have yet to register one of ids read again.

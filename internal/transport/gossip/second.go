@@ -1,6 +1,10 @@
 package gossip
 
-import "tidewater/internal/transport/wire"
+import (
+	"slices"
+
+	"tidewater/internal/transport/wire"
+)
 
 // A member's second machine needs the view in order to plan, and spreads the member's news while it leads. It is on no
 // ring, so nobody chooses it, and it keeps no layers. It chooses its own node, from which it takes all news,
@@ -42,4 +46,11 @@ func (g *Gossip) hopsThrough(l *link, it *item) uint8 {
 		return maxHops
 	}
 	return it.hops
+}
+
+// HeardPartner reports whether this machine has every version that its member's other machine listed.
+func (g *Gossip) HeardPartner() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.links, func(l *link) bool { return g.partner(l) && l.listed && l.lacking.empty() })
 }

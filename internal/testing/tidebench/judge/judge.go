@@ -137,10 +137,8 @@ func (j *judge) write(w *history.Write) {
 		j.report.Seen["writes refused while the mirror was down"]++
 	}
 	sealed, mayRefuse := j.faults.sealed[w.Node], j.faults.sealed[w.Node]
-	if j.TakesOver(w.Node) {
-		if mayRefuse = j.faults.mirrorMayRefuse[w.Node]; w.Mirror {
-			sealed = j.faults.mirrorSealed[w.Node]
-		}
+	if j.TakesOver(w.Node) && w.Mirror {
+		sealed, mayRefuse = j.faults.mirrorSealed[w.Node], j.faults.mirrorMayRefuse[w.Node]
 	}
 	var k *key
 	if len(w.Records) > 0 {

@@ -101,6 +101,14 @@ func (s *story) inDoubt(statuses ...int) {
 	}
 }
 
+func (s *story) refuseAfterUnseal(atMirror bool) {
+	s.Mirrors, s.Paired = true, []int{1}
+	s.note(190, history.Seal)
+	s.note(195, history.Unseal)
+	w := s.write(1, 200, "", "b9")
+	w.Status, w.Mirror = 403, atMirror
+}
+
 // takeOver kills b, whose mirror acknowledges a write and a delete so many seconds later.
 func (s *story) takeOver(write, deletion float64) {
 	s.Mirrors, s.Paired = true, []int{1}
@@ -210,6 +218,8 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"a write in doubt that is seen late":          {func(s *story) { s.inDoubt(404, 200) }, nil},
 		"a mirror that has not heard of a seal":       {func(s *story) { s.note(190, history.Seal); s.takeOver(4, 14) }, nil},
 		"a mirror that ignores a seal":                {func(s *story) { s.note(190, history.Seal); s.poll(0, 195, 8).Sealed = []int{1}; s.takeOver(4, 14) }, []Check{Writes}},
+		"a mirror that has not heard of an unseal":    {func(s *story) { s.refuseAfterUnseal(true) }, nil},
+		"a paired node that ignores an unseal":        {func(s *story) { s.refuseAfterUnseal(false) }, []Check{Writes}},
 		"a take-over in time":                         {func(s *story) { s.takeOver(4, 14) }, nil},
 		"writes that resume late":                     {func(s *story) { s.takeOver(6, 14) }, []Check{TakeOver}},
 		"deletes that resume late":                    {func(s *story) { s.takeOver(4, 16) }, []Check{TakeOver}},
