@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -56,7 +57,7 @@ func (j *judging) judge(cmd *cobra.Command, cluster *testbed.Cluster, log *drive
 
 func newReportCommand() *cobra.Command {
 	var j judging
-	var host, shares string
+	var share, shares string
 	cmd := &cobra.Command{
 		Use:   "report --dir D LOG...",
 		Short: "Check and sum up a run that several drivers shared",
@@ -74,8 +75,12 @@ func newReportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if host != "" {
-				return driver.ScanShare(cmd.OutOrStdout(), cluster, log, j.standard.ClockSlack, archivesOn(cluster, host))
+			if share != "" {
+				var part oracle.Part
+				if part.Number, part.Of, err = parseShare(share); err != nil {
+					return err
+				}
+				return driver.ScanShare(cmd.OutOrStdout(), cluster, log, j.standard.ClockSlack, part)
 			}
 			if j.standard.Shares, err = readShares(shares); err != nil {
 				return err
@@ -85,19 +90,17 @@ func newReportCommand() *cobra.Command {
 		},
 	}
 	j.register(cmd)
-	cmd.Flags().StringVar(&host, "scan-host", "", "only scan the archives whose url names this host, and print the result for --scans")
-	cmd.Flags().StringVar(&shares, "scans", "", "a folder with the result of --scan-host for every host, to use in place of scanning here")
+	cmd.Flags().StringVar(&share, "share", "", "as machine K/N, only scan an Nth of the records, and print the result for --scans")
+	cmd.Flags().StringVar(&shares, "scans", "", "a folder with the result of every --share, to use in place of scanning here")
 	return cmd
 }
 
-// archivesOn returns the numbers of the archives on a host, or of all if it is empty.
-func archivesOn(cluster *testbed.Cluster, host string) (numbers []int) {
-	for number, node := range cluster.Nodes {
-		if host == "" || node.Host() == host {
-			numbers = append(numbers, number)
-		}
+// parseShare reads K/N.
+func parseShare(text string) (number, of int, _ error) {
+	if _, err := fmt.Sscanf(text, "%d/%d", &number, &of); err != nil || number < 0 || number >= of {
+		return 0, 0, fmt.Errorf("--share %s: give K/N, with K from 0 to N-1", text)
 	}
-	return numbers
+	return number, of, nil
 }
 
 func readShares(dir string) (shares []io.Reader, err error) {

@@ -76,13 +76,13 @@ or a blend such as field:99,everything:1.`,
 // check completes the plan, and returns the further members of each search.
 func (o *runOptions) check(cmd *cobra.Command) (options string, err error) {
 	p := &o.plan
-	if _, err := fmt.Sscanf(o.share, "%d/%d", &p.Share, &p.Shares); err != nil || p.Share < 0 || p.Share >= p.Shares {
-		return "", fmt.Errorf("--share %s: give K/N, with K from 0 to N-1", o.share)
+	if p.Share, p.Shares, err = parseShare(o.share); err != nil {
+		return "", err
 	}
 	switch seeded := cmd.Flags().Changed("seed"); {
 	case len(o.rates) == 0 || !(slices.Min(o.rates) > 0 && slices.Max(o.rates) <= 1e6) || p.Duration <= 0 || p.Warmup < 0 || !(p.Writes >= 0):
 		return "", errors.New("--rate must be above 0 and at most a million, --duration above 0, and --warmup and --writes not below 0")
-	case p.Shares > 1 && (len(o.rates) > 1 || !seeded):
+	case cmd.Flags().Changed("share") && (len(o.rates) > 1 || !seeded):
 		return "", errors.New("--share needs one --rate, and the same --seed for every driver")
 	case !seeded:
 		p.Seed = uint64(time.Now().Unix())
@@ -130,7 +130,7 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 	if err := d.Settle(cmd.Context(), o.settle); err != nil {
 		return err
 	}
-	if o.plan.Shares > 1 {
+	if cmd.Flags().Changed("share") {
 		log, err := o.offer(cmd, d, o.rates[0])
 		if err != nil {
 			return err

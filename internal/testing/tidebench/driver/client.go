@@ -22,6 +22,7 @@ const (
 type client struct {
 	http          fasthttp.HostClient
 	authorization string
+	mirror        *client // or nil
 }
 
 func newClient(node testbed.Node, p *pool) (*client, error) {
@@ -29,10 +30,14 @@ func newClient(node testbed.Node, p *pool) (*client, error) {
 	if err != nil || address.Scheme != "http" {
 		return nil, fmt.Errorf("the url of %s is %q, and must start with http://", node.Archive, node.URL)
 	}
-	return &client{fasthttp.HostClient{
+	c := &client{http: fasthttp.HostClient{
 		Addr: address.Host, DialTimeout: p.dial, MaxConns: int(min(p.most, mostToOne)), MaxIdleConnDuration: time.Minute, ReadBufferSize: 16 << 10,
 		MaxIdemponentCallAttempts: 1, // a repeated write would escape the ledger
-	}, "Bearer " + node.Token}, nil
+	}, authorization: "Bearer " + node.Token}
+	if node.MirrorURL != "" {
+		c.mirror, err = newClient(testbed.Node{Archive: "the mirror of " + node.Archive, URL: node.MirrorURL, Token: node.Token}, p)
+	}
+	return c, err
 }
 
 // An exchange is the memory of one request and its reply.

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -130,7 +131,7 @@ type receipt struct {
 	replied bool
 }
 
-// write sends a write once, and keeps the ledger. An error is the ledger's.
+// write sends a write once, to the mirror if the node is not there, and keeps the ledger. An error is the ledger's.
 func (d *Driver) write(w mix.Write) (receipt, error) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
@@ -138,7 +139,12 @@ func (d *Driver) write(w mix.Write) (receipt, error) {
 	if err := d.ledger.Sending(w, time.Now().UnixMicro()); err != nil {
 		return receipt{}, err
 	}
-	if err := d.writes.clients[w.Versions[0].Archive].do(x, request, writeTimeout); err != nil {
+	node := d.writes.clients[w.Versions[0].Archive]
+	err := node.do(x, request, writeTimeout)
+	if errors.Is(err, syscall.ECONNREFUSED) && node.mirror != nil { // and so nothing was sent
+		err = node.mirror.do(x, request, writeTimeout)
+	}
+	if err != nil {
 		return receipt{trouble: cause(err)}, nil
 	}
 	if status, reply := x.response.StatusCode(), x.response.Body(); !d.engine.Acknowledged(w, status, reply) {
@@ -149,23 +155,24 @@ func (d *Driver) write(w mix.Write) (receipt, error) {
 
 // search asks a random node, and leaves the reply in x. Like any client, it turns to another node when one
 // has gone, with the clock still running.
-func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) engine.Glance {
+func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) (_ engine.Glance, planner int) {
 	const tries = 3
 	request := d.engine.Search(x.body, q)
 	for try := 1; ; try++ {
-		err := d.searches.clients[d.asked[d.pick(&dice, len(d.asked))]].do(x, request, searchTimeout)
+		planner = d.asked[d.pick(&dice, len(d.asked))]
+		err := d.searches.clients[planner].do(x, request, searchTimeout)
 		if err == nil {
 			break
 		}
 		if try == tries || errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, fasthttp.ErrNoFreeConns) {
-			return engine.Glance{Reason: cause(err)}
+			return engine.Glance{Reason: cause(err)}, planner
 		}
 	}
 	glance := d.engine.Glance(x.response.StatusCode(), x.response.Body())
 	if glance.Status == "" {
 		glance.Reason = fmt.Sprintf("%d %.160s", x.response.StatusCode(), glance.Reason)
 	}
-	return glance
+	return glance, planner
 }
 
 // cause leaves out addresses, so that like errors are counted together.

@@ -36,8 +36,11 @@ func readEvidence(cluster *testbed.Cluster, c *corpus.Corpus, loaded time.Time, 
 	return &evidence{oracle.New(c, cluster.Archives(), loaded.UnixMicro(), changes), searches, unreadable}, nil
 }
 
-// ScanShare does the part of a run's check that concerns some archives, and writes the result for Standard.Shares.
-func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Duration, archives []int) error {
+// ScanShare does one part of a run's check, and writes the result for Standard.Shares.
+func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Duration, part oracle.Part) error {
+	if len(log.Samples) == 0 {
+		return nil
+	}
 	c, loaded, err := cluster.Corpus()
 	if err != nil {
 		return err
@@ -46,7 +49,7 @@ func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Durat
 	if err != nil {
 		return err
 	}
-	return e.oracle.ScanShare(w, e.searches, archives)
+	return e.oracle.ScanShare(w, e.searches, part)
 }
 
 // judge returns the verdict on each sample.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewater/internal/testing/tidebench/mix"
@@ -22,9 +23,10 @@ type Log struct {
 	Writes             []WriteOutcome
 	Samples            []Sample
 	Troubles           map[string]int // why searches were not complete, or writes not acknowledged
-	NodeCPU, DriverCPU float64        // seconds
-	AnonMiB            []float64      // of each node's process at the end
-	Sent               Sent           // by all members, in as long as the timed part
+	Spoiled            Spoiled
+	NodeCPU, DriverCPU float64   // seconds
+	AnonMiB            []float64 // of each node's process at the end
+	Sent               Sent      // by all members, in as long as the timed part
 }
 
 // Outcome is what became of one search.
@@ -70,7 +72,7 @@ type Sample struct {
 
 // NewLog returns the log of a run that has yet to begin.
 func NewLog(plan Plan) *Log {
-	return &Log{Plan: plan, Searches: map[string][]Outcome{}, Troubles: map[string]int{}, Sent: Sent{}}
+	return &Log{Plan: plan, Searches: map[string][]Outcome{}, Troubles: map[string]int{}, Spoiled: newSpoiled(), Sent: Sent{}}
 }
 
 // AddSearch notes a search that ended with a status of the oracle's, or with none. Unless it is complete, reason says why.
@@ -150,6 +152,7 @@ func MergeLogs(paths []string) (*Log, error) {
 		for trouble, n := range l.Troubles {
 			all.Troubles[trouble] += n
 		}
+		all.Spoiled.add(l.Spoiled, strings.Clone)
 		all.Sent.Add(1, l.Sent)
 		all.Writes, all.Samples = append(all.Writes, l.Writes...), append(all.Samples, l.Samples...)
 		all.NodeCPU, all.DriverCPU, all.AnonMiB = all.NodeCPU+l.NodeCPU, all.DriverCPU+l.DriverCPU, append(all.AnonMiB, l.AnonMiB...)

@@ -90,7 +90,9 @@ func (p *pool) sweep() {
 
 func (p *pool) closeIdle() {
 	for _, c := range p.clients {
-		c.http.CloseIdleConnections()
+		for ; c != nil; c = c.mirror {
+			c.http.CloseIdleConnections()
+		}
 	}
 }
 

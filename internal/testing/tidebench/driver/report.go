@@ -51,14 +51,16 @@ type Report struct {
 	All     Searches            `json:"all"`
 	Kinds   map[string]Searches `json:"kinds"`
 	// Uncounted and Counted split each kind, and "all", by whether the search asked for a count.
-	Uncounted map[string]Searches `json:"uncounted"`
-	Counted   map[string]Searches `json:"counted"`
-	Timeline  []Second            `json:"timeline"`
-	Upserts   Writes              `json:"upserts"`
-	Deletes   Writes              `json:"deletes"`
-	Outage    *Outage             `json:"outage,omitempty"`
-	Troubles  map[string]int      `json:"troubles"`
-	Wrong     []Wrong             `json:"wrong"`
+	Uncounted     map[string]Searches `json:"uncounted"`
+	Counted       map[string]Searches `json:"counted"`
+	Timeline      []Second            `json:"timeline"`
+	Upserts       Writes              `json:"upserts"`
+	Deletes       Writes              `json:"deletes"`
+	Outage        *Outage             `json:"outage,omitempty"`
+	Troubles      map[string]int      `json:"troubles"`
+	Wrong         []Wrong             `json:"wrong"`
+	Spoiled       Spoiled             `json:"spoiled"`
+	SpoiledByHost Spoiled             `json:"spoiled_by_host"`
 	// SentASearch is what members sent each other for each search, and Upkeep all else that one sent in a second.
 	SentASearch Sent `json:"sent_a_search,omitempty"`
 	Upkeep      Sent `json:"upkeep_a_member,omitempty"`
@@ -168,6 +170,7 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 	running := *log
 	running.Writes = toRunningNodes(log.Writes, down)
 	r := Summarise(c, &running, judged, standard)
+	r.Spoiled, r.SpoiledByHost = log.Spoiled, log.Spoiled.byHost(cluster)
 	if len(down) == 0 {
 		return r, nil
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -151,7 +152,7 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	q, number := r.draw(number, due)
 	began := time.Now()
 	q.Explain = sampled
-	glance := r.search(x, q, corpus.NewDice(number))
+	glance, planner := r.search(x, q, corpus.NewDice(number))
 	ended := time.Now()
 	if q.MorePages > 0 && glance.Status != "" {
 		r.turnPage(q, number, x.response.Body())
@@ -166,6 +167,9 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if glance.Status != oracle.Complete {
+		r.log.Spoiled.note(r.cluster.Nodes[planner].Archive, glance.Missing)
+	}
 	if r.log.AddSearch(q.Kind, outcome, glance.Status, glance.Reason); sampled && slices.Contains(statuses, glance.Status) {
 		r.log.Samples = append(r.log.Samples, Sample{q, number, outcome.Second, began.UnixMicro(), ended.UnixMicro(), slices.Clone(x.response.Body())})
 	}

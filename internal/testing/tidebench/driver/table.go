@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -53,7 +52,8 @@ func (r *Report) String() string {
 	if r.SendDelay.Max > 0 {
 		fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
 	}
-	troubles := slices.SortedFunc(maps.Keys(r.Troubles), func(a, b string) int { return cmp.Or(r.Troubles[b]-r.Troubles[a], cmp.Compare(a, b)) })
+	text.WriteString(r.Spoiled.line("archive") + r.SpoiledByHost.line("host"))
+	troubles := byCount(r.Troubles)
 	for _, trouble := range troubles[:min(len(troubles), 8)] {
 		fmt.Fprintf(&text, "%8d x %s\n", r.Troubles[trouble], trouble)
 	}

@@ -25,8 +25,9 @@ type Glance struct {
 	Status          string // of the coverage, or empty for a reply that has none
 	Eligible, Asked int
 	Outranked       int
-	Probes          int    // 0 unless the search had explain
-	Reason          string // why it is not complete
+	Probes          int      // 0 unless the search had explain
+	Reason          string   // why it is not complete
+	Missing         []string // archives
 }
 
 // Engine is the API of a system under test. Nodes and archives go by their numbers.

@@ -59,6 +59,9 @@ func (*tidewater) Glance(status int, reply []byte) Glance {
 		return Glance{Reason: "the coverage says " + g.Status}
 	}
 	if g.Status != oracle.Complete {
+		for _, archive := range gjson.GetBytes(coverage, "missing.#.archive").Array() {
+			g.Missing = append(g.Missing, archive.Str)
+		}
 		if g.Reason = gjson.GetBytes(coverage, "missing.0.reason").Str; g.Reason == "" {
 			g.Reason = gjson.GetBytes(reply, "description").Str
 		}

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 
@@ -71,7 +70,7 @@ func New(c *corpus.Corpus, names []string, loaded int64, changes []Change) *Orac
 // Judge returns a verdict for each search.
 func (o *Oracle) Judge(searches []Search) []Verdict {
 	searches = o.prepare(searches)
-	return o.verdicts(searches, o.scan(searches, maps.Values(o.numbers)))
+	return o.verdicts(searches, o.scan(searches, Part{Of: 1}))
 }
 
 // prepare returns a copy of the searches that knows which archives each missed.
@@ -118,7 +117,7 @@ func (o *Oracle) Matches(queries []*mix.Query, visit func(query int, r *corpus.R
 		searches[i] = Search{Query: q, Began: Never - 1, Ended: Never - 1, Answer: Answer{AsOf: Never}, missing: nobody}
 		searches[i].visit = func(r *corpus.Record) { visit(i, r) }
 	}
-	o.scan(searches, maps.Values(o.numbers))
+	o.scan(searches, Part{Of: 1})
 }
 
 func count(flags []bool) (n int) {

@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"iter"
 	"maps"
 	"math"
 	"runtime"
@@ -72,8 +71,8 @@ type scanner struct {
 	leads    []lead
 }
 
-// scan generates every version of every record of the archives, on all cores, and tries it against the searches.
-func (o *Oracle) scan(searches []Search, archives iter.Seq[int]) []tally {
+// scan generates every version of every record of a part, on all cores, and tries it against the searches.
+func (o *Oracle) scan(searches []Search, part Part) []tally {
 	sieve, stretches := newSieve(o.corpus, searches), make(chan stretch)
 	scanners := make([]*scanner, runtime.GOMAXPROCS(0))
 	var scanning sync.WaitGroup
@@ -81,16 +80,22 @@ func (o *Oracle) scan(searches []Search, archives iter.Seq[int]) []tally {
 		s := &scanner{Oracle: o, searches: searches, sieve: sieve, tallies: o.newTallies(searches), tried: make([]uint64, len(searches))}
 		scanners[i] = s
 		scanning.Go(func() {
-			for part := range stretches {
-				s.scanStretch(part)
+			for next := range stretches {
+				s.scanStretch(next)
 			}
 		})
 	}
-	for archive := range archives {
+	number := 0
+	deal := func(s stretch) {
+		if number++; number%part.Of == part.Number {
+			stretches <- s
+		}
+	}
+	for archive := range o.names {
 		size := uint64(o.corpus.Members[archive].Size)
-		stretches <- stretch{archive, size, math.MaxUint64}
+		deal(stretch{archive, size, math.MaxUint64})
 		for first := uint64(o.skipped * float64(size)); size > first; size -= min(size, stretchSize) {
-			stretches <- stretch{archive, max(size-min(size, stretchSize), first), size}
+			deal(stretch{archive, max(size-min(size, stretchSize), first), size})
 		}
 	}
 	close(stretches)

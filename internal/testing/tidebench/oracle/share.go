@@ -8,11 +8,14 @@ import (
 	"slices"
 )
 
-// share is what a scan of some archives found. Several machines can so scan a corpus that is too large for one.
+// Part is one of several parts of a corpus that are about equally large. They are numbered from 0.
+type Part struct{ Number, Of int }
+
+// share is what a scan of one part found. Several machines can so scan a corpus that is too large for one.
 type share struct {
-	Archives []int
-	Changes  int // how many writes the scan knew of
-	Tallies  []sharedTally
+	Part    Part
+	Changes int // how many writes the scan knew of
+	Tallies []sharedTally
 }
 
 type sharedTally struct {
@@ -23,10 +26,10 @@ type sharedTally struct {
 	Holders      []int
 }
 
-// ScanShare scans some archives for the searches, and writes what it finds for JudgeShares.
-func (o *Oracle) ScanShare(w io.Writer, searches []Search, archives []int) error {
-	s := share{Archives: archives, Changes: o.changes}
-	for i, t := range o.scan(o.prepare(searches), slices.Values(archives)) {
+// ScanShare scans a part for the searches, and writes what it finds for JudgeShares.
+func (o *Oracle) ScanShare(w io.Writer, searches []Search, part Part) error {
+	s := share{Part: part, Changes: o.changes}
+	for i, t := range o.scan(o.prepare(searches), part) {
 		found := sharedTally{Began: searches[i].Began, Sure: t.sure, Unsure: t.unsure, First: t.contenders(), Groups: t.groups}
 		for archive, holds := range t.holders {
 			if holds {
@@ -38,10 +41,10 @@ func (o *Oracle) ScanShare(w io.Writer, searches []Search, archives []int) error
 	return gob.NewEncoder(w).Encode(s)
 }
 
-// JudgeShares is Judge with the scanning done elsewhere. Each archive must be in exactly one share.
+// JudgeShares is Judge with the scanning done elsewhere. Each part must be in exactly one share.
 func (o *Oracle) JudgeShares(searches []Search, shares []io.Reader) ([]Verdict, error) {
 	searches = o.prepare(searches)
-	tallies, scanned := o.newTallies(searches), make([]int, len(o.names))
+	tallies, scanned := o.newTallies(searches), map[int]bool{}
 	for _, r := range shares {
 		var s share
 		if err := gob.NewDecoder(r).Decode(&s); err != nil {
@@ -50,9 +53,10 @@ func (o *Oracle) JudgeShares(searches []Search, shares []io.Reader) ([]Verdict, 
 		if s.Changes != o.changes || !slices.EqualFunc(s.Tallies, searches, func(t sharedTally, s Search) bool { return t.Began == s.Began }) {
 			return nil, errors.New("a share of the scan was made for other searches or writes")
 		}
-		for _, archive := range s.Archives {
-			scanned[archive]++
+		if s.Part.Of != len(shares) || scanned[s.Part.Number] {
+			return nil, fmt.Errorf("one of %d scans is of share %d/%d: give one for each share", len(shares), s.Part.Number, s.Part.Of)
 		}
+		scanned[s.Part.Number] = true
 		for i, found := range s.Tallies {
 			t := &tallies[i]
 			t.sure, t.unsure = t.sure+found.Sure, t.unsure+found.Unsure
@@ -66,9 +70,6 @@ func (o *Oracle) JudgeShares(searches []Search, shares []io.Reader) ([]Verdict, 
 				t.holders[archive] = true
 			}
 		}
-	}
-	if i := slices.IndexFunc(scanned, func(n int) bool { return n != 1 }); i >= 0 {
-		return nil, fmt.Errorf("%s is in %d shares of the scan, and must be in one", o.names[i], scanned[i])
 	}
 	return o.verdicts(searches, tallies), nil
 }

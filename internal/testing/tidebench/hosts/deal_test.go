@@ -1,0 +1,63 @@
+package hosts
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater/internal/testing/tidebench/corpus"
+)
+
+func TestADealIsEvenAndKeepsCopiesApart(t *testing.T) {
+	var list strings.Builder
+	for i := range 60 {
+		fmt.Fprintf(&list, "h%d s%d 4 server\r\n", i, i%3)
+	}
+	servers, err := Parse(list.String() + "\nd s0 2 driver\n")
+	if err != nil || len(servers) != 60 {
+		t.Fatal(len(servers), err)
+	}
+	c, err := corpus.New(corpus.Spec{Seed: 1, Archives: 1000, Records: 1e9})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := Wanted{Mirrors: true, ShelfRecords: 15e6, ShelfCopies: 2}
+	for _, a := range c.Members {
+		w.Sizes = append(w.Sizes, a.Size)
+	}
+	d, err := w.To(servers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	site := map[string]string{}
+	for _, l := range d.Loads {
+		if site[l.Name] = l.Site; l.Records > 45e6 || l.Members > 45 {
+			t.Errorf("%+v is far over the mean of 33 million records and 33 members", l)
+		}
+	}
+	shelves := d.Hosts[2000:]
+	for archive, n := range d.Shelves {
+		at, used := d.Hosts[archive], map[string]bool{}
+		if site[at] == site[d.Hosts[1000+archive]] || (n > 0) != (w.Sizes[archive] > w.ShelfRecords) {
+			t.Errorf("archive %d has its mirror in its own site, or %d shelves wrongly", archive, n)
+		}
+		for _, h := range shelves[:n] {
+			if h == at || used[h] || site[h] != site[at] {
+				t.Errorf("archive %d on %s has a shelf on %s", archive, at, h)
+			}
+			used[h] = true
+		}
+		shelves = shelves[n:]
+	}
+	if _, err := w.To(servers[:6]); err == nil {
+		t.Error("the largest archive's shelves fitted on two hosts")
+	}
+}
+
+func TestBadListsOfHostsAreRefused(t *testing.T) {
+	for _, list := range []string{"a s 4", "a s four server", "a s 0 server", "a s 4 shelf", "a s 4 server\na t 4 driver"} {
+		if _, err := Parse(list); err == nil {
+			t.Errorf("%q was taken", list)
+		}
+	}
+}
