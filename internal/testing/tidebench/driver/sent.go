@@ -40,7 +40,7 @@ func (s Sent) Times(times float64) Sent {
 }
 
 // upkeep lists the purposes that searches do not cause. Any other is charged to them, though writes too cause some parity and chases.
-var upkeep = []string{"gossip", "manifest", "layer", "witness", "addendum", "handshake"}
+var upkeep = []string{"gossip", "manifest", "layer", "witness", "addendum", "register", "handshake"}
 
 // Split returns the part that is of searches, and the rest.
 func (s Sent) Split() (searches, rest Sent) {

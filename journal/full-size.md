@@ -1,0 +1,7 @@
+# Full size: the new planner, register and shelves on separate machines
+
+## The questions, written before each run
+
+**A billion records, all mirrored.** Do the new planner and take-over hold between real machines, at 2,000 searches a second?
+One machine cannot say. Its 2,000 processes need about 260 GB of memory and 300 GB of disk, and one kernel has no machine that is slower than the rest, which is what failed [last time](ten-billion.md).
+We expect about 25 ms of CPU a search with mirrors, and most of a core on each machine for its network. So 4,000 a second needs about 300 cores.
