@@ -17,3 +17,6 @@ func PrefetchStart[T any](p *T, bytes uintptr) {
 func PrefetchString(s string) {
 	Prefetch(unsafe.Slice(unsafe.StringData(s), len(s))) //nolint:gosec // the bytes are not read
 }
+
+// PrefetchLine is Prefetch for the cache line that a value starts in.
+func PrefetchLine[T any](p *T) { prefetchLine(unsafe.Pointer(p)) } //nolint:gosec // the bytes are not read

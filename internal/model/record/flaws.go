@@ -158,11 +158,14 @@ func hasOddTime(body []byte) bool {
 		if i += next; next < 0 {
 			return false
 		}
-		if start := i - len("2006"); start >= 0 && len(body) > start+afterSeconds &&
-			(string(body[start:i]) == "0000" || string(body[start+16:start+afterSeconds]) == ":60") {
+		if start := i - len("2006"); start >= 0 && isOddTime(body[start:]) {
 			return true
 		}
 	}
+}
+
+func isOddTime[T string | []byte](text T) bool {
+	return len(text) > afterSeconds && (string(text[:4]) == "0000" || string(text[16:afterSeconds]) == ":60")
 }
 
 func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {
@@ -184,7 +187,7 @@ func appendTimeFlaws(flaws []flaw, properties gjson.Result) []flaw {
 		if key.Str != "datetime" && key.Str != "start_datetime" && key.Str != "end_datetime" {
 			continue
 		}
-		if t, err := ParseTime(v.Str); err == nil && (v.Str[17:afterSeconds] == "60" || v.Str[:4] == "0000") {
+		if t, err := ParseTime(v.Str); err == nil && isOddTime(v.Str) {
 			why := fmt.Sprintf("%s: common clients cannot read a leap second or the year 0; write %v for %.50q", key.Str, t, v.Str)
 			flaws = append(flaws, flaw{replace(v, `"`+t.String()+`"`), why})
 		}

@@ -18,7 +18,10 @@ func (p *parser) checkNew(r *Record) error {
 	if p.source.Type != gjson.Null && (p.source.Str == "" || len(p.source.Str) > MaxSourceSize) {
 		return fmt.Errorf("%s must be a string of 1 to %d bytes", SourceProperty, MaxSourceSize)
 	}
-	flaws := memberFlaws(r.JSON)
+	var flaws []flaw
+	if len(p.others) > 0 || p.links.Exists() || p.assets.Exists() || isOddTime(p.datetime.Str) || isOddTime(p.start.Str) || isOddTime(p.end.Str) {
+		flaws = memberFlaws(r.JSON)
+	}
 	if flaws == nil && p.odd {
 		flaws = tokenFlaws(r.JSON)
 	}

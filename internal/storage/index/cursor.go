@@ -243,23 +243,28 @@ func (c *cursor) rawPositions() []byte {
 
 // skipPositions returns the positions of the block from the current doc on.
 func (c *cursor) skipPositions() []byte {
-	b := c.blockPositions()
-	for c.passed < c.i {
+	b := skipPositions(c.blockPositions(), c.i-c.passed)
+	c.passed = max(c.passed, c.i)
+	return b
+}
+
+// skipPositions returns what follows the positions of so many docs.
+func skipPositions(b []byte, docs int) []byte {
+	for docs > 0 {
 		if len(b) < 8 || le.Uint64(b)&byteTops != 0 {
-			b, c.passed = b[positionsLen(b):], c.passed+1
+			b, docs = b[positionsLen(b):], docs-1
 			continue
 		}
 		// Eight numbers of one byte each are looked at together: an even one ends a doc.
-		ends, n := eachByte&^le.Uint64(b), 8
-		if docs := bits.OnesCount64(ends); c.passed+docs < c.i {
-			c.passed += docs
-		} else {
-			for c.passed++; c.passed < c.i; c.passed++ {
-				ends &= ends - 1
-			}
-			n = bits.TrailingZeros64(ends)/8 + 1
+		ends := eachByte &^ le.Uint64(b)
+		if n := bits.OnesCount64(ends); n < docs {
+			b, docs = b[8:], docs-n
+			continue
 		}
-		b = b[n:]
+		for ; docs > 1; docs-- {
+			ends &= ends - 1
+		}
+		return b[bits.TrailingZeros64(ends)/8+1:]
 	}
 	return b
 }

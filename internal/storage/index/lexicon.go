@@ -10,9 +10,10 @@ import (
 // lexicon numbers distinct strings from 0. Unlike a map it holds no pointers, so the garbage collector never scans it,
 // and it takes a hash that is already known. The zero value is empty.
 type lexicon struct {
-	slots []uint64 // hash<<32 | number+1, or 0 if free; at most 3/4 full
-	ends  []uint32 // of each string in arena
-	arena []byte
+	slots    []uint64 // hash<<32 | number+1, or 0 if free; at most 3/4 full
+	ends     []uint32 // of each string in arena
+	arena    []byte
+	interned int // the slots in use
 }
 
 func (l *lexicon) len() int { return len(l.ends) }
@@ -53,19 +54,31 @@ func (l *lexicon) warm(keys []Key) {
 
 // intern returns key's number, which is the next one if key is new.
 func (l *lexicon) intern(key Key) uint32 {
-	if 4*l.len() >= 3*len(l.slots) {
-		l.reserve(l.len() + 1)
+	if 4*l.interned >= 3*len(l.slots) {
+		l.reserve(l.interned + 1)
 	}
 	slot := l.slotFor(key)
 	if *slot == 0 {
-		if len(l.arena)+len(key.text) > cap(l.arena) {
-			l.arena = slices.Grow(l.arena, len(l.arena)+len(key.text))
-		}
-		l.arena = append(l.arena, key.text...)
-		l.ends = append(roomy(l.ends), uint32(len(l.arena)))
-		*slot = uint64(key.hash)<<32 | uint64(l.len())
+		*slot = uint64(key.hash)<<32 | uint64(l.push(key.text)+1)
+		l.interned++
 	}
 	return uint32(*slot) - 1
+}
+
+// push gives the next number to a string, which intern will not find.
+func (l *lexicon) push(text string) uint32 {
+	if len(l.arena)+len(text) > cap(l.arena) {
+		l.arena = slices.Grow(l.arena, len(l.arena)+len(text))
+	}
+	l.arena = append(l.arena, text...)
+	l.ends = append(roomy(l.ends), uint32(len(l.arena)))
+	return uint32(l.len() - 1)
+}
+
+// reset empties the lexicon, and keeps its memory.
+func (l *lexicon) reset() {
+	clear(l.slots)
+	l.ends, l.arena, l.interned = l.ends[:0], l.arena[:0], 0
 }
 
 // reserve makes slots for n strings, which must be more than it holds.

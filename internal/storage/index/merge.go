@@ -144,15 +144,18 @@ func leastTerm(holders, inputs []*input) []*input {
 	return holders
 }
 
-// renumber sets newDocs for a whole block at once, so that the cache misses overlap.
-func (in *input) renumber(docs []uint32) {
+// renumber sets newDocs for a whole block at once, so that the cache misses overlap. It reports whether any is kept.
+func (in *input) renumber(docs []uint32) bool {
 	if in.moved == nil {
 		for i, doc := range docs {
 			in.newDocs[i] = in.offset + doc
 		}
-		return
+		return true
 	}
+	all, moved, share, newDocs := uint32(Dropped), in.moved, in.share, in.newDocs[:len(docs)]
 	for i, doc := range docs {
-		in.newDocs[i] = in.moved.within(in.share, doc)
+		newDocs[i] = moved.within(share, doc)
+		all &= newDocs[i]
 	}
+	return all != Dropped
 }

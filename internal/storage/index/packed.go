@@ -33,13 +33,13 @@ var firstPhrase, phraseBits = func() (first [classes]uint16, width [classes]uint
 	return first, width
 }()
 
-func classOfPhrase(i int) int {
-	if i < classRun-codeHot {
-		return codeHot + i
-	}
-	n := uint(i - (classRun - codeHot) + 4)
-	width := bits.Len(n) - 3
-	return classRun + 4*width + int(n>>width&3)
+// classOfPhrase has no branch, since common and rare words come in no order.
+func classOfPhrase(i int) uint8 {
+	beyond := i - (classRun - codeHot)
+	short := beyond & (beyond >> 63)
+	n := uint(beyond - short + 4)
+	width := uint(bits.Len(n)-3) % 64
+	return uint8(classRun + short + int(4*width+n>>width&3))
 }
 
 func appendUvarint(dst []byte, n int) []byte { return binary.AppendUvarint(dst, uint64(n)) }
@@ -65,12 +65,11 @@ type bitWriter struct {
 	held    uint
 }
 
-// put takes up to 32 bits.
+// put takes up to 56 bits. It writes eight bytes every time, and keeps the whole ones.
 func (w *bitWriter) put(v uint64, n uint) {
-	w.pending |= v << (w.held & 63)
-	if w.held += n; w.held >= 32 {
-		w.bytes, w.pending, w.held = le.AppendUint32(w.bytes, uint32(w.pending)), w.pending>>32, w.held-32
-	}
+	v, n = w.pending|v<<(w.held%8), w.held+n
+	w.bytes = le.AppendUint64(w.bytes, v)[:len(w.bytes)+int(n/8)]
+	w.pending, w.held = v>>(n&56), n%8
 }
 
 // putWide takes up to 64 bits.
@@ -110,57 +109,63 @@ type symbolWriter struct {
 	before uint8
 }
 
-func (w *symbolWriter) class(class int) {
+// symbol writes a class, and an operand of up to 32 bits.
+func (w *symbolWriter) symbol(class uint8, operand uint64, width uint) {
 	if w.counts != nil {
 		w.counts[w.before][class]++
 	} else {
-		code := w.coder.encodings[w.coder.after[w.before]][uint8(class)]
-		w.put(uint64(code>>8), uint(code&0xff))
+		code := w.coder.encodings[w.coder.after[w.before]][class]
+		w.put(uint64(code>>8)|operand<<(code%64), uint(code&0xff)+width)
 	}
-	w.before = uint8(class)
+	w.before = class
 }
+
+func (w *symbolWriter) class(class int) { w.symbol(uint8(class), 0, 0) }
 
 func (w *symbolWriter) phrase(i int) {
 	class := classOfPhrase(i)
-	w.class(class)
-	w.put(uint64(i-int(firstPhrase[class])), uint(phraseBits[class]))
+	w.symbol(class, uint64(i-int(firstPhrase[class])), uint(phraseBits[class]))
 }
 
 // pack is encode for a packed book. If counts is not nil, it adds to that, and its result is of no use.
 func (c *coder) pack(dst, body []byte, f *facts, counts *frequencies) []byte {
 	w := symbolWriter{bitWriter{bytes: dst}, c, counts, classEnd}
-	for p := range pieces(body, f, true, c.passages) {
-		text := body[p.at:]
-		switch p.kind {
-		case idPiece:
+	var cut cutter
+	for cut.start(body, f, true, c.passages); cut.more(); {
+		w.pieces(body, c.find(body, cut.next()))
+	}
+	w.class(classEnd)
+	return w.finish()
+}
+
+func (w *symbolWriter) pieces(body []byte, pieces []piece) {
+	for _, p := range pieces {
+		if p.kind == phrasePiece && p.value >= 0 || p.kind == factPiece { // the first phrases stand for the facts
+			w.phrase(int(p.value))
+			continue
+		}
+		switch text := body[p.at:][:p.n]; {
+		case p.kind == idPiece:
 			w.class(codeID)
-		case factPiece:
-			w.class(codeHot + p.fact)
-		case copyPiece:
+		case p.kind == copyPiece:
 			w.class(codeCopy)
-			w.putNumber(p.n - minCopy)
-			w.putNumber(p.distance)
-		case digitsPiece:
-			for text = text[:p.n]; len(text) >= 2; text = text[2:] {
+			w.putNumber(len(text) - minCopy)
+			w.putNumber(int(p.value))
+		case p.kind == digitsPiece:
+			for ; len(text) >= 2; text = text[2:] {
 				w.class(int(codePair + (text[0]-'0')*10 + text[1] - '0'))
 			}
 			if len(text) == 1 {
 				w.class(int(codeDigit + text[0] - '0'))
 			}
-		case phrasePiece:
-			if i := int(*c.slot(text, p.n)) - 1; i >= 0 {
-				w.phrase(i)
-			} else if !w.word(text[:p.n]) {
-				w.class(codeRaw)
-				w.putNumber(p.n - 1)
-				for _, b := range text[:p.n] {
-					w.put(uint64(b), 8)
-				}
+		case !w.word(text):
+			w.class(codeRaw)
+			w.putNumber(len(text) - 1)
+			for _, b := range text {
+				w.put(uint64(b), 8)
 			}
 		}
 	}
-	w.class(classEnd)
-	return w.finish()
 }
 
 // word writes a piece that the book lacks, if it is a word of small letters but perhaps for the first.

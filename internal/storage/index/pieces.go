@@ -6,7 +6,7 @@ import (
 	"math/bits"
 )
 
-type pieceKind int
+type pieceKind uint8
 
 const (
 	phrasePiece pieceKind = iota
@@ -18,39 +18,84 @@ const (
 
 // piece is the n bytes of a body from at.
 type piece struct {
-	kind     pieceKind
-	at, n    int
-	distance int // of a copy
-	fact     int
+	kind  pieceKind
+	at, n int32
+	// value is the number of a fact, the distance of a copy, or, once coder.find has set it, the number of a phrase or -1.
+	value int32
 }
 
-// pieces cuts a body into the pieces that the coder encodes one by one. It looks for copies only if from is not nil,
-// and for facts other than the id only if factual is set.
+// cutter cuts a body into the pieces that the coder encodes one by one.
+type cutter struct {
+	body, id []byte
+	at       int
+	from     *passages
+	seen     *recent
+	known    spellings
+	pieces   [mostPieces]piece
+}
+
+// mostPieces is how many a cutter returns at a time. A mask has a bit for each.
+const mostPieces = 64
+
+// start has c look for copies only if from is not nil, and for facts other than the id only if factual is set.
+func (c *cutter) start(body []byte, f *facts, factual bool, from *passages) {
+	if c.body, c.id, c.from = body, f.id, from; from != nil && len(body) <= maxCopied {
+		c.seen = new(recent)
+	}
+	if factual {
+		c.known.start(f)
+	}
+}
+
+func (c *cutter) more() bool { return c.at < len(c.body) }
+
+// next returns some more pieces, which are valid until the next call.
+func (c *cutter) next() []piece {
+	body, at, cut := c.body, c.at, 0
+	onlyWords := c.seen == nil && (len(c.id) == 0 || c.id[0] != ' ') // start with a space and a letter
+	for ; cut < len(c.pieces) && at < len(body); cut++ {
+		if onlyWords && at+1+slotBytes <= len(body) && body[at] == ' ' {
+			b := (*[slotBytes]byte)(body[at+1:])
+			if n := bytesBefore(nonLetters(le.Uint64(b[:])), nonLetters(le.Uint64(b[8:]))); n%slotBytes != 0 {
+				c.pieces[cut] = piece{phrasePiece, int32(at), int32(1 + n), 0}
+				at += 1 + n
+				continue
+			}
+		}
+		kind, n, value := factPiece, 0, 0
+		if isDigit(body[at]) || body[at] == ',' {
+			value, n = c.known.take(body[at:])
+		}
+		if n == 0 {
+			kind, n = nextPiece(body[at:], c.id)
+		}
+		if c.seen != nil && kind != idPiece && kind != factPiece {
+			if same, distance := c.from.longestCopy(body, at, c.seen); same >= max(minCopy, n+1) {
+				kind, n, value = copyPiece, same, distance
+			}
+		}
+		c.pieces[cut] = piece{kind, int32(at), int32(n), int32(value)}
+		at += n
+	}
+	c.at = at
+	return c.pieces[:cut]
+}
+
+// nonLetters has the top bit of each of eight bytes that is no letter.
+func nonLetters(v uint64) uint64 {
+	small := v&^byteTops | 0x20*eachByte
+	return byteTops &^ (v | (small+(0x80-'a')*eachByte)&^(small+(0x7f-'z')*eachByte))
+}
+
+// pieces yields all that a cutter makes of a body.
 func pieces(body []byte, f *facts, factual bool, from *passages) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
-		var seen *recent
-		if from != nil && len(body) <= maxCopied {
-			seen = new(recent)
-		}
-		var known spellings
-		if factual {
-			known.start(f)
-		}
-		for at := 0; at < len(body); {
-			p := piece{kind: factPiece, at: at}
-			if isDigit(body[at]) || body[at] == ',' {
-				p.fact, p.n = known.take(body[at:])
-			}
-			if p.n == 0 {
-				p.kind, p.n = nextPiece(body[at:], f.id)
-			}
-			if seen != nil && p.kind != idPiece && p.kind != factPiece {
-				if n, distance := from.longestCopy(body, at, seen); n >= max(minCopy, p.n+1) {
-					p = piece{kind: copyPiece, at: at, n: n, distance: distance}
+		var c cutter
+		for c.start(body, f, factual, from); c.more(); {
+			for _, p := range c.next() {
+				if !yield(p) {
+					return
 				}
-			}
-			if at += p.n; !yield(p) {
-				return
 			}
 		}
 	}
@@ -87,10 +132,7 @@ func nextPiece(b, id []byte) (kind pieceKind, n int) {
 // eight at a time, since a loop that ends with each word is mispredicted.
 func lettersLen(b []byte) (n int) {
 	for ; len(b)-n >= 8; n += 8 {
-		v := le.Uint64(b[n:])
-		small := v&^byteTops | 0x20*eachByte
-		letters := v | (small+(0x80-'a')*eachByte)&^(small+(0x7f-'z')*eachByte)
-		if others := byteTops &^ letters; others != 0 {
+		if others := nonLetters(le.Uint64(b[n:])); others != 0 {
 			return n + bits.TrailingZeros64(others)/8
 		}
 	}

@@ -3,7 +3,6 @@ package index
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 // A postings list has the docs that hold a term, as gaps, and where each holds it.
@@ -30,89 +29,77 @@ type list struct {
 // isTag tells tags, which start with a control character, from words.
 func isTag[T string | []byte](term T) bool { return len(term) > 0 && term[0] < ' ' }
 
-// appendPositions encodes the ascending positions of a word in one doc.
-func appendPositions(dst []byte, positions []uint32) []byte {
-	last := uint32(0)
-	for i, p := range positions {
-		v := uint64(p-last) << 1
-		if i < len(positions)-1 {
-			v |= 1
-		}
-		dst, last = binary.AppendUvarint(dst, v), p
-	}
-	return dst
+// termPostings is the ascending docs of one term, and the encoded positions of all of them.
+type termPostings struct {
+	docs      []uint32
+	positions []byte
 }
 
 // listWriter writes one list after another.
 type listWriter struct {
-	out       *pageWriter
-	apart     bool // positions come before all blocks, as in format 5
-	list      list
-	floor     uint32 // the lowest doc that may come next
-	gaps      []uint32
-	positions []byte
-	skips     []byte
-	blocks    []byte // which wait for the last positions
+	out           *pageWriter
+	apart         bool // positions come before all blocks, as in format 5
+	skips, blocks []byte
 }
 
-// add appends a doc, above all earlier ones, with its encoded positions.
-func (w *listWriter) add(doc uint32, positions []byte) {
-	if w.list.docs == 0 {
-		w.list.At = w.out.offset()
-	}
-	if len(w.gaps) >= shortList && doc>>leafBits != (w.floor-1)>>leafBits {
-		w.closeBlock()
-	}
-	w.gaps = append(w.gaps, doc-w.floor)
-	if len(positions) == 1 {
-		w.positions = append(w.positions, positions[0])
+func (w *listWriter) write(p *termPostings) list {
+	at := w.out.offset()
+	if len(p.docs) > shortList {
+		w.writeBlocks(p)
+		w.out.narrow(w.out.offset()-at, "the postings of one term")
 	} else {
-		w.positions = append(w.positions, positions...)
+		b, floor := w.out.buf, uint32(0)
+		for _, doc := range p.docs {
+			b, floor = binary.AppendUvarint(b, uint64(doc-floor)), doc+1
+		}
+		b = append(b, p.positions...)
+		w.out.buf = b
 	}
-	w.floor = doc + 1
-	w.list.docs++
+	return list{extent{at, w.out.offset() - at}, uint32(len(p.docs))}
 }
 
-func (w *listWriter) closeBlock() {
-	width := bits.Len32(slices.Max(w.gaps))
-	b := append(w.blocks, byte(len(w.gaps)), byte(width))
-	if w.apart {
-		e := w.out.write(w.positions)
-		b = binary.AppendUvarint(binary.AppendUvarint(b, e.At-w.list.At), e.Len)
+func (w *listWriter) writeBlocks(p *termPostings) {
+	b, skips, floor, passed := w.blocks[:0], w.skips[:0], uint32(0), 0
+	for docs := p.docs; len(docs) > 0; {
+		n, size := min(len(docs), shortList), 0
+		for n < len(docs) && docs[n]>>leafBits == docs[n-1]>>leafBits {
+			n++
+		}
+		if len(p.positions) > 0 {
+			size = len(p.positions) - passed - len(skipPositions(p.positions[passed:], n))
+		}
+		width := gapWidth(docs[:n], floor)
+		if b = append(b, byte(n), byte(width)); w.apart {
+			b = appendGaps(appendUvarint(appendUvarint(b, passed), size), docs[:n], floor, width)
+		} else {
+			b = append(appendGaps(b, docs[:n], floor, width), p.positions[passed:][:size]...)
+		}
+		skips = le.AppendUint32(le.AppendUint32(skips, docs[n-1]), uint32(len(b)))
+		floor, docs, passed = docs[n-1]+1, docs[n:], passed+size
 	}
-	pending, held := uint64(0), 0
-	for _, gap := range w.gaps {
-		pending |= uint64(gap) << held
+	if w.blocks, w.skips = b, le.AppendUint32(skips, uint32(len(skips)/skipBytes)); w.apart {
+		w.out.write(p.positions)
+	}
+	w.out.write(w.blocks)
+	w.out.write(w.skips)
+}
+
+// gapWidth returns the bits of the widest gap. Floor is the lowest doc that could have come first.
+func gapWidth(docs []uint32, floor uint32) uint {
+	var all uint32
+	for _, doc := range docs {
+		all, floor = all|(doc-floor), doc+1
+	}
+	return uint(bits.Len32(all))
+}
+
+func appendGaps(b []byte, docs []uint32, floor uint32, width uint) []byte {
+	pending, held := uint64(0), uint(0)
+	for _, doc := range docs {
+		pending, floor = pending|uint64(doc-floor)<<(held%64), doc+1
 		if held += width; held >= 32 {
 			b, pending, held = le.AppendUint32(b, uint32(pending)), pending>>32, held-32
 		}
 	}
-	for ; held > 0; held -= 8 {
-		b, pending = append(b, byte(pending)), pending>>8
-	}
-	if w.blocks = b; !w.apart {
-		w.blocks = append(b, w.positions...)
-	}
-	w.skips = le.AppendUint32(le.AppendUint32(w.skips, w.floor-1), w.out.narrow(uint64(len(w.blocks)), "the postings of one term"))
-	w.gaps, w.positions = w.gaps[:0], w.positions[:0]
-}
-
-// finish ends the list. If it has no docs, nothing was written.
-func (w *listWriter) finish() list {
-	if w.list.docs > shortList {
-		w.closeBlock()
-		w.out.write(w.blocks)
-		w.out.write(le.AppendUint32(w.skips, uint32(len(w.skips)/skipBytes)))
-		w.out.narrow(w.out.offset()-w.list.At, "the postings of one term")
-		w.blocks = w.blocks[:0]
-	} else {
-		for _, gap := range w.gaps {
-			w.out.buf = binary.AppendUvarint(w.out.buf, uint64(gap))
-		}
-		w.out.buf = append(w.out.buf, w.positions...)
-	}
-	l := w.list
-	l.Len = w.out.offset() - l.At
-	w.list, w.floor, w.gaps, w.positions, w.skips = list{}, 0, w.gaps[:0], w.positions[:0], w.skips[:0]
-	return l
+	return le.AppendUint32(b, uint32(pending))[:len(b)+int(held+7)/8]
 }

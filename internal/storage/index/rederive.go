@@ -52,6 +52,8 @@ func (d *rederiver) closeRun() {
 		return
 	}
 	var file bytes.Buffer
+	uses := len(d.open.occurrences)
+	file.Grow(uses * 11 / 4) // a little more than most text takes
 	out, run := pageWriter{w: &file}, new(Segment)
 	terms := newDictionary(&out, true)
 	d.open.write(&terms)
@@ -60,7 +62,7 @@ func (d *rederiver) closeRun() {
 		d.builder.out.fail(out.err)
 	}
 	data := file.Bytes()
-	if spill := d.builder.spill; spill != nil && len(d.open.occurrences) >= runOccurrences { // the last run may stay
+	if spill := d.builder.spill; spill != nil && uses >= runOccurrences { // the last run may stay
 		var err error
 		if data, err = spill(data); err != nil {
 			d.builder.out.fail(err)
@@ -69,5 +71,4 @@ func (d *rederiver) closeRun() {
 	run.layout.format = Version
 	run.body = newBody(data, out.sums)
 	d.runs = append(d.runs, &input{reader: run.wary(), end: exhausted})
-	d.open = inverter{occurrences: d.open.occurrences[:0]}
 }

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"cmp"
-	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -137,81 +135,4 @@ func (c *rowCopier) readBatch(b *builder, inputs []*input, docs []origin, poll *
 func (c *rowCopier) keep(b []byte) []byte {
 	c.bytes = append(c.bytes, b...)
 	return slices.Clip(c.bytes[len(c.bytes)-len(b):])
-}
-
-// postingSorter merges the postings of one term after another, whatever became of their order.
-type postingSorter struct {
-	postings, spare []uint64 // each has a new doc in its high half, and where its positions start in its low one
-	positions       []byte
-}
-
-func (s *postingSorter) merge(builders []*builder, holders []*input, poll *poller) {
-	s.postings, s.positions = s.postings[:0], s.positions[:0]
-	word := !isTag(holders[0].terms.term)
-	for _, in := range holders {
-		c := &in.postings
-		for c.reset(in.reader, in.terms.list); c.load(in.first) && c.docs[0] < in.end; {
-			in.renumber(c.docs[:c.n])
-			if slices.Min(in.newDocs[:c.n]) == Dropped {
-				continue
-			}
-			at := len(s.positions)
-			if word {
-				s.positions = append(s.positions, c.blockPositions()...)
-			}
-			for _, doc := range in.newDocs[:c.n] {
-				if doc != Dropped {
-					s.postings = append(s.postings, uint64(doc)<<32|uint64(at))
-				}
-				if word {
-					at += positionsLen(s.positions[at:])
-				}
-			}
-		}
-	}
-	if uint64(len(s.positions)) > maxListBytes {
-		poll.err = fmt.Errorf("%w: the positions of one term would take more than 4 GiB", ErrTooLarge)
-		return
-	}
-	s.sort(len(builders) > 1)
-	for i, p := range s.postings {
-		var positions []byte
-		if word {
-			positions = s.positions[uint32(p):]
-			positions = positions[:positionsLen(positions)]
-		}
-		const pieceShift = 32 + docBits
-		terms := &builders[p>>pieceShift].terms
-		if terms.addPosting(uint32(p>>32)%MaxDocs, positions); i+1 == len(s.postings) || s.postings[i+1]>>pieceShift != p>>pieceShift {
-			terms.endTerm(holders[0].terms.term)
-			poll.err = cmp.Or(poll.err, terms.out.err)
-		}
-	}
-	poll.spend(len(s.postings) / leafDocs)
-}
-
-// sort deals the postings out by the low half of their docs' bits, then by the high half, and then by their pieces.
-func (s *postingSorter) sort(pieces bool) {
-	const few, digitBits = 192, docBits / 2
-	if len(s.postings) < few || slices.IsSorted(s.postings) {
-		slices.Sort(s.postings)
-		return
-	}
-	s.spare = slices.Grow(s.spare[:0], len(s.postings))[:len(s.postings)]
-	for _, shift := range []uint{32, 32 + digitBits, 32 + docBits}[:2+bit(pieces)] {
-		var next [1 << digitBits]uint32
-		for _, p := range s.postings {
-			next[p>>shift%(1<<digitBits)]++
-		}
-		start := uint32(0)
-		for digit, n := range &next {
-			next[digit], start = start, start+n
-		}
-		for _, p := range s.postings {
-			at := &next[p>>shift%(1<<digitBits)]
-			s.spare[*at] = p
-			*at++
-		}
-		s.postings, s.spare = s.spare, s.postings
-	}
 }

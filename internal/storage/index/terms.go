@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sort"
 
 	"tidewater/internal/transport/wire"
@@ -27,34 +28,25 @@ func sortKey[T string | []byte](term T) uint64 {
 	return binary.BigEndian.Uint64(key[:])
 }
 
-// dictionary writes the terms section. For each term in ascending order, the caller adds its postings and then
-// calls endTerm.
+// dictionary writes the terms section. The terms must come in ascending order.
 type dictionary struct {
 	lists listWriter
 	termWriter
 	outline *outlineWriter // if not nil, it is given each tag of a doc that is not restricted
-	open    bool           // the term has such a doc
 }
 
 func newDictionary(out *pageWriter, positionsApart bool) dictionary {
 	return dictionary{lists: listWriter{out: out, apart: positionsApart}, termWriter: termWriter{out: out}}
 }
 
-// addPosting appends a doc, above all earlier ones of the term, with its encoded positions.
-func (d *dictionary) addPosting(doc uint32, positions []byte) {
-	d.open = d.open || d.outline != nil && !d.outline.restricted.has(doc)
-	d.lists.add(doc, positions)
-}
-
-// endTerm files the postings that were added, if there are any, under term.
-func (d *dictionary) endTerm(term []byte) {
-	if l := d.lists.finish(); l.docs > 0 {
-		d.add(term, l)
+// addTerm files postings, if there are any, under the next term.
+func (d *dictionary) addTerm(term []byte, p *termPostings) {
+	if len(p.docs) > 0 {
+		d.add(term, d.lists.write(p))
 	}
-	if d.open && isTag(term) {
+	if d.outline != nil && isTag(term) && slices.ContainsFunc(p.docs, func(doc uint32) bool { return !d.outline.restricted.has(doc) }) {
 		d.outline.open.AddTerm(string(term))
 	}
-	d.open = false
 }
 
 // termWriter writes the terms themselves. They must come in ascending order, each

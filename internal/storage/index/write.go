@@ -1,17 +1,12 @@
 package index
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
-	"strings"
 
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/radix"
 	"tidewater/internal/model/record"
-	"tidewater/internal/model/words"
 	"tidewater/internal/transport/wire"
 )
 
@@ -118,105 +113,4 @@ func byPlace(records []*record.Record) []int32 {
 		places[i] = PlaceOf(r.Shape, r.Sort)
 	}
 	return Arrange(places)
-}
-
-// inverter builds postings: it takes each doc's terms in turn, and then writes each term's docs.
-type inverter struct {
-	terms       lexicon
-	occurrences []occurrence // in order of doc and position
-	keys        []Key        // of one doc
-}
-
-type occurrence struct{ term, doc, position uint32 }
-
-func newInverter(records []*record.Record) *inverter {
-	size := 0
-	for _, r := range records {
-		size += strings.Count(r.Text, " ") + strings.Count(r.Text, "\n") + 1 + len(r.Tags)
-	}
-	v := &inverter{occurrences: make([]occurrence, 0, size)}
-	v.terms.reserve(size / 4)
-	v.terms.ends, v.terms.arena = make([]uint32, 0, size/3), make([]byte, 0, 3*size)
-	return v
-}
-
-// add takes the next doc and returns its length in words.
-func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
-	v.keys = appendTermKeys(v.keys[:0], r)
-	v.terms.warm(v.keys)
-	note := func(term Key, position uint32) {
-		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(term), doc, position})
-	}
-	for _, tag := range v.keys[:len(r.Tags)] {
-		note(tag, 0)
-	}
-	var position uint32
-	end := -1
-	for _, word := range v.keys[len(r.Tags):] {
-		switch {
-		case end < 0 || words.Shares(r.Text[end]):
-		case r.Text[end] == '\n':
-			position += 2 // one is skipped, so that no phrase spans two fields
-		default:
-			position++
-		}
-		note(word, position)
-		length, end = length+1, end+1+len(word.text)
-	}
-	return length
-}
-
-// appendTermKeys appends a record's tags, and then its words.
-func appendTermKeys(keys []Key, r *record.Record) []Key {
-	for _, tag := range r.Tags {
-		keys = append(keys, NewKey(tag))
-	}
-	for word := range r.Words() {
-		keys = append(keys, NewKey(word))
-	}
-	return keys
-}
-
-func (v *inverter) write(b *dictionary) {
-	// A counting sort by term keeps each term's occurrences in order.
-	starts := make([]uint32, v.terms.len()+1)
-	for _, o := range v.occurrences {
-		starts[o.term]++
-	}
-	for t := 1; t < len(starts); t++ {
-		starts[t] += starts[t-1]
-	}
-	type use struct{ doc, position uint32 }
-	sorted := make([]use, len(v.occurrences))
-	for _, o := range slices.Backward(v.occurrences) {
-		starts[o.term]--
-		sorted[starts[o.term]] = use{o.doc, o.position}
-	}
-
-	var positions []uint32
-	var coded []byte
-	for _, t := range v.termOrder() {
-		term, run := v.terms.text(t), sorted[starts[t]:starts[t+1]]
-		for i, o := range run {
-			if !isTag(term) {
-				positions = append(positions, o.position)
-			}
-			if i+1 == len(run) || run[i+1].doc != o.doc {
-				coded, positions = appendPositions(coded[:0], positions), positions[:0]
-				b.addPosting(o.doc, coded)
-			}
-		}
-		b.endTerm(term)
-	}
-}
-
-func (v *inverter) termOrder() []uint32 {
-	order := make([]uint32, v.terms.len())
-	for t := range order {
-		order[t] = uint32(t)
-	}
-	radix.Sort(order,
-		func(t uint32) uint64 { return sortKey(v.terms.text(t)) },
-		func(a, b uint32) int { return bytes.Compare(v.terms.text(a), v.terms.text(b)) })
-	return order
 }

@@ -93,8 +93,6 @@ func (l Lottery) Draw(d *Dice) int {
 	u := d.Uint64()
 	i := u >> 32 * uint64(len(l)) >> 32
 	t := l[i]
-	if uint32(u) >= t.keep {
-		i = uint64(t.other)
-	}
-	return int(i)
+	kept := uint64((int64(uint32(u)) - int64(t.keep)) >> 63) // a branch would often be mispredicted
+	return int(i&kept | uint64(t.other)&^kept)
 }

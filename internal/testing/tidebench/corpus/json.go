@@ -3,10 +3,16 @@ package corpus
 import (
 	"strconv"
 	"time"
+
+	"tidewater/internal/base/cpu"
 )
 
 // AppendJSON appends the record as a GeoJSON Feature on one line, without a newline.
 func (c *Corpus) AppendJSON(dst []byte, r *Record) []byte {
+	known := spellings()
+	for _, word := range r.Words {
+		cpu.PrefetchLine(&known[min(word, knee)])
+	}
 	dst = c.Members[r.Archive].AppendID(append(dst, `{"type":"Feature","id":"`...), r.Index)
 	dst = r.Footprint.appendJSON(append(dst, `","geometry":`...))
 	if r.Start == r.End {

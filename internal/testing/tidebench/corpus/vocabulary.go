@@ -64,6 +64,27 @@ func (c *Corpus) RankSeen(times float64) Word {
 // Append appends the spelling: English for the commonest words, made-up syllables for the rest, and for
 // labels a code whose second character is a digit.
 func (w Word) Append(dst []byte) []byte {
+	if w > knee || cap(dst)-len(dst) < len(spelling{}) {
+		return w.spell(dst)
+	}
+	s := &spellings()[w]
+	*(*spelling)(dst[len(dst):cap(dst)]) = *s
+	return dst[:len(dst)+int(s[len(s)-1])]
+}
+
+// spelling is a word's letters, and in the last byte their number.
+type spelling [16]byte
+
+var spellings = sync.OnceValue(func() *[knee + 1]spelling {
+	all := new([knee + 1]spelling)
+	for w := Word(1); w <= knee; w++ {
+		s := &all[w]
+		s[len(s)-1] = byte(len(s[: len(w.spell(s[:0])) : len(s)-1]))
+	}
+	return all
+})
+
+func (w Word) spell(dst []byte) []byte {
 	const consonants, vowels, endings = "bdfghjklmnprstvz", "aeiou", "klmnrstx"
 	const syllables = uint64(len(consonants) * len(vowels))
 	n := uint64(w)
@@ -72,7 +93,7 @@ func (w Word) Append(dst []byte) []byte {
 		n &^= labelBit
 		return strconv.AppendUint(append(dst, 'a'+byte(n%26), '0'+byte(n/26%10)), n/260, 36)
 	case w.IsPlaceName():
-		return append((w - placeBit + knee).Append(dst), "haven"...)
+		return append((w - placeBit + knee).spell(dst), "haven"...)
 	case n <= uint64(len(english)):
 		return append(dst, english[n-1]...)
 	}

@@ -103,8 +103,11 @@ func (s Share) WritePiece(w io.Writer, piece []uint32) error {
 	for i, number := range piece {
 		places[i] = m.place(number)
 	}
-	order := index.Arrange(places)
-	return index.Build(w, len(piece), func(i int) *record.Record { return m.record(piece[order[i]]) }, nil)
+	arranged := make([]uint32, len(piece))
+	for doc, i := range index.Arrange(places) {
+		arranged[doc] = piece[i]
+	}
+	return index.Build(w, len(piece), func(i int) *record.Record { return m.record(arranged[i]) }, nil)
 }
 
 // onAllCores begins no more work after the first error.
