@@ -38,7 +38,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Int64Var(&o.spec.Most, "most", 0, "cap each archive near this many records, such as what one disk holds")
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
 	flags.StringVar(&o.Host, "host", "", "load only the nodes and shelves whose url names this host")
-	flags.IntVar(&o.Batch, "batch", 0, "records a request (default 2000, or 40000 for an archive that is sorted)")
+	flags.IntVar(&o.Batch, "batch", 0, "records a request (default 2000, or 40000 for an archive of 200000 or more)")
 	flags.BoolVar(&o.AsArrived, "as-arrived", false, "do not sort the records of large archives by region and time first")
 	flags.IntVar(&o.AtOnce, "at-once", (runtime.GOMAXPROCS(0)+2)/3, "archives being loaded at one time; 0 is all, which is slower")
 	flags.IntVar(&o.Connections, "connections", 2*runtime.GOMAXPROCS(0), "requests in flight")

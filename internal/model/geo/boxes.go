@@ -35,6 +35,9 @@ func (s Shape) Boxes(yield func(Box) bool) {
 func (b Box) extent() float64 { return max(b.East-b.West, b.North-b.South) }
 
 func (p path) pieces(yield func(Box) bool) bool {
+	if whole := p.box(); whole.extent() <= smallestPiece {
+		return yield(whole)
+	}
 	length := 0.0
 	for i := range p.edges() {
 		length += p.edge(i).box().extent()

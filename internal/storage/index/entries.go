@@ -124,18 +124,24 @@ func appendEntries(dst []byte, entries []entry, group int, offset uint64) (_ []b
 			uint64(e.half(0)-bases[kind][0]) / units[kind], uint64(e.half(1)-bases[kind][1]) / units[kind],
 		}
 	}
-	widths := head[44:][:7]
+	var all [packedGroupDocs][7]uint64
+	var used [7]uint64
 	for i := range entries {
-		for f, v := range fields(&entries[i]) {
-			widths[f] = max(widths[f], uint8(bits.Len64(v)))
+		all[i] = fields(&entries[i])
+		for f, v := range &all[i] {
+			used[f] |= v
 		}
+	}
+	widths := head[44:][:7]
+	for f, v := range used {
+		widths[f] = uint8(bits.Len64(v))
 	}
 	if widths[2] = 1; widths[1] > wideField {
 		widths[0] = 32
 	}
 	for i := range entries {
 		w := bitWriter{bytes: dst}
-		for f, v := range fields(&entries[i]) {
+		for f, v := range &all[i] {
 			w.putWide(v, uint(widths[f]))
 		}
 		dst = w.finish()

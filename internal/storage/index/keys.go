@@ -94,7 +94,7 @@ const spareSpots, sharedSpot = 6, 33
 // each yields the room of each doc in the cursor's block, with each position of the word there.
 func (t *text) each(c *cursor, yield func(room []byte, at int)) {
 	for _, doc := range c.docs[:c.n] {
-		cpu.PrefetchAt(&t.starts[doc])
+		cpu.PrefetchLine(&t.starts[doc])
 	}
 	for _, doc := range c.docs[:c.n] {
 		cpu.Prefetch(t.spots[t.starts[doc]:][:min(t.starts[doc+1]-t.starts[doc], cacheLine)])
@@ -103,7 +103,11 @@ func (t *text) each(c *cursor, yield func(room []byte, at int)) {
 	for _, doc := range c.docs[:c.n] {
 		room, at := t.spots[t.starts[doc]:t.starts[doc+1]], 1
 		for v := uint64(1); v&1 != 0; {
-			v, b = uvarint(b)
+			if v = uint64(b[0]); v < 0x80 {
+				b = b[1:]
+			} else {
+				v, b = uvarint(b)
+			}
 			if at += int(v >> 1); len(room) > 0 {
 				yield(room, at)
 			}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
@@ -29,7 +30,8 @@ type Postings struct {
 	visitAt   []int32 // for each of squares: one more than its index in entry.Visits, or 0
 }
 
-// doc is a record. Its squares are those from touched[from] up to touched[from+squares].
+// doc is a record. Its squares are those from touched[from] up to touched[from+squares]. Most have one, and
+// then from is that square itself.
 type doc struct {
 	start, end     int64
 	from           uint32
@@ -63,6 +65,9 @@ func (p *Postings) AddRecord(r *record.Record, words int) uint32 {
 	})
 	for _, s := range p.footprint {
 		p.touched = append(p.touched, p.numberOf(s))
+	}
+	if len(p.footprint) == 1 {
+		p.docs[len(p.docs)-1].from = uint32(p.touched[len(p.touched)-1])
 	}
 	return uint32(len(p.docs) - 1)
 }
@@ -125,7 +130,14 @@ func (p *Postings) addWord(key Key, docs []uint32, neighbours Neighbours) {
 	if p.docs[docs[0]].end < p.docs[docs[len(docs)-1]].end {
 		at, step = len(docs)-1, -1
 	}
+	const docsAhead = 16 // a word's records lie far apart
+	for i := range min(len(docs), docsAhead) {
+		cpu.PrefetchLine(&p.docs[docs[at+i*step]])
+	}
 	for ; 0 <= at && at < len(docs); at += step {
+		if ahead := at + step*docsAhead; uint(ahead) < uint(len(docs)) {
+			cpu.PrefetchLine(&p.docs[docs[ahead]])
+		}
 		d := &p.docs[docs[at]]
 		if d.end < cutoff {
 			earliest = min(earliest, d.start)
@@ -135,7 +147,11 @@ func (p *Postings) addWord(key Key, docs []uint32, neighbours Neighbours) {
 				cutoff = e.Spans[MaxSpans-1].End
 			}
 		}
-		for _, square := range p.touched[d.from:][:d.squares] {
+		squares := []int32{int32(d.from)}
+		if d.squares != 1 {
+			squares = p.touched[d.from:][:d.squares]
+		}
+		for _, square := range squares {
 			if visit := p.visitAt[square]; visit > 0 {
 				e.Visits[visit-1].widen(d.end, d.start)
 			} else {

@@ -101,20 +101,24 @@ func (l *loader) toEach(ctx context.Context, requests func(archive int) []engine
 }
 
 // An archive of sortedRecords or more, which is several segments, is sent in the order of its final ones, and in batches
-// of sortedBatch. Its node then has one merge to do for each, and no cut.
-const sortedRecords, sortedBatch, usualBatch = 2 * index.MaxDocs, 40_000, 2000
+// of largeBatch. Its node then has one merge to do for each, and no cut. One of largeRecords gets such batches too.
+const sortedRecords, largeRecords, largeBatch, usualBatch = 2 * index.MaxDocs, 200_000, 40_000, 2000
 
 // order returns how many records go in a request, and the index of the record to send in each place.
 func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ error) {
-	if l.AsArrived || l.corpus.Members[archive].Size < sortedRecords {
-		return int64(cmp.Or(l.Batch, usualBatch)), func(n int64) uint64 { return uint64(n) }, nil
+	size := l.corpus.Members[archive].Size
+	if batch = int64(cmp.Or(l.Batch, largeBatch)); l.AsArrived || size < largeRecords {
+		batch = int64(cmp.Or(l.Batch, usualBatch))
+	}
+	if l.AsArrived || size < sortedRecords {
+		return batch, func(n int64) uint64 { return uint64(n) }, nil
 	}
 	pieces, err := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: index.MaxDocs}.Pieces()
 	var all []uint32
 	for _, p := range pieces {
 		all = append(all, p.Records...)
 	}
-	return int64(cmp.Or(l.Batch, sortedBatch)), func(n int64) uint64 { return uint64(all[n]) }, err
+	return batch, func(n int64) uint64 { return uint64(all[n]) }, err
 }
 
 func (l *loader) loadArchive(ctx context.Context, archive int) error {

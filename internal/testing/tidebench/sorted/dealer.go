@@ -45,9 +45,13 @@ func (s Share) newDealer(division *index.Division, taken func(piece int) bool) *
 	}
 	for i := range s.Corpus.Bays {
 		var regions []uint8
-		for _, corner := range s.Corpus.Bays[i].Spots().Ring() {
-			regions = append(regions, division.RegionOf(placeOf(corpus.Box{Min: corner, Max: corner}, 0)))
-			d.listWeeks(regions[len(regions)-1])
+		spots := s.Corpus.Bays[i].Spots()
+		for x := spots.Min.X; x < spots.Max.X+corpus.Degree; x += corpus.Degree { // which is less than a tile
+			for y := spots.Min.Y; y < spots.Max.Y+corpus.Degree; y += corpus.Degree {
+				p := corpus.Point{X: min(x, spots.Max.X), Y: min(y, spots.Max.Y)}
+				regions = append(regions, division.RegionOf(placeOf(corpus.Box{Min: p, Max: p}, 0)))
+				d.listWeeks(regions[len(regions)-1])
+			}
 		}
 		slices.Sort(regions)
 		d.regions = append(d.regions, slices.Compact(regions))

@@ -60,3 +60,12 @@ func TestTheSharesHoldEveryRecordOnceInSegmentsThatDoNotOverlap(t *testing.T) {
 		t.Errorf("the time of a record is in %d of %d segments", sought/records, len(parts))
 	}
 }
+
+func TestPiecesAreEvenWhereABayHasManyRegions(t *testing.T) {
+	c := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: 23, Archives: 1, Records: 300_000}))
+	for _, p := range must(Share{Corpus: c, PieceRecords: 1000}.Pieces()) {
+		if p.Rest > 1 {
+			t.Fatalf("piece %d has over twice its share", p.Number)
+		}
+	}
+}
