@@ -36,7 +36,7 @@ A file that is given up is named by a number, and not by its digest. A client's 
 ## Dialling
 
 The node dials, as before. A mirror that has had no link for 1.5 s dials too, so only one of them needs an open port.
-A link through a relay's circuit was not built. A node that is being refilled has no links to members yet, so a pair with no open port could not recover by itself.
+A [link through a relay](hosted-mirrors.md) came later.
 
 ## The checks
 
@@ -86,4 +86,3 @@ We would next let a mirror keep its view only while it has clients or no node. `
 ## Open
 
 - A member on a poor line still plans its own searches, and does not hand them to its mirror.
-- A mirror hosted by another member needs the usual steps. There is no one command for it.

@@ -32,7 +32,7 @@ needs both machines. After that, either answers and takes writes without the oth
 	dirFlag(cmd, &o.dir, "the folder to make")
 	requiredFlag(cmd, &o.card, "card", "a copy of "+steward.CardFile+" from the node's folder")
 	cmd.Flags().StringVar(&o.addr, "addr", "", "HOST:PORT at which the node and the other members will reach the mirror")
-	cmd.Flags().BoolVar(&o.outboundOnly, "outbound-only", false, "nobody can dial the mirror, so it dials its node, which must have an address")
+	cmd.Flags().BoolVar(&o.outboundOnly, "outbound-only", false, "nobody can dial the mirror, so it dials its node, or the two meet through a relay")
 	cmd.MarkFlagsOneRequired("addr", "outbound-only")
 	cmd.MarkFlagsMutuallyExclusive("addr", "outbound-only")
 	cmd.Flags().StringVar(&o.listen, "listen", "", "HOST:PORT at which to serve the same API as the node, such as 127.0.0.1:7703")
@@ -48,7 +48,7 @@ needs both machines. After that, either answers and takes writes without the oth
 	}
 	dirFlag(card, &o.dir, "the mirror's folder")
 	requiredFlag(card, &o.addr, "addr", "HOST:PORT at which the members reach the mirror")
-	return newGroupCommand("mirror", "Set up a mirror", cmd, card)
+	return newGroupCommand("mirror", "Set up a mirror", cmd, card, newMirrorHostCommand(), newMirrorUseCommand())
 }
 
 const admitMirror = "tidewater steward admit-mirror " + steward.CardFile

@@ -29,10 +29,11 @@ import (
 func newServeCommand() *cobra.Command {
 	var dir string
 	var memoryMiB uint32
+	var hosted bool
 	cmd := &cobra.Command{
 		Use:   "serve --dir NODE_DIR",
 		Short: "Run one node in the foreground",
-		Long:  "Run one node, mirror or shelf in the foreground, until it is interrupted or terminated. It logs to standard error.\nSIGHUP makes a node read its tokens and TLS certificate again.",
+		Long:  "Run one node, mirror or shelf in the foreground, until it is interrupted or terminated. It logs to standard error.\nSIGHUP makes a node read its tokens and TLS certificate again, and restart if its settings name another mirror.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
@@ -44,18 +45,35 @@ func newServeCommand() *cobra.Command {
 				tuning.AdviseHugePages(garbage)
 			}
 			addThreadsForDisk(dir)
-			return serve(cmd.Context(), dir, limits, cmd.ErrOrStderr())
+			ctx := cmd.Context()
+			if hosted {
+				ctx = whileHosted(ctx, dir, cmd.InOrStdin())
+			}
+			return serve(ctx, dir, limits, cmd.ErrOrStderr())
 		},
 	}
 	dirFlag(cmd, &dir, "the node's folder")
 	cmd.Flags().Uint32Var(&memoryMiB, "memory-mib", 0, "collect garbage sooner to stay under this much memory, unless the work in hand needs more (default 768)")
+	cmd.Flags().BoolVar(&hosted, "hosted", false, "end with standard input, as a mirror that a node hosts does")
+	cmd.Flags().Lookup("hosted").Hidden = true
 	return cmd
 }
 
-func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Writer) error {
+// hangUpsUntil returns the SIGHUPs that come before ctx ends.
+func hangUpsUntil(ctx context.Context) <-chan os.Signal {
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
-	defer signal.Stop(hangUps)
+	context.AfterFunc(ctx, func() { signal.Stop(hangUps) })
+	return hangUps
+}
+
+// errOtherMirror ends a node's run, after which it is loaded again.
+var errOtherMirror = errors.New("the settings name another mirror")
+
+func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Writer) error {
+	serving, served := context.WithCancel(context.WithoutCancel(ctx))
+	defer served()
+	hangUps := hangUpsUntil(serving)
 	load := loadNode
 	if config.IsMirror(dir) {
 		load = loadMirror
@@ -74,7 +92,19 @@ func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Write
 		return err
 	}
 	defer release()
-	return run(ctx)
+	return serveOver(ctx, func(ctx context.Context) error {
+		runHosted(ctx, dir, logTo)
+		return nil
+	}, func(ctx context.Context) error {
+		for {
+			if err := run(ctx); !errors.Is(err, errOtherMirror) {
+				return err
+			}
+			if run, err = load(dir, limits, hangUps, logTo); err != nil {
+				return err
+			}
+		}
+	})
 }
 
 // loadNode reads a node's folder, and returns what runs it.
@@ -92,15 +122,23 @@ func loadNode(dir string, limits memory.Limits, hangUps <-chan os.Signal, logTo 
 		log.Warn(notice)
 	}
 	return func(ctx context.Context) error {
-		ctx, stop := context.WithCancel(ctx)
-		defer stop()
-		go reloadOn(ctx, hangUps, cfg, log)
-		return serveNode(ctx, dir, cfg, log)
+		ctx, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		go reloadOn(ctx, hangUps, cfg, log, func() {
+			if cfg.MirrorChanged() {
+				log.Info("restarting, since " + errOtherMirror.Error())
+				stop(errOtherMirror)
+			}
+		})
+		if err := serveNode(ctx, dir, cfg, log); err != nil || !errors.Is(context.Cause(ctx), errOtherMirror) {
+			return err
+		}
+		return errOtherMirror
 	}, nil
 }
 
-// reloadOn reads a node's tokens and certificate again at each signal, until ctx ends.
-func reloadOn(ctx context.Context, signals <-chan os.Signal, cfg *config.Config, log *slog.Logger) {
+// reloadOn reads a node's tokens and certificate again at each signal, and then calls reloaded, until ctx ends.
+func reloadOn(ctx context.Context, signals <-chan os.Signal, cfg *config.Config, log *slog.Logger, reloaded func()) {
 	for {
 		select {
 		case <-ctx.Done():
@@ -111,6 +149,7 @@ func reloadOn(ctx context.Context, signals <-chan os.Signal, cfg *config.Config,
 			log.Error("cannot reload, so the tokens and certificate stay as they were", "error", err)
 		} else {
 			log.Info("reloaded the tokens and certificate", "reader_tokens", len(cfg.Current().ReaderTokens))
+			reloaded()
 		}
 	}
 }

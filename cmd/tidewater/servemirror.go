@@ -33,13 +33,14 @@ func loadMirror(dir string, limits memory.Limits, hangUps <-chan os.Signal, logT
 	return func(ctx context.Context) error {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		go reloadOn(ctx, hangUps, clients, log)
+		go reloadOn(ctx, hangUps, clients, log, func() {})
 		m, err := node.OpenMirror(dir, cfg, clients, func() bool { return mend(dir, log) }, log)
 		if err != nil {
 			return err
 		}
 		log.Info("started", "listen", cfg.Listen)
 		defer log.Info("stopped")
+		go learnFromHost(ctx, dir, m)
 		return serveOver(ctx, func(ctx context.Context) error {
 			return m.Run(ctx, func(lastWrite uint64) { noteInStep(dir, lastWrite) })
 		},

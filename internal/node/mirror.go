@@ -113,6 +113,21 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	return m.core.Close()
 }
 
+// Admitted reports whether the mirror's roster has it.
+func (m *Mirror) Admitted() bool {
+	_, admitted := m.core.Self()
+	return admitted
+}
+
+// CatchUp stores the steps of another member's roster.
+func (m *Mirror) CatchUp(other *roster.Roster) {
+	if chain := m.Chain(); chain != nil && chain.Current().Version() != other.Version() {
+		if err := m.core.CatchUp(other.Entries(1)...); err != nil {
+			m.failed(err)
+		}
+	}
+}
+
 // nodeAddr returns where the roster has the mirror's node, or "".
 func (m *Mirror) nodeAddr() string {
 	if chain := m.Chain(); chain != nil {
@@ -147,7 +162,10 @@ func (m *Mirror) keepMesh(ctx context.Context) {
 
 // runMesh returns once ctx has ended, or a roster needs another mesh.
 func (m *Mirror) runMesh(ctx context.Context, plans *core.Planning, chain *roster.Chain) error {
-	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), TwinUnchecked: m.twinUnchecked, Node: link.Node{
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fromNode := func(conn net.Conn) { m.servePartner(ctx, conn) }
+	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), AcceptCircuit: fromNode, TwinUnchecked: m.twinUnchecked, Node: link.Node{
 		Key: m.cfg.Key, Chain: chain, Log: m.log, Limits: m.cfg.Limits(), CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: plans.LinkDown,
 		Defers: func() bool { return !m.core.Follower.InStep() },
 		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
@@ -166,7 +184,6 @@ func (m *Mirror) runMesh(ctx context.Context, plans *core.Planning, chain *roste
 	m.tasks.wake(core.Gossiping)
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stopForTwin := func(err error) { // two processes with one key would take each other's links for ever
 		if err != nil {

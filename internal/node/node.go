@@ -148,6 +148,10 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	}
 	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands))
 	n.partner.entries.KeepsFirst, n.partner.errands.KeepsFirst = true, true
+	if shared, ok := n.mesh.(sharedMesh); ok {
+		n.partner.entries.Detour = detour(cfg, n.chain.Current, shared.DialCircuit)
+		n.partner.errands.Detour = n.partner.entries.Detour
+	}
 	n.metrics.RegisterMetricsWriter(n.writeMetrics)
 	return n, nil
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/node/forward"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/transport/dial"
+	"tidewater/internal/transport/wire"
 )
 
 // partner is a machine's two links to the other machine of its archive.
@@ -41,6 +42,17 @@ func (p *partner) keep(ctx context.Context, dialling func(*mirror.Link, context.
 	running.Go(func() { dialling(&p.entries, ctx, connect) })
 	dialling(&p.errands, ctx, connect)
 	running.Wait()
+}
+
+// detour returns how a node reaches its mirror through a relay, once the roster has that.
+func detour(cfg *config.Config, current func() *roster.Roster, call func(context.Context, wire.MachineID) (net.Conn, error)) mirror.Dialer {
+	return func(ctx context.Context) (net.Conn, error) {
+		id, admitted := current().MachineOf(cfg.MirrorKey.Key())
+		if !admitted {
+			return nil, errors.New("the mirror is not admitted")
+		}
+		return call(ctx, id)
+	}
 }
 
 // servePartner carries a connection that the other machine has dialled.

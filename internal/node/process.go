@@ -4,16 +4,20 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
+	"tidewater/internal/transport/wire"
 )
 
 // Process steps a core.Process for real. The caller has claimed its folder.
@@ -68,7 +72,7 @@ func (p *Process) runPhase(ctx context.Context) {
 	defer cancel()
 	phase := p.core.Phase()
 	if phase == core.Restoring {
-		link := &mirror.Link{Keys: mirrorKeys(p.cfg), End: p.core.Port()}
+		link := &mirror.Link{Keys: mirrorKeys(p.cfg), End: p.core.Port(), Detour: p.visitMirror}
 		dialing.Go(func() { link.Dial(ctx, mirrorDialer(p.cfg)) })
 		dialing.Go(func() { p.letMirrorDial(ctx, link) })
 	}
@@ -83,6 +87,25 @@ func (p *Process) runPhase(ctx context.Context) {
 
 // Close closes the node that Start returned, once its Run has returned cause and no request uses it. Start then opens it again, or says how the process ends.
 func (p *Process) Close(cause error) { p.core.Close(cause) }
+
+// visitMirror reaches the mirror through a relay before the node is open. The relays take the node for running, and ask it in
+// vain, so it first leaves time for a straight connection, or for the node to open without its mirror.
+func (p *Process) visitMirror(ctx context.Context) (net.Conn, error) {
+	if !clock.Sleep(ctx, 3*time.Second) {
+		return nil, ctx.Err()
+	}
+	known, err := roster.Peek(vfs.OS(p.dir), p.cfg.Roster)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := roster.OpenChain(vfs.NewMem(), known.File())
+	if err != nil {
+		return nil, err
+	}
+	return detour(p.cfg, chain.Current, func(ctx context.Context, id wire.MachineID) (net.Conn, error) {
+		return peer.Visit(ctx, peer.Config{Listen: p.cfg.PeerListen, Node: link.Node{Key: p.cfg.Key, Chain: chain, Log: slog.New(slog.DiscardHandler), Limits: p.cfg.Limits()}}, id)
+	})(ctx)
+}
 
 // letMirrorDial opens the peer port for the mirror alone, if the node has not reached that for a while.
 func (p *Process) letMirrorDial(ctx context.Context, link *mirror.Link) {

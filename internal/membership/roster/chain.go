@@ -33,22 +33,9 @@ type Chain struct {
 // folder. Where a change of stewards forbids that, the file wins if it has one that is not stored,
 // or if its own steps are signed by keys that are still stewards.
 func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
-	r, err := ParseFile(seed)
+	r, stored, err := readBoth(disk, seed)
 	if err != nil {
-		return nil, fmt.Errorf("roster file: %w", err)
-	}
-	stored, err := load(disk)
-	if errors.Is(err, vfs.ErrCorrupt) {
-		return nil, fmt.Errorf("%w: %w", err, ErrDamaged)
-	} else if err != nil {
-		return nil, fmt.Errorf("stored roster: %w", err)
-	}
-	if stored != nil {
-		if stored.Alliance() != r.Alliance() {
-			return nil, fmt.Errorf("the roster file has another charter than the one that this node has run under. "+
-				"To move the node to that alliance, with its key and records, delete the file %q in its folder", storedName)
-		}
-		r = reconcile(r, stored)
+		return nil, err
 	}
 	c := &Chain{fs: disk, stored: r}
 	if err := c.openDropped(stored, c.givenUp(r)); err != nil {
@@ -56,6 +43,34 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 	}
 	c.current.Store(r)
 	return c, nil
+}
+
+// Peek returns the roster that OpenChain would begin with. It changes nothing, so the folder may be in use.
+func Peek(disk vfs.FS, seed []byte) (*Roster, error) {
+	r, _, err := readBoth(disk, seed)
+	return r, err
+}
+
+// readBoth returns the merged roster, and the stored one or nil.
+func readBoth(disk vfs.FS, seed []byte) (_, _ *Roster, _ error) {
+	r, err := ParseFile(seed)
+	if err != nil {
+		return nil, nil, fmt.Errorf("roster file: %w", err)
+	}
+	stored, err := load(disk)
+	if errors.Is(err, vfs.ErrCorrupt) {
+		return nil, nil, fmt.Errorf("%w: %w", err, ErrDamaged)
+	} else if err != nil {
+		return nil, nil, fmt.Errorf("stored roster: %w", err)
+	}
+	if stored != nil {
+		if stored.Alliance() != r.Alliance() {
+			return nil, nil, fmt.Errorf("the roster file has another charter than the one that this node has run under. "+
+				"To move the node to that alliance, with its key and records, delete the file %q in its folder", storedName)
+		}
+		r = reconcile(r, stored)
+	}
+	return r, stored, nil
 }
 
 // ErrDamaged tells how to go on without the stored chain.

@@ -104,3 +104,20 @@ func TestMistakesAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestSetMirrorKeepsTheRestOfTheFile(t *testing.T) {
+	for text, editable := range map[string]bool{
+		"# mine\r\narchive = 'harbor'\r\n mirror_key=''\r\nmirror = ''":    true,
+		"archive = 'harbor' # mine":                                        true,
+		"archive = 'harbor' # mine\ndescription = '''\nmirror = no\n'''\n": false,
+	} {
+		dir := newFolder(t, Defaults())
+		write(t, dir, SettingsFile, text)
+		err := SetMirror(dir, "spare:7702", PublicKey{1})
+		s, _ := LoadSettings(dir)
+		file, _ := os.ReadFile(filepath.Join(dir, SettingsFile))
+		if set := s.Mirror == "spare:7702" && s.MirrorKey == (PublicKey{1}); set != editable || (err == nil) != editable || !strings.Contains(string(file), "# mine") {
+			t.Errorf("%q became %q: %v", text, file, err)
+		}
+	}
+}

@@ -8,6 +8,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+
+	"github.com/BurntSushi/toml"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
@@ -18,6 +23,9 @@ const (
 	MirrorSettingsFile = "mirror.toml"
 	MirrorKeyFile      = "mirror.key"
 )
+
+// HostedDir has the folders of the mirrors that a node runs for other members.
+const HostedDir = "hosted"
 
 // PublicKey is a key as people pass it on, in base64. The zero value is none.
 type PublicKey [ed25519.PublicKeySize]byte
@@ -155,4 +163,31 @@ func SaveSettings(dir string, s Settings) error {
 		return err
 	}
 	return vfs.WriteFile(vfs.OS(dir), SettingsFile, s.encode())
+}
+
+var mirrorSetting = regexp.MustCompile(`(?m)^[ \t]*mirror(_key)?[ \t]*=.*\n?`)
+
+// SetMirror changes the two settings that name the mirror of the node in dir, and keeps the rest of the file.
+func SetMirror(dir, addr string, key PublicKey) error {
+	old, err := vfs.ReadFile(vfs.OS(dir), SettingsFile)
+	if err != nil {
+		return err
+	}
+	at := 0
+	if found := mirrorSetting.FindIndex(old); found != nil {
+		at = found[0]
+	}
+	text := slices.Concat(old[:at], fmt.Appendf(nil, "mirror = %q\nmirror_key = %q\n", addr, key), mirrorSetting.ReplaceAll(old[at:], nil))
+	want, got := map[string]any{}, map[string]any{}
+	err = errors.Join(toml.Unmarshal(old, &want), toml.Unmarshal(text, &got))
+	if want["mirror"], want["mirror_key"] = addr, key.String(); err != nil || !reflect.DeepEqual(want, got) {
+		return fmt.Errorf("%s has a form that this command cannot edit. Set mirror = %q and mirror_key = %q there, and restart the node", SettingsFile, addr, key)
+	}
+	return vfs.WriteFile(vfs.OS(dir), SettingsFile, text)
+}
+
+// MirrorChanged reports whether the settings of a running node now name another mirror.
+func (c *Config) MirrorChanged() bool {
+	s, err := LoadSettings(c.Dir)
+	return err == nil && (s.Mirror != c.Mirror || s.MirrorKey != c.MirrorKey)
 }

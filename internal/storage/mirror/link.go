@@ -32,11 +32,8 @@ const (
 	silence   = 5 * time.Second
 	// ConnectTimeout is how long the mirror has to accept a connection.
 	ConnectTimeout = silence
-	// A node that has no session tries again after a pause that doubles from minPause. Writes are refused meanwhile, so
-	// it stops at maxPause while the mirror cannot be reached. It goes on to refusedPause while sessions end at once.
-	minPause     = 100 * time.Millisecond
-	maxPause     = 400 * time.Millisecond
-	refusedPause = 3 * time.Second
+	// overdue is how long nothing must have come for a ping to be missing.
+	overdue = pingEvery * 5 / 4
 )
 
 // Keys are those of the two ends of a link. Each lets in only the other's.
@@ -83,32 +80,6 @@ func (w *watched) Read(p []byte) (int, error) {
 	return w.Conn.Read(p)
 }
 
-// hangUpIfStale ends a link whose other end can be reached although nothing comes from it. After a cut, TCP may wait
-// for seconds before it sends again, where a new connection works at once. It returns when ctx ends.
-func (w *watched) hangUpIfStale(ctx context.Context, reach func() error, hangUp func()) {
-	const quiet, probeEvery, grace = pingEvery * 3 / 2, 150 * time.Millisecond, 100 * time.Millisecond
-	var probing sync.WaitGroup
-	defer probing.Wait()
-	for pause := quiet; clock.Sleep(ctx, pause); {
-		since := w.waitingSince.Load()
-		if pause = quiet; since != nil {
-			pause -= time.Since(*since)
-		}
-		if pause <= 0 {
-			pause = probeEvery
-			probing.Go(func() {
-				if reach() != nil {
-					return
-				}
-				// A mirror that was only paused sends on the old connection too.
-				if clock.Sleep(ctx, grace); w.waitingSince.Load() == since {
-					hangUp()
-				}
-			})
-		}
-	}
-}
-
 // Endpoint is told of a link's connections and their messages. No method may block.
 type Endpoint interface {
 	// Opened says that a connection has been made, and that the other end has the right key.
@@ -126,10 +97,20 @@ type Link struct {
 	Alive func()
 	// KeepsFirst says that a connection which is still heard gives way to no other. A node sets it, since two copies of its mirror may both dial it.
 	KeepsFirst bool
+	// Detour, if set, reaches the other machine through a relay. Only a node has one.
+	Detour Dialer
 
-	open  atomic.Int32  // connections
-	heard atomic.Uint64 // messages, empty ones included
-	links sync.Map      // the *lanes of each that the other machine has dialled, by its name
+	present  atomic.Pointer[carried] // the newest connection, until that ends
+	straight atomic.Int32            // connections that pass through no relay
+	open     atomic.Int32            // connections
+	heard    atomic.Uint64           // messages, empty ones included
+	links    sync.Map                // the *lanes of each that the other machine has dialled, by its name
+}
+
+// carried is a link's first connection.
+type carried struct {
+	net.Conn
+	ended chan struct{}
 }
 
 // Up reports whether the link has a connection.
@@ -140,84 +121,6 @@ func (k *Link) protocols() []string {
 		return []string{errandsProtocol}
 	}
 	return []string{protocol, laneless}
-}
-
-// Dialer reaches the other machine. It gives up by itself, ConnectTimeout after it has an address.
-type Dialer func(context.Context) (net.Conn, error)
-
-// DialBack is Dial for a mirror. It begins only once the node has failed to connect for a while, as to a mirror behind NAT.
-func (k *Link) DialBack(ctx context.Context, dial Dialer) {
-	for wasOpen := false; clock.Sleep(ctx, refusedPause/2); {
-		open := k.Up()
-		if !open && !wasOpen {
-			_ = k.dialOnce(ctx, dial) // the node reports why the two do not meet
-		}
-		wasOpen = open
-	}
-}
-
-// Dial keeps the link connected until ctx ends.
-func (k *Link) Dial(ctx context.Context, dial Dialer) {
-	for pause := minPause; ctx.Err() == nil; pause *= 2 {
-		for k.Up() && clock.Sleep(ctx, maxPause) {
-		}
-		began := time.Now()
-		switch err := k.dialOnce(ctx, dial); {
-		case errors.Is(err, errHandshake) && k.protocols()[0] == errandsProtocol: // release 0.3.0 has none
-			pause = min(pause, pingEvery)
-		case err != nil:
-			k.End.Closed(nil, err)
-			pause = min(pause, maxPause)
-		case time.Since(began) > refusedPause:
-			pause = minPause
-		default:
-			pause = min(pause, refusedPause)
-		}
-		clock.Sleep(ctx, pause)
-	}
-}
-
-func (k *Link) dialOnce(ctx context.Context, dial Dialer) error {
-	var dialing sync.WaitGroup
-	defer dialing.Wait()
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	name := newLabel().Link
-	connect := func(l label) (*tls.Conn, error) {
-		raw, err := dial(ctx)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, func() { _ = raw.Close() })
-		if _, err := raw.Write([]byte{Preamble}); err != nil {
-			return nil, err
-		}
-		conn, err := k.Keys.secure(ctx, raw, tls.Client, k.protocols()...)
-		if err == nil && hasLanes(conn) {
-			err = binary.Write(conn, binary.LittleEndian, l)
-		}
-		return conn, err
-	}
-	first, err := connect(label{name, false})
-	if err != nil {
-		return err
-	}
-	var ls *lanes
-	if hasLanes(first) {
-		ls = newLanes(ctx, hangUp)
-		dialing.Go(func() { ls.dial(func() (*tls.Conn, error) { return connect(label{name, true}) }) })
-		dialing.Go(func() {
-			first.NetConn().(*watched).hangUpIfStale(ctx, func() error {
-				probe, err := connect(label{newLabel().Link, true}) // a lane of no link, which the mirror closes
-				if err == nil {
-					_ = probe.NetConn().Close()
-				}
-				return err
-			}, hangUp)
-		})
-	}
-	k.carry(first, ls)
-	return nil
 }
 
 // Serve carries a connection that the other machine has dialled for one of some links, until that or ctx ends. The error
@@ -243,7 +146,9 @@ func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 		return nil
 	}
 	var l label
-	if err := binary.Read(conn, binary.LittleEndian, &l); err != nil {
+	if err := binary.Read(conn, binary.LittleEndian, &l); errors.Is(err, io.EOF) { // the dialler no longer needs it
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if !l.Lane {
@@ -253,6 +158,12 @@ func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 		ls := newLanes(ctx, hangUp)
 		k.links.Store(l.Link, ls)
 		defer k.links.Delete(l.Link)
+		if k.Detour != nil {
+			var watching sync.WaitGroup
+			watching.Go(func() { k.hangUpIfStale(ctx, conn, nil, hangUp) })
+			defer watching.Wait()
+			defer hangUp()
+		}
 		k.carry(conn, ls)
 	} else if found, ok := k.links.Load(l.Link); ok {
 		ls := found.(*lanes)
@@ -302,7 +213,17 @@ func (o *outbox) take() (queue [][]byte, closing bool) {
 
 // carry passes messages both ways until a link's first connection ends. Its lanes may be nil.
 func (k *Link) carry(conn *tls.Conn, ls *lanes) {
+	present := &carried{conn.NetConn(), make(chan struct{})}
+	defer close(present.ended)
+	defer k.present.CompareAndSwap(present, nil)
+	if !isRelayed(conn) {
+		k.straight.Add(1)
+		defer k.straight.Add(-1)
+	}
 	k.open.Add(1)
+	if old := k.present.Swap(present); old != nil && (isRelayed(old) || isRelayed(conn)) {
+		_ = old.Close()
+	}
 	defer k.open.Add(-1)
 	out := &outbox{due: make(chan struct{}, 1)}
 	var writing sync.WaitGroup

@@ -93,3 +93,12 @@ func (s *session) callsLocked() bool {
 	}
 	return false
 }
+
+// Connect dials a machine, unless that has a connection. A core that has not been started has no other relays.
+func (m *Core) Connect(to wire.MachineID) {
+	if l := m.linkTo(to); l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.dialLocked(firm)
+	}
+}

@@ -113,15 +113,23 @@ func Listen(addr string) (net.Listener, error) {
 // every connection is closed and no callback is running.
 func (m *Mesh) Run(ctx context.Context) error {
 	m.tasks.Go(m.acceptAll)
-	if m.port != nil {
-		m.tasks.Go(func() { m.port.receive(m.began, m.ReceiveDatagram) })
-	}
+	m.receiveDatagrams()
 	err := m.checkAloneLate(ctx)
 	if err == nil {
 		m.Start()
 		<-ctx.Done()
 	}
-	err = errors.Join(err, m.Discard())
+	return errors.Join(err, m.finish())
+}
+
+func (m *Mesh) receiveDatagrams() {
+	if m.port != nil {
+		m.tasks.Go(func() { m.port.receive(m.began, m.ReceiveDatagram) })
+	}
+}
+
+func (m *Mesh) finish() error {
+	err := m.Discard()
 	m.tasks.Wait()
 	m.readers.close()
 	return err

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
+)
+
+// A hosted mirror is one that a node runs for another member. It is a process of its own, so that neither's failure or
+// memory is the other's. It ends with its standard input, and so with the node, even one that is killed.
+
+const hostedPoll = time.Second
+
+// runHosted runs the hosted mirrors of the node in dir, as they come and go, until ctx ends.
+func runHosted(ctx context.Context, dir string, logTo io.Writer) {
+	log := slog.New(slog.NewTextHandler(logTo, nil))
+	var running sync.WaitGroup
+	defer running.Wait()
+	var kept sync.Map
+	rescan := hangUpsUntil(ctx)
+	for ctx.Err() == nil {
+		entries, _ := os.ReadDir(filepath.Join(dir, config.HostedDir)) // most nodes have none
+		for _, entry := range entries {
+			folder := filepath.Join(dir, config.HostedDir, entry.Name())
+			if strings.HasPrefix(entry.Name(), ".") {
+				continue
+			}
+			if _, runs := kept.LoadOrStore(folder, nil); !runs {
+				running.Go(func() {
+					defer kept.Delete(folder)
+					keepHosted(ctx, folder, logTo, log)
+				})
+			}
+		}
+		select {
+		case <-rescan:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// keepHosted starts a mirror whenever it has ended, until ctx does or its folder is gone.
+func keepHosted(ctx context.Context, folder string, logTo io.Writer, log *slog.Logger) {
+	const longestPause = time.Minute
+	for pause := hostedPoll; ctx.Err() == nil && config.IsMirror(folder); pause = min(2*pause, longestPause) {
+		began := time.Now()
+		if err := runChild(ctx, logTo, "serve", "--hosted", "--dir", folder); err != nil && ctx.Err() == nil {
+			log.Error("a hosted mirror has ended, and will be started again", "dir", folder, "error", err)
+		}
+		if time.Since(began) > longestPause {
+			pause = hostedPoll
+		}
+		clock.Sleep(ctx, pause)
+	}
+}
+
+// runChild runs this program, and closes its standard input when ctx ends.
+func runChild(ctx context.Context, logTo io.Writer, args ...string) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	child := exec.CommandContext(ctx, program, args...)
+	input, err := child.StdinPipe()
+	if err != nil {
+		return err
+	}
+	child.Stderr, child.Cancel, child.WaitDelay = logTo, input.Close, time.Minute
+	return child.Run()
+}
+
+// whileHosted returns a context that ends with the host of the mirror in dir, or once that folder has been moved away.
+func whileHosted(ctx context.Context, dir string, input io.Reader) context.Context {
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		_, _ = io.Copy(io.Discard, input) // an error ends the input too
+	}()
+	go func() {
+		defer stop()
+		for clock.Sleep(ctx, hostedPoll) && config.IsMirror(dir) {
+		}
+	}()
+	return ctx
+}
+
+// learnFromHost gives the mirror in dir the rosters of its host, if it has one, until one admits it. Before that
+// it has no link to any member, and may have none to its node.
+func learnFromHost(ctx context.Context, dir string, m *node.Mirror) {
+	hosted := filepath.Dir(filepath.Clean(dir))
+	for host := vfs.OS(filepath.Dir(hosted)); filepath.Base(hosted) == config.HostedDir && !m.Admitted() && clock.Sleep(ctx, hostedPoll); {
+		seed, _ := vfs.ReadFile(host, config.RosterFile) // Peek fails without it
+		if members, err := roster.Peek(host, seed); err == nil {
+			m.CatchUp(members)
+		}
+	}
+}
