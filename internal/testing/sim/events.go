@@ -1,16 +1,13 @@
 package sim
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 // after schedules do. If it belongs to a process, it dies and pauses with it.
 func (w *World) after(d time.Duration, p *process, do func()) {
 	if w.scheduled++; w.maxEvents > 0 && w.scheduled >= w.maxEvents*uint64(max(len(w.Nodes), smallNodes)+w.shelfCount())/smallNodes {
 		w.violate("the run was given up after %d events, with %d nodes and %d rosters", w.scheduled, len(w.Nodes), w.alliance.Roster.Number)
 	}
-	heap.Push(&w.events, &event{at: w.now + d, order: w.scheduled, process: p, do: do})
+	w.events.push(event{at: w.now + d, order: w.scheduled, process: p, do: do})
 }
 
 // stepAfter calls step after a wait, unless it is due sooner. Due holds when that is, or zero.
@@ -36,18 +33,36 @@ type event struct {
 	do      func()
 }
 
-type events []*event
-
-func (q events) Len() int      { return len(q) }
-func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *events) Push(e any)   { *q = append(*q, e.(*event)) }
-
-func (q events) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.order < other.order
 }
 
-func (q *events) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
+// events is a binary heap, the earliest first. It holds values, which container/heap would allocate one by one.
+type events []event
+
+func (q *events) push(e event) {
+	*q = append(*q, e)
+	q.raise(len(*q)-1, e)
+}
+
+// raise puts an event in a free place, or as far above it as it belongs.
+func (q events) raise(free int, e event) {
+	for ; free > 0 && e.before(&q[(free-1)/2]); free = (free - 1) / 2 {
+		q[free] = q[(free-1)/2]
+	}
+	q[free] = e
+}
+
+func (q *events) pop() event {
+	h, last, free := *q, len(*q)-1, 0
+	first := h[0]
+	for child := 1; child < last; child = 2*free + 1 {
+		if child+1 < last && h[child+1].before(&h[child]) {
+			child++
+		}
+		h[free], free = h[child], child
+	}
+	h.raise(free, h[last])
+	h[last], *q = event{}, h[:last]
+	return first
 }
