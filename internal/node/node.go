@@ -220,8 +220,9 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) receive(from wire.ReturnAddress, kind wire.Kind, body []byte) {
-	if n.member.Admission.DeadlinesAtStake(n.clock().Mono, n.mesh.Lag()) {
+	if now := n.clock().Mono; n.member.Admission.DeadlinesAtStake(now, n.mesh.Lag()) {
 		n.giveWay()
+		from.Waited += n.clock().Mono - now
 	}
 	if err := n.member.Receive(from, kind, body); err != nil {
 		n.meters.rejected.Inc()

@@ -55,6 +55,8 @@ type Controller struct {
 	held        int // writes that wait for another try
 	// loanEnds is until when the node counts as starved for a write of many turns.
 	loanEnds time.Duration
+	// writeEnds is when the last write of over a turn would be done, if it had a core to itself.
+	writeEnds time.Duration
 }
 
 // Nobody stands for the own ID of a mirror, which never asks itself.
@@ -183,6 +185,20 @@ func (c *Controller) TooLate(now, waited, left time.Duration) bool {
 	return now-min(c.all.began, c.searches.began) >= standing
 }
 
+// AskTooLate reports whether an ask must be turned away, whatever its bid, for the time that it lay unread. Its budget
+// ran meanwhile. In a standing backlog it may have used only half, so that the backlog stays short enough for answers to be of use.
+func (c *Controller) AskTooLate(now, waited, budget time.Duration) bool {
+	if waited <= max(behind, budget/2) {
+		return false
+	}
+	c.passage.noteSearch(now)
+	c.longest.add(now, min(waited, maxWait))
+	c.note(now, waited, waited)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return waited >= budget || now-c.all.began >= standing
+}
+
 // Margin returns how long this process may have to wait for a CPU before it can write a reply. Where
 // the cores are short, the kernel makes a process that has just worked wait for many times the mean lag.
 // Even one with no lag of its own may have to sit out sitOut rounds of the others, after one large write.
@@ -207,5 +223,13 @@ func (c *Controller) Starved(now time.Duration) bool {
 	wait := c.waits.At(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return now < c.loanEnds || wait > max(Target, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait
+	return now < c.loanEnds || wait > max(Target, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait ||
+		c.stoodStill(now) || c.paysForLongTurn(now)
+}
+
+// paysForLongTurn reports whether the last thing that the node did was over one turn's worth of asks or writing, and
+// its line has not moved since. In a surge the first wait that shows this could take a whole deadline. The caller holds mu.
+func (c *Controller) paysForLongTurn(now time.Duration) bool {
+	moved, worked := max(time.Duration(c.passage.moved.Load()), c.all.noted), max(c.work.noted, c.writeEnds)
+	return now-moved >= ownTarget && worked-moved > kernelTurn && now-worked < stillness
 }

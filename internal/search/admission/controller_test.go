@@ -308,3 +308,27 @@ func TestAWriteThatWaitedIsHeldOnlyWhereSearchesWaitToo(t *testing.T) {
 		b.feed(0, ms, RetryAfter)
 	}
 }
+
+func TestAnAskIsTurnedAwayForTheTimeThatItLayUnread(t *testing.T) {
+	const budget = 700 * ms
+	b := newBench(8)
+	if b.AskTooLate(b.now, 500*ms, budget) || !b.AskTooLate(b.now, budget, budget) {
+		t.Error("after a pause, not just the asks that have expired are turned away")
+	}
+	if b.now += standing; !b.AskTooLate(b.now, 500*ms, budget) || b.AskTooLate(b.now, 300*ms, budget) {
+		t.Error("in a standing backlog, not just the asks with under half of their time left are turned away")
+	}
+}
+
+func TestOldReportsDoNotKeepThePriceUp(t *testing.T) {
+	b := newBench(1000)
+	high := b.hear(0, Report{}, Report{Lag: 100 * ms}, 100*ms)
+	b.now += 2 * waitMemory
+	if b.Heard(b.now, 1, Report{Lag: 100 * ms}); b.Quote(b.now) < high {
+		t.Error("the price falls though a new report confirms the old ones")
+	}
+	b.now += 2 * waitMemory
+	if b.Heard(b.now, 2, Report{Lag: ms}); b.Quote(b.now) > 1 {
+		t.Errorf("the price has fallen only from %.1f to %.1f", high, b.Quote(b.now))
+	}
+}

@@ -36,11 +36,15 @@ func (p *panel) hear(now time.Duration, from wire.NodeID, r Report) {
 
 // median returns the median lag and the median price of the fresh reports and this node's own.
 // It also returns the second highest lag, since the highest may be a lie, and whether any report is fresh.
+//
+// No older lag counts for more than the highest of the newest. A high price leaves few messages to replace the reports
+// that raised it, so it would otherwise stay up while the cores are idle, and then fall too far.
 func (p *panel) median(now time.Duration, own Report) (typical Report, high time.Duration, heard bool) {
 	lags, prices := append(make([]time.Duration, 0, seats+1), own.Lag), append(make([]uint8, 0, seats+1), own.Lasting)
+	most := max(own.Lag, p.highestLag(now))
 	for seat, r := range p.reports {
 		if at := p.heard[seat]; at > 0 && now-at <= stillness {
-			lags, prices = append(lags, r.Lag), append(prices, r.Lasting)
+			lags, prices = append(lags, min(r.Lag, most)), append(prices, r.Lasting)
 		}
 	}
 	typical = Report{lowerMedian(lags), lowerMedian(prices)}
@@ -48,6 +52,16 @@ func (p *panel) median(now time.Duration, own Report) (typical Report, high time
 		return typical, 0, false
 	}
 	return typical, lags[len(lags)-2], true
+}
+
+// highestLag is of the reports that have come within waitMemory.
+func (p *panel) highestLag(now time.Duration) (lag time.Duration) {
+	for seat, r := range p.reports {
+		if now-p.heard[seat] <= waitMemory {
+			lag = max(lag, r.Lag)
+		}
+	}
+	return lag
 }
 
 // lowerMedian sorts its values. It takes the lower of two middle values, so one member cannot raise it even among two.

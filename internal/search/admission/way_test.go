@@ -53,14 +53,22 @@ func TestTheMarginHasRoomForTheLongestRecentWait(t *testing.T) {
 func TestAWriteOfManyTurnsBorrowsThreadsBeforeItStarvesItsNode(t *testing.T) {
 	for bytes, want := range map[int64]bool{turnBytes: false, 5 * turnBytes: true} {
 		b := newBench(8)
-		if b.Try(b.now, NewWrite(b.now, bytes, 0)) != Admitted || b.Starved(b.now) != want || b.Starved(b.now+LoanTime) {
-			t.Errorf("after a write of %d bytes, starved is not %v for a while", bytes, want)
+		if b.Try(b.now, NewWrite(b.now, bytes, 0)) != Admitted || b.Starved(b.now) != want {
+			t.Errorf("after a write of %d bytes, starved is not %v", bytes, want)
+		}
+		if b.feed(0, ms, LoanTime); b.Starved(b.now) {
+			t.Errorf("after a write of %d bytes, the loan does not end", bytes)
 		}
 	}
 }
 
 func TestWorkGivesWayToWritesOnlyBesideSearches(t *testing.T) {
 	b := newBench(8)
+	if b.WriteWaited(b.now, maxWait); !b.MustGiveWay(b.now, 0, noShare) {
+		t.Error("a write that has waited long goes on without a look for searches behind it")
+	}
+	b.GaveWay(b.now, b.now)
+	b.now += stillness / 2
 	if b.WriteWaited(b.now, maxWait); b.MustGiveWay(b.now, behind, noShare) {
 		t.Error("a write's own wait makes work give way, though no search has come")
 	}
@@ -79,5 +87,36 @@ func TestAHoldEndsByTheClock(t *testing.T) {
 	}
 	if held := b.now - began; held < holdTime || held > holdTime+eachTry {
 		t.Errorf("a write is held for %v", held)
+	}
+}
+
+func TestALineThatStandsStillIsNotTakenForIdleness(t *testing.T) {
+	for wait, want := range map[time.Duration]bool{ms: false, Target: true} {
+		b := newBench(8)
+		b.TurnWaited(b.now, wait)
+		if b.now += 200 * ms; b.MustGiveWay(b.now, 0, noShare) != want || b.Starved(b.now) != want {
+			t.Errorf("with no reading since a wait of %v, giving way or starved is not %v", wait, want)
+		}
+	}
+	b := newBench(8)
+	if b.GaveWay(b.now-longTurn, b.now); b.Margin(b.now, 0) < longTurn {
+		t.Error("the time that work stood back does not count as a wait")
+	}
+}
+
+func TestANodeIsStarvedWhileItSitsOutALongTurn(t *testing.T) {
+	for name, work := range map[string]func(*bench){
+		"asks":    func(b *bench) { b.Worked(b.now, b.now+10*ms) },
+		"a write": func(b *bench) { b.Try(b.now, NewWrite(b.now, 2*turnBytes, 0)) },
+	} {
+		b := newBench(8)
+		b.TurnWaited(b.now, 0)
+		work(b)
+		if b.now += 300 * ms; !b.Starved(b.now) {
+			t.Errorf("after %s it is not starved", name)
+		}
+		if b.TurnWaited(b.now, 0); b.Starved(b.now + 300*ms) {
+			t.Errorf("after %s it is starved though its line has moved", name)
+		}
 	}
 }

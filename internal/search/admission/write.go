@@ -21,8 +21,7 @@ const (
 type Write struct {
 	bid  Bid
 	load bool
-	// manyTurns says that it would use up its thread's share of a busy machine for a long time.
-	manyTurns bool
+	work time.Duration // about how much CPU it takes; zero for a load
 	// patience is the longest wait for a core at which it may start. A large write takes many turns, each
 	// after such a wait, and its process does nothing else meanwhile.
 	patience time.Duration
@@ -36,10 +35,11 @@ func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
 	load := bytes < 0 || bytes > loadBytes
 	size := 1 + float64(bytes)/requestBytes
 	patience := time.Duration(float64(Target) / (1 + float64(bytes)/turnBytes))
+	work := kernelTurn * time.Duration(bytes) / turnBytes
 	if load {
-		size, patience = 1+loadBytes/requestBytes, Target
+		size, patience, work = 1+loadBytes/requestBytes, Target, 0
 	}
-	return &Write{bid: ticketOf(1, draw).Bid(2 * size), load: load, manyTurns: !load && bytes > 2*turnBytes, patience: patience, due: arrived}
+	return &Write{bid: ticketOf(1, draw).Bid(2 * size), load: load, work: work, patience: patience, due: arrived}
 }
 
 // Verdict is the outcome of a try.
@@ -72,7 +72,10 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 	inTheWay := now-w.due > w.patience && now-c.all.noted <= stillness
 	switch {
 	case !inTheWay && w.bid.Meets(price):
-		if c.wrote = now; w.manyTurns {
+		if c.wrote = now; w.work > kernelTurn {
+			c.writeEnds = now + w.work
+		}
+		if w.work > 2*kernelTurn { // it would use up its thread's share of a busy machine for long
 			c.loanEnds = now + LoanTime
 		}
 		return Admitted

@@ -138,7 +138,8 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 	req.Payload = bytes.Clone(req.Payload)
 	a.rate.add(now.Mono)
 	a.cfg.Admission.Heard(now.Mono, from.Member(), req.Report)
-	if a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono, from), req.Bid) &&
+	if !a.cfg.Admission.AskTooLate(now.Mono, sender.Waited, req.Budget) &&
+		a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono, from), req.Bid) &&
 		a.queue.Push(&job{Work: req, From: from, Exchange: sender.Exchange, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
 		return nil

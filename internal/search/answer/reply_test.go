@@ -48,3 +48,15 @@ func TestAReplyHasTheReturnAddressAndThePurposeOfItsRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAskThatExpiredUnreadIsNotServed(t *testing.T) {
+	b := newBench(t, "r")
+	search := ask.Search{Page: firstPage, Query: (&query.Query{}).Append(nil)}
+	request := ask.Request{Op: ask.OpSearch, Budget: time.Second, Payload: search.Append(nil)}
+	if err := b.Receive(b.now, wire.ReturnAddress{Machine: 1, Waited: time.Second}, request.Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if b.Serve(); b.Stats.Shed.Load() != 1 || b.Stats.Answered.Load() > 0 {
+		t.Error("the store was searched for a planner that has given up")
+	}
+}

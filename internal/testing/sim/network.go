@@ -108,11 +108,12 @@ func (p *process) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	}
 	body = w.carried(bytes.Clone(body))
 	w.after(delay, nil, func() {
+		arrived := w.now
 		for _, receiver := range dest.receivers(from, kind) {
 			if receiver.paused {
-				receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
+				receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body, arrived) })
 			} else {
-				receiver.read(func() { receiver.receive(from, kind, body) })
+				receiver.read(func() { receiver.receive(from, kind, body, arrived) })
 			}
 		}
 	})
@@ -144,7 +145,7 @@ func (w *World) carried(body []byte) []byte {
 	return body
 }
 
-func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
+func (p *process) receive(from *Node, kind wire.Kind, body []byte, arrived time.Duration) {
 	if p.chain == nil {
 		return
 	}
@@ -154,7 +155,7 @@ func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 	}
 	// Across a fork, an honest relay can name a member by an ID that means another here.
 	id, _ := from.machineIn(p.chain.Current())
-	if err := p.role.Receive(wire.ReturnAddress{Machine: id}, kind, body); err != nil && !from.repeated && !p.node.world.forked {
+	if err := p.role.Receive(wire.ReturnAddress{Machine: id, Waited: p.node.world.now - arrived}, kind, body); err != nil && !from.repeated && !p.node.world.forked {
 		p.failed(err)
 	}
 }

@@ -191,7 +191,7 @@ func (s *session) receiveExchange(t chunkType, value []byte, in *arrival) (ok bo
 		}
 	}
 	s.link.mu.Unlock()
-	s.core.deliver(wire.ReturnAddress{Machine: s.link.id, Exchange: got.exchange}, got.kind, got.body)
+	s.core.deliver(wire.ReturnAddress{Machine: s.link.id, Exchange: got.exchange, Waited: in.now - in.at}, got.kind, got.body)
 	got.draft.release()
 	return ok
 }

@@ -214,7 +214,7 @@ func (l *link) receiveOldDatagram(datagram []byte, in *arrival) {
 	}
 	if got, exchange, ok := l.open(h, datagram, in.at); ok {
 		l.core.noteWait(in.now, in.now-in.at)
-		l.core.deliver(wire.ReturnAddress{Machine: l.id, Exchange: exchange}, got.kind, got.body)
+		l.core.deliver(wire.ReturnAddress{Machine: l.id, Exchange: exchange, Waited: in.now - in.at}, got.kind, got.body)
 	}
 }
 

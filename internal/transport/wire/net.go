@@ -45,6 +45,8 @@ type ReturnAddress struct {
 	Exchange uint64
 	// Letters is set by InLetters.
 	Letters bool
+	// Waited is how long the message lay at this machine before it was handed over, or zero if that is not known.
+	Waited time.Duration
 }
 
 // A reply in letters has at most MaxLetters. They go as datagrams if none is longer than MaxLetter, and otherwise on the stream.
