@@ -123,6 +123,12 @@ func printShelves(out io.Writer, s *schema.Shelves) {
 	if s.Offered > 0 {
 		fmt.Fprintf(out, "%d segments of a load have yet to be adopted.\n", s.Offered)
 	}
+	if s.Unsketched > 0 {
+		fmt.Fprintf(out, "The sketches of %d segments have yet to be fetched, so searches call more shelves.\n", s.Unsketched)
+	}
+	if s.AnyWord {
+		fmt.Fprintln(out, "The archive's words are being folded. Until then it is asked for any word.")
+	}
 	if s.Purging {
 		fmt.Fprintln(out, "A purge is under way. It needs every shelf that is not retired.")
 	}

@@ -65,7 +65,13 @@ func (s *Shelf) WriteMetrics(w io.Writer) {
 }
 
 // Shelves describes the archive's shelves, or returns nil if it has none.
-func (n *Node) Shelves() *schema.Shelves { return n.member.Shelver.Status() }
+func (n *Node) Shelves() *schema.Shelves {
+	status := n.member.Shelver.Status()
+	if status != nil {
+		status.AnyWord = n.member.Publisher.AwaitsFold()
+	}
+	return status
+}
 
 // Shelves is as for a Node.
 func (m *Mirror) Shelves() *schema.Shelves { return m.core.Shelver().Status() }

@@ -9,6 +9,9 @@ import (
 	"tidewater/internal/summary/entry"
 )
 
+// ErrNotYet puts off a job that reads a source, which will be ready later.
+var ErrNotYet = errors.New("a part of the store cannot be summarised yet")
+
 // Source is one part of a store, which can be summarised.
 type Source struct {
 	// Records is no fewer than it has, or zero if that is not known.

@@ -11,7 +11,11 @@ type Shelves struct {
 	Short       int `json:"short_of_copies"`
 	Unavailable int `json:"unavailable"`
 	// Offered counts the segments of a load that have yet to be adopted.
-	Offered  int      `json:"offered"`
+	Offered int `json:"offered"`
+	// Unsketched counts the segments whose sketches this machine has yet to fetch. Searches call their shelves more often.
+	Unsketched int `json:"unsketched"`
+	// AnyWord says that the archive matches any word until its node has ended a fold, as after a load.
+	AnyWord  bool     `json:"matches_any_word,omitzero"`
 	Purging  bool     `json:"purging"`
 	Shelves  []Shelf  `json:"shelves"`
 	Work     []string `json:"work"`

@@ -78,3 +78,25 @@ func (r *Regions) Keys(b *Bounds) []uint64 {
 	slices.Sort(keys)
 	return keys
 }
+
+// Reach is the regions and the times that a segment's docs have, a few strays aside.
+type Reach struct {
+	firstRegion, lastRegion uint8
+	oldest, median, newest  record.Time
+}
+
+// ReachOf returns that of a segment.
+func (r *Regions) ReachOf(b *Bounds) Reach {
+	times := make([]record.Time, len(b.marks))
+	for i, m := range b.marks {
+		times[i] = m.sort
+	}
+	slices.Sort(times)
+	return Reach{r[b.marks[0].tile], r[b.marks[len(times)-1].tile], times[0], times[len(times)/2], times[len(times)-1]}
+}
+
+// Coincides reports whether two segments share a region, and each spans the other's median time.
+func (a Reach) Coincides(b Reach) bool {
+	return a.firstRegion <= b.lastRegion && b.firstRegion <= a.lastRegion &&
+		max(a.oldest, b.oldest) <= min(a.median, b.median) && max(a.median, b.median) <= min(a.newest, b.newest)
+}

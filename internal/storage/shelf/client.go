@@ -15,9 +15,10 @@ type Client struct {
 
 	host Host
 	// spare is how many calls have been made beyond hedgeEvery for each that was a hedge.
-	spare     atomic.Int64
-	latest    atomic.Pointer[roll]
-	transfers atomic.Uint64 // the last Request.Transfer
+	spare         atomic.Int64
+	latest        atomic.Pointer[roll]
+	transfers     atomic.Uint64 // the last Request.Transfer
+	expectedUntil atomic.Int64  // see ExpectSegments
 
 	mu    sync.Mutex
 	peers map[layout.Key]*peer
@@ -81,12 +82,13 @@ type cost uint8
 
 const (
 	cheap  cost = iota // pages, ids and bodies
+	wide               // the same, when they are put to wideCalls shelves or more, and so to many segments of each
 	costly             // counts and relevance, which read every match
 	costs
 )
 
 // leastPatience is what a call may take, beyond four times the usual, before it is slow.
-var leastPatience = [costs]time.Duration{cheap: 15 * time.Millisecond, costly: 100 * time.Millisecond}
+var leastPatience = [costs]time.Duration{cheap: 5 * time.Millisecond, wide: 20 * time.Millisecond, costly: 100 * time.Millisecond}
 
 // peer is what a client has seen of one shelf. Only speed depends on it.
 type peer struct {
@@ -94,6 +96,7 @@ type peer struct {
 	surveyed atomic.Bool  // it has answered its last survey
 	open     atomic.Int32 // calls that await a reply
 	waiting  atomic.Int64 // when the first call since its last reply was sent, plus one; or zero
+	pinged   atomic.Int64 // likewise for the first OpPing
 	usual    [costs]atomic.Int64
 
 	mu sync.Mutex
@@ -104,6 +107,7 @@ type peer struct {
 func (p *peer) heard(reached bool) {
 	p.down.Store(!reached)
 	p.waiting.Store(0)
+	p.pinged.Store(0)
 }
 
 func (p *peer) patience(class cost) time.Duration {
@@ -115,11 +119,22 @@ func (p *peer) took(class cost, d time.Duration) {
 	p.usual[class].Add((int64(min(d, p.patience(class))) - p.usual[class].Load()) / 16)
 }
 
-// silent reports whether the shelf seems to be down or paused.
-func (p *peer) silent(now time.Duration) bool {
-	since := p.waiting.Load()
-	return p.down.Load() || since != 0 && now-time.Duration(since) > 2*p.patience(cheap)
+// silent reports whether a shelf seems to be down or paused. One that has owed a reply for a while may only be at a long
+// count, so it is pinged, and is silent once that is overdue too.
+func (c *Client) silent(to *layout.Shelf, p *peer, now time.Duration) bool {
+	if p.down.Load() {
+		return true
+	}
+	if since := p.pinged.Load(); since != 0 {
+		return now-time.Duration(since) > 2*p.patience(cheap)
+	}
+	if since := p.waiting.Load(); since != 0 && now-time.Duration(since) > 2*Linger+p.patience(cheap) && p.pinged.CompareAndSwap(0, int64(now)+1) {
+		c.host.Call(to, Quick, ping, func(_ []byte, err error) { p.heard(err == nil) })
+	}
+	return false
 }
+
+var ping = (&Request{Op: OpPing, Within: defaultWithin}).Append(nil)
 
 func (p *peer) keepOnly(files []Held) {
 	p.mu.Lock()

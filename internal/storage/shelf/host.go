@@ -63,7 +63,13 @@ const (
 	Quick Lane = iota // searches
 	Bulk              // files, which must not hold those up
 	Lanes
+	// Unhurried is the connection of Quick, for a call that is one of many. It and its reply may each wait up to Linger
+	// for others, so that a busy head sends and gets fewer packets.
+	Unhurried
 )
+
+// Linger is how soon after its last write a connection sends what is Unhurried.
+const Linger = 6 * time.Millisecond
 
 // The errors of a call.
 var (

@@ -21,10 +21,14 @@ const (
 	OpBodies               // Parts, Data (places), Fetch.Bytes; the bodies of the first of those places, at least one
 	OpFind                 // Parts, Data (ids); for each live one: its index uvarint | place
 	OpStats                // Parts, Data (words); the length of the live docs, and how many have each word, as uvarints
+	OpPing                 // nothing; nothing. It waits for a worker, as a search does
 	OpSurvey               // Epoch, Keys, Names, Afresh; an Inventory. With no Epoch it tells the shelf nothing
 
-	OpRead    // Digest, At; the piece of the file with that number
-	OpEntries // Transfer, Digest, At (how many it has had); the next run of the entries of its summary, or nothing after the last
+	OpRead // Digest, At; the piece of the file with that number
+	// OpEntries: Transfer, Names, Fetch.Bytes, At (how many bytes it has had); the next piece of one run with the entries of the first
+	// of those segments, as | how many, less one, uvarint | bytes after this piece uvarint | length, piece |
+	OpEntries
+	OpSketch  // Digest; its index.Sketch
 	OpHold    // Names; nothing. Those files stay for HoldTime
 	OpPut     // Transfer, At, Data; nothing. It appends to a draft, which lasts as long as the connection
 	OpSeal    // Transfer, Digest; a Description. The draft is then a durable segment

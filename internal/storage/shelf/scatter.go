@@ -30,6 +30,8 @@ const (
 	hedgeEvery, hedgeBurst = 20, 50
 	// crowded is how many more open calls a segment's first shelf must have than another, for that to be asked instead.
 	crowded = 6
+	// wideCalls is how many calls at once are Unhurried.
+	wideCalls = 12
 )
 
 // question is what a scatter asks about some segments.
@@ -69,8 +71,18 @@ type call struct {
 	segments []int
 	sentAt   time.Duration
 	slowAt   time.Duration // when to consider a hedge
-	whole    bool          // it carries all their deletions
+	class    cost
+	lane     Lane
+	whole    bool // it carries all their deletions
 	cancel   func()
+}
+
+// interval returns how soon to look whether a call is slow. It is the same for all of a wide wave, which then wakes its caller once.
+func (c *call) interval(p *peer) time.Duration {
+	if c.class == cheap {
+		return p.patience(cheap)
+	}
+	return pollEvery
 }
 
 var scatters = sync.Pool{New: func() any { return new(scatter) }}
@@ -110,7 +122,10 @@ func (s *scatter) choose(segment int, now time.Duration) (best int) {
 		}
 		p := s.peers[shelf]
 		burden := int(p.open.Load()) + min(i, 1)*crowded
-		if p.silent(now) {
+		if s.class == costly { // each segment is then as much work as a call
+			burden += len(s.groups[shelf]) / 2
+		}
+		if s.silent(&s.table.Shelves[shelf], p, now) {
 			burden += silence
 		}
 		if burden <= crowded {
@@ -132,17 +147,23 @@ func (s *scatter) send(segments []int) bool {
 	for i := range s.groups {
 		s.groups[i] = s.groups[i][:0]
 	}
+	calls, class, lane := 0, s.class, Quick
 	for _, segment := range segments {
 		shelf := s.choose(segment, now)
 		if shelf < 0 {
 			return false
 		}
-		s.groups[shelf] = append(s.groups[shelf], segment)
+		if s.groups[shelf] = append(s.groups[shelf], segment); len(s.groups[shelf]) == 1 {
+			calls++
+		}
+	}
+	if calls >= wideCalls {
+		class, lane = max(class, wide), Unhurried
 	}
 	all := make([]int, 0, len(segments))
 	for shelf, group := range s.groups {
 		if all = append(all, group...); len(group) > 0 {
-			s.call(&call{shelf: shelf, segments: all[len(all)-len(group):]}, now)
+			s.call(&call{shelf: shelf, segments: all[len(all)-len(group):], class: class, lane: lane}, now)
 		}
 	}
 	return true
@@ -156,14 +177,14 @@ func (s *scatter) call(c *call, now time.Duration) {
 	for _, segment := range c.segments {
 		s.copies[segment].asked |= s.bit(segment, c.shelf)
 	}
-	c.sentAt, c.slowAt, s.calls = now, now+p.patience(cheap), append(s.calls, c)
+	c.sentAt, c.slowAt, s.calls = now, now+c.interval(p), append(s.calls, c)
 	s.Stats.Calls.Add(1)
 	if s.spare.Load() < hedgeEvery*hedgeBurst {
 		s.spare.Add(1)
 	}
 	p.open.Add(1)
 	p.waiting.CompareAndSwap(0, int64(now)+1)
-	c.cancel = s.host.Call(&s.table.Shelves[c.shelf], Quick, s.frame, func(reply []byte, err error) {
+	c.cancel = s.host.Call(&s.table.Shelves[c.shelf], c.lane, s.frame, func(reply []byte, err error) {
 		p.heard(err == nil)
 		s.inbox.put(c, reply, err)
 	})
@@ -243,11 +264,11 @@ func (s *scatter) receive(a arrival[*call]) error {
 	switch {
 	case err == nil:
 		s.peers[c.shelf].confirm(s.table, c.segments)
-		s.peers[c.shelf].took(s.class, s.host.Now()-c.sentAt)
+		s.peers[c.shelf].took(c.class, s.host.Now()-c.sentAt)
 		s.cancelRivals(c)
 		return nil
 	case errors.Is(err, errLacksDeletions) && !c.whole:
-		s.call(&call{shelf: c.shelf, segments: c.segments, whole: true}, s.host.Now())
+		s.call(&call{shelf: c.shelf, segments: c.segments, class: c.class, whole: true}, s.host.Now())
 		return nil
 	case errors.Is(err, errLacksFile) && len(a.reply) > 1:
 		failed = nil
@@ -296,9 +317,9 @@ func (s *scatter) hedge(now time.Duration) (next time.Duration) {
 	next = s.deadline
 	for _, c := range s.calls {
 		if p := s.peers[c.shelf]; now >= c.slowAt {
-			c.slowAt = now + p.patience(cheap)/2
-			silent, before := p.silent(now), len(s.calls)
-			if (silent || now-c.sentAt >= p.patience(s.class) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
+			c.slowAt = now + c.interval(p)/2
+			silent, before := s.silent(&s.table.Shelves[c.shelf], p, now), len(s.calls)
+			if (silent || now-c.sentAt >= p.patience(c.class) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
 				c.slowAt = s.deadline
 				if s.Stats.Hedges.Add(1); !silent {
 					s.spare.Add(-hedgeEvery * int64(len(s.calls)-before))

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// A page asks firstWave shelves, then waveGrowth times as many, and then all that can still improve it.
-	firstWave, waveGrowth = 2, 4
-	// eagerBodies is the most bodies that a wave may bring with its hits. Otherwise those of the page are fetched at the end.
-	eagerBodies = 1024
+	// A page asks firstWave shelves, then waveGrowth times as many, and so on up to lastWave, and then all that can still improve it.
+	firstWave, waveGrowth, lastWave = 1, 4, 16
+	// eagerBodies is the most bodies that a wave may bring with its hits, or flooredBodies if it has a floor, which few hits
+	// reach. Otherwise only the call with its best segment brings any, and the rest of the page's are fetched at the end.
+	eagerBodies, flooredBodies = 128, 1024
 )
 
 // search adds the shelved matches to a page of the head's own. It is the question of its scatter.
@@ -28,6 +29,7 @@ type search struct {
 	floor  int64 // no match below it can make the page
 	// wave is which bodies the present wave brings.
 	wave     index.Fetch
+	eager    bool // from all its calls
 	counters []bucket.Counter
 	// left is the segments that may match and have not been asked, the best first.
 	left []prospect
@@ -35,7 +37,7 @@ type search struct {
 	query, encodedPage []byte
 	reply              index.Result
 	merged             []index.Hit
-	chosen             []int
+	chosen             []int // the segments of the present wave, the best first
 }
 
 // prospect is a segment, with the best rank that a match in it can have.
@@ -63,7 +65,10 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 		}
 		s.raiseFloor()
 	}
-	if s.screen(t, q); len(s.left) == 0 {
+	if !s.screen(t, q, patience.Stop) {
+		return index.ErrStopped
+	}
+	if len(s.left) == 0 {
 		if inWaves {
 			return nil
 		}
@@ -82,13 +87,23 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 	return s.fetchBodies(f)
 }
 
-// screen fills left with the segments that their bounds do not rule out.
-func (s *search) screen(t *layout.Table, q *query.Query) {
-	conditions, p := q.Split(), &s.page
+// screen fills left with the segments that their bounds and sketches do not rule out. It reports false if it was stopped.
+func (s *search) screen(t *layout.Table, q *query.Query, stop func() bool) bool {
+	const sketchesPerPoll = 32
+	conditions, p, sketches := q.Split(), &s.page, 0
 	for i := range t.Segments {
 		sorts, may := t.Segments[i].Bounds.MayMatch(conditions)
 		if !may || t.Live(i) == 0 {
 			continue
+		}
+		if sketch := t.Segments[i].Sketch.Load(); sketch != nil {
+			if sketches++; sketches%sketchesPerPoll == 0 && stop != nil && stop() {
+				return false
+			}
+			closer, may := sketch.MayMatch(conditions)
+			if sorts.Start, sorts.End = max(sorts.Start, closer.Start), min(sorts.End, closer.End); !may {
+				continue
+			}
 		}
 		worst, best := int64(math.MinInt64), int64(math.MaxInt64)
 		if p.Order != query.Relevance {
@@ -99,6 +114,8 @@ func (s *search) screen(t *layout.Table, q *query.Query) {
 			s.left = append(s.left, prospect{i, best})
 		}
 	}
+	slices.SortFunc(s.left, func(a, b prospect) int { return cmp.Compare(b.best, a.best) })
+	return true
 }
 
 func (s *search) release() {
@@ -121,10 +138,11 @@ func (s *search) raiseFloor() {
 }
 
 func (s *search) askInWaves(f index.Fetch) error {
-	slices.SortFunc(s.left, func(a, b prospect) int { return cmp.Compare(b.best, a.best) })
+	s.begin(s, cheap)
 	for shelves := firstWave; len(s.left) > 0; shelves *= waveGrowth {
-		// If the first wave has found nothing, matches are too rare for a floor to come soon.
-		if shelves > firstWave*waveGrowth || shelves > firstWave && len(s.result.Hits) == 0 {
+		// If two waves have found nothing, matches are too rare for a floor to come soon. If they have filled the page, those
+		// that are left are of the same times, and a higher floor would spare few.
+		if shelves > lastWave || shelves == lastWave && (len(s.result.Hits) == 0 || s.result.More) {
 			shelves = len(s.peers)
 		}
 		if err := s.ask(s, cheap, s.nextWave(shelves, f)); err != nil {
@@ -139,7 +157,7 @@ func (s *search) askInWaves(f index.Fetch) error {
 
 // nextWave takes from left all the segments of those shelves, up to a number, that have the best ones.
 func (s *search) nextWave(most int, f index.Fetch) []int {
-	var room [firstWave * waveGrowth]int
+	var room [lastWave]int
 	shelves, now := room[:0], s.host.Now()
 	s.chosen = s.chosen[:0]
 	s.left = slices.DeleteFunc(s.left, func(p prospect) bool {
@@ -156,9 +174,12 @@ func (s *search) nextWave(most int, f index.Fetch) []int {
 	})
 	unlimited := s.page
 	unlimited.Limit = 0 // that of a listing is more than an encoded page may have
-	s.wave, s.encodedPage = index.Fetch{}, unlimited.Append(s.encodedPage[:0])
-	if min(most, len(s.chosen))*min(f.Hits, s.page.Limit) <= eagerBodies {
-		s.wave = index.Fetch{Hits: f.Hits, Bytes: min(f.Bytes, mostBodyBytes/min(most, len(s.chosen)))}
+	calls, bodies := min(most, len(s.chosen)), min(f.Hits, s.page.Limit)
+	if s.eager = calls*bodies <= eagerBodies || s.page.Floor != nil && calls*bodies <= flooredBodies; !s.eager {
+		calls = 1
+	}
+	if s.wave, s.encodedPage = (index.Fetch{}), unlimited.Append(s.encodedPage[:0]); bodies <= flooredBodies {
+		s.wave = index.Fetch{Hits: f.Hits, Bytes: min(f.Bytes, mostBodyBytes/calls)}
 	}
 	return s.chosen
 }
@@ -194,8 +215,12 @@ func deepened(groupings []bucket.Grouping) []bucket.Grouping {
 	return deep
 }
 
-func (s *search) request([]int) Request {
-	return Request{Op: OpSearch, Data: s.query, Page: s.encodedPage, At: uint64(s.page.Limit), Fetch: s.wave}
+func (s *search) request(segments []int) Request {
+	req := Request{Op: OpSearch, Data: s.query, Page: s.encodedPage, At: uint64(s.page.Limit)}
+	if s.eager || slices.Contains(segments, s.chosen[0]) {
+		req.Fetch = s.wave
+	}
+	return req
 }
 
 func (s *search) take(segments []int, payload []byte) error {

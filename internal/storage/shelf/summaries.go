@@ -3,13 +3,16 @@ package shelf
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"tidewater/internal/base/memory"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
+	"tidewater/internal/transport/wire"
 )
 
 // OutlineSource returns a source that has only an encoded outline.
@@ -17,118 +20,179 @@ func OutlineSource(outline []byte) summary.Source {
 	return summary.Source{LoadOutline: func() (*summary.Summary, error) { return DecodeOutline(outline) }}
 }
 
-// Summaries returns a source for each segment of a table. Only their keys need a shelf: the first has the outline of them all.
-// One goroutine at a time may use them.
+// Summaries returns a source for each segment of a table. They are right only together: the newest has the outline and
+// the entries of them all. Only the entries need shelves.
 func (c *Client) Summaries(t *layout.Table) []summary.Source {
-	sources, r := make([]summary.Source, len(t.Segments)), &entryReader{Client: c, table: t, ahead: map[int]*stream{}}
+	sources, newest := make([]summary.Source, len(t.Segments)), 0
 	for i, seg := range t.Segments {
-		source := summary.Source{Records: seg.Bounds.Docs, Newest: seg.Newest}
-		if source.LoadOutline = OutlineSource(t.Outline).LoadOutline; i > 0 {
-			source.LoadOutline = func() (*summary.Summary, error) { return summary.OutlineOf(nil), nil }
+		sources[i] = summary.Source{
+			Records: seg.Bounds.Docs, Newest: seg.Newest,
+			LoadOutline: func() (*summary.Summary, error) { return summary.OutlineOf(nil), nil },
+			Entries:     func(uint64, func(terms.Run) error) error { return nil },
 		}
-		source.Entries = func(_ uint64, emit func(terms.Run) error) error { return r.read(i, emit) }
-		sources[i] = source
+		if sources[newest].Newest != 0 && sources[i].After(sources[newest].Newest) {
+			newest = i
+		}
+	}
+	if len(sources) > 0 {
+		sources[newest].LoadOutline = OutlineSource(t.Outline).LoadOutline
+		sources[newest].Entries = func(after uint64, emit func(terms.Run) error) error { return c.readEntries(t, after, emit) }
 	}
 	return sources
 }
 
-// entryReader reads the entries of a table's segments. A shelf takes seconds to derive those of one, and a fold that
-// wants one goes on to all that are newer, in order. So the reader has other shelves begin on the next ones.
+// ExpectSegments puts off reading entries until a time by the host's clock, since a load is bringing more segments.
+// Folding each few as they came would take the shelves' cores from the load, and leave small tiers under large ones.
+func (c *Client) ExpectSegments(until time.Duration) { c.expectedUntil.Store(int64(until)) }
+
+const (
+	// runsAhead is how many runs a fold fetches while it works on earlier ones.
+	runsAhead = 4
+	// runShare is the share of the head's memory that the entries in one run may take.
+	runShare = 6 * runsAhead
+)
+
+// entryReader reads the entries of some segments. All shelves work at once. Each derives those of its own segments, which
+// takes seconds for each, and joins them in one run. That has each word once, so the head gets less than half as much.
 type entryReader struct {
 	*Client
 	table *layout.Table
-	ahead map[int]*stream // by segment
+	// left is the segments that are in no batch, and failed has a bit for each of a segment's copies that has failed.
+	left    []int
+	failed  map[int]uint8
+	batches []*batch // at most one for each shelf, the earliest first
+	ended   atomic.Bool
 }
 
-// readAhead is how many segments it looks ahead.
-const readAhead = 32
+// batch is a request to one shelf for the entries of some segments.
+type batch struct {
+	shelf    int
+	segments []int
+	req      Request
+	next     func(stop func() bool) ([]byte, error) // awaits the next piece of the run
+	fetched  Signal                                 // nil until a goroutine fetches the run
 
-// read emits the runs from the first of a segment's shelves that gives them all.
-func (r *entryReader) read(segment int, emit func(terms.Run) error) error {
-	seg, failures := r.table.Segments[segment], ErrUnavailable
-	begun := r.ahead[segment]
-	delete(r.ahead, segment)
-	r.lookAhead(segment)
-	emitted := map[xxh3.Uint128]bool{} // a shelf may fail after some runs
-	for copies := seg.Copies; len(copies) > 0; begun = nil {
-		if begun == nil {
-			begun, copies = r.open(seg, copies[0]), copies[1:]
+	// That goroutine sets these before it notifies.
+	run     terms.Run
+	covered int // how many of the first segments the shelf had room for
+	err     error
+}
+
+func (c *Client) readEntries(t *layout.Table, after uint64, emit func(terms.Run) error) error {
+	if c.host.Now() < time.Duration(c.expectedUntil.Load()) {
+		return summary.ErrNotYet
+	}
+	r, failures := &entryReader{Client: c, table: t, failed: map[int]uint8{}}, ErrUnavailable
+	defer r.end()
+	for i, seg := range t.Segments {
+		if (&summary.Source{Newest: seg.Newest}).After(after) {
+			r.left = append(r.left, i)
 		}
-		if begun == nil {
+	}
+	for len(r.left)+len(r.batches) > 0 {
+		if !r.deal() {
+			return failures
+		}
+		b := r.awaitFirst()
+		if r.left = append(r.left, b.segments[b.covered:]...); b.err == nil {
+			if err := emit(b.run); err != nil {
+				return err
+			}
 			continue
 		}
-		var refused error
-		err := begun.each(func(run terms.Run) error {
-			if sum := xxh3.Hash128(run); !emitted[sum] {
-				emitted[sum], refused = true, emit(run)
-			}
-			return refused
-		})
-		if err == nil || refused != nil {
-			return err
-		}
-		failures = errors.Join(failures, err)
+		failures = errors.Join(failures, b.err)
+		r.failed[b.segments[0]] |= 1 << slices.Index(t.Segments[b.segments[0]].Copies, b.shelf)
 	}
-	return failures
+	return nil
 }
 
-// lookAhead begins on the segments that follow one, but gives no shelf two at once.
-func (r *entryReader) lookAhead(segment int) {
-	all := r.table.Segments
-	order := slices.SortedStableFunc(slices.Values(r.table.Since(layout.None.Placement)), func(a, b int) int { return cmp.Compare(all[a].Newest, all[b].Newest) })
-	order = order[slices.Index(order, segment)+1:]
-	busy := []int{all[segment].Copies[0]}
-	for _, next := range order[:min(len(order), readAhead)] {
-		if at := all[next].Copies[0]; !slices.Contains(busy, at) {
-			if busy = append(busy, at); r.ahead[next] == nil {
-				r.ahead[next] = r.open(all[next], at)
-			}
+// deal gives a batch to each shelf that has none, and can help. It reports false if some segment has no shelf left.
+func (r *entryReader) deal() bool {
+	fresh, waiting := make([][]int, len(r.table.Shelves)), []int(nil)
+	for _, segment := range r.left {
+		switch at := r.shelfFor(segment); {
+		case at < 0:
+			return false
+		case slices.ContainsFunc(r.batches, func(b *batch) bool { return b.shelf == at }):
+			waiting = append(waiting, segment)
+		default:
+			fresh[at] = append(fresh[at], segment)
 		}
 	}
-}
-
-// stream is the runs of one segment's entries, in pieces. The first byte of a piece says whether it ends a run.
-type stream struct {
-	host Host
-	from *layout.Shelf
-	peer *peer
-	req  Request
-	next func(stop func() bool) ([]byte, error)
-}
-
-// open returns nil unless the shelf is known to be up.
-func (r *entryReader) open(seg layout.Segment, at int) *stream {
-	from := &r.table.Shelves[at]
-	s := &stream{host: r.host, from: from, peer: r.peer(from.Key), req: Request{Op: OpEntries, Transfer: r.transfers.Add(1), Digest: seg.Digest}}
-	if !s.peer.surveyed.Load() {
-		return nil
-	}
-	s.next = start(s.host, from, &s.req)
-	return s
-}
-
-func (s *stream) each(emit func(terms.Run) error) (err error) {
-	defer func() {
-		if err != nil {
-			abandon(s.host, s.from, s.req.Transfer)
-		}
-	}()
-	for joined := []byte(nil); ; {
-		piece, err := s.next(func() bool { return !s.peer.surveyed.Load() })
-		if err != nil || len(piece) == 0 {
-			return err
-		}
-		s.req.At++
-		s.next = start(s.host, s.from, &s.req)
-		if joined = append(joined, piece[1:]...); piece[0] == 0 {
+	r.left = waiting
+	for at, segments := range fresh {
+		if segments == nil {
 			continue
 		}
-		run, err := terms.CheckRun(joined)
-		if joined = nil; err == nil {
-			err = emit(run)
+		b := &batch{shelf: at, segments: segments, req: Request{Op: OpEntries, Transfer: r.transfers.Add(1)}}
+		for _, segment := range segments {
+			b.req.Names = append(b.req.Names, r.table.Segments[segment].Digest.Name())
 		}
-		if err != nil {
-			return err
+		b.req.Fetch.Bytes = int(memory.Physical() / runShare)
+		b.next, r.batches = start(r.host, &r.table.Shelves[at], &b.req), append(r.batches, b)
+	}
+	return true
+}
+
+// shelfFor returns the first of a segment's shelves that is known to be up and has not failed, or -1.
+func (r *entryReader) shelfFor(segment int) int {
+	for i, at := range r.table.Segments[segment].Copies {
+		if r.failed[segment]>>i&1 == 0 && r.peer(r.table.Shelves[at].Key).surveyed.Load() {
+			return at
+		}
+	}
+	return -1
+}
+
+// awaitFirst takes the first batch, once it has ended.
+func (r *entryReader) awaitFirst() *batch {
+	for _, b := range r.batches[:min(len(r.batches), runsAhead+1)] {
+		if b.fetched == nil {
+			b.fetched = r.host.NewSignal()
+			r.host.Go(func() {
+				defer b.fetched.Notify()
+				if b.run, b.covered, b.err = r.fetch(b); b.err != nil {
+					abandon(r.host, &r.table.Shelves[b.shelf], b.req.Transfer)
+				}
+			})
+		}
+	}
+	first := r.batches[0]
+	for r.batches = slices.Delete(r.batches, 0, 1); !first.fetched.Wait(time.Hour); {
+	}
+	return first
+}
+
+func (r *entryReader) fetch(b *batch) (run terms.Run, covered int, _ error) {
+	from := &r.table.Shelves[b.shelf]
+	stop := func() bool { return r.ended.Load() || !r.peer(from.Key).surveyed.Load() }
+	for {
+		payload, err := b.next(stop)
+		in := wire.NewReader(payload)
+		covered = 1 + in.Int(len(b.segments)-1)
+		rest, piece := in.Int(math.MaxUint32), in.Bytes()
+		if err = cmp.Or(err, in.Done()); err != nil {
+			return nil, 0, err
+		}
+		if run = append(slices.Grow(run, len(piece)+rest), piece...); rest == 0 {
+			if run, err = terms.CheckRun(run); err != nil {
+				return nil, 0, err
+			}
+			return run, covered, nil
+		}
+		b.next = start(r.host, from, &Request{Op: OpEntries, Transfer: b.req.Transfer, At: uint64(len(run))})
+	}
+}
+
+// end gives up the batches that are left.
+func (r *entryReader) end() {
+	r.ended.Store(true)
+	for _, b := range r.batches {
+		if b.fetched == nil {
+			r.host.Go(func() {
+				_, _ = b.next(r.ended.Load) // this cancels the call
+				abandon(r.host, &r.table.Shelves[b.shelf], b.req.Transfer)
+			})
 		}
 	}
 }

@@ -7,23 +7,40 @@ import (
 )
 
 // Join returns one run on the heap with the entries of some others.
-func Join(runs ...Run) (Run, error) {
-	size := trailerSize
+func Join(runs ...Run) (Run, error) { return JoinSlices(0, Slices, runs) }
+
+// JoinSlices is Join for the entries of the slices from one up to another.
+func JoinSlices(from, to int, runs []Run) (Run, error) {
+	size := uint64(trailerSize)
 	for _, r := range runs {
-		size += len(r) - trailerSize
+		size += min(r.end(to-1)-r.end(from-1), uint64(len(r)))
 	}
 	w := writer{data: make([]byte, 0, size)}
-	err := w.merge(runs)
+	err := w.merge(from, to, runs)
 	return w.data, err
 }
 
 // Merge is Join for a result of any size, which it writes out. It holds one entry at a time.
-func Merge(out io.Writer, runs ...Run) error { return (&writer{out: out}).merge(runs) }
+func Merge(out io.Writer, runs ...Run) error { return (&writer{out: out}).merge(0, Slices, runs) }
+
+// Splicer returns a function that must be given the JoinSlices of each slice in turn. It writes what Merge would.
+func Splicer(out io.Writer) func(slice int, part Run) error {
+	w := writer{out: out}
+	return func(slice int, part Run) error {
+		w.endSlices(slice)
+		w.data, w.entries = slices.Clip(part[:len(part)-trailerSize]), uint32(part.Len())
+		if w.flush(); slice == Slices-1 {
+			w.data = nil
+			w.finish(part.Records())
+		}
+		return w.err
+	}
+}
 
 // ended is the next key of a cursor that has no more. It is of no Kind.
 const ended Key = math.MaxUint64
 
-func (w *writer) merge(runs []Run) (err error) {
+func (w *writer) merge(from, to int, runs []Run) (err error) {
 	cursors, next := make([]Cursor, len(runs)), make([]Key, len(runs)+1)
 	next[len(runs)] = ended
 	advance := func(i int) {
@@ -34,7 +51,7 @@ func (w *writer) merge(runs []Run) (err error) {
 	var sum, part Entry
 	var body []byte
 	var same []Cursor
-	for slice := 0; slice < Slices && w.err == nil; slice++ {
+	for slice := from; slice < to && w.err == nil; slice++ {
 		for i, r := range runs {
 			if cursors[i], err = r.Slice(slice); err != nil {
 				return err

@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 
 // whenAnnounced is a draft's readyAt until a version has named its tiers.
 const whenAnnounced = forever
-
-// errUnsummarised puts a job off until the store has given an old segment its outline.
-var errUnsummarised = errors.New("a segment has no summary yet")
 
 // draft is a rebuilt outline or stack on its way to replacing the live one. No write
 // is lost on the way: it was either in what the draft was built from, or is in the backlog.
@@ -130,7 +126,7 @@ func (p *Publisher) buildOutline(from []summary.Source) (*outline, error) {
 		return nil, err
 	}
 	if s.Gaps&summary.AnyPlace != 0 {
-		return nil, errUnsummarised
+		return nil, summary.ErrNotYet // the store has yet to give an old segment its outline
 	}
 	return newOutline(p.cfg.Self, &s.Outline), nil
 }

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,25 +42,24 @@ func (fs *files) sweep(filed stack) error {
 	return err
 }
 
-// writeTier builds a tier into its file, holding one layer at a time, and maps it.
+// writeTier builds a tier into its file, holding one layer at a time on each core, and maps it.
 func (fs *files) writeTier(t *ownTier, run entry.Run, below *tier.Tier, o tier.Options) error {
 	b, err := tier.NewBuilder(run, below, o)
 	if err != nil {
 		return err
 	}
+	builders := []*tier.Builder{b}
+	for range widthFor(weightOf(run)) - 1 {
+		builders = append(builders, b.Twin())
+	}
 	var sizes [entry.Slices]int
 	err = vfs.Publish(fs, tierName(t.file), func(file vfs.File) error {
 		out := bufio.NewWriterSize(file, 64<<10)
-		for slice := range sizes {
-			l, err := b.Layer(slice)
-			if err != nil {
-				return err
-			}
-			if sizes[slice], err = l.Size(), l.Store(out); err != nil {
-				return err
-			}
-		}
-		return out.Flush()
+		err := bySlice(len(builders), func(worker, slice int) (*tier.Layer, error) { return builders[worker].Layer(slice) }, func(slice int, l *tier.Layer) error {
+			sizes[slice] = l.Size()
+			return l.Store(out)
+		})
+		return cmp.Or(err, out.Flush())
 	})
 	if err != nil {
 		return err

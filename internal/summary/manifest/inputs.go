@@ -79,6 +79,9 @@ func (in *inputs) write(name string, runs ...entry.Run) (entry.Run, error) {
 		return nil, err
 	}
 	err = touch(func() error {
+		if width := widthFor(weightOf(runs...)); len(runs) != 1 && width > 1 {
+			return bySlice(width, func(_, slice int) (entry.Run, error) { return entry.JoinSlices(slice, slice+1, runs) }, entry.Splicer(file))
+		}
 		if len(runs) != 1 {
 			return entry.Merge(file, runs...)
 		}

@@ -155,6 +155,13 @@ func (s stack) needsFold(largest weight) bool {
 // maxOnHeap is the most that the tiers on the heap keep. A start reads those records from the store again.
 var maxOnHeap = weight{16 << 10, 4 << 20}
 
+// AwaitsFold reports whether the archive matches any word until a fold has read its words from the store.
+func (p *Publisher) AwaitsFold() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.words.lost
+}
+
 // Finish prepares for a clean stop, after the last write. It reports whether planners would now be unable to rule the
 // node out by its words, for want of a fold or of time for the keepers. If so the caller waits, and calls it again.
 func (p *Publisher) Finish(now clock.Instant) (wait bool) {
@@ -200,7 +207,7 @@ func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 	defer p.mu.Unlock()
 	p.draft, p.backlog, p.retryAt = nil, nil, now.Mono+retryTime
 	p.serveLocked(now.Mono)
-	if errors.Is(err, errUnsummarised) {
+	if errors.Is(err, summary.ErrNotYet) {
 		return false, nil
 	}
 	return false, err

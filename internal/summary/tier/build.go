@@ -73,6 +73,14 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 	return b, b.tune(o)
 }
 
+// Twin returns a builder of the same tier, for another goroutine.
+func (b *Builder) Twin() *Builder {
+	return &Builder{
+		Shape: b.Shape, run: b.run, below: b.below, noIDs: b.noIDs, placedFrom: b.placedFrom, wordVisits: b.wordVisits, tileList: b.tileList,
+		finders: make([]Finder, len(b.finders)), empty: b.empty,
+	}
+}
+
 // omits reports whether a key is left out.
 func (b *Builder) omits(k entry.Key) (omitted bool) {
 	if k.Kind() == entry.Word || k.Kind() == entry.ID && b.noIDs {

@@ -12,7 +12,9 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"tidewater/internal/storage/index"
 )
@@ -88,6 +90,8 @@ type File struct {
 	Size     int64
 	Fullness float64 // see index.Segment.Fullness
 	Bounds   index.Bounds
+	// Sketch is nil until this process has fetched it from a shelf. It is never stored.
+	Sketch atomic.Pointer[index.Sketch]
 }
 
 // Segment is a file on shelves.
@@ -140,6 +144,13 @@ func (l *Load) Has(piece string) bool { return slices.Contains(l.Adopted, pieceH
 func LoadOf(piece string) string {
 	name, _, _ := strings.Cut(piece, ".")
 	return name
+}
+
+// SizeOfLoad returns how many records the load of a piece has in all, if its name ends in "-of-" and that number. Otherwise it returns 0.
+func SizeOfLoad(piece string) int64 {
+	_, digits, _ := strings.Cut(LoadOf(piece), "-of-")
+	records, _ := strconv.ParseInt(digits, 10, 64)
+	return records
 }
 
 // Placement is the part of a Table that only a Change alters.

@@ -22,6 +22,8 @@ func (c *Session) command(req *shelf.Request, parts []index.Part, stop func() bo
 		return c.readPiece(req)
 	case shelf.OpEntries:
 		return c.nextEntries(req, stop)
+	case shelf.OpSketch:
+		return c.sketch(req, stop)
 	case shelf.OpHold:
 		for _, name := range req.Names {
 			if f := c.use(name, c.cfg.Host.Now()); f != nil {
@@ -69,6 +71,15 @@ func (s *Server) readPiece(req *shelf.Request) ([]byte, error) {
 		return nil, nil
 	}
 	return f.Scrub(int(req.At))
+}
+
+func (s *Server) sketch(req *shelf.Request, stop func() bool) ([]byte, error) {
+	f := s.use(req.Digest.Name(), s.cfg.Host.Now())
+	if f == nil {
+		return nil, lack{byte(shelf.LacksFiles)}
+	}
+	defer f.release()
+	return f.Sketch(stop)
 }
 
 func (c *Session) put(req *shelf.Request, stop func() bool) (err error) {

@@ -106,6 +106,8 @@ func (w *worker) answer(r *read, stop func() bool) (err error) {
 	switch {
 	case stop():
 		return index.ErrStopped
+	case r.Op == shelf.OpPing:
+		return nil
 	case len(r.parts) == 0:
 		return wire.ErrMalformed
 	case r.Op == shelf.OpSearch:

@@ -23,10 +23,10 @@ type Session struct {
 
 // transfer is what lasts from one request to the next: an upload, or a stream of entries.
 type transfer struct {
-	draft  *draft
-	next   func() ([]byte, error, bool)
-	close  func()
-	usedAt time.Duration
+	draft   *draft
+	entries joined
+	close   func()
+	usedAt  time.Duration
 }
 
 // Connect starts a session, which the caller closes.

@@ -2,6 +2,8 @@
 // their replies come in any order.
 //
 //	frame:  | length of the body u32 | number of the call u64 | body |     little-endian; an empty body cancels the call
+//
+// The number is odd for a call that is shelf.Unhurried.
 package shelflink
 
 import (
@@ -13,6 +15,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"tidewater/internal/storage/shelf"
 )
 
 const (
@@ -33,23 +37,40 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interva
 
 // outbox is the frames that wait for a connection. Senders never block, and those that come together share a write.
 type outbox struct {
-	mu     sync.Mutex
-	queued []byte
-	ready  chan struct{}
+	mu      sync.Mutex
+	queued  []byte
+	ready   chan struct{}
+	wroteAt time.Time
+	linger  *time.Timer // runs while all that is queued is unhurried
 }
 
-func newOutbox() outbox { return outbox{ready: make(chan struct{}, 1)} }
+func newOutbox() outbox { return outbox{ready: make(chan struct{}, 1), linger: time.NewTimer(0)} }
 
 // put reports false if there is no room.
 func (o *outbox) put(call uint64, body []byte) bool {
 	o.mu.Lock()
-	fits := len(o.queued) < maxQueued && len(body) <= maxBody
+	defer o.mu.Unlock()
+	first, fits := len(o.queued) == 0, len(o.queued) < maxQueued && len(body) <= maxBody
 	if fits {
 		o.queued = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(o.queued, uint32(len(body))), call), body...)
 	}
-	o.mu.Unlock()
-	signal(o.ready).Notify()
+	if wait := shelf.Linger - time.Since(o.wroteAt); call%2 == 0 || wait <= 0 {
+		signal(o.ready).Notify()
+	} else if first {
+		o.linger.Reset(wait)
+	}
 	return fits
+}
+
+// take returns all that is queued, and reuses the memory of an earlier result.
+func (o *outbox) take(earlier []byte) (frames []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if frames, o.queued = o.queued, earlier[:0]; len(frames) > 0 {
+		o.wroteAt = time.Now()
+	}
+	o.linger.Stop()
+	return frames
 }
 
 // exchange writes the outbox to a connection and gives its frames to receive, until either fails. It closes the connection.
@@ -66,10 +87,9 @@ func (o *outbox) exchange(conn *tls.Conn, receive func(call uint64, body []byte)
 			case <-ended:
 				return
 			case <-o.ready:
+			case <-o.linger.C:
 			}
-			o.mu.Lock()
-			frames, o.queued = o.queued, frames[:0]
-			o.mu.Unlock()
+			frames = o.take(frames)
 			if _, err := conn.Write(frames); err != nil {
 				return
 			}

@@ -92,9 +92,12 @@ func (h *Host) Now() time.Duration { return time.Since(h.began) }
 
 // Call implements shelf.Host.
 func (h *Host) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func([]byte, error)) (cancel func()) {
-	now := h.Now()
+	now, odd := h.Now(), uint64(0)
+	if lane == shelf.Unhurried {
+		lane, odd = shelf.Quick, 1
+	}
 	l := h.lineFor(route{to.Key, to.Addr, lane}, now)
-	call, err := l.send(request, done, now)
+	call, err := l.send(request, odd, done, now)
 	if err != nil {
 		done(nil, err)
 	}
@@ -197,13 +200,13 @@ func (l *line) state(lane shelf.Lane, now time.Duration) lineState {
 	return usable
 }
 
-func (l *line) send(request []byte, done func([]byte, error), now time.Duration) (call uint64, _ error) {
+func (l *line) send(request []byte, odd uint64, done func([]byte, error), now time.Duration) (call uint64, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
 		return 0, l.err
 	}
-	if l.last++; !l.out.put(l.last, request) {
+	if l.last = l.last&^1 + 2 + odd; !l.out.put(l.last, request) {
 		return 0, errors.Join(shelf.ErrUnreachable, shelf.ErrBusy)
 	}
 	if l.open[l.last] = done; l.askedAt == 0 {

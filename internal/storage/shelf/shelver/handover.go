@@ -169,6 +169,7 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	if err != nil {
 		return err
 	}
+	j.adopts = true
 	copies, err := j.spread(described.File, at)
 	if err != nil {
 		return err
@@ -180,6 +181,8 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	j.mu.Lock()
 	j.loadingUntil = max(j.loadingUntil, j.cfg.Host.Now()+time.Duration(described.Bounds.Docs)*buildTime)
 	j.mu.Unlock()
+	j.expectRestOf(held.Load)
+	defer j.expectRestOf(held.Load)
 	defer j.cfg.Widen(outline)()
 	_, err = j.log(layout.Adopt, func(snap *store.Snapshot) (*layout.Change, error) {
 		t, seg := snap.Shelved(), layout.Segment{File: described.File, Copies: copies, Newest: snap.Seq() + 1}
@@ -194,4 +197,18 @@ func (j *job) adopt(at int, held shelf.Held) error {
 		pause.Wait(roundEvery / 4)
 	}
 	return err
+}
+
+// expectRestOf has folds wait while a load that names its size is short of that, and its pieces keep coming.
+func (j *job) expectRestOf(piece string) {
+	const slack = time.Minute
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	until := j.loadingUntil + slack
+	if t, size := j.table(), layout.SizeOfLoad(piece); size == 0 {
+		until = 0
+	} else if t.Records+t.Dead >= size {
+		until, j.loadingUntil = 0, 0
+	}
+	j.cfg.Store.Shelves().ExpectSegments(until)
 }

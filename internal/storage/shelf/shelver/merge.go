@@ -98,22 +98,48 @@ func (p *plan) cut(full []int, most int) {
 	if p.uncut == p.Placement || len(full) == 0 {
 		return
 	}
+	for _, segment := range full {
+		most = max(most, p.Live(segment))
+	}
+	divided := regions(p.Table, most)
+	full = p.entangled(full, divided)
 	candidates := make([]index.Overlapping, len(full))
 	for i, segment := range full {
 		seg := p.Segments[segment]
-		candidates[i], most = index.Overlapping{Bounds: &seg.Bounds, Size: seg.Size, Fullness: seg.Fullness}, max(most, p.Live(segment))
+		candidates[i] = index.Overlapping{Bounds: &seg.Bounds, Size: seg.Size, Fullness: seg.Fullness}
 	}
 	room := int64(1 << 62)
 	for _, at := range p.suitable(nil, 0) {
 		room = min(room, p.seen[at].room/3) // for the inputs and the outputs
 	}
-	chosen := index.Deepest(candidates, regions(p.Table, most), room)
+	chosen := index.Deepest(candidates, divided, room)
 	for i := range chosen {
 		chosen[i] = full[chosen[i]]
 	}
 	if p.startMerge(merging{chosen, most, false}); len(chosen) == 0 && len(p.jobs) == 0 {
 		p.uncut = p.Placement
 	}
+}
+
+// entangled returns those of some segments that share their regions and their times with two of the others. When a region's
+// boundary moves, all its slices of time seem to overlap in the order of cuts. Writing those again would spare a search little.
+func (p *plan) entangled(segments []int, divided *index.Regions) (kept []int) {
+	reaches := make([]index.Reach, len(segments))
+	for i, segment := range segments {
+		reaches[i] = divided.ReachOf(&p.Segments[segment].Bounds)
+	}
+	for i, segment := range segments {
+		others := -1
+		for _, other := range reaches {
+			if other.Coincides(reaches[i]) {
+				others++
+			}
+		}
+		if others >= 2 {
+			kept = append(kept, segment)
+		}
+	}
+	return kept
 }
 
 // startMerge gives a merge to the idle shelf that has the most of its inputs, if there is one.

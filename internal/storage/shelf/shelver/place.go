@@ -65,6 +65,10 @@ func (j *job) place(others []int, size int64) (int, *layout.Shelf, error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	p := j.newPlan()
+	for i := 0; i < len(p.Segments) && j.adopts; i++ {
+		// A load deals first copies evenly, so a shelf that has few so far is only slow.
+		p.loads[p.Segments[i].Copies[0]] -= p.Segments[i].Size
+	}
 	suitable := p.suitable(others, size)
 	if len(suitable) == 0 {
 		return 0, nil, errNoShelf

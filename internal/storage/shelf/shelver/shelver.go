@@ -138,6 +138,7 @@ func (s *Shelver) round() {
 		p.due = append(p.due, s.cfg.WantLead)
 	}
 	p.survey()
+	p.sketch()
 	s.mu.Unlock()
 	for _, run := range p.due {
 		s.cfg.Host.Go(run)
@@ -210,6 +211,7 @@ type job struct {
 	began  time.Duration
 	claims []layout.Name // segments that no other job may take
 	writes map[int]int64 // the shelves that it puts files on, with about how many bytes
+	adopts bool          // a piece of a load
 }
 
 // setback is the last failure of a job.

@@ -33,6 +33,7 @@ type watch struct {
 	heardAt time.Duration // when the last survey that it answered began, or else when the watch did
 	// surveyAt is when the next is due. None is while one is open.
 	surveyAt time.Duration
+	sketchAt time.Duration // likewise, for a sketch
 
 	files  map[layout.Name]shelf.Held
 	room   int64
@@ -132,12 +133,13 @@ func (w *watch) take(v shelf.Inventory, began, now time.Duration, placed []layou
 
 // stopFor returns what says when to give up a call of a shelf.
 func (j *job) stopFor(to *layout.Shelf) func() bool {
-	return func() bool {
-		j.mu.Lock()
-		gone := j.watches[to.Key].state == down
-		j.mu.Unlock()
-		return gone || j.stopped()
-	}
+	return func() bool { return j.isDown(to) || j.stopped() }
+}
+
+func (s *Shelver) isDown(known *layout.Shelf) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.watches[known.Key].state == down
 }
 
 // noteKept notes that a shelf has just confirmed a sound file.

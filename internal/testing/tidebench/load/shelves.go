@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -27,13 +28,17 @@ func (l *loader) loadShelves(ctx context.Context, archive int) error {
 	share := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: shelver.SegmentDocs(len(shelves), size)}
 	// The pieces are dealt in turn, so that each shelf has a like share of the busy regions.
 	share.Takes = func(number int) bool { return l.Host == "" || shelves[number%len(shelves)].Host() == l.Host }
-	name := fmt.Sprintf("tidebench-%016x", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, share.PieceRecords)))
+	name := fmt.Sprintf("tidebench-%016x-of-%d", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, share.PieceRecords)), size)
 	err := share.Write(func(p sorted.Piece, fill func(io.Writer) error) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		defer l.Progress(len(p.Records))
-		return server.Offer(vfs.OS(l.cluster.DataDir(shelves[p.Number%len(shelves)])), fmt.Sprintf("%s.%d-%d", name, p.Number, p.Rest), fill)
+		data, piece := vfs.OS(l.cluster.DataDir(shelves[p.Number%len(shelves)])), fmt.Sprintf("%s.%d-%d", name, p.Number, p.Rest)
+		if files, err := data.List("."); err != nil || slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, piece+".seg") }) {
+			return err // an earlier attempt has built it
+		}
+		return server.Offer(data, piece, fill)
 	})
 	if err != nil {
 		return err
@@ -55,7 +60,7 @@ func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
 			return err
 		}
 		switch s, size := network.Shelves, l.corpus.Members[archive].Size; {
-		case s.ShelvedRecords >= size && s.Offered == 0:
+		case s.ShelvedRecords >= size && s.Offered+s.Unsketched+len(s.Work) == 0 && !s.AnyWord:
 			return nil
 		case s.ShelvedRecords > adopted:
 			adopted, since = s.ShelvedRecords, time.Now()

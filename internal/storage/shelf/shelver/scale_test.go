@@ -1,0 +1,109 @@
+package shelver
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf/server"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
+)
+
+func TestARareWordCallsOnlyTheShelfThatHasIt(t *testing.T) {
+	inRig(t, 16, 0, func(r *rig) {
+		r.apply(store.Op{Record: r.record("one", "narwhal")})
+		r.fill(6000)
+		r.crash()
+		r.settle()
+		snap, calls := r.head.Snapshot(), &r.head.Shelves().Stats.Calls
+		defer snap.Release()
+		before := calls.Load()
+		q, err := query.ParseText("narwhal")
+		r.must(err)
+		var found store.Result
+		r.must(snap.Search(&found, q, query.Page{Limit: 10, Count: true}, store.Fetch{Hits: 10, Bytes: 1 << 20}, nil))
+		if made := calls.Load() - before; made > 2 || found.Count != 1 {
+			r.Errorf("it made %d calls, and found %d", made, found.Count)
+		}
+	})
+}
+
+// folded returns how many records a fold gets. It calls each before it takes each run.
+func (r *rig) folded(each func()) (records int64, err error) {
+	snap := r.head.Snapshot()
+	defer snap.Release()
+	for _, source := range snap.Summaries() {
+		err = errors.Join(err, source.Runs(0, func(run terms.Run) error {
+			each()
+			records += run.Records()
+			return nil
+		}))
+	}
+	return records, err
+}
+
+func TestAFoldTurnsToOtherCopiesWhenAShelfHangsDuringIt(t *testing.T) {
+	inRig(t, 4, 0, func(r *rig) {
+		r.fill(1000)
+		runs := 0
+		if records, err := r.folded(func() { runs++ }); records != 1000 || runs != 4 {
+			r.Errorf("%d runs have %d records: %v", runs, records, err)
+		}
+		r.change(2, func(m *machine) { m.paused = true })
+		if records, err := r.folded(func() {}); records != 1000 {
+			r.Errorf("the runs have %d records: %v", records, err)
+		}
+		for i := range 3 {
+			r.stopShelf(i)
+		}
+		if records, err := r.folded(func() {}); err == nil {
+			r.Errorf("one shelf gave %d records, and no error", records)
+		}
+	})
+}
+
+func TestAFoldWaitsForTheRestOfALoadButNotForGood(t *testing.T) {
+	inRig(t, 3, 1000, func(r *rig) {
+		for piece, want := range []error{summary.ErrNotYet, summary.ErrNotYet, nil} {
+			r.offer(piece, "load-of-300")
+			r.settle()
+			if _, err := r.folded(func() {}); !errors.Is(err, want) {
+				r.Errorf("after piece %d: %v", piece, err)
+			}
+			time.Sleep(2 * time.Minute)
+			_, err := r.folded(func() {})
+			r.must(err)
+		}
+	})
+}
+
+func TestOnlySegmentsOfTheSameTimesAreCut(t *testing.T) {
+	for _, sliced := range []bool{true, false} {
+		inRig(t, 2, 1000, func(r *rig) {
+			var records []*record.Record
+			for i := range 8000 {
+				records = append(records, r.record(fmt.Sprint("r", i), ""))
+			}
+			if sliced { // as if the map had been one region
+				slices.SortFunc(records, func(a, b *record.Record) int { return int(a.Sort - b.Sort) })
+			}
+			for i, piece := range slices.Collect(slices.Chunk(records, 1000)) {
+				r.must(server.Offer(r.shelves[i%2].data, fmt.Sprint("load-of-8000.", i), func(w io.Writer) error {
+					_, err := index.Write(w, piece, nil)
+					return err
+				}))
+			}
+			if r.settle(); (len(r.head.Shelved().Replaced) == 0) != sliced {
+				r.Errorf("sliced by time: %v, and %d segments were replaced", sliced, len(r.head.Shelved().Replaced))
+			}
+		})
+	}
+}

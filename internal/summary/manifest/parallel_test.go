@@ -1,0 +1,47 @@
+package manifest
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"testing"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
+)
+
+func TestAFoldOnManyCoresWritesWhatOneDoes(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(7))
+	defer func(usual int64) { workerBytes = usual }(workerBytes)
+	var runs []entry.Run
+	for run := range 3 {
+		var b entry.Builder
+		for i := range 2000 {
+			b.Add(&record.Record{ID: fmt.Sprint(run, "-", i), Sort: record.Time(i) << 30, Text: fmt.Sprintf("word%d tide%d", i*(run+1), i%7)})
+		}
+		runs = append(runs, b.Run())
+	}
+	written := func() (all []byte) {
+		in := inputs{files: &files{FS: vfs.NewMem()}}
+		var below *tier.Tier
+		for file := range uint64(2) {
+			own := &ownTier{file: file}
+			run, err := in.write(runName(file), runs[file:file+2]...)
+			if err == nil {
+				err = in.files.writeTier(own, run, below, tier.Options{Salt: file})
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			layers, _ := vfs.ReadFile(in.files, tierName(file))
+			all, below = append(append(all, run...), layers...), own.Tier
+		}
+		return all
+	}
+	want := written()
+	if workerBytes = 1; widthFor(weightOf(runs...)) != 5 || !bytes.Equal(written(), want) {
+		t.Error("five workers did not write the same files")
+	}
+}
