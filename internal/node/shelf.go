@@ -9,6 +9,7 @@ import (
 	"runtime"
 
 	"tidewater/internal/base/logs"
+	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/schema"
 	"tidewater/internal/storage/shelf"
@@ -34,7 +35,7 @@ func OpenShelf(dir string, cfg *config.Shelf, log *slog.Logger) (_ *Shelf, err e
 	}
 	s.Server, err = server.Open(server.Config{
 		Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Archive: cfg.Archive, Heads: heads, Host: s.host,
-		Cores: runtime.GOMAXPROCS(0), Nonce: rand.Uint64(), Failed: func(err error) { s.noisy.Error("work failed", "error", err) },
+		Cores: runtime.GOMAXPROCS(0), Memory: memory.Physical(), Nonce: rand.Uint64(), Failed: func(err error) { s.noisy.Error("work failed", "error", err) },
 	})
 	return s, err
 }

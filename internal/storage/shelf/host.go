@@ -37,6 +37,13 @@ type Signal interface {
 	Wait(time.Duration) bool
 }
 
+// Await waits for a signal however long that takes.
+func Await(s Signal) {
+	for notified := false; !notified; {
+		notified = s.Wait(time.Hour)
+	}
+}
+
 // Isolated returns a Host on which every call fails at once.
 func Isolated() Host { return isolated{ErrUnreachable} }
 

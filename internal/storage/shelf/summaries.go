@@ -158,8 +158,8 @@ func (r *entryReader) awaitFirst() *batch {
 		}
 	}
 	first := r.batches[0]
-	for r.batches = slices.Delete(r.batches, 0, 1); !first.fetched.Wait(time.Hour); {
-	}
+	r.batches = slices.Delete(r.batches, 0, 1)
+	Await(first.fetched)
 	return first
 }
 

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"tidewater/internal/base/memory"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
 	"tidewater/internal/transport/wire"
@@ -33,31 +33,65 @@ type joined struct {
 // joinEntries takes segments until their entries come to as many bytes as the caller and this shelf have room for.
 func (s *Server) joinEntries(req *shelf.Request, stop func() bool) (j joined, err error) {
 	var runs []terms.Run
-	room := min(req.Fetch.Bytes, int(memory.Physical()/runShare), 1<<30)
-	for ; j.segments < len(req.Names) && (room > 0 || j.segments == 0); j.segments++ {
+	room := min(req.Fetch.Bytes, int(s.cfg.Memory/runShare), 1<<30)
+	for err == nil && j.segments < len(req.Names) && (room > 0 || j.segments == 0) {
 		if stop() {
 			return j, index.ErrStopped
 		}
-		f := s.use(req.Names[j.segments], s.cfg.Host.Now())
-		var more []terms.Run
-		if err = (lack{byte(shelf.LacksFiles)}); f != nil {
-			source := index.Part{Source: f.Segment}.Summary()
-			err = source.Runs(0, func(run terms.Run) error {
-				more, room = append(more, run), room-len(run)
-				return nil
-			})
-			f.release()
+		names := req.Names[j.segments:]
+		for _, d := range s.derive(names[:min(len(names), s.spareCores())]) {
+			if err = d.err; err != nil {
+				break
+			}
+			for _, run := range d.runs {
+				runs, room = append(runs, run), room-len(run)
+			}
+			j.segments++
 		}
-		if err != nil {
-			break
-		}
-		runs = append(runs, more...)
 	}
 	if j.segments == 0 { // so an error is always about the first
 		return j, cmp.Or(err, wire.ErrMalformed)
 	}
 	j.run, err = terms.Join(runs...)
 	return j, err
+}
+
+// spareCores returns how many segments' entries may be derived at once. A full one takes nearly a gigabyte.
+func (s *Server) spareCores() int {
+	const idleTime, memoryEach = 10 * time.Second, 3 << 30
+	cores := s.cfg.Cores
+	if s.cfg.Host.Now() < time.Duration(s.searchedAt.Load())+idleTime {
+		cores /= 2
+	}
+	return max(min(cores, int(s.cfg.Memory/memoryEach)), 1)
+}
+
+// derived is the entries of one segment.
+type derived struct {
+	runs []terms.Run
+	err  error
+	done shelf.Signal
+}
+
+// derive works on some segments side by side.
+func (s *Server) derive(names []layout.Name) []derived {
+	all := make([]derived, len(names))
+	for i, name := range names {
+		d := &all[i]
+		d.done, d.err = s.cfg.Host.NewSignal(), lack{byte(shelf.LacksFiles)}
+		s.cfg.Host.Go(func() {
+			defer d.done.Notify()
+			if f := s.use(name, s.cfg.Host.Now()); f != nil {
+				defer f.release()
+				source := index.Part{Source: f.Segment}.Summary()
+				d.err = source.Runs(0, func(run terms.Run) error { d.runs = append(d.runs, run); return nil })
+			}
+		})
+	}
+	for i := range all {
+		shelf.Await(all[i].done)
+	}
+	return all
 }
 
 // nextEntries answers OpEntries.

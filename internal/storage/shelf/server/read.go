@@ -24,6 +24,7 @@ type job = admission.Job[read]
 
 func (s *Server) enqueue(r read) (cancel func()) {
 	now := s.cfg.Host.Now()
+	s.searchedAt.Store(int64(now))
 	j := &job{Work: r, ID: s.serial.Add(1), Bytes: len(r.Data), Arrived: now, Deadline: now + r.Within}
 	if !s.queue.Push(j) {
 		r.release()

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,6 +30,8 @@ type Config struct {
 	Heads []layout.Key
 	Host  shelf.Host
 	Cores int
+	// Memory is the bytes that the shelf and the cache of its files may take. Zero means a gigabyte.
+	Memory int64
 	// Nonce is a random number, drawn anew at each start.
 	Nonce uint64
 	// Failed is told of errors that no caller is waiting for.
@@ -42,15 +45,16 @@ type Stats struct{ Answered, Shed, Lacking, Failed atomic.Uint64 }
 type Server struct {
 	Stats Stats
 
-	cfg     Config
-	queries query.Decoder
-	queue   *admission.Queue[read]
-	work    shelf.Signal
-	reading atomic.Int32  // goroutines that are searching
-	serial  atomic.Uint64 // the last stamp, or number of a draft or a job
-	drafts  atomic.Int32
-	closed  atomic.Bool
-	closing shelf.Signal
+	cfg        Config
+	queries    query.Decoder
+	queue      *admission.Queue[read]
+	work       shelf.Signal
+	reading    atomic.Int32  // goroutines that are searching
+	searchedAt atomic.Int64  // when the last search came
+	serial     atomic.Uint64 // the last stamp, or number of a draft or a job
+	drafts     atomic.Int32
+	closed     atomic.Bool
+	closing    shelf.Signal
 
 	changing sync.Mutex // held while a file's name or the orders change on the disk
 
@@ -76,6 +80,7 @@ const (
 
 // Open reads a shelf's folders, and starts its workers.
 func Open(cfg Config) (*Server, error) {
+	cfg.Memory = cmp.Or(cfg.Memory, 1<<30)
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
 	s.serial.Store(cfg.Nonce >> 1)
 	if err := vfs.LoadCBOR(cfg.Home, ordersFile, ordersFormat, &s.orders); errors.Is(err, vfs.ErrCorrupt) {
