@@ -15,7 +15,7 @@ type Shelves struct {
 	// Unsketched counts the segments whose sketches this machine has yet to fetch. Searches call their shelves more often.
 	Unsketched int `json:"unsketched"`
 	// AnyWord says that the archive matches any word until its node has ended a fold, as after a load.
-	AnyWord  bool     `json:"matches_any_word,omitzero"`
+	AnyWord  bool     `json:"matches_any_word"`
 	Purging  bool     `json:"purging"`
 	Shelves  []Shelf  `json:"shelves"`
 	Work     []string `json:"work"`

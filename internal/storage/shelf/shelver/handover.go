@@ -178,11 +178,8 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	if err != nil {
 		return err
 	}
-	j.mu.Lock()
-	j.loadingUntil = max(j.loadingUntil, j.cfg.Host.Now()+time.Duration(described.Bounds.Docs)*buildTime)
-	j.mu.Unlock()
-	j.expectRestOf(held.Load)
-	defer j.expectRestOf(held.Load)
+	j.expectMore(held.Load, described.Bounds.Docs)
+	defer j.expectMore(held.Load, described.Bounds.Docs)
 	defer j.cfg.Widen(outline)()
 	_, err = j.log(layout.Adopt, func(snap *store.Snapshot) (*layout.Change, error) {
 		t, seg := snap.Shelved(), layout.Segment{File: described.File, Copies: copies, Newest: snap.Seq() + 1}
@@ -199,16 +196,21 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	return err
 }
 
-// expectRestOf has folds wait while a load that names its size is short of that, and its pieces keep coming.
-func (j *job) expectRestOf(piece string) {
+// expectMore has merges and moves wait for the next piece of a load, after one with so many docs. If the load names its
+// size, folds wait too, and all wait longer, but only until it is whole.
+func (j *job) expectMore(piece string, docs int) {
 	const slack = time.Minute
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	until := j.loadingUntil + slack
-	if t, size := j.table(), layout.SizeOfLoad(piece); size == 0 {
-		until = 0
-	} else if t.Records+t.Dead >= size {
-		until, j.loadingUntil = 0, 0
+	now, wait := j.cfg.Host.Now(), time.Duration(docs)*buildTime
+	switch t, size := j.table(), layout.SizeOfLoad(piece); {
+	case size == 0:
+		j.loadingUntil = max(j.loadingUntil, now+wait)
+		return
+	case t.Records+t.Dead < size:
+		j.loadingUntil = max(j.loadingUntil, now+2*wait+slack)
+	default:
+		j.loadingUntil = 0
 	}
-	j.cfg.Store.Shelves().ExpectSegments(until)
+	j.cfg.Store.Shelves().ExpectSegments(j.loadingUntil)
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // loadShelves builds final segments in the folders of an archive's shelves on this host, and waits until the archive has
-// adopted those of all its shelves. No record passes through its node.
+// adopted, sketched and folded those of all its shelves. No record passes through its node.
 func (l *loader) loadShelves(ctx context.Context, archive int) error {
 	shelves, size := l.cluster.Nodes[archive].Shelves, l.corpus.Members[archive].Size
 	share := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: shelver.SegmentDocs(len(shelves), size)}
@@ -60,10 +60,12 @@ func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
 			return err
 		}
 		switch s, size := network.Shelves, l.corpus.Members[archive].Size; {
-		case s.ShelvedRecords >= size && s.Offered+s.Unsketched+len(s.Work) == 0 && !s.AnyWord:
+		case s.ShelvedRecords >= size && s.Offered+s.Unsketched == 0 && !s.AnyWord:
 			return nil
 		case s.ShelvedRecords > adopted:
 			adopted, since = s.ShelvedRecords, time.Now()
+		case s.ShelvedRecords >= size && time.Since(since) > stalled:
+			return fmt.Errorf("%s has all its records, but has not ended its fold, or lacks %d sketches: see its log", network.Archive, s.Unsketched)
 		case s.HeadRecords > 0 || time.Since(since) > stalled:
 			return fmt.Errorf("%s has adopted %d of %d records, and has %d others. It must have none, and the load must run on the host of each shelf. %s",
 				network.Archive, s.ShelvedRecords, size, s.HeadRecords, strings.Join(s.Problems, ". "))
