@@ -6,7 +6,7 @@ TESTS = (sim("^Test(ANewcomer|AClone|TheClone|ACopy|AtMostOne)"), STORIES, Tests
 FAULTS = [
     Fault("No wait after a take-over", "membership/witness/ownlease.go", "now.Mono+takeoverWait", "now.Mono"),
     Fault("A node answers after its lease", "membership/witness/ownlease.go", "return from == nil || leased", "return true || leased"),
-    Fault("The clone of a witness confirms beside its original", "membership/witness/overlap.go", "if !w.overlaps(now) {", "if true {"),
+    Fault("The clone of a witness confirms beside its original", "membership/witness/overlap.go", "return w.takingOver && (", "return false && ("),
     Fault("No claim shows an earlier process's lease", "membership/witness/ownlease.go", "return w.phase == checking &&", "return false &&"),
     Fault("A forgotten process hides no lease", "membership/witness/ownlease.go", " || s.Major > w.remembered", ""),
     Fault("A restart ends the wait after a take-over", "membership/witness/ownlease.go", "w.takingOver = w.takeoverNoted || ", "w.takingOver = "),

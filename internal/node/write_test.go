@@ -82,7 +82,7 @@ func TestOnlyALongWriteWaitsOnForWitnessesWhoseDisksStall(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
 		const stall = 4 * core.WriteWait
 		a.lose(func(_, _ wire.NodeID, kind wire.Kind, body []byte) bool {
-			return kind == wire.Witness && witness.IsAddendum(body)
+			return witness.IsAppend(kind, body)
 		})
 		time.AfterFunc(stall, a.heal)
 		began := time.Now()
@@ -137,7 +137,7 @@ func TestTheWaitsBeforeAndAfterTheStoreShareOneLimit(t *testing.T) {
 			}
 		}
 		a.lose(func(_, _ wire.NodeID, kind wire.Kind, body []byte) bool {
-			return kind == wire.Witness && witness.IsAddendum(body)
+			return witness.IsAppend(kind, body)
 		})
 		time.Sleep(time.Second)
 		time.AfterFunc(core.WriteWait*2/3, func() {

@@ -1,4 +1,5 @@
-// Package register keeps the log of an archive that has two machines, so that either may lead it and both may answer for it.
+// Package register has the witnesses of an archive store its writes. If the archive has two machines, either may lead it and both
+// may answer for it. With one, there are only rounds (sole.go).
 // journal/register.md has the numbered rules to which the comments refer, and docs/pledges.md what an operator sees.
 //
 // The first machine is the member's node, and the second its mirror. Each runs a Machine. Each of the member's witnesses
@@ -11,7 +12,7 @@
 //   - A process reads only under a lease, and not past a pending entry that another may have shown (lease.go).
 //   - A witness that starts abstains until it has caught up (ward.go, merge.go).
 //
-// State (state.go) says what a machine may do. Package witness turns the register on and off, and chooses its witnesses.
+// State (state.go) says what a machine may do. Package witness pairs the machines, and chooses the witnesses.
 //
 // The package starts no goroutine, and reaches the clock, the disk and the network only through its Config.
 package register

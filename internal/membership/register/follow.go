@@ -55,9 +55,10 @@ func (m *Machine) hearsLeader(now clock.Instant) bool {
 }
 
 // leaderGone reports whether neither this machine nor a quorum of the witnesses have lately heard a leader (rule 21).
+// A leader may ask other witnesses at each renewal, so their quiet times must share a whole interval between two.
 func (m *Machine) leaderGone(now clock.Instant, why purpose) bool {
 	return !m.hearsLeader(now) && m.agree(m.judged(), why, func(p *peer) (bool, Standing) {
-		return p.heard.age(now) < renewEvery+p.usual && p.quiet >= quietTime, p.heard.standing
+		return p.heard.age(now) < quietTime-renewEvery+p.usual && p.quiet >= quietTime, p.heard.standing
 	})
 }
 
@@ -165,7 +166,7 @@ func (m *Machine) fit(in *arrival) (keep uint64, fits, wanted bool) {
 	switch {
 	case in.Kind == Append && t.Epoch < m.promised(), m.state.Leads(), !m.own().older(t.Position), t.Epoch < m.spent():
 		return 0, false, false
-	case m.first && m.state == Dormant, !m.first && o.Second != m.self:
+	case m.first && m.state.unpaired(), !m.first && o.Second != m.self:
 		return 0, false, false
 	}
 	if keep, fits = t.shared(0, m.last, m.cfg.Log.RunOf); !fits && t.Floor == o.Seq && m.shown >= o.Seq {

@@ -17,7 +17,13 @@ const maxInbox = 4096
 func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) (asked clock.Instant, ok bool) {
 	m.update(func(now clock.Instant) {
 		p := m.witness(from)
-		if p == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent {
+		if p == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent || r.has(Bare) != (m.state == Serving) {
+			return
+		}
+		if r.has(Bare) {
+			if p.process != 0 && r.Epoch == m.reign.epoch {
+				m.hear(now, p, r)
+			}
 			return
 		}
 		if r.Epoch < m.spent() || m.predatesReset(r.Tail) {
@@ -83,7 +89,7 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 	switch epoch := m.reign.epoch; {
 	case m.state == Claiming && r.Promised == epoch && r.PromisedTo == m.cfg.Process:
 		p.promise, p.retry = by, 0
-	case !m.state.Leads() || r.Promised > epoch:
+	case !m.state.appends() || r.Promised > epoch:
 	case r.Lacks > 0:
 		if r.Sent >= p.repairedAt && (r.Lacks != p.lacked || now.Mono >= p.repairedAt+retryLeast) {
 			p.next, p.lacked, p.repairedAt, p.sentTail, p.retry = r.Lacks, r.Lacks, m.stamp(now), nil, 0
@@ -144,7 +150,7 @@ func (m *Machine) HearOther(body []byte) error {
 			}
 			m.hear(now, &m.other, r)
 		case r.Kind == Drain:
-			if m.state.Answers() && r.From <= m.last && len(m.drains.asked) < maxInbox {
+			if m.state.leases() && r.From <= m.last && len(m.drains.asked) < maxInbox {
 				m.drains.asked = append(m.drains.asked, r)
 				m.cfg.Wake(Showing)
 			}

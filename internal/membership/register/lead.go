@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/storage/entry"
 )
 
@@ -35,6 +36,13 @@ type reign struct {
 	waitingAt             time.Duration
 	usual                 time.Duration // how long a round takes, smoothed
 	refreshAt, yieldAfter time.Duration
+	// proven is as in a Status.
+	proven clock.Instant
+
+	// Only a machine that is Serving has these. Its manifests have shown pledge since the round that began at pledgedAt.
+	stamps               []byte
+	pledge               *pledge.Pledge
+	pledgedAt, signAfter time.Duration
 }
 
 func (m *Machine) newReign(now clock.Instant) reign {
@@ -49,14 +57,9 @@ func (m *Machine) newReign(now clock.Instant) reign {
 	return r
 }
 
-// resign ends a reign. A write that is shown by then is still acknowledged.
+// resign ends a reign.
 func (m *Machine) resign() {
-	for _, t := range m.reign.tickets {
-		if t.round == nil || !t.round.free || m.shown < t.seq {
-			t.err = ErrDeposed
-		}
-		t.finish()
-	}
+	m.failTickets(ErrDeposed)
 	m.reign = reign{epoch: m.reign.epoch}
 	m.eachPeer(func(p *peer) { p.subject, p.grants[asLeader], p.owed.led = subject{}, grants{}, false })
 	m.cfg.Witnesses.Resign()
@@ -146,8 +149,8 @@ func (m *Machine) roundDue(now clock.Instant) bool {
 	switch {
 	case t == nil: // a manifest vouches for the moment at which it is signed, so the first needs a lease (rule 12)
 		return m.Status().Leased(now) || m.terms.newest().Final
-	case t.Seq < m.last || len(r.tickets) > 0 && r.tickets[len(r.tickets)-1].after >= r.beganAt:
-		return r.waitingAt == never || m.reached(now, r.beganAt+max(r.usual/8, roundGap))
+	case t.Seq < m.last || r.owesRound():
+		return m.mayBeginRound(now)
 	case t.Shown < m.shown || t.Floor < min(m.floor, m.shown):
 		return m.reached(now, r.beganAt+renewEvery)
 	case now.Mono >= r.refreshAt && r.waitingAt == never:
@@ -155,6 +158,16 @@ func (m *Machine) roundDue(now clock.Instant) bool {
 		return r.covered && m.cfg.Witnesses.Outdated(now)
 	}
 	return false
+}
+
+// owesRound reports whether a write has come since the last round began.
+func (r *reign) owesRound() bool {
+	return len(r.tickets) > 0 && r.tickets[len(r.tickets)-1].after >= r.beganAt
+}
+
+func (m *Machine) mayBeginRound(now clock.Instant) bool {
+	r := &m.reign
+	return r.waitingAt == never || m.reached(now, r.beganAt+max(r.usual/8, roundGap))
 }
 
 // Refresh has a leader look now whether its witnesses need a newer manifest.
@@ -188,8 +201,13 @@ func (m *Machine) beginRound(now clock.Instant) error {
 	}
 	t.Tick = TickAt(now.Wall)
 	t.signed = m.cfg.Archive.sign(m.cfg.Key, signsTail, t.fields())
-	r.sent, r.notice, r.beganAt = next, t, m.stamp(now)
-	r.rounds = append(r.rounds, &round{why: toAppend, setups: t.Setups, seq: t.Seq, beganAt: r.beganAt})
-	r.waitingAt, m.renewedAt, m.sweptAt = min(r.waitingAt, now.Mono), now.Mono, now.Mono
+	r.sent, r.notice, m.renewedAt, m.sweptAt = next, t, now.Mono, now.Mono
+	m.openRound(now, t.Setups, t.Seq)
 	return nil
+}
+
+func (m *Machine) openRound(now clock.Instant, setups []*Setup, seq uint64) {
+	r := &m.reign
+	r.beganAt, r.waitingAt = m.stamp(now), min(r.waitingAt, now.Mono)
+	r.rounds = append(r.rounds, &round{why: toAppend, setups: setups, seq: seq, beganAt: r.beganAt, receipts: make([]receipt, 0, len(m.witnesses)+1)})
 }

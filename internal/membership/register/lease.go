@@ -98,7 +98,7 @@ func (m *Machine) giveUpGrants() {
 // asksForLease reports whether the next request to a witness does. A lease that the machine could not count would only delay writes.
 func (m *Machine) asksForLease(now clock.Instant, p *peer) bool {
 	lags := p.owed.exists() && !m.state.Leads() && (!m.hearsLeader(now) || now.Mono >= p.owed.since+renewEvery)
-	return m.state.Answers() && !m.dropping && !lags
+	return m.state.leases() && !m.dropping && !lags
 }
 
 // leaseAge returns how long ago a quorum's grants of one kind were asked for, or never.
@@ -129,7 +129,7 @@ func (m *Machine) leasedIn(now clock.Instant, s *Setup) bool {
 
 // leases returns when the two leases began, or zeros.
 func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
-	if !m.state.Answers() || m.wentBack() {
+	if !m.state.leases() || m.wentBack() {
 		return leased, led
 	}
 	var age, ledAge time.Duration
@@ -148,7 +148,7 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 
 // needsNoLease reports whether the machine may read on other grounds.
 func (m *Machine) needsNoLease(now clock.Instant) bool {
-	if !m.state.Answers() || m.wentBack() || m.own().before(m.best.Position) {
+	if !m.state.leases() || m.wentBack() || m.own().before(m.best.Position) {
 		return false
 	}
 	if !m.open() {
@@ -184,7 +184,7 @@ func (m *Machine) Read(now clock.Instant) (pending uint64, err error) {
 		return 0, ErrBehind
 	case s.State == Stranded:
 		return 0, ErrStranded
-	case !s.State.Answers() && !m.first:
+	case !s.State.leases() && !m.first:
 		return 0, ErrRetired
 	}
 	m.cfg.Wake(Talking) // a pause or a step of the clock may have made the renewal due

@@ -50,7 +50,7 @@ func (m *Machine) keepLog() time.Duration {
 
 // outlived reports whether the log is from while a register was open, and the operator has had the node go on from it since that was closed.
 func (m *Machine) outlived() bool {
-	return m.first && m.state == Dormant && len(m.terms.Setups) > 0 && !m.closed && !m.open()
+	return m.first && m.state.unpaired() && len(m.terms.Setups) > 0 && !m.closed && !m.open()
 }
 
 // forget takes the setups out of such a log, once all of it is shown.

@@ -92,6 +92,7 @@ type Machine struct {
 	state   State
 	since   time.Duration // when it was entered
 	mandate Mandate
+	sole    Sole
 	book
 	// best is the highest tail that a witness has shown, and highest the highest epoch that anyone is known to have claimed.
 	best    *Tail
@@ -102,6 +103,9 @@ type Machine struct {
 	sent      time.Duration // of the last request
 	due       time.Duration // when the next step is, as far as this one has found
 	wakesAt   time.Duration // when Talking next runs unless it is woken
+	// timekeeper is a ticket whose writer next takes a step at keptAt, or nil. Talking is not woken while there is one.
+	timekeeper *Ticket
+	keptAt     time.Duration
 
 	lessee
 	follower
@@ -121,6 +125,9 @@ func Open(cfg Config) (*Machine, error) {
 	m.publish(cfg.Clock())
 	return m, nil
 }
+
+// Process returns the Config's.
+func (m *Machine) Process() uint64 { return m.cfg.Process }
 
 // Run does one step of a job, and returns how long until its next is due.
 func (m *Machine) Run(job Job) time.Duration {
@@ -176,6 +183,8 @@ func (m *Machine) step(now clock.Instant) {
 	m.review(now)
 	switch {
 	case m.state == Dormant || m.state == Retired:
+	case m.state == Serving:
+		m.serve(now)
 	case m.state.Leads():
 		m.lead(now)
 		m.talk(now)
@@ -184,9 +193,14 @@ func (m *Machine) step(now clock.Instant) {
 		m.talk(now)
 	}
 	m.publish(now)
-	if m.due < m.wakesAt {
+	switch {
+	case m.due >= m.wakesAt:
+	case m.timekeeper == nil:
 		m.wakesAt = longAgo
 		m.cfg.Wake(Talking)
+	case m.due < m.keptAt:
+		m.keptAt = longAgo
+		m.timekeeper.wake()
 	}
 }
 
@@ -201,13 +215,17 @@ func (m *Machine) review(now clock.Instant) {
 	}
 	switch newest := m.terms.newest(); {
 	case m.first && (!m.mandate.Governs || m.closed && (m.state.Leads() || newest.Number >= m.mandate.Want.Number)), !m.first && newest == &noSetup:
-		if m.enter(now, Dormant); m.outlived() {
+		next := Dormant
+		if m.sole.Epoch != 0 && !m.mandate.Governs {
+			next = Serving
+		}
+		if m.enter(now, next); m.outlived() {
 			m.reveal(m.synced.Seq)
 			m.cfg.Wake(Logging)
 		}
 	case !m.first && (newest.Final || newest.Number < m.mandate.LeastNumber):
 		m.enter(now, Retired)
-	case m.state == Dormant || m.state == Retired:
+	case m.state.unpaired() || m.state == Retired:
 		m.enter(now, Following)
 	case m.state >= Claiming && m.highest > m.reign.epoch:
 		m.standDown(now, retryLeast)
@@ -218,8 +236,11 @@ func (m *Machine) enter(now clock.Instant, next State) {
 	if m.state == next {
 		return
 	}
-	if m.state.Leads() && !next.Leads() {
+	if m.state.appends() && !next.Leads() {
 		m.resign()
+	}
+	if m.state == Serving || next == Serving { // the replies to one kind of Append say nothing of the other
+		m.witnesses, m.reign = nil, reign{epoch: m.sole.Epoch, beganAt: longAgo, waitingAt: never, refreshAt: never}
 	}
 	m.state, m.since, m.eagerSince, m.regrant = next, now.Mono, never, true
 	m.meet()
@@ -243,6 +264,9 @@ func (m *Machine) reached(now clock.Instant, at time.Duration) bool {
 
 // inForce returns the setups of the machine's own log. Until it has any, the witnesses of the pledge stand in.
 func (m *Machine) inForce() []*Setup {
+	if m.state == Serving {
+		return m.sole.Setups
+	}
 	if !m.open() {
 		return m.mandate.Pledged
 	}
@@ -262,7 +286,7 @@ func (m *Machine) meet() {
 	for _, p := range m.witnesses {
 		p.former = true
 	}
-	for _, s := range slices.Concat(m.inForce(), m.judged(), []*Setup{&m.mandate.Want}) {
+	for _, s := range slices.Concat(m.inForce(), m.judged(), []*Setup{&m.mandate.Want, {Witnesses: m.sole.Witnesses}}) {
 		for _, key := range s.Witnesses {
 			if p := m.witness(key); p != nil {
 				p.former = false

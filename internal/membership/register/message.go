@@ -51,10 +51,13 @@ const (
 	yields           // it has stopped taking writes, for the first machine to claim
 )
 
+// Bare marks an Append of a Sole machine, and its Report. Neither names the archive, and the Append has no Tail and no entries.
+const Bare Flags = 1 << 4
+
 // The flags of a Report.
 const (
 	ripe    Flags = 1 << (iota + 8) // the witness abstains, and may be caught up
-	led                             // this process of the witness has stored an Append while it voted
+	Led                             // this process of the witness has stored an Append while it voted
 	eager                           // the first machine follows, and could lead
 	drained                         // it answers a Drain
 )
@@ -99,6 +102,10 @@ type Rider struct {
 	Holder uint64
 	// Head and Delta are a manifest. Have, unless it is nil, lists the parts from which the next delta must start.
 	Head, Delta, Have []byte
+	// Stamps say which process makes a Bare Append, and how far it has written.
+	Stamps []byte
+	// Whole has the Delta start from nothing. It is not sent.
+	Whole bool
 }
 
 // The fields of a message. Those from 4 to 7 are its Position.
@@ -128,6 +135,7 @@ const (
 	tagDelta      = 27*wire.Field | wire.Blob
 	tagHolder     = 29*wire.Field | wire.Number
 	tagHave       = 28*wire.Field | wire.Blob
+	tagStamps     = 30*wire.Field | wire.Blob
 )
 
 func (m *Message) has(f Flags) bool { return m.Flags&f != 0 }
@@ -140,7 +148,7 @@ func (m *Message) set(f Flags, on bool) {
 
 // size returns about how many bytes the message takes.
 func (m *Message) size() int {
-	size := 160 + len(m.Claim.signed) + len(m.Head) + len(m.Delta) + len(m.Have)
+	size := 160 + len(m.Claim.signed) + len(m.Head) + len(m.Delta) + len(m.Have) + len(m.Stamps)
 	if m.Tail != nil {
 		size += len(m.Tail.signed)
 	}
@@ -160,7 +168,10 @@ func (m *Message) Cost() int {
 
 // Encode returns the message's bytes.
 func (m *Message) Encode() []byte {
-	b := wire.AppendBlob(wire.AppendUint(make([]byte, 0, m.size()), tagKind, m.Kind), tagArchive, m.Archive[:])
+	b := wire.AppendUint(make([]byte, 0, m.size()), tagKind, m.Kind)
+	if !m.has(Bare) {
+		b = wire.AppendBlob(b, tagArchive, m.Archive[:])
+	}
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, tagProcess, m.Process), tagNonce, m.Nonce), tagSent, m.Sent)
 	b = wire.AppendUint(wire.AppendUint(m.append(b), tagFlags, m.Flags), tagPromised, m.Promised)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, tagFrom, m.From), tagLacks, m.Lacks), tagStanding, m.Standing)
@@ -173,7 +184,7 @@ func (m *Message) Encode() []byte {
 	}
 	b = appendKeys(appendAll(appendAll(appendAll(b, tagEntry, m.Entries), tagID, m.IDs), tagStep, m.Steps), tagFellow, m.Fellows)
 	b = appendAny(appendAny(appendAny(appendAny(b, tagClaim, m.Claim.signed), tagHead, m.Head), tagDelta, m.Delta), tagHave, m.Have)
-	return wire.AppendUint(wire.AppendUint(b, tagRoster, m.Roster), tagHolder, m.Holder)
+	return wire.AppendUint(wire.AppendUint(appendAny(b, tagStamps, m.Stamps), tagRoster, m.Roster), tagHolder, m.Holder)
 }
 
 // appendAny appends a field, unless it is nil.
@@ -207,7 +218,7 @@ func Decode(body []byte) (*Message, error) {
 			f.Unknown()
 		}
 	}
-	if m.Kind == 0 || m.Kind == Append && m.Tail == nil || m.Kind == Promise && m.Claim.Epoch == 0 {
+	if m.Kind == 0 || m.Kind == Append && m.Tail == nil && !m.has(Bare) || m.Kind == Promise && m.Claim.Epoch == 0 {
 		f.Fail()
 	}
 	return m, f.Err()
@@ -285,6 +296,8 @@ func (r *Rider) readRider(f *wire.Fields) bool {
 		r.Holder = f.Uint()
 	case tagStep:
 		r.Steps = append(r.Steps, slices.Clone(f.Blob()))
+	case tagStamps:
+		r.Stamps = slices.Clone(f.Blob())
 	case tagHead:
 		r.Head = append([]byte{}, f.Blob()...)
 	case tagDelta:

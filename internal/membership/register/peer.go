@@ -51,6 +51,7 @@ type subject struct {
 	ripeAt    time.Duration
 	nonceSent bool
 	yieldSent bool
+	wholeSent bool // see Rider.Whole
 	// ripeBefore is what ripeAt was when the claim began.
 	ripeBefore time.Duration
 }

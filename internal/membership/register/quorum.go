@@ -78,7 +78,7 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 		at = counted[need-1]
 	}
 	switch { // rule 25
-	case !m.first:
+	case !m.first || m.state == Serving:
 		return at
 	case !m.orphaned(s):
 		return min(at, all)
@@ -103,5 +103,5 @@ func (m *Machine) orphaned(s *Setup) bool {
 			removed++
 		}
 	}
-	return removed >= need || s.Number < m.mandate.LeastNumber
+	return m.state != Serving && (removed >= need || s.Number < m.mandate.LeastNumber)
 }

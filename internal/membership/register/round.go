@@ -116,7 +116,9 @@ func (m *Machine) tally(now clock.Instant) {
 				g.waitingAt = g.rounds[i+1].beganAt
 			}
 			r.unwitnessed = slices.ContainsFunc(r.setups, m.orphaned)
-			m.counts.rounds.Add(1)
+			if m.counts.rounds.Add(1); len(r.setups) > 0 {
+				g.proven = now.Add(-min(max(now.Mono-r.beganAt, 0), replyTime))
+			}
 		}
 		if !r.committed {
 			continue
@@ -126,7 +128,7 @@ func (m *Machine) tally(now clock.Instant) {
 			r.reached = m.other.process
 		}
 		synced := m.synced.Epoch == g.epoch && m.synced.Seq >= r.seq
-		if !r.free && synced && m.reached(now, m.freeAt(r)) {
+		if !r.free && (m.state == Serving || synced && m.reached(now, m.freeAt(r))) {
 			r.free = true
 			m.reveal(r.seq)
 		}

@@ -134,6 +134,15 @@ func (s State) Voice() Voice { return rights[s].voice }
 // Leads reports whether the machine has won an epoch, and knows of no higher one.
 func (s State) Leads() bool { return s >= Settling }
 
+// appends reports whether the machine sends rounds to the witnesses.
+func (s State) appends() bool { return s == Serving || s.Leads() }
+
+// unpaired reports whether a Machine leaves the log to others.
+func (s State) unpaired() bool { return s == Serving || s == Dormant }
+
+// leases reports whether a Machine keeps a lease of rule 5.
+func (s State) leases() bool { return s.Answers() && s != Serving }
+
 // The reasons for which a machine does not answer, or does not acknowledge a write.
 var (
 	ErrNoLease = errors.New("too few of the archive's witnesses have confirmed in the last 3 s that this machine has every write. " +

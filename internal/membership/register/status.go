@@ -15,6 +15,8 @@ type Status struct {
 	// Backlog is how many bytes of entries a leader's witnesses hold.
 	Backlog int
 
+	// Proven is when a Sole machine last began a round that was committed, or zero. A write quorum have held its claim since.
+	Proven clock.Instant
 	// leased and led are when the lease began, and the last one that was asked for as the leader. They are zero if there is none.
 	leased, led clock.Instant
 }
@@ -35,6 +37,8 @@ type Stance struct {
 	DeletesOnly bool
 	// Alone says that no other process of the first machine has a lease at a quorum of the witnesses. It is kept only until this one may lead.
 	Alone bool
+	// Holders counts the witnesses of a Sole machine for which Holder is not zero.
+	Holders int
 	// Answers says that the machine had a lease, or needed none.
 	Answers bool
 	free    bool
@@ -54,13 +58,21 @@ func (m *Machine) publish(now clock.Instant) {
 	if newest != &noSetup && m.shown > newest.Seq {
 		next.Settled = terms.Setups[0].Number
 	}
-	if m.first && m.state != Dormant && !m.mandate.MayLead {
+	if m.first && !m.state.unpaired() && !m.mandate.MayLead {
 		next.Alone = m.agree(m.judged(), toClaim, func(p *peer) (bool, Standing) {
 			runs := func(l Lease) bool { return !l.OfSecond && l.Age < leaseTime }
 			return p.heard.fresh(now) && !slices.ContainsFunc(p.heard.leases, runs), p.heard.standing
 		})
 	}
 	next.Backed = m.state.Leads() && !slices.ContainsFunc(m.witnesses, func(p *peer) bool { return p.heard.fresh(now) && p.heard.standing != Voting })
+	if next.Proven = old.Proven; m.state == Serving {
+		next.Proven = m.reign.proven
+		for _, p := range m.witnesses {
+			if m.holdsPledge(p) {
+				next.Holders++
+			}
+		}
+	}
 	if m.regrant {
 		next.leased, next.led = m.leases(now)
 		m.regrant = false

@@ -64,7 +64,7 @@ func (m *Machine) tailFor(p *peer) *Tail {
 }
 
 func (m *Machine) lacksTail(p *peer) bool {
-	unled := p != &m.other && p.heard.standing == Voting && p.flags&led == 0
+	unled := p != &m.other && p.heard.standing == Voting && p.flags&Led == 0
 	return p.sentTail != m.tailFor(p) || !p.stored || unled
 }
 
@@ -122,8 +122,11 @@ func (m *Machine) askWhenChanged(now clock.Instant) {
 		} else if p.ripeIn == 0 {
 			at += quietTime - p.quiet
 		}
-		if m.reached(now, at) {
-			m.ask(now, p)
+		if !m.reached(now, at) {
+			continue
+		}
+		if m.ask(now, p); p.ripeIn == 0 && !m.first { // see leaderGone
+			m.sweptAt = longAgo
 		}
 	}
 }
@@ -217,11 +220,25 @@ func (m *Machine) ask(now clock.Instant, p *peer) {
 		if m.polled(now, p) {
 			r.Nonce, p.nonceSent = p.process, true
 		}
-		if p.next = r.From + uint64(len(r.Entries)); p.sentTail != t {
-			p.sentTail, p.tailAt, p.stored = t, m.stamp(now), false
-		}
+		p.next = r.From + uint64(len(r.Entries))
+		m.noteTail(now, p, t)
 	}
 	m.send(now, p, r)
+}
+
+// noteTail says that a peer is about to be sent a tail.
+func (m *Machine) noteTail(now clock.Instant, p *peer, t *Tail) {
+	if p.sentTail != t {
+		p.sentTail, p.tailAt, p.stored = t, m.stamp(now), false
+	}
+}
+
+// address names a request, and begins the wait for its Report.
+func (m *Machine) address(now clock.Instant, p *peer, r *Message) {
+	r.Process, r.Sent = m.cfg.Process, m.stamp(now)
+	if p.sentAt = r.Sent; !p.owes {
+		p.owes, p.owedSince = true, now.Mono
+	}
 }
 
 // stamp returns the present time, or just after the last that it has returned.
@@ -231,13 +248,10 @@ func (m *Machine) stamp(now clock.Instant) time.Duration {
 }
 
 func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
-	r.Archive, r.Process, r.Sent, r.Position, r.Promised = m.cfg.Archive.First, m.cfg.Process, m.stamp(now), m.own(), m.highest
+	r.Archive, r.Position, r.Promised = m.cfg.Archive.First, m.own(), m.highest
 	r.set(leads, m.state.Leads())
 	r.set(sound, m.state.Leads() && !m.stuck(now) && (m.Status().Leased(now) || now.Mono < m.reign.wonAt+stuckTime))
-	if !p.owes {
-		p.owes, p.owedSince = true, now.Mono
-	}
-	if p.sentAt = r.Sent; p == &m.other {
+	if m.address(now, p, r); p == &m.other {
 		p.yieldSent = m.yielded()
 		r.set(yields, p.yieldSent)
 		m.cfg.Link.Send(r.Encode())
@@ -251,6 +265,10 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	if p.heard.exists() && p.holds.Epoch == 0 && m.open() && m.terms.names(p.key) {
 		r.Fellows = m.terms.newest().Witnesses
 	}
+	m.sendWitness(p, r)
+}
+
+func (m *Machine) sendWitness(p *peer, r *Message) {
 	if p.usual == 0 {
 		p.usual = m.cfg.Witnesses.Path(p.key).RTT
 	}

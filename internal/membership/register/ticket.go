@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/transport/wire"
 )
 
@@ -34,7 +35,6 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 	if bytes > 0 {
 		room -= deleteRoom + bytes
 	}
-	inReach := func(p *peer) (bool, Standing) { return m.cfg.Witnesses.Path(p.key).State != wire.Down, Voting }
 	switch {
 	case m.state == Behind:
 		return ErrBehind
@@ -53,10 +53,14 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 		return ErrUnpaired
 	case room < 0 && m.reign.sent.bytes > 0:
 		return ErrFull
-	case m.cutOff(now) || !m.agree(m.inForce(), toAppend, inReach):
+	case m.cutOff(now) || !m.inReach():
 		return ErrCutOff
 	}
 	return nil
+}
+
+func (m *Machine) inReach() bool {
+	return m.agree(m.inForce(), toAppend, func(p *peer) (bool, Standing) { return m.cfg.Witnesses.Path(p.key).State != wire.Down, Voting })
 }
 
 // Propose calls add, if Admit would allow it. Add appends an entry to the log, in memory, and returns its sequence. Or it
@@ -79,13 +83,21 @@ func (m *Machine) Propose(bytes int, wake func(), add func(epoch, process uint64
 			m.last = t.seq
 			m.needSync(now)
 		}
-		if t.after, t.fence = m.stamp(now), m.reign.fence; m.state.Leads() {
-			m.reign.tickets = append(m.reign.tickets, t)
-		} else {
-			t.done, t.err = true, ErrDeposed
-		}
+		m.enqueue(now, t, m.state.Leads())
 	})
 	return t, nil
+}
+
+// enqueue has a ticket wait for the next round, if its reign goes on. Its writer is about to call Step.
+func (m *Machine) enqueue(now clock.Instant, t *Ticket, reigns bool) {
+	if !reigns {
+		t.done, t.err = true, ErrDeposed
+		return
+	}
+	t.after, t.fence, m.reign.tickets = m.stamp(now), m.reign.fence, append(m.reign.tickets, t)
+	if m.timekeeper == nil {
+		m.timekeeper, m.keptAt = t, longAgo
+	}
 }
 
 // Progress says how far a write has come.
@@ -98,31 +110,77 @@ const (
 	Done              // it may be acknowledged, unless there is an error. A delete must then Drain
 )
 
-// Progress returns the ticket's. Its wake is called once it is Done.
-func (t *Ticket) Progress() (Progress, error) {
-	t.machine.mu.Lock()
-	defer t.machine.mu.Unlock()
+// Step does what is due, and says how far the write has come. Until that is Done, it must be called again after wait, or as
+// soon as the ticket's wake is called.
+func (t *Ticket) Step() (_ Progress, wait time.Duration, _ error) {
+	m := t.machine
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t.done {
+		return Done, 0, t.err
+	}
+	if m.timekeeper == nil || m.timekeeper == t {
+		m.timekeeper, m.keptAt = t, longAgo
+	}
+	now, wait := m.cfg.Clock(), renewEvery
+	if m.step(now); m.timekeeper == t {
+		if m.due < m.wakesAt {
+			wait = min(wait, max(m.due-now.Mono, time.Microsecond))
+		}
+		m.keptAt = now.Mono + wait
+	}
 	switch {
 	case t.done:
-		return Done, t.err
-	case t.round != nil || t.machine.votesComing(t.machine.cfg.Clock()):
-		return Expected, nil
+		return Done, 0, t.err
+	case t.round != nil || m.votesComing(now):
+		return Expected, wait, nil
 	}
-	return Sent, nil
+	return Sent, wait, nil
 }
 
 // Abandon ends a wait. The entry stays in the log.
 func (t *Ticket) Abandon() {
 	m := t.machine
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.reign.tickets = slices.DeleteFunc(m.reign.tickets, func(other *Ticket) bool { return other == t })
+	m.update(func(clock.Instant) {
+		m.reign.tickets = slices.DeleteFunc(m.reign.tickets, func(other *Ticket) bool { return other == t })
+		t.stopKeepingTime()
+	})
+}
+
+func (t *Ticket) stopKeepingTime() {
+	if t.machine.timekeeper == t {
+		t.machine.timekeeper = nil
+	}
+}
+
+// LastLease returns when the receipts of a write that is Done last list a lease, apart from those of one process. That may be long ago.
+func (t *Ticket) LastLease(except uint64) time.Duration {
+	t.machine.mu.Lock()
+	defer t.machine.mu.Unlock()
+	return t.machine.over(t.round, func(l Lease, at time.Duration) time.Duration {
+		if l.Process == except {
+			return longAgo
+		}
+		return at
+	})
+}
+
+// failTickets ends every wait. A write that is shown by then is still acknowledged.
+func (m *Machine) failTickets(err error) {
+	for _, t := range m.reign.tickets {
+		if t.round == nil || !t.round.free || m.shown < t.seq {
+			t.err = err
+		}
+		t.finish()
+	}
+	m.reign.tickets = nil
 }
 
 func (t *Ticket) finish() {
 	if t.done = true; t.err == nil && t.round.unwitnessed {
 		t.err = ErrCutOff
 	}
+	t.stopKeepingTime()
 	t.wake()
 }
 
@@ -155,7 +213,12 @@ func (m *Machine) endTickets(now clock.Instant) {
 	g.tickets = waiting
 }
 
+// lingersTo returns when the last of those is overdue. A pair waits for none beyond a quorum of six, which bears a liar by
+// itself, if both machines have the write: either would bring it to the rest.
 func (m *Machine) lingersTo(r *round) (until time.Duration) {
+	if r.reached != 0 && !slices.ContainsFunc(r.setups, func(s *Setup) bool { return len(s.Witnesses) < pledge.MaxWitnesses }) {
+		return longAgo
+	}
 	for _, p := range m.witnesses {
 		if p.owes && r.of(p) == nil && !p.former && p.heard.standing == Voting {
 			until = max(until, p.overdueAt())

@@ -100,7 +100,7 @@ func (w *Ward) Hear(now time.Duration, f *Footing, from Key, m *Message) *Messag
 	if reply.set(ripe, !w.caughtUp && f.ripe(now)); !w.caughtUp {
 		reply.Wait = max(f.Since+abstainTime-now, 0)
 	}
-	reply.set(led, w.led)
+	reply.set(Led, w.led)
 	reply.Position, reply.Promised, reply.Quiet = w.Position(), w.promised(), max(now-w.leaderHeard, 0)
 	if w.claim.Epoch > w.held.tail.Epoch {
 		if reply.PromisedTo = w.claim.Process; w.claim.Epoch > m.Promised {

@@ -385,9 +385,6 @@ func (h *host) write(size int) error {
 	var t *Ticket
 	var acknowledge func()
 	acknowledge = func() {
-		if _, err := t.Progress(); err != nil {
-			return
-		}
 		if until := t.Drain([]string{"id"}); until > w.now {
 			h.do(min(until-w.now, retryLeast), acknowledge)
 			return
@@ -398,8 +395,27 @@ func (h *host) write(size int) error {
 			}
 		}
 	}
+	var step func()
+	steps := 0
+	stepAfter := func(wait time.Duration) {
+		steps++
+		last := steps
+		h.do(wait, func() {
+			if last == steps {
+				step()
+			}
+		})
+	}
+	step = func() {
+		if progress, wait, _ := t.Step(); progress != Done {
+			stepAfter(wait)
+		}
+	}
 	t, err := h.Propose(size, func() {
-		if h.do(0, acknowledge); t.err == nil {
+		if !t.done {
+			stepAfter(0)
+		} else if t.err == nil {
+			h.do(0, acknowledge)
 			if w.acked, w.lastAck = w.acked+1, w.now; int(t.seq) > len(w.seen) || !bytes.Equal(w.seen[t.seq-1].Body, body) {
 				w.failf("%s acknowledges entry %d, which is not shown", h.name, t.seq)
 			}
@@ -408,6 +424,9 @@ func (h *host) write(size int) error {
 		err := h.Add(KeepAll, []entry.Entry{{Epoch: epoch, Process: process, Seq: h.Last() + 1, Kind: 1, Body: body}}, entry.Mark{})
 		return h.Last(), err
 	})
+	if err == nil {
+		step()
+	}
 	return err
 }
 
@@ -474,7 +493,7 @@ func (v *witness) hear(from Key, m *Message) *Message {
 	case v.Ward == nil:
 		return nil
 	case v.lies:
-		reply := &Message{Kind: Report, Process: 1, Nonce: m.Process, Sent: m.Sent, Standing: Voting, Flags: led, Quiet: time.Hour}
+		reply := &Message{Kind: Report, Process: 1, Nonce: m.Process, Sent: m.Sent, Standing: Voting, Flags: Led, Quiet: time.Hour}
 		reply.Position, reply.Promised, reply.PromisedTo = m.Position, m.Claim.Epoch, m.Process
 		return reply
 	}

@@ -53,30 +53,6 @@ type custody struct {
 	position stamp
 }
 
-// hearAddendum keeps an owner's manifest and progress stamp, and queues the receipt. It checks neither signature: the
-// link has authenticated the sender, and a bad manifest can spoil only the sender's archive. Any member to which they
-// are passed on does check.
-func (w *Witness) hearAddendum(now time.Duration, sender wire.ReturnAddress, d *ward, m *message) {
-	answer := message{kind: receipt, nonce: w.wardship.nonce, asker: m.asker, sent: m.sent, round: m.round}
-	switch err := w.holdSent(d, m.stamps[claim].Major, m.head, m.delta); {
-	case errors.Is(err, manifest.ErrMissing):
-		answer.have = manifest.AppendHave([]byte{}, d.manifest)
-		d.hear(now, m)
-	case err != nil:
-		w.counts.forged.Add(1)
-		return
-	default:
-		if m.stamps[progress].outranks(d.Stamps[progress]) {
-			d.Stamps[progress] = m.stamps[progress]
-		}
-		w.confirm(d, false, m.nonce == w.wardship.nonce)
-		d.hear(now, m)
-		w.wardship.unlogged, answer.confirmed = true, d.current
-		answer.leases = w.wardship.leasesFor(d, now)
-	}
-	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})
-}
-
 // holdSent is hold for a manifest that one of the owner's machines has sent under an incarnation.
 func (w *Witness) holdSent(d *ward, incarnation uint64, signed, delta []byte) error {
 	head, err := manifest.ReadAuthenticated(signed)

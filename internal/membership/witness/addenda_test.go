@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
@@ -33,7 +34,7 @@ func witnessedNet(t *testing.T, size int) (*testNet, *testNode) {
 }
 
 // begin does a write up to its wait for the witnesses.
-func (n *testNode) begin(now clock.Instant, id string) (*Ticket, uint64, error) {
+func (n *testNode) begin(now clock.Instant, id string, wake func()) (*register.Ticket, uint64, error) {
 	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`, id))
 	if err != nil {
 		return nil, 0, err
@@ -43,20 +44,20 @@ func (n *testNode) begin(now clock.Instant, id string) (*Ticket, uint64, error) 
 	if err != nil {
 		return nil, 0, err
 	}
-	ticket, err := n.Committed(now, seq)
+	ticket, err := n.Committed(now, seq, wake)
 	return ticket, seq, err
 }
 
-func (n *testNode) mustBegin(id string) *Ticket {
-	ticket, _, err := n.begin(n.net.now, id)
+func (n *testNode) mustBegin(id string) *register.Ticket {
+	ticket, _, err := n.begin(n.net.now, id, func() {})
 	must(n.net.t, err)
 	return ticket
 }
 
-func (net *testNet) done(ticket *Ticket) bool {
-	_, done, err := ticket.Step(net.now, func() {})
+func (net *testNet) done(ticket *register.Ticket) bool {
+	progress, _, err := ticket.Step()
 	must(net.t, err)
-	return done
+	return progress == register.Done
 }
 
 // holders counts the witnesses whose disks, after a power loss, hold a write of the first node and a manifest that covers it.
@@ -86,7 +87,7 @@ func TestQuorumsMeet(t *testing.T) {
 func TestWritesThatWaitTogetherShareOneAddendum(t *testing.T) {
 	net, n := witnessedNet(t, 7)
 	before := n.Stats()
-	var tickets []*Ticket
+	var tickets []*register.Ticket
 	for i := range 50 {
 		tickets = append(tickets, n.mustBegin(fmt.Sprint(i)))
 	}
@@ -94,7 +95,7 @@ func TestWritesThatWaitTogetherShareOneAddendum(t *testing.T) {
 		t.Fatal("a write was done before any witness had run")
 	}
 	net.run(10 * time.Millisecond)
-	waits := func(ticket *Ticket) bool { return !net.done(ticket) }
+	waits := func(ticket *register.Ticket) bool { return !net.done(ticket) }
 	if sent := n.Stats().Addenda - before.Addenda; slices.ContainsFunc(tickets, waits) || sent != 6 || net.holders("49", 50) != 6 {
 		t.Errorf("50 writes sent %d addenda, and %d witnesses hold them", sent, net.holders("49", 50))
 	}
@@ -188,6 +189,7 @@ func TestConcurrentWritesAreWitnessedBeforeTheyAreDone(t *testing.T) {
 		tasks.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(rand.N(time.Millisecond)) {
 				node.Tick(now())
+				node.cfg.Register.Run(register.Talking)
 				node.publisher.Tick(now())
 				if _, err := node.publisher.Maintain(now()); err != nil {
 					t.Error(err)
@@ -199,10 +201,10 @@ func TestConcurrentWritesAreWitnessedBeforeTheyAreDone(t *testing.T) {
 		writers.Go(func() {
 			for i := range 25 {
 				id, woken := fmt.Sprint(w, "-", i), make(chan struct{}, 1)
-				ticket, seq, err := n.begin(now(), id)
-				for done := false; !done && err == nil; {
+				ticket, seq, err := n.begin(now(), id, func() { offer(woken) })
+				for progress := register.Sent; progress != register.Done && err == nil; {
 					var wait time.Duration
-					if wait, done, err = ticket.Step(now(), func() { offer(woken) }); !done {
+					if progress, wait, err = ticket.Step(); progress != register.Done {
 						select {
 						case <-woken:
 						case <-time.After(wait):
@@ -290,7 +292,7 @@ func TestAPlannerNeedsTheHighestEditionThatIsListed(t *testing.T) {
 	for ticket := n.mustBegin("a"); !net.done(ticket); {
 		net.run(10 * time.Millisecond)
 	}
-	addendum := n.rounds.manifest
+	addendum := n.cfg.Courier.manifest
 	table := view.New(net.alliance.Roster)
 	for _, w := range net.nodes[1:] {
 		w.publisher.SetRoster(net.alliance.Roster)
@@ -321,7 +323,7 @@ func TestOldWitnessesVouchUntilTheyHoldTheNextPledge(t *testing.T) {
 			}
 		}
 	}
-	n.drops, n.successors = IsAddendum, new(before.Witnesses[1:])
+	n.drops, n.successors = IsAppend, new(before.Witnesses[1:])
 	net.run(time.Second)
 	if vouches(before.Number); n.state.Own.p != before || n.standing.Own.Number != before.Number+1 {
 		t.Fatalf("while no addendum arrives, pledge %d is committed and %d is shown", n.state.Own.p.Number, n.standing.Own.Number)

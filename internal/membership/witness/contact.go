@@ -15,6 +15,10 @@ const (
 	retryMost  = time.Second
 )
 
+// quorumTime is the longest from a request to the moment at which its reply still counts toward a quorum.
+// A witness that starts can therefore wait out every quorum that rests on what it may have forgotten.
+const quorumTime = 3 * time.Second
+
 // contact is what this process knows of one of its witnesses.
 type contact struct {
 	id wire.NodeID
@@ -26,6 +30,8 @@ type contact struct {
 	heardAt  time.Duration // when last arrived
 	askedAt  time.Duration // when the tell that last answers was sent
 	leasedAt clock.Instant // the same for the latest echo of a process that was sure to be the witness, or zero
+
+	metAt time.Duration // the heardAt of which the register was last told
 
 	poked       bool // send a tell even if the witness seems up to date
 	sentAt      time.Duration

@@ -30,6 +30,7 @@ type Courier struct {
 	manifest *manifest.Manifest // of the last Cover
 	signedAt time.Duration
 	sent     map[register.Key]delivery
+	delta    sharedDelta
 	holders  map[wire.NodeID]heldClaim
 }
 
@@ -37,6 +38,12 @@ type Courier struct {
 type heldClaim struct {
 	name  uint64
 	asked clock.Instant
+}
+
+// sharedDelta is the last delta that was made. Most witnesses of a round need the same.
+type sharedDelta struct {
+	from, to *manifest.Manifest
+	bytes    []byte
 }
 
 // delivery is where the next delta for a witness starts: from have if that is set, and otherwise from base.
@@ -124,11 +131,12 @@ func (c *Courier) Resign() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.own != nil {
-		c.own, c.setup, c.manifest = nil, nil, nil
+		c.own, c.setup = nil, nil
 		c.Halt()
 		c.showLocked()
-		clear(c.sent)
 	}
+	c.manifest, c.delta = nil, sharedDelta{}
+	clear(c.sent)
 }
 
 // Send is as for register.Witnesses.
@@ -139,12 +147,32 @@ func (c *Courier) Send(to register.Key, m *register.Message) {
 		return
 	}
 	c.mu.Lock()
-	if last := c.sent[to]; m.Kind == register.Append && c.manifest != nil {
-		m.Head, m.Delta, c.sent[to] = c.manifest.Bytes(), deltaFor(c.manifest, last.have, last.base), delivery{base: c.manifest}
+	if m.Whole {
+		delete(c.sent, to)
+	}
+	if m.Kind == register.Append && c.manifest != nil {
+		m.Head, m.Delta, c.sent[to] = c.manifest.Bytes(), c.deltaLocked(c.sent[to]), delivery{base: c.manifest}
 	}
 	c.mu.Unlock()
-	m.Roster = r.Version()
-	c.net.Request(wire.Request{To: witness.ID.FirstMachine(), Purpose: wire.ForRegister, Within: quorumTime}, m.Encode())
+	switch machine := witness.ID.FirstMachine(); {
+	case m.Flags&register.Bare == 0:
+		m.Roster = r.Version()
+		c.net.Request(wire.Request{To: machine, Purpose: wire.ForRegister, Within: quorumTime}, m.Encode())
+	case c.net.Path(machine).Offers.Has(wire.OffersRegister):
+		c.net.Request(wire.Request{To: machine, Purpose: wire.ForAddendum}, m.Encode())
+	default:
+		c.net.Request(wire.Request{To: machine, Purpose: wire.ForWitness}, toReleased(m))
+	}
+}
+
+func (c *Courier) deltaLocked(last delivery) []byte {
+	if last.have != nil || last.base == nil {
+		return deltaFor(c.manifest, last.have)
+	}
+	if d := &c.delta; d.from != last.base || d.to != c.manifest {
+		*d = sharedDelta{last.base, c.manifest, c.manifest.AppendSince(nil, last.base)}
+	}
+	return c.delta.bytes
 }
 
 // Path is as for register.Witnesses.
@@ -183,4 +211,22 @@ func (c *Courier) HeldAt(witness wire.NodeID, name uint64) clock.Instant {
 		return held.asked
 	}
 	return clock.Instant{}
+}
+
+// deltaFor returns the delta that builds m from the parts listed in have or, failing that, from nothing.
+func deltaFor(m *manifest.Manifest, have []byte) []byte {
+	if have != nil {
+		if delta, err := m.AppendDelta(nil, have); err == nil {
+			return delta
+		}
+	}
+	return m.AppendSince(nil, nil)
+}
+
+// refreshAfter is how long a witness may hold an earlier manifest with the same filters.
+const refreshAfter = time.Minute
+
+// worthSending reports whether a witness that was sent one manifest a while ago should have the next, though no write needs that.
+func worthSending(r *roster.Roster, held, next *manifest.Manifest, age time.Duration) bool {
+	return held != next && (!held.SameFolds(next) || next.DropsAName(held) || bringsStewards(r, held, next) || age >= refreshAfter)
 }

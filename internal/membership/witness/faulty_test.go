@@ -13,7 +13,7 @@ func TestAMirrorGetsNoLeaseForAnotherArchiveAndTellsNothing(t *testing.T) {
 	net := newNet(t, 4)
 	n, mirror := net.nodes[0], wire.NodeID(1).Machine(1)
 	saves := n.Stats().Saves
-	n.drops = func([]byte) bool { return true }
+	n.drops = func(wire.Kind, []byte) bool { return true }
 	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
 		m := message{kind: kind, about: 2, nonce: 7, asker: n.wardship.nonce}
 		m.stamps[claim] = net.nodes[1].signer.sign(claim, stamp{Major: 1 << 20})
@@ -28,7 +28,7 @@ func TestAMirrorGetsNoLeaseForAnotherArchiveAndTellsNothing(t *testing.T) {
 func TestAnOwnerThatNamesEveryMemberCostsEachOneWard(t *testing.T) {
 	net := newNet(t, 12)
 	owner := net.nodes[0]
-	owner.drops = func([]byte) bool { return true }
+	owner.drops = func(wire.Kind, []byte) bool { return true }
 	wards := make([]int, len(net.nodes))
 	for i, n := range net.nodes {
 		wards[i] = len(n.state.Wards)

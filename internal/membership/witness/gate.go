@@ -38,7 +38,7 @@ func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 	if len(records) > 0 && w.cfg.Sealed {
 		return nil, ErrSealed
 	}
-	g, cutOff := &w.gate, w.rounds.cutOff()
+	g, cutOff := &w.gate, w.cfg.Register.CutOff()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	next := cmp.Or(g.pending, g.own).Kind

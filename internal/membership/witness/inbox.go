@@ -45,7 +45,7 @@ func (b *inbox) put(in received) {
 			continue
 		}
 		if alike++; in.kind <= echo && in.register == nil {
-			if !old.stamps[progress].outranks(in.stamps[progress]) {
+			if !old.stamps[progress].outranks(in.stamps[progress]) && !old.corrects(&in.message) {
 				*old = in
 			}
 			return
@@ -79,7 +79,10 @@ func (w *Witness) Receive(now clock.Instant, from wire.ReturnAddress, body []byt
 		return err
 	case !from.Machine.IsFirst() && m.kind != inquiry:
 	case m.kind == receipt:
-		w.rounds.hear(now, from.Machine.Member(), &m)
+		w.cfg.Courier.Deliver(w.cfg.Register, from.Machine, fromReleased(&m))
+	case m.kind == addendum:
+		w.inbox.put(received{from.Machine.Member(), from, now, m, fromReleased(&m)})
+		w.cfg.Wake()
 	default:
 		w.inbox.put(received{from.Machine.Member(), from, now, m, nil})
 		w.cfg.Wake()

@@ -161,7 +161,7 @@ func (w *Witness) outversioned(now clock.Instant) bool {
 	switch newest := w.gossiped(); {
 	case newest.Incarnation() > w.incarnation:
 		w.fence(newest.Incarnation())
-	case newest.Incarnation() == w.incarnation && newest > w.cfg.Publisher.Version():
+	case newest.Incarnation() == w.incarnation && newest > w.cfg.Courier.Version():
 		// The machine was rolled back, and no witness could say that this incarnation had been used.
 		w.claimIncarnation(now, w.incarnation+1)
 	default:

@@ -121,7 +121,7 @@ func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *m
 			d.leases.add(lease{m.nonce, now})
 		}
 		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && from.IsFirst() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
-			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
+			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have)
 		}
 	}
 	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})

@@ -116,8 +116,8 @@ const (
 	tell      messageKind = iota // owner to witness: store these stamps, and echo. With no stamps it polls any member.
 	report                       // a tell that is echoed only if its claim is not the one stored, so that the sender stops
 	echo                         // witness to owner: the stamps that it holds
-	addendum                     // owner to witness: sync this manifest and this progress
-	receipt                      // witness to owner: the addendum is synced, or its delta could not be applied
+	addendum                     // a bare append, in the form of release 0.3.0
+	receipt                      // its report
 	inquiry                      // witness to witness: what do you hold of this owner?
 	testimony                    // the answer to an inquiry
 )

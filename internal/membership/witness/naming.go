@@ -48,7 +48,7 @@ func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 	case name == leasedMirror(w.state.Own.p):
 		return name
 	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
-	case w.mayName() && w.mirrorLevel() && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
+	case w.mayName() && w.mirrorLevel() && (w.mayPair() || w.cannotPair()) && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
 		return name
 	}
 	return 0
@@ -114,7 +114,7 @@ func (w *Witness) stepDrop(now clock.Instant) {
 // judgeMirror fills in the mirror's fields of a status.
 func (w *Witness) judgeMirror(s *Status) {
 	own, inUse := pledge.NameOf(w.cfg.Mirror), w.mirrorsInUse()
-	s.MirrorNamed, s.MirrorDue = s.Paired || own != 0 && slices.Contains(inUse[:], own), w.mayName() && w.state.Own.p.Mirror != own
+	s.MirrorNamed, s.MirrorDue = s.Paired || own != 0 && slices.Contains(inUse[:], own), w.mayName() && w.state.Own.p.Mirror != own && (!w.mirrorLevel() || w.mayPair() || w.cannotPair())
 }
 
 // dropsMirror reports whether planners may be asking a mirror other than the one in the settings.

@@ -46,14 +46,11 @@ func (w *Witness) overlaps(now clock.Instant) bool {
 	return w.takingOver && (w.overlapEnds == 0 || now.Mono < w.overlapEnds)
 }
 
-// outrunsOriginal reports whether an owner's message has a write or a pledge that this process may not confirm yet.
+// outrunsOriginal reports whether an owner's message has a pledge that this process may not confirm yet.
 func (w *Witness) outrunsOriginal(now clock.Instant, in *received) bool {
 	if !w.overlaps(now) {
 		return false
 	}
-	shared := w.shared[in.from]
-	if h := in.stamps[header]; in.kind != addendum {
-		return h.exists() && (!shared[header].exists() || h.Major > shared[header].Major)
-	}
-	return in.stamps[progress].outranks(shared[progress])
+	h, shared := in.stamps[header], w.shared[in.from][header]
+	return h.exists() && (!shared.exists() || h.Major > shared.Major)
 }

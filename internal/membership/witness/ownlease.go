@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,7 +43,7 @@ type lessee struct {
 	// leaseWaived is set from when the operator vouches until the witnesses give a lease.
 	leaseWaived bool
 	lapsed      bool // the node had passed its check, and had no lease, at the last message that it heard
-	renewing    bool // the witnesses are to be asked at the end of this Tick
+	renewing    int  // how many witnesses are to be asked at the end of this Tick
 	nextRenewal time.Duration
 	// takingOver is set while a predecessor may still be answering, and takeoverNoted while takeoverFile exists.
 	takingOver, takeoverNoted bool
@@ -74,11 +75,11 @@ func (w *Witness) Leased(now clock.Instant) bool {
 
 func (w *Witness) hasLease(now clock.Instant) bool {
 	from := w.leasedFrom.Load()
-	return from == nil || leased(now, from) || leased(now, w.rounds.provenAt.Load())
+	return from == nil || leased(now, from) || leased(now, &w.cfg.Register.Status().Proven)
 }
 
 func leased(now clock.Instant, from *clock.Instant) bool {
-	return from != nil && now.Age(*from) < ownLease-leaseMargin
+	return *from != (clock.Instant{}) && now.Age(*from) < ownLease-leaseMargin
 }
 
 func (w *Witness) openLessee() error {
@@ -116,13 +117,16 @@ func (w *Witness) stepLease(now clock.Instant) {
 
 	for _, c := range w.contacts {
 		if w.paired() && c.claimed {
-			c.leasedAt = *later(&c.leasedAt, new(w.cfg.HeldAt(c.id, w.claim.name())))
+			c.leasedAt = *later(&c.leasedAt, new(w.cfg.Courier.HeldAt(c.id, w.claim.name())))
 		}
 	}
 	from, needed := w.leaseBegan(now)
-	if !witnessed || !needed {
+	if !witnessed || needed == 0 {
 		w.leasedFrom.Store(nil)
 		return
+	}
+	if proven := w.cfg.Register.Status().Proven; leased(now, &proven) && now.Age(proven) < now.Age(from) {
+		from = proven // so a node that writes sends no renewals
 	}
 	left := ownLeaseRenew - now.Age(from)
 	vouched := left <= 0 && w.pollVouch(now) // one that comes while there is a lease is used up
@@ -136,28 +140,35 @@ func (w *Witness) stepLease(now clock.Instant) {
 		return
 	}
 	if now.Mono >= w.nextRenewal {
-		w.nextRenewal, w.renewing = now.Mono+retryMost, true
+		if w.nextRenewal, w.renewing = now.Mono+retryMost, needed; left <= -retryMost/2 {
+			w.renewing = len(w.contacts)
+		}
 	}
 	w.dueBy(w.nextRenewal)
 }
 
-// sendRenewals asks the witnesses which claim they hold. The tell has no stamp, so none takes it for a sign that this
-// node can be searched.
+// sendRenewals asks witnesses which claim they hold: at first only as many as the lease needs. The tell has no stamp, so none
+// takes it for a sign that this node can be searched.
 func (w *Witness) sendRenewals(now clock.Instant) {
-	if !w.renewing {
+	if w.renewing == 0 {
 		return
 	}
-	w.renewing = false
 	poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
-	for _, c := range w.contacts {
-		if !w.paired() || w.cfg.HeldAt(c.id, w.claim.name()) == (clock.Instant{}) { // the register asks the others
+	asked := w.contacts
+	if w.renewing < len(asked) { // they take turns
+		asked = slices.DeleteFunc(slices.Clone(asked), func(c *contact) bool { return w.cfg.Net.Path(c.id.FirstMachine()).State == wire.Down })
+		slices.SortStableFunc(asked, func(a, b *contact) int { return cmp.Compare(a.leasedAt.Mono, b.leasedAt.Mono) })
+	}
+	asked, w.renewing = asked[:min(w.renewing, len(asked))], 0
+	for _, c := range asked {
+		if !w.paired() || w.cfg.Courier.HeldAt(c.id, w.claim.name()) == (clock.Instant{}) { // the register asks the others
 			w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, poll)
 		}
 	}
 }
 
-// leaseBegan returns when the latest lease began, which may be long ago. None is needed if no witness is left.
-func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed bool) {
+// leaseBegan returns when the latest lease began, which may be long ago, and how many witnesses it needs. That is zero if none is left.
+func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int) {
 	witnesses := w.state.Own.p.Witnesses
 	var ages []time.Duration
 	for _, id := range witnesses {
@@ -168,11 +179,11 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed bool
 		}
 	}
 	if len(ages) == 0 {
-		return from, false
+		return from, 0
 	}
 	slices.Sort(ages)
 	enough := min(max(len(witnesses)-w.departed(witnesses)-pledge.ReadQuorum(len(witnesses)), 0)+1, len(ages))
-	return now.Add(-ages[enough-1]), true
+	return now.Add(-ages[enough-1]), enough
 }
 
 // saveTakeover makes takeoverFile agree with takingOver. It comes before a witness takes this process's claim, or the

@@ -136,10 +136,7 @@ func (w *Witness) keepsNoRegisters(id wire.NodeID) bool {
 
 // wantsClosing reports whether the register is to be closed.
 func (w *Witness) wantsClosing() bool {
-	released := func(id wire.NodeID) bool {
-		return w.keepsNoRegisters(id) && w.cfg.Net.Path(id.FirstMachine()).State == wire.Up
-	}
-	return !w.suitsPair() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, released))
+	return !w.suitsPair() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
 }
 
 func (w *Witness) mayDrain(stored func(*contact) bool) bool {

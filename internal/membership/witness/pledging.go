@@ -102,7 +102,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 			return
 		}
 		w.chosen = w.state.Pending.p
-		told := func(c *contact) bool { return stored(c) && w.rounds.shown(c, w.chosen) }
+		told := func(c *contact) bool { return stored(c) && w.holdsManifest(c, w.chosen) }
 		if !w.consents(w.state.Own.p.Witnesses, told) || !w.released(now, told) {
 			return
 		}

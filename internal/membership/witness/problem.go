@@ -32,6 +32,9 @@ func (w *Witness) describe(state register.State) string {
 	case register.Outwaiting:
 		return "starting: taking no writes for about 20 s, until any other process with this node's key has stopped answering"
 	case register.Dropping:
+		if w.paired() {
+			return "taking no writes for a few seconds, until the witnesses have stored that the mirror may no longer answer"
+		}
 		return fmt.Sprintf("taking no writes until the witnesses have stored that the former mirror is dropped, and %.0f s have passed: "+
 			"searches may still be asking it", dropWait.Seconds())
 	case register.Behind:

@@ -255,13 +255,13 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		w.cfg.Net.Send(from.FirstMachine(), wire.ForWitness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
-	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
+	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) && !c.last.corrects(m) {
 		if !c.claimed || m.nonce != c.last.nonce {
-			c.wait = 0
+			c.wait, c.askedAt = 0, now.Mono-quorumTime
 		} else if m.asker == 0 { // a witness that cannot store the tell yet calls again and again
 			c.wait = min(c.wait, retryMost)
 		}
-		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, m.asker == 0, *m, now.Mono, now.Mono-quorumTime
+		c.claimed, c.poked, c.last, c.heardAt = true, m.asker == 0, *m, now.Mono
 		if m.asker == w.wardship.nonce {
 			c.askedAt = min(m.sent, now.Mono)
 			if !m.unsure && c.askedAt >= c.leasedAt.Mono {

@@ -23,6 +23,7 @@ const eraseAfter = 50 * time.Second
 type envelope struct {
 	to wire.ReturnAddress
 	*register.Message
+	released bool // its request came in that form
 }
 
 // ReceiveRegister takes a message about another archive's register. It answers at once a request that needs no disk, such as
@@ -89,7 +90,7 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	} else if own && w.voice() != register.Unsure {
 		reply.Holder = d.Stamps[claim].name()
 	}
-	w.wardship.reports = append(w.wardship.reports, envelope{sender, reply})
+	w.wardship.reports = append(w.wardship.reports, envelope{to: sender, Message: reply})
 }
 
 // obey returns the reply to a request. A ward takes a tail only along with the manifest that covers it.
@@ -131,7 +132,7 @@ func (w *Witness) tendRegisters(now clock.Instant) {
 		if r.Merges() {
 			w.dueBy(r.Merge(now.Mono, w.footing(now, owner, d), func(to register.Key, m *register.Message) {
 				if fellow, stays := w.roster.ByKey(to[:]); stays {
-					k.reports = append(k.reports, envelope{wire.ReturnAddress{Machine: fellow.ID.FirstMachine()}, m})
+					k.reports = append(k.reports, envelope{to: wire.ReturnAddress{Machine: fellow.ID.FirstMachine()}, Message: m})
 				}
 			}))
 		}
@@ -148,9 +149,16 @@ func (w *Witness) tendRegisters(now clock.Instant) {
 
 func (w *Witness) sendReports() {
 	for _, e := range w.wardship.reports {
-		if e.Roster = w.roster.Version(); e.Kind != register.Report {
+		e.Roster = w.roster.Version()
+		switch v := w.voice(); {
+		case e.Kind != register.Report:
 			w.cfg.Net.Request(wire.Request{To: e.to.Machine, Purpose: wire.ForRegister, Within: quorumTime}, e.Encode())
-		} else if v := w.voice(); v == register.Votes || v != register.Mute && e.Standing != register.Voting {
+		case v == register.Mute || v != register.Votes && e.Standing == register.Voting:
+		case e.released:
+			w.cfg.Net.Reply(e.to, wire.ForWitness, toReleased(e.Message))
+		case e.Flags&register.Bare != 0:
+			w.cfg.Net.Reply(e.to, wire.ForAddendum, e.Encode())
+		default:
 			w.cfg.Net.Reply(e.to, wire.ForRegister, e.Encode())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/transport/wire"
 )
 
@@ -27,7 +28,7 @@ type reporter struct {
 // must wait for. Otherwise only the mark can show that the data lacks the write, so it secures that. It then tells the witnesses:
 // at once if the node was quiet, and else shortly.
 // After an error the write must not be acknowledged.
-func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
+func (w *Witness) Committed(now clock.Instant, seq uint64, wake func()) (*register.Ticket, error) {
 	r := &w.reporter
 	r.mu.Lock()
 	moved := seq > r.written.seq
@@ -42,7 +43,7 @@ func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
 	if !w.Status().Writes {
 		return nil, ErrRecovering
 	}
-	if t := w.rounds.join(); t != nil {
+	if t := w.cfg.Register.Confirm(wake); t != nil {
 		return t, nil
 	}
 	if err := w.mark.secure(written); err != nil || !moved {

@@ -18,7 +18,7 @@ type standIn struct {
 	// since is when the pairing became fresh, and incarnation in which. That is zero while it is not fresh.
 	since       time.Duration
 	incarnation uint64
-	given       uint64 // to Config.StandIn, last
+	given       uint64 // to Courier.StandIn, last
 }
 
 func (w *Witness) stepStandIn(now clock.Instant, status *Status) {
@@ -35,7 +35,7 @@ func (w *Witness) stepStandIn(now clock.Instant, status *Status) {
 	}
 	if next != s.given {
 		s.given = next
-		w.cfg.StandIn(next)
+		w.cfg.Courier.StandIn(next)
 	}
 }
 

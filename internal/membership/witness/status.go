@@ -3,6 +3,7 @@ package witness
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
@@ -50,9 +51,11 @@ func (w *Witness) Status() Status { return *w.status.Load() }
 
 // shown is what the rest of the node was last told.
 type shown struct {
-	started  uint64 // the incarnation that the publisher runs under, or 0
-	own      *pledge.Pledge
-	standing pledge.Standing
+	started   uint64 // the incarnation that the publisher runs under, or 0
+	own       *pledge.Pledge
+	standing  pledge.Standing
+	sole      soleTerms
+	returnsAt time.Duration // when it is register.Present again
 }
 
 // show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
@@ -66,7 +69,7 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	}
 	publishes := status.Answers && !status.Paired
 	if w.shown.started != 0 && (!publishes || w.shown.started != status.Incarnation) {
-		w.cfg.Publisher.Halt()
+		w.cfg.Courier.Halt()
 		w.shown.started = 0
 	}
 	if unsaved == nil {
@@ -74,7 +77,7 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	}
 	w.stepStandIn(now, &status)
 	if publishes && w.shown.started == 0 {
-		w.cfg.Publisher.Start(status.Incarnation)
+		w.cfg.Courier.Start(status.Incarnation)
 		w.shown.started = status.Incarnation
 	}
 	w.instruct(now, status.Paired, unsaved == nil && old != nil && old.Paired && !w.outwaitsStandIn())
@@ -85,12 +88,8 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	if unsaved != nil {
 		w.gate.refuse(refusal)
 	} else {
-		var claim stamp
-		if publishes {
-			claim = w.claim
-		}
 		w.mirrorLeases.set(now.Mono, w.state.Own.p, status.MirrorNamed && !status.Paired)
-		w.rounds.address(now, claim, w.state.Own.p, w.witnessing(), w.contacts, w.chosen != nil && w.chosen == w.state.Pending.p)
+		w.instructSole(now, w.shown.started)
 		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
 		changed = changed || w.shown.own != w.state.Own.p
 		w.shown.own = w.state.Own.p
@@ -134,7 +133,7 @@ func (w *Witness) showStanding() {
 		}
 	}
 	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || !slices.Equal(next.Held, w.shown.standing.Held) {
-		w.cfg.Publisher.SetStanding(next)
+		w.cfg.Courier.SetStanding(next)
 		// The witnesses no longer vouch for the previous pledge, so the new one is gossiped before the gate lets a
 		// write rely on it.
 		if before := w.shown.standing.Own; before != nil && before != next.Own {
@@ -161,6 +160,8 @@ func (w *Witness) standing() register.State {
 		return register.Confirming
 	case !w.admitted():
 		return register.Joining
+	case paired && w.logged.State.Answers() && !w.mayName():
+		return register.Dropping
 	case paired:
 		return max(w.logged.State, register.Following)
 	case w.takingOver:

@@ -34,6 +34,10 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	k := &w.wardship
 	w.lapsed = w.phase == checked && !w.hasLease(now)
 	switch v := w.voice(); {
+	case in.register != nil && in.register.Flags&register.Bare != 0:
+		if v == register.Votes {
+			w.hearBare(now, in)
+		}
 	case in.register != nil:
 		if v != register.Mute {
 			w.hearRegister(now, in.sender, in.register)
@@ -58,9 +62,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		}
 		m := in.message
 		m.stamps[header] = stamp{}
-		if m.kind != addendum {
-			w.hearTell(now, in.sender, &m)
-		}
+		w.hearTell(now, in.sender, &m)
 	}
 }
 
@@ -75,16 +77,17 @@ func (w *Witness) hearPostponed(now clock.Instant) {
 	w.wardship.postponed = nil
 }
 
-// reply sends an echo, a receipt or a testimony, marked with the voice that the process has now.
+// reply sends an echo or a testimony, marked with the voice that the process has now.
 func (w *Witness) reply(to wire.ReturnAddress, m *message) {
 	v := w.voice()
-	if v == register.Mute || v != register.Votes && m.kind == receipt {
+	if v == register.Mute {
 		return
 	}
 	m.doubt, m.unsure = m.doubt || v != register.Votes, v == register.Unsure
-	if m.kind == receipt {
-		w.cfg.Net.Reply(to, wire.ForAddendum, m.encode())
-	} else {
-		w.cfg.Net.Send(to.Machine, wire.ForWitness, m.encode())
-	}
+	w.cfg.Net.Send(to.Machine, wire.ForWitness, m.encode())
+}
+
+// corrects reports whether m is the echo to a tell that was postponed, and other the first echo to that tell, which it may have overtaken.
+func (m *message) corrects(other *message) bool {
+	return other.unsure && !m.unsure && m.nonce == other.nonce && m.asker == other.asker && m.sent >= other.sent
 }

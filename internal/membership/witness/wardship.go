@@ -97,7 +97,7 @@ type wardship struct {
 	strays                        bool   // this start has dropped a ward that no member of its roster signed
 }
 
-// reply is a receipt or a testimony that is due.
+// reply is a testimony that is due.
 type reply struct {
 	to wire.ReturnAddress
 	message
@@ -123,7 +123,7 @@ func (k *wardship) call(owner wire.NodeID) {
 }
 
 func (w *Witness) openWardship(now clock.Instant) (err error) {
-	w.wardship.nonce = w.cfg.Rand.Uint64() | 1
+	w.wardship.nonce = w.cfg.Register.Process()
 	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+mergeWait
 	w.wardship.strays = w.reseatWards()
 	var heard [][]byte
@@ -181,13 +181,13 @@ func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 	return true
 }
 
-// hearTell handles a tell, a report or an addendum from an owner. It keeps each stamp that outranks the one held, but
-// takes a header or an addendum only from the process with the highest claim.
-func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *message) {
+// hearTell handles a tell or a report from an owner. It keeps each stamp that outranks the one held, but
+// takes a header only from the process with the highest claim. It returns the ward if that is the sender, and otherwise nil.
+func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *message) *ward {
 	from := sender.Machine.Member()
 	owner, member := w.roster.ByID(from)
 	if !member {
-		return
+		return nil
 	}
 	var held [slots]stamp
 	i := w.findWard(from)
@@ -195,15 +195,11 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 		held = w.state.Wards[i].Stamps
 	}
 	if held[header].paired() && !m.knowsRegisters { // it would take its own folder for current
-		return
+		return nil
 	}
-	told := m.stamps
-	if m.kind == addendum {
-		told = [slots]stamp{claim: told[claim]}
-	}
-	if !w.genuine(owner, told, held) {
+	if !w.genuine(owner, m.stamps, held) {
 		w.counts.forged.Add(1)
-		return
+		return nil
 	}
 	if m.kind == tell {
 		w.wardship.owe(from, m)
@@ -212,7 +208,7 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 		}
 	}
 	if !m.stamps[claim].exists() {
-		return
+		return nil
 	}
 	d := w.ward(from)
 	// A claim replaces only one that its process has seen, or two that start together could both pass their checks.
@@ -222,16 +218,6 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 			w.unlist(d) // it was listed as one that never started
 		}
 	}
-	current := m.stamps[claim].same(d.Stamps[claim])
-	if !current {
-		w.wardship.owe(from, m)
-	}
-	if m.kind == addendum {
-		if current {
-			w.hearAddendum(now.Mono, sender, d, m)
-		}
-		return
-	}
 	// Even a fenced process's progress is kept: it may have acknowledged those writes.
 	if s := m.stamps[progress]; s.outranks(d.Stamps[progress]) {
 		d.Stamps[progress] = s
@@ -239,15 +225,20 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 			w.dirty = true // the state file holds it too, and reports a failing disk
 		}
 	}
-	if h := m.stamps[header]; current && h.outranks(d.Stamps[header]) {
+	if !m.stamps[claim].same(d.Stamps[claim]) {
+		w.wardship.owe(from, m)
+		return nil
+	}
+	if h := m.stamps[header]; h.outranks(d.Stamps[header]) {
 		d.joint = m.joint && h.Major > d.Stamps[header].Major && !committed(h, d.manifest)
 		d.Stamps[header], w.dirty, w.wardship.change = h, true, true
 		w.unlist(d)
 	}
-	if current && m.stamps[header].exists() && m.nonce == w.wardship.nonce {
+	if m.stamps[header].exists() && m.nonce == w.wardship.nonce {
 		w.confirm(d, true, m.confirmed)
 		d.hear(now.Mono, m)
 	}
+	return d
 }
 
 // confirm notes that a ward's header, its manifest or both are as high as any that this node may have forgotten.

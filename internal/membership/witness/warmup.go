@@ -28,7 +28,7 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	case w.paired() && w.overlaps(now): // any other node is Outwaiting
 		doing = "starting: waiting about 10 s after a reboot or vouch, so as to be the other members' witness again"
 	case now.Mono >= w.wardship.mergeFrom+patience:
-	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && !w.paired() && w.rounds.unheld(own):
+	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && !w.paired() && w.logged.Holders < pledge.ReadQuorum(len(own.Witnesses)):
 		doing = storingPledge
 	case slices.ContainsFunc(w.state.Wards, unmerged):
 		doing = "starting: learning what silent members have written, from their other witnesses"

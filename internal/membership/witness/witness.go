@@ -11,7 +11,7 @@
 //   - At each start an owner asks a read quorum whether its disk lacks a write or a pledge. This is the check
 //     (recovery.go). It also learns whether an earlier process may still be running (takeover.go).
 //   - An owner has a write quorum store each pledge before it relies on it (pledging.go) and, under the pledge
-//     manifest, an addendum before it acknowledges a write (rounds.go).
+//     manifest, an addendum before it acknowledges a write (sole.go).
 //   - A process counts as a witness only once it knows that no other has its key (voice.go).
 //   - A witness syncs headers and addenda before it replies (wardship.go, addenda.go). In its own manifest it publishes
 //     each ward's pledge number and, for a silent ward, the edition of the highest manifest that it holds. The second
@@ -20,13 +20,12 @@
 //     about a ward, until the ward or a read quorum of its other witnesses has brought it up to date (merge.go).
 //   - An owner whose writes are witnessed reads its records only for a moment after its witnesses have shown that no
 //     other process has taken over (ownlease.go).
-//   - A process of the owner's mirror answers only for a moment after it has asked a read quorum, and no write is
-//     acknowledged while one that lacks it may be answering (unpaired_lease.go).
 //   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
 //     (standing.go).
 //
-// A node that is paired with its mirror leaves its writes, reads and manifests to package register (paired.go), and a
-// witness keeps that package's wards (registers.go). For any node, one register.State says what it may do (voice.go).
+// Package register takes every write to the witnesses. A node that is paired with its mirror leaves its log, reads and manifests
+// to that too (paired.go), and a witness keeps that package's wards (registers.go). One register.State says what a node may do.
+// The files whose names begin with "released" serve only an alliance that has members of release 0.3.0.
 //
 // The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
 package witness
@@ -81,15 +80,12 @@ type Config struct {
 	// MirrorPairs reports whether that mirror can keep a register. Writing reports whether any
 	// write that Admit has let in is still waiting for other machines.
 	MirrorPairs, Writing func() bool
-	// HeldAt is as for a Courier. It lets the register's requests renew the node's own lease too.
-	HeldAt   func(witness wire.NodeID, name uint64) clock.Instant
-	Register *register.Machine
-	// StandIn is as for a Courier.
-	StandIn func(incarnation uint64)
+	Register             *register.Machine
+	// Courier is that of the Register, and signs the manifests.
+	Courier *Courier
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store
-	Publisher  Publisher
 	View       *view.Table
 	Net        wire.Net
 	Rand       *rand.Rand
@@ -117,7 +113,6 @@ type Witness struct {
 	inbox        inbox
 	gate         gate
 	reporter     reporter
-	rounds       rounds
 	mirrorLeases mirrorLeases
 	mark         *mark
 	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
@@ -144,7 +139,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
 	w.logged = cfg.Register.Status().Stance
 	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
-	w.rounds.w, w.inbox.budgets = w, map[wire.MachineID]ratelimit.Bucket{}
+	w.inbox.budgets = map[wire.MachineID]ratelimit.Bucket{}
 	w.warmingUp.Store(new(storingPledge))
 	var err error
 	if w.state, err = loadState(cfg.Data); err != nil {
@@ -205,7 +200,9 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.sendReplies(now)
 	w.sendRenewals(now)
 	w.sendTells(now)
-	w.dueBy(w.rounds.tend(now, w.shown.standing.Own, watching))
+	if watching && w.shown.started != 0 {
+		w.cfg.Register.Refresh()
+	}
 	if at, waiting := w.sendReport(now); waiting {
 		w.dueBy(at)
 	}
@@ -312,13 +309,13 @@ type Stats struct {
 	Merges   uint64 // wards brought up to date from their other witnesses
 }
 
-type counters struct{ pledges, replaced, reports, saves, forged, rounds, addenda, syncs, merges atomic.Uint64 }
+type counters struct{ pledges, replaced, reports, saves, forged, syncs, merges atomic.Uint64 }
 
 // Stats returns the counters.
 func (w *Witness) Stats() Stats {
-	c := &w.counts
+	c, r := &w.counts, w.cfg.Register.Stats()
 	return Stats{
 		c.pledges.Load(), c.replaced.Load(), c.reports.Load(), c.saves.Load(), c.forged.Load(),
-		c.rounds.Load(), c.addenda.Load(), c.syncs.Load(), c.merges.Load(),
+		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(),
 	}
 }

@@ -47,13 +47,20 @@ type testNode struct {
 	setting    pledge.Kind
 	publisher  *manifest.Publisher
 	place      Place
-	drops      func(body []byte) bool // which of its messages are lost
+	released   bool                         // its links offer no register
+	drops      func(wire.Kind, []byte) bool // which of its messages are lost
 }
 
-func (n *testNode) Start(incarnation uint64)    { n.publisher.Start(incarnation) }
-func (n *testNode) Version() manifest.Version   { return n.publisher.Version() }
-func (n *testNode) Halt()                       { n.publisher.Halt() }
-func (*testNode) Path(wire.MachineID) wire.Path { return wire.Path{} }
+func (n *testNode) Start(incarnation uint64)  { n.publisher.Start(incarnation) }
+func (n *testNode) Version() manifest.Version { return n.publisher.Version() }
+func (n *testNode) Halt()                     { n.publisher.Halt() }
+
+func (n *testNode) Path(wire.MachineID) wire.Path {
+	if n.released {
+		return wire.Path{State: wire.Up}
+	}
+	return wire.Path{State: wire.Up, Offers: wire.Offered}
+}
 
 func (n *testNode) Addendum(now clock.Instant) (*manifest.Manifest, error) {
 	return n.publisher.Addendum(now)
@@ -65,14 +72,33 @@ func (n *testNode) SetStanding(s pledge.Standing) {
 }
 
 func (n *testNode) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	if n.drops != nil && n.drops(body) {
-		return true
-	}
-	if n.net.clock == nil {
-		return n.net.nodes[to].Receive(n.net.advance(0), wire.ReturnAddress{Machine: n.id.FirstMachine()}, body) == nil
-	}
-	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), wire.ReturnAddress{Machine: n.id.FirstMachine()}, body) == nil
+	lost := n.drops != nil && n.drops(kind, body) || n.net.loses != nil && n.net.loses()
+	return lost || n.net.nodes[to].take(wire.ReturnAddress{Machine: n.id.FirstMachine()}, kind, body)
 }
+
+func (n *testNode) take(from wire.ReturnAddress, kind wire.Kind, body []byte) bool {
+	if kind == wire.Witness {
+		return n.Receive(n.net.read(), from, body) == nil
+	}
+	m, err := register.Decode(body)
+	if err == nil && m.Kind == register.Report {
+		n.cfg.Courier.Deliver(n.cfg.Register, from.Machine, m)
+	} else if err == nil {
+		n.ReceiveRegister(n.net.read(), from, m)
+	}
+	return err == nil
+}
+
+func (net *testNet) read() clock.Instant {
+	if net.clock != nil {
+		return net.clock()
+	}
+	return net.advance(0)
+}
+
+type noLink struct{ register.Link }
+
+func (noLink) Up() bool { return false }
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -103,14 +129,16 @@ func (n *testNode) open() {
 	}, net.now)
 	chain := net.alliance.Chain(n.data)
 	key := net.alliance.Keys[n.id]
-	dormant, err := register.Open(register.Config{
-		Archive: register.Archive{First: register.KeyOf(rostertest.Public(key))}, Key: key, Log: st, Changed: nothing, Clock: func() clock.Instant { return net.now },
+	courier := NewCourier(n, wire.Over(n), chain.Current)
+	machine, err := register.Open(register.Config{
+		Archive: register.Archive{First: register.KeyOf(rostertest.Public(key))}, Key: key, Log: st, Changed: nothing, Clock: net.read,
+		Process: net.rng.Uint64() | 1, Link: noLink{}, Witnesses: courier, Wake: func(register.Job) {},
 	})
 	must(net.t, err)
 	n.Witness, err = Open(Config{
-		Register: dormant,
+		Register: machine,
 		Self:     n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: n.setting,
-		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: wire.Over(n),
+		Data: n.data, Home: n.home, Store: st, Courier: courier, View: view.New(chain.Current()), Net: wire.Over(n),
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, Changed: nothing, Announce: nothing,
 		Relay: func(*manifest.Manifest) {},
 	}, net.now)
@@ -130,6 +158,7 @@ func (net *testNet) run(d time.Duration) {
 	for end := net.now.Mono + d; net.now.Mono < end; net.advance(10 * time.Millisecond) {
 		for _, n := range net.nodes {
 			n.Tick(net.now)
+			n.cfg.Register.Run(register.Talking)
 		}
 	}
 }
@@ -151,13 +180,12 @@ func (n *testNode) write(now clock.Instant, id string, lon, lat float64) error {
 	if err != nil {
 		return err
 	}
-	ticket, err := n.Committed(now, seq)
+	ticket, err := n.Committed(now, seq, func() {})
 	for range 50 {
 		if ticket == nil || err != nil {
 			return err
 		}
-		var done bool
-		if _, done, err = ticket.Step(n.net.now, func() {}); done {
+		if progress, _, err := ticket.Step(); progress == register.Done {
 			return err
 		}
 		n.net.run(10 * time.Millisecond)
@@ -376,7 +404,7 @@ func TestAMemberThatGoesBackWithItsClockShowsNoVersionBeforeItsWitnessesHaveAnsw
 	net.run(time.Second)
 	before := n.Status().Incarnation
 	n.home, n.data, net.now.Wall = home, data, (register.FirstTick+10*register.TickSeconds)*1e6-1
-	n.drops = func([]byte) bool { return true }
+	n.drops = func(wire.Kind, []byte) bool { return true }
 	n.open()
 	for step := 0; !n.ShowsVersion(net.now); step++ {
 		if net.run(100 * time.Millisecond); step == 10 {

@@ -53,8 +53,8 @@ func (w *Write) review() {
 	if w.searched > now.Mono {
 		w.searched = min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))
 	}
-	if w.proposed != nil && w.leased > now.Mono {
-		w.leased = w.proposed.Drain(w.deleted)
+	if w.registered && w.leased > now.Mono {
+		w.leased = w.ticket.Drain(w.deleted)
 	}
 	if w.shipped != nil {
 		if receipt := w.shipped.Receipt(nil); receipt != nil {

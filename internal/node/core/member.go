@@ -172,10 +172,10 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
-		Store: m.Store, Publisher: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
+		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
-		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register, HeldAt: m.courier.HeldAt, StandIn: m.courier.StandIn,
+		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
 	}, cfg.Clock())

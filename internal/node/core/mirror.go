@@ -123,7 +123,7 @@ func (m *Mirror) Ready() error {
 	case s.governed():
 		_, err := s.Register.Read(m.cfg.Clock())
 		return err
-	case grant.Outdated && !m.Follower.InStep():
+	case (grant.Outdated || m.leftBehind(s)) && !m.Follower.InStep():
 		return errors.New("the node's witnesses know of writes or a pledge that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
 	case !m.Follower.Current() && !grant.Checked:
 		return m.Follower.Problem()
@@ -133,6 +133,11 @@ func (m *Mirror) Ready() error {
 		return errors.New("too few of the node's witnesses answer this mirror, so it answers no search. Check the peer port both ways")
 	}
 	return nil
+}
+
+// leftBehind reports whether the node has closed the register, and has sent the mirror no pledge since.
+func (m *Mirror) leftBehind(s *serving) bool {
+	return s.Register != nil && s.Register.Status().Closed && m.lineage.Load().Paired()
 }
 
 func (m *Mirror) inquire(s *serving) time.Duration {

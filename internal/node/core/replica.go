@@ -102,7 +102,7 @@ func (r *replica) receiveRegister(from wire.ReturnAddress, body []byte, others f
 	case errors.Is(err, wire.ErrUnsupported):
 	case err != nil:
 		return err
-	case m.Archive == r.key:
+	case m.Archive == r.key || m.Kind == register.Report && m.Flags&register.Bare != 0:
 		if len(m.Steps) > 0 && r.catchUp != nil {
 			_ = r.catchUp(m.Steps...) // a step that it cannot take is for its node to bring, or is sent again
 		}

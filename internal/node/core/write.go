@@ -67,11 +67,10 @@ type Write struct {
 
 	admitted
 	prepared
-	shipped   *mirror.Ticket   // nil unless the mirror has yet to reply
-	receipt   mirror.Receipt   // its last reply, with the longest Held
-	witnessed *witness.Ticket  // nil unless writes are witnessed
-	proposed  *register.Ticket // nil outside a register
-	quorum    bool             // a write quorum of witnesses have stored the write
+	shipped *mirror.Ticket   // nil unless the mirror has yet to reply
+	receipt mirror.Receipt   // its last reply, with the longest Held
+	ticket  *register.Ticket // nil unless writes are witnessed
+	quorum  bool             // a write quorum of witnesses have stored the write
 	holds
 }
 
@@ -158,12 +157,9 @@ func (w *Write) Abandon() {
 	case Staging:
 		w.discardBatch()
 		w.end(mirror.ErrAway)
-	case AwaitingRegister:
-		w.proposed.Abandon()
-		w.end(witness.ErrUnwitnessed)
 	default:
-		if w.witnessed != nil {
-			w.witnessed.Abandon()
+		if w.ticket != nil {
+			w.ticket.Abandon()
 		}
 		w.end(witness.ErrUnwitnessed)
 	}

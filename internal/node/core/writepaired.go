@@ -55,7 +55,7 @@ func (w *Write) propose() time.Duration {
 		bytes = len(w.ops)
 	}
 	widened := r.Publisher.Widen(w.records)
-	w.proposed, err = r.Register.Propose(bytes, w.wake, func(epoch, process uint64) (seq uint64, err error) {
+	w.ticket, err = r.Register.Propose(bytes, w.wake, func(epoch, process uint64) (seq uint64, err error) {
 		if w.staging != nil && w.stagedIn != epoch {
 			return 0, register.ErrDeposed
 		}
@@ -85,14 +85,14 @@ func (w *Write) propose() time.Duration {
 
 func (w *Write) awaitRegister() time.Duration {
 	r := w.at
-	switch progress, err := w.proposed.Progress(); {
+	switch progress, wait, err := w.ticket.Step(); {
 	case err != nil:
 		return w.fail(err)
 	case progress == register.Expected:
 		w.began = max(w.began, min(w.now(), w.arrived+expectedWait-WriteWait))
 		fallthrough
 	case progress != register.Done:
-		return w.stay(time.Second)
+		return w.stay(wait)
 	}
 	if w.quorum = true; w.member != nil {
 		if err := w.member.Witness.NoteEntry(r.Store.RunOf(w.token.Seq).Epoch, w.token.Seq); err != nil {
@@ -103,7 +103,7 @@ func (w *Write) awaitRegister() time.Duration {
 		w.deleted = nil
 	}
 	if now := r.cfg.Clock(); len(w.deleted) > 0 {
-		w.searched, w.leased = now.Mono+r.Answerer.Deleted(now, w.token.Seq, w.deleted...), w.proposed.Drain(w.deleted)
+		w.searched, w.leased = now.Mono+r.Answerer.Deleted(now, w.token.Seq, w.deleted...), w.ticket.Drain(w.deleted)
 	}
 	w.beginHolding()
 	return 0

@@ -132,7 +132,7 @@ func (w *Write) handOn() {
 		w.ship()
 	} else if err := w.commit(); err != nil {
 		w.end(err)
-	} else if w.witnessed == nil {
+	} else if w.ticket == nil {
 		w.beginHolding()
 	}
 }

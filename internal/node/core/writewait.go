@@ -2,10 +2,12 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/mirror"
 )
@@ -114,8 +116,8 @@ func (m *Member) mirrorLate() error {
 
 // commit tells the mark and the witnesses of the write. That follows the mirror, since a node that is restored from there must lack none that they know of.
 func (w *Write) commit() (err error) {
-	w.witnessed, err = w.member.Witness.Committed(w.at.cfg.Clock(), w.token.Seq)
-	if w.state = AwaitingWitnesses; w.witnessed == nil {
+	w.ticket, err = w.member.Witness.Committed(w.at.cfg.Clock(), w.token.Seq, w.wake)
+	if w.state = AwaitingWitnesses; w.ticket == nil {
 		w.state = AwaitingLeases
 	}
 	return err
@@ -123,9 +125,11 @@ func (w *Write) commit() (err error) {
 
 func (w *Write) awaitWitnesses() time.Duration {
 	now := w.at.cfg.Clock()
-	switch wait, done, err := w.witnessed.Step(now, w.wake); {
-	case !done:
+	switch progress, wait, err := w.ticket.Step(); {
+	case progress != register.Done:
 		return w.stay(wait)
+	case errors.Is(err, register.ErrDeposed):
+		return w.fail(witness.ErrRecovering)
 	case err != nil:
 		return w.fail(err)
 	}
@@ -139,7 +143,7 @@ func (w *Write) awaitWitnesses() time.Duration {
 
 func (w *Write) awaitLeases() time.Duration {
 	m := w.member
-	ends, known := m.Witness.LeasesEnd(w.receipt.Process, w.witnessed, len(w.deleted) > 0)
+	ends, known := m.Witness.LeasesEnd(w.receipt.Process, w.ticket, len(w.deleted) > 0)
 	// A node that has lost its pledge, as by a reset, no longer knows of the leases. The status shows that first.
 	if m.Leader != nil && !m.Witness.Status().Writes {
 		return w.fail(witness.ErrRecovering)

@@ -128,6 +128,12 @@ func (s *survey) needsFilesOf(mirror *survey) bool {
 	return s.Seq < mirror.Log.Shown || s.blank() && !mirror.blank()
 }
 
+// wentOnFrom reports whether another folder ends with the closing of a register, and s has that and more. The History cannot
+// tell, since the other may have fetched those entries in a run of its own.
+func (s *survey) wentOnFrom(other *survey) bool {
+	return other.endsInRegister() && s.related(other) && s.Log.ClosedAt >= other.Seq && s.Seq > other.Seq && s.outruns(other)
+}
+
 // outruns reports whether the log of one folder's register is higher than another's.
 func (s *survey) outruns(other *survey) bool {
 	return cmp.Or(cmp.Compare(s.Log.Epoch, other.Log.Epoch), cmp.Compare(s.Seq, other.Seq)) > 0

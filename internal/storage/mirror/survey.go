@@ -162,6 +162,8 @@ func mirrorLeads(node, mirror *survey, acknowledged uint64) (bool, error) {
 		return true, nil
 	case nodeHolds || mirrorHolds && !node.supersedes(mirror):
 		return !nodeHolds, nil
+	case mirror.wentOnFrom(node):
+		return true, nil
 	}
 	return false, fmt.Errorf("the node is at write %d and the mirror at write %d: %w", node.Seq, mirror.Seq, ErrDiverged)
 }

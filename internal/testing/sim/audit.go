@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -35,6 +38,38 @@ func (n *Node) auditSaved() {
 	if id := n.unsaved(n.disk.writes); id != "" {
 		n.world.violate("%s did not save %s: it holds %q", n.Archive, id, n.stored(id))
 	}
+	n.auditEntries()
+}
+
+// auditEntries checks the node's word on each acknowledged entry against the records in its store.
+func (n *Node) auditEntries() {
+	for _, write := range n.writes {
+		if !write.registered || write.acked == never || write.Err != nil || write.forgiven {
+			continue
+		}
+		says := n.has(write)
+		for i, v := range write.values {
+			last := !slices.ContainsFunc(write.values[i+1:], func(other idValue) bool { return other.id == v.id })
+			pending := n.hasPending(write.Token.Seq, v)
+			if says && last && !pending && !n.showsSince(write, v.id) || !says && v.record != nil && (pending || sameRecord(n.stored(v.id))(v.record)) {
+				n.world.violate("%s says %v of holding entry %v, and has %s as %q", n.Archive, says, write.Token, v.id, n.stored(v.id))
+			}
+		}
+	}
+}
+
+// hasPending reports whether the log has a pending entry at seq that gives an id a value.
+func (n *Node) hasPending(seq uint64, v idValue) bool {
+	entries, _ := n.process.Store.Entries(n.process.Store.Seq()) // those are always at hand
+	return slices.ContainsFunc(entries, func(e entry.Entry) bool {
+		deleted, _ := store.DeletedBy(e) // after an error it deletes nothing
+		return e.Seq == seq && (v.record == nil && slices.Contains(deleted, v.id) || v.record != nil && bytes.Contains(e.Body, v.record.JSON))
+	})
+}
+
+// showsSince reports whether the store has an id as a write has left it, or a later one.
+func (n *Node) showsSince(write *Write, id string) bool {
+	return slices.ContainsFunc(n.backTo(id, func(other *Write) bool { return other == write }), sameRecord(n.stored(id)))
 }
 
 // unsaved returns an id for which the store does not hold what some writes leave, or "".
@@ -83,6 +118,7 @@ func (n *Node) lacks(write *Write) bool {
 // writes with good reason, the model goes on from its disk, as from a new write.
 func (n *Node) auditCurrent(incarnation uint64) {
 	w, p := n.world, n.process
+	n.auditEntries()
 	for _, write := range n.writes {
 		if !n.lacks(write) {
 			continue

@@ -34,10 +34,12 @@ func TestADeleteWaitsForARemoteClientAndHardlyLonger(t *testing.T) {
 				if machine == "mirror" {
 					w.Cut([]*Node{planner}, []*Node{owner})
 				}
-				w.Advance(ask.DefaultDeadline)
+				w.Advance(noticeAfter + time.Second)
 				w.Weather = Weather{} // so that the planner earns no prompt release between two searches
-				for range 100 {
-					search("wrack")
+				for i := range 400 {
+					if search("wrack"); i == 100 { // these use up its burst, in whichever order the rest end
+						w.Advance(2 * taskDelay)
+					}
 				}
 				s := search("kelp")
 				s.Transit, w.Weather = c.transit, Calm

@@ -134,7 +134,7 @@ func (p *process) noteSending(kind wire.Kind, body []byte) {
 
 // loses reports whether a message is of a sort that the process cannot get through, although its links are up.
 func (p *process) loses(kind wire.Kind, body []byte) bool {
-	return p.muted && kind == wire.Gossip || p.unheard && (kind == wire.Witness && witness.IsAddendum(body) || kindOf(kind, body) == register.Append)
+	return p.muted && kind == wire.Gossip || p.unheard && witness.IsAppend(kind, body)
 }
 
 // carried returns a message as it arrives.

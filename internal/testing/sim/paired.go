@@ -37,7 +37,7 @@ func (r *request) noteEntry(archive *Node, token planner.Token) {
 	archive.writes = append(archive.writes, write)
 }
 
-// has reports whether the node's disk holds a write. Of an entry, only a running node can say that it does not.
+// has reports whether the node's disk holds a write. Of an entry, only a running node can say that it does not; see auditEntries.
 func (n *Node) has(write *Write) bool {
 	if write.registered {
 		return n.process == nil || n.process.Holds(write.Token.Incarnation, write.Token.Seq)

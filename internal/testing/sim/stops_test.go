@@ -60,3 +60,13 @@ func TestANodeThatReturnsFromALongCutStaysRuledOut(t *testing.T) {
 		}
 	}
 }
+
+// An echo that overtook another, or that no tell had asked for, once cost such a start a retry.
+func TestAJointRestartNeedsNoRetry(t *testing.T) {
+	for i := range 30 {
+		s := tell(t, fmt.Sprintf("found size=3; advance by=%dms; kill n0 n1 n2; start n0 n1 n2; advance by=100ms", i*700))
+		if reason := s.unready(); reason != "" || s.Err() != nil {
+			t.Errorf("restart %d: %s, %v", i, reason, s.Err())
+		}
+	}
+}

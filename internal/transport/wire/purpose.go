@@ -25,14 +25,14 @@ const (
 	ForGossip   Purpose = iota // heads, beats, rosters and short parts of manifests
 	ForManifest                // long parts of manifests
 	ForLayer                   // filter layers, between owners and keepers
-	ForWitness                 // all of that protocol but addenda
-	ForAddendum                // a write, told to a witness
+	ForWitness                 // all of that protocol
+	ForAddendum                // a write of an archive with one machine, told to a witness
 	ForAsk                     // an archive's hits or counts
 	ForPiece                   // further records of a large page
 	ForProbe                   // a keeper's proofs
 	ForStats                   // the frequencies of words
 	ForRelease                 // the end of an ask, or of the hold on its records
-	ForRegister                // all of that protocol
+	ForRegister                // the rest of that protocol
 
 	// Purposes is how many there are.
 	Purposes
@@ -43,7 +43,7 @@ var purposes = [Purposes]struct {
 	kind Kind
 }{
 	ForGossip: {"gossip", Gossip}, ForManifest: {"manifest", Bulk}, ForLayer: {"layer", Bulk},
-	ForWitness: {"witness", Witness}, ForAddendum: {"addendum", Witness},
+	ForWitness: {"witness", Witness}, ForAddendum: {"addendum", Register},
 	ForAsk: {"ask", Ask}, ForPiece: {"piece", Ask}, ForProbe: {"probe", Ask}, ForStats: {"stats", Ask}, ForRelease: {"release", Ask},
 	ForRegister: {"register", Register},
 }

@@ -23,7 +23,7 @@ const (
 )
 
 // Inquirer is a mirror's side of the witnesses' protocol. It keeps asking the node's witnesses for its last write and
-// pledge. A read quorum that know of nothing that the disk lacks give it a lease (unpaired_lease.go).
+// pledge. A read quorum that know of nothing that the disk lacks give it a lease (released_lease.go).
 //
 // They also check a disk whose node is away. Under the pledge manifest, a write quorum of witnesses stored each
 // acknowledged write within MirrorTime of the mirror. So mergeWait after the mirror starts, any read quorum knows of

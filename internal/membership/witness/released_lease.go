@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/register"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/transport/wire"
 )
@@ -52,13 +53,6 @@ func (ls *leases) add(l lease) {
 	}
 }
 
-// merge adds others, each made later by shift.
-func (ls *leases) merge(others leases, shift time.Duration) {
-	for _, l := range others {
-		ls.add(lease{l.process, l.at + shift})
-	}
-}
-
 // other returns the latest lease of any process but this one.
 func (ls *leases) other(process uint64) lease {
 	if ls[0].process == process {
@@ -85,10 +79,10 @@ func readLeases(r *wire.Reader) (ls leases) {
 }
 
 // leasesFor returns the leases for a receipt to a ward's owner. Those that are over are left out.
-func (k *wardship) leasesFor(d *ward, now time.Duration) (told leases) {
+func (k *wardship) leasesFor(d *ward, now time.Duration) (told []register.Lease) {
 	for _, l := range [...]lease{d.leases[0], d.leases[1], {anyProcess, k.openedAt}} {
-		if now < l.at+leaseReach {
-			told.add(lease{l.process, l.at - now})
+		if l.process != 0 && now < l.at+leaseReach {
+			told = append(told, register.Lease{Process: l.process, Age: max(now-l.at, 0)})
 		}
 	}
 	return told
@@ -121,7 +115,7 @@ func (w *Witness) MirrorMet(process uint64) {
 
 // LeasesEnd returns when, on the monotonic clock, a write that one process of the mirror has stored may be
 // acknowledged. Witnessed is the write's ticket, which is done, or nil. Until ok, it must be asked again.
-func (w *Witness) LeasesEnd(process uint64, witnessed *Ticket, deletes bool) (at time.Duration, ok bool) {
+func (w *Witness) LeasesEnd(process uint64, witnessed *register.Ticket, deletes bool) (at time.Duration, ok bool) {
 	p := &w.mirrorLeases
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -133,7 +127,7 @@ func (w *Witness) LeasesEnd(process uint64, witnessed *Ticket, deletes bool) (at
 	}
 	var known leases
 	if witnessed != nil {
-		known = witnessed.leases
+		known.add(lease{anyProcess, witnessed.LastLease(process)})
 	}
 	known.add(p.any)
 	switch l := known.other(process); {
@@ -178,12 +172,13 @@ func (p *mirrorLeases) set(now time.Duration, own *pledge.Pledge, named bool) {
 	p.own, p.named = own, named
 }
 
-// rivalAt returns when the latest of these leases was given to a process other than the one to which the node ships.
-func (p *mirrorLeases) rivalAt(ls *leases) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if l := ls.other(p.process); l.process != 0 {
-		return l.at
-	}
-	return math.MinInt64
+// cannotPair reports whether release 0.3.0, or the lack of any witness, keeps the node from pairing. Only then does a pledge
+// name a mirror that is not paired.
+func (w *Witness) cannotPair() bool {
+	witnesses := w.state.Own.p.Witnesses
+	return len(witnesses) == 0 || w.cfg.Setting.Retired() || !w.cfg.MirrorPairs() || slices.ContainsFunc(witnesses, w.runsReleased)
+}
+
+func (w *Witness) runsReleased(id wire.NodeID) bool {
+	return w.keepsNoRegisters(id) && w.cfg.Net.Path(id.FirstMachine()).State == wire.Up
 }

@@ -3,6 +3,8 @@ package witness
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/transport/wire"
 )
 
 // Among three there is no quorum to merge from, so only its ward can mend such a witness.
@@ -13,10 +15,7 @@ func TestAWitnessOnAnOldFolderGetsAWholeManifestThoughItsReceiptsAreLost(t *test
 	owner.insist("first", 0, 0)
 	net.run(time.Second)
 	witness.data = old
-	witness.drops = func(body []byte) bool {
-		m, err := decode(body)
-		return err == nil && m.kind == receipt
-	}
+	witness.drops = func(kind wire.Kind, _ []byte) bool { return kind == wire.Register }
 	witness.open()
 	net.run(3 * time.Second)
 	if held := witness.ward(0).manifest; held == nil || held.Seq != owner.cfg.Store.Seq() {
