@@ -1,5 +1,7 @@
 package geo
 
+import "slices"
+
 // lensEdges is the most edges for which a lens is quicker than its region.
 const lensEdges = 6
 
@@ -32,6 +34,19 @@ func (l *Lens) Focus(r *Region, b Box) {
 	}
 }
 
+// Follow is Focus for one of many boxes, each of which is near the last. It takes in more than b where that costs few
+// edges, and then serves the next ones too. If r has changed since the last call, the lens must be zeroed first.
+func (l *Lens) Follow(r *Region, b Box) {
+	const fewEdges, mostWider = 2, 8
+	margin := b.extent()
+	if l.region == r && l.box.Contains(b) && (l.n <= 1 || l.n <= fewEdges && l.box.extent() <= mostWider*margin) {
+		return
+	}
+	if l.Focus(r, Box{b.West - margin, b.South - margin, b.East + margin, b.North + margin}); l.n > fewEdges {
+		l.Focus(r, b)
+	}
+}
+
 // HasPoint is Region.HasPoint for a position in the lens's box.
 func (l *Lens) HasPoint(lon, lat float64) bool {
 	p := point{lon, lat}
@@ -44,16 +59,13 @@ func (l *Lens) HasPoint(lon, lat float64) bool {
 // Relate is Region.Relate for the part of b that lies in the lens's box.
 func (l *Lens) Relate(b Box) Relation {
 	b = b.clip(l.box)
-	corners := b.corners()
-	cell, ok := l.cellOf(corners[0])
-	for i := 1; i < len(corners) && ok; i++ {
-		other, off := l.cellOf(corners[i])
-		ok = off && other == cell
-	}
+	cell, ok := l.cellOfBox(b)
 	switch {
-	case !ok:
+	case l.n > lensEdges:
 		return l.region.Relate(b)
-	case l.holds(cell, corners[0]):
+	case !ok && slices.ContainsFunc(l.edges[:l.n], func(e segment) bool { return e.touchesBox(b) }):
+		return Crosses
+	case ok && l.holds(cell, point{b.West, b.South}), !ok && l.HasPoint(b.West, b.South):
 		return Inside
 	}
 	return Outside
@@ -70,6 +82,28 @@ func (l *Lens) cellOf(p point) (cell uint, ok bool) {
 			return 0, false
 		}
 		cell |= uint(side+1) >> 1 << i
+	}
+	return cell, true
+}
+
+// cellOfBox fails unless all of b is in one cell. For each line, the corners furthest left and right of it decide.
+func (l *Lens) cellOfBox(b Box) (cell uint, ok bool) {
+	if l.n > lensEdges {
+		return 0, false
+	}
+	for i, e := range l.edges[:l.n] {
+		left, right := point{b.West, b.North}, point{b.East, b.South}
+		if e.b.y < e.a.y {
+			left.x, right.x = right.x, left.x
+		}
+		if e.b.x < e.a.x {
+			left.y, right.y = right.y, left.y
+		}
+		if e.side(right) > 0 {
+			cell |= 1 << i
+		} else if e.side(left) >= 0 {
+			return 0, false
+		}
 	}
 	return cell, true
 }

@@ -36,6 +36,7 @@ type builder struct {
 
 	outline outlineWriter
 	written writtenWriter
+	lasting lastingWriter
 	bounds  Bounds
 	sample  []mark // for the bounds
 
@@ -102,6 +103,7 @@ func (b *builder) addRow(r *row) uint32 {
 	b.leaders.add(doc, r)
 	b.outline.addRow(doc, r)
 	b.written.add(r.seq)
+	b.lasting.add(doc, r.reach())
 	if b.bounds.addID(r.id); int(doc)*markSample >= len(b.sample)*b.bounds.Docs {
 		b.sample = append(b.sample, PlaceOf(r.shape, r.sort).mark())
 	}
@@ -178,6 +180,10 @@ func (b *builder) endSection(name string, version uint64) {
 func (b *builder) finish() error {
 	b.terms.finish(&b.layout.termsHead)
 	b.endSection(termsSection, words.Version)
+	if b.layout.packed() && int(b.layout.Docs) >= leastLastingDocs {
+		b.lasting.write(&b.out)
+		b.endSection(lastingSection, lastingVersion)
+	}
 	if err := b.writeDescription(); err != nil {
 		return err
 	}

@@ -17,7 +17,9 @@ const (
 	pageChunks = pageBytes / chunkBytes
 	// The table has room for one in cachedShare of the pages of all open segments, within these limits.
 	cachedShare                       = 2
-	leastCachedPages, mostCachedPages = 1 << 10, 1 << 19
+	leastCachedPages, mostCachedPages = 1 << 10, 1 << 22
+	// Beyond usualCachedPages, it takes no more than one in tableShare of the memory.
+	usualCachedPages, tableShare, cachedPageBytes = 1 << 19, 100, 4 * (pageChunks + 1)
 	// The disk counts as busy if it read at least one in diskShare of the last samplePages pages that were learnt.
 	samplePages, diskShare = 256, 16
 )
@@ -60,6 +62,9 @@ func makeRoomFor(s *Segment) {
 	defer shared.mu.Unlock()
 	shared.pages += pages
 	size := min(max(1<<bits.Len64(shared.pages/cachedShare), leastCachedPages), mostCachedPages)
+	for size > usualCachedPages && int64(size*cachedPageBytes) > physicalMemory()/tableShare {
+		size /= 2
+	}
 	if c := shared.chunks.Load(); c == nil || len(c.sums) < size {
 		shared.chunks.Store(&chunkSums{sums: make([][pageChunks]atomic.Uint32, size), used: make([]atomic.Uint32, size)})
 	}

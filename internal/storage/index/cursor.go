@@ -24,6 +24,7 @@ type cursor struct {
 
 	apart          bool   // the list's positions lie before its blocks
 	warmed         uint64 // the offset up to which blocks have been prefetched
+	warmSkips      uint64 // the last chunk of skips that was prefetched
 	first          uint64 // the offset of the first block
 	unread         extent // the positions of the block, until they are needed
 	positionWindow window
@@ -51,7 +52,7 @@ func (c *cursor) warm() {
 
 // seek moves to the first doc at or after doc and returns it, or exhausted.
 func (c *cursor) seek(doc uint32) uint32 {
-	if (c.n == 0 || c.docs[c.n-1] < doc) && !c.load(doc) {
+	if !c.reach(doc) {
 		return exhausted
 	}
 	const near = 8
@@ -65,6 +66,9 @@ func (c *cursor) seek(doc uint32) uint32 {
 	c.i = i
 	return c.docs[i]
 }
+
+// reach moves to the block that has the first doc at or after doc, if any does.
+func (c *cursor) reach(doc uint32) bool { return c.n > 0 && c.docs[c.n-1] >= doc || c.load(doc) }
 
 // mask returns the list's docs in a leaf, and stays at the first of them.
 func (c *cursor) mask(leaf uint32) (mask uint64) {
@@ -119,28 +123,39 @@ func (c *cursor) load(doc uint32) bool {
 		c.skips = end - uint64(c.blocks)*skipBytes
 		c.first, c.last = c.skips-uint64(c.end(c.blocks-1)), c.lastDoc(c.blocks-1)
 	}
-	block := c.findBlock(doc)
-	if block == c.blocks {
+	if doc > c.last || c.next == c.blocks {
 		c.next = -1
 		return false
 	}
-	var floor, start, end uint32
-	if block == 0 {
-		end = c.end(0)
-	} else {
-		skips := c.pages.read(&c.skipWindow, c.skips+uint64(block-1)*skipBytes, 2*skipBytes)
-		floor, start, end = le.Uint32(skips)+1, le.Uint32(skips[4:]), le.Uint32(skips[skipBytes+4:])
+	block, ahead := c.next, uint64(4*chunkBytes) // a reader that takes the very next block is likely to go on
+	floor, last, start, end := c.about(block)
+	if last < doc {
+		block, ahead = c.findBlock(doc), 2*chunkBytes
+		floor, _, start, end = c.about(block)
 	}
 	c.pages.readAhead(&c.stream, c.first+uint64(start), c.skips)
-	if to := min(c.first+uint64(end)+2*chunkBytes, c.skips); to > c.warmed {
+	if to := min(c.first+uint64(end)+ahead, c.skips); to > c.warmed {
 		from := max(c.first+uint64(start), c.warmed)
-		c.pages.prefetch(extent{from, min(to-from, 4*chunkBytes)})
+		c.pages.prefetch(extent{from, min(to-from, ahead+2*chunkBytes)})
 		c.warmed = (to + chunkBytes - 1) &^ (chunkBytes - 1)
+		if next := (c.skips+uint64(block)*skipBytes)/chunkBytes + 1; next != c.warmSkips && next*chunkBytes < c.list.At+c.list.Len {
+			c.pages.prefetch(extent{next * chunkBytes, 1})
+			c.warmSkips = next
+		}
 	}
 	// Skips and terms follow the last block, so there is always more to read.
 	c.decodeBlock(c.readBlock(c.first+uint64(start), uint64(end-start)+cpu.GapSlack), floor)
 	c.next = block + 1
 	return true
+}
+
+// about returns the least doc that a block could have, its last one, and where it starts and ends.
+func (c *cursor) about(block int) (floor, last, start, end uint32) {
+	if block == 0 {
+		return 0, c.lastDoc(0), 0, c.end(0)
+	}
+	skips := (*[2 * skipBytes]byte)(c.pages.read(&c.skipWindow, c.skips+uint64(block-1)*skipBytes, 2*skipBytes))
+	return le.Uint32(skips[:]) + 1, le.Uint32(skips[skipBytes:]), le.Uint32(skips[4:]), le.Uint32(skips[skipBytes+4:])
 }
 
 // longBlock is the size from which cursors share a block. A search has a cursor for each time that it names a word, and a block has all positions of its docs.
@@ -176,6 +191,16 @@ func (c *cursor) findBlock(doc uint32) int {
 			low = guess
 		}
 		low, high = low+1, low+1
+	}
+	// The skips that are in the window need no check, and a scan of them has one branch to mispredict.
+	if low < c.blocks {
+		for skips := c.pages.readOn(&c.skipWindow, c.skips+uint64(low)*skipBytes, skipBytes); len(skips) >= skipBytes; skips = skips[skipBytes:] {
+			if le.Uint32(skips) >= doc { // as that of the last block is
+				return low
+			}
+			low++
+		}
+		high = low
 	}
 	for step := 1; high < c.blocks && c.lastDoc(high) < doc; step *= 4 {
 		low, high = high+1, min(high+step, c.blocks)

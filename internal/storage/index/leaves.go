@@ -109,7 +109,11 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	if p.doubts&doubtArea != 0 && s.segment.worthPins(p.mask) && p.sum.traits&hasNull == 0 && !s.bounds.Contains(p.sum.box) {
 		s.screenPins(p, open)
 	}
-	if p.doubts&doubtArea != 0 && p.mask != 0 {
+	switch area := p.doubts & doubtArea; {
+	case area == 0 || p.mask == 0:
+	case area != doubtArea && !s.boxed && p.sum.traits&hasNull == 0 && s.segment.worthPins(p.mask):
+		s.screenOutline(p, open)
+	default:
 		if p.doubts, ok = s.relate(&p.sum, p.doubts); !ok {
 			s.remember(p.leaf, allDocs, 0)
 			p.mask = 0
@@ -209,9 +213,10 @@ func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region, decisive geo
 	var points, inside uint64
 	if region.IsBox() {
 		points, inside = p.rows.pointsIn(p.mask, region.Bounds())
-	} else if bits.OnesCount64(p.mask) >= lensDocs {
-		s.lens.Focus(region, p.sum.box)
+	} else if s.counting || bits.OnesCount64(p.mask) >= lensDocs {
+		s.lens.Follow(region, p.sum.box)
 		area = &s.lens
+		s.poll.spend(bits.OnesCount64(p.mask)) // unlike its region, a lens has no meter
 	}
 	entries, skipped := p.rows.run(p.mask)
 	p.mask = inside | keep(p.leaf, p.mask&^points, func(doc uint32) bool {

@@ -3,8 +3,6 @@ package index
 import (
 	"math/bits"
 	"slices"
-
-	"tidewater/internal/base/cpu"
 )
 
 // lexicon numbers distinct strings from 0. Unlike a map it holds no pointers, so the garbage collector never scans it,
@@ -32,23 +30,6 @@ func (l *lexicon) slotFor(key Key) *uint64 {
 		if *slot == 0 || uint32(*slot>>32) == key.hash && string(l.text(uint32(*slot)-1)) == key.text {
 			return slot
 		}
-	}
-}
-
-// warm prefetches what intern will read for some keys. It takes each step for all of them, so that the misses overlap.
-func (l *lexicon) warm(keys []Key) {
-	if l.len() == 0 {
-		return
-	}
-	home := func(key Key) *uint64 { return &l.slots[int(key.hash)&(len(l.slots)-1)] }
-	for _, key := range keys {
-		cpu.PrefetchAt(home(key))
-	}
-	for _, key := range keys {
-		cpu.PrefetchAt(&l.ends[max(uint32(*home(key)), 1)-1])
-	}
-	for _, key := range keys {
-		cpu.PrefetchAt(&l.arena[max(l.ends[max(uint32(*home(key)), 1)-1], 1)-1])
 	}
 }
 

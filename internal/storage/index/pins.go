@@ -19,7 +19,7 @@ func pin(v, low, high float64) byte {
 	if high <= low {
 		return 0
 	}
-	return byte(min(int((v-low)*(256/(high-low))), 255))
+	return byte(min(int((v-low)*(geo.GridSteps/(high-low))), geo.GridSteps-1))
 }
 
 // appendPins appends those of a leaf. They mean nothing if some doc has no footprint.
@@ -42,6 +42,10 @@ func (s *Segment) pinsAt(leaf uint32) uint64 {
 	return s.layout.Ticks.At + s.layout.Ticks.Len - uint64(leaves(s.layout.Docs)-leaf)*pinBytes
 }
 
+func (s *reader) pinsOf(leaf uint32) []byte {
+	return s.pages.read(&s.pages.pins, s.pinsAt(leaf), pinBytes)
+}
+
 // worthPins reports whether there are pins, and so many candidates in a leaf that those are less to read than their entries.
 func (s *Segment) worthPins(mask uint64) bool {
 	return s.layout.packed() && bits.OnesCount64(mask) >= tickDocs
@@ -55,7 +59,7 @@ type pinned struct {
 
 // pinned compares the docs of a leaf with b, which the leaf's box must meet.
 func (s *reader) pinned(leaf uint32, sum *envelope, b geo.Box) pinned {
-	pins := s.pages.read(&s.pages.pins, s.pinsAt(leaf), pinBytes)
+	pins := s.pinsOf(leaf)
 	x := pinnedAlong(pins, b.West, b.East, sum.box.West, sum.box.East)
 	y := pinnedAlong(pins[2*leafDocs:], b.South, b.North, sum.box.South, sum.box.North)
 	return pinned{x.mayMeet & y.mayMeet, x.mayFit & y.mayFit, x.vertexIn&y.allIn | x.allIn&y.vertexIn, x.allIn & y.allIn}
@@ -92,12 +96,39 @@ func (s *searcher) screenPins(p *pendingLeaf, open uint64) {
 		maybe = pins.mayFit
 	}
 	s.remember(p.leaf, ^maybe, 0)
-	switch p.mask &= maybe; {
-	case !s.boxed:
+	if p.mask &= maybe; s.boxed {
+		s.takeInside(p, sure, open)
+	}
+}
+
+// takeInside counts the docs of a leaf that are surely in the search's area, but for the open ones.
+func (s *searcher) takeInside(p *pendingLeaf, sure, open uint64) {
+	switch {
 	case p.mask&^sure == 0:
 		p.doubts &^= doubtArea
 	case !s.plan.root.hasPhrase:
 		s.countLive(p.leaf, p.mask&sure&^open)
 		p.mask &^= sure &^ open
 	}
+}
+
+// screenOutline is relate and screenPins for a leaf that is in doubt against the outline of one region.
+func (s *searcher) screenOutline(p *pendingLeaf, open uint64) {
+	region := &s.intersects
+	if p.doubts&doubtWithin != 0 {
+		region = &s.within
+	}
+	var inside, outside uint64
+	switch s.lens.Follow(region, p.sum.box); s.lens.Relate(p.sum.box) {
+	case geo.Inside:
+		inside = allDocs
+	case geo.Outside:
+		outside = allDocs
+	default:
+		s.poll.spend(1 + bits.OnesCount64(p.mask)/4)
+		inside, outside = s.lens.RelateGrid(p.sum.box, (*geo.GridBoxes)(s.segment.pinsOf(p.leaf)), p.mask)
+	}
+	s.remember(p.leaf, inside|outside, inside)
+	p.mask &^= outside
+	s.takeInside(p, inside, open)
 }

@@ -72,9 +72,12 @@ type searcher struct {
 	lens      geo.Lens
 	memo      *memo // nil if there is none, or it was not yet sought
 	sought    bool
-	terms     []*condition // see listTerms
-	inside    *regionDocs  // the docs in the search's region, if they are known
-	collected []uint64     // if not nil, it gets the matches of each leaf
+	onlyTerms bool // see listTerms
+	terms     []*cursor
+	kept      [maxBlockDocs]uint32
+	lasting   lastingCursors
+	inside    *regionDocs // the docs in the search's region, if they are known
+	collected []uint64    // if not nil, it gets the matches of each leaf
 	// Candidates so far that needed a test of area and had no memo, in this segment and in all.
 	near, nearInAll int
 	spacing         uint32 // the segment's docs, divided by the most that can have the right terms
@@ -156,7 +159,7 @@ func (s *searcher) begin(req request, read *reading) {
 	s.request, s.query = req, req.query.Split()
 	s.order, s.counting, s.count, s.nearInAll, s.poll = req.page.Order, req.page.Count, 0, 0, poller{stop: req.stop}
 	s.bounds, s.encoded = geo.Box{West: math.Inf(-1), South: math.Inf(-1), East: math.Inf(1), North: math.Inf(1)}, s.encoded[:0]
-	s.boxed = true
+	s.boxed, s.lens = true, geo.Lens{}
 	s.confine(&s.intersects, s.query.Intersects)
 	s.confine(&s.within, s.query.Within)
 	if s.order == query.Relevance {

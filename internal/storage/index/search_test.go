@@ -81,6 +81,7 @@ func TestSearchAgreesWithScan(t *testing.T) {
 func TestSlicesAndPackedBodiesChangeNoAnswer(t *testing.T) {
 	setFor(t, &sliceSize, func(int) int { return 8 })
 	setFor(t, &packedDocs, 0)
+	setFor(t, &leastLastingDocs, 0)
 	t.Run("search", TestSearchAgreesWithScan)
 	t.Run("records", TestSourcesGiveBackTheirRecords)
 }

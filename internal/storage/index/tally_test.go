@@ -55,7 +55,7 @@ func TestATallyServesEverySpanThatTakesInItsSegment(t *testing.T) {
 
 func TestStoppedCountLeavesNoTally(t *testing.T) {
 	m, a := newMaker(6), new(archive)
-	a.write(m.records(16_000), nil)
+	a.write(m.records(40_000), nil) // enough that the search is polled
 	q := query.All(query.Intersecting(m.region()), query.Inside(m.region()))
 	q = query.All(q, &query.Query{Op: query.Not, Kids: []*query.Query{{Op: query.Phrase, Words: []string{"a", "ab", "a"}}}})
 	p := query.Page{Count: true}

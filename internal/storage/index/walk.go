@@ -47,6 +47,7 @@ func (s *searcher) enter(seg *reader) bool {
 // walkAll searches the bound segment.
 func (s *searcher) walkAll(d doubts) {
 	seg := s.segment
+	s.onlyTerms, s.lasting = false, lastingCursors{cursors: s.lasting.cursors}
 	if d = s.recallInside(d); s.counting {
 		s.listTerms()
 	}
@@ -67,7 +68,7 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
 	shift := max(level, 0) * fanBits
 	sparse := level > 0 && s.inside == nil && uint64(s.spacing)*sparseDocs >= leafDocs<<shift
-	if level < 0 || above == 0 || (byPostings || sparse) && above&doubtArea == 0 {
+	if level < 0 || above == 0 || (byPostings || sparse || s.lasting.only != nil && level <= 1) && above&doubtArea == 0 {
 		return s.walkLeaves(leaf, end, above)
 	}
 	first := leaf >> shift >> fanBits << fanBits
@@ -130,13 +131,18 @@ func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
 	if !ok {
 		return end
 	}
-	return s.walk(level-1, leaf, end, d)
+	outer := s.lasting.only
+	if d&doubtTime != 0 && s.counting && level > 0 {
+		s.lasting.only = s.lasting.reaching(s.segment, sum.sorts, s.query.Span)
+	}
+	leaf = s.walk(level-1, leaf, end, d)
+	s.lasting.only = outer
+	return leaf
 }
 
 func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 	root := s.plan.root
-	if d == 0 && s.counting && len(s.terms) > 0 && !s.groups.active() {
-		s.countTerms(leaf, end)
+	if s.onlyTerms && (d == 0 || end-leaf > 1) && s.walkLists(leaf, end, d) {
 		return end
 	}
 	for ; leaf < end; leaf++ {
@@ -149,28 +155,39 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 		if s.segment.pages.disk != nil && d&doubtArea == 0 {
 			root.seekAhead(end << leafBits)
 		}
-		mask, d := docsOfLeaf(s.segment.layout.Docs, leaf), d
+		mask := docsOfLeaf(s.segment.layout.Docs, leaf)
 		if s.inside != nil {
 			mask = s.inside.mask(leaf)
 		}
 		mask = root.mask(leaf, mask, nil)
-		if mask != 0 && d&doubtArea != 0 {
-			mask, d = s.recall(leaf, mask, d)
+		if only := s.lasting.only; only != nil && mask != 0 {
+			mask &= only.mask(leaf)
 		}
-		if mask != 0 && s.order == query.Relevance && !s.counting && s.top.floor != noRank {
-			mask = s.hopeful(leaf, mask, s.top.floor)
-		}
-		switch {
-		case mask == 0:
-		case d != 0:
-			s.enqueue(leaf, mask, d)
-		case root.hasPhrase:
-			s.countLive(leaf, root.mask(leaf, mask, s))
-		default:
-			s.countLive(leaf, mask)
+		if mask != 0 {
+			s.takeLeaf(leaf, mask, d)
 		}
 	}
 	return leaf
+}
+
+// takeLeaf counts some docs that have the right terms, or queues them for the tests that remain.
+func (s *searcher) takeLeaf(leaf uint32, mask uint64, d doubts) {
+	root := s.plan.root
+	if d&doubtArea != 0 {
+		mask, d = s.recall(leaf, mask, d)
+	}
+	if mask != 0 && s.order == query.Relevance && !s.counting && s.top.floor != noRank {
+		mask = s.hopeful(leaf, mask, s.top.floor)
+	}
+	switch {
+	case mask == 0:
+	case d != 0:
+		s.enqueue(leaf, mask, d)
+	case root.hasPhrase:
+		s.countLive(leaf, root.mask(leaf, mask, s))
+	default:
+		s.countLive(leaf, mask)
+	}
 }
 
 // recall applies what earlier searches of the same area found out about a leaf.

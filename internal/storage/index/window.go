@@ -130,6 +130,12 @@ func (p *pages) read(w *window, at, n uint64) []byte {
 	return w.bytes[from : from+n : from+n]
 }
 
+// readOn is read, with all further bytes that the window has.
+func (p *pages) readOn(w *window, at, n uint64) []byte {
+	p.read(w, at, n)
+	return w.bytes[p.origin+at-w.address:]
+}
+
 // readShared is read for a long run that many readers may be at together. They get one copy, which lasts while any keeps its window.
 func (p *pages) readShared(at, n uint64) (*window, []byte) {
 	key := [2]uint64{p.origin + at, n}
