@@ -120,7 +120,7 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 		return err
 	}
 	memory.AllowGarbage(exportGarbage)
-	job := exporter.Job{Node: o.node, Search: search, FirstPatience: min(o.deadline, o.retryFor), Patience: o.retryFor}
+	job := exporter.Job{Node: o.node, Search: search, HasToken: o.node.Token != "", FirstPatience: min(o.deadline, o.retryFor), Patience: o.retryFor}
 	if o.patientAtOnce {
 		job.FirstPatience = o.retryFor
 	}

@@ -49,6 +49,9 @@ page of more.`,
 			return cobra.ExactArgs(1)(cmd, args)
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := o.checkAccess(cmd); err != nil {
+				return misuse(err)
+			}
 			if len(args) > 1 {
 				return o.importEach(cmd, args)
 			}
@@ -87,6 +90,8 @@ page of more.`,
 	cmd.MarkFlagsRequiredTogether("lon", "lat")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
 	cmd.MarkFlagsMutuallyExclusive("print", "sync")
+	cmd.MarkFlagsMutuallyExclusive("print", "visibility")
+	cmd.MarkFlagsMutuallyExclusive("print", "embargo-until")
 	cmd.MarkFlagsOneRequired("token", "token-file", "dry-run", "print")
 	return cmd
 }

@@ -54,6 +54,8 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	o.node.add(cmd)
 	f := cmd.Flags()
 	f.StringVar(&o.load.Source, "source", "", "the `name` that each record remembers (default: one that stands for the file's full path)")
+	f.StringVar(&o.node.Access.Visibility, "visibility", "", "`who` may see the source's records: public, members or own (default as at its last import)")
+	f.StringVar(&o.node.Access.Embargo, "embargo-until", "", "show them only at the archive's own machines until this `time`, or none (default as at its last import)")
 	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source, or of none, and give them this one")
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
 	f.BoolVar(&o.load.Append, "append", false, "the file is only a part of its source, such as one page or one day, and holds no edits of other parts")
@@ -65,6 +67,16 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("backup-dir", "no-backup")
 	f.BoolVar(&o.load.Bulk, "bulk", false, "load one or more very large files at full speed, which slows the node's searches meanwhile")
 	f.BoolVar(&o.load.DryRun, "dry-run", false, "change nothing; check every row and, with a token, say what would change")
+}
+
+// checkAccess also refuses a blank value, as from a variable that is not set, which would leave the records public.
+func (o *loadFlags) checkAccess(cmd *cobra.Command) error {
+	for _, name := range []string{"visibility", "embargo-until"} {
+		if f := cmd.Flag(name); f.Changed && f.Value.String() == "" {
+			return fmt.Errorf("--%s is blank", name)
+		}
+	}
+	return o.node.Access.Check("--visibility", "--embargo-until")
 }
 
 // nameSource is called before the file is opened, so that a pipe is not read in vain.

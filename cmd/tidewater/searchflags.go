@@ -20,7 +20,7 @@ import (
 // addNodeFlags says which node a command reads from.
 func addNodeFlags(cmd *cobra.Command, node *client.Client) {
 	cmd.Flags().StringVar(&node.URL, "url", "http://"+config.Defaults().Listen, "any node of the alliance, or several with commas between")
-	cmd.Flags().StringVar(&node.Token, "token", "", "a reader token, if the node needs one")
+	cmd.Flags().StringVar(&node.Token, "token", "", "a token of that node, if it needs one or to see hidden records")
 }
 
 // searchFlags describe a search, for the commands that run one.

@@ -5,7 +5,7 @@ TESTS = (STORIES,)
 
 FAULTS = [
     Fault("Admitting: the pledge is not asked", "node/core/writestore.go", "m.Witness.Admit(w.records); err != nil {", "m.Witness.Admit(w.records); err != nil {\nw.release = func() {}\n}\nif false {"),
-    Fault("Admitting: the mirror is not asked", "node/core/writestore.go", "m.Leader.Admit(together); err != nil", "m.Leader.Admit(together); false"),
+    Fault("Admitting: the mirror is not asked", "node/core/writestore.go", "err = m.Leader.Admit(together);", "_ = m.Leader.Admit(together);"),
     Fault("Admitting: the summary is not widened", "node/core/writestore.go", "m.Publisher.Widen(w.records)", "m.Publisher.Widen(nil)"),
     Fault("TurnedAway: a batch is tried again after it had its place in the queue", "node/core/writestore.go", " || w.queued", "", (Tests("node/core", "TestABatchThatLetLater"),)),
     Fault("Stored: a delete does not wait for searches", "node/core/writestore.go", "w.searched = now.Mono + m.Answerer.Deleted(", "_ = m.Answerer.Deleted("),

@@ -40,6 +40,8 @@ type Member struct {
 	About   about.About
 	// Properties is the census of its records. That of the node itself covers every write at once.
 	Properties property.Packed
+	// Hidden tells of the records that only a reader with a token sees here. The fields above are of public ones alone.
+	Hidden []*manifest.Extent
 	// ManifestBytes is what the manifest takes here, without its kept filters.
 	ManifestBytes int
 
@@ -52,6 +54,12 @@ type Member struct {
 	OnceAlone bool // see roster.Member
 
 	Mirror *MemberMirror // nil unless the roster gives it one
+}
+
+func (m *Member) addHidden(e *manifest.Extent) {
+	if e != nil {
+		m.Hidden = append(m.Hidden, e)
+	}
 }
 
 // MemberMirror is a member's mirror as this node sees it.
@@ -68,6 +76,7 @@ func (n *Node) Members() []Member {
 	return n.members(func(id wire.NodeID, m *Member) {
 		if m.Roster = max(m.Roster, n.leaving.rosterOf(id)); id == n.member.Self.ID {
 			m.Properties = n.member.Publisher.Properties()
+			m.addHidden(n.member.Publisher.OwnExtent())
 			m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
 		}
 	})
@@ -88,6 +97,7 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
 				m.Forked, m.Properties = state.Roster.Rivals(e.RosterVersion), held.Properties()
 				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
+				m.addHidden(held.ForMembers())
 				if held.About != nil {
 					m.About = *held.About
 				}

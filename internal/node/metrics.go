@@ -185,7 +185,7 @@ func (n *Node) writeStoreMetrics(s exposition) {
 
 func (s exposition) store(records *store.Store) {
 	st := records.Stats()
-	s.gauge("records", float64(st.Records))
+	s.gauge("records", float64(st.Public))
 	s.gauge("segments", float64(st.Segments))
 	s.gauge("segments_damaged", float64(st.Damaged))
 	s.gauge("segments_unpurged", float64(st.Unpurged))

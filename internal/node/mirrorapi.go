@@ -41,7 +41,11 @@ func (m *Mirror) AdmitWrite(bytes int64, arrived time.Time) error {
 // Members is as for a Node.
 func (m *Mirror) Members() []Member {
 	if f := m.front.Load(); f != nil {
-		return f.members(func(wire.NodeID, *Member) {})
+		return f.members(func(id wire.NodeID, member *Member) {
+			if p := m.core.Publisher(); p != nil && id == f.plans.Machine.Member() {
+				member.addHidden(p.OwnExtent())
+			}
+		})
 	}
 	return nil
 }

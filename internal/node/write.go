@@ -47,7 +47,7 @@ func (n *host) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
 		n.meters.witnessSeconds.UpdateDuration(stored)
 	}
 	ack, err := w.Outcome()
-	n.countWrite(ack, err, len(ops), began)
+	n.countWrite(ack, err, len(core.Changes(ops)), began)
 	return ack, err
 }
 

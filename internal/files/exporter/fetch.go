@@ -35,6 +35,8 @@ type Searcher interface {
 type Job struct {
 	Node   Searcher
 	Search client.Search
+	// HasToken says that the node is given one, and so shows hidden records.
+	HasToken bool
 	// Count returns how many matches each archive has, as far as it can soon tell. That only makes the export faster.
 	Count func(context.Context, client.Search) map[string]int64
 	// Members are the alliance's archives as the job begins.
@@ -50,8 +52,9 @@ type Job struct {
 
 // A plan is what an export settles with its first page.
 type plan struct {
-	Search  string // as conditions gives it
-	Members []string
+	Search   string // as conditions gives it
+	Members  []string
+	HasToken bool
 	// Weights is the first page's next cursor if the records are to be ranked by relevance here, and otherwise empty.
 	Weights string
 	// Apart lists the archives that have a lane each, and Order is that of all lanes.
@@ -60,7 +63,7 @@ type plan struct {
 }
 
 // ErrOtherSearch refuses to resume from the pages of another search.
-var ErrOtherSearch = errors.New("the unfinished export was of another search")
+var ErrOtherSearch = errors.New("the unfinished export was of another search, or differed in having a token")
 
 // conditions returns, as JSON, what decides a search's records and their order.
 func conditions(s client.Search) string {
@@ -101,7 +104,7 @@ func (f *fetcher) fetch(ctx context.Context) error {
 	switch {
 	case err == nil && f.plan == nil:
 		err = f.begin(ctx, &pages)
-	case err == nil && f.plan.Search != conditions(f.Search):
+	case err == nil && (f.plan.Search != conditions(f.Search) || f.plan.HasToken != f.HasToken):
 		err = ErrOtherSearch
 	}
 	if err != nil {
@@ -136,7 +139,7 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 		return err
 	}
 	n, rest := noteOf(everything, page), everything
-	n.Plan = &plan{Search: conditions(f.Search), Members: f.Members}
+	n.Plan = &plan{Search: conditions(f.Search), HasToken: f.HasToken, Members: f.Members}
 	if rankingFor(f.Search.Q, f.Search.Stem, page.Next) == nil {
 		rest.Cursor = page.Next
 	} else {

@@ -9,7 +9,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/files/spreadsheet"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 )
 
 // feature is a converted row. Its id is apart, since it depends on the rows before.
@@ -60,7 +62,10 @@ func (c *converter) convert(r *row) (f feature) {
 	}
 	// A node refuses a whole batch for one bad record, so this one is checked by the node's own rules.
 	c.scratch = appendRecord(c.scratch[:0], f.id, f.rest)
-	_, f.err = record.Parse(c.scratch)
+	rec, err := record.Parse(c.scratch)
+	if f.err = err; err == nil {
+		f.err = property.CheckAccess(rec)
+	}
 	return f
 }
 
@@ -68,7 +73,7 @@ func (c *converter) convert(r *row) (f feature) {
 // checked as they were read. It spares most rows of a table a second parse,
 // which would cost as much as all the rest.
 func (c *converter) surelyValid(r *row, f *feature) bool {
-	return r.cells != nil && !c.layout.exported && c.item.columns.value(c.layout.position.shape) == "" && len(f.rest) < record.MaxSize/2 &&
+	return r.cells != nil && !c.layout.exported && !c.layout.hasAccess && c.item.columns.value(c.layout.position.shape) == "" && len(f.rest) < record.MaxSize/2 &&
 		len(f.id) <= record.MaxIDSize && !strings.ContainsRune(f.id, utf8.RuneError)
 }
 
@@ -209,7 +214,7 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand b
 func (c *converter) appendProperty(b []byte, name string, f field) []byte {
 	b = appendKey(b, name)
 	at := len(b)
-	if b = c.appendValue(b, f); b[at] == '"' || b[at] == '[' {
+	if b = c.appendValue(b, f); (b[at] == '"' || b[at] == '[') && !sources.IsAccess(name) {
 		c.mark(name, f)
 	}
 	return b

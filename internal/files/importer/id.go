@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 )
 
 func (c *converter) readID(f *feature) error {
@@ -48,7 +49,7 @@ func (c *converter) hash() string {
 	var sum xxh3.Uint128
 	for _, fs := range []fields{c.item.columns, c.item.members} {
 		for _, f := range fs {
-			if f.text != "" && f.name != "properties" {
+			if f.text != "" && f.name != "properties" && !sources.IsAccess(f.name) { // so that hiding a row leaves no public twin
 				c.scratch = c.appendMeaning(append(append(c.scratch[:0], strings.ToLower(f.name)...), 0), f)
 				h := xxh3.Hash128(c.scratch)
 				sum.Hi, sum.Lo = sum.Hi+h.Hi, sum.Lo+h.Lo

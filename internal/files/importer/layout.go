@@ -9,10 +9,13 @@ import (
 
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 )
 
 // layout says which columns give each part of a record. An empty name means none.
 type layout struct {
+	hasAccess bool // some column says who may see its row
+
 	id       string
 	idNamed  bool // by a flag: it beats a Feature's own, and every row needs one
 	times    timeLayout
@@ -68,6 +71,8 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 			return err
 		}
 	}
+	l.hasAccess = slices.ContainsFunc(s.names, sources.IsAccess)
+	s.names = slices.DeleteFunc(slices.Clone(s.names), sources.IsAccess) // an embargo is not the record's time
 	l.idNamed, l.textNamed = o.ID != "", len(o.Text) > 0
 	if l.id, err = im.chooseID(ctx, s); err != nil {
 		return err

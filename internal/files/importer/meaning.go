@@ -16,6 +16,7 @@ import (
 
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 )
 
 const microsPerDay = 86400e6
@@ -29,7 +30,7 @@ func (l *layout) meaningOf(rec gjson.Result, order dates.Order) xxh3.Uint128 {
 	reader := dates.Reader{FirstYear: cmp.Or(l.times.starts.FirstYear, 1950), Order: func() dates.Order { return cmp.Or(own.Order, order) }}
 	values := l.timeColumnsOf(properties)
 	for name, value := range properties.ForEach {
-		if !slices.Contains(stacTimeNames[:], strings.TrimPrefix(name.Str, "source_")) && name.Str != record.SourceProperty && name.Str != record.TextProperty {
+		if !slices.Contains(stacTimeNames[:], strings.TrimPrefix(name.Str, "source_")) && name.Str != record.SourceProperty && name.Str != record.TextProperty && !sources.IsAccess(name.Str) {
 			values[name.Str] = value
 		}
 	}

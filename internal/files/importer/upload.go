@@ -28,6 +28,8 @@ type Uploader struct {
 	Waiting func(error)
 	// Archive is set by Connect.
 	Archive string
+	// Access is what imports set for their sources.
+	Access sources.Access
 
 	limit sizeLimit
 }
@@ -46,7 +48,7 @@ func (u *Uploader) Connect(ctx context.Context) error {
 func (u *Uploader) Import(ctx context.Context, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
 	err = inParts(&u.limit, slices.Collect(bytes.Lines(lines)), func(line []byte) int { return len(line) }, func(part [][]byte) error {
 		return u.retry(ctx, true, func(ctx context.Context) error {
-			done, err := u.Node.Import(ctx, u.Archive, slices.Concat(part...), replace, dryRun)
+			done, err := u.Node.Import(ctx, u.Archive, slices.Concat(part...), u.Access, replace, dryRun)
 			result.Add(done)
 			return err
 		})

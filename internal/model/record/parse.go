@@ -32,7 +32,7 @@ type feature struct {
 	title, description, keywords, instruments           gjson.Result
 	marks, source                                       gjson.Result
 	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
-	hasExtras                                           bool
+	hasExtras, hasAccess                                bool
 	hasNodesMember                                      bool // one that the node sets, and never stores
 }
 
@@ -101,7 +101,7 @@ func (p *parser) read(shapeOf func(gjson.Result) (geo.Shape, geo.Heights, error)
 	if err := p.split(wire.Lent(p.text)); err != nil {
 		return nil, err
 	}
-	r = &Record{HasExtras: p.hasExtras, Undated: p.datetime.Type == gjson.Null}
+	r = &Record{HasExtras: p.hasExtras, HasAccess: p.hasAccess, Undated: p.datetime.Type == gjson.Null}
 	if err := p.readID(r); err != nil {
 		return nil, err
 	}
@@ -177,7 +177,7 @@ func (p *parser) split(text string) error {
 				p.repeated = name
 			}
 		} else {
-			p.hasExtras = true
+			p.hasExtras, p.hasAccess = true, p.hasAccess || name == VisibilityProperty || name == EmbargoProperty
 		}
 	}
 	return nil

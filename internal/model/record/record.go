@@ -48,7 +48,15 @@ type Record struct {
 	JSON []byte
 	// HasExtras says that it has some property that IsCore does not name, and Undated that its datetime is null.
 	HasExtras, Undated bool
+	// HasAccess says that it has VisibilityProperty or EmbargoProperty.
+	HasAccess bool
 }
+
+// The properties that say who may see a record. Package property reads them.
+const (
+	VisibilityProperty = ownPrefix + "visibility"
+	EmbargoProperty    = ownPrefix + "embargo_until"
+)
 
 // IsCore reports whether a property is one of those that a Record's own fields are read from.
 func IsCore(name string) bool { return noFeature.property(name) != nil }

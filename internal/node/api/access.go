@@ -20,8 +20,7 @@ func (s *server) forReaders(next handler) handler {
 		case s.cfg.Public:
 		case s.cfg.Current().ReaderTokens != nil:
 			if s.validToken(r) == "" {
-				w.Header()["Www-Authenticate"] = []string{`Basic realm="Tidewater"`, "Bearer"}
-				return problemf(http.StatusUnauthorized, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
+				return askForToken(w)
 			}
 		case !namesLoopback(r.Host):
 			// A web page could reach the port through a name of its own that resolves here.
@@ -31,6 +30,11 @@ func (s *server) forReaders(next handler) handler {
 		}
 		return next(w, r)
 	}
+}
+
+func askForToken(w http.ResponseWriter) error {
+	w.Header()["Www-Authenticate"] = []string{`Basic realm="Tidewater"`, "Bearer"}
+	return problemf(http.StatusUnauthorized, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
 }
 
 // validToken returns the request's token if it is a reader's or the writer's, and otherwise "".

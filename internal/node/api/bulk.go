@@ -106,7 +106,7 @@ func (c *chunk) parse(text []byte) (err error) {
 				continue
 			}
 		}
-		rec, err := record.Parse(line)
+		rec, err := parseRecord(line)
 		if err != nil {
 			return badRequest("line %d: %v; nothing was written", number, err)
 		}

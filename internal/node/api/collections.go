@@ -39,8 +39,8 @@ func noCollection(name string) error {
 }
 
 // catalog lists the collection of every archive, then the members by name.
-func (s *server) catalog() []node.Member {
-	members := s.node.Members()
+func (s *server) catalog(r *http.Request) []node.Member {
+	members := s.asSeenBy(r, s.node.Members())
 	slices.SortFunc(members, func(a, b node.Member) int { return strings.Compare(a.Archive, b.Archive) })
 	all := node.Member{Archive: everyArchive, Known: true, Box: geo.Nowhere, Span: record.Span{Start: record.MaxTime, End: record.MinTime}}
 	for _, m := range members {
@@ -56,7 +56,7 @@ func named(name string) func(node.Member) bool {
 }
 
 func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
-	catalog, name := s.catalog(), r.PathValue("archive")
+	catalog, name := s.catalog(r), r.PathValue("archive")
 	i := slices.IndexFunc(catalog, named(name))
 	if i >= 0 {
 		return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
@@ -86,7 +86,7 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	rest, base := s.catalog(), baseURL(r)
+	rest, base := s.catalog(r), baseURL(r)
 	if last := p.first(cursorParam); last == everyArchive {
 		rest = rest[1:]
 	} else if last != "" {

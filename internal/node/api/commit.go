@@ -157,6 +157,8 @@ func (s *server) refusal(r *http.Request, err error) error {
 		p, _ := errors.AsType[*problem](notAcknowledged(err))
 		p.MaxBytes = core.LoneWrite
 		return p
+	case errors.Is(err, core.ErrOldMirror):
+		return problemf(http.StatusConflict, "%v; nothing was written", err)
 	case errors.Is(err, witness.ErrSealed):
 		return problemf(http.StatusForbidden, "%v", err)
 	}

@@ -144,7 +144,7 @@ func (s *server) sendForwarded(w http.ResponseWriter, r *http.Request, reply *fo
 	held, now := permit.NewLease(r, s.node, s.transit, s.log), time.Now()
 	defer held.Close()
 	req, _ := params{}.options() // the defaults are valid
-	req.Memory = account
+	req.Memory, req.HasToken = account, true
 	held.Start(arrival.Receipt{Whole: now, Ready: now, Read: now}, &req)
 	hit, err := s.find(req, s.cfg.Archive, gjson.GetBytes(reply.Body, "id").Str, func(req planner.Request) planner.Result {
 		return held.Search(context.WithoutCancel(r.Context()), req)

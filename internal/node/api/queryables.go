@@ -35,12 +35,11 @@ func (s *server) propertyTypes(r *http.Request) (map[string]property.Type, error
 		return nil, s.unlisted(r, archive)
 	}
 	types, holders := map[string]property.Type{}, map[string]int{}
-	for _, m := range s.node.Members() {
+	for _, m := range s.asSeenBy(r, s.node.Members()) {
 		if archive != m.Archive && archive != everyArchive {
 			continue
 		}
-		census, _ := m.Properties.Unpack() // one of a later release says nothing
-		for _, e := range census.Listed {
+		for _, e := range censusOf(m).Listed {
 			types[e.Name] |= e.Types
 			holders[e.Name]++
 		}

@@ -82,7 +82,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	if err != nil {
 		return err
 	}
-	asked.Memory, asked.received, asked.forGDAL = account, received, s.isGDAL(r)
+	asked.Memory, asked.received, asked.forGDAL, asked.HasToken = account, received, s.isGDAL(r), s.hasToken(r)
 	result, err := run(asked)
 	if err != nil {
 		return err

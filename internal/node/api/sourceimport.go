@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"net/http"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
+	"tidewater/internal/node/core"
 	"tidewater/internal/storage/store"
 )
 
@@ -18,6 +20,10 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(errReplace, errDryRun); err != nil {
 		return err
 	}
+	access := sources.Access{Visibility: p.first(visibilityParam), Embargo: p.first(embargoParam)}
+	if err := access.Check(visibilityParam, embargoParam); err != nil {
+		return badRequest("%v; nothing was written", err)
+	}
 	rows, err := s.readLines(r.Body)
 	if err == nil {
 		err = checkImport(rows)
@@ -27,7 +33,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	}
 	var result sources.Imported
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
-		ops, result, err = planImport(snap, rows, replace)
+		if err = restrict(snap, rows, access); err == nil {
+			ops, result, err = planImport(snap, rows, replace)
+		}
 		return ops, err
 	}
 	if !dryRun {
@@ -66,6 +74,7 @@ func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []stor
 		return nil, result, err
 	}
 	result.Conflicts = []sources.Conflict{}
+	var hidden []store.Op // perhaps by an earlier attempt, whose wait for searches this one must share
 	for i, row := range rows {
 		switch verdicts[i] {
 		case sources.Added:
@@ -75,7 +84,9 @@ func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []stor
 		case sources.Adopted:
 			result.Unchanged, result.Adopted = result.Unchanged+1, result.Adopted+1
 		case sources.Unchanged:
-			result.Unchanged++
+			if result.Unchanged++; property.AccessOf(row.Record).At(snap.Clock()) != property.Public {
+				hidden = append(hidden, core.HiddenAlready(row.ID))
+			}
 			continue
 		case sources.Foreign:
 			result.Unchanged, result.Foreign = result.Unchanged+1, result.Foreign+1
@@ -86,5 +97,5 @@ func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []stor
 		}
 		ops = append(ops, row)
 	}
-	return ops, result, nil
+	return append(ops, hidden...), result, nil
 }

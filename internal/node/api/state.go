@@ -20,7 +20,11 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 	if err := s.node.Ready(); err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
 	}
-	return sendJSON(w, http.StatusOK, map[string]any{"ready": true, "archive": s.cfg.Archive})
+	reply := map[string]any{"ready": true, "archive": s.cfg.Archive}
+	if s.hasToken(r) {
+		reply["has_token"] = true
+	}
+	return sendJSON(w, http.StatusOK, reply)
 }
 
 var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
@@ -34,7 +38,7 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	if p := s.node.Pairing(); p != nil {
 		reply.Pair = &schema.Pair{Mirror: s.cfg.OfMirror, State: p.State.String(), Leads: p.State.Leads(), InStep: p.InStep, Epoch: p.Epoch, BacklogBytes: p.Backlog}
 	}
-	for _, m := range members {
+	for _, m := range s.asSeenBy(r, members) {
 		out := schema.Member{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
 			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked, OnceAlone: m.OnceAlone,

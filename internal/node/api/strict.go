@@ -14,7 +14,7 @@ import (
 
 // A write is obeyed whole or refused. Whatever was dropped from it might have been what kept it from doing harm.
 
-// checkFlags refuses a write whose URL has anything but the flags that its endpoint takes, each with one value, true or false.
+// checkFlags refuses a write whose URL has anything but the flags that its endpoint takes, each with one value.
 func checkFlags(r *http.Request, taken ...string) error {
 	given, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -24,7 +24,11 @@ func checkFlags(r *http.Request, taken ...string) error {
 		if !slices.Contains(taken, name) {
 			return badRequest("this request does not take the parameter %.80q; nothing was written", name)
 		}
-		if _, err := strconv.ParseBool(values[0]); err != nil || len(slices.Compact(values)) > 1 {
+		if name == visibilityParam || name == embargoParam {
+			if values[0] == "" || len(slices.Compact(values)) > 1 {
+				return badRequest("%s must have one value; nothing was written", name)
+			}
+		} else if _, err := strconv.ParseBool(values[0]); err != nil || len(slices.Compact(values)) > 1 {
 			return badRequest("%s must be either true or false; nothing was written", name)
 		}
 	}

@@ -53,7 +53,7 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	if gjson.GetBytes(body, "type").Str == "FeatureCollection" {
 		return s.createAll(w, r, body)
 	}
-	rec, err := record.Parse(body)
+	rec, err := parseRecord(body)
 	if err != nil {
 		return badRequest("%v", err)
 	}
@@ -74,7 +74,7 @@ func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) 
 	}
 	var ops []store.Op
 	for _, feature := range features.ForEach {
-		rec, err := record.Parse([]byte(feature.Raw))
+		rec, err := parseRecord([]byte(feature.Raw))
 		if err != nil {
 			return badRequest("feature %d: %v; nothing was written", len(ops)+1, err)
 		}
@@ -108,7 +108,7 @@ func (s *server) replacement(body []byte, id string) (store.Op, error) {
 	if rest, ok := bytes.CutPrefix(bytes.TrimSpace(body), []byte("{")); ok && !gjson.GetBytes(body, "id").Exists() && bytes.Contains(rest, []byte(":")) {
 		body = append(append(appendString([]byte(`{"id":`), id), ','), rest...)
 	}
-	rec, err := record.Parse(body)
+	rec, err := parseRecord(body)
 	if err != nil {
 		return store.Op{}, badRequest("%v", err)
 	}

@@ -14,8 +14,13 @@ import (
 
 // Import writes one Feature a line, each of which names its source. With replace, there are
 // no conflicts. With dryRun, nothing is written. After an Error with status 503, the same call may be made again.
-func (c Client) Import(ctx context.Context, archive string, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
+func (c Client) Import(ctx context.Context, archive string, lines []byte, access sources.Access, replace, dryRun bool) (result sources.Imported, err error) {
 	options := url.Values{"replace": {strconv.FormatBool(replace)}, "dry_run": {strconv.FormatBool(dryRun)}}
+	for name, value := range map[string]string{"visibility": access.Visibility, "embargo_until": access.Embargo} {
+		if value != "" { // a node of an earlier release refuses it, and so publishes nothing
+			options.Set(name, value)
+		}
+	}
 	_, reply, err := c.do(ctx, writePatience, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
 	if err != nil {
 		return result, err

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"tidewater/internal/model/sources"
 )
 
 // Source is a database, a service or a command whose records the archive follows.
@@ -49,6 +51,13 @@ type Source struct {
 	LooseQuotes    bool     `toml:"loose_quotes"`
 	MultilineCells bool     `toml:"multiline_cells"`
 	Replace        bool     `toml:"replace"`
+	Visibility     string   `toml:"visibility"`
+	EmbargoUntil   string   `toml:"embargo_until"`
+}
+
+// Access returns who may see the source's records.
+func (s *Source) Access() sources.Access {
+	return sources.Access{Visibility: s.Visibility, Embargo: s.EmbargoUntil}
 }
 
 func checkSources(sources []Source) error {
@@ -85,5 +94,5 @@ func (s *Source) check() error {
 	case (s.Lon == "") != (s.Lat == ""):
 		return errors.New("lon and lat must be set together")
 	}
-	return nil
+	return s.Access().Check("visibility", "embargo_until")
 }

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
+	"tidewater/internal/model/property"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/datadir"
@@ -161,7 +162,7 @@ func Open(cfg Config) (_ *Member, err error) {
 			return m.Witness.Leased(now) && (!m.paired() || m.Register.Status().Leased(now))
 		},
 		FirstEra: func() manifest.Era { return m.Witness.FirstEra() },
-		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
+		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising), WakeLapse: waker(Lapsing), Clock: cfg.Clock,
 	}, cfg.Clock())
 	err = m.openGossip(&m.cfg, gossip.Config{Chain: cfg.Chain, Publisher: m.Publisher, Rand: newRand(), RosterChanged: m.rosterChanged, Restarts: m.restarts})
 	if err != nil {
@@ -249,6 +250,9 @@ func (m *Member) Ready() error {
 	}
 	if doing := m.Witness.WarmingUp(); doing != "" {
 		return errors.New(doing)
+	}
+	if m.Answerer.Overdue(property.Members) {
+		return errOverdue
 	}
 	if m.paired() {
 		return m.pairReady()

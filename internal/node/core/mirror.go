@@ -171,6 +171,8 @@ func (m *Mirror) Run(task Task) time.Duration {
 			return seat.Gossip.Tick(m.cfg.Clock())
 		}
 	case s.Register == nil:
+	case task == Lapsing:
+		return s.lapse(m)
 	case task == Summarising:
 		more, err := s.Publisher.Maintain(m.cfg.Clock())
 		return m.upkeep.next("summarising", more, err)

@@ -95,7 +95,7 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 		return nil, err
 	}
 	s.net = s.withLoopback(m.cfg.Net, m.Receive)
-	s.openPlanner(&m.cfg, s.net, func(*manifest.Pruner) (manifest.Judgement, bool) { return manifest.Judgement{}, false }, random(2))
+	s.openPlanner(&m.cfg, s.net, m.judgeOwn, random(2))
 	return s, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/transport/wire"
 )
@@ -61,21 +62,21 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 	snap := m.Store.Snapshot()
 	defer snap.Release()
 	err := m.HoldsAcknowledged(snap.Seq())
-	page := req.Page
+	page, seen, patience := req.Page, snap.For(req.Reader()), shelf.Patience{Stop: stop}
 	if err == nil && page.Order == query.Relevance && page.After == nil {
-		page.Weights, err = weightsOf(snap, req.Query, stop)
+		page.Weights, err = weightsOf(seen, req.Query, patience)
 	}
 	if err != nil {
 		return planner.Result{}, err
 	}
 	var found store.Result
-	if err := snap.Search(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, stop); err != nil {
+	if err := seen.SearchWithin(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, patience); err != nil {
 		return planner.Result{}, err
 	}
 	if bucket.AnyCut(found.Tables) {
 		cut := slices.Clone(found.Tables)
 		page.Groupings = bucket.Fix(page.Groupings, cut)
-		if err := snap.Search(&found, req.Query, page, store.Fetch{}, stop); err != nil {
+		if err := seen.SearchWithin(&found, req.Query, page, store.Fetch{}, patience); err != nil {
 			return planner.Result{}, err
 		}
 		for i := range cut {
@@ -96,7 +97,7 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 	return result, nil
 }
 
-func weightsOf(snap *store.Snapshot, q *query.Query, stop func() bool) (query.Weights, error) {
-	records, words, holders, err := snap.WordStats(q.ScoredWords(), stop)
+func weightsOf(seen store.View, q *query.Query, patience shelf.Patience) (query.Weights, error) {
+	records, words, holders, err := seen.WordStatsWithin(q.ScoredWords(), patience)
 	return query.WeightsOf(records, words, holders), err
 }

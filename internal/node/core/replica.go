@@ -40,6 +40,7 @@ type replica struct {
 	// catchUp, if not nil, takes the roster's steps that witnesses send.
 	catchUp func(steps ...[]byte) error
 
+	lapser     lapser
 	unshown    unshown
 	turnedAway turnedAway
 	// gaveUp is when, on the monotonic clock, a write last ended its wait for the mirror or the witnesses in vain.
@@ -68,15 +69,11 @@ func (r *replica) openRegister(owner *roster.Member, process uint64, link regist
 	return err
 }
 
-func (r *replica) widen(records []*record.Record, staged *summary.Source) (done func()) {
+func (r *replica) widen(records []*record.Record, staged *summary.Outlines) (done func()) {
 	if staged == nil {
 		return r.Publisher.Widen(records)
 	}
-	outline, err := staged.LoadOutline()
-	if err != nil {
-		outline = &summary.Summary{Outline: summary.Outline{Gaps: summary.Anything}}
-	}
-	return r.Publisher.WidenBy(outline)
+	return r.Publisher.WidenByAll(staged)
 }
 
 func (r *replica) changed() {

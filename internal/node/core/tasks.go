@@ -23,6 +23,7 @@ const (
 	Summarising             // folding and rebuilding the manifest
 	Compacting              // flushes and merges; several may run at once
 	Mirroring               // shipping to the mirror, or on a mirror storing what was shipped
+	Lapsing                 // ending embargoes
 	Talking                 // the jobs of the archive's register, in the order of register.Job
 	Logging
 	Showing
@@ -54,6 +55,8 @@ func (m *Member) Run(task Task) time.Duration {
 		m.Answerer.Sweep(m.cfg.Clock().Mono)
 		m.Shelver.Start()
 		return m.upkeep.compact(m.Store)
+	case Lapsing:
+		return m.lapse(m)
 	case Mirroring:
 		return m.lead()
 	case Talking, Logging, Showing:

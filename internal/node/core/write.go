@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/search/planner"
@@ -58,10 +59,11 @@ type Write struct {
 	token  planner.Token
 	patience
 
-	ops     []store.Op
-	records []*record.Record
-	deleted []string // from Stored on, only if the outcome says that they are gone
-	bytes   int64    // of the records in the log, at most
+	ops       []store.Op
+	records   []*record.Record
+	deleted   []string // or hidden; from Stored on, only if the outcome says that they are
+	restricts bool     // some op does; see store.Op
+	bytes     int64    // of the records in the log, at most
 	// queued says that the batch has had its place in the store's queue. It is then never tried again, since later writes of its records have been let go.
 	queued bool
 
@@ -80,6 +82,17 @@ func EarlierDeletes() store.Op {
 	return store.Op{Kind: store.Delete, ID: answer.AnyID, MayBeAbsent: true}
 }
 
+// HiddenAlready returns an op that changes nothing, and waits as hiding a record does. Such ops come after all others of their write.
+func HiddenAlready(id string) store.Op { return store.Op{Kind: store.Entry, ID: id} }
+
+// Changes returns the ops of a write but for those of HiddenAlready.
+func Changes(ops []store.Op) []store.Op {
+	for len(ops) > 0 && ops[len(ops)-1].Kind == store.Entry && ops[len(ops)-1].ID != "" {
+		ops = ops[:len(ops)-1]
+	}
+	return ops
+}
+
 // opOverhead is more than the log adds to a record and its id.
 const opOverhead = 32
 
@@ -92,8 +105,14 @@ func (m *Member) NewWrite(ops []store.Op, lined time.Duration, wake func()) *Wri
 }
 
 func (r *replica) newWrite(ops []store.Op, lined time.Duration, wake func()) *Write {
-	w := &Write{at: r, state: Admitting, wake: wake, ops: ops, records: make([]*record.Record, 0, len(ops))}
+	w := &Write{at: r, state: Admitting, wake: wake, ops: Changes(ops), records: make([]*record.Record, 0, len(ops))}
+	for _, op := range ops[len(w.ops):] {
+		w.deleted = append(w.deleted, op.ID)
+	}
 	for _, op := range ops {
+		if op.Restricts() {
+			w.noteRestricted(op.Record)
+		}
 		if op.Kind == store.Delete {
 			w.deleted = append(w.deleted, op.ID)
 		} else if op.Kind != store.Entry {
@@ -112,6 +131,14 @@ func (r *replica) newWrite(ops []store.Op, lined time.Duration, wake func()) *Wr
 		w.ops = nil
 	}
 	return w
+}
+
+// noteRestricted has the write of a hidden record wait as its delete would, whatever it replaces. An earlier attempt may have
+// hidden it already, while searches still hold the record that was there before.
+func (w *Write) noteRestricted(r *record.Record) {
+	if w.restricts = true; r != nil && property.AccessOf(r).At(record.Time(w.at.cfg.Clock().Wall)) != property.Public {
+		w.deleted = append(w.deleted, r.ID)
+	}
 }
 
 // State returns what the next step does.

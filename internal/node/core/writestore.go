@@ -52,7 +52,10 @@ func (w *Write) admit() time.Duration {
 		if w.inFlight = w.bytes; w.bytes > 0 {
 			together = m.inFlight.Add(w.bytes)
 		}
-		if err := m.Leader.Admit(together); err != nil {
+		if err = m.Leader.Admit(together); err == nil && w.restricts && m.Store.PeerFormat() < store.Format {
+			err = ErrOldMirror
+		}
+		if err != nil {
 			w.leave()
 			return w.refuse(err)
 		}

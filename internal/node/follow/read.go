@@ -51,7 +51,7 @@ type changes struct{ added, replaced, deleted int }
 // catchUp reads what has changed, if that can be told and accounts for the number of rows, and otherwise everything.
 func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes, err error) {
 	defer bug.Contain(&err)
-	to := &importer.Uploader{Node: node, Patience: time.Minute, Waiting: func(error) {}}
+	to := &importer.Uploader{Node: node, Patience: time.Minute, Access: r.Access(), Waiting: func(error) {}}
 	if err := to.Connect(ctx); err != nil {
 		return done, err
 	}

@@ -51,6 +51,7 @@ type Lease struct {
 	node     Searcher
 	budget   *memory.Budget
 	log      *slog.Logger
+	hasToken bool          // as in its first search
 	deadline time.Duration // of each such search
 	searched time.Time     // when the first began
 	asked    time.Time     // when the one began that holds the hits
@@ -87,7 +88,7 @@ func (l *Lease) Start(received arrival.Receipt, req *planner.Request) {
 		req.Deadline = min(req.Deadline, longestFarSearch)
 	}
 	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
-	l.asked, l.expires = l.searched, countFrom(received, req)
+	l.asked, l.expires, l.hasToken = l.searched, countFrom(received, req), req.HasToken
 }
 
 // Search runs the first search.
@@ -229,7 +230,7 @@ func (l *Lease) reread(archive string, hits []planner.Hit, expires time.Time, un
 	}
 	req := planner.Request{
 		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}}, Undeleted: undeleted, ETags: true,
-		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.budget.Open(),
+		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.budget.Open(), HasToken: l.hasToken,
 	}
 	defer req.Memory.Release()
 	result := l.search(context.Background(), req, expires)

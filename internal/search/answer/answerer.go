@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
@@ -77,7 +78,7 @@ type Answerer struct {
 	queries    query.Decoder
 	handouts   handouts
 	lately     lately
-	cache      cache
+	caches     [property.Audiences]cache
 	unfinished unfinishedPages
 	parked     parked
 	scratch    sync.Pool
@@ -247,7 +248,7 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
 		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs())
 		return s.payload, err
-	case !a.cfg.Current(&j.Work):
+	case !a.cfg.Current(&j.Work) || a.Overdue(a.readerOf(j)):
 		return nil, errNotCurrent
 	case j.Work.Op == ask.OpSearch:
 		return a.search(j, now, s)

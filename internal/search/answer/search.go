@@ -27,7 +27,7 @@ type scratch struct {
 func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, error) {
 	for now := start; now < j.Deadline; now = a.cfg.Clock().Mono {
 		seq := a.cfg.Store.Seq()
-		if f, cached := a.cache.get(j.Work.Payload, seq); cached {
+		if f, cached := a.caches[a.readerOf(j)].get(j.Work.Payload, seq); cached {
 			if a.Stats.Cached.Add(1); a.handouts.hand(f.handed, seq, a.cfg.Clock().Mono, j) {
 				s.readAt = seq
 				return f.payload, nil
@@ -66,13 +66,13 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 		}
 	}()
 	fetch, seq := store.Fetch{Hits: req.Bodies, Bytes: req.Room()}, page.snap.Seq()
-	if err = page.snap.SearchWithin(&s.result, q, req.Page, fetch, a.patience(j, began, s.trip)); err != nil {
+	if err = page.snap.For(a.readerOf(j)).SearchWithin(&s.result, q, req.Page, fetch, a.patience(j, began, s.trip)); err != nil {
 		return false, err
 	}
 	s.readAt = seq
 	more := s.encode(&req, seq, page.held)
 	if now = a.cfg.Clock().Mono; !more && req.Resumes == 0 && req.Undeleted == 0 && now-began > worthCaching {
-		a.cache.put(j.Work.Payload, seq, s.found)
+		a.caches[a.readerOf(j)].put(j.Work.Payload, seq, s.found)
 	}
 	// The records that the page holds already need no check: their deletes are waiting.
 	handed = len(s.handed) == 0 && page.held != nil || a.handouts.hand(s.handed, seq, now, j)
@@ -132,6 +132,6 @@ func (a *Answerer) wordStats(j *job, s *scratch) ([]byte, error) {
 	if a.cfg.Incarnation != nil {
 		stats.Incarnation = a.cfg.Incarnation()
 	}
-	stats.Records, stats.Words, stats.Holding, err = snap.WordStatsWithin(q.ScoredWords(), a.patience(j, start, s.trip))
+	stats.Records, stats.Words, stats.Holding, err = snap.For(a.readerOf(j)).WordStatsWithin(q.ScoredWords(), a.patience(j, start, s.trip))
 	return stats.Append(nil), err
 }

@@ -63,6 +63,8 @@ type Request struct {
 	Asks []uint64
 	// Compress says that the reply may be compressed, and that the way is slow enough for that to pay.
 	Compress bool
+	// Token says that the reader has given a token that the planner's node accepts. No earlier release says so.
+	Token bool
 	// Bid is the search's. An owner whose price is higher replies Busy.
 	Bid     admission.Bid
 	Report  admission.Report
@@ -95,6 +97,8 @@ const (
 	tagAsk     = 26*wire.Field | wire.Number // one for each
 	tagRecalls = 16*wire.Field | wire.Number
 
+	tagToken = 29*wire.Field | wire.Number
+
 	tagCompress = 17*wire.Field | wire.Number
 	tagPlain    = 18*wire.Field | wire.Number | wire.Required
 
@@ -126,6 +130,7 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagLinger, r.Linger), tagCompress, r.Compress)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagPlanner, r.Released.Planner), tagBelow, r.Released.Below)
+	dst = wire.AppendFlag(dst, tagToken, r.Token)
 	for _, id := range r.Asks {
 		dst = wire.AppendUint(dst, tagAsk, id)
 	}
@@ -182,6 +187,8 @@ func ParseRequest(body []byte) (r Request, err error) {
 			r.Pledge = f.Uint()
 		case tagLinger:
 			r.Linger = f.Flag()
+		case tagToken:
+			r.Token = f.Flag()
 		case tagCompress:
 			r.Compress = f.Flag()
 		case tagPlanner:

@@ -60,7 +60,10 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 			own = e.Manifest
 			el.judgeSelf(&t)
 		case !p.refused || t.silent:
-			el.judge(e, &t)
+			if el.judge(e, &t); id == el.self && el.HasToken {
+				own, _ := el.cfg.JudgeSelf(el.pruner)
+				t.judgement = t.judgement.Or(own)
+			}
 		}
 		t.confirms = el.confirm(id, e, t.silent)
 		if t.judgement.RuledOut() {

@@ -61,6 +61,7 @@ type Config struct {
 	Net wire.Net
 	// JudgeSelf judges this node by its live summary. It reports false while the
 	// node does not know that its disk is current.
+	// A second machine judges only the records that are in no manifest, since they are the archive's own.
 	JudgeSelf func(*manifest.Pruner) (manifest.Judgement, bool)
 	// Clock is read while records are checked, which can make one step long. All else uses the time that a step is given.
 	Clock clock.Clock

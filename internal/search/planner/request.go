@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 )
 
@@ -14,6 +15,9 @@ import (
 type Request struct {
 	Query    *query.Query
 	Archives query.Archives
+	// HasToken says that the reader has given one of this node's tokens. It then sees all of this archive's records, and
+	// those of others that are for members.
+	HasToken bool
 	// Page says which records are wanted. If it is ordered by relevance and has
 	// no weights, the planner fixes them and returns them in the result.
 	Page query.Page
@@ -68,4 +72,12 @@ func ParseToken(text string) (Token, error) {
 		}
 	}
 	return Token{}, fmt.Errorf("%.80q is not a token from a Tidewater-Write header", text)
+}
+
+// Reader returns the reader's audience at this node's own archive.
+func (r *Request) Reader() property.Audience {
+	if r.HasToken {
+		return property.Own
+	}
+	return property.Public
 }

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/summary/manifest"
@@ -59,7 +60,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
-	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page), scratch: scratches.Get().(*scratch), due: never}
+	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page).For(req.Reader(), record.Time(now.Wall)), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
 		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self.Member(), net: &s.calls, line: p.cfg.Net.Path(p.cfg.Self), prober: &s.scratch.prober,

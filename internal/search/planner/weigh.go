@@ -98,7 +98,8 @@ func (w *weigher) onReply(member int, reply *ask.Reply) error {
 	defer w.Memory.Give(len(reply.Payload))
 	stats, err := ask.ParseStats(reply.Payload, w.words)
 	sameWrites := m.manifest != nil && stats.Incarnation == m.manifest.Version.Incarnation() && stats.Seq != 0 && stats.Seq <= m.manifest.Seq
-	if err == nil && sameWrites && stats.Records > sizeSlack*m.records {
+	seesMore := w.HasToken && sameWrites && (m.id == w.self || m.manifest.ForMembers() != nil) // than the head counts
+	if err == nil && sameWrites && !seesMore && stats.Records > sizeSlack*m.records {
 		err = errors.New("its statistics have more records than its manifest of the same writes")
 	}
 	if err != nil {

@@ -63,17 +63,15 @@ func parseRestrictions(section []byte, docs int) (all []Restriction, _ error) {
 	return all, ours(r.Err())
 }
 
-// Restrictions returns the docs, deleted or not, that have a visibility other than public or an embargo. In a segment
-// of an earlier release that has properties, it reads every record.
+// Restrictions returns the docs, deleted or not, that have a visibility other than public or an embargo. It reads every
+// record if the section is damaged, or if the segment is of an earlier release and its columns may have such a property.
 func (s *Segment) Restrictions() ([]Restriction, error) {
 	if stored := s.Section(audienceSection, audienceVersion); stored != nil {
-		section, err := readAll(stored)
-		if err != nil {
-			return nil, err
+		if section, err := readAll(stored); err == nil {
+			return parseRestrictions(section, s.Len())
 		}
-		return parseRestrictions(section, s.Len())
 	}
-	if s.lacksExtras() {
+	if s.lacksExtras() || s.lacksAccess() {
 		return nil, nil
 	}
 	found := restrictions{}
@@ -89,6 +87,25 @@ func (s *Segment) Restrictions() ([]Restriction, error) {
 func (s *Segment) lacksExtras() bool {
 	e := s.layout.section(columnsName)
 	return e.version == columnsVersion && e.Len == 0
+}
+
+// lacksAccess reports whether the columns show that no record has a visibility or an embargo.
+func (s *Segment) lacksAccess() (lacks bool) {
+	defer guard(new(error), trapFaults()) // damaged columns show nothing
+	r := s.scanner()
+	for leaf := uint32(0); leaf < leaves(s.layout.Docs); leaf += columnLeaves {
+		b, _, _, ok := r.columnsAt(leaf, new(property.Test))
+		if !ok {
+			return false
+		}
+		var unlisted blockMasks
+		b.marked(overflowDocs, &unlisted)
+		_, visibility := b.find(property.VisibilityName)
+		if _, embargo := b.find(property.EmbargoName); embargo || visibility || unlisted != (blockMasks{}) {
+			return false
+		}
+	}
+	return true
 }
 
 // docSet is a set of docs that can change. The zero value is empty.

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync/atomic"
+
+	"tidewater/internal/model/property"
 )
 
 const bitmapPageLeaves = 64
@@ -23,6 +25,8 @@ type bitmap struct {
 	// line identifies a chain of versions, each made by With from the one before, which share the array behind last. It
 	// holds the size of the newest. With on any other version starts a new chain.
 	line *atomic.Int64
+	// hides is how many audiences the set has the docs of (hidden.go). Cached counts are kept apart by that.
+	hides property.Audience
 }
 
 // A Bitmap remembers the order of at least this many of the docs that With has added.
@@ -77,7 +81,7 @@ func (b Bitmap) With(docs ...uint32) Bitmap {
 		old = *b.bitmap
 	}
 	size := max(len(old.pages), int(slices.Max(docs)/leafDocs/bitmapPageLeaves)+1)
-	next := Bitmap{&bitmap{pages: make([]*bitmapPage, size)}}
+	next := Bitmap{&bitmap{pages: make([]*bitmapPage, size), hides: old.hides}}
 	copy(next.pages, old.pages)
 	added := make([]uint32, 0, len(docs))
 	for _, doc := range docs {
@@ -105,6 +109,13 @@ func (b Bitmap) With(docs ...uint32) Bitmap {
 		next.last = slices.Clone(next.last[len(next.last)-rememberedDocs:])
 	}
 	return next
+}
+
+func (b Bitmap) audiencesHidden() property.Audience {
+	if b.bitmap == nil {
+		return 0
+	}
+	return b.hides
 }
 
 // Has reports whether doc is in the set.

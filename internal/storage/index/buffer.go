@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 )
@@ -41,6 +42,9 @@ func (b *Buffer) Begin(seq uint64) { b.seq = seq }
 func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	v := &b.docs
 	doc = uint32(len(v.records))
+	if access := property.AccessOf(r); access != (property.Access{}) {
+		v.restricted = append(v.restricted, restrictedDoc{access, doc})
+	}
 	b.keys = appendTermKeys(append(b.keys[:0], NewKey(r.ID)), r)
 	id, terms := b.keys[:1], b.keys[1:]
 	v.ids.warmSlots(id)

@@ -50,6 +50,7 @@ func (m *maker) recordWithProperties() *record.Record {
 	case n < 300:
 		properties += fmt.Sprintf(`,"o":{"a":[%s,%s]}`, m.literal(), m.literal())
 	}
+	r.HasAccess = len(properties) > core
 	r.HasExtras, r.JSON = len(properties) > core, fmt.Appendf(nil, `{"id":%q,"properties":{%s}}`, r.ID, properties)
 	return r
 }

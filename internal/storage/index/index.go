@@ -78,6 +78,8 @@ type Source interface {
 	Bodies(docs []uint32, yield func(i int, body []byte)) error
 	// IDs yields the id of each live doc.
 	IDs(deleted Bitmap, yield func(id []byte)) error
+	// Restricts reports whether any doc, deleted or not, may have an embargo or a visibility other than public.
+	Restricts() bool
 
 	// wordsOf is the total length of some docs, and holdersAmong how many of them hold a word.
 	wordsOf(docs Bitmap) (int64, error)
@@ -85,6 +87,7 @@ type Source interface {
 	// sequences returns a function, for one goroutine under guard, that gives the sequence of each doc.
 	sequences(otherwise uint64) func(doc uint32) uint64
 	summary(Part) summary.Source
+	divide(clock record.Time) (*division, error)
 	usualSort() record.Time
 	open(*reading) contents
 }

@@ -48,7 +48,7 @@ type lastSum struct {
 
 // wordsOf reads the lengths of only those docs in which the set differs from that of the last call.
 func (s *Segment) wordsOf(docs Bitmap) (_ int64, err error) {
-	last := &s.tallies.deadWords
+	last := &s.tallies.deadWords[docs.audiencesHidden()]
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if docs == last.docs {

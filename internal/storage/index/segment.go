@@ -33,6 +33,7 @@ type Segment struct {
 	heldTables   atomic.Pointer[tables]
 	lent         atomic.Pointer[coder] // once a new segment has borrowed the book
 	bounds       atomic.Pointer[Bounds]
+	audiences    audiences
 	memos        memos
 	tallies      tallies
 	groupTallies groupTallies

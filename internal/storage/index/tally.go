@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"sync"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 )
@@ -26,8 +27,9 @@ type tally struct {
 
 // tallyKey is all that a count and its buckets depend on.
 type tallyKey struct {
-	hash [sha256.Size]byte // of the groupings and the other conditions; with SHA-256 no client can make two collide
-	span record.Span       // all of time if that of the query takes in the whole segment
+	hash  [sha256.Size]byte // of the groupings and the other conditions; with SHA-256 no client can make two collide
+	span  record.Span       // all of time if that of the query takes in the whole segment
+	hides property.Audience // as in a Bitmap
 }
 
 // tallies is one segment's cache of counts.
@@ -35,7 +37,7 @@ type tallies struct {
 	mu  sync.Mutex
 	all map[tallyKey]tally
 
-	deadWords lastSum // which has a lock of its own
+	deadWords [property.Audiences]lastSum // by how many audiences are hidden; each has a lock of its own
 }
 
 func (ts *tallies) get(key tallyKey) (tally, bool) {
@@ -71,9 +73,9 @@ func (s *searcher) tallyKey(d doubts) tallyKey {
 		s.key = sha256.Sum256(s.encoded)
 	}
 	if d&doubtTime == 0 {
-		return tallyKey{s.key, record.AllTime}
+		return tallyKey{s.key, record.AllTime, s.deleted.audiencesHidden()}
 	}
-	return tallyKey{s.key, s.query.Span}
+	return tallyKey{s.key, s.query.Span, s.deleted.audiencesHidden()}
 }
 
 // searchTallied is walkAll for a search that counts, and uses and updates the segment's tally.

@@ -19,6 +19,7 @@ type View struct {
 	boxes      []roughBox // of each doc
 	full       []envelope // of each full leaf
 	last       envelope   // of the docs after those
+	restricted []restrictedDoc
 	words      int64
 	bytes      int
 }

@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/vfs"
@@ -19,6 +21,7 @@ const (
 	tagShelvedDocs = 13*wire.Field | wire.Blob | wire.Required
 	tagReplacing   = 14*wire.Field | wire.Blob | wire.Required
 	tagUnsought    = 15*wire.Field | wire.Number | wire.Required
+	tagSetsClock   = 16*wire.Field | wire.Number | wire.Required
 
 	tagJSON = 1*wire.Field | wire.Blob | wire.Required
 	tagID   = 2*wire.Field | wire.Blob | wire.Required
@@ -37,6 +40,8 @@ const (
 	nothing holder = iota
 	publicRecord
 )
+
+func holderOf(a property.Audience) holder { return publicRecord + holder(a) }
 
 // change is what an entry does to one id. Its conditions have been decided.
 type change struct {
@@ -59,7 +64,8 @@ type replacing struct {
 
 // write is the body of an entry that writes or deletes records. It has either changes or a staged file.
 type write struct {
-	time      int64 // the leader's, in seconds, or zero
+	time      int64       // the leader's, in seconds, or zero
+	clock     record.Time // the archive's from now on, or zero if that stays; see hidden.go
 	changes   []change
 	staged    Staged
 	replacing []replacing
@@ -70,6 +76,7 @@ type write struct {
 
 func (w *write) appendBody(b []byte) []byte {
 	b = wire.AppendFlag(wire.AppendUint(b, tagTime, w.time), tagUnsought, w.unsought)
+	b = wire.AppendUint(b, tagSetsClock, w.clock)
 	for _, c := range w.changes {
 		if c.record != nil {
 			b = appendChange(b, tagJSON, c.record.JSON, c.had)
@@ -122,6 +129,8 @@ func scanWrite(body []byte, yield func(data []byte, deletes bool, had holder) er
 		switch f.Tag {
 		case tagTime:
 			w.time = int64(f.Uint())
+		case tagSetsClock:
+			w.clock = record.Time(f.Bounded(math.MaxInt64))
 		case tagUnsought:
 			w.unsought = f.Flag()
 		case tagChange:

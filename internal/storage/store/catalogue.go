@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/vfs"
@@ -30,13 +32,16 @@ type catalogue struct {
 	shelved       savedTable   // its table is nil until loadShelved
 	shelvedRecent []layout.Doc // deleted since, up to seq
 	past          past         // without its recent gone, which the logs have
-	released      bool         // it was read from a file of ReleasedFormat
+	clock         record.Time  // as of seq
+	hidings       uint64
+	released      bool // it was read from a file of ReleasedFormat
 }
 
 type listedSegment struct {
 	file, size, newest uint64
 	spilled            uint64   // the file with its older deletions, or zero
 	recent             []uint32 // its other deletions
+	exposing           bool
 }
 
 // The fields of the catalogue, in the envelope of vfs.Save.
@@ -46,6 +51,8 @@ const (
 	tagRemoved       = 3*wire.Field | wire.Number
 	tagLog           = 4*wire.Field | wire.Number | wire.Required
 	tagListed        = 5*wire.Field | wire.Blob | wire.Required
+	tagClock         = 9*wire.Field | wire.Number | wire.Required
+	tagHidings       = 24*wire.Field | wire.Number
 	tagShelved       = 11*wire.Field | wire.Number | wire.Required
 	tagShelvedRecent = 12*wire.Field | wire.Blob | wire.Required
 	tagLastMark      = 16*wire.Field | wire.Blob | wire.Required
@@ -56,6 +63,7 @@ const (
 	tagNewest     = 3*wire.Field | wire.Number | wire.Required
 	tagSpilled    = 4*wire.Field | wire.Number | wire.Required
 	tagRecent     = 5*wire.Field | wire.Blob | wire.Required
+	tagExposing   = 7*wire.Field | wire.Number
 )
 
 func (c *catalogue) save(dir vfs.FS) error { return c.saveAs(dir, catalogueName) }
@@ -76,7 +84,7 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 	if c.shelved.file != 0 {
 		b = wire.AppendBlob(wire.AppendUint(b, tagShelved, c.shelved.file), tagShelvedRecent, layout.AppendDocs(nil, c.shelvedRecent))
 	}
-	b = c.past.append(b)
+	b = wire.AppendUint(wire.AppendUint(c.past.append(b), tagClock, c.clock), tagHidings, c.hidings)
 	b = wire.AppendNested(b, tagLastMark, c.mark.Append)
 	b = wire.AppendNested(b, tagRuns, func(b []byte) []byte {
 		for _, run := range c.runs {
@@ -91,7 +99,7 @@ func (l listedSegment) append(b []byte) []byte {
 	b = wire.AppendUint(b, tagListedFile, l.file)
 	b = wire.AppendUint(b, tagListedSize, l.size)
 	b = wire.AppendUint(b, tagNewest, l.newest)
-	b = wire.AppendUint(b, tagSpilled, l.spilled)
+	b = wire.AppendFlag(wire.AppendUint(b, tagSpilled, l.spilled), tagExposing, l.exposing)
 	return wire.AppendBlob(b, tagRecent, appendDocs(nil, slices.Sorted(slices.Values(l.recent))))
 }
 
@@ -138,6 +146,10 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			c.seq = f.Uint()
 		case tagRemoved:
 			c.removed = f.Uint()
+		case tagClock:
+			c.clock = record.Time(f.Bounded(math.MaxInt64))
+		case tagHidings:
+			c.hidings = f.Uint()
 		case tagLog:
 			c.logs = append(c.logs, f.Uint())
 		case tagListed:
@@ -179,6 +191,8 @@ func parseListed(b []byte) (l listedSegment, err error) {
 			l.newest = f.Uint()
 		case tagSpilled:
 			l.spilled = f.Uint()
+		case tagExposing:
+			l.exposing = f.Flag()
 		case tagRecent:
 			l.recent = docsIn(&f)
 		default:

@@ -13,6 +13,7 @@ import (
 type claim struct {
 	inputs   []index.Part
 	segments []*segment // of the inputs
+	exposing bool       // one of them is
 	basis
 }
 
@@ -22,6 +23,7 @@ func (s *Store) claimLocked(parts []int) *claim {
 	c := &claim{basis: snap.basis()}
 	for _, part := range parts {
 		seg := snap.origins[part].segment
+		c.exposing = c.exposing || snap.origins[part].exposing > 0
 		seg.merging, c.inputs, c.segments = true, append(c.inputs, snap.written(part)), append(c.segments, seg)
 	}
 	c.eachHeld((*segment).retain)

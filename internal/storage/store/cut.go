@@ -100,7 +100,7 @@ func (s *Store) beginCut(least int) (bool, error) {
 	s.lock()
 	now, parts := s.current.Load(), []int(nil)
 	for _, seg := range chosen {
-		if part := now.partOf(seg.Segment); part >= 0 && !seg.merging && !now.unpurged(part) && !now.fenced(part) {
+		if part := now.partOf(seg.Segment); part >= 0 && !seg.merging && !now.unpurged(part) && !now.fenced(part) && now.origins[part].exposing == 0 {
 			parts = append(parts, part)
 		}
 	}

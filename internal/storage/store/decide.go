@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
@@ -38,6 +40,11 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	if s.mustWaitLocked(b) {
 		return nil, ErrWait
 	}
+	if b.own != nil && b.own.kind == kindWrite { // a LapseOp
+		e.clock = s.wall()
+		e.Body = e.appendBody(nil)
+		return e, nil
+	}
 	if b.own != nil {
 		e.Kind = b.own.kind
 		e.Body, err = b.own.body(s.current.Load())
@@ -46,7 +53,10 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	if s.overtakenLocked(b) {
 		return nil, ErrOvertaken
 	}
-	d := decision{Batch: b, entry: e, ahead: &s.ahead}
+	d := decision{Batch: b, entry: e, ahead: &s.ahead, clock: cmp.Or(s.ahead.clock, s.current.Load().clock)}
+	if slices.ContainsFunc(b.ops, Op.Restricts) {
+		e.clock = s.wall()
+	}
 	if err := errors.Join(b.ids.moveTo(s.current.Load()), d.lookInStaged()); err != nil {
 		return nil, err
 	}
@@ -88,6 +98,7 @@ type decision struct {
 	*Batch
 	entry    *decoded
 	ahead    *ahead
+	clock    record.Time               // the archive's, at the end of the log
 	inStaged map[int]stagedDoc         // by op: the last pending staged write with its id
 	changed  map[string]*record.Record // by earlier ops, unless no id can repeat
 }
@@ -116,39 +127,43 @@ func (d *decision) lookInStaged() error {
 // parts returns the segment of a staged write, for searching it.
 func (e *decoded) parts() []index.Part { return []index.Part{{Source: e.seg.Segment}} }
 
-// find reports whether a record has the i'th op's id at the end of the log, and whether the op's condition is met there.
-func (d *decision) find(i int, op Op) (live bool, unmet error) {
+// find returns what has the i'th op's id at the end of the log, and whether the op's condition is met there.
+func (d *decision) find(i int, op Op) (had holder, unmet error) {
 	r, ok := d.changed[op.id()]
 	if !ok {
 		last, staged := d.ahead.records[op.id()], d.inStaged[i]
 		switch {
 		case staged.decoded != nil && staged.Seq > last.seq:
-			if op.If == nil {
-				return true, nil
+			if had = holderOf(staged.parts()[0].AudienceOf(staged.doc, d.clock)); op.If == nil {
+				return had, nil
 			}
 			body, err := staged.seg.AppendBody(nil, staged.doc)
 			if err != nil {
-				return true, err
+				return had, err
 			}
-			return true, op.check(body)
+			return had, op.check(body)
 		case last.seq == 0:
 			if r, shelved := d.shelved.found[i]; shelved { // the op either kills it, or refuses the whole batch
 				d.entry.shelved = append(d.entry.shelved, r.Doc)
-				return true, r.unmet
+				return publicRecord, r.unmet
 			}
-			return d.ids.places[i].live, d.ids.check(i, op)
+			if at := d.ids.places[i]; at.live {
+				had = holderOf(d.ids.seen.parts[at.part].AudienceOf(at.doc, d.clock))
+			}
+			return had, d.ids.check(i, op)
 		}
 		r = last.record
 	}
 	if r == nil {
-		return false, op.check(nil)
+		return nothing, op.check(nil)
 	}
-	return true, op.check(r.JSON)
+	return holderOf(property.AccessOf(r).At(d.clock)), op.check(r.JSON)
 }
 
 func (d *decision) decide(i int, op Op) error {
 	e, c := d.entry, change{id: op.id()}
-	switch live, unmet := d.find(i, op); {
+	had, unmet := d.find(i, op)
+	switch live := had != nothing; {
 	case live && op.Kind == Insert:
 		return fmt.Errorf("%q: %w", c.id, ErrExists)
 	case !live && op.Kind == Delete && op.MayBeAbsent:
@@ -158,7 +173,7 @@ func (d *decision) decide(i int, op Op) error {
 	case unmet != nil:
 		return unmet
 	case live:
-		c.had = publicRecord
+		c.had = had
 		e.ids.take(d.ids, i)
 	}
 	if op.Kind != Delete {
@@ -167,7 +182,7 @@ func (d *decision) decide(i int, op Op) error {
 	if d.file == nil {
 		e.changes = append(e.changes, c)
 	} else if c.had != nothing {
-		e.replaced = append(e.replaced, c.id)
+		e.replaced = append(e.replaced, change{id: c.id, had: had})
 	}
 	if d.changed != nil {
 		d.changed[c.id] = c.record
@@ -180,10 +195,16 @@ func (e *decoded) findReplacing() error {
 	if len(e.ids.keys) == 0 {
 		return nil
 	}
-	docs := make([]uint32, 0, len(e.ids.keys))
-	err := index.FindIDs(e.parts(), e.ids.keys, func(_, _ int, doc uint32) { docs = append(docs, doc) })
-	slices.Sort(docs)
-	e.replacing = []replacing{{publicRecord, docs}}
+	var byHolder [publicRecord + holder(property.Audiences)][]uint32
+	err := index.FindIDs(e.parts(), e.ids.keys, func(i, _ int, doc uint32) {
+		had := e.replaced[i].had
+		byHolder[had] = append(byHolder[had], doc)
+	})
+	for had, docs := range byHolder {
+		if slices.Sort(docs); len(docs) > 0 {
+			e.replacing = append(e.replacing, replacing{holder(had), docs})
+		}
+	}
 	return err
 }
 
@@ -191,6 +212,7 @@ func (e *decoded) findReplacing() error {
 type ahead struct {
 	records map[string]pendingRecord // the last change of each id
 	others  []*decoded               // staged writes, and entries with an effect, in order
+	clock   record.Time              // that the last such entry sets, or zero
 	// yieldUntil is when writes stop giving way to an EntryOp, or zero.
 	yieldUntil time.Duration
 }
@@ -201,6 +223,7 @@ type pendingRecord struct {
 }
 
 func (a *ahead) add(e *decoded) {
+	a.clock = cmp.Or(e.clock, a.clock)
 	if e.seg != nil || effects[e.Kind] != nil {
 		a.others = append(a.others, e)
 	}

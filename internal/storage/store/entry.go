@@ -21,7 +21,7 @@ type decoded struct {
 	write              // zero for the other kinds
 	ids      *sighting // of the records that it kills, in the order of its changes
 	seg      *segment  // of a staged write, which the stage holds
-	replaced []string  // the ids of the records that a staged write kills
+	replaced []change  // the ids and audiences of the records that a staged write kills
 	covered  func()    // nil, or ends what Cover has begun for it
 }
 

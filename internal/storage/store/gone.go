@@ -79,8 +79,8 @@ func (p *past) note(e *decoded) {
 			add(c.id, c.had)
 		}
 	}
-	for _, id := range e.replaced {
-		add(id, publicRecord)
+	for _, c := range e.replaced {
+		add(c.id, c.had)
 	}
 }
 

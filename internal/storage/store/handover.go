@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
@@ -12,7 +13,7 @@ import (
 // A hand-over moves the oldest records to shelves. The two machines' own segments differ, and it names no id. Its first
 // entry is a fence: each machine closes its buffer there, and merges nothing from before it until the hand-over has
 // ended. So both can tell which records were written before the fence. The second entry deletes those of them whose
-// sort times are up to a limit, and adds the shelved segments that have the same records.
+// sort times are up to a limit and that were public at some time, and adds the shelved segments that have the same records.
 
 // before reports whether a part has only records from before a fence. No other has any.
 func (snap *Snapshot) before(fence uint64, part int) bool {
@@ -24,10 +25,14 @@ func (snap *Snapshot) fenced(part int) bool { return snap.before(snap.Shelved().
 
 // handOver deletes from a draft the records that leave, and returns how many there are. It changes nothing, and
 // returns layout.ErrMisfit, unless expected accepts that number.
-func (snap *Snapshot) handOver(fence uint64, until record.Time, expected func(int64) bool) (left int64, err error) {
+func (snap *Snapshot) handOver(fence uint64, until, clock record.Time, expected func(int64) bool) (left int64, err error) {
 	docs := make([][]uint32, len(snap.parts))
 	for i, part := range snap.parts {
 		if snap.before(fence, i) {
+			part, err := part.For(property.Public, clock)
+			if err != nil {
+				return 0, err
+			}
 			if err := part.Until(until, func(doc uint32) { docs[i] = append(docs[i], doc) }); err != nil {
 				return 0, err
 			}
@@ -76,6 +81,8 @@ type Leaving struct {
 	// Until is the last sort time, and Newest a sequence after which none was written.
 	Until  record.Time
 	Newest uint64
+	// Clock is the time by which they are public.
+	Clock record.Time
 	// Bytes is about what they take, and MostDocs how many of them surely fit in one segment.
 	Records, Bytes int64
 	MostDocs       int
@@ -107,11 +114,15 @@ func (l *Leaving) choose(keep, most int64) (err error) {
 	if like := snap.basis().like; like != nil {
 		l.Like = like.Segment
 	}
+	public := snap.For(property.Public)
+	if l.Clock = snap.clock; public.err != nil {
+		return public.err
+	}
 	var parts []index.Part
 	var records int64
-	for i, part := range snap.parts {
-		if snap.fenced(i) {
-			parts, records = append(parts, snap.written(i)), records+int64(live(part))
+	for i, part := range public.parts {
+		if part.Written = snap.written(i).Written; snap.fenced(i) {
+			parts, records = append(parts, part), records+int64(live(part))
 		}
 	}
 	if records <= keep {

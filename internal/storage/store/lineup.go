@@ -9,16 +9,17 @@ import (
 // lineup is what snapshots share from one flush, merge or bulk batch to the next: the same segments in
 // the same order. It holds the segments for all of them, so that an ordinary commit need touch none.
 type lineup struct {
-	refs     atomic.Int32
-	segments []*segment // the first parts; the others are buffers
-	places   map[index.Source]int
-	small    int   // parts that were not full when the lineup was made
-	records  int64 // live at that time
-	bytes    int64 // of the segments
-	largest  int64 // the bytes of one of them
-	unpurged int   // segments of an earlier era
-	format   int   // the latest of any segment
-	bulks    int   // segments that only the log names
+	refs      atomic.Int32
+	segments  []*segment // the first parts; the others are buffers
+	places    map[index.Source]int
+	small     int   // parts that were not full when the lineup was made
+	records   int64 // live at that time
+	bytes     int64 // of the segments
+	largest   int64 // the bytes of one of them
+	unpurged  int   // segments of an earlier era
+	format    int   // the latest of any segment
+	bulks     int   // segments that only the log names
+	restricts bool  // some segment has restricted docs
 }
 
 func newLineup(snap *Snapshot, l limits) *lineup {
@@ -29,7 +30,7 @@ func newLineup(snap *Snapshot, l limits) *lineup {
 		}
 		if seg := snap.origins[i].segment; seg != nil {
 			seg.retain()
-			up.format = max(up.format, seg.Format())
+			up.format, up.restricts = max(up.format, seg.Format()), up.restricts || seg.Restricts()
 			up.segments, up.places[part.Source] = append(up.segments, seg), i
 			if up.bytes, up.largest = up.bytes+seg.Size(), max(up.largest, seg.Size()); snap.unpurged(i) {
 				up.unpurged++

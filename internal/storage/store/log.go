@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/index"
 	"tidewater/internal/summary"
 )
 
@@ -73,8 +73,8 @@ func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err er
 }
 
 // Cover has widen told of the records of each entry that is pending now, or that Add is given later. For a staged write
-// it is given their summary. It is called with the turn, and so is done, once the entry is shown or dropped.
-func (s *Store) Cover(widen func(records []*record.Record, staged *summary.Source) (done func())) {
+// it is given their outlines. It is called with the turn, and so is done, once the entry is shown or dropped.
+func (s *Store) Cover(widen func(records []*record.Record, staged *summary.Outlines) (done func())) {
 	s.lock()
 	defer s.unlock()
 	s.widen = widen
@@ -86,9 +86,9 @@ func (s *Store) coverLocked(entries []*decoded) {
 		switch {
 		case s.widen == nil:
 		case e.seg != nil:
-			e.covered = s.widen(nil, new(index.Part{Source: e.seg.Segment, Written: e.Seq}.Summary()))
+			e.covered = s.widen(nil, stagedOutlines(e))
 		case adopted(e.Entry) != nil:
-			e.covered = s.widen(nil, adopted(e.Entry))
+			e.covered = s.widen(nil, summary.PublicOnly(summary.OrAnything(adopted(e.Entry).LoadOutline())))
 		case e.adds():
 			records := make([]*record.Record, 0, len(e.changes))
 			for _, c := range e.changes {
@@ -99,6 +99,15 @@ func (s *Store) coverLocked(entries []*decoded) {
 			e.covered = s.widen(records, nil)
 		}
 	}
+}
+
+func stagedOutlines(e *decoded) *summary.Outlines {
+	part := e.parts()[0]
+	o := &summary.Outlines{Embargoes: part.Embargoes(e.clock)}
+	for a := range property.Audiences {
+		o.Of[a] = summary.OrAnything(part.OutlineOf(a, e.clock))
+	}
+	return o
 }
 
 func (e *decoded) uncover() {

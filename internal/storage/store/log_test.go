@@ -41,7 +41,7 @@ func (m *machine) crash(t *testing.T, seed uint64) {
 	t.Helper()
 	m.disk = m.disk.Crash(seed)
 	m.Store, m.log, m.covered = mustOpen(t, m.disk), slices.Clone(m.durable), 0
-	m.Cover(func([]*record.Record, *summary.Source) func() {
+	m.Cover(func([]*record.Record, *summary.Outlines) func() {
 		m.covered++
 		return func() { m.covered-- }
 	})

@@ -82,6 +82,7 @@ func (s *Store) rewrite(m *merging, write merger) (err error) {
 func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, outputs ...*segment) error {
 	var replaced []string
 	var newest uint64
+	var exposing int
 	late := make([][]uint32, len(outputs))
 	for i, input := range inputs {
 		at := next.partOf(input.Source)
@@ -89,6 +90,11 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 			index.Follow(late, moved[i], deleted.All())
 		}
 		newest = max(newest, next.origins[at].newest)
+		if was := next.origins[at].exposing; was > 1+input.Deleted.Len() { // the outputs have a record that has been hidden since
+			exposing = 1
+		} else if was > 0 && next.origins[at].segment != nil {
+			next.hidings++
+		}
 		if old := next.origins[at].segment; old != nil {
 			next.rewritten += uint64(live(input))
 			replaced = append(append(replaced, old.spillFiles()...), fileName(old.file, segmentSuffix))
@@ -99,6 +105,7 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 		if seg != nil {
 			next.addSegment(seg, newest)
 			next.kill(0, late[i]...)
+			next.origins[0].exposing = exposing
 		}
 	}
 	if before, after := s.current.Load().Records(), next.Records(); after != before {

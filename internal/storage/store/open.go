@@ -117,6 +117,7 @@ func (s *Store) load(c *catalogue) (err error) {
 	}
 	s.shelved = c.shelved
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
+	next.clock, next.hidings = c.clock, c.hidings
 	next.origins[0].after, next.runs, next.past = c.flushed, c.runs, c.past
 	s.tail.mark, s.tail.durable, s.catalogued = c.beginReplay(nil).mark, c.mark, c.seq
 	if c.released {
@@ -130,7 +131,9 @@ func (s *Store) load(c *catalogue) (err error) {
 		defer seg.release()
 		s.watch(seg)
 		next.addSegment(seg, listed.newest)
-		next.parts[0].Deleted = spilled.With(listed.recent...)
+		if next.parts[0].Deleted = spilled.With(listed.recent...); listed.exposing {
+			next.origins[0].exposing = 1
+		}
 	}
 	s.publish(next)
 	return nil

@@ -142,9 +142,9 @@ func (snap *Snapshot) unpurged(part int) bool {
 	return seg != nil && seg.era < snap.era
 }
 
-// merger returns how to merge a claim's inputs. One of an earlier era must hand on nothing but its live records.
+// merger returns how to merge a claim's inputs. One that is exposing, or of an earlier era, must hand on nothing but its live records.
 func (c *claim) merger() merger {
-	if slices.ContainsFunc(c.segments, func(seg *segment) bool { return seg.era < c.era }) {
+	if c.exposing || slices.ContainsFunc(c.segments, func(seg *segment) bool { return seg.era < c.era }) {
 		return index.Mend
 	}
 	return index.Merge

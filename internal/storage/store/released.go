@@ -94,12 +94,15 @@ func appendReleasedEntry(frame []byte, e logged) ([]byte, error) {
 		changes, count = wire.AppendBytes(wire.AppendBool(changes, deletes), data), count+1
 		return nil
 	})
+	if w.clock != 0 {
+		return frame, errTooNew
+	}
 	return append(appendNumbers(frame, e.Seq, e.file, uint64(w.staged.Size), count), changes...), err
 }
 
 // makeReleased rewrites the catalogue and the logs of an image.
 func (image *Image) makeReleased(c *catalogue) error {
-	if c.mark.Note != nil || c.shelved.file != 0 {
+	if c.mark.Note != nil || c.shelved.file != 0 || c.clock != 0 {
 		return errTooNew
 	}
 	for _, number := range c.logs {

@@ -44,10 +44,11 @@ func (s *Store) retireLocked(names ...string) {
 func (s *Store) catalogueLocked() *catalogue {
 	snap := s.current.Load()
 	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs), runs: snap.runs, past: snap.past, mark: s.tail.durable, shelved: s.shelved}
+	c.clock, c.hidings = snap.clock, snap.hidings
 	c.mark.Floor, c.mark.Shown = s.tail.mark.Floor, 0
 	for i, o := range snap.origins {
 		if seg := o.segment; snap.listed(i) {
-			c.segments = append(c.segments, listedSegment{file: seg.file, size: uint64(seg.Size()), newest: o.newest, spilled: seg.spilled, recent: seg.recent})
+			c.segments = append(c.segments, listedSegment{file: seg.file, size: uint64(seg.Size()), newest: o.newest, spilled: seg.spilled, recent: seg.recent, exposing: o.exposing > 0})
 		}
 	}
 	return c

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
 )
@@ -75,13 +76,14 @@ func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
 type basis struct {
 	era     int
 	horizon uint64
+	clock   record.Time
 	like    *segment // the largest of that era, whose compression it shares, or nil
 	shipped bool     // it is a copy of another store's, and may draw on the disk's reserve
 }
 
 // basis is valid while the snapshot is.
 func (snap *Snapshot) basis() basis {
-	b := basis{era: snap.era, horizon: snap.past.horizon}
+	b := basis{era: snap.era, horizon: snap.past.horizon, clock: snap.clock}
 	snap.eachSegment(func(seg *segment) {
 		if seg.era == b.era && (b.like == nil || seg.Len() > b.like.Len()) {
 			b.like = seg
@@ -105,7 +107,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
 		scratch := spiller{store: s}
 		defer scratch.close()
-		return fill(&index.Output{Writer: w, Format: s.segmentFormat(), Horizon: b.horizon, Spill: scratch.Spill}, like)
+		return fill(&index.Output{Writer: w, Format: s.segmentFormat(), Horizon: b.horizon, Clock: b.clock, Spill: scratch.Spill}, like)
 	})
 	s.full.Store(vfs.NoRoom(err))
 	var seg *segment

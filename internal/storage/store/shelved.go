@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
@@ -34,6 +35,13 @@ func (s *Store) Shelves() *shelf.Client { return s.shelves }
 
 // OwnRecords returns how many live records are not on shelves.
 func (s *Store) OwnRecords() int64 { return s.current.Load().ownRecords() }
+
+// MayLeave returns how many of those are public, and so may be handed over.
+func (s *Store) MayLeave() int64 {
+	snap := s.Snapshot()
+	defer snap.Release()
+	return liveIn(snap.For(property.Public).parts)
+}
 
 // ShelvingOp returns an EntryOp for one step, whose change decide makes. Its snapshot may lack pending writes if the step LeavesRecords.
 func ShelvingOp(step layout.Step, decide func(*Snapshot) (*layout.Change, error)) Op {
@@ -84,7 +92,7 @@ func (s *Store) showShelving(next *Snapshot, e entry.Entry) error {
 	case layout.Fence:
 		s.freezeBuffer(next)
 	case layout.HandOver:
-		left, err := next.handOver(c.Fence, c.Until, func(left int64) bool { return catalogued || s.gaps || left == c.Records() })
+		left, err := next.handOver(c.Fence, c.Until, c.Clock, func(left int64) bool { return catalogued || s.gaps || left == c.Records() })
 		if errors.Is(err, layout.ErrMisfit) {
 			return s.misfit(e.Seq, fmt.Errorf("%d records are handed over, and this machine has %d of them", c.Records(), left))
 		}

@@ -1,5 +1,10 @@
 package store
 
+import (
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+)
+
 // Show applies the pending entries up to a sequence, as far as they are synced. After an error the rest are still pending.
 func (s *Store) Show(seq uint64) error {
 	if seq <= s.Seq() {
@@ -78,6 +83,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	}
 	var added bool
 	var killed []place
+	var narrowed []replacement
 	next, buffer := s.revision(), len(base.parts)-1
 	if err := s.killShelved(next, entries...); err != nil {
 		return err
@@ -91,7 +97,9 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 				if !changed {
 					old = found[0]
 				}
-				killed, found = append(killed, old), found[1:]
+				if killed, found = append(killed, old), found[1:]; c.record != nil && c.record.HasAccess {
+					narrowed = append(narrowed, replacement{old, c.record})
+				}
 			}
 			var now place
 			if c.record != nil {
@@ -109,8 +117,19 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	if len(killed) > 0 {
 		next.remove(byPart(killed))
 	}
+	for _, r := range narrowed {
+		if next.hides(r.old, property.AccessOf(r.by).At(next.clock)) {
+			next.noteHidden(r.old.part)
+		}
+	}
 	s.publish(next)
 	return nil
+}
+
+// replacement is a record, and the place of the one that had its id.
+type replacement struct {
+	old place
+	by  *record.Record
 }
 
 func (s *Store) showStagedLocked(e *decoded) error {
@@ -123,7 +142,14 @@ func (s *Store) showStagedLocked(e *decoded) error {
 		return err
 	}
 	next.pass(e)
+	hiddenIn, err := next.hiddenByStaged(e)
+	if err != nil {
+		return err
+	}
 	next.remove(e.ids.byPart())
+	for part := range hiddenIn {
+		next.noteHidden(part)
+	}
 	next.addSegment(e.seg, next.seq)
 	s.publish(next)
 	return nil

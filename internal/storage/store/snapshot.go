@@ -5,7 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
@@ -37,6 +39,9 @@ type Snapshot struct {
 	purges    int    // and how many have ended
 	runs      []entry.Run
 	past      past
+	clock     record.Time // see hidden.go
+	hidings   uint64
+	readers   *readers // nil in a draft, or if no doc is restricted
 	// parts hold each live id once. The last is the buffer that takes writes.
 	parts    []index.Part
 	origins  []origin      // by part
@@ -54,6 +59,8 @@ type origin struct {
 	newest  uint64   // no record in the part was written later; not set in the open buffer
 	// A buffer takes the batches that follow after, and once it is frozen none later than until.
 	after, until uint64
+	// exposing is zero, or one more than the part's deletions once the last of its records was hidden. See hidden.go.
+	exposing int
 }
 
 // Snapshot returns the current state, which the caller releases.
@@ -93,6 +100,7 @@ func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
+		clock: cur.clock, hidings: cur.hidings,
 		runs: cur.runs, past: cur.past, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
 	}
 }
@@ -101,6 +109,7 @@ func (s *Store) publish(next *Snapshot) {
 	if next.lineup == nil {
 		next.lineup, next.wasteful = newLineup(next, s.limits), slices.ContainsFunc(next.parts, wasteful)
 	}
+	next.readers = readersOf(next)
 	next.lineup.refs.Add(1)
 	next.refs.Store(1)
 	if old := s.current.Swap(next); old != nil {
@@ -194,8 +203,10 @@ func (snap *Snapshot) Seq() uint64 { return snap.seq }
 // Records returns the number of live records.
 func (snap *Snapshot) Records() int64 { return snap.ownRecords() + snap.Shelved().Records }
 
-func (snap *Snapshot) ownRecords() (n int64) {
-	for _, part := range snap.parts {
+func (snap *Snapshot) ownRecords() int64 { return liveIn(snap.parts) }
+
+func liveIn(parts []index.Part) (n int64) {
+	for _, part := range parts {
 		n += int64(live(part))
 	}
 	return n
@@ -204,15 +215,16 @@ func (snap *Snapshot) ownRecords() (n int64) {
 // Search sets r to one page of matches, overwriting its earlier hits, ids and bodies.
 // It gives up with ErrStopped once stop, which may be nil, says so.
 func (snap *Snapshot) Search(r *Result, q *query.Query, p query.Page, f Fetch, stop func() bool) error {
-	return snap.SearchWithin(r, q, p, f, shelf.Patience{Stop: stop})
+	return snap.For(property.Own).SearchWithin(r, q, p, f, shelf.Patience{Stop: stop})
 }
 
 // SearchWithin is Search for a caller that says how it waits for shelves.
-func (snap *Snapshot) SearchWithin(r *Result, q *query.Query, p query.Page, f Fetch, patience shelf.Patience) error {
-	if snap.err != nil {
-		return snap.err
+func (v View) SearchWithin(r *Result, q *query.Query, p query.Page, f Fetch, patience shelf.Patience) error {
+	snap := v.snap
+	if v.err != nil {
+		return v.err
 	}
-	own := func(p query.Page) error { return r.Search(snap.parts, snap.archive, q, p, f, patience.Stop) }
+	own := func(p query.Page) error { return r.Search(v.parts, snap.archive, q, p, f, patience.Stop) }
 	if snap.Shelved().Records == 0 {
 		return own(p)
 	}
@@ -247,17 +259,18 @@ func (snap *Snapshot) Get(id string) (body []byte, ok bool, err error) {
 // WordStats returns what ranking needs: how many live records there are, their length in words, and how many hold each
 // of some words. It gives up with ErrStopped once stop says so.
 func (snap *Snapshot) WordStats(words []string, stop func() bool) (records, totalWords int64, docFreq []int64, err error) {
-	return snap.WordStatsWithin(words, shelf.Patience{Stop: stop})
+	return snap.For(property.Own).WordStatsWithin(words, shelf.Patience{Stop: stop})
 }
 
 // WordStatsWithin is WordStats for a caller that says how it waits for shelves.
-func (snap *Snapshot) WordStatsWithin(words []string, patience shelf.Patience) (records, totalWords int64, docFreq []int64, err error) {
-	totalWords, docFreq, err = index.WordStats(snap.parts, words, patience.Stop)
+func (v View) WordStatsWithin(words []string, patience shelf.Patience) (records, totalWords int64, docFreq []int64, err error) {
+	snap := v.snap
+	totalWords, docFreq, err = index.WordStats(v.parts, words, patience.Stop)
 	if err == nil && snap.Shelved().Records > 0 {
 		err = snap.shelves.AddWordStats(&totalWords, docFreq, snap.shelved, words, patience)
 	}
-	if err = cmp.Or(err, snap.err); err != nil {
+	if err = cmp.Or(err, v.err); err != nil {
 		return 0, 0, nil, err
 	}
-	return snap.Records(), totalWords, docFreq, nil
+	return v.Records(), totalWords, docFreq, nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -247,6 +248,7 @@ func (s *Store) restage(names []string) {
 func (s *Store) attach(e *decoded, seg *segment) error {
 	e.seg, e.ids = seg, new(sighting)
 	var fresh index.Bitmap
+	hidden := map[uint32]holder{} // by doc, what it replaces unless that is public
 	if !e.unsought {
 		if len(e.replacing) == 0 {
 			return nil
@@ -257,14 +259,20 @@ func (s *Store) attach(e *decoded, seg *segment) error {
 				if int(doc) >= seg.Len() {
 					return fmt.Errorf("entry %d names doc %d of %d: %w", e.Seq, doc, seg.Len(), vfs.ErrCorrupt)
 				}
-				masks[doc/64] &^= 1 << (doc % 64)
+				if masks[doc/64] &^= 1 << (doc % 64); r.had != publicRecord {
+					hidden[doc] = r.had
+				}
 			}
 		}
 		fresh = index.BitmapOf(masks)
 	}
+	var doc uint32
 	if err := seg.IDs(fresh, func(id []byte) {
-		e.replaced = append(e.replaced, string(id))
-		e.ids.seek(e.replaced[len(e.replaced)-1])
+		for fresh.Has(doc) {
+			doc++
+		}
+		e.replaced, doc = append(e.replaced, change{id: string(id), had: cmp.Or(hidden[doc], publicRecord)}), doc+1
+		e.ids.seek(e.replaced[len(e.replaced)-1].id)
 	}); err != nil {
 		return err
 	}

@@ -1,10 +1,15 @@
 package store
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"tidewater/internal/model/property"
+)
 
 // Stats describes a store. The counters start at zero when it opens.
 type Stats struct {
 	Records      int64 // live records
+	Public       int64 // those of them that anyone may see
 	Segments     int
 	Damaged      int // segments that were found damaged, and have not been mended
 	Unpurged     int // segments that a purge has yet to rewrite
@@ -29,6 +34,7 @@ func (s *Store) Stats() Stats {
 	defer snap.Release()
 	stats := Stats{
 		Records:       snap.Records(),
+		Public:        snap.For(property.Public).Records(),
 		BufferBytes:   snap.bufferBytes(),
 		Commits:       s.counters.commits.Load(),
 		Flushes:       s.counters.flushes.Load(),

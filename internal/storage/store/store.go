@@ -142,7 +142,7 @@ type Store struct {
 	// frame is what has been added since the last frame was begun, and noted says that the mark's note is among that.
 	frame, spareFrame []byte
 	noted             bool
-	widen             func([]*record.Record, *summary.Source) (done func()) // see Cover
+	widen             func([]*record.Record, *summary.Outlines) (done func()) // see Cover
 
 	queueMu sync.Mutex
 	queue   []*request

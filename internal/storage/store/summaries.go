@@ -1,18 +1,23 @@
 package store
 
 import (
+	"tidewater/internal/model/property"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/summary"
 )
 
-// Summaries returns a source for each part. Together they cover every live record.
+// Summaries returns a source for each part. Together they cover every live record that is public, and no hidden one.
 func (snap *Snapshot) Summaries() []summary.Source {
-	if snap.err != nil {
-		return []summary.Source{summary.FailedSource(snap.err)}
+	public := snap.For(property.Public)
+	if public.err != nil {
+		return []summary.Source{summary.FailedSource(public.err)}
 	}
 	sources := make([]summary.Source, len(snap.parts))
-	for i := range snap.parts {
-		sources[i] = snap.written(i).Summary()
+	for i, part := range public.parts {
+		part.Written = snap.written(i).Written
+		if sources[i] = part.Summary(); part.Source.Restricts() {
+			sources[i].LoadOutline = func() (*summary.Summary, error) { return part.OutlineOf(property.Public, snap.clock) }
+		}
 	}
 	return append(sources, snap.shelves.Summaries(snap.Shelved())...)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
@@ -32,6 +33,9 @@ func (s *Store) Touches(q *query.Query) bool {
 			continue
 		}
 		if effects[e.Kind] != nil && !stepOf(e.Entry).LeavesAnswers() || e.seg != nil && (len(e.replacing) > 0 || e.unsought || snap.mayMatch(e.parts(), q)) {
+			return true
+		}
+		if e.clock != 0 && (e.clock < snap.clock || snap.Embargoes().Lapsed(property.Members, e.clock)) {
 			return true
 		}
 		if slices.ContainsFunc(e.shelved, func(d layout.Doc) bool { return snap.mayMatchShelved(d.Segment, q) }) {

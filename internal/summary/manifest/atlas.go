@@ -10,7 +10,8 @@ import (
 // pass that reads none of them. The zero Atlas rules nothing out.
 type Atlas struct {
 	rasters []*cells.Raster
-	known   []uint64 // for each raster, the members whose cells it has
+	known   []uint64      // for each raster, the members whose cells it has
+	hidden  []hiddenAtlas // for each raster, up to the last that has needed one
 }
 
 // Draw puts m in the place of old, which is the version of its owner that was
@@ -19,6 +20,12 @@ func (a *Atlas) Draw(old, m *Manifest) {
 	raster, i := int(m.Owner/cells.RasterSize), int(m.Owner%cells.RasterSize)
 	for len(a.rasters) <= raster {
 		a.rasters, a.known = append(a.rasters, new(cells.Raster)), append(a.known, 0)
+	}
+	for m.hidden != nil && len(a.hidden) <= raster {
+		a.hidden = append(a.hidden, hiddenAtlas{})
+	}
+	if raster < len(a.hidden) {
+		a.hidden[raster].draw(i, m.hidden)
 	}
 	var drawn *cells.Table
 	if old != nil {
@@ -37,13 +44,17 @@ type Misses []struct{ empty, area, time uint64 }
 func (p *Pruner) Sift(a *Atlas, spare Misses) Misses {
 	misses := append(spare[:0], make(Misses, len(a.rasters))...)
 	for i, raster := range a.rasters {
-		filled := a.known[i] & raster.Filled()
+		known := a.known[i]
+		if i < len(a.hidden) {
+			known &^= a.hidden[i].beyond(p)
+		}
+		filled := known & raster.Filled()
 		there := filled
 		for s := range p.searches {
 			there &= raster.There(&p.searches[s])
 		}
 		m := &misses[i]
-		m.empty, m.area, m.time = a.known[i]&^filled, filled&^there, there&^raster.Then(&p.searches[0], there)
+		m.empty, m.area, m.time = known&^filled, filled&^there, there&^raster.Then(&p.searches[0], there)
 	}
 	return misses
 }

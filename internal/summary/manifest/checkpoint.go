@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
@@ -18,6 +19,8 @@ import (
 const (
 	checkpointName   = "checkpoint"
 	checkpointFormat = 5
+	// withHidden is added to the gaps of a tier whose until and hidings follow its process.
+	withHidden = 1 << 7
 )
 
 // CheckFormat returns vfs.ErrNewerFormat if a later version wrote a publisher's files, and no other error.
@@ -37,7 +40,11 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 func (p *Publisher) checkpoint(filed stack, purged uint64) error {
 	body := appendNumbers(nil, summary.SectionVersion, entry.Version, purged)
 	for _, t := range filed {
-		body = appendNumbers(body, t.file, uint64(t.records), uint64(t.bytes), uint64(t.gaps), t.at.Epoch, t.at.Process)
+		if body = appendNumbers(body, t.file, uint64(t.records), uint64(t.bytes)); t.until == 0 && t.hidings == 0 {
+			body = appendNumbers(body, uint64(t.gaps), t.at.Epoch, t.at.Process)
+		} else {
+			body = appendNumbers(body, uint64(t.gaps|withHidden), t.at.Epoch, t.at.Process, uint64(t.until), t.hidings)
+		}
 		body = t.Shape.Append(append(wire.AppendBool(wire.AppendBool(body, t.hasRun), t.partial), t.Name[:]...))
 		for slice := range entry.Slices {
 			body = appendNumbers(body, uint64(t.Slice(slice).Top().Size()))
@@ -58,7 +65,10 @@ func (p *Publisher) restore(snap Snapshot) (filed stack, purged uint64) {
 	}
 	for purged = r.Uvarint(); r.Len() > 0 && len(filed) < tier.MaxTiers-1; {
 		t := &ownTier{file: r.Uvarint(), weight: weight{int64(r.Uvarint()), int64(r.Uvarint())}, gaps: summary.Gaps(r.Uvarint())}
-		t.at.Epoch, t.at.Process, t.hasRun, t.partial = r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool()
+		if t.at.Epoch, t.at.Process = r.Uvarint(), r.Uvarint(); t.gaps&withHidden != 0 {
+			t.gaps, t.until, t.hidings = t.gaps&^withHidden, record.Time(r.Uvarint()), r.Uvarint()
+		}
+		t.hasRun, t.partial = r.Bool(), r.Bool()
 		name, shape := r.Take(len(tier.Name{})), tier.ReadShape(&r)
 		var sizes [entry.Slices]int
 		for slice := range sizes {

@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"encoding/binary"
+
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/model/about"
@@ -30,6 +32,8 @@ const (
 	partAbout                                        // what the operator says about the archive
 	partStack                                        // the shapes and roots of the tiers
 	partNextTier                                     // the tiers that will go on some of them
+	partUntil                                        // this and the next are described in hidden.go
+	partMembers
 )
 
 // shapeOf returns the size of the items that a part is a list of, and how many it may have.
@@ -57,6 +61,10 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return 1, property.MaxPacked, true
 	case partAbout:
 		return 1, about.MaxSize, true
+	case partUntil:
+		return 1, 2 * binary.MaxVarintLen64, true
+	case partMembers:
+		return 1, maxMembersPart, true
 	case partRelease:
 		return 1, maxRelease, true
 	}
@@ -75,7 +83,7 @@ func (m *Manifest) SameFolds(other *Manifest) bool {
 }
 
 // contentsLocked returns the parts of the live summary, in order of tag, and sets what a head says of that summary.
-func (p *Publisher) contentsLocked(h *Head) []content {
+func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	s, words := p.live.Load(), p.words.listing
 	if settled := p.words.settled; h.Addendum > 0 && settled != nil && settled.gaps&summary.AnyWord == 0 {
 		words = settled
@@ -102,6 +110,8 @@ func (p *Publisher) contentsLocked(h *Head) []content {
 		{partAbout, p.cfg.About.Append(nil)},
 		{partStack, words.stackPart()},
 		{partNextTier, next},
+		{partUntil, appendUntil(nil, p.until)},
+		{partMembers, s.hidden.membersPart(store.forMembers)},
 	}
 }
 

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/tier"
 )
 
@@ -18,6 +20,7 @@ const whenAnnounced = forever
 // is lost on the way: it was either in what the draft was built from, or is in the backlog.
 type draft struct {
 	outline *outline // nil in a draft of the keys
+	hidden  hiddenOutlines
 	stack   stack
 	kept    int // how many of its tiers the live stack has too
 
@@ -45,10 +48,16 @@ func (d *draft) fetchTime() (wait time.Duration) {
 	return min(wait, longestFetchTime)
 }
 
+// restEnds returns when the draft's work, and the keepers' fetching of it, may be repeated for more records that were hidden.
+func (d *draft) restEnds() time.Duration {
+	return d.built.at + minPace + restFactor*(d.took+d.fetchTime())
+}
+
 // backlog is the writes that may be missing from a draft: those that were unfinished as it was begun, and those that began later.
 type backlog struct {
-	outlines []*summary.Summary // for a draft of the outline
-	keyed    bool               // it is for a draft of the keys
+	outlines []*summary.Summary                   // for a draft of the outline
+	hidden   [property.Audiences]*summary.Summary // likewise
+	keyed    bool                                 // it is for a draft of the keys
 	entries  pile
 	lost     bool // some entries were given up
 }
@@ -83,9 +92,11 @@ func (p *Publisher) prepare(next job, now clock.Instant, before storeSize) error
 	for e := p.writing.Front(); e != nil; e = e.Next() {
 		w, _ := e.Value.(write)
 		unfinished = append(unfinished, w)
+		b.addHidden(w.hidden)
 	}
 	if b.keyed {
 		f.live, f.lost, f.pending, f.purges = p.words.stack, p.words.lost, p.words.pending.all(), p.keysBuilt.store.purges
+		f.embargoes, f.hidings = p.until, p.keysBuilt.store.hidings
 	}
 	p.mu.Unlock()
 	snap := p.cfg.Snapshot()
@@ -103,7 +114,7 @@ func (p *Publisher) prepare(next job, now clock.Instant, before storeSize) error
 	if b.keyed {
 		err = f.run(d, snap)
 	} else {
-		d.outline, err = p.buildOutline(snap.Summaries())
+		d.outline, d.hidden, err = p.buildOutlines(snap)
 	}
 	if err != nil {
 		return fmt.Errorf("rebuild the manifest: %w", err)
@@ -128,7 +139,7 @@ func (p *Publisher) buildOutline(from []summary.Source) (*outline, error) {
 	if s.Gaps&summary.AnyPlace != 0 {
 		return nil, summary.ErrNotYet // the store has yet to give an old segment its outline
 	}
-	return newOutline(p.cfg.Self, &s.Outline), nil
+	return newOutline(p.cfg.Self, &s.Outline, cells.MaxBase), nil
 }
 
 // adopt brings the draft up to date and makes it the live outline or stack.
@@ -170,6 +181,10 @@ func (p *Publisher) adoptOutlineLocked(d *draft) urgency {
 		}
 		p.mu.Lock()
 	}
+	d.hidden.widen(p.cfg.Self, &p.backlog.hidden)
+	if p.outlines = d.hidden; d.built.store.hidings != p.outlineBuilt.store.hidings {
+		p.outlineAt = d.restEnds()
+	}
 	wide := p.outline.gaps&summary.AnyPlace != 0
 	if p.outline, p.outlineBuilt = d.outline, d.built; wide {
 		return urgent
@@ -208,6 +223,9 @@ func (p *Publisher) adoptKeysLocked(d *draft, now time.Duration) (urgency, error
 		p.restUntil = now + min(restFactor*d.took, maxRest)
 	}
 	if p.settledUntil = whenAnnounced; d.narrow {
+		if d.built.store.hidings != p.keysBuilt.store.hidings {
+			p.keysAt = d.restEnds()
+		}
 		p.keysBuilt = d.built
 	}
 	return due, nil

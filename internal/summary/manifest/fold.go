@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
@@ -20,8 +21,10 @@ type fold struct {
 	lost    bool
 	before  summary.Position
 
-	narrows bool // it is to be rid of deleted records
-	purges  int  // that the live stack has followed
+	narrows   bool               // it is to be rid of deleted records
+	purges    int                // that the live stack has followed
+	hidings   uint64             // likewise
+	embargoes property.Embargoes // the first whose records it may lack
 
 	inputs inputs
 }
@@ -46,11 +49,14 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 	}
 	d.kept, d.narrow = min(kept, merged), f.narrows || merged == 0
 	d.stack = f.live[:d.kept]
+	if f.embargoes = f.embargoes.With(store.embargoes); d.narrow {
+		f.hidings = store.hidings
+	}
 	if merged == len(f.live) && !f.lost && !f.narrows {
 		f.inputs.runs = append(f.inputs.runs, f.pending...)
 		return f.finish(d, f.before, largest)
 	}
-	sources := slices.SortedStableFunc(slices.Values(snap.Summaries()), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })
+	sources := slices.SortedStableFunc(slices.Values(append(snap.Summaries(), f.live[:merged].lapsed(snap)...)), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })
 	for _, source := range sources {
 		err := source.Runs(f.live[:merged].through(), func(run entry.Run) error {
 			if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
@@ -74,7 +80,7 @@ func (f *fold) choose(snap Snapshot, store storeSize, largest weight) (kept, mer
 		usable, f.lost = usable[:damaged], true
 	}
 	if f.narrows {
-		usable = usable[:usable.filed().clean(snap.Summaries(), store.records, store.purges > f.purges)]
+		usable = usable[:usable.filed().clean(snap, store.records, store.purges > f.purges || store.hidings != f.hidings)]
 	}
 	filed := usable.filed().whole()
 	added := usable[len(filed):].weight().plus(weightOf(f.pending...))
@@ -86,8 +92,8 @@ func (f *fold) choose(snap Snapshot, store storeSize, largest weight) (kept, mer
 
 // clean returns how many tiers are not worth rebuilding, since they have no more than a quarter of the deleted and replaced records.
 // If they must have none, it returns no more than are sure to.
-func (s stack) clean(sources []summary.Source, live int64, none bool) int {
-	sources = slices.Clone(sources)
+func (s stack) clean(snap Snapshot, live int64, none bool) int {
+	sources := slices.Clone(snap.Summaries())
 	for i := range sources {
 		if source := &sources[i]; source.Records == 0 && (source.Parse == nil || source.Parse(func(*record.Record, uint64) { source.Records++ }) != nil) {
 			return 0
@@ -103,6 +109,9 @@ func (s stack) clean(sources []summary.Source, live int64, none bool) int {
 			if source.Newest > s.through() {
 				covered -= int64(source.Records)
 			}
+		}
+		for _, source := range s.lapsed(snap) {
+			covered -= int64(source.Records)
 		}
 		if s.weight().records-covered <= allowed {
 			break
@@ -134,7 +143,7 @@ func (f *fold) file(d *draft, t *ownTier) error {
 	if err != nil {
 		return err
 	}
-	t.file = f.files.next()
+	t.file, t.until, t.hidings = f.files.next(), f.embargoes.First(), f.hidings
 	run, err := f.inputs.merge(t)
 	if err == nil {
 		err = touch(func() error {

@@ -37,9 +37,11 @@ type Judgement struct {
 	// Cause is None if the archive may match, so a forgotten case costs an ask and loses no answer.
 	Cause   Cause
 	bounded bool
+	joined  bool // hidden records may match too, up to joinedBound
 	Evidence
 
-	bound int64 // if bounded
+	bound       int64 // if bounded
+	joinedBound int64
 	// latest is the latest sort time that the cells and steps allow.
 	latest record.Time
 	// open is the time of the latest record in the search's area and time that no tier has.
@@ -71,7 +73,15 @@ func (j *Judgement) Bound() int64 {
 // hand. Whether m is fresh enough to be used is the caller's concern.
 func (p *Pruner) Judge(m *Manifest, layers Layers) Judgement { return p.judge(&m.cover, layers) }
 
-func (p *Pruner) judge(c *cover, layers Layers) (j Judgement) {
+func (p *Pruner) judge(c *cover, layers Layers) Judgement {
+	if c.hidden != nil {
+		return p.judgeAll(c, layers)
+	}
+	return p.judgeOne(c, layers)
+}
+
+// judgeOne judges the records of one audience.
+func (p *Pruner) judgeOne(c *cover, layers Layers) (j Judgement) {
 	if c.gaps&summary.AnyPlace != 0 {
 		return j
 	}
@@ -195,6 +205,7 @@ func (p *Pruner) conclude(c *cover, j *Judgement, sightings []sighting) {
 		j.bound = min(j.Bound(), query.Newest.Rank(c.lull.tighten(sort)))
 		j.bounded = true
 	}
+	j.rejoin()
 }
 
 // Wanted returns open keys that together could rule a manifest out or lower its bound, if there

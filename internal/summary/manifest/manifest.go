@@ -23,6 +23,7 @@ type cover struct {
 	keepsTiers bool
 	owner      wire.NodeID
 	lull       lull
+	hidden     *hidden // nil if all records are public
 	// Unless open covers a record, one tier has all its words, each with the record's span, squares and neighbours. Each of
 	// its other keys, and every key of a record that open covers, is passed by some tier or by newest.
 	stack  []tier.Listed
@@ -97,7 +98,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 	}
 	m.cells.ExtendLog(m.part(partLog))
 	m.Span, m.Box = m.cells.Span(), m.cells.Box()
-	return nil
+	return m.decodeHidden()
 }
 
 func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {

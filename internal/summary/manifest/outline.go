@@ -28,11 +28,16 @@ type outline struct {
 
 const outlineGaps = summary.AnyPlace | summary.AnyInstrument | summary.AnyKeyword | summary.AnyProperty
 
-func newOutline(owner wire.NodeID, s *summary.Outline) *outline {
-	o := &outline{owner: owner, cells: cells.NewTable(s.Cells.List(cells.MaxBase)), steps: s.Steps}
+func newOutline(owner wire.NodeID, s *summary.Outline, mostCells int) *outline {
+	o := &outline{owner: owner, cells: cells.NewTable(s.Cells.List(mostCells)), steps: s.Steps}
 	o.addTags(s)
 	o.addProperties(s)
 	return o
+}
+
+// cover returns what the outline says at some time of day.
+func (o *outline) cover(now record.Time) *cover {
+	return &cover{owner: o.owner, gaps: o.gaps, lull: lullAfter(o.steps, now), cells: o.cells, steps: encodeSteps(o.steps), tags: o.tags, properties: o.properties}
 }
 
 // widen covers another outline, and reports whether that changed anything.

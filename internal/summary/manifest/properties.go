@@ -71,7 +71,7 @@ func spanOf(q *query.Parts) record.Span {
 
 // Properties returns the census of the archive's properties, which is empty if it is not known.
 func (c *cover) Properties() property.Packed {
-	if c.gaps&summary.AnyProperty != 0 {
+	if c == nil || c.gaps&summary.AnyProperty != 0 {
 		return nil
 	}
 	return c.properties
@@ -83,6 +83,10 @@ func (p *Publisher) Properties() property.Packed { return p.live.Load().Properti
 // DropsAName reports whether an earlier manifest of the same owner names a property that m does not. Its records may
 // have been taken down, so nobody should keep that manifest.
 func (m *Manifest) DropsAName(earlier *Manifest) bool {
+	return dropsAName(&m.cover, &earlier.cover) || dropsAName(m.hidden.coverOf(property.Members), earlier.hidden.coverOf(property.Members))
+}
+
+func dropsAName(m, earlier *cover) bool {
 	if slices.Equal(earlier.Properties(), m.Properties()) {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
@@ -23,6 +24,9 @@ type Pruner struct {
 	order query.Order
 	byAge bool // the age of a word can outrank an archive
 	span  record.Span
+
+	reader   property.Audience
+	lapsedBy record.Time // a manifest that lacks a record whose embargo had ended by then rules nothing out
 	// A match touches both regions, though perhaps with different parts of itself.
 	searches []cells.Search
 	placed   bool       // the query has a region

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
@@ -22,6 +23,7 @@ import (
 
 // Snapshot is what a publisher reads of its store.
 type Snapshot interface {
+	Hidden
 	Seq() uint64
 	Records() int64
 	// Purged counts the deleted and replaced records that Summaries no longer covers. It only decides when to narrow.
@@ -31,7 +33,7 @@ type Snapshot interface {
 	Has(summary.Position) bool
 	// Purges counts the times that the store has been rid of all that was deleted. The outline and the keys must then follow.
 	Purges() int
-	// Summaries returns sources that together cover every live record.
+	// Summaries returns sources that together cover every live record that is public, and no hidden one.
 	Summaries() []summary.Source
 	Release()
 }
@@ -55,6 +57,10 @@ type Config struct {
 	Entropy io.Reader
 	// Wake asks for a Tick, and WakeMaintain for a Maintain. Neither may block.
 	Wake, WakeMaintain func()
+	// WakeLapse, if not nil, says that Until has changed. It must not block.
+	WakeLapse func()
+	// Clock, if not nil, tells whether the embargo of a record that is being written has ended.
+	Clock clock.Clock
 	// MayVouch, if not nil, reports whether the node still knows that no other process takes its writes. While it
 	// does not, there is no new version or beat.
 	MayVouch func(clock.Instant) bool
@@ -92,6 +98,7 @@ type Publisher struct {
 
 	signer
 	upkeep
+	hiding
 }
 
 // foldAtOpen is the most records among which OpenPublisher seeks those that the checkpoint lacks, before it
@@ -110,14 +117,14 @@ func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
 	p.words = &vocabulary{owner: cfg.Self, listing: newListing(filed)}
 	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
 	if len(filed) > 0 {
-		p.keysBuilt.store.purged = min(purged, store.purged)
+		p.keysBuilt.store.purged, p.keysBuilt.store.hidings = min(purged, store.purged), filed[len(filed)-1].hidings
 	}
 	var err error
-	if p.outline, err = p.buildOutline(from); err != nil {
+	if p.outline, p.outlines, err = p.buildOutlines(snap); err != nil {
 		p.outline = &outline{owner: cfg.Self, gaps: outlineGaps}
 	}
 	unread := 0
-	for _, source := range from {
+	for _, source := range append(from, filed.lapsed(snap)...) {
 		if source.After(filed.through()) {
 			unread += source.Records
 			p.words.giveUp()
@@ -141,18 +148,28 @@ const widenRun = 256
 // Widen makes the summary cover records, and must come before they are applied. The signed version then gets
 // no more beats. The caller calls done once snapshots of the store show them, or never will.
 func (p *Publisher) Widen(records []*record.Record) (done func()) {
-	return p.widen(write{records: records})
+	return p.widen(p.writeOf(records, 0))
 }
 
 // WidenBy is Widen for records that are not at hand, such as those of a whole segment. It needs only their outline.
 // The archive then matches any word, until a fold has read them from the store.
 func (p *Publisher) WidenBy(s *summary.Summary) (done func()) { return p.widen(write{outline: s}) }
 
+// WidenByAll is WidenBy for records of any audience.
+func (p *Publisher) WidenByAll(all *summary.Outlines) (done func()) {
+	w := write{hidden: all}
+	if !all.Of[property.Public].Empty() {
+		w.outline = all.Of[property.Public]
+	}
+	return p.widen(w)
+}
+
 // write is what one call of Widen or WidenBy was given.
 type write struct {
-	records []*record.Record
+	records []*record.Record // that are public
 	outline *summary.Summary
-	keyed   bool // its entries are wanted
+	hidden  *summary.Outlines // of the others, or nil
+	keyed   bool              // its entries are wanted
 }
 
 // batches yields the records of a write a few at a time, with their outline.
@@ -173,6 +190,9 @@ func (p *Publisher) widen(w write) (done func()) {
 	w.keyed = w.outline == nil && p.load.affords(w.records)
 	done = p.trackLocked(w, bulk)
 	wake, b := bulk, p.backlog // a backlog that begins later finds this write among the unfinished ones
+	if w.hidden != nil {
+		wake = p.widenHiddenLocked(w.hidden) || wake
+	}
 	p.mu.Unlock()
 	for s, records := range w.batches {
 		p.mu.Lock()
@@ -223,11 +243,10 @@ func (p *Publisher) trackLocked(w write, bulk bool) (done func()) {
 
 // showLocked makes the summary as it now stands the one that others read.
 func (p *Publisher) showLocked() {
-	o, v := p.outline, p.words
-	p.live.Store(&cover{
-		owner: p.cfg.Self, gaps: o.gaps | v.gaps, lull: lullAfter(o.steps, p.wall), cells: o.cells, steps: encodeSteps(o.steps), tags: o.tags,
-		stack: v.listed, listsAll: v.whole, newest: v.newest, open: v.open, properties: o.properties,
-	})
+	c, v := p.outline.cover(p.wall), p.words
+	c.gaps, c.hidden = c.gaps|v.gaps, p.hiddenLocked()
+	c.stack, c.listsAll, c.newest, c.open = v.listed, v.whole, v.newest, v.open
+	p.live.Store(c)
 }
 
 // gradeLocked moves the entries of the writes since the last gossiped version into a tier, for the next to name.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
@@ -25,6 +26,10 @@ type ownTier struct {
 	file            uint64
 	hasRun, partial bool
 	at              summary.Position
+	// Of those writes, they may lack the records with an embargo of until or later, unless that is zero. They have followed the
+	// store's Hidings up to hidings.
+	until   record.Time
+	hidings uint64
 }
 
 // weight is how much went into a run.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 )
@@ -30,12 +31,21 @@ const (
 type storeSize struct {
 	position    summary.Position
 	seq, purged uint64
-	records     int64
+	records     int64 // that are public
 	purges      int
+
+	forMembers int64
+	hidings    uint64
+	clock      record.Time
+	embargoes  property.Embargoes
 }
 
 func measure(s Snapshot) storeSize {
-	return storeSize{seq: s.Seq(), purged: s.Purged(), position: s.Position(), records: s.Records(), purges: s.Purges()}
+	members, own := s.HiddenRecords()
+	return storeSize{
+		seq: s.Seq(), purged: s.Purged(), position: s.Position(), records: s.Records() - members - own, purges: s.Purges(),
+		forMembers: members, hidings: s.Hidings(), clock: s.Clock(), embargoes: s.Embargoes(),
+	}
 }
 
 // built records when the keys or the outline were last built from nothing.
@@ -64,6 +74,7 @@ const (
 	buildOutline     // from the outlines of all the store's parts
 	foldKeys         // those that the larger tiers lack, into one new tier
 	narrowKeys       // the same, from the store, for as many tiers as have deleted records
+	coverLapsed      // the records whose embargoes the store's clock has passed
 )
 
 // upkeep is the part of a Publisher's state that decides what to rebuild and when. mu guards it.
@@ -81,6 +92,7 @@ type upkeep struct {
 // observeLocked lets time pass.
 func (p *Publisher) observeLocked(now time.Duration, store storeSize) {
 	p.load.observe(now, p.congested, time.Duration(p.members)*perMember >= maxPace, store.records)
+	p.setUntilLocked(p.until.With(store.embargoes))
 	if p.seq = max(p.seq, store.seq); now >= p.settledUntil || !p.running {
 		p.words.settled = nil
 	}
@@ -105,6 +117,9 @@ func (p *Publisher) damagedLocked(now time.Duration) bool {
 func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time.Duration) {
 	p.observeLocked(now, store)
 	v := p.words
+	if p.until.Lapsed(property.Members, store.clock) && now >= max(p.coverAt, p.retryAt) {
+		return coverLapsed, 0
+	}
 	if d := p.draft; d != nil {
 		if w := p.backlog.entries.weight(); v.lost || w.plus(w).exceeds(maxBacklog) { // a tier that some keepers lack is better than none
 			return adoptDraft, 0
@@ -123,9 +138,13 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return buildOutline, 0
 	case store.purges > p.keysBuilt.store.purges: // they can confirm a guess at a deleted record's words
 		return narrowKeys, p.load.untilCalm(now)
+	case store.hidings != p.outlineBuilt.store.hidings && now >= p.outlineAt:
+		return buildOutline, 0
+	case store.hidings != p.keysBuilt.store.hidings && now >= p.keysAt:
+		return narrowKeys, p.load.untilCalm(now)
 	case v.lost && p.finishing:
 		return foldKeys, 0
-	case grown || p.outline.cells.Full():
+	case grown || p.outline.cells.Full() || p.outlines.full():
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost:
 		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
@@ -195,9 +214,12 @@ func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 	if wait > 0 {
 		return false, signErr
 	}
-	if next == adoptDraft {
+	switch next {
+	case adoptDraft:
 		err = p.adopt(now.Mono)
-	} else {
+	case coverLapsed:
+		err = p.coverLapsed(now.Mono)
+	default:
 		err = p.prepare(next, now, store)
 	}
 	if err == nil {

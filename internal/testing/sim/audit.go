@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
@@ -220,7 +221,9 @@ func (n *Node) auditPledges() {
 // covers reports whether a manifest leaves its owner eligible for a search of a record's id and time.
 func (p *process) covers(m *manifest.Manifest, r *record.Record) bool {
 	probe := manifest.NewPruner(query.All(query.AnyID(r.ID), query.Overlapping(r.Span)), query.Page{})
-	return !probe.Judge(m, p.Gossip.Layers()).RuledOut()
+	now := record.Time(p.clock().Wall)
+	reader := property.AccessOf(r).At(now - manifest.LapseTime)
+	return reader == property.Own || !probe.For(reader, now).Judge(m, p.Gossip.Layers()).RuledOut()
 }
 
 // auditVersions checks that no version in the view has gone back.

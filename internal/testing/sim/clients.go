@@ -14,6 +14,7 @@ import (
 // was written lately, as that is where a wrong elimination would show.
 type clients struct {
 	eitherMachine bool // they write to mirrors too
+	hides         bool // they write hidden records too, and half of them have a token
 	*World
 	serial int
 	// recent holds the last few writes of each node, and places where each works.
@@ -75,7 +76,7 @@ func (c *clients) times() string {
 		start := when + record.Time(c.rng.IntN(800)-400)*day
 		span = fmt.Sprintf(`,"start_datetime":%q,"end_datetime":%q`, start, start+record.Time(c.rng.IntN(60))*day)
 	}
-	return fmt.Sprintf(`"datetime":%q%s,"serial":%d`, when, span, c.serial)
+	return fmt.Sprintf(`"datetime":%q%s,"serial":%d`, when, span, c.serial) + c.access()
 }
 
 func (c *clients) write(n *Node) *Write {
@@ -83,7 +84,10 @@ func (c *clients) write(n *Node) *Write {
 	switch {
 	case len(n.ids) > 0 && c.chance(0.25):
 		id := n.ids[max(len(n.ids)-1-c.rng.IntN(4), 0)]
-		ops = append(ops, store.Op{Kind: store.Delete, ID: id})
+		if ops = append(ops, store.Op{Kind: store.Delete, ID: id}); c.hides && c.chance(0.5) {
+			c.serial++
+			ops[0] = putDated(id, "survey", nil, fmt.Sprintf(`"datetime":%q,%q:"own"`, timeOf(c.serial), record.VisibilityProperty))
+		}
 		// A search that is in flight when the delete comes.
 		req := Ask("", nil, 0)
 		req.Query = query.AnyID(id)
@@ -172,7 +176,7 @@ func (c *clients) search(planner, owner *Node) {
 
 // ask sends a search. Most clients are remote, and some of those are on very poor lines.
 func (c *clients) ask(n *Node, req planner.Request, after *Write) *Search {
-	req.Linger = c.chance(0.75)
+	req.Linger, req.HasToken = c.chance(0.75), c.hides && c.chance(0.5)
 	s := n.Search(req, after)
 	s.Transit = c.upTo(pick(c.World, []time.Duration{10 * time.Millisecond, 300 * time.Millisecond, 10 * time.Second}))
 	return s

@@ -90,6 +90,7 @@ func (f *faults) crash(n *Node) { n.Crash(); f.later(n.Start) }
 func (f *faults) pause(n *Node) { n.Pause(); f.later(n.Resume) }
 func (f *faults) skew(n *Node) {
 	n.Skew = f.upTo(10*time.Minute) - 5*time.Minute
+	f.leastSkew, f.mostSkew = min(f.leastSkew, n.Skew), max(f.mostSkew, n.Skew)
 	f.later(func() { n.Skew = 0 })
 }
 func (f *faults) failDisk(n *Node) {

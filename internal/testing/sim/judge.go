@@ -88,6 +88,8 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 			fail("%s/%s is repeated, or comes from a node that did not answer", n.Archive, hit.ID)
 		case i < 0 || possible[i] == nil || !q.Match(possible[i]):
 			fail("%s/%s is deleted, replaced or no match: %s", n.Archive, hit.ID, hit.Body)
+		case !s.maySee(n, possible[i]) || s.hiddenSince(n, possible[i]):
+			fail("%s/%s is returned to a reader from whom it is hidden: %s", n.Archive, hit.ID, hit.Body)
 		case n.deleted(possible[i]):
 			fail("%s/%s is returned after its delete was acknowledged", n.Archive, hit.ID)
 		}
@@ -129,7 +131,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 
 // belongs reports whether a record should be on the page.
 func (s *Search) belongs(n *Node, r *record.Record) bool {
-	if r == nil || !s.request.Query.Match(r) {
+	if r == nil || !s.request.Query.Match(r) || !s.mustSee(n, r) {
 		return false
 	}
 	page := s.request.Page

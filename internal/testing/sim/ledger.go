@@ -104,11 +104,16 @@ func (l *ledger) backTo(id string, binds func(*Write) bool) (records []*record.R
 
 // deleted reports whether a delete of the record has been acknowledged, and not undone by a loss.
 func (l *ledger) deleted(r *record.Record) bool {
+	return l.replacedBy(r, func(later *record.Record) bool { return later == nil })
+}
+
+// replacedBy is deleted for a write of any later value that passes a test.
+func (l *ledger) replacedBy(r *record.Record, passes func(*record.Record) bool) bool {
 	for _, v := range slices.Backward(l.values[r.ID]) {
 		if v.record == r {
 			return false
 		}
-		if v.record == nil && v.write.acked != never && v.write.durable {
+		if passes(v.record) && v.write.acked != never && v.write.durable {
 			return true
 		}
 	}

@@ -67,9 +67,14 @@ const (
 	mixed
 	packets
 	shelved
+	hiding
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
+	hides := kind == hiding
+	if hides {
+		kind = []variant{plain, mirrored, shelved}[seed%3]
+	}
 	var maxEvents uint64
 	if members == 0 {
 		maxEvents = maxSmallEvents
@@ -83,6 +88,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		w.connect(seed)
 	}
 	c := newClients(w)
+	c.hides = hides
 	f := newFaults(w, c)
 	switch kind {
 	case forking:

@@ -33,6 +33,8 @@ func TestPackets(t *testing.T) { playSeeds(t, RunOverPackets) }
 
 func TestShelves(t *testing.T) { playSeeds(t, RunShelved) }
 
+func TestHiding(t *testing.T) { playSeeds(t, RunHiding) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {

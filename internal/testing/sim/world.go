@@ -22,6 +22,8 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 
 // World is one alliance and everything around it.
 type World struct {
+	leastSkew, mostSkew time.Duration // that any machine has had
+
 	Nodes   []*Node // by ID, removed ones included
 	Weather Weather
 	// Sites, if set, has the round trips between sites, beyond the weather's. Nodes are dealt to the sites in turn.

@@ -22,8 +22,8 @@ const (
 	SetUp Step = iota + 1
 	// Fence begins a hand-over. Until it ends, no segment of a machine's own mixes earlier writes with later ones.
 	Fence
-	// HandOver ends it. The live records from before the Fence whose sort times are at most Until leave each machine's own
-	// segments. They are the live docs of Added. Outline is the new one.
+	// HandOver ends it. The live records from before the Fence whose sort times are at most Until, and that are public
+	// by Clock, leave each machine's own segments. They are the live docs of Added. Outline is the new one.
 	HandOver
 	// Lift gives a hand-over up.
 	Lift
@@ -62,6 +62,7 @@ type Change struct {
 	Moves   []Moved
 	Fence   uint64
 	Until   record.Time
+	Clock   record.Time
 	Outline []byte
 	Load    string
 }

@@ -35,6 +35,7 @@ const (
 	tagPurgeDone  = 13*wire.Field | number
 	tagAdopted    = 14*wire.Field | blob // names
 	tagEdition    = 15*wire.Field | number
+	tagClock      = 24*wire.Field | number
 )
 
 // The fields of a Shelf.
@@ -184,6 +185,7 @@ func (c *Change) Append(dst []byte) []byte {
 		dst = wire.AppendBlob(dst, tagMove, appendNumbers(AppendNames(nil, []Name{m.Segment}), m.Copies))
 	}
 	dst = wire.AppendUint(wire.AppendUint(dst, tagFence, c.Fence), tagEdition, c.Setup.Edition)
+	dst = wire.AppendUint(dst, tagClock, c.Clock)
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendInt(dst, tagUntil, c.Until), tagOutline, c.Outline), tagLoad, c.Load)
 }
 
@@ -230,6 +232,8 @@ func (c *Change) read(f *wire.Fields) {
 		c.Moves = append(c.Moves, Moved{name, readNumbers[int](f, r)})
 	case tagFence:
 		c.Fence = f.Uint()
+	case tagClock:
+		c.Clock = record.Time(f.Bounded(math.MaxInt64))
 	case tagUntil:
 		c.Until = record.Time(f.Int())
 	case tagOutline:

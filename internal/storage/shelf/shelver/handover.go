@@ -32,7 +32,7 @@ func SegmentDocs(shelves int, records int64) int {
 
 // handOver moves the head's oldest records to shelves once it has a quarter too many. It leaves a quarter too few.
 func (p *plan) handOver() {
-	switch own := p.cfg.Store.OwnRecords(); {
+	switch own := p.cfg.Store.MayLeave(); {
 	case p.Fence != 0: // unless its job is running, that has failed or its process has died
 		p.start(handingOver, nil, (*job).lift)
 	case own > p.HeadRecords+p.HeadRecords/4 && p.canPlace() && !p.cfg.Store.AwaitsMerges():
@@ -68,7 +68,7 @@ func (j *job) handOver() (err error) {
 		return err
 	}
 	_, err = j.log(layout.HandOver, func(snap *store.Snapshot) (*layout.Change, error) {
-		c := &layout.Change{Fence: fence, Until: leaving.Until}
+		c := &layout.Change{Fence: fence, Until: leaving.Until, Clock: leaving.Clock}
 		late, err := leaving.Late(snap, moved, len(pieces))
 		if err != nil {
 			return nil, err
@@ -168,6 +168,9 @@ func (j *job) adopt(at int, held shelf.Held) error {
 	described, err := j.keep(at, held.Digest, 0)
 	if err != nil {
 		return err
+	}
+	if described.Bounds.Hidden > 0 {
+		return errors.New("it has records with a visibility or an embargo, which must be written to the node")
 	}
 	j.adopts = true
 	copies, err := j.spread(described.File, at)

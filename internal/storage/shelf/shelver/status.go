@@ -17,7 +17,7 @@ func (s *Shelver) Status() *schema.Shelves {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.newPlan()
-	st := &schema.Shelves{HeadRecords: s.cfg.Store.OwnRecords(), ShelvedRecords: p.Records, Segments: len(p.Segments), Copies: p.Copies, Purging: p.PurgeDone < p.PurgeBegun}
+	st := &schema.Shelves{HeadRecords: s.cfg.Store.MayLeave(), ShelvedRecords: p.Records, Segments: len(p.Segments), Copies: p.Copies, Purging: p.PurgeDone < p.PurgeBegun}
 	st.Shelves, st.Work, st.Problems = []schema.Shelf{}, []string{}, p.problems()
 	st.Unsketched = len(p.unsketched())
 	for at, known := range p.Shelves {

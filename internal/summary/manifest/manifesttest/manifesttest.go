@@ -33,6 +33,7 @@ type part struct {
 
 // snapshot keeps its parts as a real store does: a delete narrows no stored outline.
 type snapshot struct {
+	AllPublic
 	parts   []part
 	history []uint64 // a number for each write, which no other write of any store has
 	purged  uint64

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/corpus"
@@ -117,6 +118,7 @@ func (o *owner) list(m *manifest.Manifest) {
 // store keeps the summaries of an archive's segments, and no records but its buffer's. A copy is a snapshot.
 // It never merges or deletes, which would narrow a summary little.
 type store struct {
+	manifesttest.AllPublic
 	segments []summary.Source
 	buffer   []*record.Record
 	records  int64

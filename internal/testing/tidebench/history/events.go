@@ -40,6 +40,7 @@ const (
 type Call struct {
 	Node       int
 	Mirror     bool `json:",omitzero"` // it went to that node's mirror
+	Anonymous  bool `json:",omitzero"` // it had no token
 	Sent, Done Time
 	// Left and Arrived are when the request's last byte left this machine and the reply's reached it, however long the
 	// recorder stood still. They are Sent and Done where that is unknown.

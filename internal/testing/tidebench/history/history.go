@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of the file.
-const Format = 2
+const Format = 3
 
 // Time counts microseconds since 1970 on the recorder's clock. It serves for lengths of time too.
 type Time int64

@@ -15,6 +15,8 @@ type Record struct {
 	Start, End int64     `json:",omitzero"` // seconds since 1970
 	Title      string    `json:",omitzero"` // lower-case words; one of them is in no other version
 	Instrument string    `json:",omitzero"`
+	Visibility string    `json:",omitzero"`
+	Embargo    int64     `json:",omitzero"` // seconds since 1970
 }
 
 // Digest identifies the content.
@@ -22,6 +24,20 @@ func (r *Record) Digest() uint64 {
 	h := fnv.New64a()
 	fmt.Fprintln(h, *r)
 	return h.Sum64()
+}
+
+// The visibilities that hide a record.
+const (
+	Members = "members"
+	Own     = "own"
+)
+
+// VisibleTo reports whether a call's reader may see a record of an archive at some time.
+func (r *Record) VisibleTo(c *Call, archive int, at Time) bool {
+	if r.Visibility == Own || Time(r.Embargo)*Second > at {
+		return !c.Anonymous && c.Node == archive
+	}
+	return !c.Anonymous || r.Visibility != Members
 }
 
 // Query is the conditions of a search. A zero member is no condition.

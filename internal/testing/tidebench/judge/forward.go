@@ -39,6 +39,9 @@ func (j *judge) readSightings() sightings {
 
 // onlyDelete returns the delete without which the key cannot have been absent during a call, or nil.
 func (k *key) onlyDelete(call *history.Call) *history.Write {
+	if k.mayHide(call) {
+		return nil
+	}
 	for _, c := range k.changes {
 		if c.isDelete() && c.sent <= call.Done && call.Done < c.ended && !slices.Contains(k.without(c.write).possible(call.Sent, call.Done, nil), nil) {
 			return c.write

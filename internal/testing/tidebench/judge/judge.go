@@ -167,7 +167,7 @@ func (j *judge) write(w *history.Write) {
 
 func (j *judge) get(g *history.Get) {
 	j.count("gets", &g.Call)
-	if g.Failure != "" {
+	if g.Failure != "" || j.overShare(&g.Call) {
 		return
 	}
 	if g.Status == 404 && j.rekeyed(g.Archive, g.Sent, g.Done) {
@@ -192,8 +192,8 @@ func (j *judge) absent(call *history.Call, k *key) {
 	if k.deleted(call.Sent) {
 		check = Deleted
 	}
-	j.expect(check, call, slices.Contains(k.possible(call.Sent, call.Done, nil), nil), "%s of %s is saved, but got a 404", k.id, j.Archives[k.archive])
-	j.forward(call, k, func(state *version) bool { return state == nil })
+	j.expect(check, call, slices.ContainsFunc(k.possible(call.Sent, call.Done, nil), mayLack(call)), "%s of %s is saved, but got a 404", k.id, j.Archives[k.archive])
+	j.forward(call, k, mayLack(call))
 }
 
 // returned judges a record in a reply, and gives its version unless nobody wrote it.
@@ -202,6 +202,9 @@ func (j *judge) returned(call *history.Call, item history.Item) *version {
 	if v == nil {
 		j.expect(ExactPage, call, false, "nobody wrote %+v", item)
 		return nil
+	}
+	if v.Visibility != "" || v.Embargo != 0 {
+		j.expect(Hidden, call, mayShow(call, v), "%s of %s was returned to a reader who may not see it", v.ID, j.Archives[item.Archive])
 	}
 	check := Saved
 	if v.key.deleted(call.Sent) {
@@ -217,7 +220,7 @@ func (j *judge) returned(call *history.Call, item history.Item) *version {
 // may reach the recorder's machine after the acknowledgement. No stall is an excuse.
 func (j *judge) deletedInFlight(call *history.Call, transit history.Time, v *version) {
 	for _, c := range v.key.changes {
-		if c.isDelete() && c.acked != never && c.acked > call.Sent && c.sent < call.Done && v.write.Failure == "" && v.write.Done < c.sent && !j.faults.lost(c.write, call.Done) {
+		if c.removes(call) && c.acked != never && c.acked > call.Sent && c.sent < call.Done && v.write.Failure == "" && v.write.Done < c.sent && !j.faults.lost(c.write, call.Done) {
 			late := call.Arrived - c.write.Arrived
 			j.expect(DeletedInFlight, call, late <= transit, "the reply came %d ms after the delete of %s was acknowledged", late/history.Millisecond, v.ID)
 		}

@@ -125,6 +125,17 @@ func (s *story) showLessAfter(kind, machine string) {
 	s.Polls = slices.Insert(s.Polls, 2, &history.Poll{Call: call(1, 22, 200), Network: true, Versions: []int64{5, 6}})
 }
 
+// restrict writes a record of b at 200. It returns a search for that at a, with a token, which finds it or not.
+func (s *story) restrict(visibility string, embargo, sent float64, found bool) *history.Search {
+	r := &s.write(1, 200, "t9", "b9").Records[0]
+	r.Visibility, r.Embargo = visibility, int64(at(embargo)/history.Second)
+	search := s.search(sent, "b9")
+	if search.Query.IDs = []string{"b9"}; !found {
+		search.Items = nil
+	}
+	return search
+}
+
 // story is an honest history of two archives, in which every check has something to judge.
 type story struct {
 	history.History
@@ -361,6 +372,17 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 			s.Polls = append(s.Polls, &history.Poll{Call: call(1, 101, 200)})
 			s.Searches[6].Options.After = []string{"t3"}
 		}, []Check{After}},
+		"an own record is hidden at another member":   {func(s *story) { s.restrict(history.Own, 0, 300, false) }, nil},
+		"an own record is shown at another member":    {func(s *story) { s.restrict(history.Own, 0, 300, true) }, []Check{Hidden}},
+		"a record for members is shown with no token": {func(s *story) { s.restrict(history.Members, 0, 300, true).Anonymous = true }, []Check{Hidden}},
+		"a record for members is left out with one":   {func(s *story) { s.restrict(history.Members, 0, 300, false) }, []Check{Lease}},
+		"a record is shown during its embargo":        {func(s *story) { s.restrict("", 310, 300, true) }, []Check{Hidden}},
+		"a record is hidden just after its embargo":   {func(s *story) { s.restrict("", 250, 300, false) }, nil},
+		"a record is hidden long after its embargo":   {func(s *story) { s.restrict("", 230, 300, false) }, []Check{Lease}},
+		"a hidden record is counted": {func(s *story) {
+			search := s.restrict(history.Own, 0, 300, false)
+			search.Options.Count, search.Matched = true, new(1)
+		}, []Check{Count}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory()

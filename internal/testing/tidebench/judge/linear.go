@@ -109,7 +109,7 @@ func (j *judge) linearizable() {
 	for _, g := range j.Gets {
 		if g.Item != nil {
 			saw(*g.Item, &g.Call)
-		} else if g.Status == 404 && !j.rekeyed(g.Archive, g.Sent, g.Done) {
+		} else if g.Status == 404 && !j.rekeyed(g.Archive, g.Sent, g.Done) && !j.key(g.Archive, g.ID).mayHide(&g.Call) {
 			read(j.key(g.Archive, g.ID), &g.Call, absent)
 		}
 	}

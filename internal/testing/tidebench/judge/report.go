@@ -36,11 +36,12 @@ const (
 	Linearizable    Check = "linearizable"
 	TakeOver        Check = "take-over"
 	Heals           Check = "heals"
+	Hidden          Check = "hidden"
 )
 
 // Checks lists them in the order of a report.
 var Checks = []Check{Saved, Deleted, DeletedInFlight, Lease, AsOf, After, TrueCoverage, ExactPage, Paging, Count,
-	ReadsForward, ForwardOnly, OwnVersion, OnTime, OldDisk, Heals, Writes, Errors, Membership, Linearizable, TakeOver}
+	ReadsForward, ForwardOnly, OwnVersion, OnTime, OldDisk, Heals, Writes, Errors, Membership, Linearizable, TakeOver, Hidden}
 
 // Tally is the outcome of one check.
 type Tally struct {
@@ -61,9 +62,9 @@ type Report struct {
 // Violated returns the checks that failed.
 func (r *Report) Violated() []Check { return r.where(func(t *Tally) bool { return t.Violations > 0 }) }
 
-// Unknown returns the checks that had nothing to judge, but for TakeOver, which only notes of lost machines call for.
+// Unknown returns the checks that had nothing to judge, but for TakeOver and Hidden, which only lost machines and hidden records call for.
 func (r *Report) Unknown() []Check {
-	return slices.DeleteFunc(r.where(func(t *Tally) bool { return t.Judged == 0 }), func(c Check) bool { return c == TakeOver })
+	return slices.DeleteFunc(r.where(func(t *Tally) bool { return t.Judged == 0 }), func(c Check) bool { return c == TakeOver || c == Hidden })
 }
 
 func (r *Report) where(holds func(*Tally) bool) []Check {

@@ -28,7 +28,10 @@ func (j *judge) search(s *history.Search) {
 		}
 		return
 	}
-	j.onTime(s)
+	if j.onTime(s); j.overShare(&s.Call) && s.Items == nil {
+		j.count("searches", &s.Call)
+		return
+	}
 	parts, err := readCoverage(s, j.Archives)
 	if !j.expect(TrueCoverage, &s.Call, err == nil, "%v", err) {
 		return
@@ -173,8 +176,9 @@ func (j *judge) omissions(p *page) {
 		if part == answered {
 			from = p.Sent
 		}
-		matches := func(v *version) bool { return v != nil && p.Query.Match(k.archive, v.Record) }
-		if slices.ContainsFunc(k.possible(p.Sent, p.Done, nil), matches) {
+		matches := func(v *version) bool { return mustShow(&p.Call, v) && p.Query.Match(k.archive, v.Record) }
+		mayMatch := func(v *version) bool { return mayShow(&p.Call, v) && p.Query.Match(k.archive, v.Record) }
+		if slices.ContainsFunc(k.possible(p.Sent, p.Done, nil), mayMatch) {
 			most++
 		} else if !deleted && part == answered && k.deleted(p.Sent) {
 			deleted = j.expect(Deleted, &p.Call, true, "") // had it been shown, returned would have said so

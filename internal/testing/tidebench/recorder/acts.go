@@ -22,7 +22,7 @@ func (r *recorder) recall(dice *rand.Rand) *history.Write {
 func (r *recorder) writeAndRead(ctx context.Context, dice *rand.Rand, w *history.Write) {
 	r.write(ctx, w)
 	if dice.IntN(3) == 0 {
-		r.get(ctx, dice.IntN(len(r.nodes)), w.Node, w.Records[0].ID)
+		r.get(ctx, dice.IntN(len(r.nodes)), r.anonymous(dice), w.Node, w.Records[0].ID)
 	} else if w.Kind != history.Delete && dice.IntN(2) == 0 {
 		r.lookFor(ctx, dice, w, true)
 	}
@@ -31,7 +31,7 @@ func (r *recorder) writeAndRead(ctx context.Context, dice *rand.Rand, w *history
 func (r *recorder) read(ctx context.Context, dice *rand.Rand) {
 	w := r.recall(dice)
 	if dice.IntN(8) == 0 {
-		r.get(ctx, dice.IntN(len(r.nodes)), w.Node, pick(dice, w.Records...).ID)
+		r.get(ctx, dice.IntN(len(r.nodes)), r.anonymous(dice), w.Node, pick(dice, w.Records...).ID)
 	}
 	if s := r.lookFor(ctx, dice, w, dice.IntN(6) == 0); s.Previous == nil && s.Items != nil && dice.IntN(12) == 0 {
 		r.raceDelete(ctx, dice, s)
@@ -43,7 +43,7 @@ func (r *recorder) census(ctx context.Context, dice *rand.Rand, large *history.W
 	r.delete(ctx, large.Node, pick(dice, large.Records...).ID)
 	q := pick(dice, history.Query{Not: "c0"}, history.Query{Prefix: "c", Not: "c1"}, history.Query{Phrases: []string{"c0 c0", "c1", "c2", "c3"}})
 	s := history.Search{Call: history.Call{Node: dice.IntN(len(r.nodes))}, Query: q, Options: newOptions(dice, q)}
-	s.Options.Count = true
+	s.Options.Count, s.Anonymous = true, r.anonymous(dice)
 	r.search(ctx, &s, nil)
 }
 
@@ -54,9 +54,10 @@ func (r *recorder) lookFor(ctx context.Context, dice *rand.Rand, w *history.Writ
 	if dice.IntN(2) == 0 {
 		open, ended := context.WithCancel(ctx)
 		defer ended()
+		remove := r.remover(dice, w.Node, record.ID)
 		r.clients.Go(func() {
 			if clock.Sleep(open, 50*time.Millisecond) {
-				r.delete(ctx, w.Node, record.ID)
+				remove(ctx)
 			}
 		})
 	}
@@ -64,6 +65,7 @@ func (r *recorder) lookFor(ctx context.Context, dice *rand.Rand, w *history.Writ
 	if s.Options = newOptions(dice, s.Query); after && w.Token != "" {
 		s.Options.After = []string{w.Token}
 	}
+	s.Anonymous = r.anonymous(dice)
 	return r.pages(ctx, s, pick(dice, 1, 1, 1, 4), func() int { return dice.IntN(len(r.nodes)) })
 }
 
@@ -74,12 +76,22 @@ func (r *recorder) raceDelete(ctx context.Context, dice *rand.Rand, s *history.S
 		return
 	}
 	again := func() {
-		r.search(ctx, &history.Search{Call: history.Call{Node: s.Node}, Query: s.Query, Options: s.Options}, nil)
+		r.search(ctx, &history.Search{Call: history.Call{Node: s.Node, Anonymous: s.Anonymous}, Query: s.Query, Options: s.Options}, nil)
 	}
 	var racing sync.WaitGroup
 	racing.Go(again)
 	clock.Sleep(ctx, time.Duration(dice.Int64N(int64(s.Done-s.Sent)+1))*time.Microsecond)
-	r.delete(ctx, victim.Archive, victim.ID)
+	r.remover(dice, victim.Archive, victim.ID)(ctx)
 	again()
 	racing.Wait()
+}
+
+// remover returns what deletes a record or, if there are hidden ones, as often hides it.
+func (r *recorder) remover(dice *rand.Rand, archive int, id string) func(context.Context) {
+	if r.Hidden == 0 || dice.IntN(2) == 0 {
+		return func(ctx context.Context) { r.delete(ctx, archive, id) }
+	}
+	w := &history.Write{Call: history.Call{Node: archive}, Kind: history.Replace, Records: r.newRecords(dice, archive, 1)}
+	w.Records[0].ID, w.Records[0].Visibility = id, history.Own
+	return func(ctx context.Context) { r.write(ctx, w) }
 }

@@ -47,8 +47,8 @@ func (r *recorder) delete(ctx context.Context, archive int, id string) {
 	r.write(ctx, &history.Write{Call: history.Call{Node: archive}, Kind: history.Delete, Records: []history.Record{{ID: id}}})
 }
 
-func (r *recorder) get(ctx context.Context, node, archive int, id string) {
-	g := &history.Get{Call: history.Call{Node: node}, Archive: archive, ID: id, Transit: history.Time(r.quickest[node].Load())}
+func (r *recorder) get(ctx context.Context, node int, anonymous bool, archive int, id string) {
+	g := &history.Get{Call: history.Call{Node: node, Anonymous: anonymous}, Archive: archive, ID: id, Transit: history.Time(r.quickest[node].Load())}
 	r.either(&g.Call)
 	_, reply := r.send(ctx, r.client, &g.Call, http.MethodGet, r.collection(archive)+"/items/"+id, nil)
 	if f := (feature{}); g.OK() && json.Unmarshal(reply, &f) == nil {

@@ -73,7 +73,9 @@ func (r *recorder) roundTrip(ctx context.Context, client *http.Client, call *his
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	req.Header.Set("Authorization", "Bearer "+node.Token)
+	if !call.Anonymous {
+		req.Header.Set("Authorization", "Bearer "+node.Token)
+	}
 	resp, err := client.Do(req)
 	if err != nil {
 		return 0, nil, nil, err

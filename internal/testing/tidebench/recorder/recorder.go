@@ -24,6 +24,8 @@ type Config struct {
 	Probes           float64       // further writes a second to each archive
 	Ballast          int           // each archive's first records that no search matches, and the most of them in a later bulk
 	Healing          time.Duration // how long the audit waits for the cluster to be whole
+	// Hidden is the share of records that have a visibility or an embargo. If there are any, half of the reads have no token.
+	Hidden float64
 	// SameAddress has clients reach the nodes of this machine from those nodes' addresses, and not as remote ones.
 	SameAddress bool
 }

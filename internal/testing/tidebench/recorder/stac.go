@@ -23,6 +23,8 @@ type feature struct {
 		Title       string    `json:"title"`
 		Instruments []string  `json:"instruments"`
 		Keywords    []string  `json:"keywords"`
+		Visibility  string    `json:"tidewater:visibility,omitzero"`
+		Embargo     time.Time `json:"tidewater:embargo_until,omitzero"`
 	} `json:"properties"`
 }
 
@@ -51,6 +53,9 @@ func encodeRecord(record history.Record, keyword string) []byte {
 	}
 	p := &f.Properties
 	p.Title, p.Instruments, p.Keywords = record.Title, []string{record.Instrument}, []string{keyword}
+	if p.Visibility = record.Visibility; record.Embargo != 0 {
+		p.Embargo = utc(record.Embargo)
+	}
 	if record.Start == record.End {
 		p.Instant = utc(record.Start)
 	} else {
@@ -64,6 +69,9 @@ func (r *recorder) item(f feature) history.Item {
 	p := f.Properties
 	record := history.Record{ID: f.ID, Title: p.Title, Instrument: strings.Join(p.Instruments, ","),
 		Start: cmp.Or(p.Start, p.Instant).Unix(), End: cmp.Or(p.End, p.Instant).Unix()}
+	if record.Visibility = p.Visibility; !p.Embargo.IsZero() {
+		record.Embargo = p.Embargo.Unix()
+	}
 	if f.Geometry != nil {
 		record.Point = f.Geometry.Coordinates
 	}

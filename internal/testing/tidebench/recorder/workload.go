@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"tidewater/internal/testing/tidebench/history"
 )
@@ -42,12 +43,19 @@ func (r *recorder) newRecords(dice *rand.Rand, archive, n int) []history.Record 
 			Title:      strings.Join([]string{batch, newWord(dice), commonWord(dice), commonWord(dice)}, " "),
 			Instrument: fmt.Sprint("tool", skewed(dice, 400)),
 		}
+		if r.Hidden > 0 && dice.Float64() < r.Hidden {
+			if records[i].Visibility = pick(dice, history.Members, history.Own, ""); records[i].Visibility == "" || dice.IntN(3) == 0 {
+				records[i].Embargo = time.Now().Unix() + pick[int64](dice, -day, 1, 5, 20, day)
+			}
+		}
 		if dice.IntN(30) > 0 {
 			records[i].Point = []float64{float64(lon+dice.IntN(1000)) / 1000, float64(lat+dice.IntN(1000)) / 1000}
 		}
 	}
 	return records
 }
+
+func (r *recorder) anonymous(dice *rand.Rand) bool { return r.Hidden > 0 && dice.IntN(2) == 0 }
 
 // newWrite returns an insert, a bulk, a replacement or a delete. Archives range from busy to nearly idle.
 func (r *recorder) newWrite(dice *rand.Rand) *history.Write {

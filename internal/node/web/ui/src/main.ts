@@ -46,7 +46,11 @@ async function share(): Promise<void> {
 byId("share").onclick = share;
 addEventListener("popstate", route);
 route();
-request<{ archive: string }>("../readyz").then(
-  ({ archive }) => (byId("node").textContent = `Asking through ${archive}`),
+byId("sign-in").onclick = () => byId("sign-in").setAttribute("href", `../sign-in${location.hash}`);
+request<{ archive: string; has_token?: boolean }>("../readyz").then(
+  ({ archive, has_token }) => {
+    byId("node").textContent = `Asking through ${archive}`;
+    byId("sign-in").hidden = has_token === true;
+  },
   () => (byId("node").textContent = "This node is not ready"),
 );

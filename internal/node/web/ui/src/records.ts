@@ -39,9 +39,23 @@ function context({ properties }: Item, marker: Marker): Child[] {
   return [name !== "description" && h("i", "", `${name}: `), ...marker.inContext(whole(properties[name]))];
 }
 
+/** What keeps a record from some readers. */
+function restrictions({ properties }: Item): string[] {
+  const [visibility, embargo] = [text(properties["tidewater:visibility"]), text(properties["tidewater:embargo_until"])];
+  return [
+    ...(["", "public"].includes(visibility) ? [] : [visibility === "members" ? "members only" : "this archive only"]),
+    ...(Date.parse(embargo) > Date.now() ? [`embargo until ${day(embargo)}`] : []),
+  ];
+}
+
 function summary(item: Item, marker: Marker, about: About): HTMLElement {
   const { instruments, keywords } = item.properties;
-  const tags = [...tagsOf(instruments), ...tagsOf(keywords), ...(item.geometry ? [] : ["no position"])];
+  const tags = [
+    ...restrictions(item),
+    ...tagsOf(instruments),
+    ...tagsOf(keywords),
+    ...(item.geometry ? [] : ["no position"]),
+  ];
   return h(
     "summary",
     "",

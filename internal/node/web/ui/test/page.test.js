@@ -391,6 +391,24 @@ scenario(
   { httpCredentials: { username: "", password: readerToken } },
 );
 
+scenario(
+  "signing in shows hidden records, marks them and keeps the search",
+  async (page) => {
+    const [items, headers] = [`${nodes[0].url}/collections/a0000/items`, { Authorization: `Bearer ${nodes[0].token}` }];
+    const properties = { datetime: "2020-01-01T00:00:00Z", title: "Plover nest", "tidewater:visibility": "own" };
+    const body = JSON.stringify({ type: "Feature", id: "nest", geometry: null, properties });
+    assert((await fetch(items, { method: "POST", headers, body })).ok);
+    await open(page, { q: "plover" });
+    await shows(page, "#tally", "No records");
+    await page.getByRole("link", { name: "Sign in" }).click();
+    await shows(page, "#records .tag", "this archive only");
+    assert.equal(await page.locator("#records li").count(), 1);
+    assert(await page.locator("#sign-in").isHidden());
+    assert((await fetch(`${items}/nest`, { method: "DELETE", headers })).ok);
+  },
+  { httpCredentials: { username: "", password: nodes[0].token } },
+);
+
 scenario("tiles and a timeline that are partial say so, even if they are empty", async (page) => {
   await page.route("**/aggregate", async (route) => {
     const json = await (await route.fetch()).json();

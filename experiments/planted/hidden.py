@@ -1,0 +1,29 @@
+"""Faults in who may see a record."""
+from fault import Fault, Tests, sim
+
+STORE = Tests("storage/store", "TestEachReaderSees|IsSentNoHiddenRecord")
+MANIFEST = Tests("summary/manifest", "TestOwnRecordsLeave|FromAnEmbargosEnd|TestHidingARecord|TestAProofAboutPublicRecords")
+READERS = (sim("TestWhoSeesAHiddenRecord|TestAnArchiveThatCannotEndAnEmbargo"),)
+COMMANDS = (Tests("../cmd/tidewater", "TestHidingARecordWaits|TestVisibilitySticksToASource"),)
+TESTS = (MANIFEST, STORE)
+
+FAULTS = [
+    Fault("Search: hidden docs are not left out", "storage/index/hidden.go", "deleted.mask(leaf) | d.hidden[reader].mask(leaf)", "deleted.mask(leaf)"),
+    Fault("Search: a reader's docs miss later deletes", "storage/index/hidden.go", "u.docs.With(gone...)", "u.docs.With(gone[:0]...)", (STORE,)),
+    Fault("Store: a restart forgets the clock", "storage/store/open.go", "= c.clock, c.hidings", "= 0, c.hidings"),
+    Fault("Store: an old mirror is sent hidden records", "storage/store/released.go", "if w.clock != 0 {", "if false {", (STORE,)),
+    Fault("Hiding: the segment keeps its outline", "storage/store/hidden.go", "due := o.exposing > 0 || ", "due := "),
+    Fault("Hiding: a merge hands the census on", "storage/store/purge.go", "c.exposing || ", ""),
+    Fault("Hiding: the tiers keep the words", "summary/manifest/upkeep.go", "now >= p.keysAt:", "false:"),
+    Fault("Hiding: it does not wait", "node/core/write.go", "w.deleted = append(w.deleted, r.ID)", "", COMMANDS),
+    Fault("Hiding: a second attempt does not wait", "node/api/sourceimport.go", "append(ops, hidden...)", "append(ops, hidden[:0]...)", COMMANDS),
+    Fault("Summary: a write's hidden records count as public", "summary/manifest/hiding.go", "records: of[property.Public], hidden", "records: records, hidden"),
+    Fault("Members: the atlas rules their records out", "summary/manifest/hidden.go", "members = a.members\n", ""),
+    Fault("Members: a proof rules their records out", "summary/manifest/judge.go", "\tj.rejoin()\n", ""),
+    Fault("Embargo: an old manifest still rules out", "summary/manifest/hidden.go", "if c.hidden.until.Lapsed(", "if false && c.hidden.until.Lapsed("),
+    Fault("Embargo: a restart loses the record's words", "summary/manifest/fold.go", "f.embargoes.First(), f.hidings", "0, f.hidings"),
+    Fault("Embargo: an archive that cannot end it answers", "search/answer/answerer.go", " || a.Overdue(a.readerOf(j))", "", READERS),
+    Fault("Reader: any member's token shows own records", "search/answer/reader.go", "j.From.Member() == a.cfg.Admission.Self()", "true", READERS),
+    Fault("Reader: an ask with no token is a member's", "search/answer/reader.go", "return property.Public", "return property.Members", READERS),
+    Fault("Source: new rows do not take its setting", "model/sources/access.go", "stored[r.mark], earlier, row", "stored[r.mark], row", COMMANDS),
+]

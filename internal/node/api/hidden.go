@@ -1,0 +1,60 @@
+package api
+
+import (
+	"net/http"
+
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node"
+)
+
+// hasToken reports whether a request is from a reader who may see hidden records.
+func (s *server) hasToken(r *http.Request) bool {
+	return len(r.Header["Authorization"]) > 0 && s.validToken(r) != ""
+}
+
+// asSeenBy changes a list of members to what a request's reader may know of their records.
+func (s *server) asSeenBy(r *http.Request, members []node.Member) []node.Member {
+	hasToken := s.hasToken(r)
+	for i := range members {
+		m := &members[i]
+		if !hasToken {
+			m.Hidden = nil
+		}
+		for _, e := range m.Hidden {
+			if m.Records += e.Records; hasExtent(*m) {
+				m.Box, m.Span = m.Box.Union(e.Box), m.Span.Union(e.Span)
+			} else {
+				m.Box, m.Span = e.Box, e.Span
+			}
+		}
+	}
+	return members
+}
+
+// censusOf returns the properties of a member from asSeenBy. A census of a later release says nothing.
+func censusOf(m node.Member) property.Census {
+	census, _ := m.Properties.Unpack()
+	for _, e := range m.Hidden {
+		more, _ := e.Properties.Unpack()
+		census = census.With(more)
+	}
+	return census
+}
+
+// signIn has a browser ask its user for a token, which it then sends with the map's requests. A public node asks for none otherwise.
+func (s *server) signIn(w http.ResponseWriter, r *http.Request) error {
+	if !s.hasToken(r) {
+		return askForToken(w)
+	}
+	return toMapPage(w, r)
+}
+
+// parseRecord reads a record that is to be written.
+func parseRecord(text []byte) (*record.Record, error) {
+	rec, err := record.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return rec, property.CheckAccess(rec)
+}

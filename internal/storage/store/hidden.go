@@ -1,0 +1,186 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/summary"
+)
+
+// A record's audience depends on the archive's clock, which is the leader's time in the last entry that has one. An entry has
+// one if it writes a record with a visibility or an embargo, or is a LapseOp. So both machines agree on every audience at each
+// sequence. Only public records are handed over to shelves, which therefore know nothing of readers.
+
+// LapseOp returns an op that only sets the archive's clock. It is written alone.
+func LapseOp() Op { return Op{Kind: Entry, own: &ownEntry{kind: kindWrite, beside: true}} }
+
+// Restricts reports whether an op needs a release that enforces visibility at each of the archive's machines.
+func (op Op) Restricts() bool {
+	return op.Record != nil && property.AccessOf(op.Record) != (property.Access{}) || op.own != nil && op.own.kind == kindWrite
+}
+
+// wall returns the time of day, or zero if the store has no clock.
+func (s *Store) wall() record.Time {
+	if s.cfg.Clock == nil {
+		return 0
+	}
+	return max(record.Time(s.cfg.Clock().Wall), 0)
+}
+
+// readers is what a snapshot that has restricted docs knows of them.
+type readers struct {
+	next  property.Embargoes
+	views [property.Own]struct {
+		sync.Once
+		View
+	}
+}
+
+// readersOf returns nil if a draft that has its lineup has no restricted doc.
+func readersOf(snap *Snapshot) *readers {
+	if !snap.lineup.restricts && !slices.ContainsFunc(snap.parts[snap.firstBuffer():], func(p index.Part) bool { return p.Source.Restricts() }) {
+		return nil
+	}
+	r := new(readers)
+	for _, part := range snap.parts {
+		r.next = r.next.With(part.Embargoes(snap.clock))
+	}
+	return r
+}
+
+// View is the records of a snapshot that one reader may see. It is valid while the snapshot is.
+type View struct {
+	snap  *Snapshot
+	parts []index.Part
+	err   error
+}
+
+// For returns what a reader may see. The snapshot's own methods show every record.
+func (snap *Snapshot) For(reader property.Audience) View {
+	if snap.readers == nil || reader == property.Own {
+		return View{snap, snap.parts, snap.err}
+	}
+	v := &snap.readers.views[reader]
+	v.Do(func() {
+		v.View = View{snap: snap, parts: make([]index.Part, len(snap.parts))}
+		for i, part := range snap.parts {
+			seen, err := part.For(reader, snap.clock)
+			v.parts[i], v.err = seen, cmp.Or(v.err, err)
+		}
+	})
+	return v.View
+}
+
+// Records returns the number of live records.
+func (v View) Records() int64 { return liveIn(v.parts) + v.snap.Shelved().Records }
+
+// HiddenRecords returns how many live records have each audience but Public.
+func (snap *Snapshot) HiddenRecords() (members, own int64) {
+	if !snap.Restricts() {
+		return 0, 0
+	}
+	seen := snap.For(property.Members).Records()
+	return seen - snap.For(property.Public).Records(), snap.Records() - seen
+}
+
+// Restricts reports whether any record may have an embargo, or a visibility other than public. Those on shelves do not count.
+func (snap *Snapshot) Restricts() bool { return snap.readers != nil }
+
+// Clock returns the archive's clock, or zero if no entry has set it.
+func (snap *Snapshot) Clock() record.Time { return snap.clock }
+
+// Embargoes returns the first after the clock. Their records may have been deleted.
+func (snap *Snapshot) Embargoes() (next property.Embargoes) {
+	if snap.readers != nil {
+		next = snap.readers.next
+	}
+	return next
+}
+
+// Clock returns that of the current snapshot.
+func (s *Store) Clock() record.Time { return s.current.Load().clock }
+
+// Embargoes returns those of the current snapshot.
+func (s *Store) Embargoes() property.Embargoes { return s.current.Load().Embargoes() }
+
+// HiddenOutline returns a summary of the records whose audience is Members, or of those whose audience is Own.
+func (snap *Snapshot) HiddenOutline(a property.Audience) (*summary.Summary, error) {
+	var sources []summary.Source
+	for _, part := range snap.parts {
+		if part.Source.Restricts() {
+			sources = append(sources, summary.Source{LoadOutline: func() (*summary.Summary, error) { return part.OutlineOf(a, snap.clock) }})
+		}
+	}
+	return summary.UnionOfOutlines(sources)
+}
+
+// Lapsed returns sources of the records that a reader may see, and that had an embargo until some time or later. Their Records are exact.
+func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (sources []summary.Source) {
+	v := snap.For(reader)
+	for _, part := range v.parts {
+		if !part.Source.Restricts() || from > snap.clock {
+			continue
+		}
+		if lapsed, err := part.Lapsed(max(from-1, 0), snap.clock); err != nil {
+			sources = append(sources, summary.Source{Parse: func(func(*record.Record, uint64)) error { return err }})
+		} else if live(lapsed) > 0 {
+			sources = append(sources, summary.Source{Records: live(lapsed), Parse: lapsed.Summary().Parse})
+		}
+	}
+	return sources
+}
+
+// A write hides a record if it replaces it by one with a narrower audience. The outline that the old record's segment stores
+// still tells its old audience of it, and a merge would hand that on. The segment is then exposing, and Maintain writes it anew
+// from its live records. An archive with shelved records needs a purge for that.
+
+// Hidings changes each time that Summaries has stopped covering a record that was hidden.
+func (snap *Snapshot) Hidings() uint64 { return snap.hidings }
+
+// hides reports whether a record with some audience has fewer readers than the one in a place of a draft.
+func (snap *Snapshot) hides(old place, audience property.Audience) bool {
+	return old.live && audience > snap.parts[old.part].AudienceOf(old.doc, snap.clock)
+}
+
+// noteHidden follows the removal from a draft of a record that was hidden.
+func (snap *Snapshot) noteHidden(part int) {
+	if snap.Shelved().Records > 0 {
+		return
+	}
+	snap.origins = slices.Clone(snap.origins)
+	if snap.origins[part].exposing = 1 + snap.parts[part].Deleted.Len(); snap.origins[part].segment == nil {
+		snap.hidings++ // a buffer is summarised from its live records
+	}
+}
+
+// hiddenByStaged returns the parts of a draft in which a staged write hides records.
+func (snap *Snapshot) hiddenByStaged(e *decoded) (parts map[int]bool, err error) {
+	if !e.seg.Restricts() {
+		return nil, nil
+	}
+	parts = map[int]bool{}
+	staged := e.parts()
+	return parts, index.FindIDs(staged, e.ids.keys, func(i, _ int, doc uint32) {
+		if old := e.ids.places[i]; snap.hides(old, staged[0].AudienceOf(doc, snap.clock)) {
+			parts[old.part] = true
+		}
+	})
+}
+
+// outlineAnew rewrites the smallest segment that is exposing, or in which many embargoes have lapsed, and reports whether it did.
+func (s *Store) outlineAnew() (bool, error) {
+	const manyLapsed, lapsedShare = 4096, 16
+	now := s.current.Load()
+	if !now.Restricts() && !slices.ContainsFunc(now.origins, func(o origin) bool { return o.exposing > 0 }) {
+		return false, nil
+	}
+	return s.mergeOne(func(snap *Snapshot, part int) bool {
+		o := snap.origins[part]
+		due := o.exposing > 0 || o.segment.LapsedSinceOutlined(snap.clock) > max(manyLapsed, o.segment.Len()/lapsedShare)
+		return due && o.segment.Size()/2*3 <= s.cfg.FS.Room()
+	})
+}
