@@ -45,6 +45,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |
 | [swing](swing.md) | Why that price swung among 1,000, and the median lag in its place |
+| [stale-readings](stale-readings.md) | Old reports, old asks and missing readings in an overload |
 | [small-overloads](small-overloads.md) | Overload in small alliances, and on a few slow machines |
 | [releases](releases.md) | Releasing a remote client's records without a message for each ask |
 | [datagrams](datagrams.md) | Datagrams for asks, replies and addenda |
