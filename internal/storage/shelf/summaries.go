@@ -106,18 +106,19 @@ func (c *Client) readEntries(t *layout.Table, after uint64, emit func(terms.Run)
 	return nil
 }
 
-// deal gives a batch to each shelf that has none, and can help. It reports false if some segment has no shelf left.
+// deal gives a batch to each shelf that has none, and can help. It reports false if some segment has no shelf, and
+// there is no batch during which one could come back.
 func (r *entryReader) deal() bool {
-	fresh, waiting := make([][]int, len(r.table.Shelves)), []int(nil)
+	fresh, waiting, all := make([][]int, len(r.table.Shelves)), []int(nil), true
 	for _, segment := range r.left {
-		switch at := r.shelfFor(segment); {
-		case at < 0:
-			return false
-		case slices.ContainsFunc(r.batches, func(b *batch) bool { return b.shelf == at }):
-			waiting = append(waiting, segment)
-		default:
+		if at := r.shelfFor(segment); at < 0 || slices.ContainsFunc(r.batches, func(b *batch) bool { return b.shelf == at }) {
+			waiting, all = append(waiting, segment), all && at >= 0
+		} else {
 			fresh[at] = append(fresh[at], segment)
 		}
+	}
+	if !all && len(r.batches) == 0 {
+		return false
 	}
 	r.left = waiting
 	for at, segments := range fresh {

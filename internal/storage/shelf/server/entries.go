@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"encoding/binary"
+	"runtime/debug"
 	"time"
 
 	"tidewater/internal/storage/index"
@@ -96,7 +97,7 @@ func (s *Server) derive(names []layout.Name) []derived {
 
 // nextEntries answers OpEntries.
 func (c *Session) nextEntries(req *shelf.Request, stop func() bool) (_ []byte, err error) {
-	const pieceBytes = 4 << 20
+	const pieceBytes, largeRun = 4 << 20, 128 << 20
 	t, ok := c.take(req.Transfer)
 	if !ok && req.At == 0 {
 		c.makeRoomForStream()
@@ -114,6 +115,9 @@ func (c *Session) nextEntries(req *shelf.Request, stop func() bool) (_ []byte, e
 	piece := rest[:min(len(rest), pieceBytes)]
 	if len(piece) < len(rest) {
 		c.putBack(req.Transfer, t, stop)
+	}
+	if len(t.entries.run) > largeRun && (req.At == 0 || len(piece) == len(rest)) {
+		defer c.cfg.Host.Go(debug.FreeOSMemory) // an idle shelf would keep gigabytes from the cache of its files for minutes
 	}
 	return wire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(t.entries.segments-1)), uint64(len(rest)-len(piece))), []byte(piece)), nil
 }
