@@ -36,6 +36,7 @@ func (r *Report) String() string {
 	}
 	writeTable(&text, rows)
 	fmt.Fprintf(&text, "requests a search: %.1f, and %.1f with no count\n", r.All.requests(), r.Uncounted[allKinds].requests())
+	fmt.Fprintf(&text, "%.0f asks a second; with no count %v; with one %v\n", r.All.Asked*float64(r.All.Sent)/r.Duration, r.Uncounted[allKinds].Latency, r.Counted[allKinds].Latency)
 	if len(r.SentASearch) > 0 {
 		fmt.Fprintf(&text, "sent for a search, in %.1f requests with their repeats: %v\n", r.SentASearch.requests(), r.SentASearch)
 		fmt.Fprintf(&text, "all else that a member sent in a second: %v\n", r.Upkeep)
