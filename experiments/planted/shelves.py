@@ -2,6 +2,7 @@
 from fault import Fault, Tests
 
 TESTS = (Tests("storage/shelf/server"), Tests("storage/shelf/shelver"))
+SKETCH = (Tests("storage/index", "TestASketch"),)
 VAULT = (Tests("storage/backup", "Vault|TestKeep"),)
 
 
@@ -28,6 +29,10 @@ FAULTS = [
     rule("Earlier settings are logged over later ones", "shelf/shelver/settings", "if s.Edition < logged.Edition {", "if false {"),
     rule("A mirror that is alone replaces no copy", "shelf/shelver/shelver", "} else if p.needsLeader() {", "} else if false {"),
     rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),
+    rule("A fold passes over the segments of a shelf that failed", "shelf/summaries", "r.left = append(r.left, b.segments[b.covered:]...); b.err == nil", "b.err == nil"),
+    Fault("A sketch lists a zone without all its docs", "storage/index/sketch.go", "z.listed && n < len(z.docs)", "z.listed && n < 1", SKETCH),
+    Fault("A sketch needs every word of a choice", "storage/index/sketch.go", "return slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return k.mayMeet(kid, zone) })", "return k.mayMeetAll(q.Kids, zone)", SKETCH),
+    Fault("A sketch gives the times of one zone", "storage/index/sketch.go", "\t\t\t\tsorts = sorts.Union(z.sorts)\n", "", SKETCH),
     Fault("A vault's damage goes unseen", "storage/backup/pool.go", "sound = err == nil && bytes.Equal(found, sum)", "sound = err == nil || bytes.Equal(found, sum)", VAULT),
     Fault("Two commands change a vault", "storage/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),
 ]

@@ -44,7 +44,9 @@ type outbox struct {
 	linger  *time.Timer // runs while all that is queued is unhurried
 }
 
-func newOutbox() outbox { return outbox{ready: make(chan struct{}, 1), linger: time.NewTimer(0)} }
+func newOutbox() outbox {
+	return outbox{ready: make(chan struct{}, 1), linger: time.NewTimer(time.Hour)}
+}
 
 // put reports false if there is no room.
 func (o *outbox) put(call uint64, body []byte) bool {

@@ -40,6 +40,7 @@ type rig struct {
 	floor    atomic.Uint64 // the most that Authority gives
 	follows  atomic.Bool
 	serial   int
+	delay    time.Duration // before each call for a file, so that jobs take time
 	logged   strings.Builder
 
 	disks              [2]*vfs.Mem
@@ -107,7 +108,10 @@ func (s signal) Wait(d time.Duration) bool {
 	}
 }
 
-func (r *rig) Call(to *layout.Shelf, _ shelf.Lane, request []byte, done func([]byte, error)) func() {
+func (r *rig) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func([]byte, error)) func() {
+	if lane == shelf.Bulk {
+		time.Sleep(r.delay)
+	}
 	r.mu.Lock()
 	m := *r.shelves[to.Key[0]]
 	r.mu.Unlock()

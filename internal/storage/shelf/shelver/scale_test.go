@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater/internal/model/query"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
 )
@@ -106,4 +108,36 @@ func TestOnlySegmentsOfTheSameTimesAreCut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNothingIsLostWhenAllMachinesLosePowerAtOnce(t *testing.T) {
+	inRig(t, 3, 20, func(r *rig) {
+		interrupted := 0
+		r.delay = 80 * time.Millisecond
+		for range 40 {
+			for range 1 + r.IntN(60) {
+				r.apply(r.anyOp())
+			}
+			time.Sleep(time.Duration(r.IntN(1200)) * time.Millisecond)
+			synctest.Wait()
+			interrupted += len(r.shelver.Status().Work)
+			r.ship()
+			heads, shelves := [2]*vfs.Mem{r.disks[0].Crash(r.Uint64()), r.disks[1].Crash(r.Uint64())}, []machine(nil)
+			for _, m := range r.shelves {
+				shelves = append(shelves, machine{home: m.home.Crash(r.Uint64()), data: m.data.Crash(r.Uint64())})
+			}
+			r.stop()
+			for i := range shelves {
+				r.stopShelf(i)
+				r.change(i, func(m *machine) { *m = shelves[i] })
+				r.startShelf(i)
+			}
+			r.disks = heads
+			r.start()
+		}
+		r.settle()
+		if r.compare(100); interrupted < 10 || r.head.Shelved().Records == 0 {
+			r.Errorf("%d jobs were cut short, and %d records are shelved", interrupted, r.head.Shelved().Records)
+		}
+	})
 }
