@@ -20,6 +20,9 @@ const (
 	perMember = 40 * time.Millisecond
 	minPace   = time.Second
 	maxPace   = 9 * time.Second
+	// A busy node with fewer than steadyWrites in its last two versions waits a whole pace from its next write, and so signs less often
+	// than in its slots. Such writes are too far apart to bring many nodes into step.
+	steadyWrites = 7
 	// applyTime is how long a version waits for the store to apply the write that it is for. One that was signed
 	// before would lack that write's sequence, and need another.
 	applyTime = 100 * time.Millisecond
@@ -27,20 +30,21 @@ const (
 
 // pacer is the part of a Publisher's state that decides when a version that is due is signed. mu guards it.
 type pacer struct {
-	unfinished int  // writes
-	awaits     bool // a version waits only for those
+	writes     [2]int // begun since the last version, and before that one since the last but one
+	unfinished int    // writes
+	awaits     bool   // a version waits only for those
 
 	seen       urgency       // the highest since the last version
-	dueSince   time.Duration // when the beats stopped
+	dueSince   clock.Instant // when the beats stopped
 	widenedAt  time.Duration // when the first write came that the last version does not cover
 	quietAfter time.Duration // a write from then on is a quiet node's
-	busy       bool          // the last version for a write was a busy node's
+	trickles   bool          // the last version for a write was a busy node's, with few writes; see steadyWrites
 	paidUntil  time.Duration // when the whole burst will be allowed again
 }
 
 // beginWriteLocked is called as a write begins to be widened for, and endWriteLocked once the store has applied it or
 // failed to. The second reports whether that calls for a Tick.
-func (p *Publisher) beginWriteLocked() { p.unfinished++ }
+func (p *Publisher) beginWriteLocked() { p.writes[0], p.unfinished = p.writes[0]+1, p.unfinished+1 }
 
 func (p *Publisher) endWriteLocked() (wake bool) {
 	p.unfinished--
@@ -50,7 +54,7 @@ func (p *Publisher) endWriteLocked() (wake bool) {
 // untilVersionLocked returns how long until the version that is due is to be signed.
 func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 	if p.seen == current {
-		p.dueSince = now.Mono
+		p.dueSince = now
 	}
 	if p.seen < widened {
 		p.widenedAt = now.Mono
@@ -62,7 +66,7 @@ func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 	case p.due == pledged:
 		return 0
 	case p.release.Manifest == nil && p.stage == released.Unsure:
-		return p.dueSince + minGap - now.Mono
+		return p.dueSince.Mono + minGap - now.Mono
 	case p.release.Manifest == nil:
 		return 0
 	case p.due == urgent:
@@ -70,14 +74,16 @@ func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 	case !p.congested:
 		wait = min(p.paidUntil-now.Mono-(burst-1)*pace, pace-age)
 	case p.due == widened && p.widenedAt >= p.quietAfter: // being a witness does not make a node busy
-	case p.due == widened && p.busy:
-		wait = p.dueSince + pace - now.Mono
+	case p.due == widened && p.trickles:
+		wait = p.dueSince.Mono + pace - now.Mono
+	case p.due == widened:
+		wait = p.untilSlotLocked(now, pace)
 	default:
 		wait = min(pace-age, p.untilSlotLocked(now, pace))
 	}
 	wait = max(wait, minGap-age)
 	if p.awaits = wait <= 0 && p.unfinished > 0; p.awaits {
-		return p.dueSince + applyTime - now.Mono
+		return p.dueSince.Mono + applyTime - now.Mono
 	}
 	return wait
 }
@@ -86,20 +92,20 @@ func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 func (p *Publisher) pacedLocked(now time.Duration) {
 	if pace := p.paceLocked(); p.due == widened {
 		p.paidUntil = min(max(p.paidUntil, now)+pace, now+burst*pace)
-		p.busy, p.quietAfter = p.congested && p.widenedAt < p.quietAfter, p.widenedAt+2*pace
+		p.trickles = p.congested && p.widenedAt < p.quietAfter && p.writes[0]+p.writes[1] < steadyWrites
+		p.quietAfter = p.widenedAt + 2*pace
 	} else if prev := p.release.Manifest; prev == nil || prev.Roster != p.roster {
-		p.busy, p.quietAfter = false, max(p.quietAfter, now+pace) // all members may have signed together
+		p.trickles, p.quietAfter = false, max(p.quietAfter, now+pace) // all members may have signed together
 	}
-	p.seen, p.awaits = current, false
+	p.seen, p.awaits, p.writes = current, false, [2]int{0, p.writes[0]}
 }
 
-// untilSlotLocked returns how long until this node's first slot after its last version, in which it
-// signs as it becomes busy. Members' slots are spread evenly over the pace. Otherwise archives
-// that became busy together would publish together, for as long as they stayed busy.
+// untilSlotLocked returns how long until this node's first slot after its beats stopped. A slot comes once in each pace, and
+// the members' are spread evenly. Otherwise archives whose writes began or resumed together would publish together, for as long as they stayed busy.
 func (p *Publisher) untilSlotLocked(now clock.Instant, pace time.Duration) time.Duration {
 	period := pace.Microseconds()
-	into := (p.signedAt.Wall + int64(p.phase()*float64(period))) % period
-	return time.Duration(p.signedAt.Wall+period-into-now.Wall) * time.Microsecond
+	into := (p.dueSince.Wall%period + period + int64(p.phase()*float64(period))) % period
+	return p.dueSince.Mono + time.Duration(period-into)*time.Microsecond - now.Mono
 }
 
 // phase is from 0 to 1, and spreads the members evenly.

@@ -2,8 +2,12 @@ package manifest_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/wire"
 )
 
 func TestNoBeatVouchesForATimeAfterAWriteThatWidensNothing(t *testing.T) {
@@ -58,5 +62,29 @@ func TestABusyNodeSignsOnePaceAfterItsFirstUncoveredWrite(t *testing.T) {
 	}
 	if got := wait(9 * time.Second); got != 0 {
 		t.Errorf("after 18 s with no write, one waited %v", got)
+	}
+}
+
+func TestBusyNodesWhoseWritesResumeTogetherPublishApart(t *testing.T) {
+	var inSecond [9]int
+	for id := range wire.NodeID(45) {
+		o := newOwner()
+		o.cfg.Self = id
+		o.open(2)
+		o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, 1000)})
+		o.SetCongested(true)
+		for second := range 37 {
+			before := o.run(0).Manifest
+			if second < 20 || second >= 28 {
+				o.write(titled(fmt.Sprint("w", second)))
+				o.run(0)
+			}
+			if o.run(time.Second).Manifest != before && second >= 28 {
+				inSecond[second-28]++
+			}
+		}
+	}
+	if slices.Min(inSecond[:]) < 3 || slices.Max(inSecond[:]) > 7 {
+		t.Errorf("the versions of 45 nodes fell into the nine seconds after the pause as %v", inSecond)
 	}
 }
