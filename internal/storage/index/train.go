@@ -14,17 +14,17 @@ const (
 	sampleBytes = 8 << 20
 	// A book trained for fewer than youngDocs records is not reused for a segment of retrainGrowth times as many.
 	youngDocs, retrainGrowth = sampleDocs / 2, 4
-	// A book for fewer than leastPackedDocs records leaves bodies as bytes. Symbols are slower to read, above all in a small
+	// A book for fewer than LeastPackedDocs records leaves bodies as bytes. Symbols are slower to read, above all in a small
 	// archive, whose decoder is seldom in the CPU's cache.
-	leastPackedDocs = 1 << 17
+	LeastPackedDocs = 1 << 17
 	// trialDocs is how many records show how well a book suits a segment.
 	trialDocs = 31
 	// At most passageDocs bodies become passages, and at most about one in passageShare of a segment's.
 	passageDocs, passageShare = 64, 128
 )
 
-// packedDocs is leastPackedDocs. With 0, which tests set, all bodies are packed.
-var packedDocs = leastPackedDocs
+// packedDocs is LeastPackedDocs. With 0, which tests set, all bodies are packed.
+var packedDocs = LeastPackedDocs
 
 // bookInfo describes a phrase book.
 type bookInfo struct {

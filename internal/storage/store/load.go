@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"tidewater/internal/storage/index"
 )
 
 // A load in large batches is a sorted build. Each batch is written once, as a run: an ordinary segment, which is durable,
@@ -40,6 +42,12 @@ func (s *Store) pickInBuild(idle []candidate) []candidate {
 	small := sort.Search(len(idle), func(i int) bool { return s.limits.isRun(idle[i]) })
 	if chosen := s.pickInLoad(idle[:small]); len(chosen) > 0 || !s.mayStartLongLocked() {
 		return chosen
+	}
+	// Runs share the compression of the largest segment. So the first few are merged as soon as they are enough for that
+	// of a large archive, and the bodies of all later ones are coded only once.
+	if like := s.current.Load().basis().like; like != nil && like.Len() < index.LeastPackedDocs &&
+		total(idle) >= index.LeastPackedDocs && !s.limits.full(totalSize(idle)) {
+		return idle
 	}
 	return s.pickRuns(idle, 1)
 }

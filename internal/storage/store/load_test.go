@@ -69,3 +69,14 @@ func TestEachRecordKeepsTheSequenceOfItsWrite(t *testing.T) {
 		t.Errorf("the sequences are %v, want %v", got, want)
 	}
 }
+
+func TestTheFirstRunsOfABuildAreMergedOnceTheyWouldBePacked(t *testing.T) {
+	s := mustOpen(t, vfs.NewMem())
+	new(model).apply(t, s, upserts(rand.New(rand.NewPCG(9, 0)), "r", 150))
+	settle(t, s)
+	s.limits = standardLimits
+	run := candidate{live: index.LeastPackedDocs / 4, size: index.LeastPackedDocs / 4}
+	if early, due := s.pickInBuild([]candidate{run, run, run}), s.pickInBuild([]candidate{run, run, run, run}); len(early) != 0 || len(due) != 4 {
+		t.Errorf("of three runs %d are merged, and of four %d", len(early), len(due))
+	}
+}
