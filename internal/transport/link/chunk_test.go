@@ -37,7 +37,7 @@ func FuzzChunks(f *testing.F) {
 		{appendChunk(nil, letterChunk, []byte("a"), answer, 1, 0, 5, 2, 1), appendChunk(nil, replyChunk, []byte("ab"), answer, 1, 0, 5, 4, 1), appendChunk(nil, statusChunk, nil, 1, 0)},
 		{appendChunk(nil, pingChunk, nil, 5), appendChunk(nil, pongChunk, nil, 5, 6, 1, 1), appendChunk(nil, loadChunk, nil, 1, 50)},
 		{appendChunk(nil, forwardChunk, make([]byte, 30), 2), appendChunk(nil, forwardedChunk, make([]byte, 30))},
-		{appendChunk(nil, noticeChunk, (&standing{true, []wire.MachineID{2, 0, 9}}).append(nil)), appendChunk(nil, dialMeChunk, nil), appendChunk(nil, dialledChunk, nil, 0)},
+		{appendChunk(nil, noticeChunk, (&standing{true, true, 9, []wire.MachineID{2, 0, 9}}).append(nil)), appendChunk(nil, dialMeChunk, nil), appendChunk(nil, dialledChunk, nil, 0)},
 		{appendChunk(nil, openChunk, nil, 3, 2, 1, 0), appendChunk(nil, dataChunk, []byte("x"), 3), appendChunk(nil, creditChunk, nil, 3, 1), appendChunk(nil, closeChunk, nil, 3)},
 		{appendChunk(nil, openChunk, nil, 2, 2, 1, 1), appendChunk(nil, dataChunk, []byte("x"), 2), appendChunk(nil, creditChunk, nil, 2, 1)},
 	} {

@@ -80,6 +80,8 @@ type Core struct {
 
 	reach       reach
 	homes       homes
+	halts       halts
+	herald      herald
 	standing    atomic.Pointer[standing] // as last announced
 	relayBudget relayBudget
 	alarms      []*alarm
@@ -121,6 +123,7 @@ func New(cfg Config) (*Core, error) {
 	m.retries.init(m)
 	m.reach.init(m)
 	m.homes.core, m.homes.alarm = m, m.newAlarm(m.homes.ring)
+	m.herald.core, m.herald.alarm = m, m.newAlarm(m.herald.ring)
 	m.standing.Store(&standing{})
 	m.table.Store(&table{})
 	m.SetRoster(r)
@@ -201,8 +204,11 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 	if l == nil {
 		p := wire.Path{State: wire.Down}
 		if to == m.self {
-			p.Offers, p.OutboundOnly = m.offers(), m.standing.Load().outboundOnly
-			p.Rate, p.Used = m.pacer.load(m.now())
+			is := m.standing.Load()
+			p.Offers, p.OutboundOnly, p.Halting = m.offers(), is.outboundOnly, is.halting
+			if p.Rate, p.Used = m.pacer.load(m.now()); p.Halting {
+				p.UsualWaitMS = uint16(m.halts.usualWait(m.now()).Milliseconds())
+			}
 		}
 		return p
 	}
@@ -210,6 +216,7 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 	p := wire.Path{
 		State: state, RTT: l.roundTrip(), Rate: uplink.rate(), Offers: wire.Offers(l.offers.Load()),
 		Unsupported: state != wire.Up && l.unsupported.Load(), Relayed: state == wire.Up && l.relayed.Load(), OutboundOnly: l.outboundOnly.Load(),
+		Halting: l.halting.Load(),
 	}
 	if p.Rate != 0 {
 		p.Used = uplink.used(m.now())

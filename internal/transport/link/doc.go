@@ -18,8 +18,9 @@
 //	parcel.go, pieces.go, route.go, ping.go           how those are cut up, and which way they go
 //	pacer.go, gauge.go, sounding.go, history.go       the queue in front of the uplink, and its rate
 //	reach.go, homes.go                                whether this machine can be dialled, and which relays it uses
+//	halts.go, herald.go                               whether it often stands still, and who is told of that
 //	call.go, circuit.go, relay.go                     a circuit at its ends, and at its relay
 //	v3_*.go                                           what only a member of 0.3.0 needs
 //
-// Locks are taken in this order: Core.changing, warmer.mu or homes.mu, one link.mu, any one of the others, and alarm.mu or random.mu.
+// Locks are taken in this order: Core.changing, warmer.mu, homes.mu or herald.mu, one link.mu, any one of the others, and alarm.mu or random.mu.
 package link

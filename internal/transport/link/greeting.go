@@ -36,6 +36,8 @@ type greeting struct {
 // standing is the part of a greeting that can change, and that a notice then repeats. It is immutable.
 type standing struct {
 	outboundOnly bool
+	halting      bool             // see halts.go
+	poorRate     uint32           // see herald.go
 	homes        []wire.MachineID // that pass envelopes on to a machine that is outboundOnly
 }
 
@@ -47,7 +49,8 @@ func (s *standing) append(dst []byte) []byte {
 	if homes != nil {
 		dst = wire.AppendBlob(dst, tagHomes, homes)
 	}
-	return wire.AppendFlag(dst, tagOutboundOnly, s.outboundOnly)
+	dst = wire.AppendUint(dst, tagPoorRate, s.poorRate)
+	return wire.AppendFlag(wire.AppendFlag(dst, tagOutboundOnly, s.outboundOnly), tagHalting, s.halting)
 }
 
 func (s *standing) read(f *wire.Fields) {
@@ -58,6 +61,10 @@ func (s *standing) read(f *wire.Fields) {
 			s.homes = append(s.homes, readMachine(&r))
 		}
 		f.Check(r.Err())
+	case tagPoorRate:
+		s.poorRate = uint32(f.Bounded(math.MaxUint32))
+	case tagHalting:
+		s.halting = f.Flag()
 	case tagOutboundOnly:
 		s.outboundOnly = f.Flag()
 	default:
@@ -81,6 +88,8 @@ const (
 	tagUplink       = 10*wire.Field | wire.Number
 	tagOutboundOnly = 11*wire.Field | wire.Number
 	tagDefers       = 12*wire.Field | wire.Number
+	tagHalting      = 13*wire.Field | wire.Number
+	tagPoorRate     = 14*wire.Field | wire.Number
 )
 
 func (c *Conn) nextGreetingLocked() greeting {

@@ -47,7 +47,7 @@ type watched struct {
 // distance ranks the members that could serve this one: by their round trip, and by what is known of their lines.
 func (l *link) distance() time.Duration {
 	const typicalBurst = 100 << 10
-	return l.roundTrip() + 10*time.Millisecond + timeAt(int64(load(l.uplink.Load()).rate()), typicalBurst)
+	return l.roundTrip() + time.Duration(bit(l.halting.Load()))*wire.HaltTime + 10*time.Millisecond + timeAt(int64(load(l.uplink.Load()).rate()), typicalBurst)
 }
 
 // nearest returns up to n near links that suit. Chance has a part, so that neighbours do not all choose the same.
@@ -209,8 +209,18 @@ func (m *Core) announce(outboundOnly bool, homes []*link) {
 		is.homes = append(is.homes, l.id)
 	}
 	if was := m.standing.Load(); was.outboundOnly != is.outboundOnly || !slices.Equal(was.homes, is.homes) {
-		m.standing.Store(&is)
+		m.changeStanding(func(s *standing) { s.outboundOnly, s.homes = is.outboundOnly, is.homes })
 		m.eachSession((*session).noticeLocked)
+	}
+}
+
+func (m *Core) changeStanding(change func(*standing)) {
+	for {
+		was := m.standing.Load()
+		is := *was
+		if change(&is); m.standing.CompareAndSwap(was, &is) {
+			return
+		}
 	}
 }
 

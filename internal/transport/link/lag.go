@@ -16,7 +16,12 @@ func (c *Conn) Arrived(waited time.Duration) {
 	}
 }
 
-func (m *Core) noteWait(now, waited time.Duration) { m.lag.Add(now, min(max(waited, 0), maxWait)) }
+func (m *Core) noteWait(now, waited time.Duration) {
+	m.lag.Add(now, min(max(waited, 0), maxWait))
+	if m.halts.note(now, waited) && !m.standing.Load().halting {
+		m.herald.alarm.by(now, now+tellEvery)
+	}
+}
 
 // Lag returns how long messages have lately waited in their sockets. That is a
 // measure of overload that needs no traffic and does not depend on round trips:

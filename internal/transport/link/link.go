@@ -30,9 +30,9 @@ type link struct {
 	rtt    atomic.Int64
 	offers atomic.Uint32
 	uplink atomic.Uint64 // a load
-	// relayed and outboundOnly are as in wire.Path, for the last connection. reachable says
+	// relayed, outboundOnly and halting are as in wire.Path, for the last connection. reachable says
 	// that the link has a session that is neither.
-	relayed, outboundOnly, reachable atomic.Bool
+	relayed, outboundOnly, halting, reachable atomic.Bool
 	// proven says that datagrams get through; see trials.
 	proven atomic.Bool
 	// outlet is that of the connection, unless it is relayed.
@@ -143,6 +143,7 @@ func (l *link) publishLocked(now time.Duration) {
 	c := l.conn
 	l.relayed.Store(c.circuit != nil)
 	l.outboundOnly.Store(c.peer.outboundOnly)
+	l.halting.Store(c.peer.halting)
 	l.reachable.Store(c.session != nil && c.circuit == nil && !c.peer.outboundOnly)
 	l.straightenLocked(now)
 }

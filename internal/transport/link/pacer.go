@@ -32,6 +32,8 @@ const (
 const (
 	controlDeferral = 150 * time.Millisecond
 	requestDeferral = 300 * time.Millisecond
+	// A request is also deferred by nthDeferral for each earlier one of its search, which is about twice its time on a poor line.
+	nthDeferral = 1500 * time.Microsecond
 	// A long reply is also deferred by byteDeferral for each byte, so that when not all can be in time, most are.
 	replyDeferral = 500 * time.Millisecond
 	byteDeferral  = 5 * time.Microsecond
@@ -45,7 +47,7 @@ func (p *parcel) deferral() time.Duration {
 	case laneOf(p.kind) == controlLane, p.form != requestChunk && len(p.body) <= maxPayload:
 		return 0
 	case p.form == requestChunk:
-		return requestDeferral
+		return requestDeferral + time.Duration(p.nth)*nthDeferral
 	}
 	return replyDeferral + time.Duration(len(p.body))*byteDeferral
 }

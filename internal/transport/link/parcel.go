@@ -21,6 +21,7 @@ type parcel struct {
 	kind   wire.Kind
 	use    use
 	try    uint8
+	nth    uint16 // as in wire.Request
 	number uint64
 	// arrived is when the try that a reply answers came. expires is the deadline of a request,
 	// or the last time at which a reply is worth sending, or never.
@@ -123,7 +124,7 @@ func (s *session) postLocked(p *parcel, now time.Duration) (queued bool) {
 	}
 	s.queued = append(s.queued, waiting)
 	pacer.parcels.Add(int64(len(p.body) + messageCost))
-	pacer.enqueue(now, turn{due: now + waiting.deferral(), conn: s.conn, parcel: waiting})
+	pacer.enqueue(now, turn{due: now + p.deferral(), conn: s.conn, parcel: waiting})
 	return true
 }
 
@@ -160,6 +161,9 @@ func (s *session) takeTurnLocked(p *parcel, allowance int, now time.Duration) (m
 	needs := s.core.pacer.timeFor((p.pending.count() - 1) * p.cut.size)
 	if p.pending.has(0) { // other things will pass it, and half a body is of no use
 		needs *= 2
+	}
+	if p.form == requestChunk { // its reply must come by then too
+		needs += s.link.roundTrip()
 	}
 	if now+needs > p.expires {
 		s.core.late.Add(1)

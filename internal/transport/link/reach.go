@@ -185,6 +185,9 @@ func (s *session) receiveOfReach(t chunkType, value []byte, now time.Duration) b
 		s.link.mu.Lock()
 		defer s.link.mu.Unlock()
 		if s.conn.cause == nil {
+			if is.poorRate != s.conn.peer.poorRate {
+				s.link.uplink.Store(uint64(newLoad(is.poorRate, 0, now)))
+			}
 			s.conn.peer.standing = is
 			s.link.publishLocked(now)
 			s.nextTrial = 0 // there may be a new way

@@ -70,7 +70,7 @@ func (s *session) requestLocked(out *message) bool {
 	if !s.mayAskLocked(now) {
 		return false
 	}
-	p := parcel{form: requestChunk, kind: out.kind, use: out.use, number: s.last + 1, expires: never, body: out.body}
+	p := parcel{form: requestChunk, kind: out.kind, use: out.use, nth: out.nth, number: s.last + 1, expires: never, body: out.body}
 	if out.within != 0 {
 		p.expires = now + out.within
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"time"
 
 	"tidewater/internal/transport/wire"
@@ -11,6 +12,7 @@ type message struct {
 	kind wire.Kind
 	use  use
 	role role
+	nth  uint16 // as in wire.Request
 	// counted says that the body is frames of a relayed connection, which has paced and counted them.
 	counted bool
 	// name is a request's ID, or the Exchange of a reply's return address.
@@ -38,7 +40,7 @@ func (m *Core) Send(to wire.MachineID, purpose wire.Purpose, body []byte) bool {
 
 // Request is like Send, but may use datagrams. A request that is abandoned or past its deadline may be dropped with no LinkDown.
 func (m *Core) Request(r wire.Request, body []byte) bool {
-	return m.send(r.To, message{kind: r.Purpose.Kind(), use: use(r.Purpose), role: isRequest, name: r.ID, within: r.Within, body: body})
+	return m.send(r.To, message{kind: r.Purpose.Kind(), use: use(r.Purpose), role: isRequest, name: r.ID, within: r.Within, nth: uint16(min(r.Nth, math.MaxUint16)), body: body})
 }
 
 // Reply is like Send, but uses datagrams if its request did.

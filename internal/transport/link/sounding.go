@@ -113,6 +113,10 @@ func (p *pacer) takeReading(now time.Duration, from *link, sent, wait time.Durat
 func (p *pacer) applyLocked() {
 	limit, found := p.core.cfg.Uplink, int64(p.gauge.found)
 	p.rate.Store(min(cmp.Or(limit, found), cmp.Or(found, limit)))
+	if announced := p.core.standing.Load().poorRate; poorRate(announced, p.rate.Load()) != announced {
+		now := p.core.now()
+		p.core.herald.alarm.by(now, now+routineEvery) // by when the rate has settled
+	}
 }
 
 // isBlind reports whether many soundings since the last cut have long had no answer, and no later one has had any.

@@ -24,7 +24,7 @@ type Net interface {
 	Reply(to ReturnAddress, purpose Purpose, body []byte) bool
 	// Abandon says that a request is no longer wanted. It is dropped if it has not begun to leave. Within is ignored.
 	Abandon(r Request)
-	// Path reports what is known of the way to a machine. For this machine it gives Rate, Used, Offers and OutboundOnly.
+	// Path reports what is known of the way to a machine. For this machine it gives Rate, Used, Offers, OutboundOnly and Halting.
 	Path(to MachineID) Path
 }
 
@@ -36,6 +36,8 @@ type Request struct {
 	ID uint64
 	// Within is its deadline, counted from now, after which it is as if abandoned. Zero means that it has none.
 	Within time.Duration
+	// Nth is how many requests the same job has made before. On a full line, a job with few passes one with many.
+	Nth int
 }
 
 // ReturnAddress comes with each message. It says who sent it, and lets a reply find its request.

@@ -19,7 +19,20 @@ type Path struct {
 	Relayed bool
 	// OutboundOnly says that the machine cannot be dialled.
 	OutboundOnly bool
+	// Halting says that the machine's process often stands still, so that its replies may take far longer than RTT.
+	Halting bool
+	// UsualWaitMS is given only for this machine, if it is Halting. It is how long its halts hold up a message, on average.
+	UsualWaitMS uint16
 }
+
+// HaltTime is what to allow for a halt. It outlasts nineteen in twenty of a machine that gets a fifth of a core.
+const HaltTime = 250 * time.Millisecond
+
+// remoteTrip is longer than any round trip on land, and shorter than one over a geostationary satellite.
+const remoteTrip = 560 * time.Millisecond
+
+// Remote reports whether one of the two machines seems to be on a geostationary line.
+func (p Path) Remote() bool { return p.RTT >= remoteTrip }
 
 // LinkState says whether messages are likely to get through.
 type LinkState uint8
@@ -39,20 +52,25 @@ const (
 	Good Grade = iota
 	Fair       // it cannot be dialled, so some members reach it only through a relay
 	Poor       // its uplink is under PoorRate
+	// Remote is added to one of those for a path that is.
+	Remote
 )
 
 // PoorRate is 16 Mbit/s, in bytes a second.
 const PoorRate = 2_000_000
 
 // Grade returns that of the machine at the far end.
-func (p Path) Grade() Grade {
+func (p Path) Grade() (g Grade) {
+	if p.Remote() {
+		g = Remote
+	}
 	switch {
 	case p.Rate != 0 && p.Rate < PoorRate:
-		return Poor
+		return g + Poor
 	case p.OutboundOnly || p.Relayed:
-		return Fair
+		return g + Fair
 	}
-	return Good
+	return g
 }
 
 // Offers is a set of things that a machine can do. Its greeting carries them, so a released bit never changes its meaning.
@@ -67,10 +85,11 @@ const (
 	OffersHeads                             // reads the short heads, their edits and the short beats
 	OffersTiers                             // keeps tiers, and proves from them
 	OffersPackedOutlines                    // reads an ask whose outline is packed
+	OffersPlanning                          // if it is a mirror, runs the searches that its node hands over
 )
 
 // Offered is what every machine of this build offers above the link, which adds its own.
-const Offered Offers = OffersRegister | OffersTiers | OffersPackedOutlines
+const Offered Offers = OffersRegister | OffersTiers | OffersPackedOutlines | OffersPlanning
 
 // Has reports whether o includes all of wanted.
 func (o Offers) Has(wanted Offers) bool { return o&wanted == wanted }

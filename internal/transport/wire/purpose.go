@@ -33,6 +33,7 @@ const (
 	ForStats                   // the frequencies of words
 	ForRelease                 // the end of an ask, or of the hold on its records
 	ForRegister                // the rest of that protocol
+	ForPlan                    // a search that a node hands to its mirror
 
 	// Purposes is how many there are.
 	Purposes
@@ -45,7 +46,7 @@ var purposes = [Purposes]struct {
 	ForGossip: {"gossip", Gossip}, ForManifest: {"manifest", Bulk}, ForLayer: {"layer", Bulk},
 	ForWitness: {"witness", Witness}, ForAddendum: {"addendum", Register},
 	ForAsk: {"ask", Ask}, ForPiece: {"piece", Ask}, ForProbe: {"probe", Ask}, ForStats: {"stats", Ask}, ForRelease: {"release", Ask},
-	ForRegister: {"register", Register},
+	ForRegister: {"register", Register}, ForPlan: {"plan", Ask},
 }
 
 func (p Purpose) String() string { return purposes[p].name }

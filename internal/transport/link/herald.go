@@ -1,0 +1,67 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
+
+// Most pairs seldom talk, so each peer would learn only by a late reply that this machine halts, or has a poor uplink.
+// The herald tells the distant ones, which then choose other relays, keepers and copies. Near peers have time in any case.
+const (
+	// A change is told to tellAtOnce peers every tellEvery, since the machine or its line may be overloaded.
+	tellAtOnce, tellEvery = 100, 200 * time.Millisecond
+	// Changes are at least changeEvery apart.
+	changeEvery = 15 * time.Second
+)
+
+type herald struct {
+	core  *Core
+	alarm *alarm
+
+	mu         sync.Mutex
+	nextChange time.Duration
+	untold     []*link
+}
+
+// poorRate returns the rate to announce in place of another. It is zero unless the line is poor, and follows only large changes.
+func poorRate(announced uint32, rate int64) uint32 {
+	switch was := int64(announced); {
+	case rate > was/3 && rate < was*3:
+		return announced
+	case rate < wire.PoorRate:
+		return uint32(rate)
+	}
+	return 0
+}
+
+func (h *herald) ring(now time.Duration) {
+	for _, l := range h.step(now) {
+		l.withSession((*session).noticeLocked)
+	}
+}
+
+// step changes the machine's standing if that is due, and returns the next peers to tell.
+func (h *herald) step(now time.Duration) (tell []*link) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	m, was := h.core, h.core.standing.Load()
+	halting, rate := m.halts.halting(now, was.halting), poorRate(was.poorRate, m.pacer.rate.Load())
+	switch {
+	case halting == was.halting && rate == was.poorRate:
+	case now < h.nextChange:
+		h.alarm.by(now, h.nextChange)
+	default:
+		m.changeStanding(func(s *standing) { s.halting, s.poorRate = halting, rate })
+		h.untold = m.linksThat(func(l *link) bool { return l.roundTrip() >= farTrip && !m.Path(l.id).Remote() })
+		h.nextChange = now + changeEvery
+	}
+	n := min(len(h.untold), tellAtOnce)
+	if tell, h.untold = h.untold[:n], h.untold[n:]; len(h.untold) > 0 {
+		h.alarm.by(now, now+tellEvery)
+	} else if halting {
+		h.alarm.by(now, now+changeEvery)
+	}
+	return tell
+}
