@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -28,6 +30,7 @@ type simulateOptions struct {
 	down        float64
 	setUp, idle time.Duration
 	profile     string
+	trace       string
 
 	began time.Time
 }
@@ -60,6 +63,7 @@ loses machines and gets each rate again. All times are virtual, and the same fla
 	flags.DurationVar(&o.plan.Warmup, "warmup", 2*time.Second, "untimed searches before each rate")
 	flags.DurationVar(&o.plan.Duration, "duration", 5*time.Second, "timed searches at each rate")
 	flags.StringVar(&o.profile, "pprof", "", "write profiles of the simulation itself, to this name with .cpu and with .heap")
+	flags.StringVar(&o.trace, "trace", "", "append each timed search to this file, with its requests, as a line of JSON")
 	return cmd
 }
 
@@ -136,7 +140,7 @@ func (o *simulateOptions) offer(cmd *cobra.Command, a *simulation.Alliance, stag
 		if err != nil {
 			return err
 		}
-		if err := o.show(cmd, stage, result); err != nil {
+		if err := errors.Join(o.show(cmd, stage, result), o.writeTraces(result)); err != nil {
 			return err
 		}
 		if result.All.Wrong > 0 {
@@ -144,6 +148,20 @@ func (o *simulateOptions) offer(cmd *cobra.Command, a *simulation.Alliance, stag
 		}
 	}
 	return nil
+}
+
+func (o *simulateOptions) writeTraces(result *simulation.Result) error {
+	if o.trace == "" {
+		return nil
+	}
+	file, err := os.OpenFile(o.trace, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	for trace := range result.Traces {
+		err = cmp.Or(err, json.NewEncoder(file).Encode(trace))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // staged is the result of one stage of a simulation.

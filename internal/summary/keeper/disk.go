@@ -140,8 +140,8 @@ func (k *Keeper) save(layers ...ownedLayer) []slot {
 
 // hold takes the top of a slice, which has been fetched, and reports whether there was room for it.
 func (k *Keeper) hold(id wire.NodeID, s *tier.Slice) bool {
-	c := copyOf{Slice: s}
-	if s.Top().Size() > maxOffer {
+	c := copyOf{Slice: s, pack: k.borrowed}
+	if c.pack == nil && s.Top().Size() > maxOffer {
 		slots := k.save(ownedLayer{id, s.Top()})
 		if slots == nil {
 			return false

@@ -44,6 +44,8 @@ const (
 	// A request times out after askTimeout, and as much again for each timedBytes that it asks for.
 	askTimeout = time.Second
 	timedBytes = chunkSize / 2
+	// A remote keeper is taken as a source one time in remoteOdds. From a geostationary line all are remote.
+	remoteOdds = 8
 	// quickTries is how many sources are tried before the waits begin to grow.
 	quickTries = 10
 	// After a failure, up to cheapBytes are asked of further sources at once.
@@ -96,7 +98,7 @@ func (k *Keeper) startFetch(id wire.NodeID, t *tier.Listed, lacking sliceSet) {
 	if t.LayerSize <= maxOffer {
 		o.fetch.due = o.offeredBy
 	} else if group := slices.DeleteFunc(slices.Clone(k.members[k.group]), func(m wire.NodeID) bool { return m == id }); len(group) > 0 && !lists(o.stack, t.Name) {
-		if first := group[int(t.Name[0])%len(group)]; k.reachable(first) {
+		if first := group[int(t.Name[0])%len(group)]; k.serves(first) {
 			o.fetch.source, o.fetch.proven, o.fetch.due = first, true, k.now+manifest.FetchTime(t)/3
 		}
 	}
@@ -184,11 +186,16 @@ func (k *Keeper) pickSource(f *fetch, later int) wire.NodeID {
 	}
 	members := k.members[group]
 	for try := 0; try < 8 && len(members) > 0; try++ {
-		if id := members[k.cfg.Rand.IntN(len(members))]; k.reachable(id) {
+		if id := members[k.cfg.Rand.IntN(len(members))]; k.serves(id) {
 			return id
 		}
 	}
 	return f.owner
+}
+
+// serves reports whether a keeper is worth fetching from.
+func (k *Keeper) serves(id wire.NodeID) bool {
+	return k.reachable(id) && (!k.cfg.Net.Path(id.FirstMachine()).Remote() || k.cfg.Rand.IntN(remoteOdds) == 0)
 }
 
 func (k *Keeper) startMessage(kind byte, id wire.NodeID, name *tier.Name) {

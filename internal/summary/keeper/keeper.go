@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
 )
@@ -89,7 +90,7 @@ type Keeper struct {
 // Open finds the layers that an earlier run left on disk. They are checked when
 // a manifest names them.
 func Open(cfg Config) (*Keeper, error) {
-	k := &Keeper{cfg: cfg}
+	k := &Keeper{cfg: cfg, stock: stock{opener: tier.Open}}
 	if err := k.scan(); err != nil {
 		return nil, fmt.Errorf("list kept layers: %w", err)
 	}

@@ -156,16 +156,18 @@ func (k *Keeper) sendOffer(group, turn int, message []byte) {
 	k.send(chosen.FirstMachine(), wire.AppendUint(message, tagReceipt, d.sent))
 }
 
-// chooseRelay returns the member of a group whose turn it is, or the next one if that is down or has a poor link.
+// chooseRelay returns the member of a group whose turn it is, or the next one that has a better line, or is steadier.
 func (k *Keeper) chooseRelay(group, turn int) (chosen wire.NodeID, ok bool) {
-	members := k.members[group]
-	for i := range members {
-		switch id := members[uint(turn+i)%uint(len(members))]; {
-		case !k.reachable(id):
-		case k.cfg.Net.Path(id.FirstMachine()).Grade() != wire.Poor:
-			return id, true
-		case !ok:
-			chosen, ok = id, true
+	members, best := k.members[group], wire.Good
+	for i := 0; i < len(members) && (!ok || best > wire.Good); i++ {
+		id := members[uint(turn+i)%uint(len(members))]
+		path := k.cfg.Net.Path(id.FirstMachine())
+		grade := path.Grade()
+		if path.Halting {
+			grade++
+		}
+		if (!ok || grade < best) && k.reachable(id) {
+			chosen, best, ok = id, grade, true
 		}
 	}
 	return chosen, ok
@@ -239,7 +241,7 @@ func (k *Keeper) accept(id wire.NodeID, label tier.Label, sent []byte) error {
 		return err
 	}
 	k.stats.Fetched++
-	k.put(id, copyOf{Slice: s})
+	k.put(id, copyOf{Slice: s, pack: k.borrowed})
 	if f := k.owners[id].fetch; f != nil && f.Name == s.Name {
 		if f.slices &^= 1 << label.Slice; f.slices == 0 {
 			k.pursue(id)

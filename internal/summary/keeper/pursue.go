@@ -187,7 +187,7 @@ func (k *Keeper) open(id wire.NodeID, label tier.Label, sent []byte, most int) (
 	if below == nil && label.Below != (tier.Name{}) {
 		return nil, nil
 	}
-	l, err := tier.Open(label, sent, below, most)
+	l, err := k.opener(label, sent, below, most)
 	switch {
 	case errors.Is(err, tier.ErrDamaged):
 		return nil, nil

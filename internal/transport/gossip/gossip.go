@@ -117,6 +117,7 @@ type Gossip struct {
 	schedule
 	dates
 	spread spread
+	thin   bool   // this machine's uplink was, when the slow round began
 	wanted int    // bytes of the message in hand that were asked for, or brought a new version
 	out    []byte // the message being made
 	part   []byte // buffer for a field of it that is written after its length

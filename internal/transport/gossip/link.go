@@ -26,6 +26,9 @@ type link struct {
 	lag     time.Duration // how old that frame's echo was: about a round trip
 	roster  uint64        // the version that they last named
 	format  uint64        // the latest that they read
+	role    role          // that we give them
+	// thin and quiet are the flags of their last frame.
+	thin, quiet bool
 	// rivalAfter is when they may next be sent every roster entry, if theirs are across a fork.
 	rivalAfter time.Duration
 

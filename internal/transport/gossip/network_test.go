@@ -41,6 +41,8 @@ type network struct {
 	keptBytes int64
 	// tamper may change a message, or lose it by returning nil.
 	tamper func(from, to wire.NodeID, body []byte) []byte
+	// path, if set, describes the ways between machines.
+	path func(from, to wire.MachineID) wire.Path
 	// observe is called after a node has taken a message.
 	observe func(*node)
 	// expectErrors lets Receive fail without failing the test.
@@ -362,7 +364,12 @@ func (a *node) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 }
 
 // Path never says that a peer is down, which is the hardest case.
-func (a *node) Path(wire.MachineID) wire.Path { return wire.Path{State: wire.Up} }
+func (a *node) Path(to wire.MachineID) wire.Path {
+	if a.net.path != nil {
+		return a.net.path(a.id.Machine(a.ordinal), to)
+	}
+	return wire.Path{State: wire.Up}
+}
 
 // write stores a record of new words, and returns one of them.
 func (a *node) write(words int) (word string) {

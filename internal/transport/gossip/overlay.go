@@ -32,8 +32,9 @@ const (
 // ring is one order of the other members, starting after this node.
 type ring struct {
 	successors []wire.MachineID
-	cursor     int // where ping has got to among the successors that were passed over
-	search     int // how many to ping in the next round, if none is alive
+	nearest    []wire.MachineID // the first of those, as the hash orders them; see prefer
+	cursor     int              // where ping has got to among the successors that were passed over
+	search     int              // how many to ping in the next round, if none is alive
 }
 
 func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
@@ -51,7 +52,7 @@ func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
 		}
 	}
 	slices.SortFunc(successors, func(a, b wire.MachineID) int { return cmp.Compare(distance[a], distance[b]) })
-	return ring{successors: successors}
+	return ring{successors: successors, nearest: slices.Clone(successors[:min(choices, len(successors))])}
 }
 
 func (g *Gossip) alive(id wire.MachineID) bool {
@@ -67,8 +68,14 @@ func (g *Gossip) markAlive(id wire.MachineID, lag time.Duration) {
 // been silent for linger. With ping, it also pings the nearer successors that it passed over.
 func (g *Gossip) choose(ping bool) {
 	chosen, rings := g.chooseOwnNode(make([]wire.MachineID, 0, ringCount), ping)
+	if l := g.link(g.cfg.Self.FirstMachine()); l != nil && g.weak(l) { // a second machine spares such a node
+		rings = ringCount
+	}
 	for i := range rings {
 		r := &g.rings[i]
+		if ping {
+			g.prefer(r)
+		}
 		passed := r.successors
 		if at := slices.IndexFunc(passed, func(id wire.MachineID) bool { return g.alive(id) && !slices.Contains(chosen, id) }); at >= 0 {
 			chosen, passed = append(chosen, passed[at]), passed[:at]

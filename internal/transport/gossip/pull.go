@@ -129,7 +129,7 @@ func (g *Gossip) pull(l *link) {
 	for id := range union(l.claims) {
 		o := &g.origins[id]
 		due := max(o.due, originBudget.When(o.budget, versionCost))
-		if o.doubts(l, now) {
+		if o.doubts(l, now) || l.role >= lastResort && id != l.id.Member() {
 			due += 2 * slowRound // any other neighbour goes first
 		}
 		switch {

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/keeper"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
@@ -41,7 +42,7 @@ func (g *Gossip) SetAssembler(assemble func(*manifest.Head, *manifest.Manifest, 
 }
 
 // SetStock is as for a keeper.
-func (g *Gossip) SetStock(stock manifest.Layers) { g.keeper.SetStock(stock) }
+func (g *Gossip) SetStock(stock keeper.Stock) { g.keeper.SetStock(stock) }
 
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
 // rest, since an owner that signs two chains can make an honest relay carry one.
@@ -68,7 +69,9 @@ func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 		if !g.member(it.origin) {
 			continue // the two rosters differ
 		}
-		it.hops = g.hopsThrough(l, &it)
+		if it.hops = g.hopsThrough(l, &it); l.role >= lastResort && it.origin != from.Member() {
+			it.hops = maxHops
+		}
 		if err := g.receiveItem(l, &h, &it); err != nil {
 			if errors.Is(err, errSpent) {
 				return bad
@@ -117,6 +120,7 @@ func (g *Gossip) greet(from wire.MachineID, h *header) *link {
 	}
 	if h.pull == 0 { // an answer to a pull may take the bulk lane, and arrive after later frames
 		l.invited, l.roster = invited, h.roster
+		l.thin, l.quiet = h.flags&flagThin != 0, h.flags&flagQuiet != 0
 	}
 	l.format = h.format
 	if !l.invited && !l.chosen {

@@ -32,6 +32,12 @@ func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
 	if l.format >= thisFormat {
 		h.flags |= flagShort
 	}
+	if g.thin {
+		h.flags |= flagThin
+	}
+	if l.role == excused {
+		h.flags |= flagQuiet
+	}
 	if !l.listed {
 		h.flags |= flagWantListing
 	}
@@ -111,6 +117,7 @@ func (f *frame) addOwed(id wire.NodeID) {
 		f.add(itemShortBeat, id)
 	case beat && push && !version:
 		f.add(itemBeat, id)
+	case l.quiet && id != g.cfg.Self && !l.subscribed.has(id) && !l.owedNotice.has(id):
 	case version && o.pressing:
 		f.add(itemPressingNotice, id)
 	case version || l.owedNotice.has(id) || beat && o.hops > maxNoticeHops:

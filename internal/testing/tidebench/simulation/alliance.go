@@ -15,9 +15,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"weak"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/lockstep"
 	"tidewater/internal/testing/netsim"
@@ -37,7 +39,7 @@ type Alliance struct {
 	rosterFile []byte
 	machines   []*machine // nil for a mirror that there is not
 	versions   *versions
-	stock      stock
+	layers     layers
 
 	rand   *rand.Rand
 	writer *mix.Writer
@@ -49,7 +51,8 @@ type Alliance struct {
 func New(c *abridged.Corpus, w *links.World, mirrored bool, seed uint64) (*Alliance, error) {
 	w.From = links.Never
 	a := &Alliance{
-		corpus: c, world: w, seed: seed, engine: lockstep.New(len(w.Machines), w.LeastDelay()), stock: stock{},
+		corpus: c, world: w, seed: seed, engine: lockstep.New(len(w.Machines), w.LeastDelay()),
+		layers:   layers{stock: stock{}, opened: map[sending]weak.Pointer[tier.Layer]{}},
 		machines: make([]*machine, len(w.Machines)), rand: rand.New(rand.NewPCG(seed, 0)), writer: c.Mix.Writer(0, 1),
 	}
 	a.network = netsim.New(w, func(machine int) netsim.Timeline { return &a.engine.Timelines[machine] })
@@ -157,7 +160,7 @@ func (a *Alliance) SetUp(ctx context.Context, limit time.Duration) error {
 	restock := func(time.Duration) {
 		for _, m := range a.running() {
 			if m.member != nil {
-				m.restock(a.stock)
+				m.restock(a.layers.stock)
 			}
 		}
 	}
@@ -170,7 +173,7 @@ func (a *Alliance) SetUp(ctx context.Context, limit time.Duration) error {
 		}
 	}
 	err := a.advance(ctx, calm, restock)
-	clear(a.stock)
+	clear(a.layers.stock)
 	a.world.From = a.engine.Now()
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
+	"tidewater/internal/transport/wire"
 )
 
 // A client is on another machine of its node's site, so its requests and their replies take no time and no part of the line.
@@ -29,6 +30,7 @@ type search struct {
 	planner int // the number of its machine
 	query   *mix.Query
 	result  planner.Result
+	line    wire.Path // of its planner, as it began
 }
 
 func (m *machine) search(s *search) {
@@ -36,6 +38,7 @@ func (m *machine) search(s *search) {
 	if m.fail(err); err != nil {
 		return
 	}
+	s.line = m.sockets.Links.Path(m.member.Machine)
 	waited := m.Now() - s.sent
 	req := planner.Request{
 		Query: q, Page: query.Page{Limit: s.query.PageSize(), Count: s.query.Count}, MaxFanout: -1, MinCoverage: 1,

@@ -75,12 +75,12 @@ func (d *disk) Rename(oldName, newName string) error {
 		return err
 	}
 	delete(d.borrowed, newName)
-	return d.Mem.Rename(oldName, newName)
+	return errors.Join(d.Mem.Rename(oldName, newName), d.SyncDir(path.Dir(newName)))
 }
 
 func (d *disk) Remove(name string) error {
 	delete(d.borrowed, name)
-	return d.Mem.Remove(name)
+	return errors.Join(d.Mem.Remove(name), d.SyncDir(path.Dir(name))) // which frees the content
 }
 
 type unsyncedFile struct{ vfs.File }

@@ -115,7 +115,7 @@ func (m *machine) openNode(cfg core.Config, node *link.Node) (err error) {
 		return err
 	}
 	a.versions.shareWith(m.member.Gossip)
-	m.member.Gossip.SetStock(a.stock)
+	m.member.Gossip.SetStock(&a.layers)
 	m.member.Publisher.UseKey(manifesttest.RSAKey(int(m.member.Self.ID)))
 	if m.core = m.member; cfg.Mirror != nil {
 		m.sockets.DialMirror(&m.member.Leader.Port, simlink.Addr(mirror), cfg.Mirror)
@@ -136,6 +136,7 @@ func (m *machine) openMirror(cfg core.Config, node *link.Node) (err error) {
 	}
 	if planning, _ := m.mirror.Planning(); planning != nil {
 		a.versions.shareWith(planning.Gossip)
+		node.LinkDown = planning.LinkDown
 	}
 	m.sockets.ServeMirror(&m.mirror.Follower.Port, rostertest.Public(a.keys[m.archive]))
 	m.core, node.Chain, node.CatchUp = m.mirror, m.mirror.Chain(), func(entry []byte) error { return m.mirror.CatchUp(entry) }

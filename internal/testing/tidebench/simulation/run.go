@@ -100,6 +100,7 @@ func (a *Alliance) Run(ctx context.Context, plan Plan) (*Result, error) {
 	log := driver.NewLog(driver.Plan{Mix: a.corpus.MixName, Seed: a.seed, Rate: plan.Rate, Writes: plan.Writes, Duration: plan.Duration})
 	log.Sent = result.Timed.Sent
 	result.Report, result.Causes = a.assess(log, from, searches, writes), a.causes(searches)
+	result.alliance, result.searches = a, searches
 	return result, nil
 }
 

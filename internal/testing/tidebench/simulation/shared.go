@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"weak"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/entry"
@@ -95,6 +98,33 @@ func (s stock) Held(owner wire.NodeID, slice int) []*tier.Slice {
 		return held[slice]
 	}
 	return nil
+}
+
+// layers is the stock, and those that keepers have been sent since. It implements keeper.Stock.
+type layers struct {
+	stock
+	mu     sync.Mutex
+	opened map[sending]weak.Pointer[tier.Layer]
+}
+
+// sending is a layer's label, which names those below it, and a hash of its bytes.
+type sending struct {
+	label string
+	sum   xxh3.Uint128
+}
+
+func (ls *layers) Open(label tier.Label, sent []byte, below *tier.Slice, most int) (*tier.Layer, error) {
+	key := sending{string(label.Append(nil)), xxh3.Hash128(sent)}
+	ls.mu.Lock()
+	l := ls.opened[key].Value()
+	if ls.mu.Unlock(); l != nil && l.Size() <= most {
+		return l, nil
+	}
+	l, err := tier.Open(label, sent, below, most)
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.opened[key] = weak.Make(l)
+	return l, err
 }
 
 // shareWith makes a machine use the shared manifests.

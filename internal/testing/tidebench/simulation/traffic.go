@@ -3,6 +3,8 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +20,8 @@ type Traffic struct {
 	// Packets is the bytes a second of all machines together, with IP headers: in datagrams, in new data on streams,
 	// in data that was sent again, and in TCP's other packets.
 	Packets [netsim.Uses]float64 `json:"packets"`
+	// ByClass is the bytes a second of a node on each class of line, on average.
+	ByClass map[links.Class]float64 `json:"by_class"`
 	// Sent is what all machines' links counted in the whole period.
 	Sent driver.Sent `json:"sent"`
 	// BusiestCPU is the largest share of its cores that a machine used.
@@ -33,7 +37,11 @@ func (t Traffic) bytes() (sum float64) {
 
 func (t Traffic) String() string {
 	percent := func(use netsim.Use) float64 { return 100 * t.Packets[use] / max(t.bytes(), 1) }
-	return t.Loads.String() + fmt.Sprintf("\nOf all bytes, %.0f%% were datagrams, %.0f%% new data on streams, %.0f%% data sent again, and %.0f%% TCP's own. The busiest machine used %.0f%% of its CPU.",
+	var classes []string
+	for _, class := range slices.Sorted(maps.Keys(t.ByClass)) {
+		classes = append(classes, fmt.Sprintf("%v %.1f", class, t.ByClass[class]/1e3))
+	}
+	return t.Loads.String() + "\nA node's KB/s by its line: " + strings.Join(classes, ", ") + "." + fmt.Sprintf("\nOf all bytes, %.0f%% were datagrams, %.0f%% new data on streams, %.0f%% data sent again, and %.0f%% TCP's own. The busiest machine used %.0f%% of its CPU.",
 		percent(netsim.Datagrams), percent(netsim.StreamData), percent(netsim.Retransmits), percent(netsim.Control), 100*t.BusiestCPU)
 }
 
@@ -54,10 +62,21 @@ func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(ti
 	}
 	t := Traffic{Seconds: d.Seconds(), Loads: a.world.Loads(d, machines, carried), Sent: a.sent()}
 	t.Sent.Add(-1, before)
+	nodes := map[links.Class]float64{}
 	for _, m := range a.running() {
+		if m.member != nil {
+			nodes[a.world.Machines[m.number].Class]++
+		}
+	}
+	t.ByClass = map[links.Class]float64{}
+	for _, m := range a.running() {
+		class := a.world.Machines[m.number].Class
 		t.BusiestCPU = max(t.BusiestCPU, m.used.Seconds()/float64(m.cores)/t.Seconds)
 		for use, bytes := range a.network.Hosts[m.number].Sent {
 			t.Packets[use] += float64(bytes) / t.Seconds
+			if m.member != nil {
+				t.ByClass[class] += float64(bytes) / t.Seconds / nodes[class]
+			}
 		}
 	}
 	return t, nil
@@ -94,6 +113,9 @@ type Result struct {
 	// Background is of the writes alone, at the end of their lead.
 	Background Traffic `json:"background"`
 	Timed      Traffic `json:"timed"`
+
+	alliance *Alliance
+	searches []*search
 }
 
 // WireBytes returns what a search added to all machines' packets.
@@ -106,7 +128,7 @@ func (r *Result) String() string {
 	fmt.Fprintf(&text, "%v\nWith writes alone, %v\n%v\n", r.Report, r.Readiness, r.Background)
 	fmt.Fprintf(&text, "\nWith the searches, each of which added %.1f KB on the wire:\n%v\n", r.WireBytes()/1e3, r.Timed)
 	if len(r.Causes) > 0 {
-		fmt.Fprintf(&text, "\nThe searches that were not good:%s\n", commonest(r.Causes, 12))
+		fmt.Fprintf(&text, "\nThe searches that were not good:%s\n", commonest(r.Causes, 16))
 	}
 	return text.String()
 }
