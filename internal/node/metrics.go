@@ -86,6 +86,7 @@ func (n *front) writeSearchMetrics(s exposition) {
 	s.counter("search_outranked_total", plans.Outranked.Load())
 	s.counter("search_probes_total", plans.Probes.Load())
 	s.counter("search_hedges_total", plans.Hedges.Load())
+	s.counter("searches_handed_over_total", plans.HandedOver.Load())
 	s.counter("search_mirror_hedges_total", plans.MirrorHedges.Load())
 	s.counter("search_refetches_total", plans.Refetches.Load())
 	s.counter("search_releases_total", plans.Releases.Load())

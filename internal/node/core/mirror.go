@@ -168,7 +168,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 	case task == Gossiping:
 		if seat := m.seat.Load(); seat != nil {
 			m.describeAsNode(seat)
-			return seat.Gossip.Tick(m.cfg.Clock())
+			return min(seat.Gossip.Tick(m.cfg.Clock()), seat.deputy.Tick())
 		}
 	case s.Register == nil:
 	case task == Lapsing:
@@ -187,6 +187,9 @@ func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) e
 	if seat := m.seat.Load(); seat != nil {
 		if taken, err := seat.receive(m.cfg.Clock(), from.Machine, kind, body); taken {
 			return err
+		}
+		if kind == wire.Ask && seat.deputy.Receive(m.cfg.Clock(), from, body) {
+			return nil
 		}
 	}
 	switch s := m.serving.Load(); {

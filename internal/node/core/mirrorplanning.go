@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/tier"
@@ -19,9 +20,10 @@ import (
 // seat is a mirror's Planning. It lasts while the roster keeps every machine's ID, however often the store is reopened.
 type seat struct {
 	Planning
-	chain *roster.Chain
-	net   wire.Net
-	taken time.Duration
+	deputy *planner.Deputy
+	chain  *roster.Chain
+	net    wire.Net
+	taken  time.Duration
 	// next is a roster that is stored, and needs another seat.
 	next atomic.Pointer[roster.Roster]
 }
@@ -96,6 +98,7 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 	}
 	s.net = s.withLoopback(m.cfg.Net, m.Receive)
 	s.openPlanner(&m.cfg, s.net, m.judgeOwn, random(2))
+	s.deputy = planner.NewDeputy(s.Planner, s.Gossip.Heard, func() { m.cfg.Wake(Gossiping) })
 	return s, nil
 }
 

@@ -83,7 +83,7 @@ func (c *Controller) note(now, lag, wait time.Duration) {
 func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) bool {
 	c.passage.noteSearch(now)
 	c.note(now, lag, lag+queued.Common)
-	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.merelySlow(now))
+	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now))
 }
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.

@@ -30,7 +30,8 @@ func (c *Controller) Worked(from, to time.Duration) {
 	c.work = work{c.work.at(to) + to - from + overhead, max(to, c.work.noted)}
 }
 
-func (c *Controller) merelySlow(now time.Duration) bool {
+// MerelySlow reports whether any long waits here are no overload.
+func (c *Controller) MerelySlow(now time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.panel.calm(now) && float64(c.work.at(now)) < littleWork*float64(workMemory)

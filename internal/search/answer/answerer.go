@@ -117,7 +117,7 @@ func (a *Answerer) Inherit(now clock.Instant) {
 func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []byte) error {
 	from := sender.Machine
 	req, err := ask.ParseRequest(body)
-	if errors.Is(err, wire.ErrUnsupported) {
+	if errors.Is(err, wire.ErrUnsupported) || err == nil && req.Op == ask.OpPlan {
 		a.Stats.Unsupported.Add(1)
 		a.turnAway(now.Mono, sender, req.Purpose(), ask.Reply{ID: req.ID, Status: ask.Unsupported})
 		return nil

@@ -42,8 +42,10 @@ const (
 	OpCancel
 	// OpRecall goes from an owner to a planner, which cancels those of Asks that are released. It has no Reply.
 	OpRecall
+	// OpPlan goes from a node to its own mirror, which runs a whole search for it. The planner package has its payloads.
+	OpPlan
 
-	lastOp = OpRecall
+	lastOp = OpPlan
 )
 
 // Request is one ask.
@@ -119,6 +121,8 @@ func (r *Request) Purpose() wire.Purpose {
 		return wire.ForProbe
 	case OpStats:
 		return wire.ForStats
+	case OpPlan:
+		return wire.ForPlan
 	}
 	return wire.ForAsk
 }

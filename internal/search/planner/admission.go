@@ -27,7 +27,7 @@ func (t *ticket) quote(now time.Duration) { t.budget = t.chance.Budget(t.control
 // admit sets the budget and the bid of a search that may need n members, and reports whether the search may go on. It
 // may be called again once fewer are left.
 func (j *job) admit(n int) bool {
-	if n > 0 && j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline) {
+	if n > 0 && !j.habit.halts && j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline) {
 		return false
 	}
 	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer.
@@ -58,6 +58,9 @@ func (j *job) mostAsks() int {
 
 // margin returns how long this process may have to wait for a CPU before it can write a reply.
 func (j *job) margin(now time.Duration) time.Duration {
+	if j.habit.halts {
+		return j.habit.margin
+	}
 	return j.ticket.control.Margin(now, max(j.lag, j.ownLag()))
 }
 

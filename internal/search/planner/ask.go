@@ -48,6 +48,7 @@ type asker struct {
 	waves
 	silence silence
 	dueAt   time.Duration // no target's latest time comes before this
+	barren  int           // first replies with no hit, less the hits of the others
 	proofs  int           // prober.resolved, when the bounds were last set
 
 	page page // over the exchanges that have answered, unless it is stale
@@ -249,6 +250,9 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 			a.reject(e)
 		}
 		return err
+	}
+	if !again {
+		a.testBounds(e)
 	}
 	a.anyFull = a.anyFull || e.full
 	e.sameRoster = e.sameRoster || a.roster.Includes(reply.Roster)

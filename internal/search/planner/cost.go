@@ -26,8 +26,8 @@ const (
 	claimBytes, proofBytes, placedProofBytes = 3, 250, 440
 
 	// These stand for the uplink of a machine that has named no limit, unless it is near: 50 Mbit/s, as at an office, or
-	// 3 if it cannot be dialled, as on most poor lines.
-	assumedRate, assumedPoorRate = 50e6 / 8, 3e6 / 8
+	// 10 if it cannot be dialled, as it may then be on a poor line whose rate it has yet to find.
+	assumedRate, assumedPoorRate = 50e6 / 8, 10e6 / 8
 	// downFactor is how many times faster than its uplink this machine's downlink is taken to be.
 	downFactor = 4
 )

@@ -1,6 +1,10 @@
 package planner
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
 
 // Each target has a latest time to be asked, by its own round trip. It is asked by then, whatever the waves say, unless
 // the floor has outranked it.
@@ -15,6 +19,8 @@ const (
 	fewUnready = 32
 	// A target with so many pages' worth of tight bounds ahead of it waits for a wave, however distant it is.
 	farBehind = 8
+	// barrenReplies is how many more replies without a hit than hits belie tight bounds.
+	barrenReplies = 8
 )
 
 // latest returns when a target must be asked. If it is likely to be needed, that leaves time for a retry. Otherwise, and
@@ -22,7 +28,7 @@ const (
 func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
 	s := &a.times
 	trip := s.tripTo(p.target)
-	last := s.ends - trip - min(turnaround, s.Deadline/4) - 2*s.lag
+	last := s.ends - trip - min(turnaround, s.Deadline/4) - 2*s.lag - time.Duration(one(p.halts))*wire.HaltTime
 	switch {
 	case p.inquiries > 0 && s.began+trip+a.timeToSend(a.queue.unready) >= s.ends: // only a proof can help
 		return never
@@ -41,7 +47,8 @@ func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
 // tripTo returns the round trip to the machine of a target that would be asked.
 func (s *schedule) tripTo(t *target) time.Duration {
 	if t.trip == 0 {
-		t.trip = max(s.net.route(t.id).RTT, 1)
+		r := s.net.route(t.id)
+		t.trip, t.halts = max(r.RTT, 1), r.halts()
 	}
 	return t.trip
 }
@@ -53,6 +60,15 @@ func (s *schedule) likely(p prospect) bool {
 }
 
 func (s *schedule) loose(p prospect) bool { return !s.tight || p.judgement.Open != 0 && s.worded }
+
+// testBounds takes a first reply. Once many of the best targets have had nothing, bounds count as loose. Only distant
+// targets are then asked sooner.
+func (a *asker) testBounds(e *exchange) {
+	if a.barren += one(len(e.hits.List) == 0) - len(e.hits.List); a.barren >= barrenReplies && a.times.tight && a.times.slowest > cheapTrip && a.page.floor() == noFloor {
+		a.times.tight = false
+		a.resurvey()
+	}
+}
 
 // proofsSpareMost reports whether many targets wait for proofs, and those that have come left few likely ones.
 func (a *asker) proofsSpareMost() bool {

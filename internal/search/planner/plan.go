@@ -85,7 +85,8 @@ type target struct {
 	weighs    bool // it holds no match, and is eligible only since the weights of words lack its statistics
 	confirms  bool // it is counted in plan.confirmed
 
-	trip time.Duration // its round trip; zero until that is looked up
+	trip  time.Duration // its round trip; zero until that is looked up
+	halts bool          // that machine often stands still
 
 	watch
 	proving

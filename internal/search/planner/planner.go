@@ -3,6 +3,7 @@
 // A search passes through these stages in order, each with state of its own:
 //
 //	eliminator  rules members out by the manifests that this node holds, and writes a plan
+//	handover    has the mirror of a node on a poor line do the rest, and is then the last stage
 //	screener    buys the keepers' proofs that are worth having before anybody is asked
 //	weigher     fixes the weights of the words, for a search by relevance
 //	asker       asks the members that are left, in waves, until no other reply could change the page
@@ -85,6 +86,7 @@ type Stats struct {
 	Asks, Probes               atomic.Uint64
 	MirrorHedges               atomic.Uint64
 	Hedges, Refetches          atomic.Uint64
+	HandedOver                 atomic.Uint64 // and answered by the mirror, which counts them too
 	Releases                   atomic.Uint64
 	BadReplies                 atomic.Uint64
 }
@@ -101,7 +103,8 @@ type Planner struct {
 	credit hedgeCredit
 	groups atomic.Pointer[groups]
 
-	unreleased unreleased
+	unreleased  unreleased
+	deputyRests atomic.Int64 // until this time; see deputyRest
 
 	mu sync.Mutex // guards the rest, and cfg.Rand
 	// serial numbers the searches. It starts at random, so that a reply meant

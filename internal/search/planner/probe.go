@@ -14,6 +14,8 @@ const (
 	// hedgeAfter is how long past its expected reply a keeper may take before another is asked.
 	hedgeAfter = 50 * time.Millisecond
 	maxKeepers = 3 // asked for one inquiry
+	// A distant keeper that has not answered is avoided only for doubtMemory. The fault was likelier on the way, and the next is far.
+	doubtMemory = 3 * time.Second
 	// near is a time so short that no quicker keeper is looked for. It is also the least gain for which one is preferred.
 	near = 5 * time.Millisecond
 )
@@ -121,11 +123,14 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best k
 			continue
 		}
 		r := p.net.routeTo(leaderOf(id))
+		if r.RTT > cheapTrip && now-r.askedAt > doubtMemory {
+			r.owedSince, r.stalled = 0, false
+		}
 		if r.down() || now+r.RTT >= p.deadline {
 			continue
 		}
 		transfer := p.timeToProve(r.Path, claims)
-		takes := r.RTT + r.loadAt(now) + transfer + p.backlog(id)
+		takes := r.delay(now) + transfer + p.backlog(id)
 		if r.Relayed { // the relay's lines carry it too
 			takes += transfer + waveWait
 		}

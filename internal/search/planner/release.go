@@ -121,7 +121,7 @@ func (p *Planner) releaser(now time.Duration, cs *calls) func() {
 	serial, held := cs.serial, false
 	for i := range cs.list {
 		if c := &cs.list[i]; c.request.Linger && !c.lost && !c.noHits {
-			if held = true; c.to == p.cfg.Self || !p.peers.get(c.to).recalls || p.unreleased.mayCancelPromptly(now, len(cs.job.roster.Members)) {
+			if held = true; c.to == p.cfg.Self || c.request.Op == ask.OpPlan || !p.peers.get(c.to).recalls || p.unreleased.mayCancelPromptly(now, len(cs.job.roster.Members)) {
 				cancels = append(cancels, sent{c.to, c.request.ID})
 			}
 		}

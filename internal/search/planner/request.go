@@ -11,16 +11,16 @@ import (
 	"tidewater/internal/model/query"
 )
 
-// Request is one search.
+// Request is one search. Its fields, and those of a Result, are named in the messages of order.go.
 type Request struct {
-	Query    *query.Query
+	Query    *query.Query `cbor:"-"`
 	Archives query.Archives
 	// HasToken says that the reader has given one of this node's tokens. It then sees all of this archive's records, and
 	// those of others that are for members.
 	HasToken bool
 	// Page says which records are wanted. If it is ordered by relevance and has
 	// no weights, the planner fixes them and returns them in the result.
-	Page query.Page
+	Page query.Page `cbor:"-"`
 	// Aggregate asks for Result.Counts in place of records. The page must have Count.
 	Aggregate bool
 	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
@@ -47,7 +47,10 @@ type Request struct {
 	// Why names the archives for which Coverage.Verdicts should say what happened to them, and why.
 	Why []string
 	// Memory is charged for members' replies. A reply that does not fit is discarded, and its request fails.
-	Memory *memory.Account
+	Memory *memory.Account `cbor:"-"`
+
+	// early is how long after Deadline that of the node comes, in a search that it has handed over.
+	early time.Duration
 }
 
 // Token names one acknowledged write. With no incarnation it names whatever the archive has written, so that the

@@ -17,12 +17,14 @@ type Result struct {
 	Coverage coverage.Report
 	Refusal  string // why the search was refused, if it was
 	// Release, unless it is nil, must be called once a client has the hits or will not get them. Any goroutine may call it.
-	Release func()
+	Release func() `cbor:"-"`
 
 	// The rest is for Withheld. covered lists the archives that answered or were outranked, as entries for Missing.
 	// takesNothing says that MinCoverage is zero, so that a result with no answers is not refused.
 	covered      []coverage.Missing
 	takesNothing bool
+	// lackedRoom says that admission or a lack of memory has cut the search short.
+	lackedRoom bool
 }
 
 // Withheld returns the result to send in place of r once it is too late to send r's records, which may have been

@@ -28,6 +28,7 @@ type Search struct {
 
 	stage      stage // nil once the search is done
 	eliminator eliminator
+	handover   *handover // nil unless the search was handed over
 	screener   screener
 	queue      *queue // this field and those below are nil until the search reaches their stage
 	weigher    *weigher
@@ -78,7 +79,13 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
-		if req.Favoured {
+		if s.job.line.Halting {
+			s.job.habit = p.habitAt(now.Mono, state.Roster, s.job.line)
+		}
+		if s.job.habit.halts {
+			s.job.lag = 0 // the other members have none
+		}
+		if req.Favoured || s.job.habit.halts {
 			s.job.ticket.chance = admission.Lucky()
 		}
 		e := &s.eliminator
@@ -88,7 +95,9 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	})
 	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets))
 	s.screener = newScreener(&s.job, &s.plan)
-	s.stage = &s.screener
+	if s.stage, s.handover = &s.screener, s.handOver(now.Mono); s.handover != nil {
+		s.stage = s.handover
+	}
 	return s
 }
 
@@ -104,6 +113,9 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 		s.plan.refused = true
 		return 0, true
 	}
+	if s.job.habit.readsFirst(now.Mono - s.due) {
+		return readTime, false
+	}
 	s.calls.deliver(now.Mono)
 	for s.job.prober.hedge(now.Mono); s.stage != nil; s.stage = s.nextStage(now.Mono) {
 		if next, done := s.stage.step(now.Mono); !done {
@@ -117,6 +129,13 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 // nextStage begins the stage after the one that is done, and returns nil after the last.
 func (s *Search) nextStage(now time.Duration) stage {
 	s.calls.forget()
+	if h, ok := s.stage.(*handover); ok {
+		if h.result != nil {
+			return nil
+		}
+		s.planner.deputyRests.Store(int64(now + deputyRest))
+		return &s.screener
+	}
 	if s.queue == nil {
 		weighs := s.job.Page.Order == query.Relevance && len(s.job.Page.Weights.IDF) == 0
 		if weighs { // the targets that are ruled out become bystanders
@@ -182,10 +201,15 @@ func (s *Search) Finish(now clock.Instant) Result {
 	}
 	o.probes += s.plan.dropRuledOut() // coverage counts only the asks to the eligible
 	o.overloaded = o.overloaded || s.plan.refused
-	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })
-	result.Release = release
+	var result Result
+	if s.handover != nil && s.handover.result != nil {
+		result = s.handover.conclude(s.overdue(now))
+	} else {
+		result = account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })
+	}
+	result.Release, result.lackedRoom = release, o.overloaded || o.oversize
 	if s.job.Explain {
-		result.Coverage.Requests = s.calls.explain(now.Mono)
+		result.Coverage.Requests = append(s.calls.explain(now.Mono), result.Coverage.Requests...)
 	}
 
 	s.job.prober.end()

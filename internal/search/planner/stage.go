@@ -46,6 +46,7 @@ type job struct {
 	line   wire.Path // this machine's own uplink
 	prober *prober
 	ticket ticket
+	habit  habit
 	ownLag func() time.Duration // how long messages wait to be read now
 	clock  clock.Clock          // as in Config, and within too
 	within func(time.Duration, func()) bool
@@ -76,6 +77,14 @@ type route struct {
 	wire.Path
 	peer
 }
+
+// delay returns the time to allow for a reply with no work in it.
+func (r route) delay(now time.Duration) time.Duration {
+	return r.RTT + r.loadAt(now) + time.Duration(one(r.halts()))*wire.HaltTime
+}
+
+// halts reports whether a distant machine often stands still. A near one's word of that is not kept current.
+func (r route) halts() bool { return r.Halting && r.RTT > cheapTrip }
 
 // down reports whether the member is believed to have stopped.
 func (r route) down() bool { return r.State == wire.Down || r.stalled }

@@ -1,0 +1,100 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/wire"
+)
+
+// A node on a poor line hands its wide searches to its own mirror, its deputy, so that only the page crosses that line.
+// So does one that halts by habit, and is then held up twice in place of once in each round.
+// It trusts the result as it would its own. No other member is ever a deputy.
+//
+// Owners hold back deletes for as long as they would for the node. The deputy's asks name the node's deadline, which it counts from
+// when the order arrived, and it releases their records only when the node has.
+const (
+	// wide is the fewest targets for which the trip to the mirror pays.
+	wide = 48
+	// After a mirror has failed, it is handed nothing for deputyRest.
+	deputyRest = 5 * time.Second
+)
+
+// The subjects of a handover's calls. The roll call is answered at once, so a mirror that has stopped leaves time to plan here.
+const (
+	theOrder = iota
+	theRollCall
+)
+
+// handover is the stage that waits for the deputy. If it is done with no result, the other stages follow.
+type handover struct {
+	*job
+	times     schedule
+	presentBy time.Duration // when the roll call is overdue, or never
+	result    *Result
+	failed    bool
+}
+
+func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path, ok bool) {
+	j, cfg := &s.job, &s.planner.cfg
+	if len(s.plan.targets) < wide || !poor(j.line) && !j.habit.halts || !cfg.Self.IsFirst() || s.plan.refused || now < time.Duration(s.planner.deputyRests.Load()) ||
+		j.MaxFanout >= 0 || j.Undeleted > 0 || j.ETags || len(j.Why) > 0 {
+		return id, path, false
+	}
+	self, stays := j.roster.ByID(j.self)
+	if !stays || len(self.Machines) == 1 {
+		return id, path, false
+	}
+	id = self.Machines[1].ID
+	path = cfg.Net.Path(id)
+	return id, path, path.State == wire.Up && path.Offers.Has(wire.OffersPlanning) && !poor(path) && !path.Halting && path.RTT > cheapTrip && path.RTT < j.Deadline/4
+}
+
+func poor(line wire.Path) bool { return line.Rate != 0 && line.Rate < wire.PoorRate }
+
+// handOver sends the search to the deputy, or returns nil if it is better planned here.
+func (s *Search) handOver(now time.Duration) *handover {
+	deputy, path, ok := s.deputyFor(now)
+	if !ok {
+		return nil
+	}
+	h := &handover{job: &s.job, times: newSchedule(now, &s.job), presentBy: now + 2*s.job.patience(path.RTT) + hedgeSlack}
+	o := order{Request: h.Request, Query: h.encoded, Page: h.Page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
+	if own := s.plan.find(h.self); own != nil { // the mirror has only the manifest, which may lack the latest writes
+		o.Request.After = append(slices.Clip(h.After), Token{Archive: own.archive})
+	}
+	s.calls.stage = h
+	s.calls.call(now, deputy, theRollCall, false, ask.Request{Op: ask.OpPlan})
+	s.calls.call(now, deputy, theOrder, false, ask.Request{Op: ask.OpPlan, Linger: h.Linger, Payload: encode(o)})
+	return h
+}
+
+func (h *handover) step(now time.Duration) (next time.Duration, done bool) {
+	h.times.hasten(now)
+	next = min(h.times.ends, h.presentBy)
+	return next, h.result != nil || h.failed || now >= next
+}
+
+func (h *handover) onReply(subject int, reply *ask.Reply) (err error) {
+	if h.presentBy = never; subject == theOrder {
+		h.result, err = parseResult(reply.Payload, h.MinCoverage)
+	}
+	return err
+}
+
+func (h *handover) onFailure(int, coverage.Reason) { h.failed = true }
+func (h *handover) wants(int) bool                 { return true }
+
+// conclude returns the deputy's result, unless it is too late to return records.
+func (h *handover) conclude(tooLate bool) Result {
+	r := h.result
+	if tooLate && len(r.Hits) > 0 {
+		r = r.Withheld()
+	}
+	if h.stats.HandedOver.Add(1); h.Explain {
+		r.Coverage.Probes += 2 // the order and the roll call
+	}
+	return *r
+}
