@@ -13,7 +13,7 @@ FAULTS = [
     Fault("Dropped steps part no nodes", "membership/witness/orphan.go", " && !chain.DroppedParting()", ""),
     Fault("An unchecked process leaves the note", "membership/witness/orphan.go", "return w.vetted && w.phase <= checked && ", "return w.phase <= checked && "),
     Fault("A reset is not noted", "membership/witness/orphan.go", "reset := w.justReset() && ", "reset := false && "),
-    Fault("Any note covers any step", "membership/witness/orphan.go", "w.roster.Shared(w.notedUnder) >= n", "w.notedUnder != 0"),
+    Fault("Any note covers any step", "membership/witness/orphan.go", "w.roster.Shared(w.notes.Roster) >= n", "w.notes.Roster != 0"),
     Fault("A header settles a missed change of stewards", "membership/witness/recovery.go", " && !w.missedStewards() {", " {"),
     Fault("accept-loss covers processes that started after it", "membership/witness/accept.go", " && startTick(s.Major, s.Tag) <= w.tick", ""),
     Fault("A card that says unused counts as empty", "membership/steward/card.go", 'Used: c.Alliance == ""', "Used: !c.Unused", CARDS),

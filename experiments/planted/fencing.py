@@ -9,7 +9,7 @@ FAULTS = [
     Fault("The clone of a witness confirms beside its original", "membership/witness/overlap.go", "return w.takingOver && (", "return false && ("),
     Fault("No claim shows an earlier process's lease", "membership/witness/ownlease.go", "return w.phase == checking &&", "return false &&"),
     Fault("A forgotten process hides no lease", "membership/witness/ownlease.go", " || s.Major > w.remembered", ""),
-    Fault("A restart ends the wait after a take-over", "membership/witness/ownlease.go", "w.takingOver = w.takeoverNoted || ", "w.takingOver = "),
+    Fault("A restart ends the wait after a take-over", "membership/witness/ownlease.go", "w.takingOver = w.notes.Takeover != noTakeover || ", "w.takingOver = "),
     Fault("No wait after a drop", "membership/witness/naming.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
     Fault("A mirror answers after its lease", "node/core/mirror.go", " || !grant.Leased(m.cfg.Clock())", ""),
     Fault("A claim replaces one that it has not seen", "membership/witness/wardship.go", "m.over == 0 ||", "true ||"),

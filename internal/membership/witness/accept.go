@@ -116,11 +116,4 @@ func readAcceptance(home vfs.FS) (acceptance, error) {
 	return a, err
 }
 
-func clearAcceptance(home vfs.FS) error {
-	for _, name := range []string{acceptFile, acceptAnchor} {
-		if err := home.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return home.SyncDir(".")
-}
+func clearAcceptance(home vfs.FS) error { return removeFiles(home, acceptFile, acceptAnchor) }

@@ -15,7 +15,8 @@ func TestANoteOfBeingBehindEndsWithTheNextCheck(t *testing.T) {
 		t.Fatal(err)
 	}
 	for passed, want := range []uint64{7, 0} {
-		if got, err := readBehind(home, markValues{reservation: reservation{passed: uint64(passed)}}); got != want || err != nil {
+		n, err := readNotes(home)
+		if got := n.Behind.seq(markValues{reservation: reservation{passed: uint64(passed)}}); got != want || err != nil {
 			t.Errorf("after incarnation %d the note asks for write %d, not %d: %v", passed, got, want, err)
 		}
 	}

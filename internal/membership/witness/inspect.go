@@ -12,10 +12,10 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// CheckHomeFormat returns vfs.ErrNewerFormat if a later version wrote the mark, and no other error.
+// CheckHomeFormat returns vfs.ErrNewerFormat if a later version wrote the mark or the notes, and no other error.
 func CheckHomeFormat(home vfs.FS) error {
 	_, err := readSlots(home, markFile)
-	return vfs.OnlyNewer(err)
+	return errors.Join(vfs.OnlyNewer(err), vfs.CheckFormat(home, notesFile, notesFormat))
 }
 
 // CheckDataFormats is CheckHomeFormat for this package's files in the data folder.
@@ -54,7 +54,8 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 	a.accepting, a.written, a.missing = request.accepting, v.written, v.missing
 	a.generation = v.generation
 	a.known = v.passed > 0 || v.written != position{}
-	a.mirrored, err = readBehind(home, v)
+	n, err := readNotes(home)
+	a.mirrored = n.Behind.seq(v)
 	return a, err
 }
 

@@ -45,10 +45,7 @@ func (w *Witness) endBinding() error {
 	if !w.bound || w.passed == 0 {
 		return nil
 	}
-	if err := w.cfg.Home.Remove(bindingFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	err := w.cfg.Home.SyncDir(".")
+	err := removeFiles(w.cfg.Home, bindingFile)
 	w.bound = err != nil
 	return err
 }

@@ -1,8 +1,6 @@
 package witness
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
 	"strconv"
 
@@ -17,9 +15,6 @@ import (
 // So the folder must show that a process which had passed its check knew of the step. From then on, the witnesses that
 // this process had, or drew, hear of every write. The pledge and state.Settled show it once the step is settled, and the
 // note until then.
-
-// noteFile holds the note: the version of a roster that such a process knew of.
-const noteFile, noteFormat = "witness-reset", 1
 
 // missedReset reports whether neither the folder nor a new witness shows that the node has answered since its witnesses were reset.
 func (w *Witness) missedReset() bool {
@@ -62,30 +57,19 @@ func (w *Witness) justReset() bool {
 }
 
 // noted reports whether the note covers roster n.
-func (w *Witness) noted(n uint64) bool { return w.roster.Shared(w.notedUnder) >= n }
-
-// readNote loads a small file that lies beside the mark. It takes a damaged one for a missing one.
-func (w *Witness) readNote(name string, format uint16, into any) (found bool, err error) {
-	if err = vfs.LoadCBOR(w.cfg.Home, name, format, into); errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) {
-		return false, nil
-	}
-	return err == nil, err
-}
+func (w *Witness) noted(n uint64) bool { return w.roster.Shared(w.notes.Roster) >= n }
 
 // mayNote reports whether the folder is known to be current, and its mark to show whether the node pledges anything for good.
 func (w *Witness) mayNote() bool {
 	return w.vetted && w.phase <= checked && (!w.forGood || w.unbound != 0)
 }
 
-// saveNote notes the roster if it has such a step that is not yet covered, or if the node has gone on without the one noted.
-func (w *Witness) saveNote() error {
+// owesNote reports whether the roster has such a step that is not yet covered, or the node has gone on without the one noted.
+func (w *Witness) owesNote() bool {
 	reset := w.justReset() && !w.noted(w.self().WitnessReset)
 	stewards := w.stewardsUnsettled() && !w.noted(w.roster.StewardsSet)
-	givenUp := w.notedUnder != 0 && !w.roster.Includes(w.notedUnder)
-	if !w.mayNote() || !reset && !stewards && !givenUp {
-		return nil
-	}
-	return w.note(w.roster)
+	givenUp := w.notes.Roster != 0 && !w.roster.Includes(w.notes.Roster)
+	return w.mayNote() && (reset || stewards || givenUp)
 }
 
 // noteRosterFile is for a clean stop. If the operator has copied in a roster file with new stewards, the next start will
@@ -96,13 +80,5 @@ func (w *Witness) noteRosterFile() error {
 	if err != nil || !w.mayNote() || next.Alliance() != w.roster.Alliance() || next.StewardsSet == 0 || w.roster.HasStewardsOf(next) {
 		return nil //nolint:nilerr // the next start reports a bad file
 	}
-	return w.note(next)
-}
-
-func (w *Witness) note(r *roster.Roster) error {
-	if err := vfs.SaveCBOR(w.cfg.Home, noteFile, noteFormat, r.Version()); err != nil {
-		return err
-	}
-	w.notedUnder = r.Version()
-	return nil
+	return w.notes.update(w.cfg.Home, func(n *notes) { n.Roster = next.Version() })
 }

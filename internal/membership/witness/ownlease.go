@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/search/ask"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
@@ -26,9 +24,6 @@ const (
 	ownLease      = 10 * time.Second
 	ownLeaseRenew = 4 * time.Second
 	takeoverWait  = ownLease + ask.MaxDeadline + ask.Hold
-
-	// takeoverFile lies beside the mark during that wait, so that a restart does not cut it short. It is empty unless leaseOwed.
-	takeoverFile = "taking-over"
 )
 
 var (
@@ -45,12 +40,12 @@ type lessee struct {
 	lapsed      bool // the node had passed its check, and had no lease, at the last message that it heard
 	renewing    int  // how many witnesses are to be asked at the end of this Tick
 	nextRenewal time.Duration
-	// takingOver is set while a predecessor may still be answering, and takeoverNoted while takeoverFile exists.
-	takingOver, takeoverNoted bool
-	// leaseOwed says that the predecessor may have had a lease, whatever this process's settings are. owedNoted says that takeoverFile does.
-	leaseOwed, owedNoted bool
-	remembered           uint64        // the last incarnation that the mark knew at this start
-	takeoverEnds         time.Duration // zero until the check has passed
+	// takingOver is set while a predecessor may still be answering.
+	takingOver bool
+	// hadLease says that the predecessor may have had a lease, whatever this process's settings are.
+	hadLease     bool
+	remembered   uint64        // the last incarnation that the mark knew at this start
+	takeoverEnds time.Duration // zero until the check has passed
 }
 
 // Reads returns nil if the node may read its own records now, and otherwise says why not.
@@ -82,16 +77,22 @@ func leased(now clock.Instant, from *clock.Instant) bool {
 	return *from != (clock.Instant{}) && now.Age(*from) < ownLease-leaseMargin
 }
 
-func (w *Witness) openLessee() error {
-	note, err := vfs.ReadFile(w.cfg.Home, takeoverFile)
-	if w.takeoverNoted = err == nil; errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	w.takingOver = w.takeoverNoted || !w.cfg.Place.sawEnd(w.place)
+func (w *Witness) openLessee() {
+	w.hadLease = w.notes.Takeover == leaseOwed || w.witnessed || w.state.Own.p.Kind == pledge.Manifest
+	w.takingOver = w.notes.Takeover != noTakeover || !w.cfg.Place.sawEnd(w.place)
+	w.remembered = w.mark.incarnation
 	w.openOverlap()
-	w.owedNoted = len(note) > 0
-	w.leaseOwed, w.remembered = w.owedNoted || w.witnessed || w.state.Own.p.Kind == pledge.Manifest, w.mark.incarnation
-	return err
+}
+
+// takeover returns what the notes are to say of the wait.
+func (l *lessee) takeover() takeover {
+	switch {
+	case !l.takingOver:
+		return noTakeover
+	case l.hadLease:
+		return leaseOwed
+	}
+	return maybeLeased
 }
 
 // mayHideLease reports whether a claim shows, during the check, that an earlier process may still have its lease. That is so if
@@ -107,9 +108,9 @@ func (w *Witness) stepLease(now clock.Instant) {
 	}
 	witnessed := len(w.witnessing()) > 0
 	if w.takingOver && w.takeoverEnds == 0 {
-		w.takeoverEnds, w.leaseOwed = now.Mono+takeoverWait, witnessed || w.leaseOwed && len(w.contacts) > 0
+		w.takeoverEnds, w.hadLease = now.Mono+takeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
 	}
-	if w.takingOver = w.takingOver && w.leaseOwed && now.Mono < w.takeoverEnds; w.takingOver {
+	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {
 		w.dueBy(w.takeoverEnds)
 	} else {
 		w.takeoverEnds = 0
@@ -184,25 +185,4 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int)
 	slices.Sort(ages)
 	enough := min(max(len(witnesses)-w.departed(witnesses)-pledge.ReadQuorum(len(witnesses)), 0)+1, len(ages))
 	return now.Add(-ages[enough-1]), enough
-}
-
-// saveTakeover makes takeoverFile agree with takingOver. It comes before a witness takes this process's claim, or the
-// mark its Place, after which a restart would see nothing to wait for.
-func (w *Witness) saveTakeover() (err error) {
-	switch {
-	case w.takingOver == w.takeoverNoted && (!w.takingOver || w.leaseOwed == w.owedNoted):
-		return nil
-	case w.takingOver && w.leaseOwed:
-		err = vfs.WriteFile(w.cfg.Home, takeoverFile, []byte("lease\n"))
-	case w.takingOver:
-		err = vfs.WriteFile(w.cfg.Home, takeoverFile, nil)
-	default:
-		if err = w.cfg.Home.Remove(takeoverFile); errors.Is(err, fs.ErrNotExist) {
-			err = nil
-		}
-	}
-	if err == nil {
-		w.takeoverNoted, w.owedNoted = w.takingOver, w.leaseOwed
-	}
-	return err
 }

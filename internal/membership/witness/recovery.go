@@ -41,7 +41,7 @@ type owner struct {
 	acceptance
 	Origin
 	loss           Loss
-	removals       removals
+	removals       int    // see removals.go
 	ranBefore      bool   // set only by Open
 	marksData      bool   // the mark has a write, or the data's last start: all that one of 1a33730 or before says of a check
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged
@@ -53,7 +53,6 @@ type owner struct {
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
 	wentBack       bool   // see Status.WentBack
-	notedUnder     uint64 // the content of noteFile
 	bound          bool   // the folder has a bindingFile
 	trustsUnbound  bool   // see vet
 	claim          stamp  // this process's
@@ -82,9 +81,6 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
 		return err
 	}
-	if _, err := w.readNote(noteFile, noteFormat, &w.notedUnder); err != nil {
-		return err
-	}
 	saved := slices.Clip(w.state.Lineage)
 	w.lineage.Store(&saved)
 	used := w.mark.incarnation
@@ -100,9 +96,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
-	if err := w.readRemovals(); err != nil {
-		return err
-	}
+	w.openRemovals()
 	tickBegins := time.Duration((register.FirstTick+int64(w.incarnation)*register.TickSeconds)*1e6-now.Wall) * time.Microsecond
 	w.shownFrom = now.Mono + tickBegins
 	if w.place != 0 {
@@ -115,15 +109,11 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if !w.waives(0) && w.inherited() {
 		w.phase = lost
 	}
-	if err := w.expectMirrored(); err != nil {
-		return err
-	}
+	w.expectMirrored()
 	if w.openPledger(now); w.rival && w.renamed() {
 		w.rival, w.renamedFrom = false, w.place
 	}
-	if err := w.openLessee(); err != nil {
-		return err
-	}
+	w.openLessee()
 	return w.mark.reserve(w.reservation)
 }
 

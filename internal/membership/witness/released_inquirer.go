@@ -102,7 +102,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !r.Names(q.name) {
-		return renewEvery
+		return time.Hour
 	}
 	if q.pledge == nil || q.pledge.Number != r.pledge.Number || (q.next == nil) != (r.next == nil) || q.owner != owner {
 		q.owner, q.pledge, q.next, q.standings, q.asked, q.due, q.retry = owner, r.pledge, r.next, nil, nil, 0, 0

@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
@@ -48,5 +50,18 @@ func TestAnAppendOfEitherFormIsARequestThatItsReceiptAnswers(t *testing.T) {
 		if len(open) < 3 || slices.Contains(slices.Collect(maps.Values(open)), true) {
 			t.Errorf("released %v: of the requests, these are open: %v", released, open)
 		}
+	}
+}
+
+func TestTheNotesOfTheReleaseMoveIntoOneFile(t *testing.T) {
+	home := vfs.NewMem()
+	must(t, errors.Join(
+		vfs.WriteFile(home, "taking-over", []byte("lease\n")), vfs.WriteFile(home, "amnesia", []byte("12")), vfs.SaveCBOR(home, "removals", 1, 3),
+		vfs.SaveCBOR(home, "witness-reset", 1, uint64(77)), vfs.SaveCBOR(home, "behind", 1, map[string]uint64{"Passed": 5, "Seq": 6}),
+	))
+	must(t, updateNotes(home, func(n *notes) { n.Removals++ }))
+	want := notes{Takeover: leaseOwed, Roster: 77, Removals: 4, Counted: true, ForgotUpTo: 12, Behind: behind{5, 6}}
+	if got, err := readNotes(home); got != want || err != nil || !slices.Equal(home.Names(), []string{notesFile}) {
+		t.Errorf("the files %v give %+v, %v", home.Names(), got, err)
 	}
 }

@@ -22,3 +22,17 @@ func TestAWitnessOnAnOldFolderGetsAWholeManifestThoughItsReceiptsAreLost(t *test
 		t.Errorf("the witness holds %v", held)
 	}
 }
+
+// BenchmarkWitnessedWrite times the owner and its six witnesses together, with no system calls.
+func BenchmarkWitnessedWrite(b *testing.B) {
+	net := newNet(b, 7)
+	b.ReportAllocs()
+	for b.Loop() {
+		ticket := net.nodes[0].mustBegin("a")
+		for !net.done(ticket) {
+			for _, n := range net.nodes[1:] {
+				n.Tick(net.advance(time.Microsecond))
+			}
+		}
+	}
+}

@@ -121,8 +121,8 @@ func NoteStop(home vfs.FS, p Place) error {
 	if err != nil || v.place == 0 || v.anchor == 0 || !p.outlives(Place(v.place)) {
 		return nil //nolint:nilerr // the mark stays as it is, which can only make a start wait
 	}
-	if _, err := vfs.ReadFile(home, takeoverFile); err != nil && !p.sawEnd(v.place) {
-		if err := vfs.WriteFile(home, takeoverFile, nil); err != nil {
+	if !p.sawEnd(v.place) {
+		if err := updateNotes(home, func(n *notes) { n.Takeover = max(n.Takeover, maybeLeased) }); err != nil {
 			return err
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"tidewater/internal/storage/vfs"
 )
 
 func TestWhatProvesThatAProcessHasEnded(t *testing.T) {
@@ -70,12 +68,13 @@ func TestAFolderMovesFreelyAfterACrashAndAStopBeforeItWasOpened(t *testing.T) {
 		n.open()
 		net.run(5 * time.Second)
 		must(t, NoteStop(n.home, NewPlace(stopsAt, "boot 2", "", "")))
-		_, err := vfs.ReadFile(n.home, takeoverFile)
+		noted, err := readNotes(n.home)
+		must(t, err)
 		n.place = NewPlace("crew", "boot 3", "", "")
 		n.open()
 		net.run(5 * time.Second)
-		if s := n.Status(); s.Answers != moves || moves && err != nil {
-			t.Errorf("after a stop on %s, it is %+v, and the note of its wait: %v", stopsAt, s, err)
+		if s := n.Status(); s.Answers != moves || moves && noted.Takeover == noTakeover {
+			t.Errorf("after a stop on %s, it is %+v, and the note of its wait: %v", stopsAt, s, noted.Takeover)
 		}
 	}
 }

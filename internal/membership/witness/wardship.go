@@ -93,8 +93,7 @@ type wardship struct {
 	postponed []received
 
 	openedAt, mergeFrom, nextLook time.Duration
-	forgotUpTo                    uint64 // the roster in amnesiaFile, or 0
-	strays                        bool   // this start has dropped a ward that no member of its roster signed
+	strays                        bool // this start has dropped a ward that no member of its roster signed
 }
 
 // reply is a testimony that is due.
@@ -142,7 +141,9 @@ func (w *Witness) openWardship(now clock.Instant) (err error) {
 	whole, err := w.openAddenda()
 	w.wentBack = w.state.Generation < w.mark.generation
 	old := !whole || w.wentBack
-	err = errors.Join(err, w.openAmnesia(old || w.wardship.strays || w.state.Generation == 0))
+	if old || w.wardship.strays || w.state.Generation == 0 {
+		err = errors.Join(err, w.notes.update(w.cfg.Home, func(n *notes) { n.ForgotUpTo = 0 }))
+	}
 	if old {
 		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
 		w.dirty, w.wardship.unlogged = true, !whole

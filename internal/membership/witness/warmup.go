@@ -15,7 +15,7 @@ import (
 func (w *Witness) WarmingUp() string { return *w.warmingUp.Load() }
 
 func (w *Witness) noteWarmUp(now clock.Instant) {
-	const patience, poll = time.Second, 20 * time.Millisecond
+	const patience = time.Second
 	if w.WarmingUp() == "" || w.phase != checked {
 		return
 	}
@@ -34,7 +34,11 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 		doing = "starting: learning what silent members have written, from their other witnesses"
 	}
 	if w.warmingUp.Store(&doing); doing != "" {
-		w.dueBy(now.Mono + poll)
+		for _, at := range [...]time.Duration{w.wardship.mergeFrom + patience, w.originalEnds, w.originalEnds + mergeWait + patience} {
+			if at > now.Mono { // any other change comes with a Tick
+				w.dueBy(at)
+			}
+		}
 	}
 }
 

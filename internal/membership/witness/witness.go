@@ -1,5 +1,5 @@
 // Package witness lets other members vouch for what a node may hold while it is silent, and lets a node find out that
-// its disk is an old copy. docs/pledges.md gives the rules as an operator sees them.
+// its disk is an old copy. docs/pledges.md and docs/recovery.md give the rules as an operator sees them.
 //
 // Every node has two roles. As an owner it has up to six witnesses, which are other members. As a witness it stores
 // signed statements of other owners, which are its wards. Three statements are stamps (message.go): the claim names the
@@ -127,7 +127,8 @@ type Witness struct {
 	mu       sync.Mutex
 	roster   *roster.Roster
 	state    state
-	dirty    bool // state differs from its file
+	dirty    bool  // state differs from its file
+	notes    notes // as saved
 	wardship wardship
 	owner
 	shown   shown
@@ -146,6 +147,9 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 		return nil, err
 	}
 	if w.Origin, err = ReadOrigin(cfg.Home, len(w.roster.Members) == 1); err != nil {
+		return nil, err
+	}
+	if w.notes, err = readNotes(cfg.Home); err != nil {
 		return nil, err
 	}
 	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
@@ -217,13 +221,7 @@ func (w *Witness) save() error {
 	if w.phase == checked {
 		w.pledged = max(w.pledged, w.newestPledge().Number)
 	}
-	if err := w.saveTakeover(); err != nil {
-		return err
-	}
-	if err := w.saveNote(); err != nil {
-		return err
-	}
-	if err := w.saveRemovals(); err != nil {
+	if err := w.saveNotes(); err != nil {
 		return err
 	}
 	if err := w.mark.reserve(w.reservation); err != nil {

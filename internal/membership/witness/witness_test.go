@@ -27,7 +27,7 @@ import (
 // These tests have an instant network and no gossip. Package sim tests the protocol with all the rest of a node.
 
 type testNet struct {
-	t        *testing.T
+	t        testing.TB
 	alliance *rostertest.Alliance
 	nodes    []*testNode
 	mu       sync.Mutex // held by run to change now, and by writers to read it
@@ -100,16 +100,16 @@ type noLink struct{ register.Link }
 
 func (noLink) Up() bool { return false }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newNet(t *testing.T, size int) *testNet { return newNetUnder(t, size, pledge.Manifest) }
+func newNet(t testing.TB, size int) *testNet { return newNetUnder(t, size, pledge.Manifest) }
 
-func newNetUnder(t *testing.T, size int, setting pledge.Kind) *testNet {
+func newNetUnder(t testing.TB, size int, setting pledge.Kind) *testNet {
 	net := &testNet{t: t, alliance: rostertest.New(size, 1), rng: rand.New(rand.NewPCG(1, 1))}
 	for id := range size {
 		net.nodes = append(net.nodes, &testNode{net: net, id: wire.NodeID(id), home: vfs.NewMem(), data: vfs.NewMem(), setting: setting})
