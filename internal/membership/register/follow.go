@@ -129,8 +129,11 @@ func (m *Machine) take(in *arrival) (lacks uint64, err error) {
 				if in.Kind == Report && m.wanted != lacks {
 					m.wanted, m.fetchAt = lacks, 0
 				}
+				t = m.partOf(in, keep, lacks-1)
 			})
-			return lacks, nil
+			if t == nil {
+				return lacks, nil
+			}
 		}
 		m.update(func(clock.Instant) {
 			if next = (note{m.claim, t.Terms}); keep < m.last {
@@ -142,7 +145,7 @@ func (m *Machine) take(in *arrival) (lacks uint64, err error) {
 	m.update(func(now clock.Instant) {
 		switch m.dropping, m.wanted = false, 0; {
 		case !fits || errors.Is(err, ErrUnfit):
-			if err = nil; m.state == Following || m.state == Stranded || m.state == Claiming && !m.reign.unfit {
+			if lacks, err = 0, nil; m.state == Following || m.state == Stranded || m.state == Claiming && !m.reign.unfit {
 				m.enter(now, Behind)
 			} else if !m.first && in.Kind == Append && m.state != Behind {
 				m.cfg.Link.Refill()
@@ -154,7 +157,18 @@ func (m *Machine) take(in *arrival) (lacks uint64, err error) {
 			m.tried = nil
 		}
 	})
-	return 0, err
+	return lacks, err
+}
+
+// partOf returns the tail of an Append up to an entry, if the log can take that much by itself, and otherwise nil. It can if it
+// only grows within the leader's epoch and setups. So a machine that is far behind lets the floor rise with each batch.
+func (m *Machine) partOf(in *arrival, keep, upTo uint64) *Tail {
+	t := *in.Tail
+	if in.Kind != Append || t.Epoch != m.own().Epoch || keep != m.last || upTo == keep || max(t.Changed, t.Ended) > upTo {
+		return nil
+	}
+	t.Position = Position{t.Epoch, upTo, min(t.Floor, upTo), min(t.Shown, upTo)}
+	return &t
 }
 
 // fit reports whether a tail is to be taken. If it fits, the two logs are the same up to keep, and the rest can be fetched.

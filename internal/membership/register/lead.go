@@ -73,8 +73,9 @@ func (m *Machine) lead(now clock.Instant) {
 		m.terms.Paired = true
 		m.needSync(now)
 	}
-	both := min(m.shown, m.other.receipt.holds.Seq)
-	m.raiseFloor(now, both)
+	if both := min(m.shown, m.other.holds.Seq); m.other.holds.Epoch == r.epoch && m.other.promised <= r.epoch {
+		m.raiseFloor(now, both)
+	}
 	if m.roundDue(now) {
 		if err := m.beginRound(now); err != nil {
 			m.cfg.Failed(err)

@@ -137,15 +137,20 @@ func (m *Machine) tally(now clock.Instant) {
 		}
 	}
 	last := len(g.rounds) - 1
-	for len(g.rounds) > 0 && g.rounds[0].outlived(now.Mono, g.rounds[last]) && m.state != Settling || len(g.rounds) > 1 && !g.rounds[0].committed && g.rounds[1].committed {
+	for len(g.rounds) > 0 && m.spentRound(now.Mono, g.rounds[0], g.rounds[last]) && m.state != Settling || len(g.rounds) > 1 && !g.rounds[0].committed && g.rounds[1].committed {
 		g.rounds[0] = nil
 		g.rounds, last = g.rounds[1:], last-1
 	}
 }
 
-// outlived reports whether further receipts are of no use to a round. The newest stands for any that is not committed.
-func (r *round) outlived(now time.Duration, newest *round) bool {
-	return r.free && now >= r.committedAt+lingerTime || !r.committed && r != newest && now >= r.beganAt+replyTime
+// spentRound reports whether further receipts are of no use to a round. The newest stands for any that is not committed.
+// A delete of a pair's may gain by one after its ticket is done.
+func (m *Machine) spentRound(now time.Duration, r, newest *round) bool {
+	if !r.free {
+		return !r.committed && r != newest && now >= r.beganAt+replyTime
+	}
+	wanted := len(m.reign.tickets) > 0 && m.reign.tickets[0].after < r.beganAt
+	return now >= r.committedAt+lingerTime || !wanted && (m.state == Serving || len(r.receipts) > len(m.witnesses))
 }
 
 // settle ends Settling, once the adopted log is shown.

@@ -309,6 +309,41 @@ func TestWitnessesKeepSealedEntriesUpToTheirLimitForTheOtherMachine(t *testing.T
 	w.must("nothing left at the witnesses", w.witnesses[0].Bytes() == 0)
 }
 
+func TestAMachineTakesPartOfATailOnlyWithinItsOwnEpoch(t *testing.T) {
+	w, a, b := calm(t, 3, 0)
+	b.Machine = nil
+	for range 8 {
+		w.must("a write", a.write(1<<20) == nil)
+		w.run(time.Second)
+	}
+	a.start()
+	w.must("another epoch", a.becomes(Leading))
+	b.start()
+	w.must("the whole adopted log at once", w.until(10*time.Second, func() bool { return b.mark.Epoch == a.mark.Epoch }) && b.Last() == a.Last())
+}
+
+func TestAPairLingersUnlessItHasSixWitnesses(t *testing.T) {
+	for witnesses, lingers := range map[int]bool{5: true, 6: false} {
+		w, a, _ := calm(t, witnesses, 0)
+		w.isolate(a, w.witnesses[0])
+		a.witness(w.witnesses[0].key).usual = time.Second
+		w.must("that a far witness holds up only the smaller quorum", a.writes(lingerTime) != lingers)
+	}
+}
+
+func TestASlowMachineMakesRoomWithEachBatch(t *testing.T) {
+	w, a, b := calm(t, 3, 0)
+	w.link(nil, nil)
+	for a.write(1<<20) == nil {
+		w.run(100 * time.Millisecond)
+	}
+	w.link(a, b)
+	w.must("a refusal that passes", errors.Is(a.Admit(1<<20), ErrLagging))
+	w.must("a first batch", w.until(5*time.Second, func() bool { return a.Status().Floor > 10 }))
+	b.pausedTo = w.now + time.Minute
+	w.must("room for a write", w.until(5*time.Second, func() bool { return a.Admit(1<<20) == nil }) && b.Last() < a.Last()/2)
+}
+
 func TestAfterAResetOnlyAMirrorThatHasHadALeaseStandsInForTheWitnesses(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, a, b := calm(t, 3, 0)

@@ -32,6 +32,8 @@ type Stance struct {
 	Open, Closed bool
 	// Paired says that the other machine has confirmed the register's first entry, and InStep that it is keeping up with a leader.
 	Paired, InStep bool
+	// Linked says that the other machine is connected, however slow it is.
+	Linked bool
 	// Backed says that every witness that answers a leader votes, so that the other machine could do without it.
 	Backed      bool
 	DeletesOnly bool
@@ -53,7 +55,7 @@ func (m *Machine) publish(now clock.Instant) {
 	next := Status{Floor: min(m.floor, m.shown), Mirrored: min(m.shown, m.other.receipt.holds.Seq), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
 	next.Stance = Stance{
 		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
-		Paired: terms.Paired, InStep: m.inStep(now), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),
+		Paired: terms.Paired, InStep: m.inStep(now), Linked: m.cfg.Link.Up(), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),
 	}
 	if newest != &noSetup && m.shown > newest.Seq {
 		next.Settled = terms.Setups[0].Number

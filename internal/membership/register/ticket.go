@@ -51,6 +51,8 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 		return ErrNotLeading
 	case !m.terms.Paired:
 		return ErrUnpaired
+	case room < 0 && m.reign.sent.bytes > 0 && m.cfg.Link.Up():
+		return ErrLagging
 	case room < 0 && m.reign.sent.bytes > 0:
 		return ErrFull
 	case m.cutOff(now) || !m.inReach():

@@ -196,6 +196,7 @@ func (d *disk) holds(log []entry.Entry) bool {
 
 // host is one folder of a machine, and the process that runs in it, if any. It is that process's Log, Link and Witnesses.
 type host struct {
+	bare [6]*Message // the last such Append to each witness, which a test answers itself
 	*Machine
 	world   *world
 	name    string
@@ -341,6 +342,10 @@ func (h *host) Resign()                                   {}
 
 func (h *host) Send(to Key, m *Message) {
 	w, v, process := h.world, h.world.witnesses[to[0]-1], h.Machine
+	if m.has(Bare) {
+		h.bare[to[0]-1] = m
+		return
+	}
 	w.carry(h, v, m, func(m *Message) {
 		if reply := v.hear(publicOf(w.keys[h.machine]), m); reply != nil {
 			w.carry(v, h, reply, func(reply *Message) {

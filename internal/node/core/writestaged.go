@@ -17,6 +17,8 @@ const (
 	stageFrom = 256 << 10
 	// LoneWrite is the most bytes of records, or of ids to delete, that a machine takes in one write while the other is away.
 	LoneWrite = 1 << 20
+	// slowBacklog is how many bytes the witnesses take for a machine that may be slow or gone, before its link tells which.
+	slowBacklog = 4 << 20
 )
 
 // ErrAlone refuses a write of more than LoneWrite.
@@ -35,7 +37,7 @@ type prepared struct {
 func (w *Write) prepare() (ready bool, err error) {
 	r, from := w.at, stageFrom
 	status := r.Register.Status()
-	if w.unstaged != nil || !status.InStep || r.errands.Link() == 0 {
+	if w.unstaged != nil || !w.staysForStaging(status) || r.errands.Link() == 0 {
 		if from = math.MaxInt; store.SizeOf(w.ops) > LoneWrite && len(w.ops) > 1 {
 			if w.unstaged != nil {
 				return false, fmt.Errorf("%w (%w)", ErrAlone, w.unstaged)
@@ -53,10 +55,15 @@ func (w *Write) prepare() (ready bool, err error) {
 	return !staged, nil
 }
 
-// awaitStaging lasts while the other machine keeps up with the log, however slow the link is.
+// staysForStaging reports whether a large write waits for the other machine. It does while that keeps up with the log, however
+// slow the link is. One that is connected and slow is waited for too, for a while, or a load would outrun it and fill the witnesses.
+func (w *Write) staysForStaging(s *register.Status) bool {
+	return s.InStep || s.Linked && w.now() < w.arrived+expectedWait && (s.Backlog >= slowBacklog || store.SizeOf(w.ops) > LoneWrite)
+}
+
 func (w *Write) awaitStaging() time.Duration {
 	done, err := w.staging.Outcome()
-	if status := w.at.Register.Status(); !done && status.InStep && status.State == register.Leading {
+	if status := w.at.Register.Status(); !done && w.staysForStaging(status) && status.State == register.Leading {
 		return linkPoll
 	}
 	if !done {

@@ -105,7 +105,7 @@ func (w *Write) store() time.Duration {
 // passing has the refusals that normally end in a moment.
 var passing = []error{
 	witness.ErrPending, witness.ErrCutOff, store.ErrNoHold, store.ErrWait,
-	register.ErrNotLeading, register.ErrFollowing, register.ErrUnpaired, register.ErrCutOff,
+	register.ErrNotLeading, register.ErrFollowing, register.ErrUnpaired, register.ErrCutOff, register.ErrLagging,
 }
 
 // refuse ends a write that has changed nothing or failed, unless it may be tried again.
