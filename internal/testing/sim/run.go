@@ -56,6 +56,16 @@ func RunShelved(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, shelved)
 }
 
+// RunUnpaired is RunMirrored, RunCopying and RunMixed in turn, as beside release 0.3.0. It returns the first world that fails, or the last.
+func RunUnpaired(seed uint64, members int, log io.Writer) (w *World) {
+	for _, kind := range []variant{mirrored, copying, mixed} {
+		if w = run(seed, members, log, kind|unpaired); w.Err() != nil {
+			break
+		}
+	}
+	return w
+}
+
 type variant int
 
 const (
@@ -70,11 +80,17 @@ const (
 	hiding
 )
 
+// unpaired may be added to any variant.
+const unpaired variant = 1 << 8
+
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	hides := kind == hiding
 	if hides {
 		kind = []variant{plain, mirrored, shelved}[seed%3]
 	}
+	// The kinds that RunUnpaired leaves out play one seed in five that way.
+	released := kind&unpaired != 0 || seed%5 == 0 && kind != mirrored && kind != copying && kind != mixed
+	kind &^= unpaired
 	var maxEvents uint64
 	if members == 0 {
 		maxEvents = maxSmallEvents
@@ -83,7 +99,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || (kind == copying || kind == shelved) && i%2 == 0
 	})
-	w.Unpaired = seed%5 == 0
+	w.Unpaired = released
 	if w.Log, w.maxEvents = log, maxEvents; kind == packets {
 		w.connect(seed)
 	}

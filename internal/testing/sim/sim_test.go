@@ -29,6 +29,8 @@ func TestClones(t *testing.T) { playSeeds(t, RunCloning) }
 
 func TestMixed(t *testing.T) { playSeeds(t, RunMixed) }
 
+func TestUnpaired(t *testing.T) { playSeeds(t, RunUnpaired) }
+
 func TestPackets(t *testing.T) { playSeeds(t, RunOverPackets) }
 
 func TestShelves(t *testing.T) { playSeeds(t, RunShelved) }
