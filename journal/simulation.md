@@ -15,7 +15,7 @@ The model keeps every value that each id was given, with the time of its acknowl
 that was ruled out must have had no match before `as_of`. Stores are audited at each start, and pledges all the time. When the faults end the alliance must heal within 150 s,
 since "always maybe" and "never ready" break no other rule. Each seed draws a few of 19 kinds of fault.
 
-The model excuses what [the manual](../docs/pledges.md#old-and-empty-disks) lists as unseen, [by its own record of faults](bugs/judge-excused-too-much.md).
+The model excuses what [the manual](../docs/recovery.md#old-and-empty-disks) lists as unseen, [by its own record of faults](bugs/judge-excused-too-much.md).
 
 ## Bugs found
 
