@@ -172,11 +172,11 @@ func (p *mirrorLeases) set(now time.Duration, own *pledge.Pledge, named bool) {
 	p.own, p.named = own, named
 }
 
-// cannotPair reports whether release 0.3.0, or the lack of any witness, keeps the node from pairing. Only then does a pledge
-// name a mirror that is not paired.
+// cannotPair reports whether the node has no witness, or a witness or a mirror that may run release 0.3.0. Only then does a
+// pledge name a mirror that is not paired.
 func (w *Witness) cannotPair() bool {
 	witnesses := w.state.Own.p.Witnesses
-	return len(witnesses) == 0 || w.cfg.Setting.Retired() || !w.cfg.MirrorPairs() || slices.ContainsFunc(witnesses, w.runsReleased)
+	return len(witnesses) == 0 || w.cfg.Setting.Retired() || !w.cfg.MirrorPairs() || slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
 func (w *Witness) runsReleased(id wire.NodeID) bool {
