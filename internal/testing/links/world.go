@@ -114,8 +114,8 @@ func (w *World) LeastDelay() time.Duration {
 	return w.kind.nearest()/2 + access
 }
 
-// Machines' own addresses are in 10.77.0.0/16. The second byte of a NAT's outside address is above that.
-const ownNet, machinesPerByte = 77, 250
+// Machines' own addresses are in 10.64.0.0/16. The second byte of a NAT's outside address is above that.
+const ownNet, machinesPerByte = 64, 250
 
 // Addr returns a machine's own address, which is the one in the roster.
 func Addr(machine int) netip.Addr {
