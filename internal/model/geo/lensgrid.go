@@ -51,7 +51,7 @@ func (s segment) sidesOf(boxes *GridBoxes, mask uint64, corner, step point) (lef
 	perX, perY := (s.a.y-s.b.y)*step.x, (s.b.x-s.a.x)*step.y
 	scale := unit / (math.Abs(perX) + math.Abs(perY))
 	area, doubt := s.roughArea(corner)
-	if sound := doubt*scale < margin/4 && math.Abs(area)*scale < 4*GridSteps*unit; !sound { // as it is not if s is a point
+	if sound := doubt*scale < margin/4 && math.Abs(area)*scale < unit*unit; !sound { // as it is not if s is a point
 		return 0, 0
 	}
 	x, y := int64(perX*scale), int64(perY*scale)

@@ -14,7 +14,7 @@ const (
 	sampleBytes = 8 << 20
 	// A book trained for fewer than youngDocs records is not reused for a segment of retrainGrowth times as many.
 	youngDocs, retrainGrowth = sampleDocs / 2, 4
-	// A book for fewer than LeastPackedDocs records leaves bodies as bytes. Symbols are slower to read, above all in a small
+	// LeastPackedDocs is the fewest records for which a book packs bodies. Symbols are slower to read, above all in a small
 	// archive, whose decoder is seldom in the CPU's cache.
 	LeastPackedDocs = 1 << 17
 	// trialDocs is how many records show how well a book suits a segment.
