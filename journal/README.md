@@ -38,6 +38,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [largest-node](largest-node.md) | Costs that grew with the number of segments |
 | [cuts](cuts.md) | Rewriting full segments by era and place |
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
+| [dense](dense.md) | Loads, counts and cold pages at the density of 3 billion |
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves |
 | [store-log](store-log.md) | Pending entries, marks, runs and the gone in the store's log and catalogue |
 | [shelves](shelves.md) | One archive on many machines |

@@ -29,7 +29,7 @@ import (
 //	| term keys, blocks    |  section "terms"
 //	| term table           |   |
 //	+----------------------+  -+
-//	| other sections       |  audience.go, written.go, bounds.go, outline.go, and those of sections.go
+//	| other sections       |  lasting.go, audience.go, written.go, bounds.go, outline.go, and those of sections.go
 //	+----------------------+
 //	| section "spare"      |  spare.go: the checksums and the footer once more; a segment may lack it
 //	+----------------------+
