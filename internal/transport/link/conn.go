@@ -52,7 +52,7 @@ func (c *Conn) endLocked(cause error) {
 func (c *Conn) breakLocked(cause error) {
 	if l := c.link; l.conn == c {
 		l.disconnectLocked(cause)
-		l.markDownLocked()
+		l.markDownLocked(refused)
 	} else {
 		c.endLocked(cause)
 	}

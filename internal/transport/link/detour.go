@@ -78,6 +78,17 @@ func (d *Dial) swallowedLocked() bool {
 	return d.reached == 0 && d.link.core.now()-d.began >= ConnectTimeout/2
 }
 
+// noteFailureLocked follows the failure of an approach.
+func (d *Dial) noteFailureLocked() {
+	switch {
+	case d.plan[0] != straight || d.link.expectsDetourLocked():
+	case d.swallowedLocked():
+		d.failure = unanswered
+	case d.reached != 0 && d.link.core.now()-d.reached >= ConnectTimeout:
+		d.failure = stalled
+	}
+}
+
 // called takes the outcome of a detour's call.
 func (d *Dial) called(c *Circuit, err error) {
 	if err != nil {

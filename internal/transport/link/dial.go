@@ -33,6 +33,7 @@ type Dial struct {
 	plan    []approach // those that are left, with the one under way first
 
 	began, reached time.Duration // reached is when TCP connected
+	failure        failure       // of its straight approach
 	// greeted says that the greeting has gone out. From then on the peer may be using the connection.
 	greeted bool
 	// stopLocked ends whatever the dial is waiting for: the host, the greetings, or crossedWait.
@@ -125,7 +126,7 @@ func (d *Dial) fail(cause error) (ended, down bool) {
 		d.retryLocked()
 		return false, false
 	}
-	if d.nextApproachLocked() {
+	if d.noteFailureLocked(); d.nextApproachLocked() {
 		return false, false
 	}
 	if d.finishLocked(); d.errand != nil {
@@ -143,7 +144,7 @@ func (d *Dial) fail(cause error) (ended, down bool) {
 		return true, false
 	}
 	l.dropBacklogLocked()
-	l.markDownLocked()
+	l.markDownLocked(d.failure)
 	return true, true
 }
 

@@ -38,6 +38,7 @@ type world struct {
 	trace          uint64 // of all that was sent, and when
 	bytes          uint64 // of that, encrypted
 	datagrams      int
+	absent         failure  // how a dial ends if no machine is there
 	speaks         versions // of each machine that starts
 }
 
@@ -197,7 +198,14 @@ func (m *machine) Dial(addr string, d *Dial) (cancel func()) {
 	wait = m.AfterFunc(trip(), func() {
 		other := m.machines[netip.MustParseAddrPort(addr).Addr()]
 		if other == nil {
-			d.Failed(errors.New("connection refused"))
+			if m.absent == stalled {
+				d.Connected()
+			}
+			if timeout := map[failure]time.Duration{unanswered: ConnectTimeout, stalled: HandshakeTimeout}[m.absent]; timeout > 0 {
+				wait = m.AfterFunc(timeout, func() { d.Failed(errors.New("timed out")) })
+			} else {
+				d.Failed(errors.New("connection refused"))
+			}
 			return
 		}
 		d.Connected()
