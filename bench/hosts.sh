@@ -25,6 +25,7 @@ dir=$1 host=$2 bin=${BIN:-$(dirname "$0")/../bin} port=${PORT:-9990} warmup=${WA
 # hosts [CONDITION] lists the machines that are not gone, for which an expression of name, site and role holds.
 hosts() { awk -v gone=" ${GONE:-} " '{ name = $1; site = $2; role = $4 } NF && !index(gone, " " name " ") && ('"${1:-1}"') { print name }' "$dir/hosts"; }
 drivers() { hosts 'role == "driver"'; }
+servers() { hosts 'role == "server"'; }
 # share prints this machine's place among those on its input, as K/N.
 share() { awk -v host="$host" '$1 == host { k = NR - 1 } END { print k "/" NR }'; }
 corpus() { python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1" <"$dir/bench/corpus.json"; }
@@ -38,11 +39,11 @@ fetch() {
 		{ echo "$1 has not published $2" >&2 && return 1; }
 }
 
-# gather NAME FOLDER fetches a file of every machine.
+# gather NAME FOLDER fetches a file of every server.
 gather() {
 	local pids=()
 	mkdir -p "$2"
-	for from in $(hosts); do fetch "$from" "$1" "$2/$from" & pids+=($!); done
+	for from in $(servers); do fetch "$from" "$1" "$2/$from" & pids+=($!); done
 	for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
@@ -123,7 +124,7 @@ offer() {
 
 # machines prints the usage of the servers in a folder: in all, and of the median one and the busiest.
 machines() {
-	hosts 'role == "server"' | sed "s|^|$1/|" | xargs cat | sort -k2,2nr | awk '
+	servers | sed "s|^|$1/|" | xargs cat | sort -k2,2nr | awk '
 		BEGIN { print "machine busy% stolen% cores GiB Mbit/s read-MiB/s" }
 		{ line[NR] = $0; cores += $4; sent += $6 } NR <= 5
 		END { print line[int((NR + 1) / 2)], "(the median)"; printf "%d servers: their processes used %.1f cores, and they sent %.0f Mbit/s\n", NR, cores, sent }'
@@ -141,7 +142,7 @@ check() {
 	done
 	local logs=("$dir/bench/log-$1"-*) scan
 	scan=scan-$1-$(find "$dir/fetched" -type f | wc -l)-$(hosts | wc -l)
-	[[ -e $dir/public/$scan ]] || publish "$scan" "${report[@]}" --share "$(hosts | share)" "${logs[@]}"
+	drivers | grep -qxF "$host" || [[ -e $dir/public/$scan ]] || publish "$scan" "${report[@]}" --share "$(servers | share)" "${logs[@]}"
 	[[ $host == "$(drivers | head -1)" ]] || return 0
 	gather "$scan" "$results/$scan"
 	gather "usage-$1" "$results/usage"
