@@ -30,9 +30,13 @@ func paired(dir string) bool {
 	return open
 }
 
-// noteInStep leaves a failure for awaitInStep to notice.
+// noteInStep leaves a failure for awaitInStep to notice. It overwrites the file with text of one length, since ext4 sends
+// a file that was truncated to the disk at once.
 func noteInStep(dir string, lastWrite uint64) {
-	_ = os.WriteFile(filepath.Join(dir, inStepFile), fmt.Appendf(nil, "%s %d", rand.Text(), lastWrite), 0o600)
+	if file, err := os.OpenFile(filepath.Join(dir, inStepFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_, _ = fmt.Fprintf(file, "%s %020d", rand.Text(), lastWrite)
+		_ = file.Close()
+	}
 }
 
 // awaitInStep reports whether the machine in dir is heard to be in step within a few seconds, and at which write.
@@ -46,7 +50,7 @@ func awaitInStep(ctx context.Context, dir string) (lastWrite uint64, heard bool)
 		return text
 	}
 	for before := read(); ctx.Err() == nil; clock.Sleep(ctx, poll) {
-		if text := read(); len(text) > 0 && !bytes.Equal(text, before) { // it is empty while it is being written
+		if text := read(); len(text) > 0 && !bytes.Equal(text, before) && bytes.Equal(text, read()) { // one read may overlap a write
 			_, number, _ := bytes.Cut(text, []byte(" "))
 			lastWrite, _ = strconv.ParseUint(string(number), 10, 64)
 			return lastWrite, true
