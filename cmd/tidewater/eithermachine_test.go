@@ -172,3 +172,20 @@ func TestAMirrorThatForgotItsVersionsShowsNoLowerOneOfItsArchive(t *testing.T) {
 		t.Errorf("the version went from %d to %d", before, got)
 	}
 }
+
+func TestANodeSaysWhenItsMirrorMayHaveALaterVersion(t *testing.T) {
+	t.Parallel()
+	c, _ := startPairs(t, func(*config.Settings) {})
+	for _, step := range []struct {
+		signal func(int)
+		mayLag bool
+	}{{c.Pause, true}, {c.Resume, false}} {
+		for witness := 1; witness < len(c.Nodes); witness++ {
+			step.signal(witness)
+		}
+		clustertest.Eventually(t, fmt.Sprint("may_lag is ", step.mayLag), func() bool {
+			network, err := client.Client{URL: c.Nodes[0].URL}.Network(t.Context())
+			return err == nil && network.Members[0].MayLag == step.mayLag
+		})
+	}
+}

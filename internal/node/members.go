@@ -24,7 +24,9 @@ type Member struct {
 	// the node itself it is the one that others must hold to know of all its writes.
 	// Each new key of an archive counts on from above all that the last could sign.
 	Version uint64
-	Fresh   bool
+	// MayLag is set for the node itself, if its mirror may have taken the lead and signed a later version.
+	MayLag bool
+	Fresh  bool
 	// Synced: this node holds all of that version that it means to fetch.
 	Synced bool
 	// Known says that a manifest is held. The rest, but for Link and Load, comes from it.
@@ -72,14 +74,22 @@ type MemberMirror struct {
 
 // Members lists the roster.
 func (n *Node) Members() []Member {
+	mayLag := n.mayBeDeposed() // first, since the lead may come back meanwhile
 	covering := n.member.Publisher.Covering()
 	return n.members(func(id wire.NodeID, m *Member) {
 		if m.Roster = max(m.Roster, n.leaving.rosterOf(id)); id == n.member.Self.ID {
-			m.Properties = n.member.Publisher.Properties()
 			m.addHidden(n.member.Publisher.OwnExtent())
+			m.Properties, m.MayLag = n.member.Publisher.Properties(), mayLag
 			m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
 		}
 	})
+}
+
+// mayBeDeposed is false for a leader that may read past its pending entries, since nobody can have taken over from that.
+func (n *Node) mayBeDeposed() bool {
+	pair := n.Pairing()
+	_, pending, err := n.archive.Readable()
+	return pair != nil && (!pair.State.Leads() || pending > 0 || err != nil)
 }
 
 // members lists the roster by the view. Complete adds what the machine knows better.

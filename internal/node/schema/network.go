@@ -40,6 +40,7 @@ func (n Network) Has(archive string) bool {
 type Member struct {
 	Archive         string `json:"archive"`
 	ManifestVersion uint64 `json:"manifest_version"`
+	MayLag          bool   `json:"may_lag,omitzero"`
 	Fresh           bool   `json:"fresh"`
 	Synced          bool   `json:"synced"`
 	Roster          uint64 `json:"roster"`

@@ -134,6 +134,7 @@ type Poll struct {
 	// Connection numbers a node's connections. Polls that share one were answered by the same process.
 	Connection int
 	Versions   []int64        `json:",omitzero"` // by archive; -1 for one that is not listed
+	MayLag     bool           `json:",omitzero"` // the node said that its mirror may have signed a later version
 	Sealed     []int          `json:",omitzero"` // archives whose manifests have that pledge
 	Current    int            `json:",omitzero"` // members that are fresh and synced
 	Counters   map[string]int `json:",omitzero"` // of /metrics, which show the paths that the load reached

@@ -122,7 +122,7 @@ func (s *story) takeOver(write, deletion float64) {
 func (s *story) showLessAfter(kind, machine string) {
 	s.Paired, s.Polls[1].Versions[1] = []int{1}, 7
 	s.Faults = slices.Insert(s.Faults, 0, &history.Fault{At: at(19), Kind: kind, Archives: []string{machine}})
-	s.Polls = slices.Insert(s.Polls, 2, &history.Poll{Call: call(1, 22, 200), Network: true, Versions: []int64{5, 6}})
+	s.Polls = slices.Insert(s.Polls, 2, &history.Poll{Call: call(1, 22, 200), Network: true, Versions: []int64{5, 6}, MayLag: true})
 }
 
 // restrict writes a record of b at 200. It returns a search for that at a, with a token, which finds it or not.
@@ -300,6 +300,7 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"an owner shows less than a peer did":         {func(s *story) { s.Polls[1].Versions[1], s.Polls[4].Versions[1] = 8, 8 }, []Check{OwnVersion}},
 		"a paired one does after another's fault":     {func(s *story) { s.showLessAfter(history.Up, "a") }, []Check{OwnVersion}},
 		"it may after its own":                        {func(s *story) { s.showLessAfter(history.Up, "b") }, nil},
+		"but not without saying so":                   {func(s *story) { s.showLessAfter(history.Up, "b"); s.Polls[2].MayLag = false }, []Check{OwnVersion}},
 		"or after its mirror's":                       {func(s *story) { s.showLessAfter(history.Up, "b-mirror") }, nil},
 		"or after any partition":                      {func(s *story) { s.showLessAfter(history.Partition, "a") }, nil},
 		"partial lacks nobody":                        {func(s *story) { s.later.Coverage.Status = "partial" }, []Check{TrueCoverage}},

@@ -36,11 +36,11 @@ func (j *judge) polls() {
 		}
 		previous[m] = p
 		// A version that any node has shown was the owner's, so the owner may never show less. But once a fault
-		// may have let its mirror sign, the node learns of that by gossip, and is held to it only in the audit.
+		// may have let its mirror sign, a node that says that it may lag is held to that only in the audit.
 		var highest int64
 		disturbed := j.firstDisturbed(p.Node)
 		for _, earlier := range shown {
-			known := !j.TakesOver(p.Node) || machineOf(&earlier.Call) == m || earlier.Done < disturbed ||
+			known := !j.TakesOver(p.Node) || !p.MayLag || machineOf(&earlier.Call) == m || earlier.Done < disturbed ||
 				p.Final && p.Current == len(j.Archives) && !earlier.Final
 			if known && earlier.Done <= p.Sent {
 				highest = max(highest, earlier.Versions[p.Node])

@@ -39,6 +39,7 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 		Members []struct {
 			Archive, Pledge string
 			Version         int64 `json:"manifest_version"`
+			MayLag          bool  `json:"may_lag"`
 			Fresh, Synced   bool
 		}
 	}
@@ -49,7 +50,7 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 		poll.Versions = slices.Repeat([]int64{-1}, len(p.nodes))
 		for _, m := range state.Members {
 			if archive := slices.Index(p.archives, m.Archive); archive >= 0 {
-				poll.Versions[archive] = m.Version
+				poll.Versions[archive], poll.MayLag = m.Version, poll.MayLag || m.MayLag
 				if m.Pledge == "sealed" {
 					poll.Sealed = append(poll.Sealed, archive)
 				}
