@@ -73,7 +73,7 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 		}
 		m.twinUnchecked = !checked
 	}
-	m.archive = m.core
+	m.archive, m.core.NoClients = m.core, cfg.Clients() == ""
 	m.partner = newPartner(mirror.Keys{Own: cfg.Key, Other: cfg.NodeKey.Key()}, &m.core.Follower.Port, &m.core.Errands, func() {})
 	m.core.Errands.Handle(mirror.ShareTokens, func(body []byte, reply func([]byte, error)) { reply(nil, m.takeTokens(body)) })
 	m.metrics.RegisterMetricsWriter(m.writeMetrics)

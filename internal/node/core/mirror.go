@@ -30,6 +30,8 @@ import (
 type Mirror struct {
 	Follower *mirror.Follower
 	Errands  mirror.Errands
+	// NoClients says that the mirror serves no API. It is set before any task runs.
+	NoClients bool
 
 	cfg      Config
 	archive  string
@@ -168,6 +170,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 	case task == Gossiping:
 		if seat := m.seat.Load(); seat != nil {
 			m.describeAsNode(seat)
+			m.restIfUnneeded(seat)
 			return min(seat.Gossip.Tick(m.cfg.Clock()), seat.deputy.Tick())
 		}
 	case s.Register == nil:

@@ -24,6 +24,7 @@ type seat struct {
 	chain  *roster.Chain
 	net    wire.Net
 	taken  time.Duration
+	rest   rest
 	// next is a roster that is stored, and needs another seat.
 	next atomic.Pointer[roster.Roster]
 }
@@ -98,7 +99,8 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 	}
 	s.net = s.withLoopback(m.cfg.Net, m.Receive)
 	s.openPlanner(&m.cfg, s.net, m.judgeOwn, random(2))
-	s.deputy = planner.NewDeputy(s.Planner, s.Gossip.Heard, func() { m.cfg.Wake(Gossiping) })
+	hasView := func() bool { return s.rest.wake(m.cfg.Clock().Mono) && s.Gossip.Heard() }
+	s.deputy = planner.NewDeputy(s.Planner, hasView, func() { m.cfg.Wake(Gossiping) })
 	return s, nil
 }
 

@@ -99,6 +99,7 @@ type Gossip struct {
 	cfg    Config
 	keeper *keeper.Keeper
 	heard  atomic.Bool
+	rests  atomic.Bool
 	// adopting orders roster changes, which reach the publisher outside mu.
 	adopting sync.Mutex
 	checker  checker

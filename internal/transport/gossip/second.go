@@ -12,6 +12,9 @@ import (
 
 func (g *Gossip) second() bool { return g.cfg.Ordinal != 0 }
 
+// Rest says whether a second machine can do without the view. It then chooses no neighbour, from its next slow round.
+func (g *Gossip) Rest(can bool) { g.rests.Store(can) }
+
 // partner reports whether a neighbour is another machine of this member.
 func (g *Gossip) partner(l *link) bool { return l.id.Member() == g.cfg.Self }
 
@@ -29,6 +32,8 @@ func (g *Gossip) peer(id wire.MachineID) *peer {
 func (g *Gossip) chooseOwnNode(chosen []wire.MachineID, ping bool) (_ []wire.MachineID, rings int) {
 	switch own := g.cfg.Self.FirstMachine(); {
 	case !g.second() || !g.member(g.cfg.Self):
+	case g.rests.Load():
+		return chosen, 0
 	case g.alive(own):
 		return append(chosen, own), 1
 	case ping:

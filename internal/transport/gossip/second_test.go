@@ -32,6 +32,16 @@ func TestASecondMachineKeepsItsViewAndSpeaksForItsMemberWithoutTheNode(t *testin
 		t.Fatalf("current: %v, after checking %d heads", current(), again)
 	}
 
+	second.Rest(true)
+	n.run(5 * time.Second)
+	received := second.Stats().MessagesReceived
+	others[0].write(1)
+	if n.run(2 * manifest.Lease); second.Stats().MessagesReceived != received {
+		t.Fatal("a second machine that rests gets gossip")
+	}
+	second.Rest(false)
+	n.within(5*time.Second, "its view after a rest", current)
+
 	first.dead = true
 	n.run(2 * manifest.Lease)
 	second.pub.Start(first.incarnation + 1)
