@@ -25,7 +25,7 @@ func (n *host) Snapshot() (*store.Snapshot, error) {
 // NoteInStep calls inStep each second in which a paired machine leads or follows the other, and holds every write that either has
 // acknowledged, until ctx ends.
 func (n *host) NoteInStep(ctx context.Context, inStep func(lastWrite uint64)) {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, time.Second) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, clock.UntilTick(time.Second)) {
 		if pair := n.Pairing(); pair == nil || !pair.InStep && !pair.State.Leads() {
 			continue
 		}

@@ -14,3 +14,10 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return true
 	}
 }
+
+var processBegan = time.Now()
+
+// UntilTick returns the time to the next multiple of a period since the process began. Periodic jobs that wait by it share one wake-up.
+func UntilTick(period time.Duration) time.Duration {
+	return period - (time.Since(processBegan)%period+period)%period
+}

@@ -36,14 +36,27 @@ func isRelayed(conn net.Conn) bool { return conn.RemoteAddr().Network() == relay
 
 func (k *Link) isStraight() bool { return k.straight.Load() > 0 }
 
+// awaitEnd returns when the link's present connection has ended, or ctx has. It reports whether there was one.
+func (k *Link) awaitEnd(ctx context.Context) bool {
+	present := k.present.Load()
+	if present == nil {
+		return false
+	}
+	select {
+	case <-present.ended:
+	case <-ctx.Done():
+	}
+	return true
+}
+
 // DialBack is Dial for a mirror. It begins only once the node has failed to connect for a while, as to a mirror behind NAT.
 func (k *Link) DialBack(ctx context.Context, dial Dialer) {
-	for wasOpen := false; clock.Sleep(ctx, refusedPause/2); {
-		open := k.isStraight()
-		if !open && !wasOpen {
+	for clock.Sleep(ctx, refusedPause/2) {
+		if k.isStraight() {
+			k.awaitEnd(ctx)
+		} else {
 			_ = k.dialOnce(ctx, dial) // the node reports why the two do not meet
 		}
-		wasOpen = open
 	}
 }
 
@@ -76,13 +89,8 @@ func (k *Link) Dial(ctx context.Context, dial Dialer) {
 func (k *Link) dialDetours(ctx context.Context) {
 	for pause := detourAfter; clock.Sleep(ctx, pause); {
 		began := time.Now()
-		if present := k.present.Load(); present == nil {
+		if !k.awaitEnd(ctx) {
 			_ = k.dialOnce(ctx, k.Detour) // the straight dial reports why the two do not meet
-		} else {
-			select {
-			case <-present.ended:
-			case <-ctx.Done():
-			}
 		}
 		if pause = min(2*pause, refusedPause); time.Since(began) > refusedPause {
 			pause = detourAfter

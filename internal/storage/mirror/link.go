@@ -271,13 +271,14 @@ func readAll(conn io.Reader, ls *lanes, take func([]byte)) (err error) {
 }
 
 func writeAll(conn io.Writer, ls *lanes, from *outbox) {
-	out, ping := bufio.NewWriter(conn), time.NewTicker(pingEvery)
+	out, ping := bufio.NewWriter(conn), time.NewTimer(clock.UntilTick(pingEvery))
 	defer ping.Stop()
 	for closing := false; !closing; {
 		var queue [][]byte
 		select {
 		case <-ping.C:
 			queue = [][]byte{nil}
+			ping.Reset(clock.UntilTick(pingEvery))
 		case <-from.due:
 			queue, closing = from.take()
 		}
