@@ -153,12 +153,21 @@ func (m *Machine) roundDue(now clock.Instant) bool {
 	case t.Seq < m.last || r.owesRound():
 		return m.mayBeginRound(now)
 	case t.Shown < m.shown || t.Floor < min(m.floor, m.shown):
-		return m.reached(now, r.beganAt+renewEvery)
+		return m.reached(now, r.beganAt+m.tidyWait(now))
 	case now.Mono >= r.refreshAt && r.waitingAt == never:
 		r.refreshAt = now.Mono + refreshEvery
 		return r.covered && m.cfg.Witnesses.Outdated(now)
 	}
 	return false
+}
+
+// tidyWait is how long a round that brings no entry waits for a write to take its place. It costs each witness a sync, and is
+// pressing only if the other machine must learn from them what is shown.
+func (m *Machine) tidyWait(now clock.Instant) time.Duration {
+	if m.inStep(now) && m.other.receipt.holds.Seq >= m.shown {
+		return sweepEvery
+	}
+	return renewEvery
 }
 
 // owesRound reports whether a write has come since the last round began.
