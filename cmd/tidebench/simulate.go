@@ -24,13 +24,14 @@ import (
 type simulateOptions struct {
 	output
 	worldFlags
-	plan        simulation.Plan
-	rates       []float64
-	mirrors     bool
-	down        float64
-	setUp, idle time.Duration
-	profile     string
-	trace       string
+	plan    simulation.Plan
+	rates   []float64
+	mirrors bool
+	down    float64
+	setUp   time.Duration
+	idle    []time.Duration
+	profile string
+	trace   string
 
 	began time.Time
 }
@@ -46,7 +47,7 @@ DIR is from "tidebench abridge". The alliance is set up, is left idle, and gets 
 loses machines and gets each rate again. All times are virtual, and the same flags give the same figures.
 
 ` + links.Usage,
-		Example: "  tidebench simulate c100m --links profile --mirrors --down 2\n  tidebench simulate c100m --links thin,fast=30 --idle 1m",
+		Example: "  tidebench simulate c100m --links profile --mirrors --down 2\n  tidebench simulate c100m --links thin,fast=30 --idle 1m,1m",
 		Args:    cobra.ExactArgs(1),
 		RunE:    o.run,
 	}
@@ -58,7 +59,7 @@ loses machines and gets each rate again. All times are virtual, and the same fla
 	flags.Float64Var(&o.plan.Writes, "writes", 5, "records written for each search")
 	flags.Float64Var(&o.down, "down", 0, "the percentage of nodes, and of mirrors, to stop for the second round")
 	flags.DurationVar(&o.setUp, "set-up", 2*time.Minute, "the longest wait for every machine to be ready")
-	flags.DurationVar(&o.idle, "idle", 0, "measure the idle alliance for this long; a minute has all its rhythms")
+	flags.DurationSliceVar(&o.idle, "idle", nil, "measure the idle alliance for each of these times; in its first minute it still changes witnesses")
 	flags.DurationVar(&o.plan.Lead, "lead", 35*time.Second, "writes alone before each rate; over 30s, so that stopped nodes' leases end")
 	flags.DurationVar(&o.plan.Warmup, "warmup", 2*time.Second, "untimed searches before each rate")
 	flags.DurationVar(&o.plan.Duration, "duration", 5*time.Second, "timed searches at each rate")
@@ -70,7 +71,7 @@ loses machines and gets each rate again. All times are virtual, and the same fla
 func (o *simulateOptions) run(cmd *cobra.Command, args []string) (err error) {
 	p := o.plan
 	if slices.ContainsFunc(o.rates, func(rate float64) bool { return !(rate > 0 && rate <= 1e5) }) || !(p.Writes >= 0 && p.Writes <= 1e3) ||
-		!(o.down >= 0 && o.down <= 50) || p.Duration <= 0 || p.Lead <= 0 || min(p.Warmup, o.idle, o.setUp) < 0 {
+		!(o.down >= 0 && o.down <= 50) || p.Duration <= 0 || p.Lead <= 0 || min(p.Warmup, slices.Min(append(o.idle, 0)), o.setUp) < 0 {
 		return errors.New("--rate must be above 0 and at most 100,000, --writes from 0 to 1,000, --down from 0 to 50, --duration and --lead above 0, and no time below 0")
 	}
 	if os.Getenv("GOMEMLIMIT") == "" { // the heap would otherwise grow to twice what 1,000 members hold
@@ -118,8 +119,8 @@ func (o *simulateOptions) play(cmd *cobra.Command, a *simulation.Alliance) error
 	if err := o.show(cmd, "set-up", a.Readiness()); err != nil {
 		return err
 	}
-	if o.idle > 0 {
-		idle, err := a.Idle(ctx, o.idle)
+	for _, period := range o.idle {
+		idle, err := a.Idle(ctx, period)
 		if err != nil {
 			return err
 		}

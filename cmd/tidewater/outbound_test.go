@@ -30,12 +30,13 @@ func TestStatusSaysWhatIsRelayedOrSlow(t *testing.T) {
 		{Archive: "harbor", Link: "up", RoundTripMS: 20},
 		{Archive: "dory", Link: "up", RoundTripMS: 640, Line: schema.Line{Relay: "harbor"}},
 		{Archive: "pier", Link: "up", RoundTripMS: 20, Line: schema.Line{UplinkMbit: 3, UplinkUsed: .97}},
+		{Archive: "hulk", Link: "up", RoundTripMS: 90, Line: schema.Line{Halting: true}},
 		{Archive: "wreck", Link: "down", RoundTripMS: 900},
 	}})
 	const want = `skiff cannot be dialled. It dials the members that can be, and reaches the rest through them.
 The uplink of skiff: 2.5 Mbit/s, 40% used.
 Relayed: dory (through harbor).
-Slow: dory (640 ms), pier (uplink of 3 Mbit/s, 97% used).
+Slow: dory (640 ms), pier (uplink of 3 Mbit/s, 97% used), hulk (often stands still).
 `
 	if out.String() != want {
 		t.Errorf("it says:\n%s", out.String())

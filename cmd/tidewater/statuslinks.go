@@ -43,7 +43,12 @@ func printLinks(out io.Writer, network schema.Network) {
 			if m.UplinkMbit > 0 {
 				fmt.Fprintf(out, "The uplink of %s: %s.\n", name, describeUplink(m.Line))
 			}
+			if m.Halting {
+				fmt.Fprintf(out, "The process of %s often stands still, so its searches end early. Check the machine's CPU and memory.\n", name)
+			}
 		case m.Link != "up":
+		case m.Halting:
+			slow = append(slow, name+" (often stands still)")
 		case m.UplinkUsed >= fullUplink:
 			slow = append(slow, fmt.Sprintf("%s (uplink of %s)", name, describeUplink(m.Line)))
 		case m.RoundTripMS+m.LoadMS >= slowMS:

@@ -9,5 +9,5 @@ import (
 )
 
 func lineOf(p wire.Path, relay string) schema.Line {
-	return schema.Line{OutboundOnly: p.OutboundOnly, Relay: relay, UplinkMbit: math.Round(float64(p.Rate)/config.Mbit*100) / 100, UplinkUsed: float64(p.Used) / 100}
+	return schema.Line{OutboundOnly: p.OutboundOnly, Relay: relay, UplinkMbit: math.Round(float64(p.Rate)/config.Mbit*100) / 100, UplinkUsed: float64(p.Used) / 100, Halting: p.Halting}
 }

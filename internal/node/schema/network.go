@@ -75,6 +75,8 @@ type Line struct {
 	// UplinkMbit is the rate that the member has found or set, if it has met a limit, and UplinkUsed the share of it that it last said it was using.
 	UplinkMbit float64 `json:"uplink_mbit,omitzero"`
 	UplinkUsed float64 `json:"uplink_used,omitzero"`
+	// Halting says that its process has lately often stood still.
+	Halting bool `json:"halting,omitzero"`
 }
 
 // Mirror is a member's mirror as a node sees it.

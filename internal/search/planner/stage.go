@@ -83,7 +83,7 @@ func (r route) delay(now time.Duration) time.Duration {
 	return r.RTT + r.loadAt(now) + time.Duration(one(r.halts()))*wire.HaltTime
 }
 
-// halts reports whether a distant machine often stands still. A near one's word of that is not kept current.
+// halts reports whether a distant machine often stands still.
 func (r route) halts() bool { return r.Halting && r.RTT > cheapTrip }
 
 // down reports whether the member is believed to have stopped.

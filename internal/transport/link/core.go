@@ -216,7 +216,7 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 	p := wire.Path{
 		State: state, RTT: l.roundTrip(), Rate: uplink.rate(), Offers: wire.Offers(l.offers.Load()),
 		Unsupported: state != wire.Up && l.unsupported.Load(), Relayed: state == wire.Up && l.relayed.Load(), OutboundOnly: l.outboundOnly.Load(),
-		Halting: l.halting.Load(),
+		Halting: l.halts(),
 	}
 	if p.Rate != 0 {
 		p.Used = uplink.used(m.now())

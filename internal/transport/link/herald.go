@@ -54,7 +54,7 @@ func (h *herald) step(now time.Duration) (tell []*link) {
 		h.alarm.by(now, h.nextChange)
 	default:
 		m.changeStanding(func(s *standing) { s.halting, s.poorRate = halting, rate })
-		h.untold = m.linksThat(func(l *link) bool { return l.roundTrip() >= farTrip && !m.Path(l.id).Remote() })
+		h.untold = m.linksThat((*link).heralded)
 		h.nextChange = now + changeEvery
 	}
 	n := min(len(h.untold), tellAtOnce)
@@ -65,3 +65,11 @@ func (h *herald) step(now time.Duration) (tell []*link) {
 	}
 	return tell
 }
+
+// heralded reports whether the two ends tell each other of changes.
+func (l *link) heralded() bool {
+	return l.roundTrip() >= farTrip && !wire.Path{RTT: l.roundTrip()}.Remote()
+}
+
+// halts reports whether the peer has said so, and would say if it no longer did.
+func (l *link) halts() bool { return l.halting.Load() && l.heralded() }

@@ -47,7 +47,7 @@ type watched struct {
 // distance ranks the members that could serve this one: by their round trip, and by what is known of their lines.
 func (l *link) distance() time.Duration {
 	const typicalBurst = 100 << 10
-	return l.roundTrip() + time.Duration(bit(l.halting.Load()))*wire.HaltTime + 10*time.Millisecond + timeAt(int64(load(l.uplink.Load()).rate()), typicalBurst)
+	return l.roundTrip() + time.Duration(bit(l.halts()))*wire.HaltTime + 10*time.Millisecond + timeAt(int64(load(l.uplink.Load()).rate()), typicalBurst)
 }
 
 // nearest returns up to n near links that suit. Chance has a part, so that neighbours do not all choose the same.
