@@ -103,6 +103,38 @@ func TestALongerRouteDoesNotPassForAThinUplinkForLong(t *testing.T) {
 	}
 }
 
+// stutter is a virtual machine whose host takes its time. Its process stands still, and its packets are held up on their way out.
+type stutter struct {
+	*machine
+	stolen float64       // of its time
+	held   time.Duration // a packet, on average
+}
+
+func (s stutter) Fire() {
+	w := s.world
+	spell := time.Duration(w.random.ExpFloat64() * float64(40*time.Millisecond))
+	w.lines.Machines[s.id].Access = time.Duration(w.random.ExpFloat64() * float64(2*s.held))
+	if w.random.Float64() < s.stolen {
+		s.pausedUntil = w.now + spell
+	}
+	w.At(w.now+spell+time.Millisecond, s)
+}
+
+func TestAMachineThatStuttersIsNotHeldToARate(t *testing.T) {
+	const ms = time.Millisecond
+	for _, s := range []stutter{{stolen: .2, held: 12 * ms}, {stolen: .5, held: 30 * ms}, {stolen: .7, held: 42 * ms}, {held: 30 * ms}, {held: 60 * ms}} {
+		for _, loss := range []float64{0, .02} {
+			w, owner := oneThinLine(t, 0, link.Limits{})
+			w.lines.Machines[0].Loss, s.machine = loss, owner
+			w.At(w.now, s)
+			w.demand(owner, mbit, 20*time.Second)
+			if o := w.demand(owner, 16*mbit, 20*time.Second); o.answered < .85 {
+				t.Errorf("with %v stolen, %v held and %v lost: %+v, and a rate of %v", s.stolen, s.held, loss, o, owner.rate())
+			}
+		}
+	}
+}
+
 func TestACapHoldsAndShortRepliesPassLongMessages(t *testing.T) {
 	const limit = 2 * mbit
 	w, owner := oneThinLine(t, 0, link.Limits{Uplink: limit})

@@ -16,7 +16,7 @@
 //	session.go, chunk.go, datagram.go, window.go      what the two ends say to each other, and its encryption
 //	request.go, retry.go, reply.go, kept.go           requests and replies as datagrams
 //	parcel.go, pieces.go, route.go, ping.go           how those are cut up, and which way they go
-//	pacer.go, gauge.go, sounding.go, history.go       the queue in front of the uplink, and its rate
+//	pacer.go, gauge.go, sounding.go, history.go, noise.go  the queue in front of the uplink, and its rate
 //	reach.go, homes.go                                whether this machine can be dialled, and which relays it uses
 //	halts.go, herald.go                               whether it often stands still, and who is told of that
 //	call.go, circuit.go, relay.go                     a circuit at its ends, and at its relay

@@ -46,6 +46,9 @@ const (
 	// A wait is explained by what left in the last lookBack, at most.
 	lookBack = 600 * time.Millisecond
 
+	// One wait may be no queue at all (noise.go), so the first cut is to no less than firstRate.
+	firstRate = 250e3
+
 	// In memoryTime, what the line is known to have carried falls by a factor of e, and a rate that meets no queue rises as much.
 	memoryTime = 2 * time.Minute
 	// Rates are found between these, in bytes a second. Above maxRate there is no limit.
@@ -64,10 +67,13 @@ type gauge struct {
 	found, carried float64
 	floor          float64       // see leastShare
 	aged           time.Duration // when those two last were
+	noise          noise
+	changedAt      time.Duration // when found was last raised
 	cutAt          time.Duration // when found was last lowered
 	cutFor         time.Duration // the wait that caused that, or zero if the line has been calm since
 	raises         int           // since that cut, of a rate that was in full use
 	emptyAt        time.Duration // when the last pause for the line's queue ended
+	heldSince      time.Duration // from when all that has left had to wait its turn, or zero
 	uneasy         bool          // the last sounding met a queue, or the one before was lost
 	burstAt        time.Duration // when the last burst was, or zero
 
@@ -81,21 +87,28 @@ func (g *gauge) judge(now time.Duration, s *sounding) {
 	fade := math.Exp(-min(now-g.aged, memoryTime).Seconds() / memoryTime.Seconds())
 	g.found, g.carried, g.aged = g.found/fade, g.carried*fade, now
 	lost := g.lossesBefore(s)
-	wait, longest := s.wait-s.took, min(s.at-g.emptyAt, lookBack)
+	g.noise.read(now, s.wait)
+	allowed := g.noise.allowance(now)
+	wait, longest := s.wait-s.took-allowed, min(s.at-g.emptyAt, lookBack)
 	g.uneasy = wait >= queuedWait || lost.last
 	switch {
 	case s.at <= g.cutAt:
+	case wait >= calmWait && lost.answered > drain*drain && g.noise.explains(now, s, g.found):
+		g.found, g.cutAt, g.cutFor = g.noise.undo(now, s.wait, g.found), now, 0
+	case g.uneasy && now < g.noise.trustAt:
 	case wait >= queuedWait && (lost.last || wait > g.cutFor*3/2 || now-g.cutAt >= cutAgainAfter):
 		rate, bytes := g.sent.fastest(s, wait, 0, min(8*wait, longest))
 		g.lower(now, wait, rate, bytes, lost.answered)
 	case lost.last && lost.runs >= lostSoundings:
 		rate, bytes := g.sent.fastest(s, 0, min(2*burstTime, longest), min(4*burstTime, longest))
 		g.lower(now, 0, rate, bytes, max(lost.answered, deepestCut))
-	case s.wait < calmWait && !lost.last:
+	case s.wait-allowed < calmWait && !lost.last:
 		rate, _ := g.sent.fastest(s, s.wait, burstTime, burstTime)
 		if g.carried, g.floor, g.cutFor = max(g.carried, rate), max(g.floor*fade, rate*leastShare), 0; g.found != 0 {
-			g.raise(rate)
+			// A process that is short of CPU sends far less than its rate, however much waits.
+			g.raise(now, max(rate, s.heldTo))
 		}
+		g.noise.calm(now, min(rate, s.heldTo))
 	}
 	if g.found > maxRate {
 		g.found = 0
@@ -103,11 +116,13 @@ func (g *gauge) judge(now time.Duration, s *sounding) {
 }
 
 // raise takes a rate at which bytes met no queue.
-func (g *gauge) raise(rate float64) {
+func (g *gauge) raise(now time.Duration, rate float64) {
 	if g.raises += int(bit(rate > drain*g.found)); g.raises > cautiousRaises {
 		rate *= growth
 	}
-	g.found = max(g.found, growth*rate)
+	if growth*rate > g.found {
+		g.found, g.changedAt = growth*rate, now
+	}
 }
 
 // lower takes the rate at which some bytes met a queue, and the share of them that it is thought to have let through.
@@ -122,5 +137,10 @@ func (g *gauge) lower(now, wait time.Duration, rate float64, bytes int64, delive
 		most = rate
 	}
 	g.carried, g.floor, g.raises = min(g.carried*deepestCut, most), min(g.floor*drain, most), 0
-	g.found, g.cutAt, g.cutFor = max(delivered*max(rate, min(deepestCut*g.found, maxDoubt*rate), g.carried, g.floor), minRate), now, wait
+	least := minRate
+	if g.found == 0 {
+		least = firstRate
+	}
+	g.found, g.cutAt, g.cutFor = max(delivered*max(rate, min(deepestCut*g.found, maxDoubt*rate), g.carried, g.floor), least), now, wait
+	g.noise.cut(now, g.found, delivered < fullShare)
 }

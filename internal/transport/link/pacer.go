@@ -80,8 +80,9 @@ type pacer struct {
 	mu sync.Mutex
 	// busyUntil is when the line will have carried all that has left.
 	busyUntil time.Duration
-	turns     []turn // the earliest first
-	serving   bool   // ring is running
+	turns     []turn        // the earliest first
+	ringAt    time.Duration // when the alarm is due, or zero
+	serving   bool          // ring is running
 	gauge     gauge
 }
 
@@ -158,7 +159,9 @@ func (p *pacer) insertLocked(t turn, tie int) {
 
 func (p *pacer) setAlarmLocked(now time.Duration) {
 	if len(p.turns) > 0 && !p.serving {
-		p.alarm.by(now, max(p.busyUntil-headStart/2, now))
+		at := max(p.busyUntil-headStart/2, now)
+		p.ringAt = min(cmp.Or(p.ringAt, at), at)
+		p.alarm.by(now, at)
 	}
 }
 
@@ -169,7 +172,11 @@ func (p *pacer) ring(now time.Duration) {
 	if p.serving {
 		return
 	}
-	for p.serving = true; len(p.turns) > 0; now = p.core.now() {
+	if p.ringAt != 0 && now-p.ringAt >= queuedWait {
+		p.gauge.stoodStill(now)
+		p.applyLocked()
+	}
+	for p.serving, p.ringAt = true, 0; len(p.turns) > 0; now = p.core.now() {
 		t, allowance := p.turns[0], p.allowanceLocked(now)
 		if allowance <= 0 {
 			break

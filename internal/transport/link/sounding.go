@@ -12,11 +12,13 @@ type sounding struct {
 	total    int64         // of the history, then
 	awaited  [2]*link      // whose pongs have yet to come
 	wait     time.Duration // the least so far
+	heldTo   float64       // the rate that was found, if that had been holding bytes back for burstTime
 }
 
 // count notes bytes that leave, and has a sounding taken if it would show something.
 func (g *gauge) count(now time.Duration, bytes int, queued bool) {
 	g.sent.add(now, bytes)
+	g.heldSince = cmp.Or(g.heldSince, now) * time.Duration(bit(queued))
 	last, recent := &g.soundings[0], g.sent.within(now, burstTime)
 	isBurst := queued || recent >= minBurst && (g.uneasy || float64(recent) > g.carried*burstTime.Seconds())
 	if isBurst {
@@ -37,7 +39,7 @@ func (p *pacer) sound(now time.Duration) {
 		g.uneasy = true
 	}
 	blind := g.isBlind(now)
-	if blind {
+	if blind && now >= g.noise.trustAt {
 		sent := g.sent.within(now, time.Second)
 		g.floor = 0
 		g.lower(now, 0, float64(sent), sent, deepestCut)
@@ -52,6 +54,9 @@ func (p *pacer) sound(now time.Duration) {
 	now = p.core.now().Truncate(time.Microsecond)
 	copy(g.soundings[1:], g.soundings[:])
 	g.soundings[0] = sounding{at: now, took: never, total: g.sent.total, wait: never}
+	if g.heldSince != 0 && now-max(g.heldSince, g.emptyAt, g.changedAt) >= burstTime {
+		g.soundings[0].heldTo = g.found
+	}
 	copy(g.soundings[0].awaited[:], g.references)
 	references := g.references
 	if now-g.burstAt < burstTime && len(references) > 0 { // the queue may be too full for this one
