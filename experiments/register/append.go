@@ -44,7 +44,11 @@ func (m *stepper) eachAppend(do func(sent tail)) { m.config.eachAppend(m.s, do) 
 func (c *config) eachAppend(s *state, do func(sent tail)) {
 	for e := uint8(1); e <= c.epochs; e++ {
 		r := &s.reigns[e]
-		for n := r.base; r.won && n <= r.log.len(); n++ {
+		from := r.base
+		if c.fault == takesPartOfAdoptedLog {
+			from = 0
+		}
+		for n := from; r.won && n <= r.log.len(); n++ {
 			do(tail{e, r.log.upTo(n)})
 		}
 	}
@@ -143,7 +147,7 @@ func (m *stepper) received(p, machine int) bool {
 // show is rule 7.
 func (m *stepper) show(p int) {
 	s := m.s
-	if s.done(p) || m.fenced(p) || !m.stored(p, func(f *folder) bool { return !f.waits.has(p) || m.fault == ignoresLeases }) {
+	if s.done(p) || m.fenced(p) || !m.stored(p, func(f *folder) bool { return !(f.waits | f.waitsYoung).has(p) || m.fault == ignoresLeases }) {
 		return
 	}
 	// Rule 17, and the mirror's receipt in 0.3.0.

@@ -17,6 +17,30 @@ var quick = []string{
 	"A/12>AB/12 e2 n2 bodies",
 	"old:AB/12>AB/12 e2 n2 leases",
 	"old:A/12>A/12 e2 n2 f1 recovery",
+	"AB/12 e2 n1 as-built leases",
+	"AB/12 e2 n1 f1 as-built planner recovery",
+	"bare:A/12 e2 n1 f1 clone-A leases",
+}
+
+// built has the departures from the specification, and is checked in full.
+var built = []string{
+	// A young lease in place of polls.
+	"AB/12 e2 n2 as-built leases",
+	"AB/12 e2 n1 f1 as-built leases",
+	"AB/12 e3 n1 as-built leases",
+	"AB/12 e2 n1 f1 as-built clones twin sound-disks searches",
+	"AB/123 e2 n1 f1 as-built clones sound-disks leases",
+	// No machine stands in at a merge.
+	"AB/12 e2 n2 f1 as-built planner recovery",
+	"AB/123 e2 n1 f1 as-built recovery",
+	"AB/12>AB/13 e2 n2 as-built recovery",
+	// One final entry drops the second machine.
+	"AB/12>A/12 e2 n2 as-built searches",
+	// One machine: a witness is caught up with no poll, and a holder counts abstainers.
+	"bare:A/12 e2 n2 f1 clone-A twin planner recovery",
+	"bare:A/12 e2 n1 f1 clone-A searches",
+	"bare:A/123 e2 n1 f1 clone-A leases planner",
+	"bare:A/123456 e2 n1 f2 liar planner",
 }
 
 // deep is checked in full, and needs -states 70000000.

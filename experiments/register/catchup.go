@@ -79,7 +79,7 @@ func (m *stepper) merge() {
 }
 
 func (c *config) standsIn(machine int) bool {
-	return c.everFirst(machine) && c.fault != mergesWithoutMachine || c.fault == secondStandsIn
+	return c.everFirst(machine) && c.fault != mergesWithoutMachine && !c.asBuilt || c.fault == secondStandsIn
 }
 
 func (m *stepper) mergeFrom(v int, others folderSet) {

@@ -114,7 +114,7 @@ func (m *stepper) clearRound(t *state, p int) {
 }
 
 func (f *folder) forgetReply(p int) {
-	for _, of := range []*set{&f.replied, &f.voted, &f.earlier, &f.waits, &f.drains} {
+	for _, of := range []*set{&f.replied, &f.voted, &f.earlier, &f.waits, &f.waitsYoung, &f.drains} {
 		of.remove(p)
 	}
 }
@@ -132,6 +132,10 @@ func (m *stepper) stepDown(t *state, p int) {
 		f := &t.folders[v]
 		f.fences.remove(p)
 		f.fenceDrains.remove(p)
+		f.spared.remove(p)
+		if m.reads(t, p) {
+			f.young, f.waitsYoung = false, 0
+		}
 		if m.reads(t, p) && f.grant.kind == holderLease {
 			f.grant.kind = plainLease
 		}

@@ -24,6 +24,8 @@ type config struct {
 	onlyReader [clone]bool // by machine
 
 	contested, leases, searches, polls, planner, bodies, lateSync, recovery bool
+	// asBuilt has a leader read past its pending entries while its lease is young, and no machine of a pair stand in at a merge.
+	asBuilt bool
 
 	fault fault
 	want  promise // if set, the only promises that are judged
@@ -32,7 +34,7 @@ type config struct {
 // parse reads a case such as "AB/123>AB/124 e2 n2 f1 clones leases".
 //
 // It begins with its setups. Each has its machines, the first first, and after a slash its witnesses; "old:" before it means
-// 0.3.0. One after ">" may follow the one before it, and one after "|" is another way on from the same setup. Then e is the
+// 0.3.0, and "bare:" one machine as it is built, which has the same rules. One after ">" may follow the one before it, and one after "|" is another way on from the same setup. Then e is the
 // last epoch, n the number of entries, and f the budget of faults. The other words are the switches of a config.
 func parse(text string) (config, error) {
 	c, words := config{name: text}, strings.Fields(text)
@@ -52,7 +54,7 @@ func parse(text string) (config, error) {
 	switches := map[string]*bool{
 		"twin": &c.twin, "liar": &c.liar, "restarts": &c.restarts, "contested": &c.contested, "leases": &c.leases, "searches": &c.searches,
 		"polls": &c.polls, "planner": &c.planner, "bodies": &c.bodies, "late-sync": &c.lateSync, "recovery": &c.recovery,
-		"sound-disks": &c.soundDisks, "no-turns": &c.noTurns, "only-merges": &c.onlyMerges, "A-reads": &c.onlyReader[machineA], "B-reads": &c.onlyReader[machineB],
+		"as-built": &c.asBuilt, "sound-disks": &c.soundDisks, "no-turns": &c.noTurns, "only-merges": &c.onlyMerges, "A-reads": &c.onlyReader[machineA], "B-reads": &c.onlyReader[machineB],
 	}
 	clones := map[string]set{"clone-A": 1 << machineA, "clone-B": 1 << machineB, "clones": 1<<machineA | 1<<machineB}
 	for _, word := range words[1:] {
@@ -77,7 +79,7 @@ func parse(text string) (config, error) {
 }
 
 func parseSetup(text string) (u setup, err error) {
-	rest, released := strings.CutPrefix(text, "old:")
+	rest, released := strings.CutPrefix(strings.Replace(text, "bare:A/", "old:A/", 1), "old:")
 	machines, witnesses, _ := strings.Cut(rest, "/")
 	u.released = released
 	u.machines = map[string][]int{"A": {machineA}, "B": {machineB}, "AB": {machineA, machineB}, "BA": {machineB, machineA}}[machines]

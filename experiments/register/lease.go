@@ -19,14 +19,15 @@ func (m *stepper) askForLease() {
 		if q.role == leading && (f.promised <= q.epoch || m.fault == holdsDespitePromise) && (m.everFirst(s.machine(p)) || m.fault == secondHolds) {
 			g.kind = holderLease
 		}
-		if f.grant.kind >= g.kind && (f.grant.voted || !g.voted) {
+		young := m.asBuilt && q.role == leading && (f.promised <= q.epoch || m.fault == youngDespitePromise)
+		if f.grant.kind >= g.kind && (f.grant.voted || !g.voted) && (f.young || !young) {
 			continue // a renewal that counts for no more
 		}
 		if m.fault == leasesToAnyone {
 			g.owed = tail{}
 		}
 		l := &m.fork().folders[v].lease
-		l.grant, l.listed, l.ledIn = g, g.kind, 0
+		l.grant, l.listed, l.ledIn, l.young = g, g.kind, 0, young
 		if q.role == leading && m.parks(s, held.log) {
 			l.ledIn = q.epoch
 		}
@@ -66,6 +67,17 @@ func (c *config) leased(s *state) bool {
 	return in(older) && (newer == older || in(newer))
 }
 
+// leasedYoung reports whether the reader has a young lease, which it asked for as the leader.
+func (c *config) leasedYoung(s *state) bool {
+	p := int(s.reader)
+	young := func(f *folder) voice { return voiceOf(f.grant.counted && f.young, f.grant.voted) }
+	in := func(i int) bool {
+		return c.quorumIn(s, i, ballot{toHold, p, false, young}) || c.quorumIn(s, i, ballot{toRead, p, false, young})
+	}
+	older, newer := c.inForce(s, s.held(p).log)
+	return c.asBuilt && s.procs[p].role == leading && in(older) && in(newer)
+}
+
 // listInReceipt has a leader wait for the lease that a receipt lists (rules 7 and 10).
 func (m *stepper) listInReceipt(t *state, p int, f *folder) {
 	q, other := &t.procs[p], p != int(t.reader)
@@ -73,6 +85,8 @@ func (m *stepper) listInReceipt(t *state, p int, f *folder) {
 	holdsLog := q.reached || q.source != 0 && (f.ledIn == q.source || m.fault == sparesEveryLease)
 	if f.listed != noLease && other && !single && !holdsLog {
 		f.waits.add(p)
+	} else if f.young && other && !single && !q.reached && m.fault != ignoresYoungLease {
+		f.waitsYoung.add(p)
 	}
 	if m.searches && (!single && m.listsSearch(t, p, f, plainLease) || f.searched == anyLease) {
 		f.drains.add(p)
@@ -85,7 +99,9 @@ func (m *stepper) listInPromise(t *state, p int, f *folder) {
 		return
 	}
 	if f.listed == holderLease && p != int(t.reader) && m.fault != claimIgnoresHolder {
-		f.fences.add(p)
+		if f.fences.add(p); m.asBuilt && f.ledIn != 0 {
+			f.spared.add(p)
+		}
 	}
 	if m.searches && m.listsSearch(t, p, f, holderLease) && m.fault != deleteIgnoresHolder {
 		f.fenceDrains.add(p)
@@ -94,7 +110,10 @@ func (m *stepper) listInPromise(t *state, p int, f *folder) {
 
 // fenced reports whether a lease that a promise listed has yet to run out.
 func (m *stepper) fenced(p int) bool {
-	return slices.ContainsFunc(m.witnessesOf(m.s), func(f folder) bool { return f.fences.has(p) })
+	return slices.ContainsFunc(m.witnessesOf(m.s), func(f folder) bool {
+		adopts := f.spared.has(p) && f.ledIn != 0 && f.ledIn == m.s.procs[p].source
+		return f.fences.has(p) && (!adopts || f.young && m.fault != ignoresYoungLease)
+	})
 }
 
 // spareReader ends a leader's waits, once the reader's process has given a receipt.
@@ -102,6 +121,7 @@ func (m *stepper) spareReader(t *state, p int) {
 	t.procs[p].reached = true
 	for v := range m.foldersOf(t) {
 		t.folders[v].waits.remove(p)
+		t.folders[v].waitsYoung.remove(p)
 		t.folders[v].fences.remove(p)
 	}
 }
@@ -120,7 +140,10 @@ func (m *stepper) giveUpLease(t *state) {
 	}
 }
 
-func (l *lease) end() { l.grant, l.listed, l.ledIn, l.waits, l.fences = grant{}, noLease, 0, 0, 0 }
+func (l *lease) end() {
+	l.grant, l.listed, l.ledIn, l.waits, l.fences = grant{}, noLease, 0, 0, 0
+	l.young, l.waitsYoung, l.spared = false, 0, 0
+}
 
 // expire is the passing of time. A lease ends at its holder no later than at the witness or at a leader that waits for it,
 // which takes only the clocks' rates. Here they end at the same moment, which is the worst case.
@@ -134,6 +157,11 @@ func (m *stepper) expire() {
 				g.grant = f.grant
 			}
 			m.emit(step{action: expires, v: v}, 0)
+		}
+		if f.young && f.waitsYoung|f.spared != 0 {
+			g := &m.fork().folders[v]
+			g.young, g.waitsYoung = false, 0
+			m.emit(step{action: ages, v: v}, 0)
 		}
 		if f.drains|f.fenceDrains != 0 {
 			t := m.fork()

@@ -20,7 +20,7 @@ type options struct {
 
 func main() {
 	var o options
-	name := flag.String("set", "quick", "quick, deep, sampled, planted, controls or availability")
+	name := flag.String("set", "quick", "quick, deep, built, sampled, planted, controls or availability")
 	flag.StringVar(&o.only, "only", "", "run the cases whose names contain this")
 	flag.IntVar(&o.states, "states", 40e6, "give up beyond so many states, each of which takes about 70 bytes")
 	flag.DurationVar(&o.limit, "time", 20*time.Minute, "give up on a case after this")
@@ -57,7 +57,7 @@ func chooseCases(name string, texts []string) (cases []config, err error) {
 		return cases, nil
 	}
 	if len(texts) == 0 {
-		texts = map[string][]string{"quick": quick, "deep": deep, "sampled": sampled, "controls": controls()}[name]
+		texts = map[string][]string{"quick": quick, "deep": deep, "built": built, "sampled": sampled, "controls": controls()}[name]
 	}
 	if len(texts) == 0 {
 		return nil, fmt.Errorf("there is no set %q", name)

@@ -71,6 +71,10 @@ const (
 	leaderForgetsSearches
 	answersOldMessages
 	unwitnessedAlone
+	takesPartOfAdoptedLog
+	ignoresYoungLease
+	youngDespitePromise
+	youngUnsettled
 	faultCount
 )
 
@@ -159,6 +163,12 @@ var planted = []plant{
 	{"18 only the witnesses remember them", leaderForgetsSearches, deleted, "AB/12>AB/13 e1 n2 searches"},
 	{"19 old messages are answered", answersOldMessages, neverBack, "old:AB/12>AB/12 e1 n2 f1 B-reads leases"},
 	{"20 an unwitnessed first machine goes alone", unwitnessedAlone, saved, "AB/ e2 n2 f1"},
+	{"4 as built, part of an adopted log is taken", takesPartOfAdoptedLog, saved, "AB/12 e3 n2 as-built"},
+	{"9 as built, an adopted log ignores a young lease", ignoresYoungLease, neverBack, "AB/12 e2 n1 as-built leases"},
+	{"9 as built, a young lease despite a higher promise", youngDespitePromise, neverBack, "AB/12 e2 n1 f1 clone-A sound-disks as-built leases"},
+	{"9 as built, a young lease before the first show", youngUnsettled, neverBack, "AB/12 e2 n1 as-built leases"},
+	{"7 as built, a sole machine ignores its original's lease", claimIgnoresHolder, neverBack, "bare:A/12 e2 n1 f1 clone-A leases"},
+	{"13 as built, an abstainer lists a sole machine", abstainerLists, notHidden, "bare:A/123456 e1 n1 f2 liar planner"},
 	{"limit: the first machine and a witness go back, of two", none, saved, "AB/12 e2 n2 f2"},
 	{"limit: one of five lies", none, neverBack, "AB/12345 e1 n1 f1 liar leases"},
 	{"limit: one of six lies, and two go back", none, notHidden, "A/123456 e1 n1 f3 liar planner"},

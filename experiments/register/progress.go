@@ -67,7 +67,7 @@ func (d *driver) writes() bool {
 	d.lead()
 	// A leader that has adopted a log of 0.3.0 sends the change-over again, for the witnesses that have stored it.
 	next := sends
-	if d.released(&d.s, d.s.held(p).log) {
+	if d.released(&d.s, d.s.held(p).log) && len(d.setups) > 1 {
 		next = changes
 	}
 	if !d.take(func(_ *state, how step) bool { return how.action == next && how.p == p }) {

@@ -17,14 +17,14 @@ func (m *stepper) read() {
 	switch {
 	case q.shown == l.len() || m.fault == readsPending:
 		m.answer(m.fork(), l, s.seen.len())
-	case q.settled && !m.parks(s, l) || m.fault == readsAroundPending:
+	case q.settled && !m.parks(s, l) || m.fault == readsAroundPending, (q.settled || m.fault == youngUnsettled) && m.leasedYoung(s):
 		m.answer(m.fork(), l.upTo(q.shown), s.seen.len())
 	}
 }
 
 // noticesAreLate reports whether hearing a notice is a step of its own. A late one only delays a reader that parks its reads.
 func (c *config) noticesAreLate() bool {
-	return c.fault == readsAroundPending || c.fault == readsPending || c.fault == pollsUnsettled || c.polls
+	return c.fault == readsAroundPending || c.fault == readsPending || c.fault == pollsUnsettled || c.polls || c.asBuilt
 }
 
 // notice has the reader hear what a leader has shown.

@@ -60,6 +60,10 @@ type lease struct {
 	// These are sets of leaders. The first two are of the current append, and the others last for an epoch.
 	waits, drains       set // its receipt listed a lease that has not run out; one under which a search may be on its way
 	fences, fenceDrains set // the same for its promise
+	// young says that the first part of a leader's lease lasts. A leader that adopts its log waits only for that, in waitsYoung
+	// for a receipt and in spared for a promise.
+	young              bool
+	waitsYoung, spared set
 }
 
 type leaseKind uint8

@@ -29,6 +29,7 @@ const (
 	raises    action = "P raises the floor to N"
 	leases    action = "V leases to P"
 	expires   action = "the lease from V runs out"
+	ages      action = "the lease from V is no longer young"
 	drains    action = "the lease from V runs out, and its searches"
 	hears     action = "P hears that N entries are shown"
 	answers   action = "P answers from N entries"
