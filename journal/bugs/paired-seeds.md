@@ -10,16 +10,18 @@
 | "takes no write after healing" | A witness that took over from its own copy was ready while it still abstained | It is not ready until it confirms writes |
 | "cannot judge … a lease after it stopped" | A witness stopped within milliseconds of another node's pairing | That node keeps publishing until its register begins |
 | "reports a loss that never happened" | A folder from before a register closed lacked the era that began after it | Until its first write, that era is named after the final entry |
+| "needs its operator" | After a reset, one former witness with an empty disk left too few that count | All of them will do, if those that remember meet each of the mirror's quorums |
+| The same | The former witnesses were only out of reach, and the node said that nobody could confirm its disk | It says whom it waits for, and must then heal by itself |
+| Over 150,000 events | Not the leases, as we had guessed: a starting node polled its warm-up every 20 ms, and a paired mirror ran an idle timer | Both went |
+| A dropped mirror said that it was ready | It had fetched the final setup, and still counted as current | Not until its node has sent it a later pledge |
+| A node that had dropped its mirror said that it took writes, and refused one | It had no state for closing the register | It is `Dropping` |
+| A folder from before another kind of pledge was not refilled | It fetched the register's last entry in a run of its own, so the histories seemed to diverge | A mirror that has that entry and more is newer |
+
+A folder that has forgotten its mirror waits 40 s only if it was not paired. That is safe: it closes the register, which waits out the mirror's lease. The story `paired-forgotten-mirror` fails without that wait.
 
 ## Open
 
 | What happens | Cause | What would cure it |
 | --- | --- | --- |
-| "needs its operator" | Witnesses were reset while the mirror was away or had restarted, and only the mirror knows whether it has led. An unpaired node needs no `vouch` there | Let the old witnesses that still run consent |
-| Over 150,000 events | From ten members on. Pairs make about 1.4 times the events. One such seed was run without the limit, and passed | Fewer lease requests |
+| After a reset, a node waits for `vouch` if the former witnesses are gone and its mirror is away or has restarted. An unpaired one does not | Nobody is left who can tell whether the mirror has led | Nothing that we know of |
 | Among three members, writes wait for a witness that stopped just before the first claim | That claim needs both witnesses, like any start | Claim before the gate closes |
-| A paired node whose whole folder goes back to before another kind of pledge is no longer refilled by its mirror, and waits | It came with the cure of the false loss | Not found |
-| A dropped mirror that has fetched the final setup says that it is ready | Likewise | Its readiness should say that it was dropped |
-| A node that has just dropped its mirror says that it takes writes, and refuses one | Not found | |
-
-**Test.** The first two can fail `.ci/simulation` after any change. The last three are in the paired output of the stories `unproven-forgotten-setting` and `mirror-dropped`, which must be corrected with their cures.

@@ -82,6 +82,12 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 		return at
 	case !m.orphaned(s):
 		return min(at, all)
+	}
+	// Nobody catches up the witnesses of such a setup, so any number may have forgotten. All will do if the rest meet each quorum.
+	if second, _ := quorum(false, toAppend, len(s.Witnesses)); len(s.Witnesses)-len(counted) < second {
+		at = min(at, all)
+	}
+	switch {
 	case why >= toRead:
 		return at
 	case m.vouchedAt != never || m.lossAccepted():

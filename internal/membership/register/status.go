@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -39,6 +40,8 @@ type Stance struct {
 	DeletesOnly bool
 	// Alone says that no other process of the first machine has a lease at a quorum of the witnesses. It is kept only until this one may lead.
 	Alone bool
+	// Unheard says that a machine is Stranded, and that its former witnesses could end that by answering.
+	Unheard bool
 	// Holders counts the witnesses of a Sole machine for which Holder is not zero.
 	Holders int
 	// Answers says that the machine had a lease, or needed none.
@@ -67,6 +70,9 @@ func (m *Machine) publish(now clock.Instant) {
 		})
 	}
 	next.Backed = m.state.Leads() && !slices.ContainsFunc(m.witnesses, func(p *peer) bool { return p.heard.fresh(now) && p.heard.standing != Voting })
+	next.Unheard = m.state == Stranded && m.agree(m.judged(), toClaim, func(p *peer) (bool, Standing) {
+		return p != &m.other, cmp.Or(p.heard.standing, Abstaining)
+	})
 	if next.Proven = old.Proven; m.state == Serving {
 		next.Proven = m.reign.proven
 		for _, p := range m.witnesses {

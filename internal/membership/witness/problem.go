@@ -42,6 +42,10 @@ func (w *Witness) describe(state register.State) string {
 			"If the mirror's copy is lost too, stop the node and restore a newer one, or run `tidewater accept-loss` to go on with what is there: " +
 			"later records then stay lost, and records deleted since come back"
 	case register.Stranded:
+		if w.logged.Unheard {
+			return "recovering: this node's witnesses were reset, and it goes on once enough of the former ones answer, or its mirror if that has not restarted. " +
+				"If they are gone for good, and the mirror took no writes while this node was away, run `tidewater vouch --dir NODE_DIR`"
+		}
 		return "recovering: nobody can confirm that this node's disk is current, since " + register.ErrStranded.Error() +
 			". If the mirror is gone or has restarted, and took no writes while this node was away, run `tidewater vouch --dir NODE_DIR`"
 	default:

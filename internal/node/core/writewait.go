@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/summary/manifest"
 )
 
 // The steps of a Write that wait for other machines: from AwaitingMirror to AwaitingLeases.
@@ -128,7 +129,7 @@ func (w *Write) awaitWitnesses() time.Duration {
 	switch progress, wait, err := w.ticket.Step(); {
 	case progress != register.Done:
 		return w.stay(wait)
-	case errors.Is(err, register.ErrDeposed):
+	case errors.Is(err, register.ErrDeposed), errors.Is(err, manifest.ErrHalted):
 		return w.fail(witness.ErrRecovering)
 	case err != nil:
 		return w.fail(err)
