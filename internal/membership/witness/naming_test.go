@@ -38,3 +38,19 @@ func TestNoMirrorIsAskedWhileItsNodeOrAWitnessMayKeepNoLeases(t *testing.T) {
 		}
 	}
 }
+
+func TestAPairedMirrorThatIsAskedWithNoPledgeNeedsThePlannersRoster(t *testing.T) {
+	alliance := rostertest.New(3, 1)
+	alliance.Step(roster.Step{Action: roster.SetMirror, Archive: "a0000", Key: rostertest.Public(rostertest.New(1, 2).Keys[0]), Addr: "mirror:1"})
+	before := alliance.Roster
+	alliance.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0000"})
+	view.New(alliance.Roster).Read(func(v *view.State) {
+		member := &v.Roster.Members[0]
+		if (Pledges{view: v}).AnyPaired(member) != nil {
+			t.Error("a planner asks although its roster may be old")
+		}
+		if p := (Pledges{view: v, current: true}).AnyPaired(member); PairedMayAnswer(before, p.Number) || !PairedMayAnswer(v.Roster, p.Number) {
+			t.Error("only a mirror that knows of the reset may go by its lease")
+		}
+	})
+}

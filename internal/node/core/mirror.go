@@ -37,8 +37,8 @@ type Mirror struct {
 	archive  string
 	name     pledge.MirrorName
 	process  uint64
-	seeds    *rand.Rand     // only the Mirroring task uses it
-	followed *roster.Roster // that the register was last told of; likewise
+	seeds    *rand.Rand                    // only the Mirroring task uses it
+	followed atomic.Pointer[roster.Roster] // that the register was last told of
 	chain    atomic.Pointer[roster.Chain]
 	lineage  atomic.Pointer[witness.Replica]
 	serving  atomic.Pointer[serving]
@@ -52,6 +52,7 @@ type Mirror struct {
 type serving struct {
 	replica  // which has a Publisher and a Register only if a steward has admitted the mirror
 	inquirer *witness.Inquirer
+	judgedAt time.Duration // see leadIfUnjudged
 	// self and node are the mirror's ID and its node's key, for which those were opened.
 	self wire.MachineID
 	node register.Archive
@@ -166,7 +167,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 		s.Shelver.Start()
 		return m.upkeep.compact(s.Store)
 	case task == Witnessing && s.Store != nil:
-		return m.inquire(s)
+		return min(m.inquire(s), m.leadIfUnjudged(s))
 	case task == Gossiping:
 		if seat := m.seat.Load(); seat != nil {
 			m.describeAsNode(seat)
@@ -218,7 +219,7 @@ func (m *Mirror) holds(s *serving, req *ask.Request) bool {
 		return false
 	}
 	if grant := s.inquirer.Grant(); s.governed() {
-		if !s.Register.Status().Leased(m.cfg.Clock()) {
+		if !witness.PairedMayAnswer(m.followed.Load(), req.Pledge) || !s.Register.Status().Leased(m.cfg.Clock()) {
 			return false
 		}
 	} else if req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) || !m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed) {

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
 )
 
 // How a node and a mirror each take part in their archive's register.
@@ -111,7 +112,7 @@ func (m *Mirror) followRoster() {
 		m.cfg.RosterChanged(m.Chain().Current())
 		return
 	}
-	if s.Store == nil || m.Chain() == nil || m.Chain().Current() == m.followed {
+	if s.Store == nil || m.Chain() == nil || m.Chain().Current() == m.followed.Load() {
 		return
 	}
 	self, admitted := m.Self()
@@ -129,13 +130,34 @@ func (m *Mirror) instruct() {
 	if m.Chain() == nil {
 		return
 	}
-	m.followed = m.Chain().Current()
-	if owner, member := m.followed.ByID(s.self.Member()); member && s.Register != nil {
-		s.Register.SetMandate(witness.MandateOf(m.followed, owner))
+	r := m.Chain().Current()
+	defer m.followed.Store(r)
+	if owner, member := r.ByID(s.self.Member()); member && s.Register != nil {
+		s.Register.SetMandate(witness.MandateOf(r, owner))
 		for _, task := range [...]Task{Talking, Logging, Showing, Gossiping, Summarising} {
 			m.cfg.Wake(task)
 		}
 	}
+}
+
+// leadIfUnjudged has a mirror take over although there is no write, if its node has been away for a lease and planners can
+// neither trust the archive's manifest nor find it vouched for. Every search would otherwise ask it. Only the Witnessing task calls it.
+func (m *Mirror) leadIfUnjudged(s *serving) time.Duration {
+	const lookEvery = 5 * time.Second
+	now, seat := m.cfg.Clock(), m.seat.Load()
+	judged := seat == nil || s.judgedAt == 0 || !s.governed() || s.Register.Status().InStep
+	if !judged {
+		seat.View.Read(func(v *view.State) {
+			_, _, judged = witness.ReadPledges(v, now).Of(seat.Machine.Member())
+			judged = judged || v.Entries[seat.Machine.Member()].Fresh(now)
+		})
+	}
+	if judged {
+		s.judgedAt = now.Mono
+	} else if now.Mono >= s.judgedAt+manifest.Lease {
+		_ = s.Register.Admit(0) // it refuses, and takes note
+	}
+	return lookEvery
 }
 
 // Register returns the mirror's part in its archive's, or nil if it has none.

@@ -171,17 +171,17 @@ func (el *eliminator) copiesOf(member *roster.Member, e *view.Entry) copies {
 	if len(member.Machines) == 1 || el.Undeleted > 0 {
 		return copies{}
 	}
-	p := witness.NamingPledge(el.state, member.ID)
-	if p == nil {
-		return copies{}
+	c := copies{naming: witness.NamingPledge(el.state, member.ID)}
+	if c.naming != nil {
+		c.firstEra = e.Manifest.FirstEra
 	}
-	if !e.Fresh(el.start) {
-		if el.readPledges(); !el.pledges.Newest(member.ID, p) {
-			return copies{}
+	if p := c.naming; !e.Fresh(el.start) {
+		if el.readPledges(); p == nil || !el.pledges.Newest(member.ID, p) {
+			c.naming = el.pledges.AnyPaired(member)
 		}
 	}
-	el.plan.copied = true
-	return copies{naming: p, firstEra: e.Manifest.FirstEra}
+	el.plan.copied = el.plan.copied || c.naming != nil
+	return c
 }
 
 // readArchives notes which members the search covers.
