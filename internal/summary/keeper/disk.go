@@ -76,7 +76,7 @@ func (k *Keeper) check(err error) bool {
 
 func (k *Keeper) account(copies []copyOf, sign int64) {
 	for _, c := range copies {
-		size := sign * int64(c.Top().Size())
+		size := sign * c.size
 		k.stats.Layers += sign
 		k.stats.Bytes += size
 		switch {

@@ -116,9 +116,9 @@ func (k *Keeper) relist(id wire.NodeID) {
 		o.restsAt = k.now + restTime
 	}
 	// Others probe a keeper only for its duties, so no other layer need outlast the list.
-	k.drop(id, func(c copyOf) bool {
-		return !(before.duties | o.duties).has(int(c.Top().Slice)) && before.lists(c.Name) && !o.lists(c.Name)
-	})
+	if beyond := o.held &^ (before.duties | o.duties); beyond != 0 {
+		k.drop(id, func(c copyOf) bool { return before.lists(c.Name) && !o.lists(c.Name) && beyond.has(int(c.Top().Slice)) })
+	}
 	k.reconsider(id, o.dutySize()-before.dutySize())
 	k.pursue(id)
 }

@@ -17,6 +17,9 @@ const maxRetired = 8
 // copyOf is one layer that is held, as the top of its slice.
 type copyOf struct {
 	*tier.Slice
+	// Name and size are those of the top layer. Keeper.put repeats them here, so that a pass over the copies follows no pointer.
+	Name tier.Name
+	size int64
 	pack *pack // nil while it is on the heap
 	// until is when a layer that its owner does not list is dropped, or zero.
 	// Planners that hold the version before may name it until their lease ends.
@@ -86,6 +89,7 @@ func (k *Keeper) shelfOf(slice int) shelf {
 }
 
 func (k *Keeper) put(id wire.NodeID, c copyOf) {
+	c.Name, c.size = c.Slice.Name, int64(c.Top().Size())
 	k.edit(id, int(c.Top().Slice), func(copies []copyOf) []copyOf { return append(copies, c) })
 }
 

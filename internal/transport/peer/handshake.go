@@ -117,5 +117,6 @@ func (m *Mesh) secure(ctx context.Context, tcp net.Conn, side func(net.Conn, *tl
 
 func (m *Mesh) peerOf(conn *tls.Conn) link.Peer {
 	state := conn.ConnectionState()
+	defer clear(state.PeerCertificates) // the connection shares the list, and would keep 2 KB of pointers for the collector to follow
 	return link.Peer{Key: mtls.Key(state), Unsupported: state.NegotiatedProtocol != m.tls.NextProtos[0]}
 }

@@ -12,6 +12,7 @@ import (
 // PrivateKey makes signatures, in constant time. It is immutable.
 type PrivateKey struct {
 	PublicKey
+	n        *bigmod.Modulus
 	p, q     factor
 	qInverse *bigmod.Nat // modulo p
 }
@@ -46,8 +47,12 @@ func NewKey(entropy io.Reader) (*PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	n, err := bigmod.NewModulus(public.Bytes())
+	if err != nil {
+		return nil, err
+	}
 	qInverse, err := bigmod.NewNat().SetBytes(inverse.Bytes(), factors[0].prime)
-	return &PrivateKey{public, factors[0], factors[1], qInverse}, err
+	return &PrivateKey{public, n, factors[0], factors[1], qInverse}, err
 }
 
 // newPrime returns a prime of half a key's size that is 2 modulo 3, and whose two highest bits are set. It sieves the

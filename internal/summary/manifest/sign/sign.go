@@ -10,6 +10,9 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"math/big"
+	"math/bits"
+	"sync"
 
 	"filippo.io/bigmod"
 )
@@ -26,20 +29,22 @@ const (
 // Message is what a signature carries.
 type Message [MessageSize]byte
 
-// PublicKey checks signatures. It is immutable.
-type PublicKey struct{ n *bigmod.Modulus }
+// PublicKey checks signatures. It holds the modulus in place, and is immutable.
+type PublicKey struct {
+	words [Size * 8 / bits.UintSize]big.Word
+}
 
 // ParseKey reads what Bytes returns.
-func ParseKey(b []byte) (PublicKey, error) {
+func ParseKey(b []byte) (k PublicKey, _ error) {
 	if len(b) != Size || b[0] < 0x80 || b[Size-1]%2 == 0 {
-		return PublicKey{}, errors.New("a signing key must be an odd number of 2,048 bits")
+		return k, errors.New("a signing key must be an odd number of 2,048 bits")
 	}
-	n, err := bigmod.NewModulus(b)
-	return PublicKey{n}, err
+	copy(k.words[:], new(big.Int).SetBytes(b).Bits())
+	return k, nil
 }
 
 // Bytes returns the modulus.
-func (k PublicKey) Bytes() []byte { return k.n.Nat().Bytes(k.n) }
+func (k *PublicKey) Bytes() []byte { return new(big.Int).SetBits(k.words[:]).Bytes() }
 
 func (m *Message) digest(context []byte) [sha256.Size]byte {
 	var room [MessageSize + 32]byte
@@ -73,13 +78,21 @@ func (k *PrivateKey) Sign(context []byte, m Message) ([]byte, error) {
 	return root.Bytes(k.n), nil
 }
 
+// cuber is the memory of one check. Nothing in a check is secret, so it need not take constant time.
+type cuber struct{ n, root, product, quotient, rest big.Int }
+
+var cubers = sync.Pool{New: func() any { return new(cuber) }}
+
 // Open reports whether a signature is the key's. If so, m is the message that it carries.
-func (k PublicKey) Open(m *Message, context, signature []byte) bool {
-	root, err := bigmod.NewNat().SetBytes(signature, k.n)
-	if err != nil || len(signature) != Size {
+func (k *PublicKey) Open(m *Message, context, signature []byte) bool {
+	c := cubers.Get().(*cuber)
+	defer cubers.Put(c)
+	if len(signature) != Size || c.root.SetBytes(signature).Cmp(c.n.SetBits(k.words[:])) >= 0 {
 		return false
 	}
-	block := bigmod.NewNat().ExpShortVarTime(root, exponent, k.n).Bytes(k.n)
+	c.quotient.QuoRem(c.product.Mul(&c.root, &c.root), &c.n, &c.rest)
+	c.quotient.QuoRem(c.product.Mul(&c.rest, &c.root), &c.n, &c.rest)
+	block := c.rest.FillBytes(make([]byte, Size))
 	w := [sha256.Size]byte(block[1:])
 	*m = Message(block[1+sha256.Size:])
 	m.mask(w)

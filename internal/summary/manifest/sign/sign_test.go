@@ -28,7 +28,7 @@ func TestASignatureCarriesItsMessage(t *testing.T) {
 			var sent, got Message
 			must(random.Read(sent[:]))
 			signature := must(key.Sign(context, sent))
-			if !must(ParseKey(key.Bytes())).Open(&got, context, signature) || got != sent {
+			if !new(must(ParseKey(key.Bytes()))).Open(&got, context, signature) || got != sent {
 				t.Fatalf("key %d: %x became %x", seed, sent, got)
 			}
 			if key.Open(&got, []byte("another"), signature) || other.Open(&got, context, signature) {
