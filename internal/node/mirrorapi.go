@@ -31,11 +31,11 @@ func (m *Mirror) Search(ctx context.Context, req planner.Request) planner.Result
 }
 
 // AdmitWrite is as for a Node.
-func (m *Mirror) AdmitWrite(bytes int64, arrived time.Time) error {
+func (m *Mirror) AdmitWrite(bytes int64, arrived time.Time) (held func() error, _ error) {
 	if f := m.front.Load(); f != nil {
 		return f.AdmitWrite(bytes, arrived)
 	}
-	return errUnadmitted
+	return nil, errUnadmitted
 }
 
 // Members is as for a Node.

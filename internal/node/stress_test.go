@@ -97,7 +97,7 @@ func (l *ledger) keepWriting(ctx context.Context, dice seeded.Dice, n *Node, pre
 		if dice.IntN(20) == 0 {
 			ops = append(ops, put(fmt.Sprint("sand", i), numbered("long", core.LongWrite)...)...)
 		}
-		if n.AdmitWrite(-1, time.Now()) != nil {
+		if held, err := n.AdmitWrite(-1, time.Now()); err != nil || held != nil && held() != nil {
 			continue
 		}
 		token, err := write(ctx, n, ops)

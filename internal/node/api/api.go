@@ -34,7 +34,7 @@ import (
 // Node is what the API needs of a running node.
 type Node interface {
 	Search(context.Context, planner.Request) planner.Result
-	AdmitWrite(bytes int64, arrived time.Time) error
+	AdmitWrite(bytes int64, arrived time.Time) (held func() error, _ error)
 	Write(context.Context, []store.Op) (core.Ack, error)
 	AwaitLeader() (here bool, _ error)
 	Forwarder() *forward.Forwarder

@@ -95,7 +95,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	return result
 }
 
-func (*fakeNode) AdmitWrite(int64, time.Time) error { return nil }
+func (*fakeNode) AdmitWrite(int64, time.Time) (func() error, error) { return nil, nil }
 
 func (n *fakeNode) Write(_ context.Context, ops []store.Op) (core.Ack, error) {
 	if n.beforeWrite != nil {

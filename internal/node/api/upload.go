@@ -27,6 +27,9 @@ const (
 	heldUpload = 8 << 20
 	// Writes of up to smallUpload have a line of their own, so that none waits behind a load.
 	smallUpload, smallUploadBudget = 1 << 20, 32 << 20
+	// Of the writes that admission holds, a few short ones are read at once, and wait in their turn. A later write of one
+	// of their records then waits for them. It would overtake any other, which must then be refused.
+	mostHeldInTurn, heldInTurnSize = 4, 32 << 10
 )
 
 // line is writes that wait, in order, for memory in which to be parsed and indexed.
@@ -40,13 +43,14 @@ func newLine(size int64) line { return line{semaphore.NewWeighted(size), size} }
 // uploads is the memory of writes.
 type uploads struct {
 	small, large line
+	heldInTurn   line
 	most         int64 // bytes of one write
 }
 
 // newUploads gives large writes what the target has beyond the default. One write may take all of their line.
 func newUploads(m memory.Limits) uploads {
 	large := underLimit(expansion*defaultUploadSize+max(m.Target-memory.DefaultTarget, 0), m, largeShare)
-	return uploads{small: newLine(underLimit(smallUploadBudget, m, smallShare)), large: newLine(large), most: min(large/expansion>>20<<20, maxUploadSize)}
+	return uploads{heldInTurn: newLine(mostHeldInTurn), small: newLine(underLimit(smallUploadBudget, m, smallShare)), large: newLine(large), most: min(large/expansion>>20<<20, maxUploadSize)}
 }
 
 // upload is the body of a write: in memory, or in a nameless file if it is large or has to wait.
@@ -117,7 +121,17 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	}
 	r, leavePlace := s.withPlace(r)
 	defer leavePlace()
-	if err := s.node.AdmitWrite(r.ContentLength, port.ReceiptOf(r).Ready); err != nil {
+	held, err := s.node.AdmitWrite(r.ContentLength, port.ReceiptOf(r).Ready)
+	switch {
+	case held == nil:
+	case 0 <= r.ContentLength && r.ContentLength <= heldInTurnSize && s.uploads.heldInTurn.TryAcquire(1):
+		defer s.uploads.heldInTurn.Release(1)
+		defer func() { _ = held() }() // if it fails before its turn
+		placeIn(r.Context()).Hold(held)
+	default:
+		err = held()
+	}
+	if err != nil {
 		return notAcknowledged(err)
 	}
 	stored := s.storedBytesRead(r)

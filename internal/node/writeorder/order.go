@@ -57,6 +57,7 @@ type Place struct {
 	element *linked.Element
 	arrived arrival.Window
 	from    Origin
+	hold    func() error // or nil
 }
 
 // Origin is the connection that a request came by.
@@ -115,6 +116,9 @@ func (p *Place) Origin() Origin { return p.from }
 // Arrived returns when the request did.
 func (p *Place) Arrived() arrival.Window { return p.arrived }
 
+// Hold has the request's writes call wait once they have named their ids, and fail if that does.
+func (p *Place) Hold(wait func() error) { p.hold = wait }
+
 // Leave gives up the place.
 func (p *Place) Leave() {
 	p.order.mu.Lock()
@@ -130,6 +134,11 @@ func (p *Place) InTurn(ids idset.Set, reads bool, write func(queued func()) erro
 	t, named := p.name(ids, reads)
 	defer o.end(t, named)
 	p.from.AwaitEarlier(t.arrived)
+	if p.hold != nil {
+		if err := p.hold(); err != nil {
+			return err
+		}
+	}
 	found := p.await(t)
 	if found != alone {
 		p.from.Contended()

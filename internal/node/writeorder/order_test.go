@@ -154,3 +154,24 @@ func TestOnlyWritesOfOneRecordByTwoConnectionsAtOnceContend(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatIsHeldInItsTurnIsNotOvertaken(t *testing.T) {
+	for want, refusal := range map[string]error{"held later": nil, "later": errors.New("overloaded")} {
+		synctest.Test(t, func(t *testing.T) {
+			var o Order
+			var order []string
+			write := func(p *Place, name string) error {
+				defer p.Leave()
+				return p.InTurn(idset.Set{1}, false, func(func()) error { order = append(order, name); return nil })
+			}
+			held, outcome := o.Join(exactly(time.Now()), Unknown{}), make(chan error)
+			held.Hold(func() error { time.Sleep(time.Second); return refusal })
+			go func() { outcome <- write(held, "held") }()
+			time.Sleep(time.Second / 2)
+			later := write(o.Join(exactly(time.Now()), Unknown{}), "later")
+			if first := <-outcome; later != nil || !errors.Is(first, refusal) || strings.Join(order, " ") != want {
+				t.Errorf("they got %v and %v, in the order %q", first, later, order)
+			}
+		})
+	}
+}
