@@ -17,6 +17,7 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
@@ -31,6 +32,10 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
+// strainedRoundGap is the time between two rounds of witnessing at a node that is fully strained. A round wakes six
+// witnesses and has each sync, which on a crowded machine costs as much as twenty asks.
+const strainedRoundGap = 500 * time.Millisecond
+
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
 	front
@@ -38,6 +43,8 @@ type Node struct {
 	unlock  func() // see findPlace
 	cfg     *config.Config
 	shelves *shelflink.Host
+
+	strain tuning.Strain
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
@@ -141,6 +148,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if n.line, err = cpu.NewLine(); err != nil {
 		return nil, errors.Join(err, n.member.Close(), n.mesh.Discard())
 	}
+	n.member.Register.SpaceRounds(func(now time.Duration) time.Duration { return n.strain.Of(now, strainedRoundGap) })
 	n.archive, n.plans = n.member, &n.member.Planning
 	var port *mirror.Port
 	if n.member.Leader != nil {
@@ -220,6 +228,9 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) receive(from wire.ReturnAddress, kind wire.Kind, body []byte) {
+	if tuning.DoChores(); kind == wire.Ask && tuning.Crowded() {
+		n.strain.Note(n.clock().Mono, from.Waited)
+	}
 	if now := n.clock().Mono; n.member.Admission.DeadlinesAtStake(now, n.mesh.Lag()) {
 		n.giveWay()
 		from.Waited += n.clock().Mono - now

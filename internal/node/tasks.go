@@ -35,20 +35,27 @@ func (t *tasks) run(ctx context.Context, step func(core.Task) time.Duration) {
 }
 
 // runTask calls step at once, and then whenever it is due or woken, until ctx ends.
-func runTask(ctx context.Context, woken <-chan struct{}, step func() time.Duration) {
-	timer := time.NewTimer(core.Idle)
+func runTask(ctx context.Context, woken chan struct{}, step func() time.Duration) {
+	timer, armed := time.NewTimer(core.Idle), false
 	defer timer.Stop()
+	defer context.AfterFunc(ctx, func() { notify(woken) })()
+	defer notify(woken) // it may have taken the signal of another of the task's goroutines
 	for ctx.Err() == nil {
 		switch wait := step(); {
 		case wait <= 0:
 			continue
 		case wait < core.Idle:
+			armed = true
 			timer.Reset(wait)
+		}
+		if !armed { // with cold caches, a select costs several times as much
+			<-woken
+			continue
 		}
 		select {
 		case <-woken:
 		case <-timer.C:
-		case <-ctx.Done():
+			armed = false
 		}
 	}
 }

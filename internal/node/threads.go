@@ -46,6 +46,7 @@ const sharedThreads = 4
 
 // lendIfLong comes before a step that may be long, and ended after it.
 func (t *threads) lendIfLong() (ended func()) {
+	tuning.WakeMonitor()
 	loan := time.AfterFunc(longStep, func() { t.lend(1) })
 	return func() {
 		if !loan.Stop() {

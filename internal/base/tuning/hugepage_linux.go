@@ -45,12 +45,16 @@ func AdviseHugePages(garbage int64) {
 		if heap.from <= grown && grown < heap.to {
 			advise(heap.from, grown+heapBytes, unix.MADV_HUGEPAGE)
 			advise(heap.from, grown+hugePage, unix.MADV_COLLAPSE) // in use already, and holds the scheduler's state
+			if Crowded() {
+				(&mender{heap: (heap.from + hugePage - 1) &^ (hugePage - 1)}).afterCollection()
+			}
 		}
 	}
 }
 
-func advise(from, to, advice uintptr) {
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, advice)
+func advise(from, to, advice uintptr) (taken bool) {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, from, to-from, advice)
+	return errno == 0
 }
 
 // mapping is a range of the process's addresses.

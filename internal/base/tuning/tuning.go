@@ -1,7 +1,7 @@
 // Package tuning is the switch for what helps only where many nodes share one kernel: huge pages,
 // SCHED_BATCH, timer slack, sessions that share CPU evenly, and borrowed threads. A node that has a
 // machine to itself gains nothing by them, so they are off unless a cluster's launcher starts the node.
-// journal/one-machine.md says what each gains.
+// journal/one-machine.md and journal/crowd.md say what each gains.
 package tuning
 
 import (
@@ -10,7 +10,7 @@ import (
 	"strconv"
 )
 
-const variable, shareVariable = "TIDEWATER_TUNING", "TIDEWATER_TUNING_SHARE"
+const variable, shareVariable, crowdVariable = "TIDEWATER_TUNING", "TIDEWATER_TUNING_SHARE", "TIDEWATER_TUNING_CROWD"
 
 // Setting is what a launcher puts in the environment of a node that it tunes.
 const Setting = variable + "=on"
@@ -29,6 +29,14 @@ func EvenShare() (cores float64) {
 	cores, _ = strconv.ParseFloat(os.Getenv(shareVariable), 64) // zero if it is not set
 	return cores
 }
+
+// CrowdSetting is what a launcher adds for a node that shares its machine with hundreds.
+const CrowdSetting = crowdVariable + "=on"
+
+// Crowded reports whether this process is such a node. Its caches are cold whenever it wakes, so waking costs more than most of what it wakes for.
+func Crowded() bool { return crowded }
+
+var crowded = On() && os.Getenv(crowdVariable) == "on"
 
 // Weight is how much of a busy machine a node may claim.
 type Weight uint8

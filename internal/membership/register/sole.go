@@ -2,6 +2,7 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
@@ -123,7 +124,7 @@ func (m *Machine) serve(now clock.Instant) {
 	if m.sole.Duty == Unwitnessed && len(g.tickets) == 0 {
 		return
 	}
-	if m.tally(now); g.owesRound() && m.mayBeginRound(now) || m.manifestDue(now) {
+	if m.tally(now); g.owesRound() && m.spaced(now) && m.mayBeginRound(now) || m.manifestDue(now) {
 		m.beginBareRound(now)
 		m.tally(now) // there may be no witnesses left to wait for
 	}
@@ -144,6 +145,13 @@ func (m *Machine) serve(now clock.Instant) {
 			m.remind(now, p)
 		}
 	}
+}
+
+// SpaceRounds has a sole machine's writes share rounds that begin at least so far apart. It is called before any write.
+func (m *Machine) SpaceRounds(gap func(now time.Duration) time.Duration) { m.spacing = gap }
+
+func (m *Machine) spaced(now clock.Instant) bool {
+	return m.spacing == nil || m.reached(now, m.reign.beganAt+m.spacing(now.Mono))
 }
 
 // manifestDue reports whether the witnesses are to have another manifest, though no write waits for that.

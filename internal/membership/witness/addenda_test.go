@@ -101,6 +101,27 @@ func TestWritesThatWaitTogetherShareOneAddendum(t *testing.T) {
 	}
 }
 
+func TestWritesWithinTheGapBetweenRoundsShareOne(t *testing.T) {
+	net, n := witnessedNet(t, 7)
+	net.run(time.Second)
+	n.cfg.Register.SpaceRounds(func(time.Duration) time.Duration { return time.Second / 2 })
+	before := n.Stats()
+	var tickets []*register.Ticket
+	for i := range 10 {
+		tickets = append(tickets, n.mustBegin(fmt.Sprint(i)))
+		if net.run(10 * time.Millisecond); net.done(tickets[i]) != (i == 0) {
+			t.Fatalf("only the first write in a while is done at once, but see write %d", i)
+		}
+	}
+	net.run(time.Second / 2)
+	net.done(tickets[1]) // which begins the round
+	net.run(10 * time.Millisecond)
+	waits := func(ticket *register.Ticket) bool { return !net.done(ticket) }
+	if sent := n.Stats().Addenda - before.Addenda; slices.ContainsFunc(tickets, waits) || sent != 12 || net.holders("9", 10) != 6 {
+		t.Errorf("10 writes sent %d addenda, and %d witnesses hold them", sent, net.holders("9", 10))
+	}
+}
+
 // The log may not grow into the room that a full disk keeps for deletes. Only a new log, which replaces it, may borrow that.
 func TestAFullWitnessWritesItsLogAfresh(t *testing.T) {
 	net, n := witnessedNet(t, 4)

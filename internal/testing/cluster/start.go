@@ -59,7 +59,7 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 		// Such nodes' heaps are alike and fill with the same gossip, so they would all collect at once.
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOGC=", 50+rand.N(50)))
 		// With cold caches, sampling allocations as often as Go does takes a 200th of their CPU.
-		cmd.Env = append(cmd.Env, fmt.Sprint("GODEBUG=memprofilerate=", 8<<20))
+		cmd.Env = append(cmd.Env, fmt.Sprint("GODEBUG=memprofilerate=", 8<<20), tuning.CrowdSetting)
 		cmd.Args = append(cmd.Args, fmt.Sprint("--memory-mib=", crowdMiB))
 	}
 	if tuning.Wanted() {

@@ -20,7 +20,8 @@ type Conn struct {
 	*net.TCPConn
 	raw      syscall.RawConn
 	fd       uintptr
-	number   uint64 // in the order of accepting, from 1
+	number   uint64    // in the order of accepting, from 1
+	joined   time.Time // it has been in its listener's sockets since then
 	listener *Listener
 	in       inbound
 }
@@ -76,6 +77,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 		return 0, nil
 	}
 	if waitErr := c.raw.Read(func(fd uintptr) bool {
+		c.in.noteEmpty(c.listener.seenEmpty(c))
 		for n, err = c.in.take(int(fd), p); errors.Is(err, unix.EINTR); {
 			n, err = c.in.take(int(fd), p)
 		}

@@ -75,6 +75,12 @@ func (in *inbound) take(fd int, p []byte) (int, error) {
 	return n, err
 }
 
+func (in *inbound) noteEmpty(at time.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.emptyLocked(at)
+}
+
 func (in *inbound) emptyLocked(at time.Time) {
 	if at.After(in.empty) {
 		in.empty, in.looked = at, at

@@ -36,8 +36,10 @@ type Listener struct {
 	accepted  uint64    // so far
 	accepting bool      // a connection may have left the queue, and not be among the clients yet
 	empty     time.Time // all connections in the queue came after it
+	allEmpty  time.Time // and so did all unread bytes of those that were in sockets by then
 
-	watch watch
+	sockets *socket.Set // the queue and the clients
+	watch   watch
 
 	sweeping sync.Mutex // guards the rest
 	swept    sweep
@@ -60,7 +62,11 @@ func NewListener(listener *net.TCPListener) (*Listener, error) {
 	if l.rawQueue, err = queue.SyscallConn(); err != nil {
 		return nil, err
 	}
-	return l, l.rawQueue.Control(func(fd uintptr) { socket.StampPackets(int(fd)) })
+	l.sockets = socket.NewSet()
+	return l, l.rawQueue.Control(func(fd uintptr) {
+		socket.StampPackets(int(fd))
+		l.sockets.Add(fd)
+	})
 }
 
 // SetDeadline bounds the wait of Take.
@@ -71,6 +77,7 @@ func (l *Listener) SetDeadline(t time.Time) error {
 
 // Close stops listening.
 func (l *Listener) Close() error {
+	l.sockets.Close()
 	_ = l.queue.Close()
 	return l.TCPListener.Close()
 }
@@ -101,7 +108,9 @@ func (l *Listener) next(after time.Time) (*Conn, socket.State, error) {
 	c := &Conn{TCPConn: conn, listener: l}
 	c.raw, _ = conn.SyscallConn() // neither fails on an open connection
 	_ = c.raw.Control(func(fd uintptr) { c.fd = fd })
+	l.sockets.Add(c.fd)
 	now, state := time.Now(), socket.Inspect(conn)
+	c.joined = now
 	if c.in.empty, c.in.looked = after, after; state.Age > 0 {
 		c.in.empty = clock.Later(after, now.Add(-state.Age))
 	}

@@ -22,6 +22,7 @@ func TestAfterContentionAnIdleConnectionIsSeenEmptyWithoutAnyWrite(t *testing.T)
 	defer must(c, err).Close()
 	began := time.Now()
 	seenEmpty := func() bool {
+		c.in.noteEmpty(l.seenEmpty(c)) // as a read does
 		c.in.mu.Lock()
 		defer c.in.mu.Unlock()
 		return c.in.empty.After(began)

@@ -3,6 +3,9 @@ package arrival
 import (
 	"sync"
 	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/tuning"
 )
 
 // For watchFor after writers have contended, the sockets are swept every watchEvery.
@@ -31,7 +34,7 @@ func (w *watch) extend(sweep func()) {
 }
 
 func (w *watch) scheduleLocked(sweep func()) {
-	time.AfterFunc(watchEvery, func() {
+	tuning.AfterAbout(watchEvery, func() {
 		sweep()
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -43,6 +46,22 @@ func (w *watch) scheduleLocked(sweep func()) {
 
 // sweepUnlessJustSwept looks at the listener's queue and at every connection, unless a write has just done so.
 func (l *Listener) sweepUnlessJustSwept() {
+	if now := time.Now(); l.sockets.AllEmpty() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.empty, l.allEmpty = clock.Later(l.empty, now), now
+		return
+	}
 	l.unaccepted()
 	l.sweepSince(time.Now().Add(-watchEvery/2), 0)
+}
+
+// seenEmpty returns when the watch last found all sockets empty, if a connection was among them by then, and otherwise zero.
+func (l *Listener) seenEmpty(c *Conn) (at time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.allEmpty.After(c.joined) {
+		at = l.allEmpty
+	}
+	return at
 }

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/node/port/socket"
 )
 
@@ -83,12 +83,13 @@ func (w *Writer) Unfollow(delivered func()) {
 			return
 		}
 	}
-	time.AfterFunc(wait, func() {
+	finish := func() {
 		if w.await(end, due, nil); delivered != nil {
 			delivered()
 		}
 		w.dropFollower()
-	})
+	}
+	tuning.AfterAbout(wait, func() { go finish() })
 }
 
 func (w *Writer) dropFollower() {
@@ -136,9 +137,8 @@ func (w *Writer) transmit(p []byte, due time.Time, resendAfter time.Duration) (n
 			// The kernel counts from its first retransmission, which follows a probe and a timeout.
 			socket.LimitSending(int(fd), out.patienceLocked(due.Sub(now))-resetAhead-2*resendAfter)
 		}
-		n, err = syscall.Write(int(fd), p)
+		n, err = socket.Write(int(fd), p)
 	})
-	n = max(n, 0)
 	if end := out.written.Add(int64(n)); out.far {
 		if len(out.flights) == 0 {
 			w.group.inFlight.Add(1)

@@ -130,7 +130,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 
 func (w *Writer) writeLocked(p []byte) (int, error) {
 	if w.permit == nil {
-		n, err := w.conn.Write(p)
+		n, err := w.writeFreely(p)
 		w.out.written.Add(int64(n))
 		return n, err
 	}
@@ -141,6 +141,19 @@ func (w *Writer) writeLocked(p []byte) (int, error) {
 		return 0, err
 	}
 	return w.passLocked(p)
+}
+
+// writeFreely is the connection's Write, but cheaper if the kernel takes all at once.
+func (w *Writer) writeFreely(p []byte) (n int, err error) {
+	_ = w.raw.Write(func(fd uintptr) bool { // after any failure, the write below fails too
+		n, _ = socket.Write(int(fd), p)
+		return true
+	})
+	if n == len(p) {
+		return n, nil
+	}
+	rest, err := w.conn.Write(p[n:])
+	return n + rest, err
 }
 
 func (w *Writer) releaseLocked() error {

@@ -40,13 +40,13 @@ type SendState struct {
 // LimitSending makes the kernel reset a connection once it has retransmitted for some time, or when the socket is closed.
 func LimitSending(fd int, limit time.Duration) {
 	setRetransmitLimit(fd, max(limit, time.Millisecond))
-	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // it fails for no open connection
+	setLinger(fd, unix.Linger{Onoff: 1})
 }
 
 // UnlimitSending undoes LimitSending.
 func UnlimitSending(fd int) {
 	setRetransmitLimit(fd, 0)
-	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{})
+	setLinger(fd, unix.Linger{})
 }
 
 // Inspect asks the kernel about a TCP socket. One that this process has closed has the zero state.
@@ -63,9 +63,9 @@ const pollAtOnce = 1024
 // Poll sets the Revents of each socket that has something to read, without waiting. If the kernel does not say, it takes all to have.
 func Poll(sockets []unix.PollFd) {
 	for part := range slices.Chunk(sockets, pollAtOnce) {
-		_, err := unix.Poll(part, 0)
+		err := pollNow(part)
 		for errors.Is(err, unix.EINTR) {
-			_, err = unix.Poll(part, 0)
+			err = pollNow(part)
 		}
 		for i := 0; err != nil && i < len(part); i++ {
 			part[i].Revents = unix.POLLIN

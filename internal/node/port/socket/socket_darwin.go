@@ -50,3 +50,18 @@ func ReadStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
 	n, err = unix.Read(fd, p)
 	return n, stamp, err
 }
+
+// Write writes what the kernel has room for.
+func Write(fd int, p []byte) (int, error) {
+	n, err := unix.Write(fd, p)
+	return max(n, 0), err
+}
+
+func setLinger(fd int, linger unix.Linger) {
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &linger) // it fails for no open connection
+}
+
+func pollNow(sockets []unix.PollFd) error {
+	_, err := unix.Poll(sockets, 0)
+	return err
+}
