@@ -51,11 +51,7 @@ func ShelvingOp(step layout.Step, decide func(*Snapshot) (*layout.Change, error)
 			return nil, err
 		}
 		c.Step = step
-		before := snap.Shelved()
-		after, err := before.Apply(c, snap.seq+1) // an entry that cannot be shown would stop the archive
-		if err == nil && c.Step == layout.Merge && after.Records != before.Records {
-			err = fmt.Errorf("a merge would leave %d of %d records, and was not used", after.Records, before.Records)
-		}
+		_, err = snap.Shelved().Apply(c, snap.seq+1) // an entry that cannot be shown would stop the archive
 		return c.Append(nil), err
 	})
 	op.own.beside = step.LeavesRecords()

@@ -121,7 +121,7 @@ func (p *pinned) placements() (all []*layout.Placement, _ error) {
 		if err != nil {
 			return err
 		}
-		next, err := t.Apply(c, e.Seq)
+		next, err := t.Rearrange(c, e.Seq)
 		if err != nil {
 			return fmt.Errorf("entry %d: %w", e.Seq, errors.Join(vfs.ErrCorrupt, err))
 		}

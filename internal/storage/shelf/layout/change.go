@@ -92,6 +92,15 @@ func (c *Change) Records() (n int64) {
 
 // Apply returns the table after a change, which is the entry with the sequence seq.
 func (t *Table) Apply(c *Change, seq uint64) (*Table, error) {
+	next, err := t.Rearrange(c, seq)
+	if err == nil && c.Step == Merge && next.Records != t.Records {
+		return nil, misfit(fmt.Sprintf("a merge would leave %d of %d records", next.Records, t.Records))
+	}
+	return next, err
+}
+
+// Rearrange is Apply for a table that may lack some deletions, and of which only the Placement is wanted.
+func (t *Table) Rearrange(c *Change, seq uint64) (*Table, error) {
 	p := *t.Placement
 	next := &Table{Placement: &p}
 	p.Segments = nil
@@ -110,9 +119,6 @@ func (t *Table) Apply(c *Change, seq uint64) (*Table, error) {
 	}
 	if err := next.index(); err != nil {
 		return nil, err
-	}
-	if c.Step == Merge && next.Records != t.Records {
-		return nil, misfit(fmt.Sprintf("a merge would leave %d of %d records", next.Records, t.Records))
 	}
 	return next, nil
 }

@@ -141,3 +141,18 @@ func TestNothingIsLostWhenAllMachinesLosePowerAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestACommandReadsThePlacementAfterAMergeHasDroppedRecords(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(600)
+		for i := range 250 {
+			r.apply(store.Op{Kind: store.Delete, ID: fmt.Sprint("r", i)})
+		}
+		r.eventually("a segment is rewritten", func() bool { return r.head.Shelved().Dead < 250 })
+		synctest.Wait()
+		placed, err := store.Placements(r.disks[0])
+		if r.must(err); !slices.Equal(placed[len(placed)-1].Replaced, r.head.Shelved().Replaced) {
+			r.Error("it is not the head's")
+		}
+	})
+}
