@@ -42,6 +42,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves |
 | [store-log](store-log.md) | Pending entries, marks, runs and the gone in the store's log and catalogue |
 | [shelves](shelves.md) | One archive on many machines |
+| [shelves-at-size](shelves-at-size.md) | Sketches, shared folds and hedges for 3 billion records; doubling the shelves |
 | [shared-backups](shared-backups.md) | Backups that copy each segment once, to a folder or a bucket |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |

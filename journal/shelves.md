@@ -1,6 +1,6 @@
 # One archive on many machines
 
-**Status: built.** [The manual](../docs/shelves.md) says how to use it. Nothing has run on separate machines, or with more than 8 million records.
+**Status: built.** [The manual](../docs/shelves.md) says how to use it. [shelves-at-size](shelves-at-size.md) has what 3 billion records then needed, and later figures.
 
 The aim is 3 billion records on 64 shelves, at 2,000 asks a second through one head, with every promise as it is.
 
@@ -57,7 +57,5 @@ To repeat it: `tidewater cluster up --dir net --nodes 1 --shelves 64`, `tidebenc
 
 ## Not done
 
-- A filter at the head that says which shelves have a rare word. It would end most calls.
-- After a load, the head folds about 20 bytes of entries for each record. That is 60 GB for 3 billion, and the one part of a load that shelves do not share.
 - `import --bulk` goes through the head. Only `tidebench load` builds on the shelves, since nothing compares a load's ids.
 - A shelf that sheds requests does not raise the head's price.

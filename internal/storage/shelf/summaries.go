@@ -53,7 +53,7 @@ const (
 )
 
 // entryReader reads the entries of some segments. All shelves work at once. Each derives those of its own segments, which
-// takes seconds for each, and joins them in one run. That has each word once, so the head gets less than half as much.
+// takes seconds for each, and joins them in one run. That has each key once.
 type entryReader struct {
 	*Client
 	table *layout.Table

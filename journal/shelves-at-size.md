@@ -1,0 +1,57 @@
+# What grows with the archive at its head
+
+[Shelves](shelves.md) had run with 8 million records. To see what 3 billion would need, we built four of that archive's 740 segments, and ran 64 shelves with 16 million.
+All local figures are single runs on four cores of a very busy virtual machine, which lost up to 12% of their time to others.
+
+| One full segment of the 3 billion | |
+| --- | --- |
+| Its file | 585 MB |
+| Its entries, for a fold | 61 to 114 MB, with 3.6 to 7.0 million keys. Deriving them took 38 to 49 s, half of it in cache misses |
+| Joining the entries of four | 2.5 s. They shrink by 22% |
+| A tier of those | 2.4 s, and 5.3 bytes a record |
+| Its sketch | 1.5 to 2.0 MB |
+
+## The fold after a load
+
+The head fetched 60 GB of entries, a segment at a time, and merged and built on one core: about 15 minutes, and the transfers (est.).
+
+| Option | |
+| --- | --- |
+| Thin entries for shelved records: keys, with no spans or visits | At 60 billion most records are on shelves, and their archives would be asked for every word in every bay. Keys are most of the work anyway |
+| Shelves build the tiers | A tier takes six shelves' records, so they would shuffle among themselves, and keep state between requests |
+| **Each shelf joins its own entries, and the head works on several slices at once** | Taken. All shelves derive at the same time, on all cores while they get no searches. The head fetches four runs ahead |
+
+**Wrong guess: joining would more than halve the bytes.** Common words are a small part. Labels, their prefixes and the keys of ids are nearly all different.
+
+Folds also began with a load's first segment. A tier's pages are no finer than those of the tier below, so a small bottom tier would have spoilt all above it.
+A load now names its size, and folds, merges and moves wait for it. Without that, half of the first copies among 64 shelves were moved during the load, since a shelf that is slow looks empty.
+
+## Sketches
+
+Bounds are eight boxes with times, and know no words. Worse, about 600 of 3 billion footprints are as wide as an ocean, and misplaced records lie in every famous bay. So many segments truly have something in any place, but seldom with the word.
+
+A sketch has a box for each small square, a filter of all terms, and in the same filter the terms of each square that has few docs. It is derived on request and never stored, so no format changed, and a missing one only costs calls.
+The head's own tiers could not serve: one tier has about 60 segments.
+
+| Calls an ask, 64 shelves | Bounds alone, 4 million | With sketches, 16 million |
+| --- | --: | --: |
+| `rare` | 64 | 2.6 |
+| `subject`, `pan`, `area`, `sea` | 5 or 6 | 2.5 to 3.4 |
+| `place`, `known`, `pair`, `quote` | | 45 to 52 |
+| `prefix` | | 68 |
+| The mix, with the writes' look-ups | 18.5 | 10.5 |
+
+The first wave also fell from two shelves to one, which was not measured apart. The third row needs the newest segment of every region, or every segment. Keys for prefixes would add 60% to a sketch, to spare a sixth of the calls (est.).
+
+So the calls of a wide wave, and their replies, may wait 6 ms for others to the same shelf. That bounds their packets at 170 a second for each shelf, whatever the rate. At 700 asks a second it left 0.7 writes a call, where 300 had 1.1.
+A wide wave with no floor brought ten bodies from each shelf. Now only the shelf with the best segment sends any.
+
+## Cuts that a load does not need
+
+The head works regions out from 32 marks of each segment, and the load from 8,192. Where they split one region differently, all its slices of time seem to overlap, and would be written again. This was found by reading.
+A segment is now a candidate only if two others share both its regions and its times.
+
+## Slow and dead shelves
+
+A shelf that owed a reply for 30 ms counted as silent, even if it was only at one long count. Its work was then doubled for free. Now it is pinged first, through its queue, so that hung workers still show.
+Among 8 shelves at 515 asks a second, one was paused in the middle of the run. All 9,117 searches were complete, the slowest page took 83 ms, and none of 2,009 checked answers was wrong.
