@@ -106,6 +106,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [file-formats](file-formats.md) | Workbooks, gzip, GeoParquet, and CSV for DuckDB |
 | [following](following.md) | Following a database or a service |
 | [exports](exports.md) | Exports that retry, resume and run in lanes |
+| [hidden](hidden.md) | Records that not everyone may see |
 | [shares](shares.md) | Fair shares for clients |
 | [sources](sources.md) | Imports that cannot lose records |
 | [cut-and-edited-files](cut-and-edited-files.md) | Files that were cut, edited or paged |

@@ -22,7 +22,7 @@ Each part has one owner, whichever feature asks for a change. A builder who find
 | Where do a summary's keys come from? | From the publisher's own runs, and otherwise from postings. Segment 5 stores none. Deriving today's keys from postings lands first, so that neither format waits for the other |
 | Where does the register's Position go? | In the long, Ed25519 form of a head, which addenda use. Until that exists it is an optional field of today's head |
 | What does a second machine hold? | The view, and all slices of its own archive's tiers. It keeps nobody else's, and witnesses for nobody |
-| When does an embargo lapse? | By an entry of the log, which is widened for like a write. If the archive cannot write, its manifest stops ruling out at `until`, and a minute later it answers as missing to readers who could see the record. It never hides such a record in a complete answer |
+| When does an embargo lapse? | By an entry of the log, which is widened for [just afterwards](hidden.md). If the archive cannot write, its manifest stops ruling out at `until`, and a minute later it answers as missing to readers who could see the record. It never hides such a record in a complete answer |
 | Who sees `members` records in a summary? | They have an outline of their own in a segment, and parts of their own in a manifest. `own` records are in no manifest |
 | How is support announced? | What a machine can do is in the link's greeting: retries, circuits, the register and packed outlines. An ask says whether its reply may be compressed. What the whole alliance must read is in the manifest. The segment's format is told on the mirror's link |
 | May one request have several replies? | Proofs come as datagrams that each stand alone, so a probe's reply is several letters under one number. The link's `again` then names letters, and the planner may use any subset |
