@@ -30,15 +30,16 @@ func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
 	if f == nil || f.Name != name || len(f.got) != offset {
 		return r.Err()
 	}
-	asked := f.asking && f.source == from
-	if !asked && (len(body) > 2*cheapBytes || offset > 0) {
+	awaited := f.asking && f.source == from
+	asked := awaited || slices.Contains(f.overdue, from)
+	if f.overdue = slices.DeleteFunc(f.overdue, func(id wire.NodeID) bool { return id == from }); !asked && (len(body) > 2*cheapBytes || offset > 0) {
 		return nil
 	}
 	defer k.ask()
 	gained, err := k.take(f, &r, asked)
 	if gained && err == nil {
-		f.asking, f.failures, f.due, f.source, f.proven = false, 0, 0, from, true
-	} else if asked {
+		f.asking, f.failures, f.due, f.source, f.proven, f.overdue = false, 0, 0, from, true, nil
+	} else if awaited {
 		k.fail(f)
 	}
 	if k.pursue(id); k.owners[id].fetch != f && k.owners[id].fetch != nil && !k.owners[id].fetch.proven {
@@ -59,10 +60,10 @@ func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, name, top *tier.Name, 
 	}
 	k.startMessage(msgChunk, id, name)
 	k.out = binary.AppendUvarint(k.out, uint64(offset))
-	empty := len(k.out)
+	empty, limit := len(k.out), k.serveLimit()
 	for _, l := range k.layersFrom(id, name, top, wanted) {
 		before, n := len(k.out), min(l.SentSize()-offset, chunkSize)
-		if n <= 0 || before > empty && (before+n > chunkSize || offset > 0) || !serveOne.Has(k.served[to.Member()], k.now, int64(n+messageCost)) || !serveAll.Take(&k.serving, k.now, int64(n)) {
+		if n <= 0 || before > empty && (before+n > chunkSize || offset > 0) || !serveOne.Has(k.served[to.Member()], k.now, int64(n+messageCost)) || !limit.Take(&k.serving, k.now, int64(n)) {
 			break
 		}
 		serveOne.Spend(&k.served[to.Member()], k.now, int64(n))
@@ -91,7 +92,7 @@ func (k *Keeper) layersFrom(id wire.NodeID, name, top *tier.Name, wanted sliceSe
 	return append(layers, above...)
 }
 
-// take reads the layers of an answer, and reports whether they were of any use. Only the source that was asked may send a part of one.
+// take reads the layers of an answer, and reports whether they were of any use. Only a source that was asked may send a part of one.
 func (k *Keeper) take(f *fetch, r *wire.Reader, asked bool) (gained bool, err error) {
 	o, wanted := &k.owners[f.owner], f.slices
 	most := max(int(o.sliceSize), maxOffer) // a keeper may have been offered a layer whose size its owner then misstates

@@ -62,6 +62,19 @@ var (
 	serveAll = ratelimit.Limit{PerSecond: 32 << 20, Burst: 32 << 20}
 )
 
+// serveLimit is serveAll, or half of this machine's uplink if that is less. More would only wait in its queues until the
+// keepers had given up and asked again.
+func (k *Keeper) serveLimit() ratelimit.Limit {
+	self := k.cfg.Self.FirstMachine()
+	if k.cfg.OwnOnly {
+		self = k.cfg.Self.Machine(1)
+	}
+	if rate := int64(k.cfg.Net.Path(self).Rate); rate > 0 && rate/2 < serveAll.PerSecond {
+		return ratelimit.Limit{PerSecond: (rate + 1) / 2, Burst: max(rate, chunkSize)}
+	}
+	return serveAll
+}
+
 // fetch is some layers of one tier on their way.
 type fetch struct {
 	owner wire.NodeID
@@ -74,7 +87,8 @@ type fetch struct {
 	label tier.Label
 
 	source   wire.NodeID
-	proven   bool // source has just served layers of the owner's
+	overdue  []wire.NodeID // the sources whose requests for the next chunk timed out. Their answers still count
+	proven   bool          // source has just served layers of the owner's
 	asking   bool
 	failures int           // since the last chunk that came
 	bad      int           // whole layers that could not be used
@@ -116,9 +130,7 @@ func (k *Keeper) endFetch(f *fetch) {
 // fail puts off a fetch. The first few sources are tried in quick succession.
 func (k *Keeper) fail(f *fetch) {
 	f.asking, f.due = false, k.now
-	if f.failures++; f.failures > 2*quickTries {
-		f.got = nil
-	}
+	f.failures++
 	if n := f.failures + 3*f.bad - quickTries; n > 0 {
 		f.due += min(250*time.Millisecond<<min(n, 8), maxBackoff)
 	}
@@ -139,8 +151,10 @@ func (k *Keeper) pump() (wait time.Duration) {
 func (k *Keeper) ask() {
 	requests, bytes, partial := 0, 0, 0
 	for _, f := range k.fetching {
-		partial += len(f.got)
-		if f.asking && k.now >= f.due {
+		if partial += len(f.got); f.asking && k.now >= f.due {
+			if !slices.Contains(f.overdue, f.source) {
+				f.overdue = append(f.overdue, f.source)
+			}
 			k.fail(f)
 		}
 		if f.asking {
@@ -150,6 +164,9 @@ func (k *Keeper) ask() {
 	for _, f := range k.fetching {
 		if requests >= maxAsking || bytes >= maxAskingBytes {
 			return
+		}
+		if partial > maxPartialBytes && !f.asking && f.failures > 2*quickTries { // it makes room for those that can be had
+			partial, f.got = partial-len(f.got), nil
 		}
 		if f.asking || k.now < f.due || partial > maxPartialBytes && f.got == nil && f.LayerSize > chunkSize {
 			continue

@@ -441,6 +441,25 @@ func TestKeepersFetchALargeFoldFromEachOtherBeforeItIsUsed(t *testing.T) {
 	}
 }
 
+func TestALayerLeavesAThinUplinkOnceAndFillsNoQueue(t *testing.T) {
+	t.Parallel()
+	n := stocked(t, 2, 64<<20, func(int) int { return 0 })
+	owner, other := n.nodes[0], n.nodes[1]
+	owner.uplink = 40 << 10
+	n.path = func(_, to wire.MachineID) wire.Path {
+		return wire.Path{State: wire.Up, Rate: uint32(n.nodes[to.Member()].uplink)}
+	}
+	owner.write(750_000)
+	var queued time.Duration
+	n.within(20*time.Minute, "the fetch", func() bool {
+		queued = max(queued, owner.queueEnds-n.now)
+		return len(owner.layers()) > 0 && other.keeps(owner)
+	})
+	if sent, size := owner.Stats().Kept.BytesSent, owner.layerBytes(); sent > uint64(size) || queued > 8*time.Second {
+		t.Errorf("the owner sent %d bytes for layers of %d, and they waited for up to %v", sent, size, queued)
+	}
+}
+
 func TestShortRunsLeaveNoDeadLayersBehind(t *testing.T) {
 	n := stocked(t, 4, 16<<20, func(int) int { return 3000 })
 	a := n.nodes[1]

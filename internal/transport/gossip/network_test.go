@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/keeper"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/summary/view"
@@ -76,6 +77,8 @@ type node struct {
 	tickAt        time.Duration
 	ticks, errors int
 	written       int
+	uplink        int                                // bytes a second for layers, unless it is 0
+	queueEnds     time.Duration                      // when those that wait for it will have left
 	signedAt      map[manifest.Version]time.Duration // the true times
 }
 
@@ -349,6 +352,10 @@ func (a *node) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	}
 	if n.jitter > 0 {
 		delay += time.Duration(n.rand.Int64N(int64(n.jitter)))
+	}
+	if a.uplink > 0 && body[0] >= keeper.FirstMessage {
+		a.queueEnds = max(a.queueEnds, n.now) + time.Duration(len(body))*time.Second/time.Duration(a.uplink)
+		delay += a.queueEnds - n.now
 	}
 	b.later(delay, func() {
 		if err := b.Receive(b.clock(), a.id.Machine(a.ordinal), body); err != nil {
