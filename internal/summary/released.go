@@ -145,7 +145,8 @@ func oldKeys(records []*record.Record, places [][]uint64, visits []oldVisit) map
 	for run, slice := b.Run(), 0; slice < entry.Slices; slice++ {
 		for c, _ := run.Slice(slice); c.Next(); {
 			if c.Read(&e); c.Key != entry.EmptyKey(0) {
-				add(oldKey(c.Key, [...]uint64{entry.Word: oldTerm, entry.Prefix: oldPrefix, entry.ID: oldID}[c.Key.Kind()])).Neighbours |= e.Neighbours
+				v := add(oldKey(c.Key, [...]uint64{entry.Word: oldTerm, entry.Prefix: oldPrefix, entry.ID: oldID}[c.Key.Kind()]))
+				v.Neighbours = v.Neighbours.Union(e.Neighbours)
 			}
 		}
 	}
@@ -156,7 +157,7 @@ func oldKeys(records []*record.Record, places [][]uint64, visits []oldVisit) map
 }
 
 func oldUses(e *entry.Entry) (dst []byte) {
-	switch n := uint64(e.Neighbours); {
+	switch n := e.Neighbours.Folded(); {
 	case n == 0:
 		dst = []byte{129}
 	case n == math.MaxUint64:
@@ -168,8 +169,9 @@ func oldUses(e *entry.Entry) (dst []byte) {
 			dst = append(dst, byte(bits.TrailingZeros64(n))|byte(min(n&(n-1), 1))<<6)
 		}
 	}
+	const oldSpans = 32
 	spans := slices.Compact(e.Spans)
-	for ; len(spans) > entry.MaxSpans; spans = spans[:len(spans)-1] {
+	for ; len(spans) > oldSpans; spans = spans[:len(spans)-1] {
 		spans[len(spans)-2].Start = min(spans[len(spans)-2].Start, spans[len(spans)-1].Start)
 	}
 	end := spans[0].End

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"math/bits"
-
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/property"
 	"tidewater/internal/summary"
@@ -56,7 +54,7 @@ func (s *reader) scanTerms(t *text, wanted docSet, to summary.Scanner) {
 	var c cursor
 	for terms := s.termsFrom(0, nil); terms.next(); {
 		if !isTag(terms.term) {
-			mark := byte(1 + bits.TrailingZeros64(uint64(keys.Before(keys.WordKey(wire.Lent(terms.term))))))
+			mark := byte(1 + keys.Before(keys.WordKey(wire.Lent(terms.term))))
 			for c.reset(s, terms.list); c.load(0); {
 				t.note(&c, mark)
 			}
@@ -64,10 +62,10 @@ func (s *reader) scanTerms(t *text, wanted docSet, to summary.Scanner) {
 	}
 	var docs []uint32
 	for terms := s.termsFrom(0, nil); terms.next(); docs = docs[:0] {
-		word, neighbours := !isTag(terms.term), keys.Neighbours(0)
+		word, neighbours := !isTag(terms.term), keys.Neighbours{}
 		for c.reset(s, terms.list); c.load(0); {
 			if word && neighbours != keys.AllNeighbours {
-				neighbours |= t.neighbours(&c)
+				t.addNeighbours(&neighbours, &c)
 			}
 			for _, doc := range c.docs[:c.n] {
 				if wanted.has(doc) {
@@ -89,7 +87,7 @@ type text struct {
 	spots  []byte   // position p is at p+1
 }
 
-const spareSpots, sharedSpot = 6, 33
+const spareSpots, sharedSpot = 6, keys.SideBits + 1
 
 // each yields the room of each doc in the cursor's block, with each position of the word there.
 func (t *text) each(c *cursor, yield func(room []byte, at int)) {
@@ -125,19 +123,20 @@ func (t *text) note(c *cursor, mark byte) {
 	})
 }
 
-func (t *text) neighbours(c *cursor) (all keys.Neighbours) {
-	bitsOf := func(spot byte) keys.Neighbours {
+func (t *text) addNeighbours(all *keys.Neighbours, c *cursor) {
+	add := func(spot byte, side keys.Neighbour, whole *keys.Neighbours) {
 		if spot == sharedSpot {
-			return 1<<32 - 1
+			*all = all.Union(*whole)
+		} else if spot != 0 {
+			all.Add(side + keys.Neighbour(spot-1))
 		}
-		return 1 << spot >> 1
 	}
 	t.each(c, func(room []byte, at int) {
 		if at >= len(room)-1 || room[at] == sharedSpot {
-			all = keys.AllNeighbours
+			*all = keys.AllNeighbours
 		} else {
-			all |= bitsOf(room[at-1]) | bitsOf(room[at+1])<<32
+			add(room[at-1], 0, &keys.AnyBefore)
+			add(room[at+1], keys.SideBits, &keys.AnyAfter)
 		}
 	})
-	return all
 }

@@ -32,7 +32,7 @@ func TestKeysFromPostingsCoverThoseOfTheLiveRecordsAndNoOthers(t *testing.T) {
 		for key, want := range entrytest.Entries(entrytest.Run(live)) {
 			have := got[key]
 			if delete(got, key); have != nil {
-				want.Neighbours |= have.Neighbours // a word beside a shared position may have more
+				want.Neighbours = want.Neighbours.Union(have.Neighbours) // a word beside a shared position may have more
 			}
 			if !reflect.DeepEqual(have, want) {
 				t.Fatalf("seed %d: got %+v, want %+v", seed, have, want)

@@ -30,9 +30,11 @@ const (
 	// AnyBadge is the Badge of a span that may stand for any records within it.
 	AnyBadge = -1
 	// BadgeBits is the size of the other badges.
-	BadgeBits = 4
-	// MaxSpans is the most spans of an Entry.
-	MaxSpans = 32
+	BadgeBits = 7
+	// MaxSpans is the most records of which an Entry has every span.
+	MaxSpans = 256
+	// FewSpans is the most spans of an Entry with more records.
+	FewSpans = 32
 )
 
 // Visit is the end of the newest record with some word in a square, and the start of the oldest.
@@ -46,7 +48,7 @@ type Entry struct {
 	Key        Key
 	Records    int64
 	Neighbours Neighbours
-	// Spans are those of its last records, the latest first. The last of MaxSpans covers all earlier ones too, whatever its Badge.
+	// Spans are those of its last records, the latest first. See CoversEarlier.
 	Spans  []Span
 	Visits []Visit // in order of square
 }
@@ -58,15 +60,19 @@ func laterFirst(a, b Span) int {
 	return cmp.Or(cmp.Compare(b.Start, a.Start), cmp.Compare(b.Badge, a.Badge))
 }
 
-// trimSpans leaves no more than MaxSpans of some spans that are in order.
-func trimSpans(spans []Span) []Span {
-	if spans = slices.Compact(spans); len(spans) <= MaxSpans {
-		return spans
+// CoversEarlier reports whether the span at an index stands for all earlier records too, whatever its Badge.
+func (e *Entry) CoversEarlier(index int) bool { return index == FewSpans-1 && e.Records > MaxSpans }
+
+// trimSpans leaves no more spans than e may have. They must be in order.
+func (e *Entry) trimSpans() {
+	if e.Spans = slices.Compact(e.Spans); len(e.Spans) <= FewSpans || !e.CoversEarlier(FewSpans-1) {
+		return
 	}
-	for _, s := range spans[MaxSpans:] {
-		spans[MaxSpans-1].Start = min(spans[MaxSpans-1].Start, s.Start)
+	rest := &e.Spans[FewSpans-1]
+	for _, s := range e.Spans[FewSpans:] {
+		rest.Start = min(rest.Start, s.Start)
 	}
-	return spans[:MaxSpans]
+	e.Spans = e.Spans[:FewSpans]
 }
 
 func bySquare(a, b Visit) int { return int(a.Square) - int(b.Square) }
@@ -101,8 +107,9 @@ func mergeInto[T any](a, b []T, compare func(T, T) int) []T {
 
 // add makes e cover the records of another entry too.
 func (e *Entry) add(o *Entry) {
-	e.Records, e.Neighbours = e.Records+o.Records, e.Neighbours|o.Neighbours
-	e.Spans, e.Visits = trimSpans(mergeInto(e.Spans, o.Spans, laterFirst)), joinVisits(mergeInto(e.Visits, o.Visits, bySquare))
+	e.Records, e.Neighbours = e.Records+o.Records, e.Neighbours.Union(o.Neighbours)
+	e.Spans, e.Visits = mergeInto(e.Spans, o.Spans, laterFirst), joinVisits(mergeInto(e.Visits, o.Visits, bySquare))
+	e.trimSpans()
 }
 
 // Coarsen leaves no more than most visits, or twice cells.FewSquares. The newest keep their squares, and take up to

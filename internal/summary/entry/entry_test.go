@@ -56,21 +56,27 @@ func TestEntriesCoverEachRecordHoweverTheyWereMergedOrCoarsened(t *testing.T) {
 		}
 		for _, r := range records {
 			span, words := entry.Span{Start: entry.Floor(r.Span.Start), End: entry.Ceiling(r.Span.End)}, slices.Collect(r.Words())
-			badges := 1<<(1<<entry.BadgeBits) - 1 // those with which every word has the record
+			var badges [1 << entry.BadgeBits]int // how many words have the record with each
 			for i, word := range words {
-				e, own := entries[entry.WordKey(word)], 0
+				e := entries[entry.WordKey(word)]
 				for at, s := range e.Spans {
-					if at == entry.MaxSpans-1 && s.Start <= span.Start && span.End <= s.End {
-						own = -1
-					} else if s.Start == span.Start && s.End == span.End {
-						own |= 1 << s.Badge
+					own := badges[s.Badge:][:1]
+					if e.CoversEarlier(at) && s.Start <= span.Start && span.End <= s.End {
+						own = badges[:]
+					} else if s.Start != span.Start || s.End != span.End {
+						continue
+					}
+					for badge := range own {
+						if own[badge] == i {
+							own[badge]++
+						}
 					}
 				}
 				unvisited := func(s cells.Square) bool { return !visited(e, s, span) }
-				switch badges &= own; {
-				case badges == 0, r.Shape != nil && slices.ContainsFunc(cells.AppendSquares(nil, r.Shape.Bounds()), unvisited),
-					i > 0 && e.Neighbours&entry.Before(entry.WordKey(words[i-1])) == 0,
-					i+1 < len(words) && e.Neighbours&entry.After(entry.WordKey(words[i+1])) == 0,
+				switch {
+				case !slices.Contains(badges[:], i+1), r.Shape != nil && slices.ContainsFunc(cells.AppendSquares(nil, r.Shape.Bounds()), unvisited),
+					i > 0 && !e.Neighbours.Has(entry.Before(entry.WordKey(words[i-1]))),
+					i+1 < len(words) && !e.Neighbours.Has(entry.After(entry.WordKey(words[i+1]))),
 					len(word) >= entry.MinPrefix && entries[entry.PrefixKey(word[:entry.MinPrefix+rng.IntN(len(word)-entry.MinPrefix+1)])] == nil,
 					entries[entry.IDKey(r.ID)] == nil:
 					t.Fatalf("seed %d: %+v hides %q of %+v", seed, e, word, r)
@@ -89,7 +95,7 @@ func TestAWordKeepsTheSpansOfItsLastRecords(t *testing.T) {
 	}
 	for _, run := range []entry.Run{entrytest.Run(records), inPieces(t, rng, records)} {
 		spans := entrytest.Entries(run)[entry.WordKey("kelp")].Spans
-		if len(spans) != entry.MaxSpans || spans[30].Start != 469 || spans[31].End != 468 || spans[31].Start != 0 {
+		if len(spans) != entry.FewSpans || spans[30].Start != 469 || spans[31].End != 468 || spans[31].Start != 0 {
 			t.Errorf("%v", spans)
 		}
 	}
@@ -98,9 +104,9 @@ func TestAWordKeepsTheSpansOfItsLastRecords(t *testing.T) {
 func TestTermsWithOneKeyShareAnEntry(t *testing.T) {
 	var p entry.Postings
 	for _, r := range entrytest.Records(rand.New(rand.NewPCG(1, 0)), 2) {
-		p.AddTerm("kelpie", true, []uint32{p.AddRecord(r, 1)}, 0)
+		p.AddTerm("kelpie", true, []uint32{p.AddRecord(r, 1)}, entry.Neighbours{})
 	}
-	p.AddTerm("kelpy", true, []uint32{0}, 0)
+	p.AddTerm("kelpy", true, []uint32{0}, entry.Neighbours{})
 	entries := entrytest.Entries(p.Run())
 	if e := entries[entry.WordKey("kelpie")]; len(e.Spans) != 2 || entries[entry.PrefixKey("kelpi")] == nil || entries[entry.PrefixKey("kelpy")] == nil {
 		t.Errorf("%+v, among %d entries", e, len(entries))
@@ -136,11 +142,11 @@ func TestWordsOfAPhraseAreEachOthersNeighbours(t *testing.T) {
 		keys := entrytest.Entries(entrytest.Run([]*record.Record{{Text: strings.Join(fields, "\n")}}))
 		neighbours := func(word string) entry.Neighbours { return keys[entry.WordKey(word)].Neighbours }
 		for phrase := range strings.SplitSeq(phrases, ",") {
-			if a, b, _ := strings.Cut(phrase, " "); neighbours(a)&entry.After(entry.WordKey(b)) == 0 || neighbours(b)&entry.Before(entry.WordKey(a)) == 0 {
+			if a, b, _ := strings.Cut(phrase, " "); !neighbours(a).Has(entry.After(entry.WordKey(b))) || !neighbours(b).Has(entry.Before(entry.WordKey(a))) {
 				t.Errorf("%q lacks %q", text, phrase)
 			}
 		}
-		if len(fields) > 1 && (neighbours("kelp") != 0 || neighbours("wall") != entry.Before(entry.WordKey("sea"))) {
+		if len(fields) > 1 && (neighbours("kelp").Count() != 0 || neighbours("wall").Count() != 1) {
 			t.Error("words of two fields are neighbours")
 		}
 	}
@@ -149,7 +155,7 @@ func TestWordsOfAPhraseAreEachOthersNeighbours(t *testing.T) {
 // Keys are in other members' tiers, so they may change only with the version.
 func TestKeysArePinned(t *testing.T) {
 	got := fmt.Sprintf("%d %x %x %x", entry.Version, entry.WordKey("erosion"), entry.PrefixKey("erosio"), entry.IDKey("r-1207"))
-	if want := "1 44b8bc81838be704 5351c49070779d59 19a75bf4a42e5dbe"; got != want {
+	if want := "2 44b8bc81838be704 5351c49070779d59 19a75bf4a42e5dbe"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

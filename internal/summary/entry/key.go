@@ -23,7 +23,7 @@ const (
 
 const (
 	// Version is that of what keys and entries mean.
-	Version = 1
+	Version = 2
 
 	// SliceBits is how many of a key's first bits say which keepers hold it.
 	SliceBits = 5
@@ -101,16 +101,3 @@ func (k Key) Mix(salt uint64) uint64 {
 	high, low := bits.Mul64(uint64(k)^(salt+1)*golden, 0xbf58476d1ce4e5b9)
 	return (high ^ low) * golden
 }
-
-// Neighbours is a Bloom filter of the words that stand just before a word, in its low half, and just after it.
-// Two words can be a phrase only if each is among the other's neighbours.
-type Neighbours uint64
-
-// AllNeighbours passes every word.
-const AllNeighbours = ^Neighbours(0)
-
-// Before returns the bit of a word that stands before another.
-func Before(k Key) Neighbours { return 1 << (k >> 24 % 32) }
-
-// After returns the bit of a word that stands after another.
-func After(k Key) Neighbours { return Before(k) << 32 }

@@ -141,10 +141,10 @@ func (p *Postings) addWord(key Key, docs []uint32, neighbours Neighbours) {
 		d := &p.docs[docs[at]]
 		if d.end < cutoff {
 			earliest = min(earliest, d.start)
-		} else if e.Spans = append(e.Spans, Span{d.start, d.end, d.badge}); len(e.Spans) == 2*MaxSpans {
+		} else if e.Spans = append(e.Spans, Span{d.start, d.end, d.badge}); len(e.Spans) == 2*FewSpans && e.CoversEarlier(FewSpans-1) {
 			slices.SortFunc(e.Spans, laterFirst)
-			if e.Spans = trimSpans(e.Spans); len(e.Spans) == MaxSpans {
-				cutoff = e.Spans[MaxSpans-1].End
+			if e.trimSpans(); len(e.Spans) == FewSpans {
+				cutoff = e.Spans[FewSpans-1].End
 			}
 		}
 		squares := []int32{int32(d.from)}
@@ -165,7 +165,7 @@ func (p *Postings) addWord(key Key, docs []uint32, neighbours Neighbours) {
 	}
 	slices.SortFunc(e.Visits, bySquare)
 	slices.SortFunc(e.Spans, laterFirst)
-	e.Spans = trimSpans(e.Spans)
+	e.trimSpans()
 	last := &e.Spans[len(e.Spans)-1]
 	last.Start = min(last.Start, earliest)
 	e.limit()
@@ -179,7 +179,7 @@ func (p *Postings) Run() Run {
 		for i := range all {
 			all[i] = uint32(i)
 		}
-		p.addWord(EmptyKey(0), all, 0)
+		p.addWord(EmptyKey(0), all, Neighbours{})
 	}
 	words := len(p.words)
 	all := slices.Grow(p.words, len(p.keys))

@@ -76,7 +76,7 @@ func (b *Builder) Records() int64 { return int64(len(b.postings.docs)) }
 
 // Size returns about how many bytes b holds, or its run will.
 func (b *Builder) Size() int {
-	return 28*len(b.postings.docs) + 8*len(b.postings.keys) + 56*len(b.terms) + 8*len(b.uses) + 2*b.visits
+	return 28*len(b.postings.docs) + 8*len(b.postings.keys) + 80*len(b.terms) + 8*len(b.uses) + 2*b.visits
 }
 
 // slot returns the slot of a term's key, or the free one where it belongs.
@@ -114,8 +114,9 @@ func (b *Builder) split(text string) {
 
 // addText adds the tokens with their neighbours. A word that shares its position with others may have any.
 func (b *Builder) addText(text string, doc uint32) {
-	var before, here Neighbours // the words at the last position, and so far at this one
-	last := -1                  // the term at the last position, if it was alone there
+	var room [2][4]Neighbour
+	before, shared := room[0][:0], room[1][:0] // the words at the last position, and so far at this one
+	last := -1                                 // the term at the last position, if it was alone there
 	from := 0
 	for _, t := range b.tokens {
 		key, end, word := t.key, t.end, text[from:t.end]
@@ -125,19 +126,22 @@ func (b *Builder) addText(text string, doc uint32) {
 			b.terms[i].start, b.postings.keys = start, appendPrefixes(b.postings.keys, word, 0)
 		}
 		if last >= 0 {
-			b.terms[last].neighbours |= After(key)
+			b.terms[last].neighbours.Add(After(key))
 		}
 		switch goesOn := end < len(text) && (text[end] == words.Also || text[end] == words.Then); {
 		case goesOn:
-			b.terms[i].neighbours, here = AllNeighbours, here|Before(key)
+			b.terms[i].neighbours, shared = AllNeighbours, append(shared, Before(key))
 			continue
-		case here != 0:
+		case len(shared) > 0:
 			b.terms[i].neighbours, last = AllNeighbours, -1
 		default:
-			b.terms[i].neighbours, last = b.terms[i].neighbours|before, i
+			for _, bit := range before {
+				b.terms[i].neighbours.Add(bit)
+			}
+			last = i
 		}
-		if before, here = here|Before(key), 0; end < len(text) && text[end] == '\n' {
-			before, last = 0, -1
+		if before, shared = append(shared, Before(key)), before[:0]; end < len(text) && text[end] == '\n' {
+			before, last = before[:0], -1
 		}
 	}
 }

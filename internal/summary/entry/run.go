@@ -16,7 +16,7 @@ import (
 //
 //	run:    entries | for each slice: where it ends (8) | its entries (4) | CRC-32C (4) | records (8) | CRC-32C of all that follows the entries (4)
 //	entry:  key (8) | only for a Word: length | records | neighbours | spans | visits
-//	spans:  count | the first end | for each: (the end before, less its own)<<5 + badge<<1 + whether it has a length | length
+//	spans:  count | the first end | for each: (the end before, less its own)<<8 + badge<<1 + whether it has a length | length
 //	visits: to the end, for each: (square, less the one before)<<1 + whether since differs | the first span's end, less its time | time less since
 type Run []byte
 
@@ -30,10 +30,13 @@ var ErrDamaged = errors.New("a run of entries is damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// trailerSum starts from Version, so that a run of another version fails it.
+func trailerSum(trailer []byte) uint32 { return crc32.Update(Version, castagnoli, trailer) }
+
 // CheckRun returns data as a Run, if its end is sound. Each slice is checked when it is read.
 func CheckRun(data []byte) (Run, error) {
 	end := len(data) - 4
-	if len(data) < trailerSize || crc32.Checksum(data[len(data)-trailerSize:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) ||
+	if len(data) < trailerSize || trailerSum(data[len(data)-trailerSize:end]) != binary.LittleEndian.Uint32(data[end:]) ||
 		Run(data).end(Slices-1) != uint64(len(data)-trailerSize) {
 		return nil, ErrDamaged
 	}
@@ -97,7 +100,8 @@ func (c *Cursor) Read(e *Entry) {
 		return
 	}
 	r := numbers{bytes: c.body[:len(c.body)+overrun]}
-	e.Records, e.Neighbours = int64(r.next()), r.neighbours()
+	e.Records = int64(r.next())
+	r.readNeighbours(&e.Neighbours)
 	spans, zigzag := int(r.next()), r.next()
 	latest := int64(zigzag>>1) ^ -int64(zigzag&1)
 	for end := latest; len(e.Spans) < min(spans, MaxSpans) && r.at < len(c.body); {
@@ -151,7 +155,7 @@ func appendLength(dst []byte, length int64) []byte {
 func (e *Entry) appendBody(dst []byte) []byte {
 	latest := e.Spans[0].End
 	dst = appendNeighbours(binary.AppendUvarint(dst, uint64(e.Records)), e.Neighbours)
-	dst = binary.AppendVarint(append(dst, byte(len(e.Spans))), latest)
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(len(e.Spans))), latest)
 	end, square := latest, cells.Square(0)
 	for _, s := range e.Spans {
 		dst = binary.AppendUvarint(dst, uint64((end-s.End)<<(BadgeBits+1)|int64(s.Badge)<<1|min(s.End-s.Start, 1)))
@@ -162,31 +166,6 @@ func (e *Entry) appendBody(dst []byte) []byte {
 		dst, square = appendLength(binary.AppendUvarint(dst, uint64(latest-v.Time)), v.Time-v.Since), v.Square
 	}
 	return dst
-}
-
-// fewNeighbours is the most that are encoded as their count and the number of each. More take 8 bytes after the count.
-const fewNeighbours = 8
-
-func appendNeighbours(dst []byte, n Neighbours) []byte {
-	count := bits.OnesCount64(uint64(n))
-	if dst = append(dst, byte(count)); count > fewNeighbours {
-		return binary.LittleEndian.AppendUint64(dst, uint64(n))
-	}
-	for ; n != 0; n &= n - 1 {
-		dst = append(dst, byte(bits.TrailingZeros64(uint64(n))))
-	}
-	return dst
-}
-
-func (r *numbers) neighbours() (n Neighbours) {
-	count, from := int(r.bytes[r.at]), r.at+1
-	if r.at = from + min(count, 8); count > fewNeighbours {
-		return Neighbours(binary.LittleEndian.Uint64(r.bytes[from:]))
-	}
-	for _, bit := range r.bytes[from:r.at] {
-		n |= 1 << bit
-	}
-	return n
 }
 
 // writer encodes a run. Without out, it keeps all of it in data.
@@ -237,7 +216,7 @@ func (w *writer) endSlices(next int) {
 func (w *writer) finish(records int64) {
 	w.endSlices(Slices)
 	w.trailer = binary.LittleEndian.AppendUint64(w.trailer, uint64(records))
-	if w.data = binary.LittleEndian.AppendUint32(append(w.data, w.trailer...), crc32.Checksum(w.trailer, castagnoli)); w.out != nil {
+	if w.data = binary.LittleEndian.AppendUint32(append(w.data, w.trailer...), trailerSum(w.trailer)); w.out != nil {
 		w.flush()
 	}
 }

@@ -78,7 +78,7 @@ func (n *need) refute(absent KeySet) KeySet {
 }
 
 // maxRetries bounds the work of latest, whatever the query and the spans.
-const maxRetries = 2 * entry.MaxSpans
+const maxRetries = 2 * entry.FewSpans
 
 // latest returns the latest second, up to by, that a record of one tier which meets n can cover, by what is known of its keys.
 func (n *need) latest(t *inTier, by int64) int64 {

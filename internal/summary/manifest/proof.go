@@ -49,12 +49,11 @@ const NoFloor = math.MaxInt64
 const tagProbe = 4*wire.Field | wire.Blob | wire.Required
 
 const (
-	wantsUses = 1 << iota
-	wantsArea
+	wantsArea = 4 << iota // the two lowest bits are the tier.Detail of the uses
 	hasFloor
 	hasEnd
 	strictFloor
-	allFlags = 1<<iota - 1
+	allFlags = 4<<iota - 1
 )
 
 // unconfirmed is the state of a proof from layers that the keeper has not seen a head name. The other states are outcomes.
@@ -88,7 +87,7 @@ func (p *Pruner) appendWant(dst []byte, key int, floor int64) []byte {
 	if floor != NoFloor && p.byAge {
 		from = max(from, record.Time(floor))
 	}
-	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(w.Key)), 0)
+	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(w.Key)), byte(w.Uses))
 	at := len(dst) - 1
 	flag := func(bit byte, set bool) bool {
 		if set {
@@ -96,7 +95,6 @@ func (p *Pruner) appendWant(dst []byte, key int, floor int64) []byte {
 		}
 		return set
 	}
-	flag(wantsUses, w.Uses)
 	flag(strictFloor, floor != NoFloor && !p.meets(key))
 	if flag(wantsArea, w.Area != nil) {
 		dst = w.Area.Append(dst)
@@ -152,7 +150,7 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int) ([]byte, error) 
 
 func (p *prover) readWant(r *wire.Reader) {
 	key, flags := entry.Key(r.Uint64()), r.Int(allFlags)
-	p.want, p.floor = tier.Want{Key: key, Uses: flags&wantsUses != 0, Until: entry.Whenever}, tier.Floor{Time: entry.Never, Strict: flags&strictFloor != 0}
+	p.want, p.floor = tier.Want{Key: key, Uses: tier.Detail(flags % wantsArea), Until: entry.Whenever}, tier.Floor{Time: entry.Never, Strict: flags&strictFloor != 0}
 	if flags&wantsArea != 0 {
 		p.area = cells.ReadArea(r, p.area)
 		p.want.Area = p.area

@@ -89,7 +89,7 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 func (p *Pruner) addEmptyWord() {
 	b := p.region.Bounds()
 	slice := entry.Key(entry.Key(math.Float64bits(b.West)).Mix(math.Float64bits(b.South))).Slice()
-	p.empty = p.addKey(entry.EmptyKey(slice), "", 0)
+	p.empty = p.addKey(entry.EmptyKey(slice), "", entry.Neighbours{})
 	p.need = join(false, p.need, need{keys: p.empty})
 }
 
@@ -118,7 +118,15 @@ func (p *Pruner) want(key int) tier.Want {
 	if p.span.End < record.MaxTime {
 		w.Until = entry.Floor(p.span.End)
 	}
-	w.Uses = !p.IsEmptyWord(key) && (p.neighbours[key] != 0 || p.meets(key) || w.Until != entry.Whenever || !p.placed && p.Timed(key))
+	switch compared := p.neighbours[key].Count() > 0 || p.meets(key) || w.Until != entry.Whenever; {
+	case p.IsEmptyWord(key):
+	case compared && p.placed: // its visits tell more
+		w.Uses = tier.RecentUses
+	case compared:
+		w.Uses = tier.AllUses
+	case !p.placed && p.Timed(key):
+		w.Uses = tier.LatestUse
+	}
 	return w
 }
 
@@ -161,7 +169,7 @@ func (p *Pruner) addList(list []string, key func(string) entry.Key) need {
 	n := need{any: true}
 	if len(p.keys)+len(list) <= maxKeys {
 		for _, item := range list {
-			n.keys |= p.addKey(key(item), item, 0)
+			n.keys |= p.addKey(key(item), item, entry.Neighbours{})
 		}
 	}
 	return n
@@ -185,15 +193,15 @@ func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 	case q.Op == query.IDs:
 		return p.addList(q.Words, entry.IDKey)
 	case q.Op == query.Prefix && len(q.Words[0]) >= entry.MinPrefix:
-		n.keys = p.addKey(entry.PrefixKey(q.Words[0]), q.Words[0], 0)
+		n.keys = p.addKey(entry.PrefixKey(q.Words[0]), q.Words[0], entry.Neighbours{})
 	case q.Op == query.Word || q.Op == query.Phrase:
 		for i, word := range q.Words {
 			var beside entry.Neighbours
 			if i > 0 {
-				beside = entry.Before(entry.WordKey(q.Words[i-1]))
+				beside.Add(entry.Before(entry.WordKey(q.Words[i-1])))
 			}
 			if i+1 < len(q.Words) {
-				beside |= entry.After(entry.WordKey(q.Words[i+1]))
+				beside.Add(entry.After(entry.WordKey(q.Words[i+1])))
 			}
 			n.keys |= p.addKey(entry.WordKey(word), word, beside)
 		}

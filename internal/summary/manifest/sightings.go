@@ -11,8 +11,8 @@ import (
 // sighting is what is known of one tier's records that have a word, and are in the search's area and time.
 type sighting struct {
 	key, tier uint8
-	latest    int64        // none ends after this second
-	spans     []entry.Span // one of these covers each, unless there are none
+	latest    int64    // none ends after this second
+	spans     spanList // one of these covers each, unless there are none
 }
 
 // maxSpans is the most spans of a sighting. An owner may sign any number.
@@ -55,15 +55,11 @@ func (w *weigher) learn(p *Pruner, c *cover, j *Judgement, key int, findings []t
 		if has = has || f.Found; w.want.Area != nil {
 			s.latest = f.Latest
 		}
-		if !f.Found || s.latest < from || w.want.Uses && p.neighbours[key]&^f.Neighbours != 0 {
+		if !f.Found || s.latest < from || w.want.Uses != tier.NoUses && !f.Neighbours.Covers(p.neighbours[key]) {
 			continue
 		}
-		if first := len(w.spans); w.want.Uses && len(f.Spans) <= maxSpans {
-			for _, span := range f.Spans {
-				if span.End >= from && span.Start <= min(s.latest, w.want.Until) {
-					w.spans = append(w.spans, span)
-				}
-			}
+		if first := len(w.spans); w.want.Uses != tier.NoUses && len(f.Spans) <= maxSpans {
+			w.spans = appendSpanList(w.spans, f.Spans, from, min(s.latest, w.want.Until))
 			if s.spans = w.spans[first:]; len(s.spans) == 0 {
 				continue
 			}
@@ -97,7 +93,7 @@ func (w *weigher) conclude(p *Pruner, c *cover, j *Judgement) {
 
 // keep copies some items to the room that is left after kept, or to new room.
 func keep[T any](kept *[]T, items []T) []T {
-	const room = 256
+	const room = 1024
 	if len(items) > cap(*kept)-len(*kept) {
 		*kept = make([]T, 0, max(len(items), room))
 	}
@@ -182,54 +178,5 @@ func (t *inTier) latestWith(key int, by int64) int64 {
 	if by = min(by, s.latest); len(s.spans) == 0 {
 		return by
 	}
-	return latestBeside(entry.Span{Start: entry.Never, End: entry.Whenever, Badge: entry.AnyBadge}, s.spans, by)
-}
-
-// latestTogether returns the latest second, up to by, of a record that may have a span of each of some keys.
-func (t *inTier) latestTogether(keys KeySet, by int64) int64 {
-	var room [timedKeys][]entry.Span
-	lists := room[:0] // the shortest first
-	for key := range (keys & (1<<timedKeys - 1)).All() {
-		if s := t.of[key]; s != nil && len(s.spans) > 0 {
-			if lists = append(lists, s.spans); len(s.spans) < len(lists[0]) {
-				lists[0], lists[len(lists)-1] = s.spans, lists[0]
-			}
-		}
-	}
-	if len(lists) < 2 {
-		return by
-	}
-	latest := entry.Never
-	for _, span := range lists[0] {
-		time := min(span.End, by)
-		for i := 1; i < len(lists) && time > latest && time >= span.Start; i++ {
-			time = latestBeside(span, lists[i], time)
-		}
-		if time >= span.Start {
-			latest = max(latest, time)
-		}
-	}
-	return latest
-}
-
-// latestBeside returns the latest second, up to by, in any of some spans that may be of the same record as another.
-func latestBeside(other entry.Span, spans []entry.Span, by int64) int64 {
-	latest := entry.Never
-	for _, s := range spans {
-		if s.Start <= by && s.End > latest && mayBeOne(other, s) {
-			latest = s.End
-		}
-	}
-	return min(latest, by)
-}
-
-// mayBeOne reports whether the ends and badges of two spans of one tier allow them to cover one record.
-func mayBeOne(a, b entry.Span) bool {
-	switch {
-	case a.Badge == entry.AnyBadge:
-		return b.Badge == entry.AnyBadge || b.End <= a.End
-	case b.Badge == entry.AnyBadge:
-		return a.End <= b.End
-	}
-	return a.Badge == b.Badge && a.End == b.End
+	return s.spans.latest(by)
 }

@@ -9,8 +9,8 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A list of over inlineBytes goes outside its page, in blocks of about blockBytes.
-const inlineBytes, blockBytes = 16, 64
+// A list of over inlineBytes goes outside its page, in blocks of about blockBytes of visits, or of up to blockSpans.
+const inlineBytes, blockBytes, blockSpans = 16, 64, 48
 
 // Options say how to build one tier.
 type Options struct {
@@ -40,9 +40,11 @@ type Builder struct {
 	// A word lists its visits if it has placedFrom records, and no more than wordVisits of them.
 	placedFrom int64
 	wordVisits int
+	wordSpans  int // the most of one word
 	tileList   []uint32
 
 	finders            []Finder // for each tier below, unless all keys are kept
+	stretches          []stretch
 	empty, entry       entry.Entry
 	keys               [entry.Kinds][]entry.Key // of the page
 	page, values, list bitWriter
@@ -52,11 +54,11 @@ type Builder struct {
 
 // NewBuilder chooses the shape of a tier that goes on another, or at the bottom if that is nil.
 func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
-	const neighboursFrom, wideBadgesFrom = 512, 1 << 20
+	const neighboursFrom = 512
 	n := run.Records()
 	b := &Builder{
 		Shape: Shape{
-			salt: o.Salt<<16 | uint64(o.Serial), Through: o.Through, spanPrecision: maxPrecision, visitPrecision: 1, badgeBits: 2,
+			salt: o.Salt<<16 | uint64(o.Serial), Through: o.Through, spanPrecision: maxPrecision, visitPrecision: 1,
 			neighbours: below == nil || n >= neighboursFrom,
 		},
 		run: run, below: below, noIDs: o.NoIDs, placedFrom: min(n/4096, int64(math.Sqrt(float64(n))/16)), wordVisits: math.MaxInt32,
@@ -67,16 +69,14 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 	if below != nil && !o.Sifted {
 		b.finders = make([]Finder, len(below.Slice(0).Layers))
 	}
-	if n >= wideBadgesFrom {
-		b.badgeBits = entry.BadgeBits
-	}
+	b.chooseDetail()
 	return b, b.tune(o)
 }
 
 // Twin returns a builder of the same tier, for another goroutine.
 func (b *Builder) Twin() *Builder {
 	return &Builder{
-		Shape: b.Shape, run: b.run, below: b.below, noIDs: b.noIDs, placedFrom: b.placedFrom, wordVisits: b.wordVisits, tileList: b.tileList,
+		Shape: b.Shape, run: b.run, below: b.below, noIDs: b.noIDs, placedFrom: b.placedFrom, wordVisits: b.wordVisits, wordSpans: b.wordSpans, tileList: b.tileList,
 		finders: make([]Finder, len(b.finders)), empty: b.empty,
 	}
 }
@@ -142,13 +142,7 @@ func (b *Builder) add(e *entry.Entry) {
 	if b.keys[kind] = append(b.keys[kind], e.Key); kind != entry.Word {
 		return
 	}
-	b.list.reset()
-	if b.putUses(&b.list, e); b.values.flag(!b.fits()) {
-		b.lists, b.listCount = wire.AppendBytes(append(b.lists, 1), b.list.bytes()), b.listCount+1
-	} else {
-		b.values.append(&b.list)
-	}
-	if !b.values.flag(b.placed(e)) {
+	if b.addUses(e); !b.values.flag(b.placed(e)) {
 		return
 	}
 	if e != &b.empty { // which every search of an area needs
@@ -160,6 +154,50 @@ func (b *Builder) add(e *entry.Entry) {
 	}
 	if b.addVisits(e.Visits[:narrow]); b.values.flag(narrow < len(e.Visits)) {
 		b.addVisits(e.Visits[narrow:])
+	}
+}
+
+// stretchesOf returns those of a word. They are valid until the next call.
+func (b *Builder) stretchesOf(e *entry.Entry) []stretch {
+	b.stretches = b.appendStretches(b.stretches[:0], e)
+	return shorten(b.stretches, b.wordSpans)
+}
+
+// putUses sets list to a block of a word's uses.
+func (b *Builder) putUses(e *entry.Entry, block []stretch, first bool) {
+	if b.list.reset(); first && b.neighbours {
+		b.putNeighbours(&b.list, e.Neighbours)
+	}
+	b.putStretches(&b.list, block)
+}
+
+func (b *Builder) addUses(e *entry.Entry) {
+	all := b.stretchesOf(e)
+	blocks := (len(all) + blockSpans - 1) / blockSpans
+	if b.listCount == maxLists {
+		blocks = 1
+	}
+	if b.putUses(e, all[:len(all)/blocks], true); !b.values.flag(blocks > 1 || !b.fits()) {
+		b.values.append(&b.list)
+		return
+	}
+	putMark(&b.values, all[0].first, b.orders[firstMarkCode])
+	b.lists, b.listCount = binary.AppendUvarint(b.lists, uint64(blocks)), b.listCount+1
+	var pivot, earliest int64 // the highest mark so far
+	for i := range blocks {
+		block := all[i*len(all)/blocks : (i+1)*len(all)/blocks]
+		if i > 0 {
+			earliest++
+			b.lists, pivot = binary.AppendUvarint(b.lists, uint64(earliest-pivot)), earliest
+			b.putUses(e, block, false)
+		}
+		if blocks > 1 {
+			b.lists = binary.AppendVarint(b.lists, block[0].first)
+		}
+		for _, r := range block {
+			earliest = max(earliest, r.last)
+		}
+		b.lists = wire.AppendBytes(b.lists, b.list.bytes())
 	}
 }
 

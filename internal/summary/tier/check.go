@@ -64,13 +64,13 @@ type listReader struct {
 }
 
 // readPart returns the digest of the part that has the squares from one up to another, and follows a pivot, or 0.
-// No visit of it is after latest.
+// No visit or use of it is after latest.
 func (l *listReader) readPart(latest int64, pivot, from, to cells.Square, depth int) (d Digest) {
 	f, uses := l.finding, l.list.kind == usesList
 	switch form := l.in.Int(maxBlockBytes + blockPart); {
 	case form == closedPart:
 		if copy(d[:], l.in.Take(DigestSize)); uses {
-			f.anything()
+			l.shape.allowUses(from, to, latest, f)
 		} else if latest > f.Latest && l.want.Area.TouchesAny(from, to) {
 			f.Latest = latest
 		}
@@ -78,12 +78,12 @@ func (l *listReader) readPart(latest int64, pivot, from, to cells.Square, depth 
 	case form >= blockPart:
 		block := l.in.Take(form - blockPart)
 		if uses {
-			l.shape.readUses(block, l.list, f)
+			l.shape.readUses(block, pivot, f)
 		} else {
 			l.shape.readVisits(block, l.want, f)
 		}
 		return l.blockDigest(pivot, block)
-	case depth == maxListDepth || uses:
+	case depth == maxListDepth:
 		l.in.Fail()
 		return d
 	}
@@ -92,7 +92,7 @@ func (l *listReader) readPart(latest int64, pivot, from, to cells.Square, depth 
 		f.anything()
 	}
 	var sides [2]Digest
-	sides[0] = l.readPart(l.shape.latestOf(fork.marks[0], l.shape.visitPrecision), pivot, from, fork.pivot, depth+1)
-	sides[1] = l.readPart(l.shape.latestOf(fork.marks[1], l.shape.visitPrecision), fork.pivot, fork.pivot, to, depth+1)
+	sides[0] = l.readPart(l.shape.timeOf(fork.marks[0], l.list.kind), pivot, from, fork.pivot, depth+1)
+	sides[1] = l.readPart(l.shape.timeOf(fork.marks[1], l.list.kind), fork.pivot, fork.pivot, to, depth+1)
 	return l.forkDigest(&fork, &sides)
 }

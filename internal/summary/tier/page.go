@@ -23,17 +23,30 @@ func (s *Shape) fingerprint(k entry.Key) uint64 { return k.Mix(s.salt) >> 24 }
 // Want says what a search needs to learn of a key, beyond whether the archive has it.
 type Want struct {
 	Key  entry.Key
-	Uses bool
+	Uses Detail
 	// Area, if it is not nil, asks for the time of the newest record there with the key.
 	Area cells.Area
 	// Until is the search's end date, or Whenever. It counts only with an Area.
 	Until int64
 }
 
+// Detail says how many blocks of a word's uses are worth opening in each tier.
+type Detail uint8
+
+// The levels of detail.
+const (
+	NoUses     Detail = iota
+	LatestUse         // none: the page has its time
+	RecentUses        // the latest that lies in the search's time
+	AllUses           // all that do
+)
+
+var blocksOf = [...]int{RecentUses: 1, AllUses: mostBlocks}
+
 // Finding is what a proof shows of a key in one tier.
 type Finding struct {
 	Found bool // the tier may have the key
-	// Spans cover the records with the key, in no order, and Neighbours their neighbours, if Want.Uses is set.
+	// Spans cover the records with the key, in no order, and Neighbours their neighbours, unless Want.Uses is NoUses.
 	Spans      []entry.Span
 	Neighbours entry.Neighbours
 	// Latest is no earlier than any record with the key in Want.Area.
@@ -58,20 +71,25 @@ const (
 	wideList
 )
 
-// squares returns the range that the visits of such a list lie in.
+// squares returns the range that the visits of such a list lie in, or its pivots.
 func (k listKind) squares() (from, to cells.Square) {
-	if k == wideList {
-		return cells.FirstWide, cells.EndOfSquares
+	ends := [...][2]cells.Square{usesList: {0, endOfUses}, narrowList: {0, cells.FirstWide}, wideList: {cells.FirstWide, cells.EndOfSquares}}[k]
+	return ends[0], ends[1]
+}
+
+// timeOf returns the latest time of a mark in a list of some kind.
+func (s *Shape) timeOf(mark int64, k listKind) int64 {
+	if k == usesList {
+		return s.latestOf(mark, s.spanPrecision)
 	}
-	return 0, cells.FirstWide
+	return s.latestOf(mark, s.visitPrecision)
 }
 
 // wanted is a list outside a page that a search needs.
 type wanted struct {
-	index    int // among the page's
-	kind     listKind
-	latest   int64 // of visits: the time of the latest
-	anywhere bool  // of uses: the word lists no visits, so its latest use bounds Finding.Latest
+	index  int // among the page's
+	kind   listKind
+	latest int64 // the time of its latest visit or use
 }
 
 // maxLists is the most lists outside one page.
@@ -84,16 +102,6 @@ func listsOf(page []byte) int {
 	}
 	r := readBits(page)
 	return int(min(r.number(0), maxLists))
-}
-
-// readUses adds to f what a wanted list of uses says.
-func (s *Shape) readUses(block []byte, list wanted, f *Finding) {
-	r, spans := readBits(block), len(f.Spans)
-	if s.getUses(&r, f); r.failed() {
-		f.anything()
-	} else if list.anywhere {
-		f.Latest = max(f.Latest, f.Spans[spans].End)
-	}
 }
 
 // readVisits adds to f what a block of visits says.
@@ -111,7 +119,7 @@ func (s *Shape) look(page []byte, w *Want, f *Finding, open []wanted) (_ []wante
 	keys.read(page)
 	r, list, read := &keys.values, 0, 0
 	for i := keys.next(s, w.Key, 0); i >= 0 && !r.failed(); i = keys.next(s, w.Key, i+1) {
-		if f.Found = true; w.Key.Kind() != entry.Word || !w.Uses && w.Area == nil {
+		if f.Found = true; w.Key.Kind() != entry.Word || w.Uses == NoUses && w.Area == nil {
 			break
 		}
 		for ; read < i; read++ {
@@ -165,28 +173,27 @@ var countOrders = [entry.Kinds]uint8{entry.Word: 1, entry.Prefix: 0, entry.ID: 0
 
 // readValue adds to f what w wants of the next value, and counts the value's lists in list.
 func (s *Shape) readValue(r *bitReader, w *Want, f *Finding, list *int, open []wanted) []wanted {
-	outside := r.flag()
-	uses, spans := *r, len(f.Spans)
-	if !outside && w.Uses {
-		s.getUses(r, f)
-	} else if !outside {
-		s.getUses(r, nil)
-	}
-	// A word that lists no visits may be anywhere, at the times of its uses.
-	placed := r.flag()
-	anywhere := !placed && w.Area != nil
-	switch {
-	case !w.Uses && !anywhere:
+	uses, spans, latest := *r, len(f.Spans), entry.Never
+	switch outside := r.flag(); {
 	case outside:
-		open = append(open, wanted{index: *list, kind: usesList, anywhere: anywhere})
-	case !w.Uses:
-		s.getUses(&uses, f)
-	}
-	if anywhere && len(f.Spans) > spans {
-		f.Latest = max(f.Latest, f.Spans[spans].End)
-	}
-	if outside {
+		if latest = s.latestOf(getMark(r, s.orders[firstMarkCode]), s.spanPrecision); w.Uses != NoUses {
+			open = append(open, wanted{index: *list, kind: usesList, latest: latest})
+		}
 		*list++
+	case w.Uses != NoUses:
+		s.getUses(r, true, f)
+	default:
+		s.getUses(r, true, nil)
+	}
+	placed := r.flag()
+	if !placed && w.Area != nil { // a word that lists no visits may be anywhere, at the times of its uses
+		if outside := uses.flag(); !outside && w.Uses == NoUses {
+			s.getUses(&uses, true, f)
+		}
+		if len(f.Spans) > spans {
+			latest = f.Spans[spans].End
+		}
+		f.Latest = max(f.Latest, latest)
 	}
 	for kind := narrowList; placed && (kind == narrowList || kind == wideList && r.flag()); kind++ {
 		switch {

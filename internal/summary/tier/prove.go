@@ -15,7 +15,7 @@ import (
 //	a list that is not wanted:       digest
 //	a wanted list, or a part of it:  0 | digest,  or  1 | pivot, less the part's start | two marks | two parts,  or  2 + length | block
 //
-// The keeper chooses which parts to open. A closed part counts as having its latest visit in the area, so any choice is safe.
+// The keeper chooses which parts to open. A closed part counts as having its latest visit in the area, or uses at all of its times, so any choice is safe.
 const (
 	closedPart = iota
 	forkPart
@@ -36,8 +36,9 @@ type Prover struct {
 	findings []Finding
 	pages    []foundPage
 	open     []wanted
-	queue    []part   // the closed parts that may touch the area
-	opened   []partID // the others
+	queue    []part // the closed parts that may touch the area
+	uses     []part // the wanted lists of uses
+	opened   []partID
 	proofs   uint32
 }
 
@@ -53,16 +54,17 @@ type partID struct {
 	tier, first, blocks uint32 // blocks is 0 for an only one
 }
 
-// part is the visits of a list to the squares from one up to another.
+// part is the visits of a list to the squares from one up to another, or its uses between two pivots.
 type part struct {
 	partID
+	kind     listKind
 	from, to cells.Square
 	latest   int64
 }
 
 func (p *Prover) partOf(s *Slice, tier int, w wanted) (next part, digest []byte) {
 	item := p.list(s.Layers[tier], p.pages[tier].firstList+uint32(w.index))
-	next = part{partID: partID{tier: uint32(tier), first: number(item, 0)}, latest: w.latest}
+	next = part{partID: partID{tier: uint32(tier), first: number(item, 0)}, kind: w.kind, latest: w.latest}
 	if next.from, next.to = w.kind.squares(); number(item, 1) > 1 {
 		next.blocks = number(item, 1)
 	}
@@ -75,8 +77,8 @@ func (p *Prover) split(l *Layer, whole part) (fork listFork, sides [2]part, dige
 	item := p.bytes(l, l.blocksAt+(whole.first+half)*blockSize, blockSize)
 	fork = listFork{cells.Square(number(item, 1)), [2]int64{int64(int32(number(item, 2))), int64(int32(number(item, 3)))}}
 	return fork, [2]part{
-		{partID{whole.tier, whole.first, half}, whole.from, fork.pivot, l.Shape.latestOf(fork.marks[0], l.Shape.visitPrecision)},
-		{partID{whole.tier, whole.first + half, whole.blocks - half}, fork.pivot, whole.to, l.Shape.latestOf(fork.marks[1], l.Shape.visitPrecision)},
+		{partID{whole.tier, whole.first, half}, whole.kind, whole.from, fork.pivot, l.Shape.timeOf(fork.marks[0], whole.kind)},
+		{partID{whole.tier, whole.first + half, whole.blocks - half}, whole.kind, fork.pivot, whole.to, l.Shape.timeOf(fork.marks[1], whole.kind)},
 	}, item[16:]
 }
 
@@ -140,7 +142,7 @@ func reaches(findings []Finding, w *Want, time int64) bool {
 	for i := range findings {
 		f := &findings[i]
 		during := func(s entry.Span) bool { return s.End >= time && s.Start <= w.Until }
-		if f.Found && (w.Area == nil || f.Latest >= time && f.Latest != entry.Never) && (!w.Uses || slices.ContainsFunc(f.Spans, during)) {
+		if f.Found && (w.Area == nil || f.Latest >= time && f.Latest != entry.Never) && (w.Uses == NoUses || slices.ContainsFunc(f.Spans, during)) {
 			return true
 		}
 	}
@@ -151,7 +153,7 @@ func reaches(findings []Finding, w *Want, time int64) bool {
 // those say in findings. It reports whether the pages are fit for use.
 func (p *Prover) choose(s *Slice, w *Want, floor int64, whole bool) bool {
 	p.findings = resetFindings(p.findings, len(s.Layers))
-	p.pages, p.open, p.queue, p.opened = p.pages[:0], p.open[:0], p.queue[:0], p.opened[:0]
+	p.pages, p.open, p.queue, p.uses, p.opened = p.pages[:0], p.open[:0], p.queue[:0], p.uses[:0], p.opened[:0]
 	bound := entry.Never
 	for i, l := range s.Layers {
 		page, first := p.page(l, w.Key.First(l.Shape.depth))
@@ -159,7 +161,7 @@ func (p *Prover) choose(s *Slice, w *Want, floor int64, whole bool) bool {
 			return false
 		}
 		f, lists, from := &p.findings[i], listsOf(page), len(p.open)
-		if whole || len(p.queue) > 0 || lists > 0 && (w.Uses || w.Area != nil) {
+		if whole || len(p.queue) > 0 || lists > 0 && (w.Uses != NoUses || w.Area != nil) {
 			p.open, _ = l.Shape.look(page, w, f, p.open)
 		}
 		p.pages = append(p.pages, foundPage{page, first, uint32(lists), p.open[from:]})
@@ -167,13 +169,10 @@ func (p *Prover) choose(s *Slice, w *Want, floor int64, whole bool) bool {
 			if list.index >= lists {
 				break
 			}
-			switch next, _ := p.partOf(s, i, list); {
-			case list.kind != usesList:
+			if next, _ := p.partOf(s, i, list); list.kind == usesList {
+				p.uses = append(p.uses, next)
+			} else {
 				p.enqueue(w, next)
-			case next.blocks > 0:
-				f.anything()
-			case whole:
-				l.Shape.readUses(p.bitsOf(l, next.partID), list, f)
 			}
 		}
 		bound = max(bound, f.Latest)
@@ -182,7 +181,41 @@ func (p *Prover) choose(s *Slice, w *Want, floor int64, whole bool) bool {
 	for _, closed := range p.queue {
 		p.findings[closed.tier].Latest = max(p.findings[closed.tier].Latest, closed.latest)
 	}
+	for _, list := range p.uses {
+		o := usesOpener{p, s.Layers[list.tier], &p.findings[list.tier], floor, w.Until, blocksOf[w.Uses], whole}
+		if w.Area != nil && (o.finding.Latest < floor || o.finding.Latest == entry.Never) { // the visits have settled it
+			o.blocks = 0
+		}
+		o.open(list)
+	}
 	return true
+}
+
+// usesOpener chooses which parts of a list of uses to open.
+type usesOpener struct {
+	*Prover
+	layer       *Layer
+	finding     *Finding
+	from, until int64 // the times that matter
+	blocks      int   // that it may still open
+	reads       bool  // it adds what the parts say to the finding
+}
+
+func (o *usesOpener) open(next part) {
+	shape := &o.layer.Shape
+	if o.blocks == 0 || next.latest < o.from || shape.earliestBefore(next.to) > o.until || len(o.opened) >= 2*mostOpened {
+		if o.reads {
+			shape.allowUses(next.from, next.to, next.latest, o.finding)
+		}
+		return
+	}
+	if o.opened = append(o.opened, next.partID); next.blocks > 1 {
+		_, sides, _ := o.split(o.layer, next)
+		o.open(sides[0])
+		o.open(sides[1])
+	} else if o.blocks--; o.reads {
+		shape.readUses(o.bitsOf(o.layer, next.partID), next.from, o.finding)
+	}
 }
 
 func resetFindings(findings []Finding, n int) []Finding {
@@ -235,9 +268,6 @@ func (p *Prover) appendProof(dst []byte, s *Slice, k entry.Key) []byte {
 				continue
 			}
 			next, digest := p.partOf(s, i, open[0])
-			if open[0].kind == usesList && next.blocks == 0 {
-				p.opened = append(p.opened, next.partID)
-			}
 			dst, open = p.appendPart(dst, l, next, digest), open[1:]
 		}
 		above := uint8(entry.SliceBits)

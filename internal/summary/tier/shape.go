@@ -28,7 +28,7 @@ type Shape struct {
 	spanPrecision, visitPrecision uint8
 	badgeBits                     uint8 // of each span. With none, spans that touch are joined
 	tileCount                     uint8
-	neighbours                    bool
+	neighbours, wideNeighbours    bool         // words have neighbours, and those are not folded
 	since                         bool         // visits say since when
 	orders                        [codes]uint8 // of the Golomb codes
 }
@@ -60,7 +60,7 @@ const fixedBytes = 6
 
 // Append encodes a shape.
 //
-//	salt (8) | through | epoch | length | as bits: depth (5) | grain (5) | precisions (4 each) | badge bits (3) | neighbours (1) | since (1) | orders (4 each) | count (5) | tiles (18 each)
+//	salt (8) | through | epoch | length | as bits: depth (5) | grain (4) | wide neighbours (1) | precisions (4 each) | badge bits (3) | neighbours (1) | since (1) | orders (4 each) | count (5) | tiles (18 each)
 func (s *Shape) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, s.salt), s.Through)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, s.epoch), uint64(fixedBytes+len(s.tiles)))
@@ -69,6 +69,9 @@ func (s *Shape) Append(dst []byte) []byte {
 		if set {
 			fixed |= 1 << (21 + i)
 		}
+	}
+	if s.wideNeighbours {
+		fixed |= 1 << 9
 	}
 	for i, order := range s.orders {
 		fixed |= uint64(order) << (23 + 4*i)
@@ -80,7 +83,8 @@ func (s *Shape) Append(dst []byte) []byte {
 func ReadShape(r *wire.Reader) Shape {
 	s := Shape{salt: r.Uint64(), Through: r.Uvarint(), epoch: r.Varint()}
 	b := readBits(r.Bytes())
-	s.depth, s.grain, s.spanPrecision, s.visitPrecision, s.badgeBits = uint8(b.get(5)), uint8(b.get(5)), uint8(b.get(4)), uint8(b.get(4)), uint8(b.get(3))
+	s.depth, s.grain, s.wideNeighbours = uint8(b.get(5)), uint8(b.get(4)), b.flag()
+	s.spanPrecision, s.visitPrecision, s.badgeBits = uint8(b.get(4)), uint8(b.get(4)), uint8(b.get(3))
 	s.neighbours, s.since = b.flag(), b.flag()
 	for i := range s.orders {
 		s.orders[i] = uint8(b.get(4))

@@ -86,10 +86,11 @@ func TestAProofAllowsEachRecordInItsOwnTierWhateverTheKeeperOpens(t *testing.T) 
 		for level, records := range a.records {
 			for _, r := range records {
 				start, end, words := entry.Floor(r.Span.Start), entry.Ceiling(r.Span.End), slices.Collect(r.Words())
-				w := &Want{Key: entry.EmptyKey(rng.IntN(entry.Slices)), Uses: rng.IntN(2) == 0, Until: start}
+				w := &Want{Key: entry.EmptyKey(rng.IntN(entry.Slices)), Uses: Detail(rng.IntN(4)), Until: start}
 				var beside entry.Neighbours
 				if len(words) > 1 {
-					w.Key, beside = entry.WordKey(words[0]), entry.After(entry.WordKey(words[1]))
+					w.Key = entry.WordKey(words[0])
+					beside.Add(entry.After(entry.WordKey(words[1])))
 				}
 				if b := r.Shape.Bounds(); r.Shape != nil && rng.IntN(4) > 0 {
 					w.Area = entrytest.Area(geo.Box{West: b.East, South: b.North, East: b.East, North: b.North})
@@ -102,7 +103,7 @@ func TestAProofAllowsEachRecordInItsOwnTierWhateverTheKeeperOpens(t *testing.T) 
 				}
 				for _, f := range []Finding{proved[level], seen[level]} {
 					covers := func(s entry.Span) bool { return s.Start <= start && end <= s.End }
-					if !f.Found || w.Area != nil && f.Latest < end || w.Uses && (beside&^f.Neighbours != 0 || !slices.ContainsFunc(f.Spans, covers)) {
+					if !f.Found || w.Area != nil && f.Latest < end || w.Uses != NoUses && (!f.Neighbours.Covers(beside) || !slices.ContainsFunc(f.Spans, covers)) {
 						t.Fatalf("seed %d: %+v hides %+v", seed, f, r)
 					}
 				}
@@ -123,7 +124,7 @@ func TestLookingShowsWhatAProofDoes(t *testing.T) {
 	bounded := 0
 	for range 2000 {
 		box := entrytest.Box(rng)
-		w := &Want{Key: entry.WordKey("w1"), Uses: true, Area: entrytest.Area(box), Until: entry.Whenever}
+		w := &Want{Key: entry.WordKey("w1"), Uses: AllUses, Area: entrytest.Area(box), Until: entry.Whenever}
 		proof, _ := a.prove(w, noFloor)
 		proved, _ := a.check(proof, w)
 		if seen, _ := new(Prover).Look(a.kept[w.Key.Slice()], w); !reflect.DeepEqual(proved, seen) {
@@ -161,7 +162,7 @@ func TestFewAbsentWordsPass(t *testing.T) {
 }
 
 func busiest(rng *rand.Rand) *Want {
-	return &Want{Key: entry.WordKey("w0"), Uses: true, Area: entrytest.Area(entrytest.Box(rng)), Until: entry.Whenever}
+	return &Want{Key: entry.WordKey("w0"), Uses: AllUses, Area: entrytest.Area(entrytest.Box(rng)), Until: entry.Whenever}
 }
 
 func TestNoChangedProofPasses(t *testing.T) {

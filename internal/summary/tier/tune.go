@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -15,6 +16,22 @@ import (
 type sample struct {
 	entries []entry.Cursor
 	weight  float64 // how many of the run's each stands for
+}
+
+// chooseDetail decides how much the tier says of each word's uses.
+func (b *Builder) chooseDetail() {
+	// Most of what keepers are sent is upper tiers of under shortLived records, and most of what they hold is archives of over
+	// vast records. Such an archive has too many uses of nearly any word for them to rule it out.
+	const shortLived, vast = 1 << 16, 1 << 25
+	n := b.run.Records()
+	// The more uses two words have, the likelier it is that two of them share a mark and a badge by chance.
+	b.wordSpans, b.badgeBits = entry.FewSpans, uint8(min(max(bits.Len64(uint64(n))-12, 2), entry.BadgeBits))
+	switch {
+	case n >= vast:
+		b.wordSpans, b.badgeBits = entry.FewSpans/4, 4
+	case b.below == nil || n >= shortLived && b.below.Slice(0).Layers[0].Shape.wideNeighbours:
+		b.wordSpans, b.wideNeighbours = entry.MaxSpans, true
+	}
 }
 
 // tune chooses what depends on the entries.
@@ -134,13 +151,12 @@ func (b *Builder) chooseOrders(s sample) {
 			costs[c][order] += numberBits(uint64(max(v, 0)), uint8(order))
 		}
 	}
-	var room [entry.MaxSpans]stretch
 	for e := range b.words(s) {
-		stretches := b.appendStretches(room[:0], e.Spans)
+		stretches := b.stretchesOf(e)
 		for i, r := range stretches {
 			if i == 0 {
 				count(firstMarkCode, r.first+1)
-			} else {
+			} else if len(stretches) <= ownOrderFrom {
 				count(gapCode, r.first-b.after(stretches[i-1]))
 			}
 			if r.last > r.first {
