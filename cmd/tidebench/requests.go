@@ -15,7 +15,7 @@ func newRequestsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "requests",
 		Short:   "Count the requests of each kind of search, with no cluster",
-		Example: "  tidebench requests --records 100000000\n  tidebench requests --records 60000000000 --sample 16 --scan 0.01",
+		Example: "  tidebench requests --records 100000000\n  tidebench requests --records 60000000000 --sample 48 --scan 0.01 --abridge",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := fanout.Count(plan)
@@ -38,5 +38,6 @@ func newRequestsCommand() *cobra.Command {
 	flags.BoolVar(&plan.Sites, "sites", false, "put the members at three sites, 80 to 200 ms apart")
 	flags.IntVar(&plan.Sample, "sample", 0, "summarise only this many archives, and count only contenders")
 	flags.Float64Var(&plan.Scan, "scan", 1, "with --sample: the share of each archive in which pages are looked for")
+	flags.BoolVar(&plan.Abridge, "abridge", false, "summarise only the words that are searched: much faster, but sizes are too low")
 	return cmd
 }

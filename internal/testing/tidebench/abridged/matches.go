@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/mixquery"
 	"tidewater/internal/testing/tidebench/oracle"
 )
 
@@ -47,7 +49,7 @@ func FindMatches(c *corpus.Corpus, m *mix.Mix, n int, o *oracle.Oracle) []Matche
 			empty.least.Store(math.MinInt64)
 			slot.CompareAndSwap(nil, empty)
 		}
-		if p, rank := slot.Load(), r.Start*1e6; rank >= p.least.Load() {
+		if p, rank := slot.Load(), mixquery.Order(queries[i]).Rank(record.Time(r.Start*1e6)); rank >= p.least.Load() {
 			p.add(Hit{query.Position{Rank: rank, ID: c.Members[r.Archive].ID(r.Index)}, r.Version}, queries[i].PageSize()+1)
 		}
 	})

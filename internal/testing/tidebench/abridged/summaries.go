@@ -29,27 +29,33 @@ func Record(c *corpus.Corpus, r *corpus.Record, v corpus.Version) (*record.Recor
 // Summarise returns the summaries of an archive's wanted records, as Stored makes them.
 // It holds a place in working for each one that it is making.
 func Summarise(c *corpus.Corpus, archive int, wanted func(index uint64) bool, working chan struct{}) ([][]byte, error) {
-	size := uint64(c.Members[archive].Size)
-	stored := make([][]byte, (size+segmentRecords-1)/segmentRecords)
+	return inPieces(uint64(c.Members[archive].Size), segmentRecords, working, func(from, to uint64) ([]byte, error) {
+		var made corpus.Record
+		return Stored(func(yield func(*record.Record)) error {
+			for index := from; index < to; index++ {
+				if !wanted(index) {
+					continue
+				}
+				r, err := Record(c, &made, corpus.Version{Key: corpus.Key{Archive: archive, Index: index}})
+				if err != nil {
+					return err
+				}
+				yield(r)
+			}
+			return nil
+		})
+	})
+}
+
+// inPieces summarises the indexes below size, so many at a time. It holds a place in working for each piece.
+func inPieces(size, piece uint64, working chan struct{}, summarise func(from, to uint64) ([]byte, error)) ([][]byte, error) {
+	stored := make([][]byte, (size+piece-1)/piece)
 	var group errgroup.Group
 	for i := range uint64(len(stored)) {
 		working <- struct{}{}
 		group.Go(func() (err error) {
 			defer func() { <-working }()
-			var made corpus.Record
-			stored[i], err = Stored(func(yield func(*record.Record)) error {
-				for index := i * segmentRecords; index < min((i+1)*segmentRecords, size); index++ {
-					if !wanted(index) {
-						continue
-					}
-					r, err := Record(c, &made, corpus.Version{Key: corpus.Key{Archive: archive, Index: index}})
-					if err != nil {
-						return err
-					}
-					yield(r)
-				}
-				return nil
-			})
+			stored[i], err = summarise(i*piece, min((i+1)*piece, size))
 			return err
 		})
 	}
@@ -75,9 +81,16 @@ func Stored(records func(yield func(*record.Record)) error) ([]byte, error) {
 		runs = append(runs, run)
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return encode(&outliner, runs)
+}
+
+func encode(outliner *summary.Outliner, runs []entry.Run) ([]byte, error) {
 	var outline bytes.Buffer
-	run, joinErr := entry.Join(runs...)
-	err = errors.Join(err, joinErr, outliner.Outline().Write(&outline))
+	run, err := entry.Join(runs...)
+	err = errors.Join(err, outliner.Outline().Write(&outline))
 	return slices.Concat(wire.AppendBytes(nil, outline.Bytes()), run), err
 }
 

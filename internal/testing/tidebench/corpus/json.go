@@ -14,7 +14,7 @@ func (c *Corpus) AppendJSON(dst []byte, r *Record) []byte {
 		cpu.PrefetchLine(&known[min(word, knee)])
 	}
 	dst = c.Members[r.Archive].AppendID(append(dst, `{"type":"Feature","id":"`...), r.Index)
-	dst = r.Footprint.appendJSON(append(dst, `","geometry":`...))
+	dst = r.Footprint.AppendJSON(append(dst, `","geometry":`...))
 	if r.Start == r.End {
 		dst = AppendTime(append(dst, `,"properties":{"datetime":"`...), r.Start)
 	} else {
@@ -70,7 +70,8 @@ func AppendTime(dst []byte, seconds int64) []byte {
 
 var geometryTypes = [...]string{Dot: "Point", Line: "LineString", Patch: "Polygon"}
 
-func (f *Footprint) appendJSON(dst []byte) []byte {
+// AppendJSON appends the footprint as a GeoJSON geometry.
+func (f *Footprint) AppendJSON(dst []byte) []byte {
 	switch {
 	case len(f.Parts) == 0:
 		return append(dst, "null"...)

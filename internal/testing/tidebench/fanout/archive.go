@@ -36,7 +36,7 @@ type archive struct {
 
 // publish takes an archive through its load and its writes. It holds a place in summarising for each segment that it makes.
 func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) error {
-	st, err := load(a.corpus, number, summarising)
+	st, err := a.load(number, summarising)
 	if err != nil {
 		return err
 	}
@@ -125,9 +125,14 @@ type store struct {
 	bytes    int
 }
 
-func load(c *corpus.Corpus, number int, summarising chan struct{}) (*store, error) {
-	stored, err := abridged.Summarise(c, number, func(uint64) bool { return true }, summarising)
-	st := &store{records: c.Members[number].Size}
+func (a *alliance) load(number int, summarising chan struct{}) (_ *store, err error) {
+	var stored [][]byte
+	if a.Abridge {
+		stored, err = a.searched.Summarise(number, summarising)
+	} else {
+		stored, err = abridged.Summarise(a.corpus, number, func(uint64) bool { return true }, summarising)
+	}
+	st := &store{records: a.corpus.Members[number].Size}
 	for i := 0; i < len(stored) && err == nil; i++ {
 		err = st.addSegment(stored[i])
 	}

@@ -38,6 +38,8 @@ type Plan struct {
 	// Scan is the share of each archive's records in which a sample's pages are looked for. A page of
 	// fewer records has a lower floor, so a share below 1 can only raise the count of contenders.
 	Scan float64
+	// Abridge summarises only those words of the loaded records that the searches name. See [abridged.Searched].
+	Abridge bool
 }
 
 // start is when the writes begin.
@@ -52,6 +54,7 @@ type alliance struct {
 	archives []archive
 	view     *view.Table
 	now      clock.Instant
+	searched *abridged.Searched // if the plan abridges
 }
 
 // search is one of the mix's, with what each archive has for it and what it costs.
@@ -73,9 +76,19 @@ func Count(plan Plan) (*Result, error) {
 	if plan.Searches < 1 || plan.Sample < 0 || plan.Sample > c.Archives || plan.Scan <= 0 || plan.Scan > 1 || plan.Scan < 1 && plan.Sample == 0 {
 		return nil, errors.New("there must be a search, a sample no larger than the alliance, and a share to scan of 1, or of above 0 with a sample")
 	}
+	if plan.Abridge && c.Name == corpus.Measured {
+		return nil, errors.New("abridged records have no readings, so the measured corpus must be whole")
+	}
 	a := &alliance{Plan: plan, corpus: c, members: rostertest.New(c.Archives, 1), archives: make([]archive, c.Archives), now: start.Add(plan.Writing)}
 	for _, member := range a.members.Roster.Members {
 		a.names = append(a.names, member.Archive)
+	}
+	if plan.Abridge {
+		queries := make([]*mix.Query, plan.Searches)
+		for i := range queries {
+			queries[i] = m.Query(uint64(i))
+		}
+		a.searched = abridged.NewSearched(c, queries)
 	}
 	changes := a.drawWrites(m)
 	if err := a.publish(); err != nil {

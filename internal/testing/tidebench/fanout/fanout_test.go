@@ -22,6 +22,24 @@ func TestAPlannerAsksTheContendersAndFewerThanWithACount(t *testing.T) {
 	}
 }
 
+func TestAbridgedSummariesLeaveTheSameContenders(t *testing.T) {
+	for _, name := range []string{"field", "survey"} {
+		var contenders [2]float64
+		for i := range contenders {
+			plan := small()
+			plan.Mix, plan.Abridge = name, i == 1
+			r, err := Count(plan)
+			if err != nil {
+				t.Fatal(err)
+			}
+			contenders[i] = r.Kinds[0].Contenders
+		}
+		if ratio := contenders[1] / contenders[0]; ratio < 0.98 || ratio > 1.02 {
+			t.Errorf("%s has %v contenders, whole and abridged", name, contenders)
+		}
+	}
+}
+
 func TestAPartialScanOnlyRaisesTheContenders(t *testing.T) {
 	var contenders []float64
 	for _, scan := range []float64{1, 0.05} {

@@ -3,6 +3,7 @@ package fanout
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,8 +42,13 @@ func (a *alliance) run(n int, s *search) error {
 	if err != nil {
 		return err
 	}
-	req := planner.Request{Query: q, Page: query.Page{Limit: s.PageSize()}, Deadline: ask.DefaultDeadline, MaxFanout: -1}
-	pruner, floor := manifest.NewPruner(q, req.Page), s.Floor()
+	req := planner.Request{Query: q, Page: query.Page{Limit: s.PageSize(), Order: mixquery.Order(s.Query)}, Deadline: ask.DefaultDeadline, MaxFanout: -1}
+	// A page by relevance asks the same archives as a count, and every member for its statistics.
+	floor, ranked := s.Floor(), req.Page.Order == query.Relevance
+	if ranked || s.GroupBy != "" {
+		req.Page.Order, req.Page.Count, floor = query.Newest, true, math.MinInt64
+	}
+	pruner := manifest.NewPruner(q, req.Page)
 	for number, ar := range a.archives {
 		if ar.manifest == nil {
 			continue
@@ -62,6 +68,9 @@ func (a *alliance) run(n int, s *search) error {
 	if s.page, err = a.plan(n, s, req); err == nil {
 		req.Page.Count = true
 		s.count, err = a.plan(n, s, req)
+	}
+	if ranked && s.page.asks > 0 {
+		s.page.probes, s.count.probes = s.page.probes+len(a.archives), s.count.probes+len(a.archives)
 	}
 	return err
 }

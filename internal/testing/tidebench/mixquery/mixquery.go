@@ -11,6 +11,18 @@ import (
 	"tidewater/internal/testing/tidebench/mix"
 )
 
+// Order returns that of m's page.
+func Order(m *mix.Query) query.Order {
+	switch m.Order {
+	case mix.Oldest:
+		return query.Oldest
+	case mix.Relevance:
+		return query.Relevance
+	default:
+		return query.Newest
+	}
+}
+
 // Translate returns what a node would parse from m.
 func Translate(m *mix.Query) (*query.Query, error) {
 	span := record.AllTime
