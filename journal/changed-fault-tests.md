@@ -10,8 +10,8 @@ A reviewer who wrote none of the changes read them from `186fbc32` to `2d70072f`
 | `mirror-dropped`, paired | Pins a status that says writes are taken while they fail, a dropped mirror that counts as current, and no 40 s wait for a folder that forgot its mirror | **Weaker.** The last two were not shown to be safe |
 | `unproven-forgotten-setting`, paired | Pins a known regression | **Weaker** |
 | Unpaired seeds | A fifth of those with mirrors | **Weaker:** 100 of each kind in CI, where there were 500 |
-| Judge, a node's own version | Excused after any fault | Narrowed to partitions and its archive's faults. Still **weaker** from then until the audit |
-| Judge, seals | A mirror is bound once a poll shows the seal | **Weaker**, as a mirror needs. But the node too may now give 403 after an unseal, until a write succeeds |
+| Judge, a node's own version | Excused after any fault | Narrowed to partitions and its archive's faults. It now also needs `may_lag` in that reply. Still **weaker** there: a node that is cut off cannot know what its mirror has signed, and refusing `/network` would blind `status` |
+| Judge, seals | A mirror is bound once a poll shows the seal | **Weaker**, as a mirror needs. The node is again held to an unseal at once |
 | Judge, writes without the mirror | Allowed in pairs; the only disk is then destroyed | As strict, though only `.ci/take-over` aims at that disk |
 | Judge, linearizability; recorder | New, exempting writes under 0.3.0; mirrors are called and audited | Stricter |
 | Simulation, a stranded node | An excuse, since reverted | As strict |

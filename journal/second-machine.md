@@ -81,7 +81,26 @@ CPU of all processes, in cores, for 60 archives with 600,000 records of `field` 
 | Ratio | 1.78 | 1.44 | 1.40 |
 
 **That misses the target of 1.33.** A mirror's profile is flat: a quarter is gossip that it receives, a sixth the register, and a tenth its links to the node. Gossip grows with the alliance, so the ratio among 1,000 needs its own measurement.
-We would next let a mirror keep its view only while it has clients or no node. `bench/field.sh` counts only the nodes' processes, and so shows 1.04 to 1.12.
+
+A second try used 40 archives, 60,000 records and 80 searches a second, on two cores and a disk that other work kept busy. **It still misses, and shows no gain above the noise.**
+
+| | Ratio in each turn |
+| --- | --- |
+| Before | 1.45 |
+| With the first three changes below | 1.45 |
+| With the first four, and with fewer lease polls for unpaired nodes too | 1.52, 1.56, 1.31 |
+| The same, without the third, as it stands | 1.86, 1.50 |
+
+| Change | By itself |
+| --- | --- |
+| `in-step` is overwritten, and not truncated | It was 8% of a mirror's profile, since ext4 wrote it out each second |
+| Pings and that note share one wake-up | Not measured |
+| Versions reach a mirror only with the slow round | 14 gossip messages a second for 20. [Not kept](../experiments/gossip/slow-round-for-mirrors.patch): a story lost its race, and busy alliances batch anyway |
+| A round with no entry waits 3 s and not 1 | As many messages, but by calculation a quarter fewer syncs at witnesses |
+| A mirror with no API leaves gossip while it follows | Gossip was a fifth of a mirror's profile. The benchmark's mirrors have an API, so it is in no ratio above |
+
+A mirror with an API keeps its view, since its first search would otherwise be late or ask everybody. What is left is flat: its own log and merges, gossip, and a pair's seven lease requests a second.
+Pairing also costs the *nodes* 7 to 42% more.
 
 ## Open
 
