@@ -166,8 +166,15 @@ func TestAMirrorThatForgotItsVersionsShowsNoLowerOneOfItsArchive(t *testing.T) {
 	c.Kill(c.MirrorOf(0))
 	check(t, os.Remove(filepath.Join(c.Folder(c.MirrorOf(0)), datadir.ShownFile)))
 	after := make(chan uint64)
+	for i := range c.Nodes { // so that the API opens before any gossip comes
+		c.Pause(i)
+	}
 	go func() { after <- firstShown() }()
 	c.Launch(c.MirrorOf(0))
+	time.Sleep(2 * time.Second)
+	for i := range c.Nodes {
+		c.Resume(i)
+	}
 	if got := <-after; got < before || before == 0 {
 		t.Errorf("the version went from %d to %d", before, got)
 	}
