@@ -44,6 +44,8 @@ Those 300 µs are gone when the nodes take turns. We put them down to the machin
 ## What we got wrong on the way
 
 - An import that is repeated after a 503 finds its records unchanged, and writes nothing. It would have been acknowledged while a search still held the public ones. It now waits for those ids too.
+- A fold from the store, after a restart or the end of thousands of embargoes, passed over lapsed records as already covered, since their sequences were old. Searches then ruled the archive out wrongly.
+  No test had a tier in a file, which takes over 16,000 records. A planted fault that was missed showed that.
 - An id that is derived from a row took in its visibility, so hiding a row would have left its public twin.
 - The part for members first had the limits of the public outline, and a manifest could then have been too large to sign. It has 256 cells, and drops a census of over 12 KiB.
 - Reads with no token are a second client, so the history checker met its first 429s. It accepts those only in such a history.

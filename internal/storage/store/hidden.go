@@ -119,6 +119,7 @@ func (snap *Snapshot) HiddenOutline(a property.Audience) (*summary.Summary, erro
 }
 
 // Lapsed returns sources of the records that a reader may see, and that had an embargo until some time or later. Their Records are exact.
+// They give no sequences, since a summary of all writes up to a record's own may still lack it.
 func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (sources []summary.Source) {
 	v := snap.For(reader)
 	for _, part := range v.parts {
@@ -128,7 +129,9 @@ func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (source
 		if lapsed, err := part.Lapsed(max(from-1, 0), snap.clock); err != nil {
 			sources = append(sources, summary.Source{Parse: func(func(*record.Record, uint64)) error { return err }})
 		} else if live(lapsed) > 0 {
-			sources = append(sources, summary.Source{Records: live(lapsed), Parse: lapsed.Summary().Parse})
+			sources = append(sources, summary.Source{Records: live(lapsed), Parse: func(yield func(*record.Record, uint64)) error {
+				return lapsed.Summary().Parse(func(r *record.Record, _ uint64) { yield(r, 0) })
+			}})
 		}
 	}
 	return sources

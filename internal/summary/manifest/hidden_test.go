@@ -184,7 +184,7 @@ func TestOwnRecordsLeaveAManifestAsItWouldBeWithoutThem(t *testing.T) {
 func TestAManifestRulesNothingOutFromAnEmbargosEndUntilItCoversTheRecord(t *testing.T) {
 	for _, count := range []int{1, 10_000} {
 		v := newVault(t)
-		v.write(slices.Concat(sites(4000, 1, "", 0), sites(count, 2, "", v.in(time.Minute)), sites(1, 3, "members", v.in(time.Hour)))...)
+		v.write(slices.Concat(sites(20_000, 1, "", 0), sites(count, 2, "", v.in(time.Minute)), sites(1, 3, "members", v.in(time.Hour)))...)
 		m := v.run(30)
 		v.wantTraces(m, 2, property.Members, "")
 		v.now = v.now.Add(time.Minute)
@@ -209,7 +209,7 @@ func TestHidingARecordRidsTheManifestOfIt(t *testing.T) {
 	for _, c := range []struct {
 		before, beside int
 		restart        bool
-	}{{5, 0, false}, {5, 0, true}, {5000, 0, false}, {5000, 0, true}, {5000, 3000, false}} {
+	}{{5, 0, false}, {5, 0, true}, {5000, 0, false}, {5000, 0, true}, {5000, 3000, false}, {20_000, 0, true}} {
 		v := newVault(t)
 		v.write(append(sites(c.before, 1, "", 0), site("nest", 2, "", 0), site("wreck", 3, "members", 0))...)
 		v.wantTraces(v.run(30), 2, property.Public, everyTrace)
