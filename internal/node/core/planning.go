@@ -87,5 +87,5 @@ func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 // Path has the machine's own uplink.
 func (l loopback) Path(self wire.MachineID) wire.Path {
 	line := l.others.Path(self)
-	return wire.Path{State: wire.Up, Rate: line.Rate, Used: line.Used, Halting: line.Halting, UsualWaitMS: line.UsualWaitMS}
+	return wire.Path{State: wire.Up, Rate: line.Rate, Used: line.Used, OutboundOnly: line.OutboundOnly, Halting: line.Halting, UsualWaitMS: line.UsualWaitMS}
 }

@@ -177,3 +177,25 @@ func TestWhatOneKeeperLeavesUnprovedGoesToAnother(t *testing.T) {
 		t.Errorf("asked %d after %+v", r.Coverage.Asked, probes)
 	}
 }
+
+func TestFarMembersAreAskedInTimeWhenTheirBoundsTieOrProveEmpty(t *testing.T) {
+	for name, minute := range map[string]func(member int) int{"tied": func(int) int { return 1 }, "empty": func(member int) int { return member * 100_000 }} {
+		w := newWorld(t, 300, 1)
+		for m, o := range w.owners {
+			w.add(m, "r", minute(m), "kelp")
+			o.link.RTT = 400 * ms
+			if name == "empty" && m%2 == 0 {
+				o.link.RTT = 100 * ms
+			}
+		}
+		w.publish()
+		for _, o := range w.owners {
+			o.records = nil
+		}
+		req := w.request("kelp", 5)
+		req.Page.Count = false
+		if r, _ := w.search(req); r.Coverage.Status != coverage.Complete {
+			t.Errorf("%s: %d are missing", name, len(r.Coverage.Missing))
+		}
+	}
+}

@@ -16,10 +16,10 @@ import (
 // Owners hold back deletes for as long as they would for the node. The deputy's asks name the node's deadline, which it counts from
 // when the order arrived, and it releases their records only when the node has.
 const (
-	// wide is the fewest targets for which the trip to the mirror pays.
-	wide = 48
+	// wide is the fewest targets for which the trip to the mirror pays on a poor line. With halts it pays from more than leaders.
+	wide = 24
 	// After a mirror has failed, it is handed nothing for deputyRest.
-	deputyRest = 5 * time.Second
+	deputyRest = 2 * time.Second
 )
 
 // The subjects of a handover's calls. The roll call is answered at once, so a mirror that has stopped leaves time to plan here.
@@ -28,7 +28,7 @@ const (
 	theRollCall
 )
 
-// handover is the stage that waits for the deputy. If it is done with no result, the other stages follow.
+// handover is the stage that waits for the deputy. If it is done with no result, the other stages follow, and a result that comes late still ends them.
 type handover struct {
 	*job
 	times     schedule
@@ -39,7 +39,10 @@ type handover struct {
 
 func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path, ok bool) {
 	j, cfg := &s.job, &s.planner.cfg
-	if len(s.plan.targets) < wide || !poor(j.line) && !j.habit.halts || !cfg.Self.IsFirst() || s.plan.refused || now < time.Duration(s.planner.deputyRests.Load()) ||
+	if n := len(s.plan.targets); (n < wide || !poor(j.line)) && (n <= leaders || !j.habit.halts) {
+		return id, path, false
+	}
+	if !cfg.Self.IsFirst() || s.plan.refused || now < time.Duration(s.planner.deputyRests.Load()) ||
 		j.MaxFanout >= 0 || j.Undeleted > 0 || j.ETags || len(j.Why) > 0 {
 		return id, path, false
 	}
@@ -49,10 +52,13 @@ func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path
 	}
 	id = self.Machines[1].ID
 	path = cfg.Net.Path(id)
-	return id, path, path.State == wire.Up && path.Offers.Has(wire.OffersPlanning) && !poor(path) && !path.Halting && path.RTT > cheapTrip && path.RTT < j.Deadline/4
+	return id, path, path.State == wire.Up && path.Offers.Has(wire.OffersPlanning) && !poor(path) && !path.Halting && path.RTT > cheapTrip && path.RTT < j.Deadline/6
 }
 
-func poor(line wire.Path) bool { return line.Rate != 0 && line.Rate < wire.PoorRate }
+// poor reports whether a line is. Behind a router any limit counts, since a line that is seldom full is often found too fast.
+func poor(line wire.Path) bool {
+	return line.Rate != 0 && (line.Rate < wire.PoorRate || line.OutboundOnly)
+}
 
 // handOver sends the search to the deputy, or returns nil if it is better planned here.
 func (s *Search) handOver(now time.Duration) *handover {
@@ -60,12 +66,12 @@ func (s *Search) handOver(now time.Duration) *handover {
 	if !ok {
 		return nil
 	}
-	h := &handover{job: &s.job, times: newSchedule(now, &s.job), presentBy: now + 2*s.job.patience(path.RTT) + hedgeSlack}
+	h := &handover{job: &s.job, times: newSchedule(now, &s.job), presentBy: now + 2*s.job.patience(path.RTT) + hedgeSlack + s.job.habit.margin/2}
 	o := order{Request: h.Request, Query: h.encoded, Page: h.Page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
 	if own := s.plan.find(h.self); own != nil { // the mirror has only the manifest, which may lack the latest writes
 		o.Request.After = append(slices.Clip(h.After), Token{Archive: own.archive})
 	}
-	s.calls.stage = h
+	s.calls.handover = h
 	s.calls.call(now, deputy, theRollCall, false, ask.Request{Op: ask.OpPlan})
 	s.calls.call(now, deputy, theOrder, false, ask.Request{Op: ask.OpPlan, Linger: h.Linger, Payload: encode(o)})
 	return h

@@ -168,3 +168,14 @@ func TestOnlyItsOwnNodeCanOrderASearchFromAMirror(t *testing.T) {
 		t.Error("another member can")
 	}
 }
+
+func TestAMirrorsLateResultStillCounts(t *testing.T) {
+	p := newPair(t)
+	p.mirror.delay = 300 * ms
+	for _, o := range p.owners[1:] {
+		o.delay = 1000 * ms // for the node alone
+	}
+	if r, handed := p.search(p.request("kelp", 5)); !handed || r.Coverage.Status != coverage.Complete {
+		t.Errorf("handed over: %v, %s", handed, r.Coverage.Status)
+	}
+}

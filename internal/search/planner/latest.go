@@ -34,7 +34,7 @@ func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
 		return never
 	case p.inquiries > 0 && a.proofsSpareMost():
 		return max(last, s.ends-trip-lastSlack)
-	case p.inquiries == 0 && trip > cheapTrip && s.loose(p):
+	case p.inquiries == 0 && trip > cheapTrip && (s.loose(p) || p.hope == a.queue.top):
 		return min(last-trip, s.ends-trip-slowWork) - lead
 	case p.inquiries > 0, p.bound == unbounded, s.likely(p):
 		return last - trip - lead

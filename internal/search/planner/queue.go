@@ -41,6 +41,7 @@ type queue struct {
 	waiting  []prospect
 	chosen   []prospect // what take last returned
 	best     int64      // the highest bound among the waiting
+	top      int64      // the highest finite hope at the start. No floor can outrank a target that still has it
 	slack    int        // how many targets may be missing at the coverage wanted; negative if it cannot be reached
 	unready  int        // how many of the waiting are not ready
 	targets  int        // of the plan, with those that are ruled out
@@ -55,11 +56,14 @@ type queue struct {
 
 // newQueue returns a queue of a plan's targets with their bounds, not yet sorted. It reuses room's memory.
 func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queue {
-	q := &queue{job: j, boundOf: bound, outranks: !j.Page.Count && j.Page.Limit > 0, waiting: room[:0], targets: len(p.targets), overloaded: p.refused}
+	q := &queue{job: j, boundOf: bound, top: noFloor, outranks: !j.Page.Count && j.Page.Limit > 0, waiting: room[:0], targets: len(p.targets), overloaded: p.refused}
 	for i := range p.targets {
 		if t := &p.targets[i]; !t.ruledOut() {
 			q.waiting = append(q.waiting, prospect{target: t, promise: float64(t.records)})
-			q.rebound(&q.waiting[len(q.waiting)-1])
+			p := &q.waiting[len(q.waiting)-1]
+			if q.rebound(p); p.hope != unbounded {
+				q.top = max(q.top, p.hope)
+			}
 		}
 	}
 	n := len(q.waiting)

@@ -116,7 +116,10 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 	if s.job.habit.readsFirst(now.Mono - s.due) {
 		return readTime, false
 	}
-	s.calls.deliver(now.Mono)
+	if s.calls.deliver(now.Mono); s.handover != nil && s.handover.result != nil {
+		s.planner.deputyRests.Store(0)
+		return 0, true
+	}
 	for s.job.prober.hedge(now.Mono); s.stage != nil; s.stage = s.nextStage(now.Mono) {
 		if next, done := s.stage.step(now.Mono); !done {
 			next = min(next, s.job.prober.nextHedge())
@@ -129,10 +132,7 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 // nextStage begins the stage after the one that is done, and returns nil after the last.
 func (s *Search) nextStage(now time.Duration) stage {
 	s.calls.forget()
-	if h, ok := s.stage.(*handover); ok {
-		if h.result != nil {
-			return nil
-		}
+	if _, failed := s.stage.(*handover); failed {
 		s.planner.deputyRests.Store(int64(now + deputyRest))
 		return &s.screener
 	}

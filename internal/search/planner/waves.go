@@ -258,7 +258,7 @@ func (s *schedule) bodies(now time.Duration, p prospect, first bool, n int) int 
 	switch {
 	case p.trip > cheapTrip && p.bound == unbounded && p.hope < query.Newest.Rank(s.lately()) && s.Page.Order == query.Newest && !s.likely(p):
 		return 0 // it is asked only to be counted
-	case spare < 0, n*limit <= hastyBodies && (spare < p.trip+turnaround || p.trip > distant), n <= narrow && p.trip > distant:
+	case spare < 0, spare < turnaround && p.trip > distant, n*limit <= hastyBodies && (spare < p.trip+turnaround || p.trip > distant), n <= narrow && p.trip > distant:
 		return limit // a second ask would not fit, or would cost more than the bytes
 	case !first:
 		return min(limit, max(laterBodies/n, 1))
