@@ -2,6 +2,7 @@
 from fault import Fault, Tests
 
 TESTS = (Tests("summary/entry", "Test"), Tests("summary/tier", "Test"), Tests("summary/manifest", "TestNoMatchIsEliminated|TestAManifestWithNoStack"))
+MANY_USES = (Tests("summary/manifest", "TestNoMatchIsEliminatedAmongWordsWithManyUses"),)
 
 FAULTS = [
     Fault("Negation: NOT word needs the word", "summary/manifest/pruner.go", "case negated, q.Op", "case q.Op"),
@@ -56,16 +57,16 @@ FAULTS = [
     Fault("Spans: a batch forgets its earlier records", "summary/entry/postings.go", "earliest = min(earliest, d.start)", "_ = d"),
     Fault("Spans: a merge forgets the earlier records", "summary/entry/entry.go", "min(rest.Start, s.Start)", "max(rest.Start, s.Start)"),
     Fault("Spans: a start is rounded inward", "summary/tier/uses.go", "s.latestOf(next.last+1, s.spanPrecision) + 1", "s.latestOf(next.last, s.spanPrecision)"),
-    Fault("Spans: the last, which covers many records, has a badge", "summary/tier/uses.go", " || e.CoversEarlier(i)", " || i < 0"),
-    Fault("Spans: a small tier drops the earlier ones", "summary/tier/uses.go", "max(rest.last, r.last), entry.AnyBadge", "min(rest.last, r.last), entry.AnyBadge"),
-    Fault("Spans: a small tier leaves a badge on its last", "summary/tier/uses.go", "max(rest.last, r.last), entry.AnyBadge", "max(rest.last, r.last), rest.badge"),
-    Fault("Spans: a closed block counts as one record", "summary/tier/uses.go", "End: latest, Badge: entry.AnyBadge}", "End: latest}"),
-    Fault("Spans: a pivot goes by their ends", "summary/tier/build.go", "max(earliest, r.last)", "max(earliest, r.first)"),
-    Fault("Spans: words never meet in their loose ones", "summary/manifest/together.go", "latest := allLoose", "latest := entry.Never"),
-    Fault("Spans: one word leads, though it has a loose one", "summary/manifest/together.go", "leaders = lists\n", "leaders = lists[:1]\n"),
-    Fault("Spans: only the first of one mark is compared", "summary/manifest/together.go", "record.End; at++ {", "record.End; at = len(exact) {"),
-    Fault("Neighbours: a closed first block has none", "summary/tier/uses.go", "; from == 0 {", "; false {"),
-    Fault("Neighbours: folding drops half", "summary/entry/neighbours.go", "n[0]|n[1], n[2]|n[3]", "n[0]|n[1], n[2]"),
+    Fault("Spans: the last, which covers many records, has a badge", "summary/tier/uses.go", " || e.CoversEarlier(i)", " || i < 0", MANY_USES),
+    Fault("Spans: a small tier drops the earlier ones", "summary/tier/uses.go", "max(rest.last, r.last), entry.AnyBadge", "min(rest.last, r.last), entry.AnyBadge", MANY_USES),
+    Fault("Spans: a small tier leaves a badge on its last", "summary/tier/uses.go", "max(rest.last, r.last), entry.AnyBadge", "max(rest.last, r.last), rest.badge", MANY_USES),
+    Fault("Spans: a closed block counts as one record", "summary/tier/uses.go", "End: latest, Badge: entry.AnyBadge}", "End: latest}", MANY_USES),
+    Fault("Spans: a pivot goes by their ends", "summary/tier/build.go", "max(earliest, r.last)", "max(earliest, r.first)", MANY_USES),
+    Fault("Spans: words never meet in their loose ones", "summary/manifest/together.go", "latest := allLoose", "latest := entry.Never", MANY_USES),
+    Fault("Spans: one word leads, though it has a loose one", "summary/manifest/together.go", "leaders = lists\n", "leaders = lists[:1]\n", MANY_USES),
+    Fault("Spans: only the first of one mark is compared", "summary/manifest/together.go", "record.End; at++ {", "record.End; at = len(exact) {", MANY_USES),
+    Fault("Neighbours: a closed first block has none", "summary/tier/uses.go", "; from == 0 {", "; false {", MANY_USES),
+    Fault("Neighbours: folding drops half", "summary/entry/neighbours.go", "n[0]|n[1], n[2]|n[3]", "n[0]|n[1], n[2]", MANY_USES),
     Fault("Spans: the sort time must be in the search's span", "summary/manifest/sightings.go", " || p.need.latest(&t, until) >= from", ""),
     Fault("Neighbours: a merge keeps the last", "summary/entry/entry.go", "e.Neighbours.Union(o.Neighbours)", "o.Neighbours"),
     Fault("Neighbours: only the last word of a position counts", "summary/entry/records.go", "AllNeighbours, append(shared, Before(key))", "AllNeighbours, append(shared[:0], Before(key))"),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -33,14 +34,19 @@ func wordy(d dice, step record.Time) (*owner, *manifest.Manifest, []*record.Reco
 		records = append(records, r)
 	}
 	o := among(1000)
-	o.write(records)
-	return o, o.settle(), records
+	o.write(records[:4500])
+	o.settle()
+	o.write(records[4500:]) // which go into an upper tier, with fewer spans
+	return o, o.run(2 * time.Minute).Manifest, records
 }
 
 func TestNoMatchIsEliminatedAmongWordsWithManyUses(t *testing.T) {
 	for seed, step := range []record.Time{1, day, 4 * year} {
 		d := dice{rand.New(rand.NewPCG(uint64(seed), 2))}
 		o, m, records := wordy(d, step)
+		if len(m.Stack()) != 2 || !ruledOut(t, wordQuery("absent"), m, o) {
+			t.Fatalf("seed %d: its %d tiers are not the two that were meant, or rule nothing out", seed, len(m.Stack()))
+		}
 		for _, r := range records {
 			words := slices.Collect(r.Words())
 			words = words[d.IntN(len(words)):]

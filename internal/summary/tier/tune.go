@@ -24,14 +24,15 @@ func (b *Builder) chooseDetail() {
 	// vast records. Such an archive has too many uses of nearly any word for them to rule it out.
 	const shortLived, vast = 1 << 16, 1 << 25
 	n := b.run.Records()
-	// The more uses two words have, the likelier it is that two of them share a mark and a badge by chance.
-	b.wordSpans, b.badgeBits = entry.FewSpans, uint8(min(max(bits.Len64(uint64(n))-12, 2), entry.BadgeBits))
-	switch {
+	badgeBits := 4
+	switch b.wordSpans = entry.FewSpans; {
 	case n >= vast:
-		b.wordSpans, b.badgeBits = entry.FewSpans/4, 4
+		b.wordSpans /= 4
 	case b.below == nil || n >= shortLived && b.below.Slice(0).Layers[0].Shape.wideNeighbours:
-		b.wordSpans, b.wideNeighbours = entry.MaxSpans, true
+		b.wordSpans, b.wideNeighbours, badgeBits = entry.MaxSpans, true, entry.BadgeBits
 	}
+	// The more uses two words have, the likelier it is that two of them share a mark and a badge by chance.
+	b.badgeBits = uint8(min(max(bits.Len64(uint64(n))-12, 2), badgeBits))
 }
 
 // tune chooses what depends on the entries.
