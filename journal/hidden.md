@@ -34,12 +34,12 @@ Most of each request here is waking a process with cold caches, so a few µs wou
 **A first attempt ran one node after another, and had pages a third dearer** with no record hidden: 1,089, 1,068 and 1,138 µs, against 709, 801 and 854. Counts were alike, and loads 26.0, 25.1 and 24.7 against 23.3, 25.2 and 24.1.
 Those 300 µs are gone when the nodes take turns. We put them down to the machine, and did not find their cause.
 
-| With 1.1 to 1.2 million records, two runs | |
+| With 1.1 to 1.2 million records, three runs | |
 | --- | --- |
-| From a hiding until the record's area is ruled out | 3.0 and 5.6 s |
-| Until its words are | 8.6 and 11.0 s |
+| From a hiding until the record's area is ruled out | 3.0, 5.6 and 5.7 s |
+| Until its words are | 8.6, 11.0 and 11.2 s |
 | From the end of 500,000 embargoes until their area is eligible | 0.1 s at most |
-| Until words rule the archive out again | 7.9 and 8.2 s |
+| Until words rule the archive out again | 8.8 s, in the one run after the fold was mended |
 
 ## What we got wrong on the way
 
