@@ -201,14 +201,18 @@ func (e *envelope) head(signed []byte, key *certifiedKey, err error) (*Head, err
 		}
 		fields = carried[1:][:min(int(carried[0]), len(carried)-1)]
 	}
-	h := &Head{Owner: e.owner, Version: e.version, Machine: e.machine, form: e.form, key: key}
+	joined := &struct { // with cold caches, each allocation costs a microsecond
+		Head
+		room [sign.Size + 16]byte
+	}{Head: Head{Owner: e.owner, Version: e.version, Machine: e.machine, form: e.form, key: key}}
+	h := &joined.Head
 	if err == nil {
 		err = h.readFields(fields)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("head of member %d: %w", e.owner, err)
 	}
-	h.signed = bytes.Clone(signed[:len(signed)-len(e.certificate)])
+	h.signed = slices.Clip(append(joined.room[:0], signed[:len(signed)-len(e.certificate)]...))
 	return h, nil
 }
 
