@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newSearchCommand(),
 		newCountCommand(),
+		newWatchCommand(),
 		newExplainCommand(),
 		newStatusCommand(),
 		newImportCommand(),

@@ -19,6 +19,8 @@ type Page struct {
 	Count   bool // count all matches, whatever After and Floor are
 	// Groupings sort all matches into buckets. They need Count.
 	Groupings []bucket.Grouping
+	// Window, if not nil, leaves out the records that did not change in it. Only the machines of one archive send it.
+	Window *Window
 }
 
 // Rank is the plain meaning of a record's rank, which indexes must agree with.
@@ -41,6 +43,7 @@ const (
 	tagAfterID      = 7*wire.Field | wire.Blob | wire.Required
 	tagFloor        = 8*wire.Field | wire.Number
 	tagGrouping     = 9*wire.Field | wire.Blob | wire.Required // one for each
+	tagWindow       = 10*wire.Field | wire.Blob | wire.Required
 )
 
 // Append appends p for ParsePage.
@@ -54,6 +57,9 @@ func (p *Page) Append(dst []byte) []byte {
 	}
 	for i := range p.Groupings {
 		dst = wire.AppendNested(dst, tagGrouping, p.Groupings[i].Append)
+	}
+	if p.Window != nil {
+		dst = wire.AppendNested(dst, tagWindow, p.Window.append)
 	}
 	if p.Floor != nil {
 		dst = wire.AppendInt(dst, tagFloor, *p.Floor)
@@ -92,6 +98,9 @@ func ParsePage(data []byte) (p Page, err error) {
 			after().ID = string(f.Blob())
 		case tagGrouping:
 			p.Groupings, err = bucket.AppendParsed(p.Groupings, f.Blob())
+			f.Check(err)
+		case tagWindow:
+			p.Window, err = parseWindow(f.Blob())
 			f.Check(err)
 		case tagFloor:
 			p.Floor = new(f.Int())

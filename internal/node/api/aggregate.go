@@ -43,6 +43,9 @@ func formOf(name string) (form, bool) {
 	if f, ok := forms[name]; ok {
 		return f, true
 	}
+	if name == changesParam {
+		return text, true
+	}
 	f, ok := aggregationForms[name]
 	return f, ok
 }

@@ -114,6 +114,7 @@ func (s *server) routes() map[string]methods {
 		"/api":                                {"GET": read(s.openAPI)},
 		"/conformance":                        {"GET": read(s.conformance)},
 		"/search":                             {"GET": read(s.search), "POST": read(s.search)},
+		"/changes":                            {"GET": read(s.search), "POST": read(s.search)},
 		"/aggregate":                          {"GET": read(s.search), "POST": read(s.search)},
 		"/aggregations":                       {"GET": read(s.aggregations)},
 		"/collections/{archive}/aggregate":    {"GET": read(s.search), "POST": read(s.search)},

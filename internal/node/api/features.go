@@ -85,6 +85,9 @@ func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 	}
 	b = strconv.AppendInt(append(b, `"numberReturned":`...), int64(len(result.Hits)), 10)
 	b = result.Coverage.AppendJSON(append(b, `,"coverage":`...))
+	if s.Since != nil {
+		b = s.appendChanges(b, result)
+	}
 	return append(b, `,"features":[`...)
 }
 
@@ -130,7 +133,7 @@ func (s *search) appendLinks(b []byte, result *planner.Result, base string) []by
 	if archive := r.PathValue("archive"); archive != "" {
 		b = append(appendString(append(b, `,{"rel":"collection","type":"`+jsonType+`","href":`...), collectionURL(base, archive)), '}')
 	}
-	if !result.More || len(result.Hits) == 0 {
+	if !result.More || len(result.Hits) == 0 || s.Since != nil {
 		return b
 	}
 	cursor := query.Cursor{Order: s.Page.Order, Weights: result.Weights, After: result.Hits[len(result.Hits)-1].Position}.String()

@@ -49,7 +49,7 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 		})
 	})
 	for _, pattern := range []string{
-		"GET /search", "POST /search", "GET /collections/{archive}/items",
+		"GET /search", "POST /search", "GET /changes", "POST /changes", "GET /collections/{archive}/items",
 		"GET /aggregate", "POST /aggregate", "GET /collections/{archive}/aggregate", "POST /collections/{archive}/aggregate",
 	} {
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))

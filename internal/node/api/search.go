@@ -31,6 +31,8 @@ type search struct {
 	aggregation *aggregation // nil unless counts are wanted in place of records
 	received    arrival.Receipt
 	forGDAL     bool
+	cursor      string        // of a request for changes, as it was given
+	alliance    roster.Digest // whose cursors those are
 	ends        []int         // of the hits in the part of the page that was made last
 	lease       *permit.Lease // of the records found
 }
@@ -78,7 +80,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	}
 	defer memory.ReturnBuffer(buffer)
 	received := port.ReceiptOf(r)
-	asked, err := parseSearch(r, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
+	asked, err := parseSearch(r, chain, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
 	if err != nil {
 		return err
 	}
@@ -86,6 +88,9 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	result, err := run(asked)
 	if err != nil {
 		return err
+	}
+	if c := result.Changes; c != nil && c.Forgotten != nil {
+		return asked.replyForgotten(w, c)
 	}
 	if asked.Aggregate {
 		asked.replyWithCounts(w, result)
@@ -124,7 +129,7 @@ func (p params) addPath(r *http.Request) error {
 	return nil
 }
 
-func parseSearch(r *http.Request, body []byte) (*search, error) {
+func parseSearch(r *http.Request, chain *roster.Chain, body []byte) (*search, error) {
 	s := &search{http: r}
 	p, err := urlParams(r.URL)
 	if err == nil && len(body) > 0 {
@@ -145,6 +150,9 @@ func parseSearch(r *http.Request, body []byte) (*search, error) {
 		return nil, err
 	}
 	if s.Archives, err = p.archives(); err != nil {
+		return nil, err
+	}
+	if err := s.parseSince(p, chain); err != nil {
 		return nil, err
 	}
 	if s.Aggregate = isAggregation(r); s.Aggregate {

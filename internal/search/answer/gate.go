@@ -82,8 +82,8 @@ func (g *Gate) passed(seq uint64) bool {
 
 func (g *Gate) touches(req *ask.Request) bool {
 	search, err := ask.ParseSearch(req.Payload)
-	if err != nil {
-		return false
+	if err != nil || search.Since != nil { // any write is a change
+		return err == nil
 	}
 	q, err := g.answerer.queries.Decode(search.Query)
 	return err == nil && g.answerer.cfg.Store.Touches(q)

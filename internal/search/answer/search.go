@@ -49,6 +49,9 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 	if err != nil {
 		return false, err
 	}
+	if req.Since != nil {
+		return a.readChanges(j, &req, q, began, s)
+	}
 	name, now := askName{j.From, cmp.Or(req.Resumes, j.ID)}, began
 	var page *unfinished
 	if req.Resumes != 0 {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/model/changes"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
@@ -26,6 +27,8 @@ type Search struct {
 	Undeleted time.Duration
 	// ETags wants each record's ETag in its place. The limits still count the records. An owner of an earlier release sends those.
 	ETags bool
+	// Since, if not nil, wants Changes after that place, up to the page's Limit. With no Limit it wants only the present place.
+	Since *changes.Place
 	Page  query.Page
 	Query []byte // as encoded by query.Query.Append
 }
@@ -33,6 +36,8 @@ type Search struct {
 const (
 	// FirstBytes holds the largest page of ordinary records.
 	FirstBytes = 512 << 10
+	// changeBytes is more than a page's ids can take, so a page of changes always has room for a record.
+	changeBytes = 1 << 20
 	// MaxBytes is the most that a Search can ask for.
 	MaxBytes = 4 << 20
 	// MaxHits bounds an encoded Hits, which may go past its Bytes by one record and the tags.
@@ -40,7 +45,12 @@ const (
 )
 
 // Room returns the bytes of ids and records from which no record is added.
-func (s *Search) Room() int { return cmp.Or(s.Bytes, FirstBytes) }
+func (s *Search) Room() int {
+	if s.Since != nil {
+		return changeBytes
+	}
+	return cmp.Or(s.Bytes, FirstBytes)
+}
 
 // Keeps reports whether a record that was added within Room stays in the reply, if it brings the ids and records to some bytes.
 func (s *Search) Keeps(bytes int) bool { return s.Bytes > 0 || bytes <= FirstBytes }
@@ -55,6 +65,7 @@ const (
 
 	tagUndeleted = 20*wire.Field | wire.Number | wire.Required // in milliseconds
 	tagETags     = 21*wire.Field | wire.Number
+	tagSince     = 22*wire.Field | wire.Blob | wire.Required
 )
 
 // Append encodes s.
@@ -62,6 +73,9 @@ func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagBytes, s.Bytes), tagResumes, s.Resumes)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagUndeleted, s.Undeleted.Milliseconds()), tagETags, s.ETags)
+	if s.Since != nil {
+		dst = wire.AppendNested(dst, tagSince, s.Since.Append)
+	}
 	if len(s.Query) == 0 {
 		return dst
 	}
@@ -94,6 +108,10 @@ func ParseSearch(payload []byte) (s Search, err error) {
 			s.Undeleted = time.Duration(f.Bounded(math.MaxInt32)) * time.Millisecond
 		case tagETags:
 			s.ETags = f.Flag()
+		case tagSince:
+			s.Since = new(changes.Place)
+			*s.Since, err = changes.ParsePlace(f.Blob())
+			f.Check(err)
 		case tagResumes:
 			s.Resumes = f.Uint()
 		case tagPage:

@@ -108,5 +108,6 @@ type RuledOut struct {
 	Properties  int `json:"properties"`
 	Tags        int `json:"tags"`
 	Words       int `json:"words"`
+	Unchanged   int `json:"unchanged,omitzero"` // only in a request for changes
 	Pledge      int `json:"pledge"`
 }

@@ -12,11 +12,12 @@ import (
 
 // outcome is what the stages of a search found, beside the fates of its targets.
 type outcome struct {
-	hits   []Hit
-	more   bool
-	count  int64
-	counts Counts
-	probes int
+	hits    []Hit
+	more    bool
+	count   int64
+	counts  Counts
+	probes  int
+	changes *Changes
 
 	overloaded    bool // admission refused asks that the search could not do without
 	fanoutLimited bool // max_fanout left an archive unasked that may have a record for the page
@@ -33,7 +34,7 @@ func ratio(covered, eligible int) float64 {
 // account builds the Result: the outcome and its coverage report, or a refusal if the coverage is less than the request
 // allows. rulesOut reports whether a manifest would rule its owner out, if somebody vouched for it.
 func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
-	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
+	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Changes: o.changes, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage
 	*c = coverage.Report{
 		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []coverage.Missing{},
@@ -70,7 +71,7 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	j.stats.Asks.Add(uint64(c.Asked))
 	j.stats.Probes.Add(uint64(o.probes))
 	switch refusal := refusal(&j.Request, c, o); {
-	case refusal != "":
+	case refusal != "" && (o.changes == nil || o.changes.Forgotten == nil):
 		j.stats.Refused.Add(1)
 		c.Status = coverage.Refused
 		return Result{Coverage: *c, Refusal: refusal}

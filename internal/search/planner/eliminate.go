@@ -56,6 +56,8 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 		case el.searched != nil && !el.searched[id]:
 			eligible = false
 			p.ruledOut.notSearched(id)
+		case el.Since != nil && (id != el.self || !el.cfg.Self.IsFirst()):
+			el.judgeChanges(e, &t)
 		case id == el.self && el.cfg.Self.IsFirst(): // a second machine judges its archive by the manifest, like any other
 			own = e.Manifest
 			el.judgeSelf(&t)
@@ -86,7 +88,7 @@ func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 	manifests := sv.manifests
 	for _, id := range ids {
 		e, cause, wanted := &el.state.Entries[id], sv.misses.Of(id), el.searched == nil || el.searched[id]
-		if cause != manifest.None && wanted && el.watches == nil && id != el.self && e.Fresh(el.start) {
+		if cause != manifest.None && wanted && el.watches == nil && el.Since == nil && id != el.self && e.Fresh(el.start) {
 			el.plan.ruledOut.byManifest(id, cause)
 			el.confirm(id, e, false)
 			continue
@@ -133,7 +135,7 @@ func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 
 func (el *eliminator) judgeSelf(t *target) {
 	j, current := el.cfg.JudgeSelf(el.pruner)
-	if t.silent = !current; current && !t.watched {
+	if t.silent = !current; current && !t.watched && el.Since == nil {
 		t.judgement = j
 	}
 }

@@ -67,6 +67,8 @@ func (v *verdicts) byManifest(id wire.NodeID, cause manifest.Cause) {
 		v.note(id, &v.counts.Properties, "ruled out by properties: its manifest shows no record with the values that the filter needs")
 	case manifest.Tags:
 		v.note(id, &v.counts.Tags, "ruled out by tags: its manifest shows none of them")
+	case manifest.Unchanged:
+		v.note(id, &v.counts.Unchanged, "ruled out: its manifest shows no write since its place in the cursor")
 	case manifest.Words:
 		v.note(id, &v.counts.Words, "ruled out by words: its filter proves that no record has what the search needs")
 	default:

@@ -23,6 +23,8 @@ type Request struct {
 	Page query.Page `cbor:"-"`
 	// Aggregate asks for Result.Counts in place of records. The page must have Count.
 	Aggregate bool
+	// Since, if not nil, asks for changes. Such a request is never handed over.
+	Since *Since `cbor:"-"`
 	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
 	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
 	Deadline time.Duration

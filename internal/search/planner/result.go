@@ -10,9 +10,10 @@ import (
 // Result is the outcome of a search. A refused one has coverage and no hits.
 type Result struct {
 	Hits     []Hit
-	More     bool   // there are matches after the last hit, or an outranked archive may have some
-	Count    int64  // matches at the nodes that answered, if they were counted
-	Counts   Counts // of an aggregation
+	More     bool     // there are matches after the last hit, or an outranked archive may have some
+	Count    int64    // matches at the nodes that answered, if they were counted
+	Counts   Counts   // of an aggregation
+	Changes  *Changes `cbor:"-"` // of a request with Since, unless it is refused
 	Weights  query.Weights
 	Coverage coverage.Report
 	Refusal  string // why the search was refused, if it was

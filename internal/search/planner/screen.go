@@ -24,7 +24,7 @@ func newScreener(j *job, p *plan) screener {
 	s := screener{job: j, ends: j.screeningEnds()}
 	s.thorough = j.Aggregate || j.Page.Order == query.Relevance || len(p.targets) > j.mostAsks()
 	// With no word, the manifests' own bounds leave few to ask.
-	if !p.refused && (j.Page.Count || worded(j.Query)) {
+	if !p.refused && j.Since == nil && (j.Page.Count || worded(j.Query)) {
 		s.targets = p.targets
 	}
 	return s

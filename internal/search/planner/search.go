@@ -33,7 +33,8 @@ type Search struct {
 	queue      *queue // this field and those below are nil until the search reaches their stage
 	weigher    *weigher
 	asker      *asker
-	counter    *counter // replaces the asker in an aggregation
+	counter    *counter  // replaces the asker in an aggregation
+	follower   *follower // and this does in a request for changes
 }
 
 // scratch holds the lists that have an item for each member. They are pooled, so that a broad search need not allocate
@@ -151,8 +152,13 @@ func (s *Search) nextStage(now time.Duration) stage {
 			return s.weigher
 		}
 	}
-	if s.asker != nil || s.counter != nil {
+	if s.asker != nil || s.counter != nil || s.follower != nil {
 		return nil
+	}
+	if s.job.Since != nil {
+		s.follower = newFollower(now, &s.job, s.queue)
+		s.calls.stage = s.follower
+		return s.follower
 	}
 	if s.job.Aggregate {
 		s.counter = newCounter(now, &s.job, s.queue)
@@ -195,6 +201,11 @@ func (s *Search) Finish(now clock.Instant) Result {
 		s.counter.conclude(&o, s.overdue(now))
 	} else if s.job.Aggregate {
 		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
+	}
+	if s.job.Since != nil {
+		if o.changes = firstChanges(&s.job, &s.plan); s.follower != nil {
+			s.follower.conclude(&o, s.overdue(now))
+		}
 	}
 	if s.weigher != nil {
 		o.probes += s.weigher.report(&s.plan, &o)

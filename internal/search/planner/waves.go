@@ -48,6 +48,9 @@ func pageFactor(j *job) float64 { return math.Sqrt(max(float64(j.Page.Limit)/usu
 
 // firstWave returns how many of n targets are likely to fill the page and set a floor close to its last.
 func firstWave(j *job, n int) int {
+	if j.Since != nil {
+		return n
+	}
 	size := 2 * math.Sqrt(float64(n))
 	if !worded(j.Query) {
 		size = min(size, wordlessWave)

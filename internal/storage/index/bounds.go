@@ -40,6 +40,8 @@ type Bounds struct {
 	// Hidden is how many docs are not public, by the clock of the outlines. Embargo is the first after that, or 0.
 	Hidden  int
 	Embargo record.Time
+	// LastEmbargo is the latest of all, or 0.
+	LastEmbargo record.Time
 
 	envelopes           []envelope // of the children of the tree's root
 	marks               []mark     // of evenly spaced docs, in the order of tile and time
@@ -49,15 +51,16 @@ type Bounds struct {
 const (
 	boundsSection, boundsVersion = "bounds", 1
 
-	tagDocs       = 1*wire.Field | wire.Number
-	tagWords      = 2*wire.Field | wire.Number
-	tagEnvelope   = 3*wire.Field | wire.Blob
-	tagMark       = 4*wire.Field | wire.Blob // tile u16, sort time i64
-	tagLeastID    = 5*wire.Field | wire.Blob
-	tagGreatestID = 6*wire.Field | wire.Blob
-	tagNewest     = 7*wire.Field | wire.Number
-	tagHidden     = 8*wire.Field | wire.Number
-	tagEmbargo    = 9*wire.Field | wire.Number
+	tagDocs        = 1*wire.Field | wire.Number
+	tagWords       = 2*wire.Field | wire.Number
+	tagEnvelope    = 3*wire.Field | wire.Blob
+	tagMark        = 4*wire.Field | wire.Blob // tile u16, sort time i64
+	tagLeastID     = 5*wire.Field | wire.Blob
+	tagGreatestID  = 6*wire.Field | wire.Blob
+	tagNewest      = 7*wire.Field | wire.Number
+	tagHidden      = 8*wire.Field | wire.Number
+	tagEmbargo     = 9*wire.Field | wire.Number
+	tagLastEmbargo = 20*wire.Field | wire.Number
 
 	markBytes = 10
 	// The marks are chosen from a sample of markSample docs.
@@ -112,6 +115,7 @@ func (b *Bounds) Append(dst []byte) []byte {
 		dst = wire.AppendBlob(dst, tagMark, le.AppendUint64(le.AppendUint16(nil, m.tile), uint64(m.sort)))
 	}
 	dst = wire.AppendBlob(wire.AppendBlob(dst, tagLeastID, b.leastID), tagGreatestID, b.greatestID)
+	dst = wire.AppendUint(dst, tagLastEmbargo, b.LastEmbargo)
 	return wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNewest, b.Newest), tagHidden, b.Hidden), tagEmbargo, b.Embargo)
 }
 
@@ -145,6 +149,8 @@ func ParseBounds(encoded []byte) (*Bounds, error) {
 			b.Newest = f.Uint()
 		case tagHidden:
 			b.Hidden = int(min(f.Uint(), MaxDocs))
+		case tagLastEmbargo:
+			b.LastEmbargo = record.Time(f.Uint())
 		case tagEmbargo:
 			b.Embargo = record.Time(f.Uint())
 		default:

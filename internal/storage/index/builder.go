@@ -208,7 +208,7 @@ func (b *builder) writeDescription() error {
 		if r.At(clock) != property.Public {
 			b.bounds.Hidden += len(r.Docs)
 		}
-		if r.Embargo > clock {
+		if b.bounds.LastEmbargo = r.Embargo; r.Embargo > clock {
 			b.bounds.Embargo = cmp.Or(b.bounds.Embargo, r.Embargo)
 		}
 	}

@@ -28,6 +28,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
@@ -86,6 +88,9 @@ type Source interface {
 	holdersAmong(docs Bitmap, word string) (int64, error)
 	// sequences returns a function, for one goroutine under guard, that gives the sequence of each doc.
 	sequences(otherwise uint64) func(doc uint32) uint64
+	// writtenIn returns the docs whose sequences are in a window, or nil. It must run under guard.
+	writtenIn(w *query.Window, otherwise uint64) docSet
+	eachRestricted(yield func(property.Access, ...uint32)) error
 	summary(Part) summary.Source
 	divide(clock record.Time) (*division, error)
 	usualSort() record.Time

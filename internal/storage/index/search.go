@@ -111,6 +111,11 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	read := beginReading()
 	defer read.end()
 	defer guard(&err, trapFaults())
+	if p.Window != nil {
+		if parts, err = changedIn(parts, p.Window, stop); err != nil {
+			return err
+		}
+	}
 	s.begin(request{parts, archive, q.In(archive), p, stop}, read)
 	if s.share = r.Share; s.share != nil {
 		s.poll.costly = s

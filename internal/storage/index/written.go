@@ -100,10 +100,18 @@ func (r *writtenReader) of(doc uint32) uint64 {
 	return r.ofBlock[doc%writtenDocs]
 }
 
-func (r *writtenReader) load(block uint64) {
+// head returns that of a block.
+func (r *writtenReader) head(block uint64) (start, least, greatest uint64) {
+	if r.blocks == 0 {
+		return 0, 0, 0
+	}
 	from := r.section.Len - 8 - (r.blocks-block)*writtenHeadBytes
 	head := r.section.read(from, from+writtenHeadBytes)
-	start, least, greatest := le.Uint64(head), le.Uint64(head[8:]), le.Uint64(head[16:])
+	return le.Uint64(head), le.Uint64(head[8:]), le.Uint64(head[16:])
+}
+
+func (r *writtenReader) load(block uint64) {
+	start, least, greatest := r.head(block)
 	width, at := uint(bits.Len64(greatest-least)), uint(writtenDocs)
 	var b []byte
 	if greatest > 0 { // the heads follow, so wide loads stay within the section

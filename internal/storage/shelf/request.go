@@ -17,7 +17,7 @@ type Op uint8
 
 // The operations, each with the fields of a Request that it uses, and then its reply.
 const (
-	OpSearch Op = iota + 1 // Parts, Data (a query), Page, At (its limit), Fetch; as in AppendResult
+	OpSearch Op = iota + 1 // Parts, Data (a query), Page, At (its limit), Fetch, Written (for a window); as in AppendResult
 	OpBodies               // Parts, Data (places), Fetch.Bytes; the bodies of the first of those places, at least one
 	OpFind                 // Parts, Data (ids); for each live one: its index uvarint | place
 	OpStats                // Parts, Data (words); the length of the live docs, and how many have each word, as uvarints

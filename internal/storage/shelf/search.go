@@ -93,7 +93,7 @@ func (s *search) screen(t *layout.Table, q *query.Query, stop func() bool) bool 
 	conditions, p, sketches := q.Split(), &s.page, 0
 	for i := range t.Segments {
 		sorts, may := t.Segments[i].Bounds.MayMatch(conditions)
-		if !may || t.Live(i) == 0 {
+		if !may || t.Live(i) == 0 || p.Window != nil && !t.Segments[i].MayHaveChanged(p.Window) {
 			continue
 		}
 		if sketch := t.Segments[i].Sketch.Load(); sketch != nil {
@@ -217,6 +217,11 @@ func deepened(groupings []bucket.Grouping) []bucket.Grouping {
 
 func (s *search) request(segments []int) Request {
 	req := Request{Op: OpSearch, Data: s.query, Page: s.encodedPage, At: uint64(s.page.Limit)}
+	if s.page.Window != nil {
+		for _, segment := range segments {
+			req.Written = append(req.Written, s.table.Segments[segment].Newest)
+		}
+	}
 	if s.eager || slices.Contains(segments, s.chosen[0]) {
 		req.Fetch = s.wave
 	}

@@ -27,7 +27,7 @@ const (
 	daySeconds = 24 * 60 * 60
 )
 
-// ErrForgotten refuses to tell what has changed since a sequence below the horizon.
+// ErrForgotten refuses to tell what has changed since a sequence below the horizon, or of another history.
 var ErrForgotten = errors.New("the archive no longer remembers the changes since then")
 
 // past is a snapshot's memory of changes. Later snapshots may append to its slices, and change no element.
@@ -82,6 +82,18 @@ func (p *past) note(e *decoded) {
 	for _, c := range e.replaced {
 		add(c.id, c.had)
 	}
+}
+
+// lastGone returns the sequence of the last of the gone, or zero.
+func (p *past) lastGone() (last uint64) {
+	if n := len(p.lists); n > 0 {
+		last = p.lists[n-1].last
+	}
+	eachGone(p.recent, func(seq uint64, _ property.Audience, _ []byte) bool {
+		last = max(last, seq)
+		return true
+	})
+	return last
 }
 
 // eachGone yields what a list holds until yield returns false, and returns the rest from there.

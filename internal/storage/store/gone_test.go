@@ -108,7 +108,11 @@ func TestAPurgeOrALostListRaisesTheHorizon(t *testing.T) {
 	d.open(t, sound)
 	must(t, d.Purge(func() bool { return false }))
 	d.open(t, sound.Crash(1))
-	if err := d.check(t, d.seq-1); !errors.Is(err, ErrForgotten) || d.check(t, d.seq) != nil || strings.Contains(fmt.Sprint(sound.Names()), goneSuffix) {
+	last := d.seq
+	for d.gone[last] == nil {
+		last--
+	}
+	if err := d.check(t, last-1); !errors.Is(err, ErrForgotten) || d.check(t, last) != nil || strings.Contains(fmt.Sprint(sound.Names()), goneSuffix) {
 		t.Errorf("after a purge: %v, with the files %v", err, sound.Names())
 	}
 }

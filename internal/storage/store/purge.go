@@ -114,9 +114,8 @@ func (s *Store) beginEra() (lastOldFile uint64) {
 	s.lock()
 	defer s.unlock()
 	next := s.draft()
-	if next.era++; len(next.past.lists)+len(next.past.recent) > 0 { // the next flush removes them
-		next.past.horizon = next.seq
-	}
+	next.era++
+	next.past.horizon = max(next.past.horizon, next.past.lastGone()) // so the next flush removes them all
 	s.publish(next)
 	s.retireLogsLocked()
 	return s.lastFile.Load()

@@ -53,6 +53,9 @@ func (s *Store) Touches(q *query.Query) bool {
 	return len(killed) > query.MaxList || len(killed) > 0 && snap.mayMatch(snap.parts, query.All(query.AnyID(killed...), q))
 }
 
+// HasPending reports whether the log has entries that are neither shown nor dropped.
+func (s *Store) HasPending() bool { return s.tail.waiting.Load() }
+
 // TouchesID is Touches for the record with an id.
 func (s *Store) TouchesID(id string) bool { return s.tail.waiting.Load() && s.Touches(query.AnyID(id)) }
 

@@ -27,9 +27,7 @@ func (h *Head) Edition() pledge.Edition {
 // Addendum returns a signed manifest that covers every write so far, and follows all that it has returned
 // before. That is the current version if no write has come since, and otherwise an addendum to it.
 func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
-	snap := p.cfg.Snapshot()
-	store := measure(snap)
-	snap.Release()
+	store := p.measureToSign()
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

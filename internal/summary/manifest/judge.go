@@ -22,10 +22,11 @@ const (
 	Properties
 	Tags
 	Words
+	Unchanged // since its place in a cursor
 )
 
 func (c Cause) String() string {
-	return [...]string{"none", "empty", "area", "time", "properties", "tags", "words"}[c]
+	return [...]string{"none", "empty", "area", "time", "properties", "tags", "words", "unchanged"}[c]
 }
 
 // never is before the time of every record.

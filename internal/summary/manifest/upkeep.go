@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/changes"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
@@ -30,6 +31,7 @@ const (
 // storeSize is what a snapshot says without a scan.
 type storeSize struct {
 	position    summary.Position
+	stamp       changes.Stamp
 	seq, purged uint64
 	records     int64 // that are public
 	purges      int

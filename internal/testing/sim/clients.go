@@ -15,6 +15,7 @@ import (
 type clients struct {
 	eitherMachine bool // they write to mirrors too
 	hides         bool // they write hidden records too, and half of them have a token
+	keepers       []*copyKeeper
 	*World
 	serial int
 	// recent holds the last few writes of each node, and places where each works.

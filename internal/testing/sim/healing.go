@@ -76,6 +76,7 @@ func (w *World) checkHealing(c *clients, f *faults) {
 	if reason != "" {
 		w.violate("the alliance has not healed: %s", reason)
 	}
+	w.checkCopies(c.keepers)
 	if n := pick(w, members); !n.Sealed && !n.Setting.Retired() {
 		write := c.leap(n)
 		if !w.Await(staleLimit, func() bool { return write.Done }) || write.Err != nil {

@@ -78,13 +78,18 @@ const (
 	packets
 	shelved
 	hiding
+	following
 )
 
 // unpaired may be added to any variant.
 const unpaired variant = 1 << 8
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
-	hides := kind == hiding
+	hides := kind == hiding || kind == following
+	var keepers []*copyKeeper
+	if kind == following {
+		keepers = newCopyKeepers()
+	}
 	if hides {
 		kind = []variant{plain, mirrored, shelved}[seed%3]
 	}
@@ -104,7 +109,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		w.connect(seed)
 	}
 	c := newClients(w)
-	c.hides = hides
+	c.hides, c.keepers = hides, keepers
 	f := newFaults(w, c)
 	switch kind {
 	case forking:
@@ -175,6 +180,11 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 			planner := pick(w, w.Nodes)
 			c.search(planner, n)
 			planner.auditPledges()
+		}
+		for _, k := range keepers {
+			if w.chance(0.4) {
+				k.poll(pick(w, w.Nodes), pick(w, []int{1, 2, 5, 30}))
+			}
 		}
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}

@@ -50,6 +50,10 @@ func Ask(text string, near *[2]float64, radius float64) planner.Request {
 // Search sends the node a search that must see after, unless that is nil. The result is
 // filled in and judged as the world advances, and is never Done if the node is not running or dies first.
 func (n *Node) Search(req planner.Request, after *Write) *Search {
+	return n.searchThen(req, after, (*Search).judge)
+}
+
+func (n *Node) searchThen(req planner.Request, after *Write, judge func(*Search, *process)) *Search {
 	w, p := n.world, n.process
 	req.Explain = n.Machine == nil
 	if after != nil {
@@ -90,7 +94,7 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 			}
 			w.logf("%s searched %v", n.Archive, s)
 			if !w.Unjudged {
-				s.judge(p)
+				judge(s, p)
 			}
 			if s.Release != nil {
 				w.after(0, nil, func() { s.deliver(p) })

@@ -37,6 +37,8 @@ func TestShelves(t *testing.T) { playSeeds(t, RunShelved) }
 
 func TestHiding(t *testing.T) { playSeeds(t, RunHiding) }
 
+func TestFollowing(t *testing.T) { playSeeds(t, RunFollowing) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {

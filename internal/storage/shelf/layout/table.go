@@ -16,6 +16,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"tidewater/internal/model/query"
 	"tidewater/internal/storage/index"
 )
 
@@ -103,6 +104,11 @@ type Segment struct {
 	Purge uint64
 	// Newest is a sequence after which none of its records was written.
 	Newest uint64
+}
+
+// MayHaveChanged reports whether any of its records can be in a window.
+func (s *Segment) MayHaveChanged(w *query.Window) bool {
+	return w.Reaches(s.Newest) || min(s.Bounds.LastEmbargo, w.LapsedThrough) > w.LapsedAfter
 }
 
 // Deletions is the deleted docs of one segment, in the order of the log. They only grow, so their count names a

@@ -132,6 +132,12 @@ func (w *worker) search(r *read, stop func() bool) error {
 	if err != nil {
 		return err
 	}
+	if page.Window != nil && len(r.Written) != len(r.parts) {
+		return wire.ErrMalformed
+	}
+	for i := range min(len(r.Written), len(r.parts)) {
+		r.parts[i].Written = r.Written[i]
+	}
 	if page.Limit = int(min(r.At, index.MaxDocs)); w.result.Share == nil {
 		w.result.Share = w.share
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/model/changes"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
@@ -151,6 +152,8 @@ func (s snapshot) Records() (n int64) {
 	}
 	return n
 }
+
+func (s snapshot) Stamp() changes.Stamp { return 0 }
 
 func (s snapshot) Position() summary.Position {
 	if len(s.history) == 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/changes"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
@@ -162,6 +163,7 @@ func (st store) Seq() uint64    { return uint64(st.records) }
 func (st store) Records() int64 { return st.records }
 func (st store) Purged() uint64 { return 0 }
 
+func (st store) Stamp() changes.Stamp       { return 0 }
 func (st store) Position() summary.Position { return summary.Position{Seq: st.Seq()} }
 func (st store) Has(summary.Position) bool  { return true }
 func (st store) Purges() int                { return 0 }

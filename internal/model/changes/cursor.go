@@ -1,0 +1,72 @@
+package changes
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/transport/wire"
+)
+
+const cursorVersion = 1
+
+// Cursor is a reader's place in every archive. It grants nothing, and any member can go on from it.
+type Cursor struct {
+	// Places is indexed by the members' ids. Those that were admitted later are read from their start.
+	Places []Place
+	// First is the member with which the next page begins. It goes round, so that a busy archive cannot starve the others.
+	First wire.NodeID
+	// Backlog says that the last page had no room for all changes.
+	Backlog bool
+}
+
+// Of returns the place in a member's archive.
+func (c *Cursor) Of(id wire.NodeID) Place {
+	if int(id) < len(c.Places) {
+		return c.Places[id]
+	}
+	return Place{}
+}
+
+// Encode returns c as clients see it. The checksum also covers the name of the alliance. Most archives take five bytes.
+//
+//	base64url of | checksum u64 | version u8 | first uvarint | backlog u8 | count uvarint | short ... | (member uvarint | place) ... |
+//	short:       | sequence uvarint | and unless that is 0: stamp u16 |      it is 0 for a place that follows in full
+func (c *Cursor) Encode(alliance []byte) string {
+	b := append(make([]byte, 8, 64+6*len(c.Places)), cursorVersion)
+	b = binary.AppendUvarint(wire.AppendBool(binary.AppendUvarint(b, uint64(c.First)), c.Backlog), uint64(len(c.Places)))
+	var full []byte
+	for id, p := range c.Places {
+		if p.Open != nil || p.Lapsed != 0 {
+			b, full = append(b, 0), p.Append(binary.AppendUvarint(full, uint64(id)))
+		} else if b = binary.AppendUvarint(b, p.Seq); p.Seq != 0 {
+			b = binary.LittleEndian.AppendUint16(b, uint16(p.Stamp))
+		}
+	}
+	b = append(b, full...)
+	binary.LittleEndian.PutUint64(b, xxh3.HashSeed(b[8:], xxh3.Hash(alliance)))
+	return base64.RawURLEncoding.EncodeToString(b)
+}
+
+// ParseCursor reads what Encode wrote for the same alliance, and reports whether text is that.
+func ParseCursor(text string, alliance []byte) (c Cursor, ok bool) {
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	r := wire.NewReader(b)
+	if checksum := r.Uint64(); err != nil || r.Byte() != cursorVersion || checksum != xxh3.HashSeed(b[8:], xxh3.Hash(alliance)) {
+		return c, false
+	}
+	c = Cursor{First: r.NodeID(), Backlog: r.Bool()}
+	c.Places = make([]Place, r.Count(1))
+	for i := range c.Places {
+		p := &c.Places[i]
+		if p.Seq = r.Uvarint(); p.Seq != 0 {
+			p.Stamp = Stamp(r.Byte()) | Stamp(r.Byte())<<8
+		}
+	}
+	for r.Len() > 0 && len(c.Places) > 0 {
+		id := r.Int(len(c.Places) - 1)
+		c.Places[id] = ReadPlace(&r)
+	}
+	return c, r.Done() == nil
+}

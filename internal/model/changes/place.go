@@ -1,0 +1,87 @@
+// Package changes says how far a reader has followed the changes of each archive.
+//
+// An archive's changes are read in windows. A window has all that was written, deleted or released from an embargo between
+// two points of its history. Its end is fixed when its first page is read, so later writes cannot move a record past the reader.
+package changes
+
+import (
+	"encoding/binary"
+	"math"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
+)
+
+// Stamp is a hash of the process that made a write. After a loss of data an archive uses the same sequences again, under
+// other stamps. Zero is unknown, and is not checked.
+type Stamp uint16
+
+// Point is a moment in an archive's history. The zero value is its start.
+type Point struct {
+	Seq   uint64
+	Stamp Stamp
+	// Lapsed is the latest embargo that had then ended among the records that the reader may see, or zero.
+	Lapsed record.Time
+}
+
+// Place is how far a reader has come in one archive: it has had every change up to Point.
+type Place struct {
+	Point
+	Open *Open // nil unless it has begun the next window
+}
+
+// Open is a window that has been read in part. Its matches and its removals are paged side by side.
+type Open struct {
+	End Point
+	// Match is the last match that was given, newest first. Its Archive is not set, and nor is its ID before the first.
+	Match query.Position
+	// Gone is the last removal that was given or passed over.
+	Gone Gone
+}
+
+// Gone names a record that a write deleted or replaced. They are in order of sequence, and then of id.
+type Gone struct {
+	Seq uint64
+	ID  string
+}
+
+func (p Point) append(dst []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, p.Seq), uint64(p.Stamp)), uint64(p.Lapsed))
+}
+
+func readPoint(r *wire.Reader) Point {
+	return Point{r.Uvarint(), Stamp(r.Int(math.MaxUint16)), record.Time(r.Int(math.MaxInt64))}
+}
+
+// Append appends p for ReadPlace.
+//
+//	place: | point | open u8 | and if it is: point | rank varint | length, id | sequence uvarint | length, id |
+//	point: | sequence uvarint | stamp uvarint | lapsed uvarint |
+func (p Place) Append(dst []byte) []byte {
+	dst = wire.AppendBool(p.append(dst), p.Open != nil)
+	if o := p.Open; o != nil {
+		dst = wire.AppendBytes(binary.AppendVarint(o.End.append(dst), o.Match.Rank), o.Match.ID)
+		dst = wire.AppendBytes(binary.AppendUvarint(dst, o.Gone.Seq), o.Gone.ID)
+	}
+	return dst
+}
+
+// ReadPlace reads what Place.Append wrote.
+func ReadPlace(r *wire.Reader) Place {
+	p := Place{Point: readPoint(r)}
+	if r.Bool() {
+		p.Open = &Open{readPoint(r), query.Position{Rank: r.Varint(), ID: r.Text()}, Gone{r.Uvarint(), r.Text()}}
+		if o := p.Open; o.End.Seq < p.Seq || max(len(o.Match.ID), len(o.Gone.ID)) > record.MaxIDSize {
+			r.Fail()
+		}
+	}
+	return p
+}
+
+// ParsePlace is ReadPlace for bytes that hold nothing else.
+func ParsePlace(data []byte) (Place, error) {
+	r := wire.NewReader(data)
+	p := ReadPlace(&r)
+	return p, r.Done()
+}

@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"slices"
+
+	"tidewater/internal/model/changes"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+)
+
+// Since makes a request one for changes. Of its Page, only the Limit counts.
+type Since struct {
+	Cursor changes.Cursor
+	// Now wants no changes, and only a cursor for the present.
+	Now bool
+}
+
+// Changes is what a request with Since gets beside its hits.
+type Changes struct {
+	Deleted []Deleted
+	Cursor  changes.Cursor
+	// Forgotten lists the archives that cannot tell what has changed since their places. There is then no page, and the
+	// cursor is the request's with new places for those.
+	Forgotten []string
+}
+
+// Deleted names a record that is gone, or no longer matches.
+type Deleted struct{ Archive, ID string }
+
+// judgeChanges rules a member out if its own beat proves that it has had no write since its place. The search's conditions
+// prove nothing, since a delete narrows a manifest. Nor does the word of witnesses, who need not hear of a delete.
+func (el *eliminator) judgeChanges(e *view.Entry, t *target) {
+	if place := el.Since.Cursor.Of(t.id); !el.Since.Now && !t.silent && t.id != el.self && t.coveredBy(e) && place.Open == nil && el.pruner.EndsAt(e.Manifest, place.Point) {
+		t.judgement.Cause = manifest.Unchanged
+	}
+}
+
+// firstChanges returns the result of a request that has heard from nobody.
+func firstChanges(j *job, p *plan) *Changes {
+	given := j.Since.Cursor
+	c := &Changes{Cursor: given}
+	c.Cursor.Places = slices.Concat(given.Places, make([]changes.Place, max(j.roster.Slots()-len(given.Places), 0)))
+	for i := range p.targets {
+		if t := &p.targets[i]; j.Since.Now && t.manifest != nil { // which is no later than the present
+			c.Cursor.Places[t.id].Point = changes.Point{Seq: t.manifest.Seq, Stamp: t.manifest.Stamp}
+		}
+	}
+	for _, m := range j.roster.Members {
+		// An archive that has been admitted anew knows nothing of what its earlier node had.
+		if 0 < len(given.Places) && len(given.Places) <= int(m.ID) && m.EarlierKeys > 0 && j.Archives.Has(m.Archive) {
+			c.Forgotten = append(c.Forgotten, m.Archive)
+		}
+	}
+	return c
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/changes"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/transport/wire"
+)
+
+// goneAtOnce is how many of the gone one page looks at. Those that were only replaced by a match give no change.
+const goneAtOnce = 2 * query.MaxLimit
+
+// migratedStamp is that of the last write before an upgrade or a salvage. Each machine files such writes under a process of its own.
+const migratedStamp changes.Stamp = 1
+
+// ChangeRequest asks for a page of an archive's changes.
+type ChangeRequest struct {
+	From     changes.Place
+	Reader   property.Audience
+	Query    *query.Query
+	Limit    int // of matches and deleted ids together
+	Fetch    Fetch
+	Patience shelf.Patience
+}
+
+// Changes is a page of them. All that it says is true of one snapshot.
+type Changes struct {
+	Matches []Hit
+	Deleted []string // records that the reader could see, and that are gone, hidden or no match any more
+	// End is that of the window. Next is open unless this page is its last.
+	End  changes.Point
+	Next changes.Place
+}
+
+// Stamp returns that of the snapshot's last write.
+func (snap *Snapshot) Stamp() changes.Stamp {
+	if snap.migratedAt(snap.seq) {
+		return migratedStamp
+	}
+	return stampOf(snap.Position())
+}
+
+func stampOf(p Position) changes.Stamp {
+	const stamps = 1<<16 - 1 - uint64(migratedStamp)
+	return migratedStamp + 1 + changes.Stamp((p.Process>>1+p.Epoch)%stamps) // a process is a random odd number
+}
+
+func (snap *Snapshot) migratedAt(seq uint64) bool {
+	run := snap.runOf(seq)
+	return seq == snap.past.horizon && run.Epoch == 0 && run.First <= 1
+}
+
+// passed reports whether the snapshot's history went through a point.
+func (snap *Snapshot) passed(p changes.Point) bool {
+	return p.Seq == 0 || p.Seq <= snap.seq && (p.Stamp == 0 || p.Stamp == stampOf(snap.PositionOf(p.Seq)) || p.Stamp == migratedStamp && snap.migratedAt(p.Seq))
+}
+
+// Point returns the place of a reader who has had all the snapshot's changes.
+func (snap *Snapshot) Point(reader property.Audience) (changes.Point, error) {
+	p := changes.Point{Seq: snap.seq, Stamp: snap.Stamp()}
+	for _, part := range snap.parts {
+		last, err := part.LastLapse(reader, snap.clock)
+		if p.Lapsed = max(p.Lapsed, last); err != nil {
+			return p, err
+		}
+	}
+	for _, seg := range snap.Shelved().Segments {
+		p.Lapsed = max(p.Lapsed, min(seg.Bounds.LastEmbargo, snap.clock))
+	}
+	return p, snap.err
+}
+
+// Changes returns the page of a snapshot's changes that follows a place. Its matches are those of r. If any bodies are
+// fetched, the page ends with the last of them. The error is ErrForgotten if the place is too old, or of another history.
+func (s *Store) Changes(snap *Snapshot, r *Result, req ChangeRequest) (c Changes, err error) {
+	from, open := req.From.Point, changes.Open{}
+	if req.From.Open != nil {
+		open = *req.From.Open
+	} else if open.End, err = snap.Point(req.Reader); err != nil {
+		return c, err
+	}
+	// A reader at the start has no record that could have been deleted before its first window.
+	if !snap.passed(from) || !snap.passed(open.End) || cmp.Or(from.Seq, open.End.Seq) < snap.past.horizon {
+		return c, ErrForgotten
+	}
+	if c.End, c.Next.Point = open.End, open.End; from.Seq == open.End.Seq && from.Lapsed >= open.End.Lapsed {
+		return c, nil
+	}
+	gone, err := s.goneAfter(cmp.Or(from.Seq, snap.past.horizon), open, req.Reader)
+	if err != nil {
+		return c, err
+	}
+	view, looked := snap.For(req.Reader), gone[:min(len(gone), goneAtOnce)]
+	told, err := view.matchesAmong(r, looked, &req)
+	if err != nil {
+		return c, err
+	}
+	for _, g := range looked {
+		if !told[g.ID] {
+			if len(c.Deleted) == req.Limit {
+				break
+			}
+			c.Deleted, told[g.ID] = append(c.Deleted, g.ID), true
+		}
+		open.Gone, gone = g, gone[1:]
+	}
+	page := query.Page{Limit: req.Limit - len(c.Deleted), Window: &query.Window{After: from.Seq, Through: open.End.Seq, LapsedAfter: from.Lapsed, LapsedThrough: open.End.Lapsed}}
+	if req.Reader == property.Own { // who has seen those records all along
+		page.Window.LapsedThrough = 0
+	}
+	if open.Match.ID != "" {
+		page.After = &query.Position{Rank: open.Match.Rank, Archive: snap.archive, ID: open.Match.ID}
+	}
+	if err := view.withSequences().SearchWithin(r, req.Query, page, req.Fetch, req.Patience); err != nil {
+		return c, err
+	}
+	c.Matches = r.Hits
+	if unfetched := slices.IndexFunc(r.Hits, func(h Hit) bool { return h.Body == nil }); unfetched > 0 {
+		c.Matches = r.Hits[:unfetched]
+	}
+	if n := len(c.Matches); n > 0 {
+		open.Match = query.Position{Rank: c.Matches[n-1].Rank, ID: strings.Clone(c.Matches[n-1].ID)}
+	}
+	if len(gone) > 0 || r.More || len(c.Matches) < len(r.Hits) {
+		c.Next = changes.Place{Point: from, Open: &open}
+	}
+	return c, nil
+}
+
+// withSequences returns a view whose parts have their Written.
+func (v View) withSequences() View {
+	v.parts = slices.Clone(v.parts)
+	for i := range v.parts {
+		v.parts[i].Written = v.snap.written(i).Written
+	}
+	return v
+}
+
+// matchesAmong returns the ids of those of the gone that match now.
+func (v View) matchesAmong(r *Result, gone []changes.Gone, req *ChangeRequest) (map[string]bool, error) {
+	ids, matches := make([]string, len(gone)), make(map[string]bool, len(gone))
+	for i, g := range gone {
+		ids[i] = g.ID
+	}
+	if len(ids) == 0 {
+		return matches, nil
+	}
+	err := v.SearchWithin(r, query.All(query.AnyID(ids...), req.Query), query.Page{Limit: len(ids)}, Fetch{}, req.Patience)
+	for _, hit := range r.Hits {
+		matches[strings.Clone(hit.ID)] = true
+	}
+	return matches, err
+}
+
+func compareGone(a, b changes.Gone) int {
+	return cmp.Or(cmp.Compare(a.Seq, b.Seq), strings.Compare(a.ID, b.ID))
+}
+
+// goneAfter returns the next of the gone in a window that a reader could see: one more than goneAtOnce, if there are so many.
+// It sorts them, since the machines of an archive may list those of one write in different orders.
+func (s *Store) goneAfter(seq uint64, open changes.Open, reader property.Audience) (gone []changes.Gone, _ error) {
+	const wanted = goneAtOnce + 1
+	trimmed := false
+	trim := func() {
+		slices.SortFunc(gone, compareGone)
+		gone, trimmed = gone[:min(len(gone), wanted)], true
+	}
+	err := s.Gone(max(seq, max(open.Gone.Seq, 1)-1), func(seq uint64, audience property.Audience, id []byte) bool {
+		if seq > open.End.Seq || len(gone) >= wanted && seq > gone[len(gone)-1].Seq {
+			return false
+		}
+		g := changes.Gone{Seq: seq, ID: wire.Lent(id)}
+		if audience <= reader && compareGone(g, open.Gone) > 0 && (!trimmed || compareGone(g, gone[wanted-1]) < 0) {
+			if gone = append(gone, changes.Gone{Seq: seq, ID: string(id)}); len(gone) == 2*wanted {
+				trim()
+			}
+		}
+		return true
+	})
+	trim()
+	return gone, err
+}
