@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newImportCommand(),
 		newDeleteCommand(),
+		newForwardCommand(),
 		newPurgeCommand(),
 		newExportCommand(),
 		newServeCommand(),

@@ -13,7 +13,7 @@ import (
 )
 
 // pathFlags are the flags, of any command, that name a file or a folder.
-var pathFlags = []string{"dir", "to", "into", "from", "s3", "card", "output", "receipt", "file", "token-file", "backup-dir", "places", "area"}
+var pathFlags = []string{"dir", "to", "into", "from", "s3", "card", "output", "receipt", "file", "token-file", "backup-dir", "places", "area", "state"}
 
 // pathArgument matches the usage line of a command whose arguments are files.
 var pathArgument = regexp.MustCompile(` (FILE|CARD)\b`)
@@ -21,7 +21,7 @@ var pathArgument = regexp.MustCompile(` (FILE|CARD)\b`)
 // checkPaths refuses a command line on which a path cannot be meant as one of this machine.
 func checkPaths(cmd *cobra.Command) error {
 	for _, name := range pathFlags {
-		if f := cmd.Flag(name); f != nil && f.Changed && !takesBucket(cmd, name) {
+		if f := cmd.Flag(name); f != nil && f.Changed && !takesBucket(cmd, name) && (name != "to" || cmd.Name() != "forward") {
 			if err := checkPath(f.Value.String()); err != nil {
 				if cmd.Flag("s3") != nil && isBucket(f.Value.String()) {
 					err = fmt.Errorf("%w. A bucket needs --s3 FILE, with backup --into or restore --from", err)

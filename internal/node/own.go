@@ -66,3 +66,12 @@ func (n *host) watchDeletes() (check func() error) {
 		return err
 	}
 }
+
+// ChangedSince is store.Store.ChangedSince, for a snapshot from Snapshot.
+func (n *host) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map[string]bool, error) {
+	records, err := n.awaitShown()
+	if err != nil {
+		return nil, err
+	}
+	return records.ChangedSince(snap, seq, ids)
+}

@@ -41,6 +41,7 @@ type Node interface {
 	Permits() *permit.Registry
 	Pairing() *register.Status
 	Snapshot() (*store.Snapshot, error)
+	ChangedSince(_ *store.Snapshot, seq uint64, ids []string) (map[string]bool, error)
 	Ready() error
 	Members() []node.Member
 	ShowMembers(context.Context) ([]node.Member, error)
@@ -126,6 +127,7 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
 		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
 		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "dry_run", visibilityParam, embargoParam)},
+		"/collections/{archive}/forward":      {"POST": write(s.takeForwarded)},
 		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
 		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},
 		"/collections/{archive}/items":        {"GET": read(s.search), "POST": write(s.create)},

@@ -269,3 +269,7 @@ func (n *fakeNode) Forwarder() *forward.Forwarder {
 }
 func (*fakeNode) Pairing() *register.Status { return nil }
 func (*fakeNode) Shelves() *schema.Shelves  { return nil }
+
+func (n *fakeNode) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map[string]bool, error) {
+	return n.store.ChangedSince(snap, seq, ids)
+}

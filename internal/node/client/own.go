@@ -1,12 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/schema"
@@ -55,4 +57,30 @@ func (c Client) exchange(ctx context.Context, path string, request, into any) er
 		return err
 	}
 	return c.decode(reply, into)
+}
+
+// Forward makes one request of a node that forwards its changes. It may be made again at any time.
+func (c Client) Forward(ctx context.Context, archive string, f sources.Forward) (result sources.Forwarded, err error) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false) // a record keeps its spelling
+	if err := encoder.Encode(f); err != nil {
+		return result, err
+	}
+	const patience = 45 * time.Second // for a line that drops without a word
+	_, reply, err := c.do(ctx, patience, http.MethodPost, "/collections/"+archive+"/forward", body.Bytes())
+	if err == nil {
+		err = c.decode(reply, &result)
+	}
+	return result, err
+}
+
+// Archive returns the name of a ready node's own archive.
+func (c Client) Archive(ctx context.Context) (string, error) {
+	var ready struct{ Archive string }
+	_, reply, err := c.do(ctx, readPatience, http.MethodGet, "/readyz", nil)
+	if err == nil {
+		err = c.decode(reply, &ready)
+	}
+	return ready.Archive, err
 }

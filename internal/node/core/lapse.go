@@ -18,7 +18,7 @@ const (
 )
 
 // ErrOldMirror refuses a record with a visibility or an embargo, since a mirror of an earlier release would show it to anyone.
-var ErrOldMirror = errors.New("a record can have a visibility or an embargo only once the archive's mirror runs this release, and has connected")
+var ErrOldMirror = errors.New("a record can have a visibility or an embargo, or be forwarded, only once the archive's mirror runs this release, and has connected")
 
 var errOverdue = errors.New("an embargo has ended, and the archive answers for its records again once it can take a write")
 

@@ -31,8 +31,9 @@ type catalogue struct {
 	runs          []entry.Run  // up to seq
 	shelved       savedTable   // its table is nil until loadShelved
 	shelvedRecent []layout.Doc // deleted since, up to seq
-	past          past         // without its recent gone, which the logs have
-	clock         record.Time  // as of seq
+	senders       senders
+	past          past        // without its recent gone, which the logs have
+	clock         record.Time // as of seq
 	hidings       uint64
 	released      bool // it was read from a file of ReleasedFormat
 }
@@ -53,6 +54,7 @@ const (
 	tagListed        = 5*wire.Field | wire.Blob | wire.Required
 	tagClock         = 9*wire.Field | wire.Number | wire.Required
 	tagHidings       = 24*wire.Field | wire.Number
+	tagSenders       = 25*wire.Field | wire.Blob | wire.Required
 	tagShelved       = 11*wire.Field | wire.Number | wire.Required
 	tagShelvedRecent = 12*wire.Field | wire.Blob | wire.Required
 	tagLastMark      = 16*wire.Field | wire.Blob | wire.Required
@@ -85,6 +87,9 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 		b = wire.AppendBlob(wire.AppendUint(b, tagShelved, c.shelved.file), tagShelvedRecent, layout.AppendDocs(nil, c.shelvedRecent))
 	}
 	b = wire.AppendUint(wire.AppendUint(c.past.append(b), tagClock, c.clock), tagHidings, c.hidings)
+	if len(c.senders) > 0 {
+		b = wire.AppendNested(b, tagSenders, c.senders.append)
+	}
 	b = wire.AppendNested(b, tagLastMark, c.mark.Append)
 	b = wire.AppendNested(b, tagRuns, func(b []byte) []byte {
 		for _, run := range c.runs {
@@ -163,6 +168,9 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			f.Check(err)
 		case tagHorizon, tagDays, tagGone:
 			c.past.read(&f)
+		case tagSenders:
+			c.senders, err = parseSenders(f.Blob())
+			f.Check(err)
 		case tagLastMark:
 			c.mark, err = entry.ParseMark(f.Blob())
 			f.Check(err)

@@ -18,9 +18,9 @@ import (
 // LapseOp returns an op that only sets the archive's clock. It is written alone.
 func LapseOp() Op { return Op{Kind: Entry, own: &ownEntry{kind: kindWrite, beside: true}} }
 
-// Restricts reports whether an op needs a release that enforces visibility at each of the archive's machines.
+// Restricts reports whether an op needs a release that enforces visibility, or knows of batches, at each of the archive's machines.
 func (op Op) Restricts() bool {
-	return op.Record != nil && property.AccessOf(op.Record) != (property.Access{}) || op.own != nil && op.own.kind == kindWrite
+	return op.Record != nil && property.AccessOf(op.Record) != (property.Access{}) || op.own != nil && (op.own.kind == kindWrite || op.own.kind == kindBatch)
 }
 
 // wall returns the time of day, or zero if the store has no clock.

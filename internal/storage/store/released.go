@@ -102,7 +102,7 @@ func appendReleasedEntry(frame []byte, e logged) ([]byte, error) {
 
 // makeReleased rewrites the catalogue and the logs of an image.
 func (image *Image) makeReleased(c *catalogue) error {
-	if c.mark.Note != nil || c.shelved.file != 0 || c.clock != 0 {
+	if c.mark.Note != nil || c.shelved.file != 0 || c.clock != 0 || len(c.senders) > 0 {
 		return errTooNew
 	}
 	for _, number := range c.logs {

@@ -39,6 +39,7 @@ type Snapshot struct {
 	purges    int    // and how many have ended
 	runs      []entry.Run
 	past      past
+	senders   senders
 	clock     record.Time // see hidden.go
 	hidings   uint64
 	readers   *readers // nil in a draft, or if no doc is restricted
@@ -100,7 +101,7 @@ func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
-		clock: cur.clock, hidings: cur.hidings,
+		clock: cur.clock, hidings: cur.hidings, senders: cur.senders,
 		runs: cur.runs, past: cur.past, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
 	}
 }

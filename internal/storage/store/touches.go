@@ -32,7 +32,7 @@ func (s *Store) Touches(q *query.Query) bool {
 		if e.Seq <= snap.seq {
 			continue
 		}
-		if effects[e.Kind] != nil && !stepOf(e.Entry).LeavesAnswers() || e.seg != nil && (len(e.replacing) > 0 || e.unsought || snap.mayMatch(e.parts(), q)) {
+		if effects[e.Kind] != nil && e.Kind != kindBatch && !stepOf(e.Entry).LeavesAnswers() || e.seg != nil && (len(e.replacing) > 0 || e.unsought || snap.mayMatch(e.parts(), q)) {
 			return true
 		}
 		if e.clock != 0 && (e.clock < snap.clock || snap.Embargoes().Lapsed(property.Members, e.clock)) {

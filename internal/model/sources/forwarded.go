@@ -1,0 +1,34 @@
+package sources
+
+import "encoding/json"
+
+// A node forwards its changes to another archive in batches, under a source of its own. That archive logs the beginning of
+// each. So it can tell which records have been written or deleted since then, and leaves those alone however often, and however
+// late, the batch arrives. It also shows which batch was the last, so a sender that has gone back to an older copy is noticed.
+
+// Batch names one. The zero value comes before the first.
+type Batch struct {
+	Number uint64 `json:"number"`
+	// Name is random, so that two copies of a sender do not make the same batch.
+	Name uint64 `json:"name,string"`
+}
+
+// Forward is a request of a sender. With no Batch it only asks for the last. With no changes it begins the batch.
+// Otherwise it has some of that batch's changes: either Features or Deleted.
+type Forward struct {
+	Source   string            `json:"source"`
+	Batch    Batch             `json:"batch,omitzero"`
+	After    Batch             `json:"after,omitzero"` // which must be the last, for Batch to begin
+	Features []json.RawMessage `json:"features,omitempty"`
+	Deleted  []string          `json:"deleted,omitempty"`
+}
+
+// Forwarded is the reply. If Last is not the request's Batch, nothing was done.
+type Forwarded struct {
+	Last Batch `json:"last"`
+	// Overtaken lists the records that were left as they are, since they have been written or deleted after the batch began.
+	Overtaken []string   `json:"overtaken,omitempty"`
+	Conflicts []Conflict `json:"conflicts,omitempty"`
+	// Invalid says, by id, why the archive cannot take a record.
+	Invalid map[string]string `json:"invalid,omitempty"`
+}

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/storage/store"
+)
+
+// forwarded is a sources.Forward that is being served.
+type forwarded struct {
+	sources.Forward
+	node  Node
+	rows  []store.Op
+	reply sources.Forwarded
+}
+
+// takeForwarded serves another node's tidewater forward.
+func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
+	f := forwarded{node: s.node}
+	switch err := readStrictly(w, r, maxSearchSize, &f.Forward); {
+	case err != nil:
+		return err
+	case f.Source == "" || len(f.Source) > record.MaxSourceSize:
+		return badRequest("source must have 1 to %d bytes; nothing was written", record.MaxSourceSize)
+	case len(f.Features) > 0 && len(f.Deleted) > 0, len(f.Features)+len(f.Deleted) > query.MaxLimit, slices.Contains(f.Deleted, ""):
+		return badRequest("give either features or the ids of deleted ones, and at most %d; nothing was written", query.MaxLimit)
+	case f.Batch.Number == 0 && len(f.Features)+len(f.Deleted) > 0:
+		return badRequest("changes need a batch; nothing was written")
+	}
+	if err := f.readRows(); err != nil {
+		return err
+	}
+	if err := s.commitChosen(w, r, idsOf(f.rows), f.plan); err != nil {
+		return err
+	}
+	return s.sendLargeJSON(w, r, f.reply)
+}
+
+// readRows gives each record the sender's source, in place of any that it had there.
+func (f *forwarded) readRows() error {
+	patch := gjson.ParseBytes(append(appendString([]byte(`{"properties":{"`+sources.VisibilityMark+`":null,"`+sources.EmbargoMark+`":null,"`+record.SourceProperty+`":`), f.Source), "}}"...))
+	f.reply.Invalid = map[string]string{}
+	for _, text := range f.Features {
+		feature := gjson.ParseBytes(text)
+		if rec, err := parseRecord(appendPatched(nil, feature, patch)); err != nil {
+			f.reply.Invalid[feature.Get("id").String()] = err.Error()
+		} else {
+			f.rows = append(f.rows, store.Op{Kind: store.Upsert, ID: rec.ID, Record: rec})
+		}
+	}
+	err := checkImport(f.rows)
+	for _, id := range f.Deleted {
+		f.rows = append(f.rows, store.Op{Kind: store.Delete, ID: id, MayBeAbsent: true})
+	}
+	return err
+}
+
+func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
+	last, begunAt := snap.LastBatch(f.Source)
+	switch f.reply.Last = last; {
+	case last == f.After && f.Batch.Number > last.Number && len(f.Features)+len(f.Deleted) == 0:
+		f.reply.Last = f.Batch
+		return []store.Op{store.BatchOp(f.Source, f.Batch, last)}, nil
+	case last != f.Batch || len(f.rows) == 0:
+		return nil, nil
+	}
+	plan := f.planWrites
+	if len(f.Deleted) > 0 {
+		plan = f.planDeletes
+	}
+	ops, changing, err := plan(snap)
+	if err != nil {
+		return nil, err
+	}
+	changed, err := f.node.ChangedSince(snap, begunAt, changing)
+	if errors.Is(err, store.ErrForgotten) {
+		return nil, problemf(http.StatusGone, "the archive no longer knows what has changed since this batch began; nothing was written")
+	} else if err != nil {
+		return nil, notAcknowledged(err)
+	}
+	f.reply.Conflicts = slices.DeleteFunc(f.reply.Conflicts, func(c sources.Conflict) bool { return changed[c.ID] })
+	f.reply.Overtaken = slices.DeleteFunc(changing, func(id string) bool { return !changed[id] })
+	return slices.DeleteFunc(ops, func(op store.Op) bool { return changed[op.ID] }), nil
+}
+
+// planWrites returns the ops of an import, and the ids whose records those would change.
+func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing []string, _ error) {
+	if err := restrict(snap, f.rows, sources.Access{}); err != nil {
+		return nil, nil, err
+	}
+	ops, result, err := planImport(snap, f.rows, false)
+	for _, op := range ops {
+		if op.Record != nil {
+			changing = append(changing, op.ID)
+		}
+	}
+	for _, c := range result.Conflicts { // a later write may be what made it one
+		changing = append(changing, c.ID)
+	}
+	f.reply.Conflicts = result.Conflicts
+	return ops, changing, err
+}
+
+// planDeletes leaves the records of other sources. One that is gone keeps its op, to share an earlier attempt's wait for searches.
+func (f *forwarded) planDeletes(snap *store.Snapshot) (ops []store.Op, changing []string, _ error) {
+	foreign := map[string]bool{}
+	err := snap.GetAll(f.rows, func(i int, stored []byte) {
+		if id := f.rows[i].ID; sources.Of(stored) == f.Source {
+			changing = append(changing, id)
+		} else {
+			foreign[id] = true
+		}
+	})
+	return slices.DeleteFunc(slices.Clone(f.rows), func(op store.Op) bool { return foreign[op.ID] }), changing, err
+}
