@@ -3,6 +3,7 @@ from fault import Fault, Tests
 
 STORE = Tests("storage/store", "TestACopyThatFollows|TestAPurgeOrALostList")
 COMMANDS = (Tests("../cmd/tidewater", "TestChangesSkipNothing|TestWatchRepeats"),)
+FORWARD = (Tests("../cmd/tidewater", "TestForwardingUndoesNothing"),)
 TESTS = (STORE,)
 
 FAULTS = [
@@ -11,4 +12,7 @@ FAULTS = [
     Fault("Changes: the delete of a hidden record is told", "storage/store/changes.go", "audience <= reader && ", "", COMMANDS),
     Fault("Changes: a lost history is taken for this one", "storage/store/changes.go", "(p.Stamp == 0 ||", "(true ||", COMMANDS),
     Fault("Changes: a manifest with later writes rules out", "summary/manifest/changes.go", "m.Seq == at.Seq", "m.Seq >= at.Seq", COMMANDS),
+    Fault("Forward: a resend undoes later writes", "node/api/sourceforward.go", "{ return changed[op.ID] }", "{ return false }", FORWARD),
+    Fault("Forward: it deletes any source's record", "node/api/sourceforward.go", "foreign[id] = true", "foreign[id] = false", FORWARD),
+    Fault("Forward: a restart forgets the last batch", "storage/store/open.go", "next.senders = c.senders", "", FORWARD),
 ]

@@ -96,7 +96,10 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	})
 	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets))
 	s.screener = newScreener(&s.job, &s.plan)
-	if s.stage, s.handover = &s.screener, s.handOver(now.Mono); s.handover != nil {
+	if s.stage = &s.screener; req.Since != nil { // a deputy is sent no cursor
+		return s
+	}
+	if s.handover = s.handOver(now.Mono); s.handover != nil {
 		s.stage = s.handover
 	}
 	return s
