@@ -8,11 +8,9 @@ import (
 	"io"
 	"path"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
@@ -46,26 +44,11 @@ func poolName(seg layout.Segment) string { return seg.Digest.String() + ".seg" }
 
 // hold keeps the shelves from dropping the segments, until release is called.
 func (s shelved) hold(host shelf.Host) (release func()) {
-	req := shelf.Request{Op: shelf.OpHold}
+	var names []layout.Name
 	for _, seg := range s.segments {
-		req.Names = append(req.Names, seg.Digest.Name())
+		names = append(names, seg.Digest.Name())
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	var holding sync.WaitGroup
-	holding.Go(func() {
-		for req.Names != nil && ctx.Err() == nil {
-			for at := range s.Shelves {
-				if s.Shelves[at].Service != layout.Retired {
-					host.Call(&s.Shelves[at], shelf.Quick, req.Append(nil), func([]byte, error) {}) // a file that is gone fails its copy
-				}
-			}
-			clock.Sleep(ctx, shelf.HoldTime/4)
-		}
-	})
-	return func() {
-		cancel()
-		holding.Wait()
-	}
+	return shelf.Hold(host, s.Shelves, names)
 }
 
 // save copies the segments from their shelves.

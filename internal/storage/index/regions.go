@@ -87,12 +87,14 @@ type Reach struct {
 
 // ReachOf returns that of a segment.
 func (r *Regions) ReachOf(b *Bounds) Reach {
-	times := make([]record.Time, len(b.marks))
-	for i, m := range b.marks {
+	strays := len(b.marks) / 16 // at each end of the curve, such as docs with no footprint
+	marks := b.marks[strays : len(b.marks)-strays]
+	times := make([]record.Time, len(marks))
+	for i, m := range marks {
 		times[i] = m.sort
 	}
 	slices.Sort(times)
-	return Reach{r[b.marks[0].tile], r[b.marks[len(times)-1].tile], times[0], times[len(times)/2], times[len(times)-1]}
+	return Reach{r[marks[0].tile], r[marks[len(marks)-1].tile], times[0], times[len(times)/2], times[len(times)-1]}
 }
 
 // Coincides reports whether two segments share a region, and each spans the other's median time.

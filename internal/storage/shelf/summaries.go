@@ -50,6 +50,8 @@ const (
 	runsAhead = 4
 	// runShare is the share of the head's memory that the entries in one run may take.
 	runShare = 6 * runsAhead
+	// retryEvery is how often a fold that has come far asks again for a segment that no shelf has given.
+	retryEvery = 30 * time.Second
 )
 
 // entryReader reads the entries of some segments. All shelves work at once. Each derives those of its own segments, which
@@ -89,15 +91,24 @@ func (c *Client) readEntries(t *layout.Table, after uint64, emit func(terms.Run)
 			r.left = append(r.left, i)
 		}
 	}
-	for len(r.left)+len(r.batches) > 0 {
+	defer Hold(c.host, t.Shelves, r.names(r.left))()
+	began := c.host.Now()
+	for workedUntil := began; len(r.left)+len(r.batches) > 0; {
 		if !r.deal() {
-			return failures
+			// Work is not given up until shelves have had as long again to come back.
+			if c.host.Now()+retryEvery-workedUntil > workedUntil-began {
+				return failures
+			}
+			c.host.NewSignal().Wait(retryEvery)
+			failures, r.failed = ErrUnavailable, map[int]uint8{}
+			continue
 		}
 		b := r.awaitFirst()
 		if r.left = append(r.left, b.segments[b.covered:]...); b.err == nil {
 			if err := emit(b.run); err != nil {
 				return err
 			}
+			workedUntil = c.host.Now()
 			continue
 		}
 		failures = errors.Join(failures, b.err)
@@ -126,13 +137,18 @@ func (r *entryReader) deal() bool {
 			continue
 		}
 		b := &batch{shelf: at, segments: segments, req: Request{Op: OpEntries, Transfer: r.transfers.Add(1)}}
-		for _, segment := range segments {
-			b.req.Names = append(b.req.Names, r.table.Segments[segment].Digest.Name())
-		}
+		b.req.Names = r.names(segments)
 		b.req.Fetch.Bytes = int(memory.Physical() / runShare)
 		b.next, r.batches = start(r.host, &r.table.Shelves[at], &b.req), append(r.batches, b)
 	}
 	return true
+}
+
+func (r *entryReader) names(segments []int) (names []layout.Name) {
+	for _, segment := range segments {
+		names = append(names, r.table.Segments[segment].Digest.Name())
+	}
+	return names
 }
 
 // shelfFor returns the first of a segment's shelves that is known to be up and has not failed, or -1.

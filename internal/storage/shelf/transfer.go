@@ -102,3 +102,21 @@ func Describe(host Host, to *layout.Shelf, req *Request, stop func() bool) (Desc
 	}
 	return d, blame(to, err)
 }
+
+// Hold keeps some shelves from dropping some segments, until release is called.
+func Hold(host Host, shelves []layout.Shelf, names []layout.Name) (release func()) {
+	if len(names) == 0 {
+		return func() {}
+	}
+	request, released := (&Request{Op: OpHold, Names: names}).Append(nil), host.NewSignal()
+	host.Go(func() {
+		for ended := false; !ended; ended = released.Wait(HoldTime / 4) {
+			for at := range shelves {
+				if shelves[at].Service != layout.Retired {
+					host.Call(&shelves[at], Quick, request, func([]byte, error) {}) // a file that is gone fails its reader
+				}
+			}
+		}
+	})
+	return released.Notify
+}

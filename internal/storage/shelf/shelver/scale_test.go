@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,6 +154,24 @@ func TestACommandReadsThePlacementAfterAMergeHasDroppedRecords(t *testing.T) {
 		placed, err := store.Placements(r.disks[0])
 		if r.must(err); !slices.Equal(placed[len(placed)-1].Replaced, r.head.Shelved().Replaced) {
 			r.Error("it is not the head's")
+		}
+	})
+}
+
+func TestAFoldKeepsTheFilesThatMergesReplaceMeanwhile(t *testing.T) {
+	inRig(t, 3, 0, func(r *rig) {
+		r.fill(900)
+		r.change(2, func(m *machine) { m.paused = true }) // so its segments are asked for again, later
+		records, err := r.folded(sync.OnceFunc(func() {
+			r.change(2, func(m *machine) { m.paused = false })
+			for i := range 600 {
+				r.apply(store.Op{Kind: store.Delete, ID: fmt.Sprint("r", i)})
+			}
+			time.Sleep(2 * time.Minute)
+			r.stopShelf(2)
+		}))
+		if records != 900 || r.head.Shelved().Dead > 0 {
+			r.Errorf("the runs have %d records: %v", records, err)
 		}
 	})
 }
