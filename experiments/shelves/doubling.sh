@@ -8,9 +8,9 @@ for shelves in 2 4 8; do
 	GOMAXPROCS=1 TIDEWATER_TUNING=off "$bin/tidewater" cluster up --dir "$dir" --nodes 1 --shelves $shelves --base-port "$5"
 	"$bin/tidebench" load --dir "$dir" --records "$3" --seed "$4" --quiet
 	cat "$dir"/*/data/*.seg >/dev/null
-	run=("$bin/tidebench" run --dir "$dir" --writes 0.25 --sample 0 --settle 0s --keep-going)
-	"${run[@]}" --seed 1 --rate $((60 * shelves)) --duration $((240 / shelves))s >/dev/null # each page's first touch is a fault
-	"${run[@]}" --seed 2 --rate "$(seq -s, $((40 * shelves)) $((10 * shelves)) $((100 * shelves)))" --warmup 2s --duration 10s | grep -E 'goodput|asks a second'
+	run=("$bin/tidebench" run --dir "$dir" --writes 0.25 --sample 0 --settle 0s --keep-going --deadline-ms 3000 --limit 3s)
+	"${run[@]}" --seed 1 --rate $((40 * shelves)) --duration $((240 / shelves))s >/dev/null # each page's first touch is a fault
+	"${run[@]}" --seed 2 --rate "$(seq -s, $((40 * shelves)) $((10 * shelves)) $((90 * shelves)))" --warmup 2s --duration 12s | grep -E 'goodput|asks a second'
 	"$bin/tidewater" cluster down --dir "$dir"
 	rm -r "$dir"
 done
