@@ -16,7 +16,7 @@ This is why it has that shape, and where it departs from [segment-format](segmen
 | Narrowing after a hiding | The segment is marked, in the catalogue too, and written anew as in a purge. Then the outline and the tiers are rebuilt, with a rest of seven times their cost | Deriving the outline in memory before the acknowledgement. Merges hand a census on, so the names of properties would come back, and each start would parse the segment |
 | A source's setting | Two properties of each of its records | A table in the store needs its own entries, and a file beside the importer is lost with its machine |
 
-`/changes` still needs the list of each lapse's clock and sequence. The lists of the gone now have true audiences.
+[`/changes`](changes.md) needed no list of lapses after all. The lists of the gone now have true audiences.
 
 ## Cost
 

@@ -307,6 +307,7 @@ A segment takes 0.2 bytes a record if 1% were replaced lately, 1.4 after 1,000 b
 
 A doc has changed at its sequence or, if that is later, at the first lapse that passed its embargo. `/changes` takes sequences in order, and passes over segments and groups by their greatest.
 Within one sequence, which may have millions of records, it pages newest first as a search does. So a place in its cursor is a sequence and, for the one archive that a page ends in, a rank and an id. No merge changes those.
+(It was [built otherwise](changes.md), with fixed windows.)
 The publisher can rebuild its tiers below the horizon only all together.
 The section cannot be derived. If it is lost beyond the parity, the horizon rises to the segment's greatest sequence, and older cursors get their 410.
 

@@ -48,5 +48,4 @@ For the same reason the catalogue's sequence counts as shown only after the last
 ## Open
 
 - Every killed record is noted as public. Whoever adds visibility must fill in `holder` in `decide.go`, and raise the horizon once.
-- Nothing but its tests calls `Store.Gone` yet.
 - What skipping new ids gains at a replay or a mirror was not measured.

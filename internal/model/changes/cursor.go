@@ -29,10 +29,20 @@ func (c *Cursor) Of(id wire.NodeID) Place {
 	return Place{}
 }
 
+// OpenWindows counts the places that are within a window.
+func (c *Cursor) OpenWindows() (n int) {
+	for _, p := range c.Places {
+		if p.Open != nil {
+			n++
+		}
+	}
+	return n
+}
+
 // Encode returns c as clients see it. The checksum also covers the name of the alliance. Most archives take five bytes.
 //
 //	base64url of | checksum u64 | version u8 | first uvarint | backlog u8 | count uvarint | short ... | (member uvarint | place) ... |
-//	short:       | sequence uvarint | and unless that is 0: stamp u16 |      it is 0 for a place that follows in full
+//	short:       | sequence uvarint | and unless that is 0: maker u16 |      it is 0 for a place that follows in full
 func (c *Cursor) Encode(alliance []byte) string {
 	b := append(make([]byte, 8, 64+6*len(c.Places)), cursorVersion)
 	b = binary.AppendUvarint(wire.AppendBool(binary.AppendUvarint(b, uint64(c.First)), c.Backlog), uint64(len(c.Places)))
@@ -41,7 +51,7 @@ func (c *Cursor) Encode(alliance []byte) string {
 		if p.Open != nil || p.Lapsed != 0 {
 			b, full = append(b, 0), p.Append(binary.AppendUvarint(full, uint64(id)))
 		} else if b = binary.AppendUvarint(b, p.Seq); p.Seq != 0 {
-			b = binary.LittleEndian.AppendUint16(b, uint16(p.Stamp))
+			b = binary.LittleEndian.AppendUint16(b, uint16(p.Maker))
 		}
 	}
 	b = append(b, full...)
@@ -61,7 +71,7 @@ func ParseCursor(text string, alliance []byte) (c Cursor, ok bool) {
 	for i := range c.Places {
 		p := &c.Places[i]
 		if p.Seq = r.Uvarint(); p.Seq != 0 {
-			p.Stamp = Stamp(r.Byte()) | Stamp(r.Byte())<<8
+			p.Maker = Maker(r.Byte()) | Maker(r.Byte())<<8
 		}
 	}
 	for r.Len() > 0 && len(c.Places) > 0 {

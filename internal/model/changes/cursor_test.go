@@ -12,7 +12,7 @@ var begun = Place{Point{5, 9, 77}, &Open{Point{8, 9, 78}, query.Position{Rank: -
 func TestACursorOfAThousandArchivesFitsInAURL(t *testing.T) {
 	c := Cursor{Places: []Place{{}, begun}, First: 1, Backlog: true}
 	for i := range uint64(998) { // the largest has had 200 million writes
-		c.Places = append(c.Places, Place{Point: Point{Seq: 200e6 / (i + 1), Stamp: Stamp(65535 - i)}})
+		c.Places = append(c.Places, Place{Point: Point{Seq: 200e6 / (i + 1), Maker: Maker(65535 - i)}})
 	}
 	text := c.Encode([]byte("ours"))
 	if got, ok := ParseCursor(text, []byte("ours")); !ok || !reflect.DeepEqual(got, c) || len(text) > 7000 {

@@ -13,14 +13,14 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Stamp is a hash of the process that made a write. After a loss of data an archive uses the same sequences again, under
-// other stamps. Zero is unknown, and is not checked.
-type Stamp uint16
+// Maker is a hash of the process that made a write. After a loss of data an archive uses the same sequences again, under
+// other makers. Zero is unknown, and is not checked.
+type Maker uint16
 
 // Point is a moment in an archive's history. The zero value is its start.
 type Point struct {
 	Seq   uint64
-	Stamp Stamp
+	Maker Maker
 	// Lapsed is the latest embargo that had then ended among the records that the reader may see, or zero.
 	Lapsed record.Time
 }
@@ -47,17 +47,17 @@ type Gone struct {
 }
 
 func (p Point) append(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, p.Seq), uint64(p.Stamp)), uint64(p.Lapsed))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, p.Seq), uint64(p.Maker)), uint64(p.Lapsed))
 }
 
 func readPoint(r *wire.Reader) Point {
-	return Point{r.Uvarint(), Stamp(r.Int(math.MaxUint16)), record.Time(r.Int(math.MaxInt64))}
+	return Point{r.Uvarint(), Maker(r.Int(math.MaxUint16)), record.Time(r.Int(math.MaxInt64))}
 }
 
 // Append appends p for ReadPlace.
 //
 //	place: | point | open u8 | and if it is: point | rank varint | length, id | sequence uvarint | length, id |
-//	point: | sequence uvarint | stamp uvarint | lapsed uvarint |
+//	point: | sequence uvarint | maker uvarint | lapsed uvarint |
 func (p Place) Append(dst []byte) []byte {
 	dst = wire.AppendBool(p.append(dst), p.Open != nil)
 	if o := p.Open; o != nil {

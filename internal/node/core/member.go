@@ -158,7 +158,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
 		Snapshot: m.published,
-		Pending:  m.Store.HasPending,
+		Pending:  m.Store.InheritsPending,
 		MayVouch: func(now clock.Instant) bool {
 			return m.Witness.Leased(now) && (!m.paired() || m.Register.Status().Leased(now))
 		},

@@ -18,8 +18,9 @@ func (a *Answerer) readChanges(j *job, req *ask.Search, q *query.Query, began ti
 	if req.Since.Open != nil {
 		reached = req.Since.Open.End.Seq
 	}
-	if snap.Seq() < reached && reached <= a.cfg.Store.Last() { // the other machine has shown it first
-		return false, store.ErrStopped
+	// The other machine may have shown that write first. A mirror that is not paired may not even have it.
+	if isMirror := a.cfg.Incarnation == nil; snap.Seq() < reached && (isMirror || reached <= a.cfg.Store.Last()) {
+		return false, errNotCurrent
 	}
 	var page store.Changes
 	reply := ask.Changes{Outcome: ask.Whole}

@@ -17,6 +17,8 @@ const (
 	backlogWave = 16
 	// firstShares is how many pages of records the first replies may bring together.
 	firstShares = 2
+	// mostOpen is how many windows a cursor may leave open while it goes round. It stays with any further one, and so stays short.
+	mostOpen = 4
 )
 
 // follower is the stage that gets a page of changes, in place of the asker. The page has the targets' changes in order of id,
@@ -208,6 +210,9 @@ func (f *follower) fill(o *outcome) {
 		}
 		if !cursor.Backlog && (!used || e.reply.Next.Open != nil) {
 			cursor.First, cursor.Backlog, room, o.more = e.id, true, 0, true
+			if used && cursor.OpenWindows() <= mostOpen {
+				cursor.First++
+			}
 		}
 	}
 }

@@ -15,8 +15,8 @@ import (
 // goneAtOnce is how many of the gone one page looks at. Those that were only replaced by a match give no change.
 const goneAtOnce = 2 * query.MaxLimit
 
-// migratedStamp is that of the last write before an upgrade or a salvage. Each machine files such writes under a process of its own.
-const migratedStamp changes.Stamp = 1
+// migratedMaker is that of the last write before an upgrade or a salvage. Each machine files such writes under a process of its own.
+const migratedMaker changes.Maker = 1
 
 // ChangeRequest asks for a page of an archive's changes.
 type ChangeRequest struct {
@@ -37,17 +37,17 @@ type Changes struct {
 	Next changes.Place
 }
 
-// Stamp returns that of the snapshot's last write.
-func (snap *Snapshot) Stamp() changes.Stamp {
+// Maker returns that of the snapshot's last write.
+func (snap *Snapshot) Maker() changes.Maker {
 	if snap.migratedAt(snap.seq) {
-		return migratedStamp
+		return migratedMaker
 	}
-	return stampOf(snap.Position())
+	return makerOf(snap.Position())
 }
 
-func stampOf(p Position) changes.Stamp {
-	const stamps = 1<<16 - 1 - uint64(migratedStamp)
-	return migratedStamp + 1 + changes.Stamp((p.Process>>1+p.Epoch)%stamps) // a process is a random odd number
+func makerOf(p Position) changes.Maker {
+	const makers = 1<<16 - 1 - uint64(migratedMaker)
+	return migratedMaker + 1 + changes.Maker((p.Process>>1+p.Epoch)%makers) // a process is a random odd number
 }
 
 func (snap *Snapshot) migratedAt(seq uint64) bool {
@@ -57,12 +57,12 @@ func (snap *Snapshot) migratedAt(seq uint64) bool {
 
 // passed reports whether the snapshot's history went through a point.
 func (snap *Snapshot) passed(p changes.Point) bool {
-	return p.Seq == 0 || p.Seq <= snap.seq && (p.Stamp == 0 || p.Stamp == stampOf(snap.PositionOf(p.Seq)) || p.Stamp == migratedStamp && snap.migratedAt(p.Seq))
+	return p.Seq == 0 || p.Seq <= snap.seq && (p.Maker == 0 || p.Maker == makerOf(snap.PositionOf(p.Seq)) || p.Maker == migratedMaker && snap.migratedAt(p.Seq))
 }
 
 // Point returns the place of a reader who has had all the snapshot's changes.
 func (snap *Snapshot) Point(reader property.Audience) (changes.Point, error) {
-	p := changes.Point{Seq: snap.seq, Stamp: snap.Stamp()}
+	p := changes.Point{Seq: snap.seq, Maker: snap.Maker()}
 	for _, part := range snap.parts {
 		last, err := part.LastLapse(reader, snap.clock)
 		if p.Lapsed = max(p.Lapsed, last); err != nil {

@@ -29,7 +29,7 @@ func (s *Store) Propose(b *Batch, epoch, process uint64) (seq uint64, err error)
 	if err != nil {
 		return s.lastLocked(), err
 	}
-	e.Epoch, e.Process, b.file = epoch, process, nil
+	e.Epoch, e.Process, e.proposed, b.file = epoch, process, true, nil
 	s.addLocked(e)
 	return e.Seq, nil
 }

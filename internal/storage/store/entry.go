@@ -23,6 +23,7 @@ type decoded struct {
 	seg      *segment  // of a staged write, which the stage holds
 	replaced []change  // the ids and audiences of the records that a staged write kills
 	covered  func()    // nil, or ends what Cover has begun for it
+	proposed bool      // by this process
 }
 
 func (e *logged) writes() bool { return e.Kind == kindWrite || e.Kind == kindStaged }

@@ -53,8 +53,12 @@ func (s *Store) Touches(q *query.Query) bool {
 	return len(killed) > query.MaxList || len(killed) > 0 && snap.mayMatch(snap.parts, query.All(query.AnyID(killed...), q))
 }
 
-// HasPending reports whether the log has entries that are neither shown nor dropped.
-func (s *Store) HasPending() bool { return s.tail.waiting.Load() }
+// InheritsPending reports whether some pending entry is from another process, which may have acknowledged it.
+func (s *Store) InheritsPending() bool {
+	s.tail.mu.Lock()
+	defer s.tail.mu.Unlock()
+	return slices.ContainsFunc(s.tail.pending, func(e *decoded) bool { return e.Epoch != 0 && !e.proposed })
+}
 
 // TouchesID is Touches for the record with an id.
 func (s *Store) TouchesID(id string) bool { return s.tail.waiting.Load() && s.Touches(query.AnyID(id)) }

@@ -5,7 +5,7 @@ import (
 	"tidewater/internal/model/property"
 )
 
-// measureToSign leaves the stamp out while an entry is pending. After a restart or a take-over, that may be a write which was
+// measureToSign leaves the maker out while Config.Pending says that an entry waits. After a restart or a take-over, that may be a write which was
 // acknowledged long ago.
 func (p *Publisher) measureToSign() storeSize {
 	pending := p.cfg.Pending != nil && p.cfg.Pending()
@@ -13,7 +13,7 @@ func (p *Publisher) measureToSign() storeSize {
 	defer snap.Release()
 	store := measure(snap)
 	if !pending {
-		store.stamp = snap.Stamp()
+		store.maker = snap.Maker()
 	}
 	return store
 }
@@ -21,6 +21,6 @@ func (p *Publisher) measureToSign() storeSize {
 // EndsAt reports whether a version's last write is that of a point, and no embargo is overdue. A beat of that version then
 // proves that nothing has changed since.
 func (p *Pruner) EndsAt(m *Manifest, at changes.Point) bool {
-	return !m.later && m.Addendum == 0 && m.Stamp != 0 && m.Seq == at.Seq && (m.Stamp == at.Stamp || at.Seq == 0) &&
+	return !m.later && m.Addendum == 0 && m.Maker != 0 && m.Seq == at.Seq && (m.Maker == at.Maker || at.Seq == 0) &&
 		(m.hidden == nil || !m.hidden.until.Lapsed(min(p.reader, property.Members), p.lapsedBy))
 }

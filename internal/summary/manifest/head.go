@@ -47,8 +47,8 @@ type Head struct {
 	Roster   uint64 // the version of the owner's newest roster
 	Records  int64  // an estimate: writes that widen nothing make no new version
 	Signed   int64  // microseconds since 1970, by the owner's clock
-	// Stamp is that of the write at Seq. It is zero if there may be later ones, and from an earlier release.
-	Stamp changes.Stamp
+	// Maker is that of the write at Seq. It is zero if there may be later ones, and from an earlier release.
+	Maker changes.Maker
 	// FirstEra is set if the pledge names a mirror, and is the start of the owner's history as a token would name it.
 	// Only a mirror that answers under a lease can say that it holds that; see witness.NamingPledge.
 	FirstEra Era
@@ -97,14 +97,14 @@ const (
 	headParts    = 15*wire.Field | wire.Required | wire.Blob
 	headEraName  = 20 * wire.Field
 	headEraStart = 21 * wire.Field
-	headStamp    = 26 * wire.Field
+	headMaker    = 26 * wire.Field
 	headCap      = 25*wire.Field | wire.Blob
 )
 
 func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendUint(b, headAddendum, h.Addendum)
 	b = wire.AppendUint(b, headSeq, h.Seq)
-	b = wire.AppendUint(b, headStamp, uint32(h.Stamp))
+	b = wire.AppendUint(b, headMaker, uint32(h.Maker))
 	b = wire.AppendUint(b, headRoster, h.Roster)
 	b = wire.AppendUint(b, headRecords, h.Records)
 	b = wire.AppendInt(b, headSigned, h.Signed)
@@ -131,8 +131,8 @@ func (h *Head) readFields(fields []byte) error {
 			h.Addendum = uint32(f.Bounded(maxAddendum))
 		case headSeq:
 			h.Seq = f.Uint()
-		case headStamp:
-			h.Stamp = changes.Stamp(f.Bounded(math.MaxUint16))
+		case headMaker:
+			h.Maker = changes.Maker(f.Bounded(math.MaxUint16))
 		case headRoster:
 			h.Roster = f.Uint()
 		case headRecords:

@@ -32,7 +32,7 @@ type Snapshot interface {
 	// Position names the last write, and Has reports whether the store's history has one that it gave before.
 	Position() summary.Position
 	Has(summary.Position) bool
-	Stamp() changes.Stamp
+	Maker() changes.Maker
 	// Purges counts the times that the store has been rid of all that was deleted. The outline and the keys must then follow.
 	Purges() int
 	// Summaries returns sources that together cover every live record that is public, and no hidden one.
@@ -55,7 +55,7 @@ type Config struct {
 	// Snapshot must be cheap. From OpenPublisher on, every record that enters the
 	// store must pass through Widen first.
 	Snapshot func() Snapshot
-	// Pending, if not nil, reports whether the store has entries that snapshots do not show yet.
+	// Pending, if not nil, reports whether snapshots may lack a write that another process has acknowledged.
 	Pending func() bool
 	// Entropy seeds the chains of beats. Whoever can guess it can forge them.
 	Entropy io.Reader

@@ -31,7 +31,7 @@ const (
 // storeSize is what a snapshot says without a scan.
 type storeSize struct {
 	position    summary.Position
-	stamp       changes.Stamp
+	maker       changes.Maker
 	seq, purged uint64
 	records     int64 // that are public
 	purges      int

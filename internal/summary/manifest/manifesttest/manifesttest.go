@@ -153,7 +153,7 @@ func (s snapshot) Records() (n int64) {
 	return n
 }
 
-func (s snapshot) Stamp() changes.Stamp { return 0 }
+func (s snapshot) Maker() changes.Maker { return 0 }
 
 func (s snapshot) Position() summary.Position {
 	if len(s.history) == 0 {
