@@ -22,6 +22,7 @@ FAULTS = [
     Fault("Members: a proof rules their records out", "summary/manifest/judge.go", "\tj.rejoin()\n", ""),
     Fault("Embargo: an old manifest still rules out", "summary/manifest/hidden.go", "if c.hidden.until.Lapsed(", "if false && c.hidden.until.Lapsed("),
     Fault("Embargo: a restart loses the record's words", "summary/manifest/fold.go", "f.embargoes.First(), f.hidings", "0, f.hidings"),
+    Fault("Embargo: a record that is shelved first is not covered", "storage/shelf/lapsed.go", "if source.Records == 0 {", "if true {", (sim("TestARecordThatIsShelvedRightAfter"),)),
     Fault("Embargo: an archive that cannot end it answers", "search/answer/answerer.go", " || a.Overdue(a.readerOf(j))", "", READERS),
     Fault("Reader: any member's token shows own records", "search/answer/reader.go", "j.From.Member() == a.cfg.Admission.Self()", "true", READERS),
     Fault("Reader: an ask with no token is a member's", "search/answer/reader.go", "return property.Public", "return property.Members", READERS),

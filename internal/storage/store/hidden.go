@@ -118,7 +118,8 @@ func (snap *Snapshot) HiddenOutline(a property.Audience) (*summary.Summary, erro
 	return summary.UnionOfOutlines(sources)
 }
 
-// Lapsed returns sources of the records that a reader may see, and that had an embargo until some time or later. Their Records are exact.
+// Lapsed returns sources of the records that a reader may see, and that had an embargo until some time or later. Their Records are
+// exact, but for that of records which have since been shelved.
 // They give no sequences, since a summary of all writes up to a record's own may still lack it.
 func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (sources []summary.Source) {
 	v := snap.For(reader)
@@ -134,7 +135,7 @@ func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (source
 			}})
 		}
 	}
-	return sources
+	return append(sources, snap.shelves.Lapsed(snap.Shelved(), from)...)
 }
 
 // A write hides a record if it replaces it by one with a narrower audience. The outline that the old record's segment stores

@@ -161,6 +161,14 @@ func (p *Publisher) coverLapsed(now time.Duration) error {
 		batch, bytes = nil, 0
 	}
 	for _, source := range snap.Lapsed(from, property.Members) {
+		if source.Parse == nil { // they were handed to shelves first, so a fold must read their words
+			outline, err := source.LoadOutline()
+			if err != nil {
+				return fmt.Errorf("read the outline of the shelved records: %w", err)
+			}
+			p.WidenBy(outline)()
+			continue
+		}
 		err := source.Parse(func(r *record.Record, _ uint64) {
 			if batch, bytes = append(batch, r), bytes+len(r.JSON); len(batch) == atOnce || bytes > record.MaxSize {
 				widen()
