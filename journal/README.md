@@ -80,6 +80,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
 | [takeover](takeover.md) | One process for each key |
 | [register](register.md) | One replicated log for a node and its mirror, so that either may lead |
+| [one-machine](one-machine.md) | The register for an archive without a mirror, and what is left of the older protocol |
 | [hosted-mirrors](hosted-mirrors.md) | A pair's link through a relay, and a mirror at another member |
 | [second-machine](second-machine.md) | A mirror that plans, forwards and stages, and the checks of a take-over |
 | [faulty-member](faulty-member.md) | One member with a buggy build |

@@ -4,12 +4,12 @@ A reviewer who wrote none of the changes read them from `186fbc32` to `2d70072f`
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| Simulation, `auditSaved` | Allowed any value of a register's entry | Was weaker, undeclared. Repaired by the reviewer, and 200 seeds pass. It still takes the node's word for which entries it holds |
+| Simulation, `auditSaved` | Allowed any value of a register's entry | Was weaker, undeclared. Repaired by the reviewer, and 200 seeds pass. The node's word for which entries it holds has since been checked against its records |
 | Simulation, false reports of a loss | Excused once both disks had gone back | Was weaker. Repaired, and 300 mixed seeds pass |
 | Ten stories with a mirror | Their paired output was ignored | Was weaker. Now pinned |
-| `mirror-dropped`, paired | Pins a status that says writes are taken while they fail, a dropped mirror that counts as current, and no 40 s wait for a folder that forgot its mirror | **Weaker.** The last two were not shown to be safe |
-| `unproven-forgotten-setting`, paired | Pins a known regression | **Weaker** |
-| Unpaired seeds | A fifth of those with mirrors | **Weaker:** 100 of each kind in CI, where there were 500 |
+| `mirror-dropped`, paired | Pins a status that says writes are taken while they fail, a dropped mirror that counts as current, and no 40 s wait for a folder that forgot its mirror | Was weaker. The first two are [cured](bugs/paired-seeds.md), and a story shows the last to be safe |
+| `unproven-forgotten-setting`, paired | Pinned a known regression | Was weaker. Cured |
+| Unpaired seeds | A fifth of those with mirrors | Was weaker. CI has 500 of each kind again |
 | Judge, a node's own version | Excused after any fault | Narrowed to partitions and its archive's faults. It now also needs `may_lag` in that reply. Still **weaker** there: a node that is cut off cannot know what its mirror has signed, and refusing `/network` would blind `status` |
 | Judge, seals | A mirror is bound once a poll shows the seal | **Weaker**, as a mirror needs. The node is again held to an unseal at once |
 | Judge, writes without the mirror | Allowed in pairs; the only disk is then destroyed | As strict, though only `.ci/take-over` aims at that disk |

@@ -1,7 +1,7 @@
-# A register for a node and its mirror
+# A register for each archive
 
-**Status: built, and the default for every admitted mirror.** [What was built](#what-was-built) comes first. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
-The code's comments cite its rules. [experiments/register](../experiments/register) checks those rules exhaustively, and **not** the departures below: only seeds have tested those.
+**Status: built. Every witnessed write goes through it.** [What was built](#what-was-built) comes first, and [one-machine.md](one-machine.md) has archives without a mirror. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
+The code's comments cite its rules. [experiments/register](../experiments/register) checks those rules exhaustively, and the departures that it lists. Only seeds have tested the others.
 
 ## What was built
 
@@ -11,44 +11,31 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | --- | --- |
 | Either machine is killed, paused, cut off or destroyed | Writes go on after 2.1 to 3.0 s, and deletes after 12.2 to 13.1 s. None of 4,023 searches lacked the archive. The history is linearizable |
 | A rolling upgrade from 0.3.0, with lost disks and pauses | Every check holds, and every archive ends paired |
-| The median write across three sites | 202 to 206 ms, from 288 to 297. That is 0.69, and **misses** the aim of 0.6. It equals the round trip to the farthest witness, so we suspect rule 7's wait for all that answer. We kept that, since it is what bears a liar |
-
-### Only paired archives have a register
-
-The plan was one protocol for every archive, and then to delete the old one. We stopped short of both. Package `witness` still speaks for the *member*: it shows that a node is its key's only process,
-checks the roster and chooses witnesses, which is rules 14 and 25. It also still runs every archive that is not paired.
-
-| Lines, without tests | |
-| --- | --- |
-| `register` | 4,280 |
-| `witness`, before and after | 6,890 and 7,670 |
-| Of that, what a register for one machine would replace: `rounds`, `extent`, `overlap`, `ownlease` | 680 |
-| And what serves only mirrors that answer and are not paired: `unpaired_*` | 400 |
-
-So the whole grew by about 5,000 lines. None of those 1,080 can go while a witness may run 0.3.0, and a register for one machine would meanwhile add the holder's lease, rule 20 and a change-over for every archive, with nothing for a user.
-Once 0.3.0 is unsupported the 400 can simply go. The 680 are then worth another look, though `ownlease` and `overlap` also serve rule 14. Both packages share one table of states, `register.State`.
+| The median write across three sites | At first 202 to 206 ms, from 288 to 297: the round trip to the farthest witness, because of rule 7's wait for all that answer. [one-machine.md](one-machine.md#the-wait-for-all-witnesses) has the cure |
 
 ### Departures
 
 | The specification | What was built, and why |
 | --- | --- |
+| One machine has claims, setups and a holder's lease in the register | Those of its member's key serve. It has only the register's rounds |
 | Rule 19's change-over, and the marker | A pledge that is `Paired` turns the register on, once a write quorum have its header. So every later start knows to ask it, by machinery that was already tested |
 | Dropping the second machine is a change | It is a *final* setup, which closes the register. So are the pledge `anything`, a reset, `accept-loss` and a witness of 0.3.0 |
 | Either machine makes changes | Only the node makes and signs setups. The mirror can only finish one, and the first machine cannot be dropped |
 | A tail is a signed manifest | It is signed by itself, and its chain covers one epoch. Logs are matched by their runs |
 | Rule 9's polls | A leader reads past its pending entries in the first 1.5 s of a lease, and whoever adopts its log waits that out. It costs no message |
-| Rule 21 | The mirror takes over only for a write or an entry in doubt, after 1.5 s of quiet. The node has odd epochs and the mirror even ones, and the mirror yields |
+| Rule 4 | A machine may take part of a tail, within the leader's epoch and setups |
+| Rule 21 | The mirror takes over only for a write, an entry in doubt, or an archive that planners cannot judge, after 1.5 s of quiet. The node has odd epochs and the mirror even ones, and the mirror yields |
 | Rule 14 | A node votes for others while it follows too, since its key's claim is apart from the register |
 | The first machine stands in at a merge | Not needed, since the machines never swap places |
 | Rule 7 stands in for `vouch` | A copy of the node takes over only once the witnesses list no lease of the original |
 | Rules 23 and 24 | [second-machine.md](second-machine.md) has staging and forwarding as built |
 | Rule 25 | After a reset, the mirror's word stands in for `vouch` only if its process has had a lease |
-| Formats | Kinds 3 to 6 are one, `entry.Setup`. A ward's record shares `witness-addenda`. The files beside the key are as they were. `register/message.go`, `tail.go` and `record.go` have the fields as built |
+| Formats | Kinds 3 to 6 are one, `entry.Setup`. A ward's record shares `witness-addenda`. `notes` replaces five of the files beside the key. `register/message.go`, `tail.go` and `record.go` have the fields as built |
 
 ### What the tests found
 
-`register.TestSeeds` runs the package alone under faults, and the simulation runs it whole. One seed in five there is unpaired, and every story with a mirror is played both ways.
-`experiments/planted/register.py` takes out 46 parts of rules.
+`register.TestSeeds` runs the package alone under faults, and the simulation runs it whole. Every story and seed with a mirror is played both paired and unpaired.
+`experiments/planted/register.py` takes out parts of rules.
 
 | Found | Cure |
 | --- | --- |

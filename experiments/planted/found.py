@@ -30,7 +30,7 @@ FAULTS = [
     Fault("A lineage that ignores where an era starts (9104917)", "membership/witness/lineage.go", "e.Start <= seq", "e.Start >= 0", (Tests("membership/witness", "TestLineage"),)),
     Fault("A token used twice (9104917)", "membership/witness/lineage.go", "return w.reporter.era.fullName()", "return w.reporter.era.Incarnation", story("token-used-twice")),
     Fault("No witnesses during a change of kind (309457688)", "membership/witness/sole.go", "sets = [][]wire.NodeID{t.own.Witnesses}", "sets = [][]wire.NodeID{}", story("write-during-change-of-kind")),
-    Fault("Stale witnesses during a change of kind (600039284)", "membership/register/sole.go", "r.setups = sole.Setups", "_ = r", story("write-during-change-of-kind")),
+    Fault("Stale witnesses during a change of kind (600039284)", "membership/register/sole.go", "r.setups = sole.Setups", "_ = r", (Tests("membership/register", "TestAWriteThatWaitsNeeds"),)),
     Fault("A witness that cannot reply (600040131)", "membership/register/sole.go", "!p.wholeSent", "false", (Tests("membership/witness", "TestAWitnessOnAnOldFolderGetsAWhole"),)),
     Fault("A reset while a write waits (771300273)", "node/core/writewait.go", " && !m.Witness.Status().Writes", " && false", story("reset-while-a-write-waits")),
     Fault("A failed group's numbers (422646265)", "storage/store/failed.go", "return s.skipToLocked(s.offered, in)", "return s.skipToLocked(min(s.offered, s.Seq()+1), in)", (Tests("storage/store", "TestEveryNumberOfAFailedGroup"),)),

@@ -52,7 +52,18 @@ func TestASoleMachineNeedsAWholeQuorumThoughWitnessesWereRemoved(t *testing.T) {
 	ticket := a.Confirm(func() {})
 	ticket.isDone()
 	a.hearReceipts(0, 1, 2)
-	w.must("no quorum", !ticket.isDone())
+	w.run(2 * lingerTime)
+	w.must("no quorum", !ticket.isDone() && a.Stats().Rounds == 0)
+}
+
+func TestAWriteThatWaitsNeedsTheWitnessesOfANewPledge(t *testing.T) {
+	w, a := serving(t, 2, 2)
+	ticket, next := a.Confirm(func() {}), a.sole
+	ticket.isDone()
+	next.Setups = []*Setup{{Witnesses: w.want.Witnesses[1:]}}
+	a.SetSole(next)
+	a.hearReceipts(0)
+	w.must("no quorum", a.Stats().Rounds == 0)
 }
 
 func TestABareRoundProvesTheClaimAsOfItsStart(t *testing.T) {
