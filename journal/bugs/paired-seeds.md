@@ -12,6 +12,7 @@
 | "reports a loss that never happened" | A folder from before a register closed lacked the era that began after it | Until its first write, that era is named after the final entry |
 | "needs its operator" | After a reset, one former witness with an empty disk left too few that count | All of them will do, if those that remember meet each of the mirror's quorums |
 | The same | The former witnesses were only out of reach, and the node said that nobody could confirm its disk | It says whom it waits for, and must then heal by itself |
+| "not level" | Most witnesses were removed during a change, and one that remained had restarted. No poll could catch it up, so the node claimed again every 2 s | The mirror stands in at that poll, as at the claim |
 | Over 150,000 events | Not the leases, as we had guessed: a starting node polled its warm-up every 20 ms, and a paired mirror ran an idle timer | Both went |
 | A dropped mirror said that it was ready | It had fetched the final setup, and still counted as current | Not until its node has sent it a later pledge |
 | A node that had dropped its mirror said that it took writes, and refused one | It had no state for closing the register | It is `Dropping` |

@@ -344,6 +344,19 @@ func TestASlowMachineMakesRoomWithEachBatch(t *testing.T) {
 	w.must("room for a write", w.until(5*time.Second, func() bool { return a.Admit(1<<20) == nil }) && b.Last() < a.Last()/2)
 }
 
+func TestAWitnessIsCaughtUpThoughThoseOfTheOtherSetupWereRemoved(t *testing.T) {
+	w, a, _ := calm(t, 3, 3)
+	old, next := w.replaceAll()
+	w.must("a change", w.until(20*time.Second, func() bool { return a.terms.newest().Number == w.want.Number }))
+	for i := range old {
+		w.removed = append(w.removed, old[i].key)
+		w.isolate(next[i], next...) // so that it cannot merge
+		next[i].start()
+	}
+	a.instruct()
+	w.must("that the register is closed", w.until(30*time.Second, func() bool { return a.Status().Closed }))
+}
+
 func TestAfterAResetOnlyAMirrorThatHasHadALeaseStandsInForTheWitnesses(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, a, b := calm(t, 3, 0)

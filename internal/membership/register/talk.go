@@ -76,7 +76,11 @@ func (m *Machine) polled(now clock.Instant, p *peer) bool {
 		ripeAt = cmp.Or(p.ripeBefore, ripeAt)
 	}
 	return p.ripeAt != 0 && !slices.ContainsFunc(m.inForce(), func(s *Setup) bool {
-		return !m.agree([]*Setup{s}, toRead, func(q *peer) (bool, Standing) {
+		why := toRead
+		if m.first && m.orphaned(s) { // whoever stands in for its witnesses at a claim does so here, or those of the other setup would never vote
+			why = toClaim
+		}
+		return !m.agree([]*Setup{s}, why, func(q *peer) (bool, Standing) {
 			return q.heard.fresh(now) && q.heard.asked.Mono > ripeAt && q.promised <= m.reign.epoch, q.heard.standing
 		})
 	})

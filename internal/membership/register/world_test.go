@@ -31,6 +31,7 @@ type world struct {
 	witnesses    []*witness
 	before, want Setup
 	linked       [2]*host // the ends of the link, if there is one
+	removed      []Key
 	leastNumber  uint64
 	session      int
 	cut          map[[2]any]bool // from one host or witness to another
@@ -242,7 +243,7 @@ func (h *host) start() {
 }
 
 func (h *host) instruct() {
-	mandate := Mandate{IsMember: func(Key) bool { return true }}
+	mandate := Mandate{IsMember: func(key Key) bool { return !slices.Contains(h.world.removed, key) }}
 	if h.machine == 0 {
 		mandate.Governs, mandate.MayLead, mandate.MayBegin, mandate.Want, mandate.SawEnd = true, true, h.world.want.Number == 1, h.world.want, len(h.world.hosts) <= 2
 		mandate.Pledged = []*Setup{new(h.world.before), new(h.world.want)}
