@@ -28,6 +28,8 @@ A head has a 16-bit hash of the process that made its last write, the **maker**,
 
 A purge raised the horizon to its own sequence, which would have ended even a cursor that had seen every delete. It now stops at the last of the gone.
 
+A search takes a wrong token for none. Here that lost data: after a change of the boat's token, `forward` skipped hidden records, and deleted on shore those that became hidden. It is now a 401.
+
 ## Forwarding
 
 | Way to make a resend harmless | Verdict |

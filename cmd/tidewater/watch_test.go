@@ -102,6 +102,9 @@ func TestChangesSkipNothingOfAnArchiveThatWasDown(t *testing.T) {
 		_, reply := request(t, "POST", n[1].URL+"/changes", "", `{"explain":true,"cursor":"`+public.cursor+`"}`)
 		return public.read(n[1].URL) == nil && gjson.Get(reply, "coverage.[status,asked,ruled_out.unchanged]").Raw == `["complete",1,3]`
 	})
+	if status, reply := request(t, "GET", n[1].URL+"/changes?cursor="+member.cursor, "replaced", ""); status != http.StatusUnauthorized {
+		t.Error("a wrong token was taken for none:", reply)
+	}
 	for _, bad := range []string{"/changes?cursor=" + public.cursor[:20], "/changes?sortby=datetime", "/search?cursor=start"} {
 		if status, reply := request(t, "GET", n[1].URL+bad, "", ""); status != http.StatusBadRequest {
 			t.Error(bad, reply)

@@ -85,6 +85,9 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 		return err
 	}
 	asked.Memory, asked.received, asked.forGDAL, asked.HasToken = account, received, s.isGDAL(r), s.hasToken(r)
+	if asked.Since != nil && !asked.HasToken && r.Header.Get("Authorization") != "" { // its cursor would pass hidden records for good
+		return askForToken(w)
+	}
 	result, err := run(asked)
 	if err != nil {
 		return err

@@ -136,7 +136,7 @@ func (s *Sender) read(ctx context.Context, cursor string) (*client.Changes, erro
 		return nil, lost("this node has joined another alliance since it last forwarded")
 	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("reading this node's changes: %w", err)
 	}
 	return page, whole(page.Page)
 }
@@ -195,6 +195,10 @@ func (s *Sender) resume(ctx context.Context) error {
 		return err
 	}
 	if err := whole(page); err != nil {
+		return err
+	}
+	// A search takes a token that has been replaced for none, and leaves out hidden records. A read of changes refuses it.
+	if _, err := s.read(ctx, ""); err != nil {
 		return err
 	}
 	now := map[string]change{}
