@@ -30,6 +30,8 @@ FAULTS = [
     rule("A mirror that is alone replaces no copy", "shelf/shelver/shelver", "} else if p.needsLeader() {", "} else if false {"),
     rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),
     rule("A fold passes over the segments of a shelf that failed", "shelf/summaries", "r.left = append(r.left, b.segments[b.covered:]...); b.err == nil", "b.err == nil"),
+    rule("A fold holds no files", "shelf/summaries", "\tdefer Hold(c.host, t.Shelves, r.names(r.left))()\n", ""),
+    rule("A cut takes slices of time", "shelf/shelver/merge", "if others >= 2 {", "if others >= 0 {"),
     Fault("A sketch lists a zone without all its docs", "storage/index/sketch.go", "z.listed && n < len(z.docs)", "z.listed && n < 1", SKETCH),
     Fault("A sketch needs every word of a choice", "storage/index/sketch.go", "return slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return k.mayMeet(kid, zone) })", "return k.mayMeetAll(q.Kids, zone)", SKETCH),
     Fault("A sketch gives the times of one zone", "storage/index/sketch.go", "\t\t\t\tsorts = sorts.Union(z.sorts)\n", "", SKETCH),
