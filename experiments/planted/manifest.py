@@ -46,7 +46,7 @@ FAULTS = [
     Fault("Tiers: a damaged page is believed", "summary/tier/reader.go", "r.careful && l.mapped &&", "false &&"),
     Fault("Folds: the bottom tier is merged from runs that lack what it passes", "summary/manifest/fold.go", "hasRun: len(d.stack) > 0 && ", "hasRun: "),
     Fault("Folds: the pending entries are left out", "summary/manifest/fold.go", "append(f.inputs.runs, f.pending...)", "append(f.inputs.runs, f.pending[:0]...)"),
-    Fault("Folds: the store is read only after the whole stack", "summary/manifest/fold.go", "source.Runs(f.live[:merged].through()", "source.Runs(f.live.through()"),
+    Fault("Folds: the store is read only after the whole stack", "summary/manifest/fold.go", "source.StagedRuns(f.live[:merged].through()", "source.StagedRuns(f.live.through()"),
     Fault("Visits: a merge keeps the earlier time", "summary/entry/entry.go", "max(v.Time, time)", "min(v.Time, time)"),
     Fault("Visits: a merge keeps the later start", "summary/entry/entry.go", "min(v.Since, since)", "max(v.Since, since)"),
     Fault("Visits: the wide ones are left out", "summary/tier/build.go", "narrow < len(e.Visits)) {", "false) {"),

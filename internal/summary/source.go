@@ -1,7 +1,9 @@
 package summary
 
 import (
+	"bytes"
 	"errors"
+	"io"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
@@ -23,7 +25,9 @@ type Source struct {
 
 	// Runs uses the first of these that is not nil.
 
-	// Entries is Runs itself, for a part that is kept elsewhere.
+	// Fetch is StagedRuns itself, for a part that is on other machines.
+	Fetch func(after uint64, stage Stage, emit func(entry.Run) error) error
+	// Entries is Runs itself.
 	Entries func(after uint64, emit func(entry.Run) error) error
 	// Scan reads its live records from an index.
 	Scan func(Scanner) error
@@ -44,9 +48,28 @@ func isAfter(written, seq uint64) bool { return written == 0 || written > seq }
 // Runs emits runs with the entries of at least those live records that were written after a sequence. Each has whole
 // records, is on the heap, and may be kept.
 func (s *Source) Runs(after uint64, emit func(entry.Run) error) error {
+	return s.StagedRuns(after, OnHeap, emit)
+}
+
+// Stage returns the run that fill writes, and chooses where it is kept. Several goroutines may call it at once.
+type Stage func(fill func(io.Writer) error) (entry.Run, error)
+
+// OnHeap is a Stage.
+func OnHeap(fill func(io.Writer) error) (entry.Run, error) {
+	var run bytes.Buffer
+	if err := fill(&run); err != nil {
+		return nil, err
+	}
+	return entry.CheckRun(run.Bytes())
+}
+
+// StagedRuns is Runs, but a large run that comes from another machine is kept by stage.
+func (s *Source) StagedRuns(after uint64, stage Stage, emit func(entry.Run) error) error {
 	switch {
 	case !s.After(after):
 		return nil
+	case s.Fetch != nil:
+		return s.Fetch(after, stage, emit)
 	case s.Entries != nil:
 		return s.Entries(after, emit)
 	case s.Scan != nil:

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -67,6 +68,28 @@ func (k *Sketch) MayMatch(q query.Parts) (sorts record.Span, ok bool) {
 		}
 	}
 	return sorts, ok && k.mayMeetAll(q.Rest, anyZone)
+}
+
+// Warm prefetches what MayMatch will read first.
+func (k *Sketch) Warm(q query.Parts) {
+	const warmGroups = 8
+	if q.Within == nil && q.Intersects == nil {
+		k.warmWords(q.Rest)
+		return
+	}
+	for g := range min(len(k.groups), warmGroups) {
+		cpu.PrefetchAt(&k.groups[g])
+	}
+}
+
+func (k *Sketch) warmWords(conditions []*query.Query) {
+	const few = 2
+	for _, q := range conditions[:min(len(conditions), few, len(k.terms))] {
+		k.warmWords(q.Kids)
+		for i := 0; i < min(len(q.Words), few) && q.Op != query.Prefix; i++ {
+			cpu.PrefetchAt(&k.terms[k.terms.blockOf(NewKey(q.Words[i]).in(anyZone))*cacheLine])
+		}
+	}
 }
 
 // anyZone stands for the whole segment, in place of a zone's number.

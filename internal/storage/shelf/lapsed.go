@@ -21,6 +21,8 @@ func (c *Client) Lapsed(t *layout.Table, from record.Time) []summary.Source {
 	if source.Records == 0 {
 		return nil
 	}
-	source.Entries = func(_ uint64, emit func(terms.Run) error) error { return c.readEntries(t, before, emit) }
+	source.Fetch = func(_ uint64, stage summary.Stage, emit func(terms.Run) error) error {
+		return c.readEntries(t, before, stage, emit)
+	}
 	return []summary.Source{source}
 }

@@ -25,7 +25,7 @@ const (
 	OpSurvey               // Epoch, Keys, Names, Afresh; an Inventory. With no Epoch it tells the shelf nothing
 
 	OpRead // Digest, At; the piece of the file with that number
-	// OpEntries: Transfer, Names, Fetch.Bytes, At (how many bytes it has had); the next piece of one run with the entries of the first
+	// OpEntries: Transfer, Names, At (how many bytes it has had); the next piece of one run with the entries of the first
 	// of those segments, as | how many, less one, uvarint | bytes after this piece uvarint | length, piece |
 	OpEntries
 	OpSketch  // Digest; its index.Sketch

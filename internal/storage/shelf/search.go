@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
 )
@@ -36,8 +37,16 @@ type search struct {
 
 	query, encodedPage []byte
 	reply              index.Result
+	bounded            []bounded
 	merged             []index.Hit
 	chosen             []int // the segments of the present wave, the best first
+}
+
+// bounded is a segment that its bounds do not rule out, with the sort times that they allow.
+type bounded struct {
+	segment int
+	sorts   record.Span
+	sketch  *index.Sketch // or nil
 }
 
 // prospect is a segment, with the best rank that a match in it can have.
@@ -89,33 +98,47 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 
 // screen fills left with the segments that their bounds and sketches do not rule out. It reports false if it was stopped.
 func (s *search) screen(t *layout.Table, q *query.Query, stop func() bool) bool {
-	const sketchesPerPoll = 32
-	conditions, p, sketches := q.Split(), &s.page, 0
+	const sketchesPerPoll, warmAhead = 32, 8
+	conditions, p := q.Split(), &s.page
+	s.bounded = s.bounded[:0]
+	defer func() { clear(s.bounded) }()
 	for i := range t.Segments {
 		sorts, may := t.Segments[i].Bounds.MayMatch(conditions)
-		if !may || t.Live(i) == 0 || p.Window != nil && !t.Segments[i].MayHaveChanged(p.Window) {
-			continue
-		}
-		if sketch := t.Segments[i].Sketch.Load(); sketch != nil {
-			if sketches++; sketches%sketchesPerPoll == 0 && stop != nil && stop() {
-				return false
+		if may && t.Live(i) > 0 && (p.Window == nil || t.Segments[i].MayHaveChanged(p.Window)) {
+			if _, wanted := s.bestRank(sorts); wanted {
+				s.bounded = append(s.bounded, bounded{i, sorts, t.Segments[i].Sketch.Load()})
 			}
-			closer, may := sketch.MayMatch(conditions)
-			if sorts.Start, sorts.End = max(sorts.Start, closer.Start), min(sorts.End, closer.End); !may {
+		}
+	}
+	for n, b := range s.bounded {
+		if n%sketchesPerPoll == sketchesPerPoll-1 && stop != nil && stop() {
+			return false
+		}
+		if ahead := n + warmAhead; ahead < len(s.bounded) && s.bounded[ahead].sketch != nil {
+			s.bounded[ahead].sketch.Warm(conditions)
+		}
+		if b.sketch != nil {
+			closer, may := b.sketch.MayMatch(conditions)
+			if b.sorts.Start, b.sorts.End = max(b.sorts.Start, closer.Start), min(b.sorts.End, closer.End); !may {
 				continue
 			}
 		}
-		worst, best := int64(math.MinInt64), int64(math.MaxInt64)
-		if p.Order != query.Relevance {
-			first, last := p.Order.Rank(sorts.Start), p.Order.Rank(sorts.End)
-			worst, best = min(first, last), max(first, last)
-		}
-		if p.Count || best >= s.floor && (p.After == nil || worst <= p.After.Rank) {
-			s.left = append(s.left, prospect{i, best})
+		if best, wanted := s.bestRank(b.sorts); wanted {
+			s.left = append(s.left, prospect{b.segment, best})
 		}
 	}
 	slices.SortFunc(s.left, func(a, b prospect) int { return cmp.Compare(b.best, a.best) })
 	return true
+}
+
+// bestRank returns the best rank of a match with one of those sort times, and whether the search could want such a match.
+func (s *search) bestRank(sorts record.Span) (best int64, wanted bool) {
+	p, worst, best := &s.page, int64(math.MinInt64), int64(math.MaxInt64)
+	if p.Order != query.Relevance {
+		first, last := p.Order.Rank(sorts.Start), p.Order.Rank(sorts.End)
+		worst, best = min(first, last), max(first, last)
+	}
+	return best, p.Count || best >= s.floor && (p.After == nil || worst <= p.After.Rank)
 }
 
 func (s *search) release() {

@@ -3,12 +3,12 @@ package shelf
 import (
 	"cmp"
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/base/memory"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
@@ -36,7 +36,9 @@ func (c *Client) Summaries(t *layout.Table) []summary.Source {
 	}
 	if len(sources) > 0 {
 		sources[newest].LoadOutline = OutlineSource(t.Outline).LoadOutline
-		sources[newest].Entries = func(after uint64, emit func(terms.Run) error) error { return c.readEntries(t, after, emit) }
+		sources[newest].Fetch = func(after uint64, stage summary.Stage, emit func(terms.Run) error) error {
+			return c.readEntries(t, after, stage, emit)
+		}
 	}
 	return sources
 }
@@ -48,8 +50,6 @@ func (c *Client) ExpectSegments(until time.Duration) { c.expectedUntil.Store(int
 const (
 	// runsAhead is how many runs a fold fetches while it works on earlier ones.
 	runsAhead = 4
-	// runShare is the share of the head's memory that the entries in one run may take.
-	runShare = 6 * runsAhead
 	// retryEvery is how often a fold that has come far asks again for a segment that no shelf has given.
 	retryEvery = 30 * time.Second
 )
@@ -59,6 +59,7 @@ const (
 type entryReader struct {
 	*Client
 	table *layout.Table
+	stage summary.Stage
 	// left is the segments that are in no batch, and failed has a bit for each of a segment's copies that has failed.
 	left    []int
 	failed  map[int]uint8
@@ -80,11 +81,11 @@ type batch struct {
 	err     error
 }
 
-func (c *Client) readEntries(t *layout.Table, after uint64, emit func(terms.Run) error) error {
+func (c *Client) readEntries(t *layout.Table, after uint64, stage summary.Stage, emit func(terms.Run) error) error {
 	if c.host.Now() < time.Duration(c.expectedUntil.Load()) {
 		return summary.ErrNotYet
 	}
-	r, failures := &entryReader{Client: c, table: t, failed: map[int]uint8{}}, ErrUnavailable
+	r, failures := &entryReader{Client: c, table: t, stage: stage, failed: map[int]uint8{}}, ErrUnavailable
 	defer r.end()
 	for i, seg := range t.Segments {
 		if (&summary.Source{Newest: seg.Newest}).After(after) {
@@ -138,7 +139,6 @@ func (r *entryReader) deal() bool {
 		}
 		b := &batch{shelf: at, segments: segments, req: Request{Op: OpEntries, Transfer: r.transfers.Add(1)}}
 		b.req.Names = r.names(segments)
-		b.req.Fetch.Bytes = int(memory.Physical() / runShare)
 		b.next, r.batches = start(r.host, &r.table.Shelves[at], &b.req), append(r.batches, b)
 	}
 	return true
@@ -180,36 +180,51 @@ func (r *entryReader) awaitFirst() *batch {
 	return first
 }
 
-func (r *entryReader) fetch(b *batch) (run terms.Run, covered int, _ error) {
+func (r *entryReader) fetch(b *batch) (run terms.Run, covered int, err error) {
 	from := &r.table.Shelves[b.shelf]
-	stop := func() bool { return r.ended.Load() || !r.peer(from.Key).surveyed.Load() }
-	for {
-		payload, err := b.next(stop)
+	var piece []byte
+	var got, rest int
+	// advance takes the next piece, and asks for the one after it.
+	advance := func() error {
+		payload, err := b.next(func() bool { return r.ended.Load() || !r.peer(from.Key).surveyed.Load() })
 		in := wire.NewReader(payload)
-		covered = 1 + in.Int(len(b.segments)-1)
-		rest, piece := in.Int(math.MaxUint32), in.Bytes()
-		if err = cmp.Or(err, in.Done()); err != nil {
-			return nil, 0, err
+		covered, rest, piece = 1+in.Int(len(b.segments)-1), in.Int(math.MaxUint32), in.Bytes()
+		if got, err = got+len(piece), cmp.Or(err, in.Done()); err == nil && rest > 0 {
+			b.next = start(r.host, from, &Request{Op: OpEntries, Transfer: b.req.Transfer, At: uint64(got)})
 		}
-		if run = append(slices.Grow(run, len(piece)+rest), piece...); rest == 0 {
-			if run, err = terms.CheckRun(run); err != nil {
-				return nil, 0, err
-			}
-			return run, covered, nil
-		}
-		b.next = start(r.host, from, &Request{Op: OpEntries, Transfer: b.req.Transfer, At: uint64(len(run))})
+		return err
 	}
+	stage := r.stage
+	if err = advance(); rest == 0 {
+		stage = summary.OnHeap
+	}
+	if err == nil {
+		run, err = stage(func(w io.Writer) (err error) {
+			for ; err == nil; err = advance() {
+				if _, err = w.Write(piece); err != nil || rest == 0 {
+					break
+				}
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	return run, covered, nil
 }
 
-// end gives up the batches that are left.
+// end gives up the batches that are left, and waits until none is being staged.
 func (r *entryReader) end() {
 	r.ended.Store(true)
 	for _, b := range r.batches {
-		if b.fetched == nil {
-			r.host.Go(func() {
-				_, _ = b.next(r.ended.Load) // this cancels the call
-				abandon(r.host, &r.table.Shelves[b.shelf], b.req.Transfer)
-			})
+		if b.fetched != nil {
+			Await(b.fetched)
+			continue
 		}
+		r.host.Go(func() {
+			_, _ = b.next(r.ended.Load) // this cancels the call
+			abandon(r.host, &r.table.Shelves[b.shelf], b.req.Transfer)
+		})
 	}
 }

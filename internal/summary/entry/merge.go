@@ -7,23 +7,25 @@ import (
 )
 
 // Join returns one run on the heap with the entries of some others.
-func Join(runs ...Run) (Run, error) { return JoinSlices(0, Slices, runs) }
-
-// JoinSlices is Join for the entries of the slices from one up to another.
-func JoinSlices(from, to int, runs []Run) (Run, error) {
-	size := uint64(trailerSize)
+func Join(runs ...Run) (Run, error) {
+	size := trailerSize
 	for _, r := range runs {
-		size += min(r.end(to-1)-r.end(from-1), uint64(len(r)))
+		size += len(r) - trailerSize
 	}
 	w := writer{data: make([]byte, 0, size)}
-	err := w.merge(from, to, runs)
+	err := w.merge(0, Slices, runs)
 	return w.data, err
 }
 
 // Merge is Join for a result of any size, which it writes out. It holds one entry at a time.
 func Merge(out io.Writer, runs ...Run) error { return (&writer{out: out}).merge(0, Slices, runs) }
 
-// Splicer returns a function that must be given the JoinSlices of each slice in turn. It writes what Merge would.
+// MergeSlice is Merge for the entries of one slice.
+func MergeSlice(out io.Writer, slice int, runs []Run) error {
+	return (&writer{out: out}).merge(slice, slice+1, runs)
+}
+
+// Splicer returns a function that must be given the MergeSlice of each slice in turn. It writes what Merge would.
 func Splicer(out io.Writer) func(slice int, part Run) error {
 	w := writer{out: out}
 	return func(slice int, part Run) error {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+	"slices"
 
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/transport/wire"
@@ -32,6 +33,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // trailerSum starts from Version, so that a run of another version fails it.
 func trailerSum(trailer []byte) uint32 { return crc32.Update(Version, castagnoli, trailer) }
+
+// checksum continues a CRC. It takes a little at a time, since the collector must wait for each call of the assembly.
+func checksum(sum uint32, data []byte) uint32 {
+	for chunk := range slices.Chunk(data, 256<<10) {
+		sum = crc32.Update(sum, castagnoli, chunk)
+	}
+	return sum
+}
 
 // CheckRun returns data as a Run, if its end is sound. Each slice is checked when it is read.
 func CheckRun(data []byte) (Run, error) {
@@ -66,7 +75,7 @@ func (r Run) Len() (n int) {
 // Slice returns a cursor before the first entry of one slice.
 func (r Run) Slice(slice int) (Cursor, error) {
 	from, to := r.end(slice-1), r.end(slice)
-	if from > to || to > uint64(len(r)-trailerSize) || crc32.Checksum(r[from:to], castagnoli) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
+	if from > to || to > uint64(len(r)-trailerSize) || checksum(0, r[from:to]) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
 		return Cursor{}, ErrDamaged
 	}
 	return Cursor{in: numbers{r, int(from)}, end: int(to)}, nil
@@ -193,7 +202,7 @@ func (w *writer) add(k Key, body []byte) {
 }
 
 func (w *writer) addUp() {
-	w.sum, w.summed = crc32.Update(w.sum, castagnoli, w.data[w.summed:]), len(w.data)
+	w.sum, w.summed = checksum(w.sum, w.data[w.summed:]), len(w.data)
 }
 
 func (w *writer) flush() {

@@ -31,8 +31,9 @@ type fold struct {
 
 // run sets the draft's stack. The snapshot was taken after the fold began.
 func (f *fold) run(d *draft, snap Snapshot) (err error) {
-	f.inputs.files = &f.files
+	f.inputs = inputs{files: &f.files, staging: &staging{files: &f.files}}
 	defer func() {
+		f.inputs.staging.clear()
 		if f.inputs.clear(); err != nil {
 			err = errors.Join(err, f.files.sweep(f.live.filed()))
 		}
@@ -58,7 +59,7 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 	}
 	sources := slices.SortedStableFunc(slices.Values(append(snap.Summaries(), f.live[:merged].lapsed(snap)...)), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })
 	for _, source := range sources {
-		err := source.Runs(f.live[:merged].through(), func(run entry.Run) error {
+		err := source.StagedRuns(f.live[:merged].through(), f.inputs.staging.stage, func(run entry.Run) error {
 			if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
 				if err := f.file(d, &ownTier{partial: true, at: summary.Position{Seq: d.stack.through()}}); err != nil {
 					return err

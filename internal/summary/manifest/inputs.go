@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"errors"
+	"io"
 
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/entry"
@@ -13,6 +14,7 @@ var heapInputBytes = 16 << 20
 // inputs is the runs that a fold will merge.
 type inputs struct {
 	files   *files
+	staging *staging
 	runs    []entry.Run
 	onHeap  int // bytes of those that were added
 	mapped  []vfs.Mapping
@@ -27,9 +29,11 @@ func touch(f func() error) (err error) {
 	return err
 }
 
-// add takes a run that is on the heap.
+// add takes a run that is staged or on the heap.
 func (in *inputs) add(run entry.Run) (err error) {
-	if in.onHeap+len(run) <= heapInputBytes {
+	if one := in.staging.take(run); one != nil {
+		in.mapped, in.scratch = append(in.mapped, one.mapped...), append(in.scratch, one.scratch...)
+	} else if in.onHeap+len(run) <= heapInputBytes {
 		in.onHeap += len(run)
 	} else if run, err = in.write(in.newScratch(), run); err != nil {
 		return err
@@ -72,22 +76,27 @@ func (in *inputs) newScratch() string {
 	return in.scratch[len(in.scratch)-1]
 }
 
-// write merges some runs into a file, and maps that. It does not sync: a run that a crash tore fails its checksums.
+// write merges some runs into a file, and maps that.
 func (in *inputs) write(name string, runs ...entry.Run) (entry.Run, error) {
+	return in.create(name, func(file io.Writer) error {
+		if len(runs) == 1 {
+			_, err := file.Write(runs[0])
+			return err
+		}
+		if width := widthFor(weightOf(runs...)); width > 1 {
+			return in.staging.merge(file, width, runs)
+		}
+		return entry.Merge(file, runs...)
+	})
+}
+
+// create maps the run that fill writes. It does not sync: a run that a crash tore fails its checksums.
+func (in *inputs) create(name string, fill func(io.Writer) error) (entry.Run, error) {
 	file, err := in.files.Create(name)
 	if err != nil {
 		return nil, err
 	}
-	err = touch(func() error {
-		if width := widthFor(weightOf(runs...)); len(runs) != 1 && width > 1 {
-			return bySlice(width, func(_, slice int) (entry.Run, error) { return entry.JoinSlices(slice, slice+1, runs) }, entry.Splicer(file))
-		}
-		if len(runs) != 1 {
-			return entry.Merge(file, runs...)
-		}
-		_, err := file.Write(runs[0])
-		return err
-	})
+	err = touch(func() error { return fill(file) })
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
@@ -122,5 +131,5 @@ func (in *inputs) clear() {
 	for _, name := range in.scratch {
 		_ = in.files.Remove(name)
 	}
-	*in = inputs{files: in.files}
+	*in = inputs{files: in.files, staging: in.staging}
 }

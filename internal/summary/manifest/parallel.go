@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"runtime"
 	"sync"
+	"time"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/summary/entry"
 )
@@ -21,10 +23,14 @@ func widthFor(w weight) int {
 	return int(max(min(w.bytes/workerBytes, int64(runtime.GOMAXPROCS(0)-2), memory.Physical()/16*entry.Slices/w.bytes), 1))
 }
 
-// bySlice has so many workers make something of each slice of some mapped runs, and takes the results in order.
+// newShare is cpu.NewShare. Tests replace it.
+var newShare = cpu.NewShare
+
+// bySlice has up to so many workers make something of each slice of some mapped runs, and takes the results in order. It
+// starts with one, and does without two for each core that the rest of the process has lately used.
 func bySlice[T any](width int, build func(worker, slice int) (T, error), take func(slice int, made T) error) error {
-	for first := 0; first < entry.Slices; first += width {
-		n := min(width, entry.Slices-first)
+	share, began := newShare(), time.Now()
+	for first, n := 0, 1; first < entry.Slices; {
 		made, errs := make([]T, n), make([]error, n)
 		work := func(worker int) {
 			errs[worker] = touch(func() (err error) {
@@ -45,6 +51,8 @@ func bySlice[T any](width int, build func(worker, slice int) (T, error), take fu
 		if err != nil {
 			return err
 		}
+		first += n
+		n = min(max(width-int(2*max(share.At(time.Since(began))-float64(n), 0)), 1), entry.Slices-first)
 	}
 	return nil
 }

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/entry"
@@ -25,6 +28,7 @@ func TestAFoldOnManyCoresWritesWhatOneDoes(t *testing.T) {
 	}
 	written := func() (all []byte) {
 		in := inputs{files: &files{FS: vfs.NewMem()}}
+		in.staging = &staging{files: in.files}
 		var below *tier.Tier
 		for file := range uint64(2) {
 			own := &ownTier{file: file}
@@ -38,10 +42,27 @@ func TestAFoldOnManyCoresWritesWhatOneDoes(t *testing.T) {
 			layers, _ := vfs.ReadFile(in.files, tierName(file))
 			all, below = append(append(all, run...), layers...), own.Tier
 		}
+		if names, _ := in.files.List("."); len(names) != 4 {
+			t.Errorf("it left %v", names)
+		}
 		return all
 	}
 	want := written()
 	if workerBytes = 1; widthFor(weightOf(runs...)) != 5 || !bytes.Equal(written(), want) {
 		t.Error("five workers did not write the same files")
+	}
+}
+
+func TestAFoldTakesOneCoreOfABusyNode(t *testing.T) {
+	defer func() { newShare = cpu.NewShare }()
+	for cores, want := range map[time.Duration]time.Duration{1: 7 * time.Second, 4: entry.Slices * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			newShare = func() *cpu.Share { return &cpu.Share{Used: func() time.Duration { return cores * time.Since(began) }} }
+			err := bySlice(6, func(int, int) (int, error) { time.Sleep(time.Second); return 0, nil }, func(int, int) error { return nil })
+			if time.Since(began) != want || err != nil {
+				t.Errorf("with %d cores in use it took %v: %v", cores, time.Since(began), err)
+			}
+		})
 	}
 }

@@ -31,10 +31,10 @@ type joined struct {
 	segments int
 }
 
-// joinEntries takes segments until their entries come to as many bytes as the caller and this shelf have room for.
+// joinEntries takes segments until their entries come to as many bytes as the shelf has room for.
 func (s *Server) joinEntries(req *shelf.Request, stop func() bool) (j joined, err error) {
 	var runs []terms.Run
-	room := min(req.Fetch.Bytes, int(s.cfg.Memory/runShare), 1<<30)
+	room := min(int(s.cfg.Memory/runShare), 1<<30)
 	for err == nil && j.segments < len(req.Names) && (room > 0 || j.segments == 0) {
 		if stop() {
 			return j, index.ErrStopped
@@ -97,7 +97,7 @@ func (s *Server) derive(names []layout.Name) []derived {
 
 // nextEntries answers OpEntries.
 func (c *Session) nextEntries(req *shelf.Request, stop func() bool) (_ []byte, err error) {
-	const pieceBytes, largeRun = 4 << 20, 128 << 20
+	const largeRun = 128 << 20
 	t, ok := c.take(req.Transfer)
 	if !ok && req.At == 0 {
 		c.makeRoomForStream()
@@ -112,7 +112,7 @@ func (c *Session) nextEntries(req *shelf.Request, stop func() bool) (_ []byte, e
 		return nil, errNoTransfer
 	}
 	rest := t.entries.run[req.At:]
-	piece := rest[:min(len(rest), pieceBytes)]
+	piece := rest[:min(len(rest), 4<<20, int(c.cfg.Memory>>8))]
 	if len(piece) < len(rest) {
 		c.putBack(req.Transfer, t, stop)
 	}

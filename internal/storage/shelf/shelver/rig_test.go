@@ -40,6 +40,7 @@ type rig struct {
 	floor    atomic.Uint64 // the most that Authority gives
 	follows  atomic.Bool
 	serial   int
+	memory   int64         // of each shelf that starts
 	delay    time.Duration // before each call for a file, so that jobs take time
 	logged   strings.Builder
 
@@ -140,7 +141,7 @@ func (r *rig) addShelf(site string) {
 }
 
 func (r *rig) startShelf(i int) {
-	s, err := server.Open(server.Config{Home: r.shelves[i].home, Data: r.shelves[i].data, Archive: "a", Host: r, Cores: 2, Nonce: r.Uint64(), Failed: func(err error) { r.Log(err) }})
+	s, err := server.Open(server.Config{Home: r.shelves[i].home, Data: r.shelves[i].data, Archive: "a", Host: r, Cores: 2, Memory: r.memory, Nonce: r.Uint64(), Failed: func(err error) { r.Log(err) }})
 	r.must(err)
 	r.change(i, func(m *machine) { m.server, m.session = s, s.Connect() })
 }

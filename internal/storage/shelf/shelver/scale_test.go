@@ -175,3 +175,17 @@ func TestAFoldKeepsTheFilesThatMergesReplaceMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+func TestShelvesWithLittleMemorySendSeveralRunsInPieces(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(1000)
+		r.memory = 64 << 10
+		for i, m := range r.shelves {
+			r.swapDisk(i, m.data)
+		}
+		runs := 0
+		if records, err := r.folded(func() { runs++ }); records != 1000 || runs <= 2 {
+			r.Errorf("%d runs have %d records: %v", runs, records, err)
+		}
+	})
+}

@@ -77,6 +77,13 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	for _, archive := range l.Archives { // only now, so that no host is idle while it has other archives to load
+		if l.onShelves(archive) {
+			if err := l.awaitAdoption(ctx, archive); err != nil {
+				return err
+			}
+		}
+	}
 	if err := l.toEach(ctx, api.AfterLoad); err != nil {
 		return err
 	}
@@ -122,7 +129,7 @@ func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ err
 }
 
 func (l *loader) loadArchive(ctx context.Context, archive int) error {
-	if l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived {
+	if l.onShelves(archive) {
 		return l.loadShelves(ctx, archive)
 	}
 	batch, at, err := l.order(archive)

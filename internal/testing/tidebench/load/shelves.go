@@ -19,17 +19,25 @@ import (
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/sorted"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
-// loadShelves builds final segments in the folders of an archive's shelves on this host, and waits until the archive has
-// adopted, sketched and folded those of all its shelves. No record passes through its node.
+// onShelves reports whether an archive is built on its shelves.
+func (l *loader) onShelves(archive int) bool {
+	return l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived
+}
+
+// loadShelves builds final segments in the folders of an archive's shelves on this host. No record passes through its node.
 func (l *loader) loadShelves(ctx context.Context, archive int) error {
 	shelves, size := l.cluster.Nodes[archive].Shelves, l.corpus.Members[archive].Size
+	if l.Host != "" && !slices.ContainsFunc(shelves, func(shelf testbed.Node) bool { return shelf.Host() == l.Host }) {
+		return nil
+	}
 	share := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: shelver.SegmentDocs(len(shelves), size)}
 	// The pieces are dealt in turn, so that each shelf has a like share of the busy regions.
 	share.Takes = func(number int) bool { return l.Host == "" || shelves[number%len(shelves)].Host() == l.Host }
 	name := fmt.Sprintf("tidebench-%016x-of-%d", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, share.PieceRecords)), size)
-	err := share.Write(func(p sorted.Piece, fill func(io.Writer) error) error {
+	return share.Write(func(p sorted.Piece, fill func(io.Writer) error) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -40,19 +48,17 @@ func (l *loader) loadShelves(ctx context.Context, archive int) error {
 		}
 		return server.Offer(data, piece, fill)
 	})
-	if err != nil {
-		return err
-	}
-	return l.awaitAdoption(ctx, archive)
 }
 
+// awaitAdoption returns once an archive has adopted, sketched and folded the segments of all its shelves.
 func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
 	const stalled = 30 * time.Minute
 	var network struct {
 		Archive string
 		Shelves *schema.Shelves
 	}
-	for adopted, since := int64(0), time.Now(); clock.Sleep(ctx, time.Second/2); {
+	pause := time.Second / 2 * time.Duration(1+len(l.cluster.Nodes[archive].Shelves)/8) // the host of each asks
+	for adopted, since := int64(0), time.Now(); clock.Sleep(ctx, pause); {
 		err := l.insist(ctx, archive, engine.Request{Method: http.MethodGet, Path: "/network"}, func(status int, reply []byte) bool {
 			return status == http.StatusOK && json.Unmarshal(reply, &network) == nil && network.Shelves != nil
 		})
