@@ -43,7 +43,7 @@ The head's own tiers could not serve: one tier has about 60 segments.
 
 The first wave also fell from two shelves to one, which was not measured apart. The third row needs the newest segment of every region, or every segment. Keys for prefixes would add 60% to a sketch, to spare a sixth of the calls (est.).
 
-So the calls of a wide wave, and their replies, may wait 6 ms for others to the same shelf. That bounds their packets at 170 a second for each shelf, whatever the rate. At 700 asks a second it left 0.7 writes a call, where 300 had 1.1.
+So the calls of a wide wave, and their replies, may wait 6 ms for others to the same shelf. That bounds their packets at 170 a second for each shelf, whatever the rate. What that gains was not measured apart.
 A wide wave with no floor brought ten bodies from each shelf. Now only the shelf with the best segment sends any.
 
 ## Cuts that a load does not need
@@ -51,7 +51,30 @@ A wide wave with no floor brought ten bodies from each shelf. Now only the shelf
 The head works regions out from 32 marks of each segment, and the load from 8,192. Where they split one region differently, all its slices of time seem to overlap, and would be written again. This was found by reading.
 A segment is now a candidate only if two others share both its regions and its times.
 
+**That was not enough.** The real load was followed by cuts for over ten minutes. A model of the 735 segments showed none, until it left the docs with no footprint with their bays, as the load does.
+They are 1%, and count as lying at 0°, 0°. So an outer mark often fell far away, and the model then made 12 to 36 cuts. Passing over two marks at each end leaves 0 or 1.
+
 ## Slow and dead shelves
 
 A shelf that owed a reply for 30 ms counted as silent, even if it was only at one long count. Its work was then doubled for free. Now it is pinged first, through its queue, so that hung workers still show.
 Among 8 shelves at 515 asks a second, one was paused in the middle of the run. All 9,117 searches were complete, the slowest page took 83 ms, and none of 2,009 checked answers was wrong.
+
+## On 66 machines
+
+3 billion `field` records of seed 6619, in 735 segments on 64 shelves of four cores, with a head of eight. This was one run, **before** the cures below, which have not run at that size.
+
+| | |
+| --- | --- |
+| Built, copied and adopted | In 8 minutes |
+| The fold | Failed after 12 minutes: those cuts had dropped files that it had yet to read. All searches ran beside the second, so no absent word was ruled out |
+| 2,548 asks a second | 94.8% good, p50 34 ms, p99 418 ms. 11.5 calls an ask, with ids that make every write call all shelves |
+| 2,300 a second | Most seconds had 96 to 100% good and a p99 of 85 to 420 ms. Destroying a shelf cost nothing at once. **The head twice stood still for 7 s** |
+| Answers checked | None wrong of 432 |
+| CPU | The head was 80% busy, and the median shelf 16%. Of the head's process, the fold took 35% and ruling segments out 11% |
+
+The head had 3.7 GB of runs on its heap, in pieces of 750 MB, and lay at its soft limit. Its collector had taken 190 s of CPU, for a heap with few pointers. We take that for the cause of the stalls, but did not reproduce them.
+
+- Runs, and the slices of their merge, now go straight to scratch files.
+- A fold does without two workers for each core that the rest of the process uses. So a busy head gives it one.
+- It holds its files on the shelves, as a backup does. If shelves fail, it waits as long as it has already worked. One that still fails starts again from nothing.
+- Each probe of a sketch's filter was a cache miss, so they are prefetched. The gain was not measured.
