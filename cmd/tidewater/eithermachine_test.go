@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/model/sources"
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/datadir"
@@ -194,5 +195,25 @@ func TestANodeSaysWhenItsMirrorMayHaveALaterVersion(t *testing.T) {
 			network, err := client.Client{URL: c.Nodes[0].URL}.Network(t.Context())
 			return err == nil && network.Members[0].MayLag == step.mayLag
 		})
+	}
+}
+
+func TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing(t *testing.T) {
+	t.Parallel()
+	c, l := startPairs(t, func(*config.Settings) {})
+	l.write("dune", 1)
+	page, err := l.node.List(t.Context(), "a0000", client.Selection{All: true})
+	check(t, err)
+	c.Pause(0)
+	l.write("dune", 1) // as it was, so that its ETag stays
+	c.Resume(0)
+	clustertest.Eventually(t, "the node has the lead again", func() bool {
+		network, err := l.node.Network(t.Context())
+		return err == nil && !network.Pair.Leads && network.Pair.InStep
+	})
+	l.write("bluff", 1)
+	result, err := l.node.Delete(t.Context(), "a0000", []sources.Version{page.Records[0].Version})
+	if err != nil || result.Changed != 1 {
+		t.Errorf("the delete gave %+v: %v", result, err)
 	}
 }

@@ -66,7 +66,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	account, out := s.transit.Open(), s.node.Permits().Open(r)
 	defer account.Release()
 	defer out.Close()
-	l := listPage{asked: &asked, account: account, mark: s.rewrites.mark()}
+	l := listPage{asked: &asked, account: account, mark: s.rewrites.mark(s.epoch())}
 	if err := s.scan(&l, q, page, abandoned); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 const rewritesFor, maxRewrites = time.Hour, 1 << 20
 
 // rewrites tells whether a record has been written since it was listed. Its ETag cannot, if it was written with the same content.
+// It sees only the writes that this process leads, so it cannot tell once the archive's epoch has changed.
 type rewrites struct {
 	mu      sync.Mutex
 	process uint64            // tells this process's counts from those of others; 0 before the first listing
@@ -24,27 +25,36 @@ type rewrites struct {
 
 // listMark is the moment of a listing.
 type listMark struct {
-	process, count uint64
-	seq            uint64 // the store's write sequence
+	writer uint64 // the sum of rewrites.process and the epoch
+	count  uint64
+	seq    uint64 // the store's write sequence
 }
 
 const listMarkFormat = "%x.%x.%x"
 
-func (m listMark) String() string { return fmt.Sprintf(listMarkFormat, m.process, m.count, m.seq) }
+func (m listMark) String() string { return fmt.Sprintf(listMarkFormat, m.writer, m.count, m.seq) }
 
 func parseListMark(text string) (m listMark, ok bool) {
-	_, err := fmt.Sscanf(text, listMarkFormat, &m.process, &m.count, &m.seq)
+	_, err := fmt.Sscanf(text, listMarkFormat, &m.writer, &m.count, &m.seq)
 	return m, err == nil
 }
 
+// epoch changes whenever either of the archive's machines takes the lead. It is zero unless they are paired.
+func (s *server) epoch() uint64 {
+	if pair := s.node.Pairing(); pair != nil {
+		return pair.Epoch
+	}
+	return 0
+}
+
 // mark is called before a listing takes its snapshot, whose sequence the caller adds.
-func (r *rewrites) mark() listMark {
+func (r *rewrites) mark(epoch uint64) listMark {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.listed = time.Now(); r.process == 0 {
 		r.process = rand.Uint64() | 1 //nolint:gosec // not a secret
 	}
-	return listMark{process: r.process, count: r.count}
+	return listMark{writer: r.process + epoch, count: r.count}
 }
 
 // note is called at the end of a write that may have stored records, before its turn is over.
@@ -63,11 +73,11 @@ func (r *rewrites) note(ids idset.Set) {
 	}
 }
 
-// since reports whether a record may have been written after a listing. It takes the store's write sequence now.
-func (r *rewrites) since(m listMark, id string, seq uint64) bool {
+// since reports whether a record may have been written after a listing. It takes the epoch and the store's write sequence now.
+func (r *rewrites) since(m listMark, id string, epoch, seq uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m.process != r.process || m.count < r.known {
+	if m.writer != r.process+epoch || m.count < r.known {
 		return seq != m.seq
 	}
 	return r.written[idset.Hash(id)] > m.count

@@ -40,10 +40,10 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	}
 	var result sources.Deletion
 	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {
-		changed := make([]bool, len(deletes))
+		changed, epoch := make([]bool, len(deletes)), s.epoch()
 		if err := snap.GetAll(deletes, func(i int, stored []byte) {
 			v := asked.Records[i]
-			changed[i] = record.ETag(stored) != v.ETag || v.Listed != "" && s.rewrites.since(marks[v.Listed], v.ID, snap.Seq())
+			changed[i] = record.ETag(stored) != v.ETag || v.Listed != "" && s.rewrites.since(marks[v.Listed], v.ID, epoch, snap.Seq())
 		}); err != nil {
 			return nil, err
 		}
