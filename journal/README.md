@@ -22,6 +22,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [gossip](gossip.md) | Six neighbours, a tree for each origin, and rounds |
 | [seals](seals.md) | Taking a version without checking its signature, and why that was given up |
 | [manifest-format](manifest-format.md) | One tree for all tiers, words by square, and heads inside their signatures |
+| [long-lists](long-lists.md) | Every use of a word with up to 256, wider neighbours, and the kinds of search that still ask for nothing |
 | [tiers](tiers.md) | Tiers, runs, folds and keepers, as built; an owner that dies after signing; what a keeper holds at 60 billion |
 | [heads](heads.md) | RSA heads, edits, short beats and the switch from 0.3.0, as built |
 

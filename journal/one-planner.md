@@ -98,7 +98,7 @@ This is `tidebench requests --mix survey --nodes 300 --records 3000000`, where t
 | `topic`, two words and no area | 19.4 | 20.0 | 21.9 |
 | The other ten | 1.4 to 15.8 | 1.1 to 3.3 | 1.6 to 5.5 |
 
-**Not cured.** No planner can ask fewer than the contenders, so the worst two need tighter summaries. A search by relevance still asks every archive for its statistics, and a count every holder, as their promises require.
+**Not cured.** No planner can ask fewer than the contenders, so the worst two need [tighter summaries](long-lists.md). A search by relevance still asks every archive for its statistics, and a count every holder, as their promises require.
 
 ## Not tried
 
