@@ -109,6 +109,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [following](following.md) | Following a database or a service |
 | [exports](exports.md) | Exports that retry, resume and run in lanes |
 | [hidden](hidden.md) | Records that not everyone may see |
+| [changes](changes.md) | What changed, and forwarding it |
 | [shares](shares.md) | Fair shares for clients |
 | [sources](sources.md) | Imports that cannot lose records |
 | [cut-and-edited-files](cut-and-edited-files.md) | Files that were cut, edited or paged |
