@@ -193,7 +193,9 @@ func (c *Controller) AskTooLate(now, waited, budget time.Duration) bool {
 	}
 	c.passage.noteSearch(now)
 	c.longest.add(now, min(waited, maxWait))
-	c.note(now, waited, waited)
+	if c.note(now, waited, waited); waited < budget && c.MerelySlow(now) {
+		return false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return waited >= budget || now-c.all.began >= standing

@@ -28,6 +28,9 @@ func TestOnlyANodeThatIsMerelySlowRefusesNoAsk(t *testing.T) {
 			b.Worked(b.now-c.work, b.now)
 			admitted = b.AdmitAsk(b.now, wait, Delay{}, 1)
 		}
+		if late := b.AskTooLate(b.now, 400*ms, 700*ms); late != c.refuses {
+			t.Errorf("%s: too late with time left: %v", name, late)
+		}
 		if admitted == c.refuses {
 			t.Errorf("%s: admitted: %v", name, admitted)
 		}

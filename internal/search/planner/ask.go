@@ -48,7 +48,7 @@ type asker struct {
 	waves
 	silence silence
 	dueAt   time.Duration // no target's latest time comes before this
-	barren  int           // first replies with no hit, less the hits of the others
+	barren  int           // see testBounds
 	proofs  int           // prober.resolved, when the bounds were last set
 
 	page page // over the exchanges that have answered, unless it is stale

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/transport/wire"
@@ -19,7 +20,7 @@ const (
 	fewUnready = 32
 	// A target with so many pages' worth of tight bounds ahead of it waits for a wave, however distant it is.
 	farBehind = 8
-	// barrenReplies is how many more replies without a hit than hits belie tight bounds.
+	// barrenReplies is how many more barren replies than good hits belie tight bounds.
 	barrenReplies = 8
 )
 
@@ -61,10 +62,23 @@ func (s *schedule) likely(p prospect) bool {
 
 func (s *schedule) loose(p prospect) bool { return !s.tight || p.judgement.Open != 0 && s.worded }
 
-// testBounds takes a first reply. Once many of the best targets have had nothing, bounds count as loose. Only distant
-// targets are then asked sooner.
+// testBounds takes a first reply. It is barren if none of its hits outranks even the targets that are two pages down the queue.
+// Once many of the best targets' replies have been, bounds count as loose, and distant targets are asked sooner.
 func (a *asker) testBounds(e *exchange) {
-	if a.barren += one(len(e.hits.List) == 0) - len(e.hits.List); a.barren >= barrenReplies && a.times.tight && a.times.slowest > cheapTrip && a.page.floor() == noFloor {
+	behind := 2 * a.Page.Limit
+	if !a.times.tight || a.times.slowest <= cheapTrip || len(a.queue.waiting) <= behind {
+		return
+	}
+	// Those that wait for proofs have their manifests' bounds, which are too high to go by.
+	at := slices.IndexFunc(a.queue.waiting, func(p prospect) bool { behind -= one(p.inquiries == 0); return behind < 0 })
+	if at < 0 {
+		return
+	}
+	good := 0
+	for good < len(e.hits.List) && e.hits.List[good].Rank > a.queue.waiting[at].hope {
+		good++
+	}
+	if a.barren += one(good == 0) - good; a.barren >= barrenReplies {
 		a.times.tight = false
 		a.resurvey()
 	}
