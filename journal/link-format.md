@@ -26,6 +26,7 @@ A machine says that it speaks 3 to 4, and a pair uses the highest that both have
 | 10, uplink | Its bytes a second, as found or capped |
 | 11, outbound only | It cannot be dialled |
 | 12, defers | It may be [a copy](bugs/copies-behind-nat.md), and takes no link from a process that cannot be dialled |
+| 13, halting; 14, poor rate | Its process often stands still; its uplink, if that is under 16 Mbit/s. A notice repeats them to distant peers [when they change](weak-members.md) |
 
 A `notice` repeats 9 and 11 when they change. Support is not put in the manifest: a version can take 12 s to spread, and gossip itself needs links.
 

@@ -65,7 +65,7 @@ That run's set-up was cut to 20 s, and its owners wrote 4 GB of tiers anew, perh
 | `profile` | 12 | 93.2% | **31.5%** | 9.7 | 32 |
 | `thin,fast=8` | 12 | 97.2% | 92.0% | 6.8 | 23 |
 
-**The next bottleneck is the geostationary member.** The 31.5% is mostly one such archive, which was up, and was missing from 64% of the searches. Gossip, witnessing and the register filled the 16 KB/s that its link allowed itself, of the line's 31.
+**The next bottleneck was the geostationary member,** which [a later entry](weak-members.md) takes up. The 31.5% is mostly one such archive, which was up, and was missing from 64% of the searches. Gossip, witnessing and the register filled the 16 KB/s that its link allowed itself, of the line's 31.
 It fell silent, and in the search that we read its mirror was not asked. That had begun before anybody was stopped.
 
 What the failed searches showed, from their `explain`:

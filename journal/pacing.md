@@ -57,6 +57,7 @@ The first build took a quarter more switches. It read the segment size at a link
 
 ## Open
 
+- [Stalls passed for a thin uplink](weak-members.md#stalls-that-passed-for-a-thin-uplink) on real machines. The cure is tested only in simulation.
 - Nothing paces towards a thin **downlink**. With the old planner, nearly all drops on the profile were replies that overflowed a poor planner's.
 - A policer with no queue shows only by lost pings, which is untested. Where UDP is blocked there is only the cap.
 - On lines that are seldom full the rate stays too high: 27 of 150 nodes had over 1.5 times the true one.
