@@ -166,4 +166,7 @@ type Fault struct {
 	Archives []string `json:",omitzero"`
 	Copied   Time     `json:",omitzero"`
 	Detail   string   `json:",omitzero"`
+	// Killed is when nodes that are Down were sent SIGKILL. They ran no more from then on, but a process keeps its
+	// connections open until its last thread has left the kernel, which an fsync can delay by a second.
+	Killed Time `json:",omitzero"`
 }

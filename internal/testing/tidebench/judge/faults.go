@@ -45,6 +45,7 @@ type outage struct {
 type faults struct {
 	down       map[int]spans
 	mirrorDown map[int]spans
+	dying      map[string]spans     // by machine: from SIGKILL until it was seen to be dead
 	dropped    map[int]history.Time // when its mirror was first dropped
 	mirrored   bool
 	old        map[int]spans // it has no mirror, and its disk lacks an acknowledged write
@@ -64,6 +65,7 @@ func readFaults(h *history.History) *faults {
 	f := &faults{down: map[int]spans{}, old: map[int]spans{}, sealed: map[int]spans{}, away: map[int]spans{}, gone: map[int]spans{}}
 	f.mirrorDown, f.dropped, f.mirrored = map[int]spans{}, map[int]history.Time{}, h.Mirrors
 	f.swapped, f.mirrorSealed, f.mirrorMayRefuse = map[int]bool{}, map[int]spans{}, map[int]spans{}
+	f.dying = map[string]spans{}
 	swapped := map[int]history.Fault{}
 	for _, note := range h.Faults {
 		for _, name := range note.Archives {
@@ -74,6 +76,9 @@ func readFaults(h *history.History) *faults {
 			switch note.Kind {
 			case history.Down:
 				down[a] = append(down[a], span{note.At, never})
+				if note.Killed != 0 {
+					f.dying[name] = append(f.dying[name], span{note.Killed, note.At})
+				}
 			case history.Up:
 				down[a].end(note.At)
 			case history.Lost:

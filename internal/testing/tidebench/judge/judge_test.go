@@ -28,6 +28,13 @@ func (s *story) pause(from, to float64) {
 	s.Faults = append(s.Faults, &history.Fault{At: at(from), Kind: history.Down, Archives: planner}, &history.Fault{At: at(to), Kind: history.Up, Archives: planner})
 }
 
+// kill notes that the planner of the later search was killed at some moment. It hangs up at 65.9, and is gone at 66.
+func (s *story) kill(signal float64) {
+	s.later.Failure, s.later.Status, s.later.Done = history.Broken, 0, at(65.9)
+	s.pause(66, 67)
+	s.Faults[len(s.Faults)-2].Killed = at(signal)
+}
+
 // judged fills in the times on the wire that a doctor left alone.
 func (s *story) judged(ownClocks bool) (*Report, error) {
 	for _, c := range calls(&s.History) {
@@ -288,6 +295,9 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"unless the write failed":                     {func(s *story) { s.slowWrite().Status = 503; s.later.Items = s.items("b2", "b1", "a1") }, nil},
 		"a reply is late":                             {func(s *story) { stall(s.later, 65.9, 65.76, 65.8) }, []Check{OnTime}},
 		"a planner hangs up late":                     {func(s *story) { s.later.Failure, s.later.Status, s.later.Done = history.Broken, 0, at(65.9) }, []Check{OnTime}},
+		"unless it was killed in time":                {func(s *story) { s.kill(65.2) }, nil},
+		"and not when it was already late":            {func(s *story) { s.kill(65.88) }, []Check{OnTime}},
+		"nor after it had hung up":                    {func(s *story) { s.kill(65.95) }, []Check{OnTime}},
 		"a stalled one may be":                        {func(s *story) { stall(s.later, 65.9, 65.76, 65.82); s.pause(65.76, 65.82) }, nil},
 		"but not if no fault stalled it":              {func(s *story) { stall(s.later, 65.9, 65.76, 65.82) }, []Check{OnTime}},
 		"nor long after the fault":                    {func(s *story) { stall(s.later, 77, 65.76, 77); s.pause(65.76, 65.82) }, []Check{OnTime}},

@@ -24,7 +24,7 @@ func (j *judge) search(s *history.Search) {
 		j.count("searches", &s.Call)
 		hungUp := s.Failure == history.Broken && !j.faults.stopped(&s.Call).touch(&s.Call)
 		if (hungUp || s.Failure == history.Pending) && !s.Final {
-			j.onTime(s)
+			j.onTime(j.untilKilled(*s))
 		}
 		return
 	}
@@ -75,6 +75,16 @@ func (j *judge) outranking(p *page) {
 		j.report.Seen["searches that outranked a silent node"]++
 		j.expect(TrueCoverage, &p.Call, silent <= p.Coverage.Outranked, "%d could not answer, but %d are outranked", silent, p.Coverage.Outranked)
 	}
+}
+
+// untilKilled ends a search whose connection a kill broke at the signal, since no reply could follow that.
+func (j *judge) untilKilled(s history.Search) *history.Search {
+	for _, dying := range j.faults.dying[j.Machine(&s.Call)] {
+		if s.Failure == history.Broken && dying.from <= s.Arrived && s.Arrived <= dying.to {
+			s.Arrived = dying.from
+		}
+	}
+	return &s
 }
 
 func (j *judge) onTime(s *history.Search) {

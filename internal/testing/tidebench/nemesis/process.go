@@ -35,17 +35,23 @@ func (n *nemesis) halt(signal syscall.Signal, nodes ...cluster.Node) error {
 		if err != nil {
 			return err
 		}
+		pids = append(pids, pid)
+	}
+	down := history.Fault{Kind: history.Down, Detail: signal.String()}
+	if signal == syscall.SIGKILL {
+		down.Killed = n.log.Now()
+	}
+	for _, pid := range pids {
 		if err := syscall.Kill(pid, signal); err != nil {
 			return err
 		}
-		pids = append(pids, pid)
 	}
 	for _, pid := range pids {
 		if _, err := syscall.Wait4(pid, nil, syscall.WUNTRACED, nil); err != nil {
 			return err
 		}
 	}
-	n.note(history.Fault{Kind: history.Down, Detail: signal.String()}, nodes...)
+	n.note(down, nodes...)
 	return nil
 }
 
