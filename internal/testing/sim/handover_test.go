@@ -19,6 +19,7 @@ func pledgeOf(n *Node) (p *pledge.Pledge) {
 
 // Seeds 29893, 31939 and 8067104 stopped a node in mid-change. Here it stops at each step of the change in turn, with a write in flight.
 func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
+	t.Parallel()
 	for size, kind := range map[int]pledge.Kind{3: pledge.Manifest, 4: pledge.Manifest, 5: pledge.Anything, 6: pledge.Manifest, 8: pledge.Manifest} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
@@ -66,6 +67,7 @@ func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
 
 // Seed 31008267 of TestMirrors paused a node in mid-change. Here it pauses at each step of the change in turn.
 func TestAMirrorAnswersForANodeThatStopsWhileItChangesWitnesses(t *testing.T) {
+	t.Parallel()
 	const far = 80 * time.Millisecond
 	for name, c := range map[string]struct {
 		sites [][]time.Duration

@@ -301,6 +301,7 @@ func (r *overloadRun) overload(times, peak float64) {
 }
 
 func TestOverload(t *testing.T) {
+	t.Parallel()
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			if !*large && (!p.quick || p.members > 16 && testing.Short()) {

@@ -18,6 +18,7 @@ func (s *story) awaitPairing() {
 // Among three members a register's first claim needs both witnesses. Here one of them stops at each step of a pairing in turn.
 // It can be judged only if the node that pairs goes on publishing.
 func TestAWitnessThatStopsWhileItsWardPairsIsJudged(t *testing.T) {
+	t.Parallel()
 	s := tell(t, aboutToPair)
 	s.awaitPairing()
 	const step = 2 * time.Millisecond

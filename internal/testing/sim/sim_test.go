@@ -68,6 +68,7 @@ func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(3); seed < 8; seed++ {
 		if first, second := Run(seed, 0, nil).Trace(), Run(seed, 0, nil).Trace(); first != second {
 			t.Errorf("seed %d gave traces %x and %x", seed, first, second)

@@ -9,6 +9,7 @@ import (
 
 // A node is killed at each moment in turn, and must not spoil a search that it could not match.
 func TestANodeThatStopsAtABadMomentIsRuledOut(t *testing.T) {
+	t.Parallel()
 	const restart = "kill n0; start n0"
 	for name, start := range map[string]string{
 		"from old sealed to manifest": "found size=3; set n0 pledge=old-sealed; restart n0; advance by=15s; set n0 pledge=manifest; " + restart,
@@ -40,6 +41,7 @@ func TestANodeThatStopsAtABadMomentIsRuledOut(t *testing.T) {
 
 // The witness that alone stored a write goes back to before it. Its ward's word must keep it from vouching.
 func TestAWitnessOfThreeThatWentBackDoesNotVouchOnItsWardsWord(t *testing.T) {
+	t.Parallel()
 	for us := 4000; us < 40000; us += 250 {
 		s := tell(t, fmt.Sprintf("found size=3; copy n1; cut n0 / n2; write n0 id=a text=erosion; kill n0 n2; rollback n1 machine; heal; "+
 			"start n0 n1 n2; mute n0; advance by=%dus; kill n0; advance by=50s; search n2 text=erosion", us))
@@ -63,6 +65,7 @@ func TestANodeThatReturnsFromALongCutStaysRuledOut(t *testing.T) {
 
 // An echo that overtook another, or that no tell had asked for, once cost such a start a retry.
 func TestAJointRestartNeedsNoRetry(t *testing.T) {
+	t.Parallel()
 	for i := range 30 {
 		s := tell(t, fmt.Sprintf("found size=3; advance by=%dms; kill n0 n1 n2; start n0 n1 n2; advance by=100ms", i*700))
 		if reason := s.unready(); reason != "" || s.Err() != nil {

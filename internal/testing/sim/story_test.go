@@ -35,6 +35,7 @@ func TestStories(t *testing.T) { playStories(t, false) }
 func TestSeedsThatOnceFailed(t *testing.T) { playStories(t, true) }
 
 func playStories(t *testing.T, found bool) {
+	t.Parallel()
 	for _, path := range must(filepath.Glob("testdata/*")) {
 		if name := filepath.Base(path); strings.HasPrefix(name, "found-") == found {
 			twice := !strings.Contains(name, "paired-") && bytes.Contains(must(os.ReadFile(path)), []byte("mirror"))

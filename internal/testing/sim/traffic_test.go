@@ -42,6 +42,7 @@ func TestAWitnessThatMustWaitIsNotAskedWithoutPause(t *testing.T) {
 
 // The node is cut off at each moment of a change of witnesses, until it has lost its lease.
 func TestAHandoverGoesOnOnceACutHasHealed(t *testing.T) {
+	t.Parallel()
 	for wait := time.Duration(0); wait < 40*time.Millisecond; wait += 2 * time.Millisecond {
 		s := tell(t, "found size=5; kill n4; remove n4 / n0")
 		s.Advance(wait)
