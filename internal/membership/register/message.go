@@ -218,7 +218,7 @@ func Decode(body []byte) (*Message, error) {
 			f.Unknown()
 		}
 	}
-	if m.Kind == 0 || m.Kind == Append && m.Tail == nil && !m.has(Bare) || m.Kind == Promise && m.Claim.Epoch == 0 {
+	if f.Err() == nil && (m.Kind == 0 || m.Kind == Append && m.Tail == nil && !m.has(Bare) || m.Kind == Promise && m.Claim.Epoch == 0) {
 		f.Fail()
 	}
 	return m, f.Err()
