@@ -105,7 +105,7 @@ func runningNodes(dir string) ([]cluster.Node, error) {
 }
 
 func newNoteCommand() *cobra.Command {
-	var copied int64
+	var copied, killed int64
 	kinds := []string{history.Down, history.Up, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back}
 	cmd := &cobra.Command{
 		Use:   "note KIND ARCHIVE... >>NOTES",
@@ -118,11 +118,12 @@ func newNoteCommand() *cobra.Command {
 				return fmt.Errorf("%q is none of %v", args[0], kinds)
 			}
 			log := history.NewLog(cmd.OutOrStdout())
-			log.Add(history.Event{Fault: &history.Fault{At: log.Now(), Kind: args[0], Archives: args[1:], Copied: history.Time(copied)}})
+			log.Add(history.Event{Fault: &history.Fault{At: log.Now(), Kind: args[0], Archives: args[1:], Copied: history.Time(copied), Killed: history.Time(killed)}})
 			return log.Flush()
 		},
 	}
 	cmd.Flags().Int64Var(&copied, "copied", 0, "for old-disk: a moment while the node stood still to be copied, in µs since 1970; 0 is an empty disk")
+	cmd.Flags().Int64Var(&killed, "killed", 0, "for down: when the nodes were sent SIGKILL, in µs since 1970")
 	return cmd
 }
 
