@@ -74,3 +74,5 @@ Shares of all CPU, by `perf`. The two alliances differ in size, so the second ha
 Three times needs about 6 ms a search, and it takes 10. A quarter is now the price of waking a cold process for one message, and another two fifths or so follow from the five records written with each search.
 
 Not tried, with their shares before: one poller in place of 999 parked goroutines (1.5%), more room for garbage (up to 3%, but the heap is at its target), and raw system calls at the HTTP port (about 1%).
+
+[The next entry](crowd.md) has the burst, and takes up spaced rounds after all.
