@@ -31,7 +31,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	req.Memory, req.HasToken = s.transit.Open(), s.hasToken(r)
 	defer req.Memory.Release()
 	hit, err := s.find(req, r.PathValue("archive"), r.PathValue("id"), func(req planner.Request) planner.Result {
-		return s.inTurn(r, &req, func() planner.Result {
+		return s.inTurn(r, received, &req, func() planner.Result {
 			held.Start(received, &req)
 			return held.Search(context.WithoutCancel(r.Context()), req)
 		})

@@ -42,7 +42,7 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 	defer held.Close()
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
 		asked.lease = held
-		result := s.inTurn(r, &asked.Request, func() planner.Result {
+		result := s.inTurn(r, asked.received, &asked.Request, func() planner.Result {
 			held.Start(asked.received, &asked.Request)
 			wanted, done := port.WhileWanted(r, asked.Deadline)
 			defer done()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/shares"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -22,13 +23,13 @@ const (
 	overShare = "this client has more than its share of searches at this node, which others are using too; send fewer at once"
 )
 
-// inTurn runs a search when its client's share allows, or refuses it as overShare.
-func (s *server) inTurn(r *http.Request, req *planner.Request, run func() planner.Result) (result planner.Result) {
+// inTurn runs a search when its client's share allows, or refuses it as overShare. It waits until half its deadline at most.
+func (s *server) inTurn(r *http.Request, received arrival.Receipt, req *planner.Request, run func() planner.Result) (result planner.Result) {
 	kind := shares.Ordinary
 	if req.Page.Limit > largePage {
 		kind = shares.Large
 	}
-	turn, ok := s.shares.Enter(s.clientOf(r), kind, req.Deadline/2)
+	turn, ok := s.shares.Enter(s.clientOf(r), kind, time.Until(received.Whole.Add(req.Deadline/2)))
 	if !ok {
 		s.overShare.Add(1)
 		return planner.Result{Refusal: overShare, Coverage: coverage.NoneAsked(s.node.Chain().Current().Archives(), req.Archives, coverage.OverBudget, req.Explain)}

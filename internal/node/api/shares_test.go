@@ -8,10 +8,14 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/shares"
+	"tidewater/internal/search/planner"
 )
 
 func TestClientsAreToldApartByWhatTheyCannotMakeUp(t *testing.T) {
@@ -57,4 +61,23 @@ func TestAClientPastItsShareGetsA429AndAnotherIsFavoured(t *testing.T) {
 	if f.want(r, "coverage.status", `"refused"`, "coverage.missing.#", "5"); r.header.Get("Retry-After") == "" {
 		t.Error("there is no Retry-After")
 	}
+}
+
+func TestTheWaitForAShareCountsFromTheSearchsArrival(t *testing.T) {
+	f := start(t)
+	s := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler))
+	synctest.Test(t, func(t *testing.T) {
+		s.shares = shares.New(1)
+		r := httptest.NewRequestWithContext(t.Context(), "GET", "/search", nil)
+		s.shares.Enter(shares.Client{Token: "rival"}, shares.Ordinary, 0)
+		s.shares.Enter(s.clientOf(r), shares.Large, 0)
+		for age, want := range map[time.Duration]time.Duration{0: 2 * time.Second, time.Second: time.Second, time.Minute: 0} {
+			req, began := planner.Request{Deadline: 4 * time.Second}, time.Now()
+			req.Page.Limit = largePage + 1
+			result := s.inTurn(r, arrival.Receipt{Whole: began.Add(-age)}, &req, nil)
+			if waited := time.Since(began); result.Refusal != overShare || waited != want {
+				t.Errorf("a search that came %v ago waited %v for %q", age, waited, result.Refusal)
+			}
+		}
+	})
 }
