@@ -94,6 +94,7 @@ func (m *maker) filtered(q *query.Query) *query.Query {
 }
 
 func TestFiltersAgreeWithAScan(t *testing.T) {
+	t.Parallel()
 	for seed, sizes := range [][]int{{1, 70, 1200}, {300, 2000}, {1<<columnBits + 900, 2500, 700}} {
 		m := newMaker(uint64(seed))
 		var a archive

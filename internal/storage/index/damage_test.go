@@ -179,6 +179,7 @@ func TestDamagedBookDoesNotStopWrites(t *testing.T) {
 }
 
 func TestShortFiles(t *testing.T) {
+	t.Parallel()
 	file := new(archive).write(newMaker(4).records(5), nil)
 	for n := range file {
 		for _, short := range [][]byte{file[:n], file[n+1:]} {

@@ -53,6 +53,7 @@ func countsPage(groupings ...bucket.Grouping) query.Page {
 }
 
 func TestBucketsAgreeWithScan(t *testing.T) {
+	t.Parallel()
 	setFor(t, &costlySteps, 1)
 	for seed := range *seeds {
 		m := newMaker(seed)

@@ -64,6 +64,7 @@ func TestCutsLeaveLittleOverlapForFewRewrites(t *testing.T) {
 
 // Writes go on between the steps of a cut. The power fails before every step of I/O, and some steps fail.
 func TestACutLosesNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		disk, s, m := overlapping(t, r, 5)

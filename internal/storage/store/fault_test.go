@@ -185,6 +185,7 @@ func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
 }
 
 func TestDamageIsAnErrorOrHarmless(t *testing.T) {
+	t.Parallel()
 	disk, want := filled(t, 1)
 	r := rand.New(rand.NewPCG(1, 2))
 	check := func(damaged *vfs.Mem, what string) (found bool) {

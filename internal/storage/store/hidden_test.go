@@ -27,6 +27,7 @@ func restricted(id string, words int, a property.Access) *record.Record {
 }
 
 func TestEachReaderSeesExactlyItsRecords(t *testing.T) {
+	t.Parallel()
 	ok := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)

@@ -86,6 +86,7 @@ func checkWords(s *Store) error {
 
 // At each step of I/O, some of which fail, the store answers rightly, as do a copy of it and its disk after a power cut.
 func TestRebuildIsRightAtEveryStep(t *testing.T) {
+	t.Parallel()
 	disk, m := released(t)
 	r, s, steps := rand.New(rand.NewPCG(1, 0)), mustOpen(t, disk), 0
 	disk.SetHook(func(vfs.Op, string) error {
