@@ -58,7 +58,7 @@ Scheduling cannot be tried on halves. These are 1,000 nodes with 20 million reco
 | No naps, and admission lets twice the lag stand | 21.6 | 98.5%; 99.8% | 43 | 4.9 | 81.2%; 85% |
 
 Spaced rounds are in the product, for a crowd whose asks wait over 0.4 ms. They spare over a third of the witnesses' work, and a write's p50 is then 100 to 300 ms. The first row ran straight after the load, so the table may overstate their gain.
-The rest are in `naps.patch`. The waves and the looser admission may each be worth a few percent, which one run cannot show.
+The rest are in `naps.patch`, whose one line in `link/lag.go` must be applied by hand. The waves and the looser admission may each be worth a few percent, which one run cannot show.
 
 **Wrong guess: gathering messages would halve the cost of waking.** Near capacity the run queue gathers them already, and a nap that finds nothing is one more wake-up.
 
