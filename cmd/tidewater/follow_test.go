@@ -59,7 +59,7 @@ func TestANodeFollowsAnAddressAndACommand(t *testing.T) {
 	for want, source := range map[string]string{
 		"at least a second": "name = 'a'\nevery = 10\ncommand = ['true']",
 		"exactly one":       "name = 'a'\nevery = '1m'",
-		"visibility":        "name = 'a'\nevery = '1m'\ncommand = ['true']\nvisibility = 'own'",
+		"visibility":        "name = 'a'\nevery = '1m'\ncommand = ['true']\nvisibility = 'secret'",
 		"the same name":     "name = 'a'\nevery = '1m'\ncommand = ['true']\n[[source]]\nname = 'a'",
 	} {
 		set(source)
