@@ -9,3 +9,6 @@ We expect about 25 ms of CPU a search with mirrors, and most of a core on each m
 **One archive of 3 billion records.** Does one head with 64 shelves answer 2,000 asks a second, and bear the loss of a shelf?
 Its two copies take 900 GB, where our machine has 70. It held 40 million at most, which says little about the head's folds, or about the slowest of 64 machines.
 At 14 GB a shelf, 64 machines of 16 GiB are the fewest that hold it in memory.
+
+**The billion again.** The first run missed for causes that no run on one machine had shown: stalls taken for thin uplinks, layers sent again, a storm of dials, and saturated machines. Do their cures hold?
+The median machine was 61% busy, and some have only half of its speed. So this run has 108 servers, for 72.
