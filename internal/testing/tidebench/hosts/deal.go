@@ -113,8 +113,8 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	for _, k := range members {
 		for archive, size := range w.Sizes {
 			p := process{place: len(all), archive: archive, kind: k, records: size, weight: memberWeight*mean + float64(size)}
-			if d.Shelves[archive] > 0 { // it holds no records, but passes on every ask
-				p.records, p.weight = 0, memberWeight*mean+float64(size)/20
+			if d.Shelves[archive] > 0 { // it holds no records, but passes on every ask, and needs room for its folds
+				p.records, p.weight = 0, memberWeight*mean+float64(size)/5
 			}
 			all = append(all, p)
 		}
