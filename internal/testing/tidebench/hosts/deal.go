@@ -65,6 +65,10 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 		kind kind
 	}
 	siblings := make([][]placed, len(w.Sizes))
+	var all process
+	for _, p := range processes {
+		all.weight, all.records = all.weight+p.weight, all.records+p.records
+	}
 	for _, p := range processes {
 		var best *Load
 		for i := range d.Loads {
@@ -72,7 +76,7 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 			clashes := slices.ContainsFunc(siblings[p.archive], func(s placed) bool {
 				return s.Name == l.Name || !oneSite && (s.Site == l.Site) == (s.kind == mirror || p.kind == mirror)
 			})
-			if !clashes && (best == nil || l.with(p) < best.with(p)) {
+			if !clashes && (best == nil || l.with(p, all) < best.with(p, all)) {
 				best = l
 			}
 		}
@@ -128,8 +132,10 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	return all
 }
 
-// with returns the weight on each core, if the host took a process.
-func (l *Load) with(p process) float64 { return (l.weight + p.weight) / float64(l.Cores) }
+// with returns each core's share of all the weight, or of all the records if that is more, were the host to take a process.
+func (l *Load) with(p, all process) float64 {
+	return max((l.weight+p.weight)/all.weight, float64(l.Records+p.records)/float64(all.records)) / float64(l.Cores)
+}
 
 func (l *Load) take(p process) {
 	l.weight, l.Records = l.weight+p.weight, l.Records+p.records
