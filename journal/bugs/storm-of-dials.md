@@ -8,9 +8,10 @@ It had 99,584 connections half open, and made 3,073 dials a second. Half of its 
 **Cause.** A redial waited 100 ms, doubled for each failure. That suits a refusal, which costs two packets. But a dial that times out has sent several SYNs, or half a handshake, and six such came back to back.
 So the first timeouts raised the load that had caused them. The warmer gives way to congestion, but it learns only from handshakes that succeed, and only at the dialler, to which these were 50 links of 2,000.
 
-**Fix.** Among 64 members or more, a dial with no answer is followed by the longest wait at once, up to 30 s among 1,000. One that connected and then stalled waits up to four times that.
+**Fix.** Among 64 members or more, a dial that times out is followed by the longest wait at once, up to 30 s among 1,000. A later one that connects and then stalls waits up to four times that.
 A message still causes a dial within 2 s, and a member that restarts dials the others itself. Peers that are known to be behind NAT keep the quick redials.
 
-**Cost.** After a short partition, an idle link of a large alliance comes back within 30 s, where it took about as long as the partition.
+**Cost.** At first one stall was enough for the long wait. Among 1,000 nodes on one machine, a few searches then lacked an `unreachable` member soon after a start, which we took to be the cause.
+After a short partition, an idle link of a large alliance comes back within 30 s, where it took about as long as the partition.
 
-**Test.** `link.TestInACrowdADialThatTimesOutIsNotSoonRepeated`. Among 250, a stalled peer draws 1 dial in 30 s from each, for 3. No test has a line that the dials fill, so this shows fewer dials, and not that every such jam clears.
+**Test.** `link.TestInACrowdADialThatTimesOutIsNotSoonRepeated`. Among 250, a stalled peer draws under 2 dials in 30 s from each, for 2.5. No test has a line that the dials fill, so this shows fewer dials, and not that every such jam clears.

@@ -24,7 +24,7 @@ const (
 	firstIdleWait       = 100 * time.Millisecond
 	idleWaitPerMember   = 30 * time.Millisecond
 	// A dial that times out may have met a line or a machine that is full of the others' dials. So the next wait is
-	// the longest at once, and longer still if the peer is plainly there. journal/bugs/storm-of-dials.md has the figures.
+	// the longest at once, and longer still if a peer that is plainly there stalls again. journal/bugs/storm-of-dials.md has the figures.
 	stalledWaitPerMember = 120 * time.Millisecond
 	mostDoublings        = 16
 	// crowd is the fewest members whose dials could do that.
@@ -57,7 +57,7 @@ func (l *link) markDownLocked(how failure) {
 		o.quietUntil = now + min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond))
 	}
 	wait := min(firstIdleWait<<doublings, l.core.longestIdleWait())
-	if how == stalled && members >= crowd {
+	if how == stalled && o.failures > 1 && members >= crowd {
 		wait = members * stalledWaitPerMember
 	}
 	l.redialLocked(o, wait)

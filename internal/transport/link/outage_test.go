@@ -12,6 +12,7 @@ func TestInACrowdADialThatTimesOutIsNotSoonRepeated(t *testing.T) {
 		w.absent = how
 		m := w.start(0, func(m *Core) { m.warmer.congestion.Store(0) })
 		w.until("all are down", func() bool { return m.Stats().Down == members-1 })
+		w.run(m.longestIdleWait() + HandshakeTimeout) // in which each fails again
 		before := m.dials
 		w.run(30 * time.Second)
 		if each := float64(m.dials-before) / (members - 1); each > most || each < 1 {
