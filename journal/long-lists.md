@@ -60,6 +60,25 @@ Each change by itself, in contenders among 30 archives with 5 million records, o
 
 Badges gain nothing alone. With the long lists they take a third off `pair`. The sizes 256, 48 and 128 were worked out on paper, and not swept.
 
+## At 60 billion
+
+```sh
+tidebench requests --records 60000000000 --sample 36 --scan 0.01 --searches 2000 --seed 9137 --abridge    # 2.5 core-hours, 3 GB
+```
+
+The largest of the 36 is the 14th of the 1,000, with about 570 million records. Each stands for 28 archives, and the wide kinds had only 24 to 91 searches each.
+
+| Contenders | All | `subject` | `pan` | `area` | `place` | `known` | `pair` | `quote` |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| [0.3.0](spans.md#at-full-size), 16 archives, another run | 107 | 76 | 65 | 89 | 317 | 668 | 784 | 478 |
+| The [format's model](manifest-format.md#at-60-billion) | 46 to 49 | 5.5 | 5.4 | | 304 | 721 | 580 | 434 |
+| **Now** | **55.4** | **14.3** | 15.1 | 76.7 | 309 | 634 | 725 | 333 |
+
+**The aim of 50 is missed by a tenth.** Floors from 1% of the records are too low, which can only raise the count, and the model scanned a quarter. Leaving out the 13 largest archives and the budget for visits may lower it.
+Nearly all of the gain is that of visits. Long lists do little here, since the median archive has 17 million records. `area` hardly gained, probably for its end dates.
+
+A member received 36 KB/s of layers by this sample, against 22 in whole alliances of up to 100 million records. A few busy archives decide that figure, so it may be chance. We did not find out.
+
 ## What a keeper holds
 
 Bytes a record of one tier, with its index, from the archive of rank 200. The first column has the old choices in the new encoding.
