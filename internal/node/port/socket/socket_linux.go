@@ -82,6 +82,7 @@ func ReadStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
 	header := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
 	header.SetControllen(int(unsafe.Sizeof(control)))
 	n, err = moved(unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&header)), 0))
+	afterRead(fd)
 	if control.Level == unix.SOL_SOCKET && control.Type == unix.SCM_TIMESTAMPNS {
 		stamp = time.Unix(control.at.Unix())
 	}
@@ -90,6 +91,7 @@ func ReadStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
 
 // Write writes what the kernel has room for.
 func Write(fd int, p []byte) (int, error) {
+	beforeWrite()
 	return moved(unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0))
 }
 

@@ -1,0 +1,7 @@
+//go:build !race
+
+package socket
+
+func beforeWrite() {}
+
+func afterRead(int) {}
