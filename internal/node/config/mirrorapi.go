@@ -40,14 +40,20 @@ func (t Tokens) Equal(o Tokens) bool {
 	return t.Write == o.Write && slices.Equal(t.Readers, o.Readers) && (t.Readers == nil) == (o.Readers == nil)
 }
 
-// TakeTokens puts a node's tokens into effect at its mirror, even if they cannot be stored.
-func (c *Config) TakeTokens(t Tokens) error {
+// withTokens returns a mirror's credentials with its node's tokens.
+func (c *Config) withTokens(t Tokens) *Credentials {
 	next := *c.Current()
 	next.WriteToken, next.ReaderTokens = t.Write, t.Readers
-	if c.closeMirror(&next); c.Tokens().Equal(Tokens{next.WriteToken, next.ReaderTokens}) && !c.tokensUnsaved.Load() {
+	c.closeMirror(&next)
+	return &next
+}
+
+// TakeTokens puts a node's tokens into effect at its mirror, even if they cannot be stored.
+// It stores them first, so that no crash brings back a token that has been refused.
+func (c *Config) TakeTokens(t Tokens) error {
+	if next := c.withTokens(t); c.Tokens().Equal(Tokens{next.WriteToken, next.ReaderTokens}) && !c.tokensUnsaved.Load() {
 		return nil
 	}
-	c.reloaded.Store(&next)
 	home := vfs.OS(c.Dir)
 	var err error
 	if t.Readers != nil {
@@ -58,6 +64,7 @@ func (c *Config) TakeTokens(t Tokens) error {
 	if err == nil {
 		err = vfs.WriteFile(home, WriteTokenFile, []byte(t.Write+"\n"))
 	}
+	c.reloaded.Store(c.withTokens(t))
 	c.tokensUnsaved.Store(err != nil)
 	return err
 }
