@@ -33,6 +33,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [planner](planner.md) | One wave of asks, and asking again for winners |
 | [scouts](scouts.md) | A floor for the page before most archives are asked |
 | [one-planner](one-planner.md) | Weighing CPU, bytes and round trips, and proving the silent |
+| [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
 | [outranking](outranking.md) | Asking in waves, and stopping when the page is proved |
 | [tokenizer](tokenizer.md) | The second tokenizer |
 | [sections](sections.md) | A segment of tagged sections |

@@ -17,7 +17,20 @@ Each row is one run of 3 s with 100 million records, and 2,000 searches a second
 
 The 21 stopped nodes of world 21 include the sixth largest archive, which a fifth of the searches needed. None of them was stale.
 Among 260 mirrored archives with a million records, three new worlds gave 99.3, 99.6 and 99.4%, and 98.9, 99.3 and 99.6 with 2% down. That was 97.1.
+Without mirrors they gave 97.2, 98.9 and 98.3, and 92.8, 89.7 and 96.2 with 2% down. On `thin,fast=8` they gave 99.4, 99.3 and 98.8.
 A run costs 15 to 80 CPU minutes, so the cures were not measured one at a time. The figures below are of the class that each was aimed at.
+
+### Real processes
+
+`bench/links.sh` with 100 nodes, 300,000 records and 50 searches a second on `thin,cut=4`, for 30 s in turns, on six shared cores. None of the 8,970 answers was wrong.
+
+| | Good, % | Writes acknowledged, % | A node's KB/s |
+| --- | --- | --- | --- |
+| 0.3.0 | 79.1, 66.7, 66.9 | 86, 81, 80 | 51, 61, 67 |
+| This build | 84.8, 65.3, 73.6 | 99.6, 96, 97 | 57, 151, 147 |
+
+**That is a small gain, and none in one turn.** Each turn begins 10 s after a restart of all. In the last two, a node sent about 100 KB/s of layers, against 24 in the first, and the emulator was 3 to 4 ms late.
+We did not find out why. Under 256 members, nodes also fetch whole filters, at up to 1 MiB/s whatever their lines.
 
 ## The cures
 
