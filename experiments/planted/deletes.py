@@ -4,6 +4,7 @@ from fault import Fault, Tests, sim
 REMOTE = sim("TestADeleteWaitsForARemoteClient")
 OWNER = (Tests("search/answer"), REMOTE)
 PLANNER = (Tests("search/planner", "Release|Recall"), REMOTE)
+HANDED = (Tests("search/planner", "Handed|OnlyItsOwnNode"),)
 REAL = Tests("../cmd/tidewater", "TestNoByteOfAReplyIsSentAgain|TestADeleteWaitsUntilAClient")
 SOCKET = (Tests("node/port/delivery"), REAL)
 
@@ -29,5 +30,9 @@ FAULTS = [
     Fault("Every reply passes for one with no hits", "search/planner/calls.go", "!ask.HasHits(reply.Payload)", "true", PLANNER),
     Fault("A recall releases whatever it names", "search/planner/release.go", "return lingers || id>>callBits > u.last", "return lingers && false", PLANNER),
     Fault("A planner answers another process's recall", "search/planner/release.go", "req.Released.Planner != p.unreleased.planner", "false", PLANNER),
+    Fault("A handed search holds records only until the mirror's deadline", "search/planner/calls.go", "cs.job.deadline+cs.job.early-now", "cs.job.deadline-now", HANDED),
+    Fault("A handed search is released when the mirror replies", "search/planner/deputy.go", "d.held = append(d.held, e)", "e.release()", HANDED),
+    Fault("A handed search misses the node's latest writes", "search/planner/handover.go", "own != nil {", "own != nil && false {", HANDED),
+    Fault("A handed search may come from any member", "search/planner/deputy.go", "from.Machine != leaderOf(d.planner.cfg.Self.Member())", "false", HANDED),
     Fault("A search is released when it ends", "search/planner/release.go", "\tif !held {\n", "\tif p.unreleased.remove(serial); !held {\n", PLANNER),
 ]
