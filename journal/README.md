@@ -134,6 +134,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [check-of-links-and-tiers](check-of-links-and-tiers.md) | Relays, heads, tiers and the planner, under load and faults |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [check-of-fail-over-and-shelves](check-of-fail-over-and-shelves.md) | Either machine, and shelves, under load and faults: cases and violations |
+| [check-of-one-register](check-of-one-register.md) | The same for the one register, hidden records, hosted mirrors and changes |
 | [checks](checks.md) | Checks side by side, and tests of whole nodes |
 | [planted-faults](planted-faults.md) | Breaking the product to see that a test fails, and a second look at changed fault tests |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |

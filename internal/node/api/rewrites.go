@@ -73,12 +73,10 @@ func (r *rewrites) note(ids idset.Set) {
 	}
 }
 
-// since reports whether a record may have been written after a listing. It takes the epoch and the store's write sequence now.
-func (r *rewrites) since(m listMark, id string, epoch, seq uint64) bool {
+// since reports whether a record may have been written after a listing.
+// The store's sequence cannot stand in for the notes, since an import that changes nothing leaves it as it was.
+func (r *rewrites) since(m listMark, id string, epoch uint64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m.writer != r.process+epoch || m.count < r.known {
-		return seq != m.seq
-	}
-	return r.written[idset.Hash(id)] > m.count
+	return m.writer != r.process+epoch || m.count < r.known || r.written[idset.Hash(id)] > m.count
 }

@@ -43,7 +43,7 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 		changed, epoch := make([]bool, len(deletes)), s.epoch()
 		if err := snap.GetAll(deletes, func(i int, stored []byte) {
 			v := asked.Records[i]
-			changed[i] = record.ETag(stored) != v.ETag || v.Listed != "" && s.rewrites.since(marks[v.Listed], v.ID, epoch, snap.Seq())
+			changed[i] = record.ETag(stored) != v.ETag || v.Listed != "" && s.rewrites.since(marks[v.Listed], v.ID, epoch)
 		}); err != nil {
 			return nil, err
 		}

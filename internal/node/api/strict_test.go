@@ -63,14 +63,15 @@ func TestADeleteKeepsARecordThatWasWrittenAgainAlike(t *testing.T) {
 		f.want(f.call(200, deleting, versions), "deleted", "2", "changed", "2")
 	}
 
-	// Another process knows only whether anything has been written.
+	// Another process cannot tell, even if the log is as it was: an import may have found the records unchanged.
 	versions = listed()
 	f.call(200, bulk, feature(1))
 	f.pause(f.handler())()
 	f.want(f.call(200, deleting, versions), "deleted", "0", "changed", "2")
 	versions = listed()
 	f.pause(f.handler())()
-	f.want(f.call(200, deleting, versions), "deleted", "2", "changed", "0")
+	f.want(f.call(200, deleting, versions), "deleted", "0", "changed", "2")
+	f.want(f.call(200, deleting, listed()), "deleted", "2", "changed", "0")
 }
 
 func TestASearchByGETWithABodyIsRefused(t *testing.T) {
