@@ -78,3 +78,21 @@ The head had 3.7 GB of runs on its heap, in pieces of 750 MB, and lay at its sof
 - A fold does without two workers for each core that the rest of the process uses. So a busy head gives it one.
 - It holds its files on the shelves, as a backup does. If shelves fail, it waits as long as it has already worked. One that still fails starts again from nothing.
 - Each probe of a sketch's filter was a cache miss, so they are prefetched. The gain was not measured.
+
+## Doubling the shelves
+
+The target has 150 million records and 16 cores of shelves. We had room for 20 million and four cores in all, so this is an **emulation**: each shelf acts as one core that is 32 times slower (`experiments/shelves`).
+Queues, the choice of copies and hedges are real. Each rate ran once for 12 s, with writes and a deadline of 3 s, and no answer was checked.
+
+| Searches a second | 2 shelves | 4 | 8 | Gain |
+| --- | --: | --: | --: | --- |
+| The most goodput, in overload | 169 | 321 | 586 | 1.9, 1.8 |
+| The highest rate that passed | 140 | 280, though 200 failed | 320 | 2.0, **1.1** |
+
+So capacity grows as it should, and the passing rate does not yet. With 8 shelves, 480 failed with its full goodput, which points to writes. Each of those needs every shelf, and waits in the queue of the busiest. We did not confirm that.
+
+An earlier figure of 1.3 compared the CPU of shelves that were mostly idle. In such a profile, over half is waking up and system calls.
+
+## Archives without shelves
+
+In a profile of such a node, under searches and writes, functions that concern shelves had 0.2% of the CPU, which was one sample. The 2% that was once measured between two programs was not measured again.
