@@ -38,6 +38,29 @@ One test failed in it, `TestAMirrorAnswersForItsNode`: a delete got a 503 since 
 
 Two traps: `nproc` in a pinned step counts only its lane, which would have cut the simulation's seeds to a quarter without a word. And a shell without job control has its background jobs ignore SIGINT.
 
+## Five lanes
+
+With pairs and shelves the run took about 20 minutes. The race step took 1,026 s, of which one package, the simulation, took 1,016: its slow tests ran in turn. The store took 677 s and the index 618 s, each on one core.
+Their slowest tests now run in parallel, with the same seeds and work. Most tests of the index cannot, since they set the package's variables.
+
+| lane | cores | CPU, s | expected, s |
+| --- | --- | --- | --- |
+| race | 10 | 7,500 | 750 |
+| lint, experiments, simulation, release | 6 | 4,700 | 790 |
+| promises, take-over, shelves, hidden, and real clients | 7 | 1,100 | 770, by the clock |
+| upgrades, old pledges, relays, S3, known issues | 5 | 650 and their nodes | 770, by the clock |
+| test, overload | 4 | 2,900 | 780 |
+
+With stress before them that is 15.5 minutes. **That is arithmetic**, from one run and the measured cost of the steps and seeds added since.
+
+- `GOGC=400` saves the small simulations 11% of their CPU (14.4 and 14.1 s against 13.0 and 12.6 s for 24 seeds). `GOGC=800` saved a quarter in two tests of the index under the race detector.
+  It is not set there, since the nodes that tests start would inherit it, and a node given `GOGC` leaves out its own tuning.
+- **Not tried:** the simulation at idle priority on the cores of the two lanes that mostly wait. A node sheds searches by how long it waits for a core, and one shed search fails `take-over`.
+
+**Load or fault?** On a busy machine most histories fail `on time`, by a few searches of 30 ms during which the whole process stood still. Two patterns were not that:
+hang-ups that ended just before the note of a kill, which was [the judge's mistake](../docs/history-checker.md#reading-a-verdict), and replies that came [exactly 100 ms after a stall](bugs/a-429-came-late.md).
+A roster that never settled looked like a livelock, until the history of another lane showed writes of a minute at the same time. Cores can be set apart, and the disk cannot.
+
 ## Whole nodes under a virtual clock
 
 The simulation runs `core` with no goroutines, and the end-to-end tests run programs that are built without the race detector. So no test had the detector on a node's own goroutines.
