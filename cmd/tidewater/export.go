@@ -62,7 +62,7 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	f := cmd.Flags()
 	f.VarP(&outputFlag{&o.output, os.Args}, "output", "o", "write this `file` instead of standard output")
 	f.StringVar(&o.format, "format", "", "geojson, ndjson, csv or parquet (default by the name of the file, or geojson)")
-	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
+	o.addSort(cmd)
 	f.StringVar(&o.dir, "dir", "", "save every record in this `folder` of a stopped node, which need not be a member")
 	f.StringVar(&o.receipt, "receipt", "", "write the search, its time, and each archive's count, licence and credit to this `file` (default: the output's name and "+receiptSuffix+")")
 	f.BoolVar(&o.resume, "resume", false, "go on from where an export to the same --output stopped")

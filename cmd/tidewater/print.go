@@ -68,16 +68,22 @@ func shorten(text string, most int) string {
 }
 
 // printPages prints the records as one table, then how far to rely on them.
-func printPages(out io.Writer, pages []*client.Page) {
+func printPages(out io.Writer, pages []*client.Page, property string) {
 	table, shown := newTable(out), 0
+	row := func(cells ...string) { // the first is the property's
+		if property == "" {
+			cells = cells[1:]
+		}
+		printRow(table, cells...)
+	}
 	for _, page := range pages {
 		for _, feature := range page.Features {
 			if shown++; shown == 1 {
-				printRow(table, "TIME (UTC)", "ARCHIVE", "ID", "TITLE")
+				row(property, "TIME (UTC)", "ARCHIVE", "ID", "TITLE")
 			}
 			v := gjson.GetManyBytes(feature, "collection", "id",
 				"properties.datetime", "properties.start_datetime", "properties.title", "properties.description")
-			printRow(table, minute(cmp.Or(v[2].Str, v[3].Str)), v[0].Str, v[1].Str, shorten(cmp.Or(v[4].Str, v[5].Str), 70))
+			row(shorten(propertyText(feature, property), 30), minute(cmp.Or(v[2].Str, v[3].Str)), v[0].Str, v[1].Str, shorten(cmp.Or(v[4].Str, v[5].Str), 70))
 		}
 	}
 	table.Flush()

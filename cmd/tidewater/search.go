@@ -44,7 +44,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 	o.add(cmd)
 	f := cmd.Flags()
 	f.IntVar(&o.limit, "limit", defaultLimit, "show at most this many records")
-	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
+	o.addSort(cmd)
 	f.BoolVar(&o.search.Count, "count", false, "count all the matches")
 	f.BoolVar(&o.json, "json", false, "print the node's replies, one line for each page of up to 1,000 records")
 	return cmd
@@ -73,7 +73,7 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 		search.Cursor, search.Count = page.Next, false
 	}
 	if !o.json {
-		printPages(out, pages)
+		printPages(out, pages, sortedProperty(search.SortBy))
 	}
 	return outcome(pages...)
 }

@@ -66,8 +66,7 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
 	f.StringSliceVar(&o.search.Exclude, "exclude-archive", nil, "leave these archives out")
 	f.StringArrayVar(&o.search.IDs, "id", nil, "the record has this id; may be repeated")
-	cmd.MarkFlagsMutuallyExclusive("place", "near", "area", "bbox")
-	cmd.MarkFlagsRequiredTogether("near", "radius")
+	cmd.MarkFlagsMutuallyExclusive("place", "radius", "area", "bbox")
 	_ = cmd.RegisterFlagCompletionFunc("near", o.completePlace)
 	_ = cmd.RegisterFlagCompletionFunc("place", o.completePlace) // fails only for a flag that does not exist
 }
@@ -79,6 +78,9 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 		return s, usageError{err}
 	}
 	if s.Filter, err = filterOf(ctx, o.where, o.node, os.Stderr); err != nil {
+		return s, err
+	}
+	if s.Near, err = o.origin(); err != nil {
 		return s, err
 	}
 	s.DeadlineMS = o.deadline.Milliseconds()
@@ -101,7 +103,9 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 // region returns the geometry of --place, --area or --near, or nil if there is none.
 func (o *searchFlags) region(ctx context.Context) (json.RawMessage, error) {
 	switch {
-	case o.near != "" || o.radius != "":
+	case o.near != "" && o.radius == "" && !o.byDistance():
+		return nil, usagef("--near needs --radius, or --sort distance")
+	case o.radius != "":
 		return o.surroundings(ctx)
 	case o.places != "" && o.place == "":
 		return nil, usagef("--places needs --place or --near; to search all that a file holds, use --area")
@@ -109,7 +113,7 @@ func (o *searchFlags) region(ctx context.Context) (json.RawMessage, error) {
 		places, err := o.findPlaces(ctx, o.place)
 		return client.Union(places), err
 	case o.within:
-		return nil, usagef("--within needs --place or --area, or else --near")
+		return nil, usagef("--within needs --place or --area, or else --near and --radius")
 	}
 	return nil, nil
 }

@@ -147,7 +147,7 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 	}
 	from, _ := query.ParseCursor(rest.Cursor)
 	// A share of all archives that must answer cannot be asked of each lane.
-	if page.Next != "" && f.Count != nil && f.Search.MinCoverage == 1 && !f.namesOneArchive() && from.Order != query.Relevance {
+	if page.Next != "" && f.Count != nil && f.Search.MinCoverage == 1 && !f.namesOneArchive() && from.Order.ByTime() {
 		n.Plan.Order, n.Plan.Apart = from.Order, largest(f.Count(ctx, f.Search))
 	}
 	if page.Next != "" {

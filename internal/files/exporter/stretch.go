@@ -52,7 +52,7 @@ func (s stretch) cut(earlier string, pages int) []stretch {
 	at, ok := query.ParseCursor(s.Cursor)
 	page := float64(from.After.Rank) - float64(at.After.Rank)
 	length := min(page*float64(min(pages, longestStretch)), (float64(at.After.Rank)-float64(s.Floor))/2)
-	if !began || !ok || at.Order == query.Relevance || page < 1 || length < shortestStretch*page {
+	if !began || !ok || !at.Order.ByTime() || page < 1 || length < shortestStretch*page {
 		return []stretch{s}
 	}
 	rank := at.After.Rank - int64(length)

@@ -129,12 +129,17 @@ func Seek(t *Test) *Sought {
 
 // RulesOut reports whether p proves that no record passes a test. What it cannot read proves nothing.
 func (p Packed) RulesOut(s *Sought) bool {
+	var texts [maxTexts]uint16
+	e := Entry{texts: texts[:0]}
+	return p.find(s.test.Name, &e) && !s.mayPass(&e)
+}
+
+// find reads a property's entry into e, which stays empty if no record has it. It reports false if p does not say.
+func (p Packed) find(wanted string, e *Entry) bool {
 	r, more := p.open()
 	for r.Len() > 0 && r.Err() == nil {
-		if name, entry := r.Bytes(), r.Bytes(); string(name) == s.test.Name {
-			var texts [maxTexts]uint16
-			e := Entry{texts: texts[:0]}
-			return e.read(entry) == nil && !s.mayPass(&e)
+		if name, entry := r.Bytes(), r.Bytes(); string(name) == wanted {
+			return e.read(entry) == nil
 		}
 	}
 	return r.Err() == nil && !more

@@ -75,7 +75,7 @@ func TestALaterReleasesConditionIsNeverSkipped(t *testing.T) {
 			t.Errorf("%s: %v, want %v", name, err, c.want)
 		}
 	}
-	if _, err := ParsePage((&Page{Order: Relevance + 1}).Append(nil)); !errors.Is(err, wire.ErrUnsupported) {
+	if _, err := ParsePage((&Page{Order: Least + 1}).Append(nil)); !errors.Is(err, wire.ErrUnsupported) {
 		t.Errorf("a new order: %v", err)
 	}
 }

@@ -18,9 +18,18 @@ const (
 	Newest Order = iota
 	Oldest
 	Relevance
+	Nearest  // to a point
+	Greatest // value of a property
+	Least
 )
 
-// Rank ranks a record by its sort time. For Relevance, use Weights.Rank.
+// ByTime reports whether ranks follow from sort times.
+func (o Order) ByTime() bool { return o <= Oldest }
+
+// HasBasis reports whether the order needs a Basis.
+func (o Order) HasBasis() bool { return o >= Nearest }
+
+// Rank ranks a record by its sort time, in an order that is ByTime.
 func (o Order) Rank(sort record.Time) int64 {
 	if o == Oldest {
 		return -int64(sort)

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
 )
@@ -12,12 +13,13 @@ import (
 // Page says which of the matches are wanted.
 type Page struct {
 	Order   Order
+	By      *Basis // nil unless the order has one
 	Weights Weights
 	After   *Position // only matches that come later; nil for the first page
 	Floor   *int64    // if not nil, only matches of this rank or higher
 	Limit   int
 	Count   bool // count all matches, whatever After and Floor are
-	// Groupings sort all matches into buckets. They need Count.
+	// Groupings sort all matches into buckets. They need Count, and an order with no basis.
 	Groupings []bucket.Grouping
 	// Window, if not nil, leaves out the records that did not change in it. Only the machines of one archive send it.
 	Window *Window
@@ -26,8 +28,13 @@ type Page struct {
 // Rank is the plain meaning of a record's rank, which indexes must agree with.
 // Scored is the query's ScoredWords, and is needed only for Relevance.
 func (p *Page) Rank(r *record.Record, scored []string) int64 {
-	if p.Order != Relevance {
+	switch p.Order {
+	case Newest, Oldest:
 		return p.Order.Rank(r.Sort)
+	case Nearest:
+		return p.By.RankShape(r.Shape)
+	case Greatest, Least:
+		return p.RankBody(new(property.Reader), r.JSON)
 	}
 	return p.Weights.RankRecord(r, scored, make([]uint32, len(scored)))
 }
@@ -44,6 +51,7 @@ const (
 	tagFloor        = 8*wire.Field | wire.Number
 	tagGrouping     = 9*wire.Field | wire.Blob | wire.Required // one for each
 	tagWindow       = 10*wire.Field | wire.Blob | wire.Required
+	tagBasis        = 11*wire.Field | wire.Blob | wire.Required
 )
 
 // Append appends p for ParsePage.
@@ -60,6 +68,9 @@ func (p *Page) Append(dst []byte) []byte {
 	}
 	if p.Window != nil {
 		dst = wire.AppendNested(dst, tagWindow, p.Window.append)
+	}
+	if p.By != nil {
+		dst = wire.AppendNested(dst, tagBasis, p.By.append)
 	}
 	if p.Floor != nil {
 		dst = wire.AppendInt(dst, tagFloor, *p.Floor)
@@ -79,7 +90,7 @@ func ParsePage(data []byte) (p Page, err error) {
 	for f.Next() {
 		switch f.Tag {
 		case tagOrder:
-			if p.Order = Order(f.Uint()); f.Uint() > uint64(Relevance) {
+			if p.Order = Order(f.Uint()); f.Uint() > uint64(Least) {
 				f.Unknown()
 			}
 		case tagLimit:
@@ -102,11 +113,17 @@ func ParsePage(data []byte) (p Page, err error) {
 		case tagWindow:
 			p.Window, err = parseWindow(f.Blob())
 			f.Check(err)
+		case tagBasis:
+			p.By, err = parseBasis(f.Blob())
+			f.Check(err)
 		case tagFloor:
 			p.Floor = new(f.Int())
 		default:
 			f.Unknown()
 		}
+	}
+	if f.Err() == nil && p.Order.HasBasis() && (p.By == nil || (p.By.Property == "") != (p.Order == Nearest) || len(p.Groupings) > 0) {
+		f.Fail()
 	}
 	return p, f.Err()
 }

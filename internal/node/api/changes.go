@@ -23,7 +23,7 @@ func (s *search) parseSince(p params, chain *roster.Chain) error {
 		}
 		return nil
 	}
-	for _, name := range []string{"sortby", "count", cursorParam} {
+	for _, name := range []string{"sortby", "near", "count", cursorParam} {
 		if p[name] != nil {
 			return badRequest("%s belongs to a search, and not to /changes", name)
 		}

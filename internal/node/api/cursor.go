@@ -8,8 +8,8 @@ func resume(page query.Page, q *query.Query, text string) (query.Page, error) {
 	if !ok {
 		return page, badRequest("%s is not from a next link", cursorParam)
 	}
-	if cursor.Order != page.Order || (page.Order == query.Relevance && len(cursor.Weights.IDF) != len(q.ScoredWords())) {
-		return page, badRequest("%s is from a search with another sortby or q", cursorParam)
+	if cursor.Order != page.Order || cursor.Basis != page.By.Hash() || (page.Order == query.Relevance && len(cursor.Weights.IDF) != len(q.ScoredWords())) {
+		return page, badRequest("%s is from a search with another sortby, near or q", cursorParam)
 	}
 	page.Weights, page.After = cursor.Weights, &cursor.After
 	return page, nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"strconv"
-	"strings"
 	"time"
 
 	"tidewater/internal/model/query"
@@ -52,8 +51,8 @@ func (p params) options() (req planner.Request, err error) {
 func (p params) page(q *query.Query, archives query.Archives) (query.Page, error) {
 	limit, errLimit := p.integer("limit", defaultLimit, 1)
 	count, errCount := p.flag("count")
-	order, errOrder := parseOrder(p["sortby"], len(archives.Only) == 1)
-	page := query.Page{Order: order, Limit: min(limit, query.MaxLimit), Count: count}
+	order, by, errOrder := p.order(len(archives.Only) == 1)
+	page := query.Page{Order: order, By: by, Limit: min(limit, query.MaxLimit), Count: count}
 	switch err := cmp.Or(errLimit, errCount, errOrder); {
 	case err != nil:
 		return page, err
@@ -63,27 +62,6 @@ func (p params) page(q *query.Query, archives query.Archives) (query.Page, error
 		return resume(page, q, p.first(cursorParam))
 	}
 	return page, nil
-}
-
-var orders = map[string]query.Order{
-	"-datetime": query.Newest, "newest": query.Newest,
-	"+datetime": query.Oldest, "datetime": query.Oldest, "oldest": query.Oldest,
-	"-relevance": query.Relevance, "relevance": query.Relevance,
-}
-
-// parseOrder takes further keys only if they say how ties are broken anyway.
-func parseOrder(keys []string, oneArchive bool) (query.Order, error) {
-	if len(keys) == 0 {
-		return query.Newest, nil
-	}
-	// A + that was not escaped in a URL arrives as a space.
-	order, known := orders[strings.Replace(strings.TrimSpace(keys[0]), "properties.", "", 1)]
-	ties := strings.NewReplacer("+", "", " ", "").Replace(strings.Join(keys[1:], ","))
-	if known && (ties == "" || ties == "collection" || ties == "collection,id" || ties == "id" && oneArchive) {
-		return order, nil
-	}
-	return 0, badRequest("sortby: %.80q is not supported; give -datetime (newest first), +datetime (oldest first) or -relevance (best first), "+
-		"and then at most +collection,+id", strings.Join(keys, ","))
 }
 
 // integer reads a whole number. One too large to matter counts as math.MaxInt32.

@@ -42,7 +42,7 @@ var forms = map[string]form{
 	"q": texts, "stem": boolean, "bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
 	"instruments": list, "keywords": list, "collections": list, "exclude_collections": list, "ids": list,
 	"filter": expression, "filter-lang": text, "filter-crs": text,
-	"limit": number, "sortby": sortKeys, "fields": fieldSets, "count": boolean, cursorParam: text,
+	"limit": number, "sortby": sortKeys, "near": numbers, "fields": fieldSets, "count": boolean, cursorParam: text,
 	"deadline_ms": number, "max_fanout": number, "min_coverage": number,
 	"after": list, "explain": boolean, "why": list,
 	"f": text, // OGC clients ask for JSON this way

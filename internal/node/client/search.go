@@ -31,6 +31,7 @@ type Search struct {
 	IDs         []string        `json:"ids,omitempty"`
 	Limit       int             `json:"limit,omitzero"`
 	SortBy      string          `json:"sortby,omitzero"`
+	Near        []float64       `json:"near,omitempty"`
 	Count       bool            `json:"count,omitzero"`
 	DeadlineMS  int64           `json:"deadline_ms,omitzero"`
 	MaxFanout   *int            `json:"max_fanout,omitzero"`

@@ -121,10 +121,8 @@ func (t *target) whyEligible() string {
 }
 
 func (t *target) describe(order query.Order) string {
-	proof := "outranked: its manifest proves that any match of its own is older than every record on this page"
-	if order == query.Oldest {
-		proof = "outranked: its manifest proves that any match of its own is newer than every record on this page"
-	}
+	worse := [...]string{query.Newest: "is older than", query.Oldest: "is newer than", query.Nearest: "is further away than", query.Greatest: "comes after", query.Least: "comes after"}[order]
+	proof := "outranked: its manifest proves that any match of its own " + worse + " every record on this page"
 	switch {
 	case t.weighs:
 		return "its statistics are missing: " + string(t.reason)

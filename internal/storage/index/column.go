@@ -249,7 +249,7 @@ func blockExtent(ends []byte, block uint32) (from, to uint64) {
 // columnsAt implements testable.
 func (seg *reader) columnsAt(leaf uint32, t *property.Test) (b columnBlock, first, end uint32, ok bool) {
 	e := seg.layout.section(columnsName)
-	if ok = e.version == columnsVersion || e.version == roundedColumns && !t.NeedsUnsigned(); e.Len == 0 || !ok {
+	if ok = e.version == columnsVersion || e.version == roundedColumns && t != nil && !t.NeedsUnsigned(); e.Len == 0 || !ok {
 		return b, 0, exhausted, ok
 	}
 	section, block := stretch{pages: &seg.pages, window: &seg.pages.brief, extent: e.extent}, leaf/columnLeaves

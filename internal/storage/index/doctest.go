@@ -36,7 +36,7 @@ type docTest struct {
 // testable is what a docTest needs from a source.
 type testable interface {
 	// columnsAt returns the block of columns that includes leaf, and the leaves [first, end) that it covers. It reports
-	// false if no columns that serve t were built for those leaves.
+	// false if no columns that serve t were built for those leaves. A nil t stands for every test.
 	columnsAt(leaf uint32, t *property.Test) (b columnBlock, first, end uint32, ok bool)
 	// sortedIn returns the docs of a mask whose sort time is in span.
 	sortedIn(leaf uint32, mask uint64, span record.Span) uint64

@@ -22,6 +22,7 @@ const (
 // so that a segment can cache them, and then added to the counters.
 type grouper struct {
 	counters []bucket.Counter // empty unless the search has groupings
+	gathers  bool             // matches are wanted, for the counters or for rankPart
 	matches  setBuilder
 	// notes holds the counts for the current part. They are complete only if there are no more than maxNotes.
 	notes []note
@@ -53,7 +54,7 @@ func mergeCounters(into, from []bucket.Counter) {
 	}
 }
 
-func (g *grouper) active() bool { return len(g.counters) > 0 }
+func (g *grouper) active() bool { return g.gathers }
 
 // matched counts some live docs of a leaf.
 func (s *searcher) matched(leaf uint32, mask uint64) {

@@ -95,6 +95,7 @@ type searcher struct {
 	crew      *crew // nil until the search has proved costly
 	scratch   cursor
 	term      []byte
+	body      []byte
 	shape     geo.Shape
 	positions [2][]uint32
 }
@@ -174,16 +175,19 @@ func (s *searcher) begin(req request, read *reading) {
 		s.parts = append(s.parts, part.Source.open(read))
 	}
 	s.top.reset(s.parts, req.archive, req.page)
-	s.groups.counters = countersOf(req.page.Groupings)
+	s.groups.counters, s.groups.gathers = countersOf(req.page.Groupings), len(req.page.Groupings) > 0 || s.order.HasBasis()
 	s.plan.compile(s.query.Rest)
 }
 
 func (s *searcher) searchPart(part int32) error {
 	s.part, s.deleted = part, s.request.parts[part].Deleted
-	if s.groups.active() {
-		s.groupPart(s.parts[part])
-	} else {
+	switch {
+	case !s.groups.active():
 		s.parts[part].search(s)
+	case s.order.HasBasis():
+		s.rankPart(s.parts[part])
+	default:
+		s.groupPart(s.parts[part])
 	}
 	return s.poll.err
 }
@@ -226,7 +230,7 @@ func (s *searcher) release() {
 	clear(s.parts)
 	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
-	s.groups.counters, s.collected, s.inside = nil, nil, nil
+	s.groups.counters, s.collected, s.inside, s.body = nil, nil, nil, nil
 	searchers.Put(s)
 }
 
@@ -262,6 +266,9 @@ const (
 
 func (s *searcher) allDoubts() doubts {
 	d := doubtPage | doubtTime
+	if s.order.HasBasis() { // rankPart makes the page afterwards
+		d = doubtTime
+	}
 	if s.query.Intersects != nil {
 		d |= doubtIntersects
 	}

@@ -95,7 +95,7 @@ func (seg *reader) searchRecord(s *searcher, doc uint32) {
 	s.matched(doc>>leafBits, bitOf(doc))
 	if s.order == query.Relevance {
 		s.top.offer(candidate{s.scoreRecord(r), s.part, doc})
-	} else {
+	} else if s.order.ByTime() {
 		s.top.offer(candidate{s.order.Rank(r.Sort), s.part, doc})
 	}
 }

@@ -67,7 +67,7 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 		s.floor = *p.Floor
 	}
 	// A page by time first learns what the head's own records leave to ask. For the others, the shelves work meanwhile.
-	inWaves := !p.Count && p.Order != query.Relevance
+	inWaves := !p.Count && p.Order.ByTime()
 	if inWaves {
 		if err := own(p); err != nil {
 			return err
@@ -134,7 +134,7 @@ func (s *search) screen(t *layout.Table, q *query.Query, stop func() bool) bool 
 // bestRank returns the best rank of a match with one of those sort times, and whether the search could want such a match.
 func (s *search) bestRank(sorts record.Span) (best int64, wanted bool) {
 	p, worst, best := &s.page, int64(math.MinInt64), int64(math.MaxInt64)
-	if p.Order != query.Relevance {
+	if p.Order.ByTime() {
 		first, last := p.Order.Rank(sorts.Start), p.Order.Rank(sorts.End)
 		worst, best = min(first, last), max(first, last)
 	}

@@ -92,6 +92,9 @@ func (p *Pruner) judgeOne(c *cover, layers Layers) (j Judgement) {
 	if c.gaps&summary.AnyProperty == 0 && p.properties.refutedBy(c.properties) {
 		return Judgement{Cause: Properties}
 	}
+	if p.order.HasBasis() {
+		j.bound, j.bounded = p.bestByBasis(c)
+	}
 	for key := range p.listed(c).All() {
 		if !c.tags.has(itemOf(p.keys[key], c.owner)) {
 			j.Lacks |= 1 << key
@@ -110,6 +113,15 @@ func (p *Pruner) judgeOne(c *cover, layers Layers) (j Judgement) {
 		p.conclude(c, &j, nil)
 	}
 	return j
+}
+
+// bestByBasis bounds a distance by the cells, and a property by the census.
+func (p *Pruner) bestByBasis(c *cover) (bound int64, bounded bool) {
+	if p.order == query.Nearest {
+		return c.cells.Best(p.by.BestIn, query.Lacking), true
+	}
+	low, high, known := c.properties.Ordinals(p.by.Property)
+	return p.order.BestOf(low, high), known && c.gaps&summary.AnyProperty == 0
 }
 
 // judgeList learns which of the Open keys an archive has, from a list of all its keys.

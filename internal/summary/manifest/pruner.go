@@ -22,6 +22,7 @@ import (
 // grid once. It is immutable.
 type Pruner struct {
 	order query.Order
+	by    *query.Basis
 	byAge bool // the age of a word can outrank an archive
 	span  record.Span
 
@@ -53,7 +54,7 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	q := whole.Split()
 	q.Span = spanOf(&q)
 	p := &Pruner{
-		order: page.Order, byAge: page.Order == query.Newest && !page.Count,
+		order: page.Order, by: page.By, byAge: page.Order == query.Newest && !page.Count,
 		span: q.Span, placed: q.Intersects != nil || q.Within != nil, properties: propertyNeedOf(whole, false),
 	}
 	if q.Intersects != nil || !p.placed {

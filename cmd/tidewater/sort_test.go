@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/node/client"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
+)
+
+type sounding struct {
+	archive, id, bed string
+	lon, lat, depth  float64 // NaN if it has none
+	year             int
+	access           string
+}
+
+// startSoundings runs three archives with mirrors, each of its own places and depths. The first has shelves.
+func startSoundings(t *testing.T) (c *clustertest.Cluster, all []sounding) {
+	c = clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true, Shelving: cluster.Shelving{Shelves: []int{2}, HeadRecords: new(int64(5))}})
+	c.Up()
+	random := rand.New(rand.NewPCG(3, 4))
+	for a, n := range c.Nodes {
+		var lines strings.Builder
+		for i := range 300 {
+			s := sounding{n.Archive, fmt.Sprint("r", i), fmt.Sprint("bed", random.IntN(7)), float64(a*170-175) + random.Float64()*9, random.Float64() * 9,
+				float64(a*400-500+random.IntN(99)) / 4, 2000 + random.IntN(9), ""}
+			switch i % 25 {
+			case 0:
+				s.lon = math.NaN()
+			case 1:
+				s.depth = math.NaN()
+			case 2, 3: // beyond the bounds of the public records
+				s.access, s.depth, s.lon = []string{forMembers, forOwn}[i%2], float64(1000-a), 179-random.Float64()
+			}
+			lines.WriteString(strings.NewReplacer(fmt.Sprintf(`{"type":"Point","coordinates":[NaN,%v]}`, s.lat), "null", "NaN", "null").Replace(fmt.Sprintf(
+				`{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%v,%v]},"properties":{"datetime":"%d-01-01T00:00:00Z","checked":"%[4]d-05-01","depth":%v,"bed":%q%s}}`+"\n",
+				s.id, s.lon, s.lat, s.year, s.depth, s.bed, s.access)))
+			all = append(all, s)
+		}
+		writeSites(t, n, lines.String())
+	}
+	clustertest.Eventually(t, "records are shelved", func() bool {
+		network, err := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}.Network(t.Context())
+		return err == nil && network.Shelves != nil && network.Shelves.ShelvedRecords > 100
+	})
+	c.Settle()
+	return c, all
+}
+
+// seenAt returns the soundings that a reader at a node may see.
+func seenAt(all []sounding, n cluster.Node, token string) []sounding {
+	return slices.DeleteFunc(slices.Clone(all), func(s sounding) bool {
+		return s.access != "" && token == "" || s.access == forOwn && s.archive != n.Archive
+	})
+}
+
+func TestOrdersAndFiguresAgreeWithAScan(t *testing.T) {
+	t.Parallel()
+	c, all := startSoundings(t)
+	n := c.Nodes[1]
+	compare := func() {
+		for _, token := range []string{"", n.Token} {
+			compareOrders(t, client.Client{URL: n.URL, Token: token}, seenAt(all, n, token))
+		}
+	}
+	compare()
+	for args, want := range map[string]string{
+		"search --sort=-depth --token " + n.Token: "TITLE\n1000 ", "search --sort distance --near=0,0 --limit 1": "a0001",
+		"export --format ndjson --sort=+depth": "Exported 828", "export --format ndjson --sort distance --near=0,0 --bbox=-9,0,9,9": "Exported 264",
+	} {
+		if r := clustertest.Run(t, append(strings.Fields(args), "--url", n.URL, "--deadline", "10s")...); r.Code != 0 || !strings.Contains(r.Stdout+r.Stderr, want) {
+			t.Errorf("%s: want %q:\n%.900s%s", args, want, r.Stdout, r.Stderr)
+		}
+	}
+	first, err := client.Client{URL: n.URL}.Search(t.Context(), client.Search{SortBy: "-depth", DeadlineMS: 10_000})
+	check(t, err)
+	for _, bad := range []string{"sortby=-checked&token=" + first.Next, "sortby=distance", "near=1,2", "sortby=distance&near=NaN,2", "sortby=-distance&near=1,2", "sortby=-", "sortby=id"} {
+		if status, reply := request(t, "GET", n.URL+"/search?"+bad, "", ""); status != 400 {
+			t.Errorf("%s: %d %.200s", bad, status, reply)
+		}
+	}
+	c.Kill(2)
+	clustertest.Eventually(t, "the mirror answers", func() bool { return matchesAt(t, n.URL, "", "") == 828 })
+	compare()
+}
+
+func compareOrders(t *testing.T, node client.Client, want []sounding) {
+	for sortBy, key := range map[string]func(sounding) float64{ // the highest first, and NaN last
+		"-depth":              func(s sounding) float64 { return s.depth },
+		"+depth":              func(s sounding) float64 { return -s.depth },
+		"-properties.checked": func(s sounding) float64 { return float64(s.year) },
+		"distance":            func(s sounding) float64 { return math.Cos(s.lat*math.Pi/180) * math.Cos((s.lon+179)*math.Pi/180) },
+	} {
+		slices.SortFunc(want, func(a, b sounding) int {
+			return cmp.Or(cmp.Compare(key(b), key(a)), cmp.Compare(a.archive, b.archive), cmp.Compare(a.id, b.id))
+		})
+		search, left := client.Search{SortBy: sortBy, Limit: 5, DeadlineMS: 10_000}, want
+		if sortBy == "distance" {
+			search.Near = []float64{-179, 0}
+		}
+		if node.Token == "" && sortBy != "-properties.checked" { // the archives share their years, and their hidden records' places
+			search.MaxFanout = new(1) // so only outranking can make the first page complete
+		}
+		for first := true; first || search.Cursor != ""; first = false {
+			page, err := node.Search(t.Context(), search)
+			check(t, err)
+			if page.Coverage.Status != coverage.Complete || search.MaxFanout != nil && page.Coverage.Outranked == 0 {
+				t.Fatalf("%s: %+v", sortBy, page.Coverage)
+			}
+			for _, f := range page.Features {
+				if got := gjson.GetManyBytes(f, "collection", "id"); len(left) == 0 || got[0].Str != left[0].archive || got[1].Str != left[0].id {
+					t.Fatalf("%s: with %d to come, got %s", sortBy, len(left), f)
+				}
+				left = left[1:]
+			}
+			search.Cursor, search.Limit, search.MaxFanout = page.Next, 97, nil
+		}
+		if len(left) > 0 {
+			t.Errorf("%s: %d records never came", sortBy, len(left))
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package geo
+
+import "math"
+
+// Origin is a point that distances are measured from, on a sphere. A distance is given as the haversine of its angle,
+// which grows from 0 at the point to 1 opposite it.
+//
+// Nodes check each other's distances, so every CPU must get the same bits. Conversions keep products from being fused.
+type Origin struct{ Lon, Lat float64 }
+
+// Check returns an error if o is not on the map.
+func (o Origin) Check() error { return point{o.Lon, o.Lat}.validate() }
+
+// sine takes 0 to 90 degrees. It stands in for math.Sin, whose last bit depends on the CPU.
+func sine(degrees float64) float64 {
+	x, sum := float64(degrees*(math.Pi/180)), 1.0
+	square := float64(x * x)
+	for _, ratio := range &taylorRatios {
+		sum = 1 - float64(sum*float64(square*ratio))
+	}
+	return float64(x * sum)
+}
+
+// taylorRatios has the ratio of each coefficient of the sine's series to the one before, from the last.
+var taylorRatios = [...]float64{1. / (18 * 19), 1. / (16 * 17), 1. / (14 * 15), 1. / (12 * 13), 1. / (10 * 11), 1. / (8 * 9), 1. / (6 * 7), 1. / (4 * 5), 1. / (2 * 3)}
+
+func cosine(lat float64) float64 { return sine(max(90-math.Abs(lat), 0)) }
+
+// haversine returns the distance to a point at a latitude, which is so many degrees away along each axis.
+func (o Origin) haversine(lonGap, latGap, lat float64) float64 {
+	across, up := sine(lonGap/2), sine(latGap/2)
+	return float64(up*up) + float64(cosine(o.Lat)*cosine(lat)*across*across)
+}
+
+func (o Origin) lonGap(lon float64) float64 {
+	gap := math.Abs(lon - o.Lon)
+	return min(gap, 360-gap)
+}
+
+func (o Origin) toPoint(p point) float64 { return o.haversine(o.lonGap(p.x), math.Abs(p.y-o.Lat), p.y) }
+
+// ToBox returns a distance that is no greater than that of any point in b.
+func (o Origin) ToBox(b Box) float64 {
+	const rounding = 1e-9
+	var lonGap float64
+	if o.Lon < b.West || o.Lon > b.East {
+		lonGap = min(o.lonGap(b.West), o.lonGap(b.East))
+	}
+	latGap := max(b.South-o.Lat, o.Lat-b.North)
+	return o.haversine(max(lonGap-rounding, 0), max(latGap-rounding, 0), max(-b.South, b.North)+rounding) * (1 - rounding)
+}
+
+// ToShape returns the distance to the nearest point of a shape that is not empty. It cuts long edges into pieces of a
+// degree, as far as a budget allows, and takes the earth to be flat only to choose a point on each piece.
+func (o Origin) ToShape(s Shape) float64 {
+	const budget = 4096
+	if s.encloses(point{o.Lon, o.Lat}) {
+		return 0
+	}
+	least, mostPieces := math.Inf(1), 1+budget*positionSize/len(s)
+	for p := range s.paths() {
+		from := p.at(0)
+		least = min(least, o.toPoint(from))
+		for i := range p.len() - 1 {
+			a, b := p.at(i), p.at(i+1)
+			pieces := min(1+int(p.edge(i).box().extent()), mostPieces)
+			for left := pieces - 1; left >= 0; left-- {
+				to := partWay(b, a, float64(left)/float64(pieces))
+				least, from = min(least, o.toPoint(to), o.toPoint(o.nearestBetween(from, to))), to
+			}
+		}
+	}
+	return least
+}
+
+func partWay(a, b point, share float64) point {
+	return point{a.x + float64(share*(b.x-a.x)), a.y + float64(share*(b.y-a.y))}
+}
+
+func (o Origin) nearestBetween(a, b point) point {
+	scale := cosine(o.Lat)
+	dx, dy := float64((b.x-a.x)*scale), b.y-a.y
+	length := float64(dx*dx) + float64(dy*dy)
+	if length == 0 {
+		return a
+	}
+	along := float64(math.Remainder(o.Lon-a.x, 360)*scale*dx) + float64((o.Lat-a.y)*dy)
+	return partWay(a, b, min(max(along/length, 0), 1))
+}
