@@ -31,7 +31,7 @@ var groupings = map[string]grouping{
 
 type countOptions struct {
 	searchFlags
-	by        string
+	by, stats string
 	zoom, top int
 	json      bool
 }
@@ -45,14 +45,16 @@ func newCountCommand() *cobra.Command {
 
 Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an error.`,
 		Example: `  tidewater count erosion --place "Chesapeake Bay" --by year
-  tidewater count --where "mag > 4" --by keyword --top 10`,
+  tidewater count --where "mag > 4" --by keyword --top 10
+  tidewater count --by properties.type --stats depth`,
 		RunE: func(cmd *cobra.Command, words []string) error {
 			return searchError(runCount(cmd.Context(), &o, words, cmd.OutOrStdout()))
 		},
 	}
 	o.add(cmd)
 	f := cmd.Flags()
-	f.StringVar(&o.by, "by", "", "the `group`: year, quarter, month, week, day, archive, instrument, keyword or tile")
+	f.StringVar(&o.by, "by", "", "the `group`: year, quarter, month, week, day, archive, instrument, keyword, tile or properties.NAME")
+	f.StringVar(&o.stats, "stats", "", "also give the least, greatest, sum and mean of this `property`")
 	f.IntVar(&o.zoom, "zoom", 6, "the zoom of the map tiles for --by tile")
 	f.IntVar(&o.top, "top", 0, "show only so many groups, the largest (default 20, or every period)")
 	f.BoolVar(&o.json, "json", false, "print the node's reply")
@@ -64,10 +66,13 @@ const usualTop = 20
 
 func runCount(ctx context.Context, o *countOptions, words []string, out io.Writer) (err error) {
 	by, grouped := groupings[o.by]
-	a := client.Aggregate{Names: []string{"total_count"}, Zoom: o.zoom, MaxBuckets: o.top}
+	if strings.HasPrefix(o.by, "properties.") {
+		by, grouped = grouping{aggregation: o.by + "_frequency"}, true
+	}
+	a := client.Aggregate{Names: []string{"total_count"}, StatsOf: o.stats, Zoom: o.zoom, MaxBuckets: o.top}
 	switch {
 	case !grouped && o.by != "":
-		return usagef("--by takes one of %s", strings.Join(slices.Sorted(maps.Keys(groupings)), ", "))
+		return usagef("--by takes one of %s, or properties.NAME", strings.Join(slices.Sorted(maps.Keys(groupings)), ", "))
 	case o.top < 0 || o.zoom < 0:
 		return usagef("neither --top nor --zoom may be negative")
 	case by.aggregation == byTime:
@@ -90,12 +95,16 @@ func runCount(ctx context.Context, o *countOptions, words []string, out io.Write
 		return outcome(page)
 	case len(found) == len(a.Names):
 		if grouped && found[0].Value > 0 {
-			printGroups(out, o.by, by.rows(&found[1]), found[1].Overflow)
+			o.printGroups(out, by.rows(&found[1]), found[1].Overflow)
 			if most := found[1].HiddenUpTo; most > 0 {
 				fmt.Fprintf(out, "These may not be the largest groups: one that is not shown could have up to %d records. Narrow the search, or allow it more time.\n", most)
 			}
 		}
 		fmt.Fprintf(out, "Records: %d.\n", found[0].Value)
+		if o.stats != "" {
+			cells := statsCells(&found[0].Stats)
+			fmt.Fprintf(out, "Numbers in %s: %s. Least %s, greatest %s, sum %s, mean %s.\n", o.stats, cells[0], cells[1], cells[2], cells[3], cells[4])
+		}
 	}
 	printCoverage(out, &page.Coverage)
 	return outcome(page)
@@ -104,6 +113,24 @@ func runCount(ctx context.Context, o *countOptions, words []string, out io.Write
 type groupRow struct {
 	label string
 	count int64
+	stats *client.Stats // nil for a row that is no bucket
+}
+
+var statsHeadings = []string{"NUMBERS", "LEAST", "GREATEST", "SUM", "MEAN"}
+
+func statsCells(s *client.Stats) []string {
+	if s == nil {
+		return make([]string, len(statsHeadings))
+	}
+	cells := []string{fmt.Sprint(s.Count)}
+	for _, f := range []*float64{s.Min, s.Max, s.Sum, s.Mean} {
+		if f == nil {
+			cells = append(cells, "-")
+		} else {
+			cells = append(cells, fmt.Sprintf("%.12g", *f))
+		}
+	}
+	return cells
 }
 
 // rows labels the buckets. A few empty periods in a row are shown as such, and more as one gap.
@@ -113,7 +140,7 @@ func (g grouping) rows(a *client.Aggregation) (rows []groupRow) {
 	for _, b := range a.Buckets {
 		start, err := time.Parse(time.RFC3339, b.Key)
 		if g.layout == "" || err != nil {
-			rows = append(rows, groupRow{shorten(b.Key, 40), b.Frequency})
+			rows = append(rows, groupRow{shorten(b.Key, 40), b.Frequency, &b.Stats})
 			continue
 		}
 		if len(rows) > 0 && a.Overflow == 0 && start.After(next.AddDate(0, longestGap*g.months, longestGap*g.days)) {
@@ -122,20 +149,28 @@ func (g grouping) rows(a *client.Aggregation) (rows []groupRow) {
 		for ; len(rows) > 0 && a.Overflow == 0 && next.Before(start); next = next.AddDate(0, g.months, g.days) {
 			rows = append(rows, groupRow{label: next.Format(g.layout)})
 		}
-		rows, next = append(rows, groupRow{start.Format(g.layout), b.Frequency}), start.AddDate(0, g.months, g.days)
+		rows, next = append(rows, groupRow{start.Format(g.layout), b.Frequency, &b.Stats}), start.AddDate(0, g.months, g.days)
 	}
 	return rows
 }
 
-func printGroups(out io.Writer, by string, rows []groupRow, overflow int64) {
+func (o *countOptions) printGroups(out io.Writer, rows []groupRow, overflow int64) {
 	const heading = "RECORDS"
 	most := int64(1)
 	for _, row := range rows {
 		most = max(most, row.count)
 	}
 	table, width := newTable(out), max(len(heading), len(fmt.Sprint(max(most, overflow))))
-	printRow(table, strings.ToUpper(by), fmt.Sprintf("%*s", width, heading))
+	headings := []string{strings.ToUpper(strings.TrimPrefix(o.by, "properties.")), fmt.Sprintf("%*s", width, heading)}
+	if o.stats != "" {
+		headings = append(headings, statsHeadings...)
+	}
+	printRow(table, headings...)
 	for _, row := range rows {
+		if o.stats != "" {
+			printRow(table, append([]string{row.label, fmt.Sprintf("%*d", width, row.count)}, statsCells(row.stats)...)...)
+			continue
+		}
 		printRow(table, row.label, strings.TrimRight(fmt.Sprintf("%*d  %s", width, row.count, bar(row.count, most)), " "))
 	}
 	if overflow > 0 {

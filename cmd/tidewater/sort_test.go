@@ -71,11 +71,13 @@ func TestOrdersAndFiguresAgreeWithAScan(t *testing.T) {
 	compare := func() {
 		for _, token := range []string{"", n.Token} {
 			compareOrders(t, client.Client{URL: n.URL, Token: token}, seenAt(all, n, token))
+			compareFigures(t, client.Client{URL: n.URL, Token: token}, seenAt(all, n, token))
 		}
 	}
 	compare()
 	for args, want := range map[string]string{
 		"search --sort=-depth --token " + n.Token: "TITLE\n1000 ", "search --sort distance --near=0,0 --limit 1": "a0001",
+		"count --by properties.bed --stats depth": "MEAN\nbed", "count nothing --stats depth": "Numbers in depth: 0. Least -,",
 		"export --format ndjson --sort=+depth": "Exported 828", "export --format ndjson --sort distance --near=0,0 --bbox=-9,0,9,9": "Exported 264",
 	} {
 		if r := clustertest.Run(t, append(strings.Fields(args), "--url", n.URL, "--deadline", "10s")...); r.Code != 0 || !strings.Contains(r.Stdout+r.Stderr, want) {
@@ -127,6 +129,38 @@ func compareOrders(t *testing.T, node client.Client, want []sounding) {
 		}
 		if len(left) > 0 {
 			t.Errorf("%s: %d records never came", sortBy, len(left))
+		}
+	}
+}
+
+func compareFigures(t *testing.T, node client.Client, all []sounding) {
+	names := []string{"total_count", "collection_frequency", "properties.bed_frequency", "datetime_frequency"}
+	found, page, err := node.Aggregate(t.Context(), client.Aggregate{Names: names, StatsOf: "depth", Search: client.Search{DeadlineMS: 10_000}})
+	if check(t, err); page.Coverage.Status != coverage.Complete {
+		t.Fatalf("%s", page.JSON)
+	}
+	compare := func(i int, key string, records int64, got client.Stats) {
+		var depths []float64
+		var sum float64
+		for _, s := range all {
+			if []string{"", s.archive, s.bed, fmt.Sprint(s.year, "-01-01T00:00:00Z")}[i] != key {
+				continue
+			}
+			if records--; !math.IsNaN(s.depth) {
+				depths, sum = append(depths, s.depth), sum+s.depth
+			}
+		}
+		if records != 0 || got.Count != int64(len(depths)) || *got.Min != slices.Min(depths) || *got.Max != slices.Max(depths) || *got.Sum != sum || *got.Mean != sum/float64(len(depths)) {
+			t.Fatalf("%s is wrong for %q: %s", names[i], key, page.JSON)
+		}
+	}
+	compare(0, "", found[0].Value, found[0].Stats)
+	for i, buckets := range []int{0, 3, 7, 9} {
+		if len(found[i].Buckets) != buckets {
+			t.Errorf("%s has %d buckets", names[i], len(found[i].Buckets))
+		}
+		for _, b := range found[i].Buckets {
+			compare(i, b.Key, b.Frequency, b.Stats)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package bucket sorts matches into buckets by time, map tile or tag, and adds such counts up.
+// Package bucket sorts matches into buckets by time, map tile, tag or property, and adds such counts up.
 package bucket
 
 import (
@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 )
 
@@ -24,6 +25,8 @@ const (
 	Tile // the Web Mercator tile that holds the footprint's centre
 	Instrument
 	Keyword
+	Property // its values, as Labels says
+	Whole    // one bucket of all matches, for their stats
 )
 
 // Limits on groupings.
@@ -34,8 +37,9 @@ const (
 	// MaxTags is the same for tags.
 	MaxTags = 1_000
 	// MaxTagBytes is the longest tag that gets a bucket.
-	MaxTagBytes  = 256
-	maxGroupings = 8
+	MaxTagBytes = 256
+	// MaxGroupings is the most of one search.
+	MaxGroupings = 8
 )
 
 // Key names a bucket: a period by its first day since 1970, a tile by its column and row, and a tag by its folded text.
@@ -56,6 +60,8 @@ func (k Key) Compare(o Key) int {
 type Grouping struct {
 	Kind Kind
 	Zoom uint8 // of a tile
+	// By is the property of the kind Property. Of, if not empty, is the one of which each bucket has Stats.
+	By, Of string
 	// Limit is the most buckets that are wanted.
 	Limit int
 	// Depth, if it is more, stands in place of Limit for an owner that knows of it. It is at most MaxDepth.
@@ -68,7 +74,10 @@ type Grouping struct {
 // room returns the most buckets that a table may have.
 func (g *Grouping) room() int { return max(g.Limit, g.Depth) }
 
-// IsTag reports whether a record may be in several buckets.
+// ReadsProperties reports whether g has By or Of.
+func (g *Grouping) ReadsProperties() bool { return g.By != "" || g.Of != "" }
+
+// IsTag reports whether keys are text, and a record may be in several buckets.
 func (k Kind) IsTag() bool { return k >= Instrument }
 
 // Most returns the greatest Limit.
@@ -99,6 +108,10 @@ func (g *Grouping) Wants(key Key) bool {
 // KeysOf yields the buckets of a record. It is the plain meaning of a grouping, which indexes must agree with.
 func (g *Grouping) KeysOf(r *record.Record, yield func(Key)) {
 	switch {
+	case g.Kind == Whole:
+		yield(Key{})
+	case g.Kind == Property:
+		g.Labels(new(property.Reader), r.JSON, yield)
 	case g.Kind.IsTag():
 		for _, term := range r.Tags {
 			if tag, ok := strings.CutPrefix(term, g.Kind.TermPrefix()); ok {
@@ -129,7 +142,7 @@ func (g *Grouping) canHave(key Key) bool {
 	case !g.Wants(key):
 		return false
 	case g.Kind.IsTag():
-		return n == 0
+		return n == 0 && (g.Kind != Whole || key.Text == "")
 	case g.Kind == Tile:
 		return key.Text == "" && n >= 0 && n>>(2*g.Zoom) == 0
 	default:

@@ -57,7 +57,7 @@ func TestACounterIsBoundedAndKeepsALateCommonKey(t *testing.T) {
 		}
 	}
 	c.Add(Key{Text: "common"}, 5)
-	if got, want := c.Table(), (Table{[]Bucket{{Key{Text: "common"}, 5}}, 3 * MaxDepth, true, 4, 5}); !reflect.DeepEqual(got, want) {
+	if got, want := c.Table(), (Table{[]Bucket{{Key{Text: "common"}, 5}}, nil, 3 * MaxDepth, true, 4, 5}); !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v", got)
 	}
 }

@@ -18,12 +18,15 @@ const (
 	tagLimit = 3*wire.Field | wire.Number | wire.Required
 	tagKeys  = 4*wire.Field | wire.Blob | wire.Required
 	tagDepth = 8*wire.Field | wire.Number
+	tagBy    = 11*wire.Field | wire.Blob | wire.Required
+	tagOf    = 12*wire.Field | wire.Blob | wire.Required
 
 	tagBuckets  = 5*wire.Field | wire.Blob | wire.Required
 	tagOverflow = 6*wire.Field | wire.Number | wire.Required
 	tagCut      = 7*wire.Field | wire.Number | wire.Required
 	tagShort    = 9*wire.Field | wire.Number
 	tagBeyond   = 10*wire.Field | wire.Number
+	tagStats    = 13*wire.Field | wire.Blob | wire.Required // of each bucket
 )
 
 // maxOverflow keeps a sum over any roster from overflowing.
@@ -42,6 +45,9 @@ func readKey(r *wire.Reader, last *int64) Key {
 // Append appends g for AppendParsed.
 func (g *Grouping) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagKind, g.Kind), tagZoom, g.Zoom), tagLimit, g.Limit)
+	if g.ReadsProperties() {
+		dst = wire.AppendBlob(wire.AppendBlob(dst, tagBy, g.By), tagOf, g.Of)
+	}
 	if dst = wire.AppendUint(dst, tagDepth, g.Depth); !g.Fixed {
 		return dst
 	}
@@ -61,9 +67,13 @@ func AppendParsed(list []Grouping, data []byte) ([]Grouping, error) {
 	for f.Next() {
 		switch f.Tag {
 		case tagKind:
-			if g.Kind = Kind(min(f.Uint(), uint64(Keyword))); f.Uint() > uint64(Keyword) {
+			if g.Kind = Kind(min(f.Uint(), uint64(Whole))); f.Uint() > uint64(Whole) {
 				f.Unknown()
 			}
+		case tagBy:
+			g.By = string(f.Blob())
+		case tagOf:
+			g.Of = string(f.Blob())
 		case tagZoom:
 			g.Zoom = uint8(f.Bounded(MaxZoom))
 		case tagLimit:
@@ -80,7 +90,8 @@ func AppendParsed(list []Grouping, data []byte) ([]Grouping, error) {
 			f.Unknown()
 		}
 	}
-	if f.Err() == nil && (g.Kind == 0 || g.Limit > g.Kind.Most() || len(list) == maxGroupings || !slices.IsSortedFunc(g.Keys, Key.Compare)) {
+	named := (g.Kind == Property) == (g.By != "") && (g.Kind != Whole || g.Of != "")
+	if f.Err() == nil && (g.Kind == 0 || !named || g.Limit > g.Kind.Most() || len(list) == MaxGroupings || !slices.IsSortedFunc(g.Keys, Key.Compare)) {
 		f.Fail()
 	}
 	if f.Err() != nil {
@@ -93,6 +104,14 @@ func AppendParsed(list []Grouping, data []byte) ([]Grouping, error) {
 func (t *Table) Append(dst []byte) []byte {
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOverflow, t.Overflow), tagCut, t.Cut)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagShort, t.Short), tagBeyond, t.Beyond)
+	if len(t.Stats) > 0 {
+		dst = wire.AppendNested(dst, tagStats, func(b []byte) []byte {
+			for _, s := range t.Stats {
+				b = s.append(b)
+			}
+			return b
+		})
+	}
 	return wire.AppendNested(dst, tagBuckets, func(b []byte) []byte {
 		var last int64
 		for _, bucket := range t.Buckets {
@@ -115,6 +134,12 @@ func (g *Grouping) ParseTable(data []byte, matches int64) (t Table, err error) {
 			t.Short = int64(f.Bounded(maxOverflow))
 		case tagBeyond:
 			t.Beyond = int64(f.Bounded(maxOverflow))
+		case tagStats:
+			r := wire.NewReader(f.Blob())
+			for r.Len() > 0 && r.Err() == nil && len(t.Stats) < g.room() && g.Of != "" {
+				t.Stats = append(t.Stats, readStats(&r))
+			}
+			f.Check(r.Done())
 		case tagBuckets:
 			r, last := wire.NewReader(f.Blob()), int64(0)
 			for t.Buckets = make([]Bucket, 0, min(r.Len()/3, g.room())); r.Len() > 0 && r.Err() == nil && len(t.Buckets) < g.room(); {
@@ -146,6 +171,8 @@ func (g *Grouping) check(t *Table, matches int64) error {
 		return errors.New("the buckets do not add up to the count")
 	case t.Short > t.Beyond || t.Beyond > t.Overflow || t.Beyond > 0 && !t.Cut:
 		return errors.New("more is said to be left out than can be")
+	case g.Of != "" && len(t.Stats) != len(t.Buckets):
+		return errors.New("the stats are not those of the buckets")
 	case t.Cut && g.Fixed:
 		return errors.New("a bucket that was asked for is left out")
 	}

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -17,6 +18,7 @@ type Bucket struct {
 // Table is the counts of one grouping.
 type Table struct {
 	Buckets []Bucket // in the order of their keys, and none empty
+	Stats   []Stats  `cbor:",omitempty"` // of each bucket, if the grouping has any
 	// Overflow is the matches that have no key, plus the counts of the buckets that are left out.
 	Overflow int64
 	// Cut says that wanted buckets were left out for lack of room. The counts of the others may then be too low.
@@ -35,7 +37,8 @@ type Counter struct {
 	Grouping *Grouping
 	Overflow int64
 	counts   map[Key]int64
-	short    int64 // the most that any key has lost with the buckets that went
+	stats    map[Key]Stats // of keys that have counts
+	short    int64         // the most that any key has lost with the buckets that went
 }
 
 // Add counts n matches with a key, and keeps the key. If there are too many buckets, the smaller half goes.
@@ -54,7 +57,19 @@ func (c *Counter) Add(key Key, n int64) {
 		for _, b := range kept.Buckets {
 			c.counts[b.Key] = b.Count
 		}
+		maps.DeleteFunc(c.stats, func(key Key, _ Stats) bool { return c.counts[key] == 0 })
 	}
+}
+
+// AddStats follows an Add, with the stats of those matches.
+func (c *Counter) AddStats(key Key, s Stats) {
+	if s.Count == 0 || c.counts[key] == 0 {
+		return
+	}
+	if c.stats == nil {
+		c.stats = map[Key]Stats{}
+	}
+	c.stats[key] = c.stats[key].With(s)
 }
 
 // Merge adds the counts of another counter.
@@ -62,14 +77,17 @@ func (c *Counter) Merge(o *Counter) {
 	c.Overflow, c.short = c.Overflow+o.Overflow, c.short+o.short
 	for key, n := range o.counts {
 		c.Add(key, n)
+		c.AddStats(key, o.stats[key])
 	}
 }
 
 // AddTable adds the counts of a table, and what it may lack.
 func (c *Counter) AddTable(t *Table) {
 	c.Overflow, c.short = c.Overflow+t.Overflow, c.short+t.Beyond
-	for _, b := range t.Buckets {
-		c.Add(b.Key, b.Count)
+	for i, b := range t.Buckets {
+		if c.Add(b.Key, b.Count); len(t.Stats) > 0 {
+			c.AddStats(b.Key, t.Stats[i])
+		}
 	}
 }
 
@@ -78,6 +96,11 @@ func (c *Counter) Table() Table {
 	t := TableOf(c.counts, c.Grouping.room())
 	t.Overflow, t.Cut = t.Overflow+c.Overflow, t.Cut || c.short > 0
 	t.Short, t.Beyond = c.short, t.Beyond+c.short
+	if c.Grouping.Of != "" {
+		for _, b := range t.Buckets {
+			t.Stats = append(t.Stats, c.stats[b.Key])
+		}
+	}
 	return t
 }
 

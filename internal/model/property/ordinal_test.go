@@ -29,3 +29,11 @@ func TestOrdinalsAscendAndACensusBoundsThem(t *testing.T) {
 		t.Error("a census that was cut short bounds a property that it does not list")
 	}
 }
+
+func TestANumberIsLabelledExactly(t *testing.T) {
+	for _, text := range []string{"0", "-2.5", "1e-09", "1e+30", "9007199254740993", "-9007199254740993", "9223372036854775807", "9223372036854775809", "18446744073709551615"} {
+		if got, _ := OfNumber(text).Label(); got != text {
+			t.Errorf("%s is labelled %s", text, got)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -27,6 +29,7 @@ const (
 	intervalParam     = timeFrequency + "_interval"
 	precisionParam    = tileFrequency + "_precision"
 	maxBucketsParam   = "max_buckets"
+	statsParam        = "stats"
 
 	distribution = "frequency_distribution"
 )
@@ -36,7 +39,7 @@ var (
 	intervals        = map[string]bucket.Kind{"day": bucket.Day, "week": bucket.Week, "month": bucket.Month, "quarter": bucket.Quarter, "year": bucket.Year}
 )
 
-var aggregationForms = map[string]form{aggregationsParam: list, intervalParam: text, precisionParam: number, maxBucketsParam: number}
+var aggregationForms = map[string]form{aggregationsParam: list, intervalParam: text, precisionParam: number, maxBucketsParam: number, statsParam: text}
 
 // formOf looks up a parameter of a search or of an aggregation.
 func formOf(name string) (form, bool) {
@@ -54,6 +57,7 @@ func formOf(name string) (form, bool) {
 type aggregation struct {
 	names      []string
 	maxBuckets int
+	statsOf    string // a property, or nothing. With one, the last grouping is of the kind Whole
 }
 
 func isAggregation(r *http.Request) bool { return strings.HasSuffix(r.Pattern, "/aggregate") }
@@ -62,8 +66,8 @@ func isAggregation(r *http.Request) bool { return strings.HasSuffix(r.Pattern, "
 func (p params) aggregation() (a *aggregation, page query.Page, err error) {
 	a, page = new(aggregation), query.Page{Count: true}
 	for _, name := range p[aggregationsParam] {
-		if name = strings.TrimSpace(name); !slices.Contains(aggregationNames, name) {
-			return nil, page, badRequest("aggregations: %.80q is not offered; give some of %s", name, strings.Join(aggregationNames, ", "))
+		if name = strings.TrimSpace(name); !slices.Contains(aggregationNames, name) && groupedProperty(name) == "" {
+			return nil, page, badRequest("aggregations: %.80q is not offered; give some of %s and properties.NAME_frequency", name, strings.Join(aggregationNames, ", "))
 		} else if !slices.Contains(a.names, name) {
 			a.names = append(a.names, name)
 		}
@@ -82,17 +86,40 @@ func (p params) aggregation() (a *aggregation, page query.Page, err error) {
 	case zoom > bucket.MaxZoom:
 		return nil, page, badRequest("%s must be at most %d", precisionParam, bucket.MaxZoom)
 	}
+	if text := p.first(statsParam); text != "" {
+		if a.statsOf = strings.TrimPrefix(text, "properties."); a.statsOf == "" || len(a.statsOf) > property.MaxName {
+			return nil, page, badRequest("%s must be the name of a property, of at most %d bytes", statsParam, property.MaxName)
+		}
+	}
 	kinds := map[string]bucket.Grouping{
 		timeFrequency: {Kind: interval}, tileFrequency: {Kind: bucket.Tile, Zoom: uint8(zoom)},
 		instrumentsByCount: {Kind: bucket.Instrument}, keywordsByCount: {Kind: bucket.Keyword},
 	}
 	for _, name := range a.names {
+		if by := groupedProperty(name); by != "" {
+			kinds[name] = bucket.Grouping{Kind: bucket.Property, By: by}
+		}
 		if g, ok := kinds[name]; ok {
-			g.Limit = min(a.maxBuckets, g.Kind.Most())
+			g.Limit, g.Of = min(a.maxBuckets, g.Kind.Most()), a.statsOf
 			page.Groupings = append(page.Groupings, g)
 		}
 	}
+	if len(page.Groupings) >= bucket.MaxGroupings {
+		return nil, page, badRequest("aggregations: give at most %d beside %s and %s", bucket.MaxGroupings-1, totalCount, archiveFrequency)
+	}
+	if a.statsOf != "" {
+		page.Groupings = append(page.Groupings, bucket.Grouping{Kind: bucket.Whole, Of: a.statsOf, Limit: 1})
+	}
 	return a, page, nil
+}
+
+// groupedProperty returns the NAME of an aggregation called properties.NAME_frequency, or nothing.
+func groupedProperty(aggregation string) string {
+	rest, hasPrefix := strings.CutPrefix(aggregation, "properties.")
+	if name, hasSuffix := strings.CutSuffix(rest, "_frequency"); hasPrefix && hasSuffix && len(name) <= property.MaxName {
+		return name
+	}
+	return ""
 }
 
 // replyWithCounts sends an aggregation.
@@ -132,12 +159,19 @@ func (s *search) appendAggregations(b []byte, result *planner.Result) []byte {
 		switch b = appendString(append(b, `{"name":`...), name); name {
 		case totalCount:
 			b = strconv.AppendInt(append(b, `,"data_type":"integer","value":`...), result.Count, 10)
+			if tables := result.Counts.Tables; s.aggregation.statsOf != "" {
+				b = appendStats(b, tables[len(tables)-1].StatsFor(bucket.Key{}))
+			}
 		case archiveFrequency:
 			counts := map[bucket.Key]int64{}
 			for _, archive := range result.Counts.Archives {
 				counts[archive.Key] = archive.Count
 			}
-			b = appendTable(b, &bucket.Grouping{Kind: bucket.Keyword}, bucket.TableOf(counts, s.aggregation.maxBuckets))
+			t := bucket.TableOf(counts, s.aggregation.maxBuckets)
+			for _, each := range t.Buckets {
+				t.Stats = append(t.Stats, result.Counts.ArchiveStats[each.Key.Text])
+			}
+			b = appendTable(b, &bucket.Grouping{Kind: bucket.Keyword, Of: s.aggregation.statsOf}, t)
 		default:
 			b = appendTable(b, &s.Page.Groupings[next], result.Counts.Tables[next])
 			next++
@@ -149,23 +183,39 @@ func (s *search) appendAggregations(b []byte, result *planner.Result) []byte {
 
 // appendTable lists periods in order of time, and other buckets from the largest.
 func appendTable(b []byte, g *bucket.Grouping, t bucket.Table) []byte {
-	keyType := "datetime"
+	keyType, shown := "datetime", slices.Clone(t.Buckets)
 	if g.Kind >= bucket.Tile {
 		keyType = "string"
-		slices.SortFunc(t.Buckets, bucket.BySize)
+		slices.SortFunc(shown, bucket.BySize)
 	}
 	if t.MayHideLarger(g.Limit) {
 		b = strconv.AppendInt(append(b, `,"hidden_up_to":`...), t.Beyond, 10)
 	}
 	b = append(strconv.AppendInt(append(b, `,"data_type":"`+distribution+`","overflow":`...), t.Overflow, 10), `,"buckets":[`...)
-	for i, each := range t.Buckets {
+	for i, each := range shown {
 		if i > 0 {
 			b = append(b, ',')
 		}
 		b = append(append(appendString(append(b, `{"key":`...), g.Name(each.Key)), `,"data_type":"`...), keyType...)
-		b = append(strconv.AppendInt(append(b, `","frequency":`...), each.Count, 10), '}')
+		if b = strconv.AppendInt(append(b, `","frequency":`...), each.Count, 10); g.Of != "" {
+			b = appendStats(b, t.StatsFor(each.Key))
+		}
+		b = append(b, '}')
 	}
 	return append(b, ']')
+}
+
+// appendStats gives null for a figure of no numbers, and for one that is too large for a float.
+func appendStats(b []byte, s bucket.Stats) []byte {
+	b = strconv.AppendInt(append(b, `,"stats":{"count":`...), s.Count, 10)
+	for i, f := range [...]float64{s.Min, s.Max, s.Sum, s.Sum / float64(s.Count)} {
+		number, err := json.Marshal(f)
+		if err != nil || s.Count == 0 {
+			number = []byte("null")
+		}
+		b = append(append(b, [...]string{`,"min":`, `,"max":`, `,"sum":`, `,"mean":`}[i]...), number...)
+	}
+	return append(b, '}')
 }
 
 // aggregationLinks are those of the landing page or of a collection, whose URL has no final slash.

@@ -9,15 +9,24 @@ type Aggregate struct {
 	Interval   string   `json:"datetime_frequency_interval,omitzero"`
 	Zoom       int      `json:"centroid_geotile_grid_frequency_precision,omitzero"`
 	MaxBuckets int      `json:"max_buckets,omitzero"`
+	StatsOf    string   `json:"stats,omitzero"`
+}
+
+// Stats sums up the numbers that some matches have in a property. A figure is nil if there are none, or it is too large.
+type Stats struct {
+	Count               int64
+	Min, Max, Sum, Mean *float64
 }
 
 // Aggregation is a total, or counts by group.
 type Aggregation struct {
 	Name    string
 	Value   int64
+	Stats   Stats
 	Buckets []struct {
 		Key       string
 		Frequency int64
+		Stats     Stats
 	}
 	Overflow int64
 	// HiddenUpTo is zero if the buckets are proved to be the largest, and otherwise bounds those that are left out.

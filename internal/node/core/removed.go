@@ -85,7 +85,7 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 	}
 	result := planner.Result{More: found.More, Count: found.Count, Weights: page.Weights}
 	if result.Counts.Tables = found.Tables; req.Aggregate && found.Count > 0 {
-		result.Counts.Archives = []bucket.Bucket{{Key: bucket.Key{Text: m.Self.Archive}, Count: found.Count}}
+		result.Counts.AddArchive(m.Self.Archive, found.Count, page.Groupings, found.Tables)
 	}
 	for _, hit := range found.Hits {
 		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {

@@ -181,6 +181,7 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 	}
 	bytes := len(reply.Payload)
 	for i, t := range tables {
+		bytes += bucketBytes * len(t.Stats)
 		for _, b := range t.Buckets {
 			_, summed := c.sums[i][b.Key]
 			bytes += bucketBytes + sumBytes*one(!summed)
@@ -240,7 +241,7 @@ func (c *counter) conclude(o *outcome, tooLate bool) {
 			overflow[g] += t.Overflow
 		}
 		if e.count > 0 {
-			o.counts.Archives = append(o.counts.Archives, bucket.Bucket{Key: bucket.Key{Text: e.archive}, Count: e.count})
+			o.counts.AddArchive(e.archive, e.count, c.Page.Groupings, e.tables)
 		}
 	}
 	for g, sums := range c.sums {
@@ -251,7 +252,12 @@ func (c *counter) conclude(o *outcome, tooLate bool) {
 		} else {
 			t = bucket.TableOf(sums, c.Page.Groupings[g].Limit)
 		}
-		o.counts.Tables = append(o.counts.Tables, bucket.Table{Buckets: t.Buckets, Overflow: t.Overflow + overflow[g], Beyond: t.Beyond})
+		for i := range c.members {
+			if e := &c.members[i]; e.answered {
+				t.AddStats(&e.tables[g])
+			}
+		}
+		o.counts.Tables = append(o.counts.Tables, bucket.Table{Buckets: t.Buckets, Stats: t.Stats, Overflow: t.Overflow + overflow[g], Beyond: t.Beyond})
 	}
 }
 
@@ -259,4 +265,17 @@ func (c *counter) conclude(o *outcome, tooLate bool) {
 type Counts struct {
 	Archives []bucket.Bucket // in no order
 	Tables   []bucket.Table  // for each of the page's groupings
+	// ArchiveStats has those of each archive's matches, if a grouping is of the kind Whole.
+	ArchiveStats map[string]bucket.Stats `cbor:",omitempty"`
+}
+
+// AddArchive takes in the total of an archive that has matches.
+func (c *Counts) AddArchive(archive string, count int64, groupings []bucket.Grouping, tables []bucket.Table) {
+	c.Archives = append(c.Archives, bucket.Bucket{Key: bucket.Key{Text: archive}, Count: count})
+	if g := slices.IndexFunc(groupings, func(g bucket.Grouping) bool { return g.Kind == bucket.Whole }); g >= 0 {
+		if c.ArchiveStats == nil {
+			c.ArchiveStats = map[string]bucket.Stats{}
+		}
+		c.ArchiveStats[archive] = tables[g].StatsFor(bucket.Key{})
+	}
 }

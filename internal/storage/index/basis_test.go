@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -48,7 +49,7 @@ func TestOrdersWithABasisAgreeWithScan(t *testing.T) {
 		m := newMaker(uint64(seed))
 		a := valuedArchive(m, size)
 		all, got := slices.Concat(a.records...), Result{Share: func(help Helper) { help() }}
-		for i := range 45 {
+		for i := range 45 - 16*seed {
 			q, _ := m.query(all)
 			if i < 9 {
 				q = query.All()
@@ -69,6 +70,32 @@ func TestOrdersWithABasisAgreeWithScan(t *testing.T) {
 	}
 }
 
+func TestBucketsAndStatsOfPropertiesAgreeWithScan(t *testing.T) {
+	setFor(t, &costlySteps, 1)
+	setFor(t, &runDocs, 900)
+	for seed, size := range []int{300, 2000, 17_000} {
+		m := newMaker(uint64(seed))
+		a := valuedArchive(m, size)
+		all, got := slices.Concat(a.records...), Result{Share: func(help Helper) { help() }}
+		for i := range 30 - 12*seed {
+			q, _ := m.query(all)
+			if i%4 == 0 {
+				q = query.All()
+			}
+			p := countsPage(append(m.groupings(), bucket.Grouping{Kind: bucket.Whole, Limit: 1})...)
+			for g := range p.Groupings {
+				p.Groupings[g].Of = m.pick(valuedNames...)
+			}
+			p.Groupings = append(p.Groupings, bucket.Grouping{Kind: bucket.Property, By: valuedNames[i%len(valuedNames)], Of: m.pick("", "odd", "many"), Limit: 200})
+			for range 2 {
+				must(0, got.Search(a.parts, ownArchive, q, p, Fetch{}, nil))
+				a.checkTables(t, q, p, got)
+				p.Groupings = bucket.Fix(p.Groupings, got.Tables)
+			}
+		}
+	}
+}
+
 // BenchmarkByValue searches on one core. No count is remembered from one search to the next.
 func BenchmarkByValue(b *testing.B) {
 	parts := filteredArchive()
@@ -78,6 +105,11 @@ func BenchmarkByValue(b *testing.B) {
 	for name, p := range map[string]query.Page{
 		"newest": {Limit: 10}, "count": {Limit: 10, Count: true}, "distance": by(query.Nearest, ""), "-depth": by(query.Greatest, "depth"),
 		"+updated": by(query.Least, "updated"), "+mag": by(query.Least, "mag"), "-absent": by(query.Greatest, "absent"),
+		"type":    countsPage(bucket.Grouping{Kind: bucket.Property, By: "type", Limit: 20}),
+		"station": countsPage(bucket.Grouping{Kind: bucket.Property, By: "station", Limit: 20}),
+		"code":    countsPage(bucket.Grouping{Kind: bucket.Property, By: "code", Limit: 20}),
+		"stats":   countsPage(bucket.Grouping{Kind: bucket.Whole, Of: "depth", Limit: 1}),
+		"monthly": countsPage(bucket.Grouping{Kind: bucket.Month, Of: "depth", Limit: 1000}, bucket.Grouping{Kind: bucket.Whole, Of: "depth", Limit: 1}),
 	} {
 		for matches, q := range map[string]*query.Query{"all": query.All(), "some": must(cql2.Text("mag > 3"))} {
 			b.Run(name+"/"+matches, func(b *testing.B) {

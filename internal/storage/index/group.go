@@ -121,6 +121,14 @@ func (s *searcher) groupPart(part contents) {
 	g := &s.groups
 	g.notes, g.sign = g.notes[:0], 1
 	g.matches.start(uint32(s.request.parts[s.part].Source.Len()))
+	if slices.ContainsFunc(g.counters, func(c bucket.Counter) bool { return c.Grouping.ReadsProperties() }) {
+		part.search(s)
+		matches := g.matches.finish()
+		for i := range g.counters {
+			s.groupByValues(&g.counters[i], matches)
+		}
+		return
+	}
 	switch part := part.(type) {
 	case *View:
 		part.search(s)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/testing/tidebench/corpus"
@@ -36,7 +37,12 @@ func (a *archive) checkTables(t *testing.T, q *query.Query, p query.Page, got Re
 			}
 			for i := range counters {
 				c, keys := &counters[i], 0
-				c.Grouping.KeysOf(r, func(key bucket.Key) { keys++; c.Add(key, 1) })
+				c.Grouping.KeysOf(r, func(key bucket.Key) {
+					keys++
+					if c.Add(key, 1); c.Grouping.Of != "" {
+						c.AddStats(key, c.Grouping.StatsIn(new(property.Reader), r.JSON))
+					}
+				})
 				c.Overflow += int64(bit(keys == 0))
 			}
 		}

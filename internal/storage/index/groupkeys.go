@@ -2,11 +2,14 @@ package index
 
 import (
 	"bytes"
+	"iter"
 	"math/bits"
+	"strings"
 
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
+	"tidewater/internal/transport/wire"
 )
 
 // slots is a direct-mapped table of counts by the number of a period or a tile, which is quicker than a map. On a
@@ -234,37 +237,51 @@ type taggedLeaf struct{ matches, untagged uint64 }
 
 // groupByTag reads the postings of every tag of a kind, where they meet the matches.
 func (seg *reader) groupByTag(s *searcher, grouping int, matches set) {
-	g, c := &s.groups, &s.scratch
-	prefix := []byte(g.counters[grouping].Grouping.Kind.TermPrefix())
+	g := &s.groups
 	g.byLeaf = append(g.byLeaf[:0], make([]taggedLeaf, leaves(seg.layout.Docs))...)
 	for _, m := range matches {
 		g.byLeaf[m.leaf] = taggedLeaf{m.mask, m.mask}
 	}
-	terms := seg.termsFrom(seg.blockOf(string(prefix)), s.term)
-	for terms.next() && !s.poll.step() && terms.term[0] <= prefix[0] {
-		tag, ok := bytes.CutPrefix(terms.term, prefix)
-		if !ok {
-			continue
-		}
-		c.reset(seg, terms.list)
+	seg.eachTag(s, g.counters[grouping].Grouping.Kind, func(tag string, c *cursor) {
 		count := 0
-		for rest := matches; len(rest) > 0 && c.load(rest[0].leaf<<leafBits) && !s.poll.spend(c.n/8); rest.seek(c.docs[c.n-1]>>leafBits + 1) {
-			for _, doc := range c.docs[:c.n] { // a block holds whole leaves
+		for docs := range c.meeting(matches, &s.poll) {
+			for _, doc := range docs {
 				l := &g.byLeaf[doc>>leafBits]
 				count += int(l.matches >> (doc % leafDocs) & 1)
 				l.untagged &^= bitOf(doc)
 			}
 		}
 		if count > 0 {
-			g.take(note{grouping: grouping, Bucket: bucket.Bucket{Key: bucket.Key{Text: string(tag)}, Count: int64(count)}})
+			g.take(note{grouping: grouping, Bucket: bucket.Bucket{Key: bucket.Key{Text: strings.Clone(tag)}, Count: int64(count)}})
 		}
-	}
-	s.term = terms.term
+	})
 	keyless := 0
 	for _, m := range matches {
 		keyless += bits.OnesCount64(g.byLeaf[m.leaf].untagged)
 	}
 	g.take(note{grouping, true, bucket.Bucket{Count: int64(keyless)}})
+}
+
+// eachTag gives do every tag of a kind, with a cursor at the start of its postings. The tag is valid only during the call.
+func (seg *reader) eachTag(s *searcher, kind bucket.Kind, do func(tag string, c *cursor)) {
+	prefix := []byte(kind.TermPrefix())
+	terms := seg.termsFrom(seg.blockOf(string(prefix)), s.term)
+	for terms.next() && !s.poll.step() && terms.term[0] <= prefix[0] {
+		if tag, ok := bytes.CutPrefix(terms.term, prefix); ok {
+			s.scratch.reset(seg, terms.list)
+			do(wire.Lent(tag), &s.scratch)
+		}
+	}
+	s.term = terms.term
+}
+
+// meeting yields the blocks of a cursor's docs that may have some of a set. A block holds whole leaves.
+func (c *cursor) meeting(docs set, poll *poller) iter.Seq[[]uint32] {
+	return func(yield func([]uint32) bool) {
+		for len(docs) > 0 && c.load(docs[0].leaf<<leafBits) && !poll.spend(c.n/8) && yield(c.docs[:c.n]) {
+			docs.seek(c.docs[c.n-1]>>leafBits + 1)
+		}
+	}
 }
 
 // centres returns a box that holds the Centre of a footprint that is not exact.

@@ -68,11 +68,13 @@ func (b *valueBlock) eachOpen(do func(doc uint32)) {
 	}
 }
 
-// holders calls do for the open docs of one entry.
+// holders calls do once for each open doc of an entry.
 func (b *valueBlock) holders(from, to columnSpot, do func(doc uint32)) {
 	if from.bitmap == to.bitmap {
+		last := ^uint32(0)                      // a doc is listed as often as it has the value
 		for at := from.doc; at < to.doc; at++ { // read one by one, since do may move the window
-			if doc := uint32(le.Uint16(b.docs.read(2*at, 2*at+2))); b.open[doc>>leafBits%columnLeaves]&bitOf(doc) != 0 {
+			if doc := uint32(le.Uint16(b.docs.read(2*at, 2*at+2))); doc != last && b.open[doc>>leafBits%columnLeaves]&bitOf(doc) != 0 {
+				last = doc
 				do(b.first + doc)
 			}
 		}
