@@ -55,6 +55,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [datagrams](datagrams.md) | Datagrams for asks, replies and addenda |
 | [filters](filters.md) | Property filters |
 | [aggregation](aggregation.md) | Counts by group |
+| [orders](orders.md) | Sorting by a property or by distance, and a property's figures for each group |
 | [stems](stems.md) | Other forms of a word |
 | [transport](transport.md) | Links between nodes |
 | [link-core](link-core.md) | A core for the link, and requests in `wire.Net` |
