@@ -15,6 +15,7 @@
 #   --soak S        first write 10 records a second for each node, for S seconds (default 0)
 #   --seconds S     timed at each rate and draw (default 15)
 #   --corpus NAME   field (default) or standard, each with its own mix
+#   --mix NAME      send another mix of searches than the corpus's own, such as survey
 #   --dir D         keep the network and the full reports here, and load it only if it is new; with `--rates none`, only load
 #   --cpus LIST     for the nodes, as taskset takes it (default all); leave some out if the driver sends late
 #   --base-port P   of a new network
@@ -28,10 +29,10 @@ usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 1; }
 (($# >= 4 && $# % 2 == 0)) || usage
 tidewater=$1 nodes=$2 records=$3 seed=$4
 shift 4
-rates='' find='' draws=0 by=both draw_rate=100 soak=0 seconds=15 corpus=field dir='' cpus='' base_port='' mirrors='' storm=''
+rates='' find='' draws=0 by=both draw_rate=100 soak=0 seconds=15 corpus=field mix='' dir='' cpus='' base_port='' mirrors='' storm=''
 while (($#)); do
 	case $1 in
-	--rates | --find | --draws | --by | --draw-rate | --soak | --seconds | --corpus | --dir | --cpus | --base-port | --mirrors | --storm)
+	--rates | --find | --draws | --by | --draw-rate | --soak | --seconds | --corpus | --mix | --dir | --cpus | --base-port | --mirrors | --storm)
 		name=${1#--} && printf -v "${name/-/_}" %s "$2" ;;
 	*) usage ;;
 	esac
@@ -58,7 +59,7 @@ tidebench=${TIDEBENCH:-$scratch/tidebench}
 up() { ${cpus:+taskset -c "$cpus"} "$tidewater" cluster up --dir "$dir" --wait 5m "$@" >/dev/null; }
 
 # run RESULTS FLAG... runs the driver, and adds its reports to a file of results. A wrong answer is left for the summary.
-run() { "$tidebench" run --dir "$dir" --json "$scratch/$1" "${@:2}" | tee -a "$dir/reports.txt" || (($? == 2)); }
+run() { "$tidebench" run --dir "$dir" --json "$scratch/$1" ${mix:+--mix "$mix"} "${@:2}" | tee -a "$dir/reports.txt" || (($? == 2)); }
 
 # cold_links sums the links not yet dialled over every 25th node.
 cold_links() {
