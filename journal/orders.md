@@ -20,6 +20,29 @@ The comparison with a scan found it, and stats now take a list's distinct number
 ## Cost
 
 `go test ./internal/storage/index -run '^$' -bench ByValue -benchtime 3x -filtered 10000000` times the index alone. Set `GOMEMLIMIT=7500MiB`, or it takes over 10 GB.
+These are milliseconds of CPU over ten million records, from one run on a busy machine. Pages have ten records.
+
+| | All match | `mag > 3`, about 1% |
+| --- | ---: | ---: |
+| Newest first, and a count, for scale | 0.2, 3 | 1, 20 |
+| `distance` | 71 | 16 |
+| `-depth`, `+updated` | 33, 40 | 34, 42 |
+| `+mag`, where a tenth tie for first | 475 | 125 |
+| A property that none has | 2,216 | 194 |
+| Counts by a property of 6 values | 117 | 22 |
+| Of 5,000 values | 1,341 | 631 |
+| Of a value for each record | 17,030 | 1,147 |
+| Stats of `depth` | 2,178 | 761 |
+| The same by month | 5,018 | 1,496 |
+
+So at this size stats, and counts of many values, need more than the default deadline. An earlier run, which was cut short, gave 622 and 441 for 5,000 values.
+
+Existing counts, in `BenchmarkBay` with 100,000 records, were timed alternately three times. Noise hides any difference under about a fifth. In nanoseconds a match:
+
+| | count | year | month | tile | instrument | keyword |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 0.27–0.34 | 11–16 | 37–46 | 51–77 | 12–18 | 18–26 |
+| After | 0.21–0.26 | 9–11 | 34–65 | 52–88 | 13–16 | 21–32 |
 
 ## Left open
 
@@ -27,4 +50,5 @@ The comparison with a scan found it, and stats now take a list's distinct number
 - Ties are broken by reading each id, so an order by a property that no record has reads them all.
 - A deep page goes through all better values again, so a large export in these orders takes quadratic time.
 - Counts by a property are not cached, and go through every distinct value in each block that has a match.
+- Each grouping reads the stats' column anew, so stats by month read it twice.
 - The map offers none of this.
