@@ -10,4 +10,4 @@
 
 **Cost.** None for sound members. Such a layer is still fetched once and kept, as any layer of up to 1 GiB is: the planner's peak was 706 MiB from that, and searches added nothing.
 
-**Test.** `manifest.TestALayerWithAHugePageIsNotCopiedIntoProofs`.
+**Test.** `tier.TestAHugePageIsNotCopiedIntoProofs`.
