@@ -7,7 +7,7 @@ A tester who wrote none of the code tried the protocols that came after 2d1872bf
 | After a take-over, searches ruled an archive out for words of records that had gone to shelves as their embargo ended | [Fixed](bugs/shelved-before-its-lapse-was-covered.md), once the simulation found it too. With the mirror paused meanwhile, 418 of 418 searches missed their record before the fix, and 0 of 411 after |
 | After a change of the write token, `forward` and `watch` skipped hidden records for good, and `forward` deleted on shore one that was only hidden | [Fixed](changes.md), and tried again |
 | A delete removed a record that was written or imported again after its listing, across a change of the lead or a restart | [Fixed](bugs/delete-missed-the-other-machines-rewrite.md) |
-| `export` with a wrong token leaves out hidden records, and exits with 0 | [Open](../docs/known-issues.md) |
+| `export` with a wrong token leaves out hidden records, and exits with 0 | [Fixed](#a-wrong-token) |
 
 ## Method
 
@@ -66,6 +66,33 @@ All 25 scripts of the wrong answers, outages and refusals of 0.3.0 hold, and 11 
 The set-ups of members-1, -9 and -13 are now impossible: they need a write to fail without the mirror, or to succeed without witnesses.
 
 **A wrong guess.** The register's rewrite seemed the likeliest to lose a write, and lost none. Each bug lay where two features met.
+
+## Scripts with no verdict
+
+Five scripts can no longer set their scene. Stories are in `internal/testing/sim/testdata`, and those not named `paired-` are played both paired and unpaired.
+
+| Script | Its promise | What guards it now |
+| --- | --- | --- |
+| members-1 | A write that the mirror missed keeps neither the mirror from answering, nor a wiped node from refilling | The story `mirror-lacks-a-failed-write`, with the same steps |
+| members-9 | A snapshot with an earlier pledge does not answer while its mirror is away | `unproven-forgotten-setting` for a changed setting. For an alliance that shrank, the new `mirror-away-after-the-alliance-shrank`, whose witness is up for the writes, as it now must be |
+| members-13 | A node that is restored from before its mirror acknowledges no write that it alone holds | Unpaired, `mirror-forgotten-by-a-backup` requires the refusal. Paired, the write is acknowledged, and that story did not check that it lasts. The new `paired-restored-node-is-lost` wipes the node and requires the write |
+| leads-11 | A zeroed page at the end of a large segment, with zeroed parity, never passes for sound | `index.TestChangesThatCancelOutInTheParityAreDamage` has the refusal, but only in a small segment. The new `index.TestAZeroedTailWithZeroedParityIsNotRestored` has each of the four pages past 4 MiB |
+| faulty-L4 | One member's huge filter page costs others no time or memory for each search | `tier.TestAHugePageIsNotCopiedIntoProofs`, at one byte over the limit. It guards the cause: no test measures a planner's time or memory beside such a member |
+
+With the last witness down during the writes of the shrunken alliance, both are refused. The paired snapshot then asks for `vouch` even once its mirror is back, since too many of its witnesses were removed.
+
+## A wrong token
+
+A node that needs no token took a wrong one for none. So `export`, `search` and `count` left out hidden records, and so did a source that follows another node.
+
+| Option | Outcome |
+| --- | --- |
+| A 401 for every wrong token | Breaks programs of 0.3.0, where anyone may read a public node: one that sends its own node's token everywhere, or sits behind a proxy with passwords |
+| A 401 only where records are hidden | Tells the public that some are |
+| Commands ask `/readyz` first | Misses a token that is withdrawn between two pages |
+| A request header, `Tidewater-Require-Token` | Taken. Commands send it with a token, sources with a password, and the map once it is signed in. A node of 0.3.0 ignores it, and hides nothing |
+
+`TestNoCommandTakesAWrongTokenForNone` guards it.
 
 ## Not checked
 

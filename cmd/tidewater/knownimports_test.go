@@ -1,7 +1,6 @@
 package main
 
 import (
-	"strings"
 	"testing"
 
 	"tidewater/internal/testing/cluster/clustertest"
@@ -48,14 +47,4 @@ func TestKnownPageThatDoesNotImportAgain(t *testing.T) {
 	served, err := o.node.Get(t.Context(), o.archive, "a")
 	check(t, err)
 	o.expect(exitFailure, "conflicts with", "import", "--print", o.file("page", string(served)))
-}
-
-func TestKnownExportWithAWrongTokenLeavesOutHiddenRecords(t *testing.T) {
-	t.Parallel()
-	n := clustertest.Start(t, 1).Nodes[0]
-	writeSites(t, n, sites("dune", 20, 1, "")+sites("nest", 30, 1, forOwn))
-	r := clustertest.Run(t, "export", "--url", n.URL, "--token", "mistyped", "--format", "ndjson")
-	if r.Code != 0 || strings.Contains(r.Stdout, "nest0") || !strings.Contains(r.Stdout, "dune0") {
-		t.Errorf("the known issue is gone: %+v", r)
-	}
 }

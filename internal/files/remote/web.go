@@ -160,6 +160,9 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	if req.Header.Set("User-Agent", "Tidewater"); body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
+	if r.url.User != nil { // a public node would answer a wrong password without its hidden records, which a sync would then delete
+		req.Header.Set("Tidewater-Require-Token", "true")
+	}
 	for name, value := range r.headers {
 		req.Header.Set(name, value)
 	}

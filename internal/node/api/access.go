@@ -11,12 +11,18 @@ import (
 	"tidewater/internal/node/port"
 )
 
+// requireTokenHeader asks for a 401 in place of the public records, if the request has no valid token. Without it a node
+// that needs no token ignores a wrong one, which may be another member's, or the password of a proxy.
+const requireTokenHeader = "Tidewater-Require-Token"
+
 // forReaders lets in anyone on a public node, the holders of a token where
 // there is a file of reader tokens, and otherwise only programs on this machine.
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		port.NoWrite(r)
 		switch {
+		case len(r.Header[requireTokenHeader]) > 0 && !s.hasToken(r):
+			return unauthorized(w, "this node does not know that token: give a reader token or the write token of this node, or none if it needs none")
 		case s.cfg.Public:
 		case s.cfg.Current().ReaderTokens != nil:
 			if s.validToken(r) == "" {
@@ -33,8 +39,12 @@ func (s *server) forReaders(next handler) handler {
 }
 
 func askForToken(w http.ResponseWriter) error {
+	return unauthorized(w, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
+}
+
+func unauthorized(w http.ResponseWriter, why string) error {
 	w.Header()["Www-Authenticate"] = []string{`Basic realm="Tidewater"`, "Bearer"}
-	return problemf(http.StatusUnauthorized, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
+	return problemf(http.StatusUnauthorized, "%s", why)
 }
 
 // validToken returns the request's token if it is a reader's or the writer's, and otherwise "".
@@ -115,7 +125,7 @@ func (s *server) allowOrigin(h http.Header, r *http.Request) {
 	switch r.Method {
 	case http.MethodOptions:
 		h.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
-		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match")
+		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match, "+requireTokenHeader)
 		h.Set("Access-Control-Max-Age", "3600")
 	default:
 		if r.Header.Get("Origin") != "" {

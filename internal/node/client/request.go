@@ -66,6 +66,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
+		req.Header.Set("Tidewater-Require-Token", "true")
 	}
 	if config.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
 		req.Header.Set("Accept-Encoding", "identity")

@@ -93,9 +93,18 @@ export function urlOf(path: string): string {
   return new URL(path, location.origin + location.pathname).href;
 }
 
+let signedIn = false;
+
+/** Has the node refuse later requests once the reader's token is withdrawn, so that hidden records never just vanish. */
+export function requireToken(): void {
+  signedIn = true;
+}
+
 export async function request<T>(path: string, init: RequestInit = {}, parse = JSON.parse): Promise<T> {
   const signal = AbortSignal.any([AbortSignal.timeout(patienceMs), ...(init.signal ? [init.signal] : [])]);
-  const response = await fetch(urlOf(path), { ...init, signal }).catch(() => {
+  const headers = new Headers(init.headers);
+  if (signedIn) headers.set("Tidewater-Require-Token", "true");
+  const response = await fetch(urlOf(path), { ...init, headers, signal }).catch(() => {
     throw new Error("This node does not answer. Try again, or open the map of another node.");
   });
   const body = await response

@@ -1,6 +1,6 @@
 // Routes the address to a view. All state is in the fragment, which no server logs.
 import "./style.css";
-import { request, urlOf } from "./api";
+import { request, requireToken, urlOf } from "./api";
 import { byId } from "./dom";
 import { NetworkView } from "./network";
 import { SearchView, type Trail } from "./search";
@@ -51,6 +51,7 @@ request<{ archive: string; has_token?: boolean }>("../readyz").then(
   ({ archive, has_token }) => {
     byId("node").textContent = `Asking through ${archive}`;
     byId("sign-in").hidden = has_token === true;
+    if (has_token) requireToken();
   },
   () => (byId("node").textContent = "This node is not ready"),
 );

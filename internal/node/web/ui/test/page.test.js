@@ -404,6 +404,9 @@ scenario(
     await shows(page, "#records .tag", "this archive only");
     assert.equal(await page.locator("#records li").count(), 1);
     assert(await page.locator("#sign-in").isHidden());
+    const next = page.waitForRequest((r) => r.url().endsWith("/search") && "tidewater-require-token" in r.headers());
+    await page.evaluate(() => (location.hash = "q=nest"));
+    await next;
     assert((await fetch(`${items}/nest`, { method: "DELETE", headers })).ok);
   },
   { httpCredentials: { username: "", password: nodes[0].token } },
