@@ -28,3 +28,32 @@ A reviewer who wrote none of the changes read them from `186fbc32` to `2d70072f`
 | `FuzzDecoders` | Also allows `ErrNewerFormat` | Undeclared, and right for entries of unknown kinds |
 | `TestNoMatchIsEliminated` | Races on the disk, and addenda | Stricter |
 | Tests of the old filters and summary builder | Deleted with their code | Successors matched by name only |
+
+## The second review: one register, hidden records and overload
+
+Another reviewer, who wrote none of the product, read every such change since `2d1872bf`. No test and no planted fault was dropped. The repairs below are that reviewer's own, and nobody else has checked them.
+
+Of the six that the first review left weaker, three are restored: `auditSaved`, `unproven-forgotten-setting` and the unpaired seeds. `mirror-dropped` has two of its three outcomes back, and `paired-forgotten-mirror` replaces the 40 s wait: it fails if the node ignores its mirror's lease.
+Seals are restored for the node, but not for its mirror. A node's own version is narrowed, but not restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `mirror-both-restart` | The first search comes after 1.6 s, and not 1 s | **Weaker**, and the old story fails. It did pass by chance, but the odds have fallen too: at 1 s, 12 of 20 timings were complete before, and 4 are now. A new test requires all 20 at 1.6 s |
+| `found-reset-while-a-write-waits` | No longer required a complete search | Was weaker. Repaired |
+| `disk-back-to-a-removed-site` | 22 s in place of 20 | The same outcome, but one history was lost. Both are played now |
+| `.ci/upgrade`, notes of kills | They also excused the own version of every archive that was killed | Was weaker. Repaired with a kind of note that bears only on searches |
+| `.ci/upgrade`, its own searches | Carry the recorder's token | As strict in its verdicts. The load has lost its second client, whose 429s are documented |
+| Simulation, `turnedAway` | Accepted `ErrLagging`, where `ErrFull` had been a violation | Was weaker, undeclared. Taken out |
+| Simulation, `mirrorVouches` | A mirror's beat stands in for the witnesses | Right in kind, but it took a beat from before the node stopped. Repaired. None of 120 seeds reached it in either form |
+| `arrival`, the idle connection | The test did a step of `Read` itself | Was weaker, undeclared: without that step in `Read`, the tests of `port` and `writeorder` passed. Repaired |
+| Judge and nemesis, kills | A search that a kill breaks is timed at the signal | The old test was wrong. As strict for a process that still runs |
+| Judge, recorder, history and simulation, hidden records | A new load and check | As strict without hidden records. With them any number of 429s is accepted, from clients with a token too |
+| Simulation, `auditEntries`, `checkCopies`, new kinds and stories | Added | Stricter |
+| Simulation, events, `Waited`, `IsAppend`; `takeover`; the delivery test; `links` | Ported, or new set-ups | As strict. The delivery test no longer has a search that begins before the cut is noticed |
+| `simlink`, gossip, link, tests of real processes | New cases | Stricter |
+| Oracle and driver | Shares go by stretches; a write whose connection is refused goes to the mirror; the register counts as upkeep | Undeclared. As strict on answers. A run's acknowledged writes now include the mirror's, and its bytes for a search leave out the register |
+| Planted faults | Ported, and 58 new | As strict: 25 of the ported ones were planted again, and each was caught. That of seed 600039284 now falls to a unit test, and not to its story |
+| Lanes of `.ci/run`; `.ci/simulation` | Other cores and order; `GOGC` | As strict: the same steps and seeds, and `hidden` |
+| `.ci/later/peer.go.txt` | Became `link.go.txt` | As strict: the same odds and messages, on requests too |
+| Tests of `register` and `witness`; the stress test | Ported | As strict |
+| Tests of admission, a purge's horizon, a stopped count, entries and tiers, allocations, a listed delete, a source's visibility | Follow new behaviour | As strict |

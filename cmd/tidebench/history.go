@@ -106,12 +106,12 @@ func runningNodes(dir string) ([]cluster.Node, error) {
 
 func newNoteCommand() *cobra.Command {
 	var copied, killed int64
-	kinds := []string{history.Down, history.Up, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back}
+	kinds := []string{history.Down, history.Up, history.Killed, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back}
 	cmd := &cobra.Command{
 		Use:   "note KIND ARCHIVE... >>NOTES",
 		Short: "Print a note of a fault, for judge",
 		Long: fmt.Sprintf("Print a note of a fault, for judge. Run it on the recorder's machine. KIND is one of %v.\n\n", kinds) +
-			"Note down and old-disk once the nodes have stopped, upgrade once no earlier release runs, and the others before the nodes start.",
+			"Note down, killed and old-disk once the nodes have stopped, upgrade once no earlier release runs, and the others before the nodes start.",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !slices.Contains(kinds, args[0]) {
@@ -123,7 +123,7 @@ func newNoteCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Int64Var(&copied, "copied", 0, "for old-disk: a moment while the node stood still to be copied, in µs since 1970; 0 is an empty disk")
-	cmd.Flags().Int64Var(&killed, "killed", 0, "for down: when the nodes were sent SIGKILL, in µs since 1970")
+	cmd.Flags().Int64Var(&killed, "killed", 0, "for down and killed: when the nodes were sent SIGKILL, in µs since 1970")
 	return cmd
 }
 

@@ -127,10 +127,10 @@ func (w *World) checkAbsence(n *Node) {
 		return
 	}
 	n.Pause()
-	planner := pick(w, others)
+	planner, paused := pick(w, others), w.now
 	reason := w.poll(manifest.Lease, time.Second, func() (reason string) {
 		planner.process.View.Read(func(v *view.State) {
-			if _, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(id); !ok && !mirrorVouches(&v.Entries[id], planner.process.clock()) {
+			if _, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(id); !ok && !mirrorVouches(&v.Entries[id], planner.process.clock(), w.now-paused) {
 				reason = describeStanding(v, id)
 			}
 		})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/register"
@@ -83,7 +84,7 @@ func kindOf(kind wire.Kind, body []byte) register.Kind {
 	return 0
 }
 
-// mirrorVouches reports whether a member's mirror has taken over, and beats in the place of its node.
-func mirrorVouches(e *view.Entry, now clock.Instant) bool {
-	return e.Manifest != nil && e.Manifest.Machine != 0 && now.Age(e.Vouched) < manifest.Lease/2
+// mirrorVouches reports whether a member's mirror has taken over, and has beaten in the place of its node since that stopped.
+func mirrorVouches(e *view.Entry, now clock.Instant, stopped time.Duration) bool {
+	return e.Manifest != nil && e.Manifest.Machine != 0 && now.Age(e.Vouched) < min(stopped, manifest.Lease/2)
 }

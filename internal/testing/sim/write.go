@@ -136,7 +136,7 @@ func (r *request) noteStoring(before uint64) {
 func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
 		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway, shelf.ErrUnavailable,
-		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired, register.ErrLagging,
+		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
 		store.ErrWait,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }

@@ -22,14 +22,17 @@ func TestAfterContentionAnIdleConnectionIsSeenEmptyWithoutAnyWrite(t *testing.T)
 	defer must(c, err).Close()
 	began := time.Now()
 	seenEmpty := func() bool {
-		c.in.noteEmpty(l.seenEmpty(c)) // as a read does
 		c.in.mu.Lock()
 		defer c.in.mu.Unlock()
 		return c.in.empty.After(began)
 	}
-	for c.Contended(); !seenEmpty(); time.Sleep(watchEvery) {
+	for c.Contended(); !seenEmpty() && !l.seenEmpty(c).After(began); time.Sleep(watchEvery) {
 		if time.Since(began) > 10*time.Second {
 			t.Fatal("nothing has looked at the connection")
 		}
+	}
+	must(client.Write([]byte("PUT")))
+	if must(c.Read(make([]byte, 1))); !seenEmpty() { // a read that leaves bytes cannot itself find the socket empty
+		t.Error("the read has not learnt when the connection was empty")
 	}
 }

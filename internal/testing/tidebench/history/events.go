@@ -144,6 +144,7 @@ type Poll struct {
 const (
 	Down       = "down"        // the nodes are dead or frozen by now
 	Up         = "up"          // they are about to run again
+	Killed     = "killed"      // they are dead by now. This bears only on the searches that the kill cut off
 	Lost       = "lost"        // the machines are out of reach, and their archives must go on without them
 	Back       = "back"        // they are about to return
 	Partition  = "partition"   // some links are cut, also to machines that it does not name
@@ -166,7 +167,7 @@ type Fault struct {
 	Archives []string `json:",omitzero"`
 	Copied   Time     `json:",omitzero"`
 	Detail   string   `json:",omitzero"`
-	// Killed is when nodes that are Down were sent SIGKILL. They ran no more from then on, but a process keeps its
+	// Killed is when nodes that are Down or Killed were sent SIGKILL. They ran no more from then on, but a process keeps its
 	// connections open until its last thread has left the kernel, which an fsync can delay by a second.
 	Killed Time `json:",omitzero"`
 }

@@ -73,12 +73,12 @@ func readFaults(h *history.History) *faults {
 			if archive, isMirror := strings.CutSuffix(name, history.MirrorSuffix); isMirror && a < 0 {
 				a, down = slices.Index(h.Archives, archive), f.mirrorDown
 			}
+			if note.Killed != 0 {
+				f.dying[name] = append(f.dying[name], span{note.Killed, note.At})
+			}
 			switch note.Kind {
 			case history.Down:
 				down[a] = append(down[a], span{note.At, never})
-				if note.Killed != 0 {
-					f.dying[name] = append(f.dying[name], span{note.Killed, note.At})
-				}
 			case history.Up:
 				down[a].end(note.At)
 			case history.Lost:

@@ -57,7 +57,8 @@ func (j *judge) polls() {
 func (j *judge) firstDisturbed(archive int) history.Time {
 	name := j.Archives[archive]
 	for _, f := range j.Faults {
-		if f.Kind == history.Partition || slices.Contains(f.Archives, name) || slices.Contains(f.Archives, name+history.MirrorSuffix) {
+		names := slices.Contains(f.Archives, name) || slices.Contains(f.Archives, name+history.MirrorSuffix)
+		if f.Kind == history.Partition || names && f.Kind != history.Killed {
 			return f.At
 		}
 	}
