@@ -57,6 +57,9 @@ Seals are restored for the node, but not for its mirror. A node's own version is
 | `.ci/later/peer.go.txt` | Became `link.go.txt` | As strict: the same odds and messages, on requests too |
 | Tests of `register` and `witness`; the stress test | Ported | As strict |
 | Tests of admission, a purge's horizon, a stopped count, entries and tiers, allocations, a listed delete, a source's visibility | Follow new behaviour | As strict |
+| A wrong token in `export` | The known issue became a test of the refusal | Stricter |
+| Stories for three bug scripts about mirrors | The scripts' set-ups are now impossible | As strict for what is still promised |
+| Unit tests for the scripts about a zeroed tail and a huge page | The same | They guard the causes, but are **narrower**: no real count, lateness or memory is measured |
 
 Two runs failed meanwhile. Seed 7011 of `TestMirrors` does not heal, with or without the repairs: a paired node leads for 147 s with no lease, and gives no reason. The cause was not found.
 And `.ci/upgrade release` had 26 late replies among 27,527, on four cores that also compiled. Its other checks held, and the same history has 26 under the former notes too.
