@@ -149,3 +149,4 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [whole-machine](whole-machine.md) | Sessions for busy nodes, spaced rounds that gained nothing, and the rate after the new formats |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
 | [ten-billion](ten-billion.md) | The same with `field`, at one and ten billion records |
+| [full-size](full-size.md) | A billion records, all mirrored, with the new planner and register; machines whose networks jam |

@@ -12,3 +12,70 @@ At 14 GB a shelf, 64 machines of 16 GiB are the fewest that hold it in memory.
 
 **The billion again.** The first run missed for causes that no run on one machine had shown: stalls taken for thin uplinks, layers sent again, a storm of dials, and saturated machines. Do their cures hold?
 The median machine was 61% busy, and some have only half of its speed. So this run has 108 servers, for 72.
+
+## The setting
+
+`bench/hosts.sh`, in three sites 80, 140 and 200 ms apart, with MTU 1,500 and two drivers in each. The corpus is `field` with no cap, so the largest archive has 55 million records. Each mirror is in another site.
+Segments were read into the page cache first. The machines are virtual, with 4 cores and 16 GiB but for two or three larger ones. They differ in speed by twice or more, and at times lose up to two thirds of their time to their hosts.
+Each one's network is a tunnel on its own cores. That takes a core at 27,000 packets a second each way, and carries about 100,000 at most. [The archive of 3 billion](shelves-at-size.md) has its own page.
+
+A "loss of power" here ends a machine's processes without closing their connections. Their unsynced writes survived, so it does not test the disks.
+
+## The first billion: 72 servers
+
+Corpus seed 7741. The load took 23 minutes, of which the last ten waited for a slow machine and for a node that refused writes. Two machines were then stopped, since they [never got their links back](bugs/storm-of-dials.md).
+
+| Seed | Build | Offered | Seconds | Good | p50, p99 ms | Checked, wrong | Circumstance |
+| --: | --- | --: | --: | --: | --- | --- | --- |
+| 102 | 8796f410 | 2,000 | 25 | 93.1% | 217, 727 | 597, 0 | The median machine was 61% busy |
+| 103 | | 2,000 | 40 | 83.1% | 254, 738 | | Eight machines were profiled, and two lost half of their time |
+| 104 | ed89bce1 | 2,000 | 25 | 0 | | | Begun too soon after a restart of all. Four more machines had vanished |
+
+| What it showed | What we did |
+| --- | --- |
+| A slow mirror counted as away, and its node refused writes for minutes | Bulks wait for a mirror that is connected |
+| 190 nodes took their machines' stalls for thin uplinks, down to 59 KB/s, and queued up to 64 MB | A cut that does not shorten the wait is undone |
+| Layers took 60 to 100 KB/s for each archive | A chunk that comes late counts, and is not asked for again |
+| A restarted planner had no manifest of an archive whose node was gone, and never asked its mirror | It asks, and such a mirror takes the lead |
+| Redials kept a machine's network full | Longer waits after a timeout |
+
+The guests' kernels run a thread that reclaims idle pages. That is probably why half of the cache went missing [at ten billion](ten-billion.md).
+
+## The second: 108 servers
+
+Build 9a40ff4f and corpus seed 3307, on 436 cores. A machine that was slow in a first test of 5 s was dealt less, and the largest archive and its mirror had 6 cores each.
+So **the gain is of the cures and of more machines together,** and we did not measure them apart. All 2,000 processes were ready within a minute, and the load took 8 minutes.
+
+| Seed | Offered | Seconds | Good | p50, p99 ms | Late | Writes | Checked, wrong | Circumstance |
+| --: | --: | --: | --: | --- | --: | --: | --- | --- |
+| 201 | 2,000 | 25 | **99.77%** | 171, 508 | 4 | 99.9% | | The median machine was 36% busy |
+| 202 | 4,000 | 20 | **99.72%** | 194, 593 | 72 | 99.95% | | It was 53% busy. The drivers sent up to 520 ms late |
+| 203 | 2,000 | 600 | 96.8% | 207, 5,180 | 27,363 | 97.1% | 1,521, 0 | One machine lost 66% of its time, and its network was jammed throughout. Two others lost power at 508 s, after which about 96% were good |
+| 204 | 8,000 | 15 | 31.7% | 508, 4,593 | 45,803 | 57% | | Those two were still off. The drivers sent up to 4 s late, so much of this is theirs. 55% were complete |
+| 205 | 2,000 | 45 | 54.0% | 314, 812 | 661 | 69% | | Straight after 204: 93% for 17 s. Then a site was cut off: about 33%, and 10% from 22 s into the cut |
+| 206 | 2,000 | 600 | 92.3% | 192, 740 | 6,301 | 98.3% | 808, 0 | All were up. **99.25% for eight minutes.** Then two machines lost power, two others jammed, and **65%** were good |
+
+| | At 2,000 a second | At 4,000 | 89edb8a, with no mirrors |
+| --- | --- | --- | --- |
+| Requests a search | 41 at first, and 51 over ten minutes | 39 | 56 |
+| KB a search | 127 at first, and 160 to 172 over ten minutes. Three quarters are proofs | 121 | About 500 |
+| CPU of nodes and mirrors for a search with its writes | 39 ms | 30 ms | 33 to 45 ms |
+| Upkeep that a node and its mirror send, KB/s | 138 to 174: gossip 64 to 112, layers 29 to 46, and the register 33 | 200 | |
+
+In run 201 the p99 was 418 ms for `subject`, 396 for `rare`, 558 for `pair`, 594 for `place` and 648 for `known`.
+
+So short trials pass five times the earlier rate, on twice the cores. But **neither run of ten minutes passed, and a loss of power missed its target both times.** We did not go on to ten billion.
+
+## What stops it: a machine's network jams, and stays so
+
+In run 203 the jam began at a machine that was starved. In run 206 it began at two that seemed sound, which on average were 50 and 40% busy, and lost under 5% of their time.
+The first jammed 7 s after the loss of power, and the second 75 s after. Each had the only machine left of some archive, so thousands of searches lacked that.
+
+Our guess, which is **not shown**, is a burst of layers. The first had a mirror that had just taken the lead. In run 104, two mirrors each sent over 100 MB of layers between two readings of their counters.
+A source may send 32 MB/s, which is most of what such a tunnel carries. That machine sent about 1.8 GB more than others over the run.
+Once packets wait for 6 s, thousands of connections break together, and their dials keep the network full. The longer waits did not end that within ten minutes in run 203.
+
+To try next, on a few machines first: have a new leader publish the tiers that keepers already hold; serve layers at a few MB/s, and let keepers pass them on; and keep a session's datagram keys when its stream breaks, so that no dial is needed.
+The check also needs mending. It waits for a machine that has vanished, which cost us eight minutes, and passing ten minutes of writes to every machine takes four.
+
+The three clusters took 203, 118 and 395 core-hours.
