@@ -55,6 +55,7 @@ type fakeNode struct {
 	deleted map[string]bool // ever
 
 	beforeWrite func([]store.Op)
+	held        func() error // if admission holds every write
 }
 
 func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result {
@@ -95,7 +96,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	return result
 }
 
-func (*fakeNode) AdmitWrite(int64, time.Time) (func() error, error) { return nil, nil }
+func (n *fakeNode) AdmitWrite(int64, time.Time) (func() error, error) { return n.held, nil }
 
 func (n *fakeNode) Write(_ context.Context, ops []store.Op) (core.Ack, error) {
 	if n.beforeWrite != nil {

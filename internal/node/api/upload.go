@@ -125,8 +125,7 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	switch {
 	case held == nil:
 	case 0 <= r.ContentLength && r.ContentLength <= heldInTurnSize && s.uploads.heldInTurn.TryAcquire(1):
-		defer s.uploads.heldInTurn.Release(1)
-		defer func() { _ = held() }() // if it fails before its turn
+		defer func() { go s.endHold(held) }()
 		placeIn(r.Context()).Hold(held)
 	default:
 		err = held()
@@ -139,6 +138,13 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 		return next(w, r)
 	}
 	return s.inLine(w, r, most, stored, next)
+}
+
+// endHold waits out what is left of a hold, if the write was forwarded or failed before its turn. It must not run in
+// the handler: the reply may have left, and the connection's next request is not read until the handler returns.
+func (s *server) endHold(held func() error) {
+	_ = held() // the write has had its reply
+	s.uploads.heldInTurn.Release(1)
 }
 
 // writeTooLarge also says what would help, if it is the node's memory that sets the limit.
