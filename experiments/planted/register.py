@@ -60,6 +60,8 @@ FAULTS = [
     rule("5: A bare round proves the claim as of its end", "round", "g.proven = now.Add(-min(max(now.Mono-r.beganAt, 0), replyTime))", "g.proven = now"),
     rule("7: A pair never lingers", "ticket", "len(s.Witnesses) < pledge.MaxWitnesses", "len(s.Witnesses) > pledge.MaxWitnesses"),
     rule("25: Any mirror stands in for witnesses that were reset", "follow", "if m.wasLeased {", "if true {"),
+    rule("25: All who remain will do, though none does", "quorum", "removed++; removed == len(s.Witnesses)", "removed++; removed < 0"),
+    rule("25: A setup of one witness is never orphaned", "quorum", "min(need, len(s.Witnesses))", "need"),
     Fault("25: Former witnesses that have all forgotten will do", "membership/register/quorum.go", "len(s.Witnesses)-len(counted) < second", "second > 0", (Tests("testing/sim", "TestStories/paired-reset-without"),)),
     Fault("25: A mirror with an old roster answers with no pledge", "membership/witness/paired.go", "r.Includes(number-byRoster)", "true", (Tests("membership/witness", "TestAPairedMirrorThatIsAsked"),)),
     Fault("21: A mirror leads only for a write", "node/core/paired.go", "s.judgedAt+manifest.Lease", "s.judgedAt+time.Hour", (Tests("testing/sim", "TestStories/paired-node-gone"),)),

@@ -59,10 +59,13 @@ func (m *Machine) agree(setups []*Setup, why purpose, of func(*peer) (bool, Stan
 func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 	need, votesOnly := quorum(m.first, why, len(s.Witnesses))
 	var buf [pledge.MaxWitnesses]time.Duration
-	counted, all := buf[:0], longAgo
+	counted, all, removed := buf[:0], longAgo, 0
 	for _, key := range s.Witnesses {
 		p := m.witness(key)
 		if p == nil {
+			if removed++; removed == len(s.Witnesses) { // they may run on, unaware, and grant the second machine its lease
+				all = never
+			}
 			continue
 		}
 		at, standing := of(p)
@@ -109,5 +112,5 @@ func (m *Machine) orphaned(s *Setup) bool {
 			removed++
 		}
 	}
-	return m.state != Serving && (removed >= need || s.Number < m.mandate.LeastNumber)
+	return m.state != Serving && (removed > 0 && removed >= min(need, len(s.Witnesses)) || s.Number < m.mandate.LeastNumber)
 }

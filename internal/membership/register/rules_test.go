@@ -357,6 +357,24 @@ func TestAWitnessIsCaughtUpThoughThoseOfTheOtherSetupWereRemoved(t *testing.T) {
 	w.must("that the register is closed", w.until(30*time.Second, func() bool { return a.Status().Closed }))
 }
 
+func TestNobodyIsNoQuorumOnceEveryWitnessIsRemoved(t *testing.T) {
+	for n := 1; n <= 6; n++ {
+		t.Run(fmt.Sprintf("of %d", n), func(t *testing.T) {
+			w, a, b := calm(t, n, 0)
+			w.link(nil, nil)
+			w.isolate(a, w.witnesses...)
+			b.SetMandate(Mandate{IsMember: func(Key) bool { return true }}) // neither it nor the witnesses hear of the removal
+			w.removed = w.want.Witnesses
+			a.instruct()
+			w.must("no write", !a.writes(20*time.Second))
+			w.must("a lease at the second machine alone", b.leased() && !a.leased())
+			w.must("a first machine that says why it waits", a.becomes(Stranded))
+			w.link(a, b)
+			w.must("a closed register", a.becomes(Dormant) && a.Status().Closed)
+		})
+	}
+}
+
 func TestAfterAResetOnlyAMirrorThatHasHadALeaseStandsInForTheWitnesses(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, a, b := calm(t, 3, 0)
