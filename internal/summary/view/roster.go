@@ -9,16 +9,26 @@ import (
 // Once enough members have stored the roster that cannot be, and the answer costs nothing.
 func (s *State) Disputed(now clock.Instant) bool {
 	r := s.Roster
-	if s.Outdated || s.settled.Load() == r || len(r.Members) == 1 {
+	if s.Outdated || s.isSettled() {
 		return s.Outdated
 	}
-	shows := func(m *roster.Member) uint64 { return s.Entries[m.ID].RosterVersion }
-	if _, settled := r.Tally(shows); settled {
-		s.settled.Store(r)
-		return false
-	}
-	return !r.Unrivalled(shows, func(m *roster.Member) bool {
+	return !r.Unrivalled(s.shows, func(m *roster.Member) bool {
 		e := &s.Entries[m.ID]
 		return e.Fresh(now) && r.Includes(e.RosterVersion)
 	})
 }
+
+// isSettled reports whether enough members are known to have stored the roster, and remembers it once they are.
+func (s *State) isSettled() bool {
+	r := s.Roster
+	if s.settled.Load() == r || len(r.Members) == 1 {
+		return true
+	}
+	_, settled := r.Tally(s.shows)
+	if settled {
+		s.settled.Store(r)
+	}
+	return settled
+}
+
+func (s *State) shows(m *roster.Member) uint64 { return s.Entries[m.ID].RosterVersion }

@@ -56,7 +56,7 @@ type State struct {
 	// Outdated says that the node has stored a later roster, which it can use only after a restart.
 	Outdated bool
 
-	settled atomic.Pointer[roster.Roster] // the last that Disputed found settled
+	settled atomic.Pointer[roster.Roster] // the last that was found settled
 	firsts  *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
 }
 
@@ -74,6 +74,9 @@ func (s *State) FirstWitnesses(id wire.NodeID, find func() []wire.NodeID) []wire
 // Set makes m the manifest of its owner's entry. Nothing else may change Entry.Manifest.
 func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 	e := &s.Entries[m.Owner]
+	if m.Roster == 0 && e.RosterVersion != 0 { // a mirror's manifest shows no roster, so count its node's while it is here
+		s.isSettled()
+	}
 	s.Atlas.Draw(e.Manifest, m)
 	e.Manifest, e.Vouched = m, vouched
 	e.Records, e.RosterVersion, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
