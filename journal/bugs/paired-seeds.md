@@ -26,16 +26,3 @@ A folder that has forgotten its mirror waits 40 s only if it was not paired. Tha
 | --- | --- | --- |
 | After a reset, a node waits for `vouch` if the former witnesses are gone and its mirror is away or has restarted. An unpaired one does not | Nobody is left who can tell whether the mirror has led | Nothing that we know of |
 | Among three members, writes wait for a witness that stopped just before the first claim | That claim needs both witnesses, like any start | Claim before the gate closes |
-| A paired node whose only witness is removed goes on leading, but is not ready and names no problem | [Below](#the-only-witness-is-removed) | Count such a setup as orphaned |
-
-### The only witness is removed
-
-Seed 7011 of `TestMirrors` shows it at 2f53ea66. The alliance shrinks to two members, so the node's setup has one witness. Others are admitted, and that witness is removed while the node is paused.
-
-A node closes its register if `orphaned` finds that as many witnesses were removed as the mirror needs to append. Of one witness the mirror needs two, so that never holds.
-The node wants a setup with the two new members, and never begins the change. It had no lease for the last 147 s of the run.
-
-It did have a lease for 3 s after it learned of the removal, which nobody had granted: in `whenIn`, all the remaining witnesses will do, even if there are none. The judge saw no wrong answer. We have not shown that there can be none.
-
-We tried `removed > 0 && removed >= min(need, len(s.Witnesses))` in `orphaned`. The node then closes its register, and is paired again within 7 s. The register's tests pass, and so do the other seeds from 7000 to 7099.
-Seed 7011 heals, and fails a later check. With the node paused, a search at a new member has all the records but is partial, since `Disputed` holds for its roster. We did not find out why. The change is not made.
