@@ -25,6 +25,7 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | Rule 9's polls | A leader reads past its pending entries in the first 1.5 s of a lease, and whoever adopts its log waits that out. It costs no message |
 | Rule 4 | A machine may take part of a tail, within the leader's epoch and setups |
 | Rule 21 | The mirror takes over only for a write, an entry in doubt, or an archive that planners cannot judge, after 1.5 s of quiet. The node has odd epochs and the mirror even ones, and the mirror yields |
+| Rule 22 | The lead does not go back to a node that [keeps relapsing](bugs/half-dead-machine.md) |
 | Rule 14 | A node votes for others while it follows too, since its key's claim is apart from the register |
 | The first machine stands in at a merge | Not needed, since the machines never swap places |
 | Rule 7 stands in for `vouch` | A copy of the node takes over only once the witnesses list no lease of the original |

@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/storage/entry"
 )
 
-// considerClaim begins a claim if one is wanted, and would succeed (rules 21 and 22). The first machine leads whenever it can.
+// considerClaim begins a claim if one is wanted, and would succeed (rules 21 and 22). The first machine leads whenever it can, unless it is on probation.
 // The second takes over only for a write, or for an entry in doubt. Until then planners go on judging the archive by the
 // first's manifest, whose filters the keepers hold.
 func (m *Machine) considerClaim(now clock.Instant) {
@@ -27,7 +27,7 @@ func (m *Machine) considerClaim(now clock.Instant) {
 		m.enter(now, Following)
 	}
 	able := m.mandate.MayLead && reachable && (level || m.state == Behind && m.givesUp()) && (m.open() || m.best != &noTail || m.mandate.MayBegin)
-	if !able || m.hearsLeader(now) && !m.agree(judged, toAppend, answering) {
+	if !able || m.holdsBack(now) || m.hearsLeader(now) && !m.agree(judged, toAppend, answering) {
 		m.ableSince = never
 		return
 	}

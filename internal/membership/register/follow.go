@@ -14,6 +14,10 @@ type follower struct {
 	inbox []arrival // for Logging
 	// leaderHeard is when the other machine last spoke as a sound leader, and yieldedAt when it last gave way.
 	leaderHeard, yieldedAt time.Duration
+	leaderFlags            Flags // as of leaderHeard
+	// watched is an entry that has been in the log since watchedAt. Once it is shown, the last takes its place.
+	watched   uint64
+	watchedAt time.Duration
 	// levelAt is when the log last had all that the machine knew of.
 	levelAt time.Duration
 	// tried is the last best tail that Logging was given. wanted is the first entry that it lacks for that, or zero.
@@ -54,11 +58,12 @@ func (m *Machine) hearsLeader(now clock.Instant) bool {
 	return now.Mono < m.leaderHeard+quietTime && m.cfg.Link.Up()
 }
 
-// leaderGone reports whether neither this machine nor a quorum of the witnesses have lately heard a leader (rule 21).
+// leaderGone reports whether neither this machine nor a quorum of the witnesses have lately heard a leader (rule 21),
+// but for one that this machine outranks.
 // A leader may ask other witnesses at each renewal, so their quiet times must share a whole interval between two.
 func (m *Machine) leaderGone(now clock.Instant, why purpose) bool {
-	return !m.hearsLeader(now) && m.agree(m.judged(), why, func(p *peer) (bool, Standing) {
-		return p.heard.age(now) < quietTime-renewEvery+p.usual && p.quiet >= quietTime, p.heard.standing
+	return !m.defers(now) && m.agree(m.judged(), why, func(p *peer) (bool, Standing) {
+		return p.heard.age(now) < quietTime-renewEvery+p.usual && (p.quiet >= quietTime || m.outranks(now, p.flags)), p.heard.standing
 	})
 }
 
@@ -73,7 +78,7 @@ func (m *Machine) follow(now clock.Instant) {
 		}
 	}
 	// A second machine that fetched beside a leader would get a lease again, for which each write must then wait.
-	if m.own().older(m.best.Position) && (m.state == Claiming || m.first && !m.hearsLeader(now) || m.leaderGone(now, toRead)) {
+	if m.own().older(m.best.Position) && (m.state == Claiming || m.first && !m.hearsLeader(now) && !m.aside || m.leaderGone(now, toRead)) {
 		m.fetch(now)
 	}
 	source := m.hearsLeader(now) || m.other.heard.fresh(now) && m.other.holds.Seq >= max(m.best.Floor, m.shown, 1)
@@ -219,6 +224,9 @@ func (m *Machine) gather(in *arrival, keep uint64) (lacks uint64) {
 func (m *Machine) took(now clock.Instant, t *Tail, keep uint64) {
 	if m.own().before(t.Position) {
 		m.needSync(now)
+	}
+	if m.terms.Changed != t.Changed {
+		m.health.excusedTo = now.Mono + replyTime
 	}
 	changed := !m.open() || m.terms.Changed != t.Changed || len(m.terms.Setups) != len(t.Setups) || m.epoch != t.Epoch
 	m.epoch, m.last, m.terms, m.floor, m.synced.Seq = t.Epoch, t.Seq, t.Terms, max(m.floor, t.Floor), min(m.synced.Seq, keep)

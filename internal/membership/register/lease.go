@@ -15,8 +15,8 @@ type lessee struct {
 	regrant bool
 	// wasLeased says that this process has had a lease, so its folder is no old copy.
 	wasLeased bool
-	// dropping is set while the log drops entries.
-	dropping bool
+	// dropping is set while the log drops entries, and aside while the machine standsAside.
+	dropping, aside bool
 	// renewedAt is when a quorum were last asked, and sweptAt when all were.
 	renewedAt, sweptAt time.Duration
 	// eagerSince is since when the machine has been waiting for something from the witnesses, or never.
@@ -98,7 +98,7 @@ func (m *Machine) giveUpGrants() {
 // asksForLease reports whether the next request to a witness does. A lease that the machine could not count would only delay writes.
 func (m *Machine) asksForLease(now clock.Instant, p *peer) bool {
 	lags := p.owed.exists() && !m.state.Leads() && (!m.hearsLeader(now) || now.Mono >= p.owed.since+renewEvery)
-	return m.state.leases() && !m.dropping && !lags
+	return m.state.leases() && !m.dropping && !lags && !m.aside
 }
 
 // leaseAge returns how long ago a quorum's grants of one kind were asked for, or never.

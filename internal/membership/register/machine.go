@@ -110,6 +110,7 @@ type Machine struct {
 
 	lessee
 	follower
+	health health
 	reign  reign
 	drains drains
 }
@@ -118,7 +119,7 @@ type Machine struct {
 func Open(cfg Config) (*Machine, error) {
 	m := &Machine{cfg: cfg, self: KeyOf(cfg.Key.Public().(ed25519.PublicKey)), state: Dormant, best: &noTail, wakesAt: never}
 	m.first, m.opener = m.self == cfg.Archive.First, sealer{archive: &m.cfg.Archive, key: cfg.Key}
-	m.follower, m.lessee = newFollower(), newLessee()
+	m.follower, m.lessee, m.health = newFollower(), newLessee(), health{backAt: longAgo}
 	if err := m.openBook(); err != nil {
 		return nil, fmt.Errorf("reading the log's mark: %w", err)
 	}
@@ -187,9 +188,11 @@ func (m *Machine) step(now clock.Instant) {
 	case m.state == Serving:
 		m.serve(now)
 	case m.state.Leads():
+		m.checkHealth(now)
 		m.lead(now)
 		m.talk(now)
 	default:
+		m.checkHealth(now)
 		m.follow(now)
 		m.talk(now)
 	}
@@ -229,6 +232,9 @@ func (m *Machine) review(now clock.Instant) {
 	case m.state.unpaired() || m.state == Retired:
 		m.enter(now, Following)
 	case m.state >= Claiming && m.highest > m.reign.epoch:
+		if m.first && m.state.Leads() {
+			m.health.note(now.Mono, false)
+		}
 		m.standDown(now, retryLeast)
 	}
 }

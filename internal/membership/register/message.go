@@ -54,6 +54,9 @@ const (
 // Bare marks an Append of a Sole machine, and its Report. Neither names the archive, and the Append has no Tail and no entries.
 const Bare Flags = 1 << 4
 
+// shaky marks a request of a machine on probation (health.go), and the Report of a witness whose last sound leader was.
+const shaky Flags = 1 << 5
+
 // The flags of a Report.
 const (
 	ripe    Flags = 1 << (iota + 8) // the witness abstains, and may be caught up

@@ -188,7 +188,7 @@ func (m *Machine) eager(now clock.Instant) bool {
 	case m.state.Leads():
 		return m.reign.waitingAt != never && m.reached(now, m.reign.waitingAt+renewEvery) || m.wantsChange()
 	default:
-		return !m.hearsLeader(now) && (m.wantsLead(now) || m.own().before(m.best.Position))
+		return !m.defers(now) && (m.wantsLead(now) || m.own().before(m.best.Position))
 	}
 }
 
@@ -255,6 +255,7 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	r.Archive, r.Position, r.Promised = m.cfg.Archive.First, m.own(), m.highest
 	r.set(leads, m.state.Leads())
 	r.set(sound, m.state.Leads() && !m.stuck(now) && (m.Status().Leased(now) || now.Mono < m.reign.wonAt+stuckTime))
+	r.set(shaky, m.health.onProbation(now))
 	if m.address(now, p, r); p == &m.other {
 		p.yieldSent = m.yielded()
 		r.set(yields, p.yieldSent)

@@ -38,6 +38,7 @@ type Ward struct {
 	merge         merge
 	leases        listed
 	leaderHeard   time.Duration
+	leaderShaky   bool
 }
 
 // NewWard returns one that holds nothing. Nonce names the process of the witness, whose key is self.
@@ -101,6 +102,7 @@ func (w *Ward) Hear(now time.Duration, f *Footing, from Key, m *Message) *Messag
 		reply.Wait = max(f.Since+abstainTime-now, 0)
 	}
 	reply.set(Led, w.led)
+	reply.set(shaky, w.leaderShaky)
 	reply.Position, reply.Promised, reply.Quiet = w.Position(), w.promised(), max(now-w.leaderHeard, 0)
 	if w.claim.Epoch > w.held.tail.Epoch {
 		if reply.PromisedTo = w.claim.Process; w.claim.Epoch > m.Promised {
@@ -135,7 +137,7 @@ func (w *Ward) obey(now time.Duration, f *Footing, from Key, m, reply *Message) 
 		w.leases.give(now, m, from != w.archive.First)
 	}
 	if m.has(sound) && m.Epoch >= w.promised() {
-		w.leaderHeard = now
+		w.leaderHeard, w.leaderShaky = now, m.has(shaky)
 	}
 	if len(m.Fellows) > 0 {
 		w.merge.fellows = m.Fellows

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"time"
@@ -23,6 +24,16 @@ type Weather struct {
 	// Loss is the share of messages lost, and Stray the share held for up to strayDelay.
 	Loss, Stray float64
 }
+
+// jam is what one machine's own network does to its messages, both ways, beyond the Weather. The zero value does nothing.
+type jam struct {
+	loss  float64
+	delay time.Duration // at most
+	// noStreams says that no connection to its archive's other machine works.
+	noStreams bool
+}
+
+func jamBetween(a, b *Node) jam { return cmp.Or(a.jam, b.jam) }
 
 // ThreeSites are round trips for World.Sites.
 var ThreeSites = [][]time.Duration{
@@ -102,6 +113,12 @@ func (p *process) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	delay := p.spent + w.delay(from, dest) + w.upTo(w.Weather.Jitter)
 	if kind == wire.Gossip || kind == wire.Bulk {
 		delay += w.Weather.GossipDelay
+	}
+	if j := jamBetween(from, dest); j != (jam{}) {
+		if w.chance(j.loss) {
+			return true
+		}
+		delay += w.upTo(j.delay)
 	}
 	if w.chance(w.Weather.Stray) {
 		delay += w.upTo(strayDelay)

@@ -65,7 +65,7 @@ func (w *World) cut(from, to *Node) bool {
 	if from.of != nil {
 		n, m = to, from
 	}
-	return cut || n.hidden(m, wire.Ask) && !cmp.Or(n.twin, n).sharesMirror
+	return cut || jamBetween(from, to).noStreams || n.hidden(m, wire.Ask) && !cmp.Or(n.twin, n).sharesMirror
 }
 
 // watch ends the connection here once nothing has come for too long.
@@ -125,6 +125,11 @@ func (e *pipe) post(next *parcel) {
 	delay := w.delay(e.process.node, to.process.node) + w.upTo(w.Weather.Jitter)
 	if w.chance(w.Weather.Loss) {
 		delay += w.upTo(time.Second) // it is sent again
+	}
+	if j := jamBetween(e.process.node, to.process.node); j != (jam{}) {
+		if delay += w.upTo(j.delay); w.chance(j.loss) {
+			delay += w.upTo(time.Second)
+		}
 	}
 	e.arrival, to.incoming = max(e.arrival, w.now+delay), append(to.incoming, next)
 	w.after(e.arrival-w.now, to.process, to.receive)

@@ -61,6 +61,8 @@ type Node struct {
 	sharesMirror             bool      // the mirror hears this twin and the original, whichever side it is on
 	shelving                 *shelving // nil unless its archive has shelves
 	ledger
+
+	jam jam
 }
 
 func (n *Node) String() string { return n.Archive }

@@ -1,0 +1,108 @@
+package register
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+)
+
+// A machine lapses when a quorum of its witnesses leave it without a reply for replyTime, and the first machine also
+// when the lead is taken from it. One lapse costs nothing.
+// A machine that relapses is on probation: while the other machine is sound, it leaves the lead to that one, and at first asks for
+// no lease, so that no read or write waits for it. This decides only who asks for what, and no promise rests on it.
+
+const (
+	// A probation counts from the end of a relapse. It is a third of the time since the first lapse of the series, within these bounds.
+	probationLeast, probationMost = 15 * time.Second, 2 * time.Minute
+	// forgetAfter is how long after a lapse, or its probation, the next is no relapse.
+	forgetAfter = time.Minute
+)
+
+// health is what a process remembers of its own lapses.
+type health struct {
+	inTouch bool
+	// firstAt is when the first lapse of a series ended, and backAt when the last did, or never while it lasts.
+	firstAt, backAt time.Duration
+	probation       time.Duration
+	// excusedTo is when the witnesses of the newest setup have had time to answer.
+	excusedTo time.Duration
+}
+
+// note takes whether a quorum is answering.
+func (h *health) note(now time.Duration, inTouch bool) {
+	switch lapses := h.inTouch && !inTouch; {
+	case lapses && h.probation == 0 && now < h.firstAt+replyTime: // it is still the first
+		h.backAt = never
+	case lapses && now < h.backAt+h.probation+forgetAfter:
+		h.probation, h.backAt = min(max((now-h.firstAt)/3, probationLeast), probationMost), never
+	case lapses:
+		h.probation, h.firstAt, h.backAt = 0, never, never
+	case inTouch && h.backAt == never:
+		h.firstAt, h.backAt = min(h.firstAt, now), now
+	}
+	h.inTouch = inTouch
+}
+
+func (h *health) onProbation(now clock.Instant) bool {
+	return h.probation > 0 && now.Mono < h.backAt+h.probation
+}
+
+// justRelapsed reports whether a probation is in its first part.
+func (h *health) justRelapsed(now clock.Instant) bool {
+	return h.probation > 0 && now.Mono < h.backAt+probationLeast
+}
+
+func (m *Machine) checkHealth(now clock.Instant) {
+	inTouch := m.agree(m.inForce(), toHold, func(p *peer) (bool, Standing) { return p.heard.fresh(now), Voting })
+	if inTouch || now.Mono >= m.health.excusedTo {
+		m.health.note(now.Mono, inTouch)
+	}
+	if m.watched <= m.showable || m.watched > m.last {
+		m.watched, m.watchedAt = m.last, now.Mono
+	}
+	was := m.aside
+	if m.aside = m.standsAside(now); was && !m.aside {
+		m.sweptAt, m.eagerSince = longAgo, never
+	}
+}
+
+// outranks reports whether this machine is fitter to lead than one whose requests, or whose witness's Report, have some flags.
+// Of two on probation, the first is. Witnesses that fail put both on probation, so the second allows for the first's ending later.
+func (m *Machine) outranks(now clock.Instant, leader Flags) bool {
+	return leader&shaky != 0 && (m.first || !m.health.onProbation(now.Add(-replyTime)))
+}
+
+// defers reports whether the machine hears a leader, and leaves it the lead. A take-over fails the writes on their way,
+// so a second machine does so even to one that it outranks, until that holds up its reads.
+func (m *Machine) defers(now clock.Instant) bool {
+	return m.hearsLeader(now) && (!m.outranks(now, m.leaderFlags) || !m.first && !m.heldUp(now))
+}
+
+// heldUp reports whether an entry has long been pending here, or is so while the machine has no lease.
+func (m *Machine) heldUp(now clock.Instant) bool {
+	return m.watched > m.showable && (m.reached(now, m.watchedAt+2*retryLeast) || !m.Status().Leased(now))
+}
+
+// standsAside reports whether the machine has just relapsed, and cannot tell that the leader is gone or on probation too.
+func (m *Machine) standsAside(now clock.Instant) bool {
+	if m.state != Following || !m.health.justRelapsed(now) {
+		return false
+	}
+	if m.hearsLeader(now) {
+		return m.leaderFlags&shaky == 0
+	}
+	return !m.agree(m.judged(), toRead, func(p *peer) (bool, Standing) {
+		return p.heard.fresh(now) && (p.quiet >= quietTime || p.flags&shaky != 0), Voting
+	})
+}
+
+// holdsBack reports whether a first machine's probation keeps it from claiming. It gives a claim that has just deposed it time
+// to succeed. Only the first machine can close the register or change it, so it waits less for those.
+func (m *Machine) holdsBack(now clock.Instant) bool {
+	switch {
+	case !m.health.onProbation(now), m.mandate.Want.Final, slices.ContainsFunc(m.judged(), m.orphaned), m.wantsChange() && !m.health.justRelapsed(now):
+		return false
+	}
+	return m.highest > m.claim.Epoch && !m.reached(now, m.since+replyTime) || !m.leaderGone(now, toClaim)
+}
