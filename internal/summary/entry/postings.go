@@ -182,32 +182,33 @@ func (p *Postings) Run() Run {
 		p.addWord(EmptyKey(0), all, Neighbours{})
 	}
 	words := len(p.words)
-	all := slices.Grow(p.words, len(p.keys))
 	starts := make([]int, words+1)
 	for i := range words {
-		starts[i], all[i].at = all[i].at, i
+		starts[i], p.words[i].at = p.words[i].at, i
 	}
 	starts[words] = len(p.bodies)
-	for _, k := range p.keys {
-		all = append(all, located{key: k})
-	}
-	p.sorted = sortByKey(p.sorted, all)
-	sorted := p.sorted
+	slices.Sort(p.keys) // in place, since there may be several for each word
+	p.sorted = sortByKey(p.sorted, p.words)
+	sorted, keys := p.sorted, slices.Compact(p.keys)
 	bodyOf := func(l located) []byte { return p.bodies[starts[l.at]:starts[l.at+1]] }
-	w := writer{data: make([]byte, 0, 8*len(sorted)+words+len(p.bodies)*65/64+trailerSize)}
+	w := writer{data: make([]byte, 0, 8*(words+len(keys))+words+len(p.bodies)*65/64+trailerSize)}
 	for len(sorted) > 0 {
 		key, body := sorted[0].key, bodyOf(sorted[0])
+		for ; len(keys) > 0 && keys[0] < key; keys = keys[1:] {
+			w.add(keys[0], nil)
+		}
 		for sorted = sorted[1:]; len(sorted) > 0 && sorted[0].key == key; sorted = sorted[1:] {
-			if key.Kind() == Word { // two terms with one key
-				body = joinBodies(body, bodyOf(sorted[0]))
-			}
+			body = joinBodies(body, bodyOf(sorted[0])) // two terms with one key
 		}
 		w.add(key, body)
+	}
+	for _, key := range keys {
+		w.add(key, nil)
 	}
 	w.finish(int64(len(p.docs)))
 	clear(p.numbers)
 	p.docs, p.squares, p.touched, p.visitAt = p.docs[:0], p.squares[:0], p.touched[:0], p.visitAt[:0]
-	p.keys, p.words, p.bodies, p.start = p.keys[:0], all[:0], p.bodies[:0], p.start[:0]
+	p.keys, p.words, p.bodies, p.start = p.keys[:0], p.words[:0], p.bodies[:0], p.start[:0]
 	return w.data
 }
 
