@@ -147,6 +147,8 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |
 | [whole-machine](whole-machine.md) | Sessions for busy nodes, spaced rounds that gained nothing, and the rate after the new formats |
+| [crowd](crowd.md) | Why 1,000 nodes on one machine failed by a hair, and what is left |
+| [versions-and-survey](versions-and-survey.md) | The fixed cost of versions, and the rate on the `survey` mix |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
 | [ten-billion](ten-billion.md) | The same with `field`, at one and ten billion records |
 | [full-size](full-size.md) | A billion records, all mirrored, with the new planner and register; machines whose networks jam |
