@@ -83,7 +83,11 @@ func (p *poller) counters(ctx context.Context) map[string]int {
 // audit repeats each step until it succeeds: the node is ready, takes a write, has all its records listed by
 // other nodes, holds every member's current manifest, and gives a complete answer over the whole alliance.
 func (p *poller) audit(ctx context.Context) {
-	dice, final := p.dice(4, p.node), history.Call{Node: p.node, Mirror: p.mirror, Final: true}
+	machine := p.node // each writes a record of its own, since the judge tells writes apart by their content
+	if p.mirror {
+		machine += len(p.nodes)
+	}
+	dice, final := p.dice(4, machine), history.Call{Node: p.node, Mirror: p.mirror, Final: true}
 	options := history.Options{Limit: 200, Order: history.Newest, Count: true, DeadlineMS: 5000, MinCoverage: 1}
 	var token string
 	for _, step := range []func() bool{
