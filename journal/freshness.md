@@ -62,7 +62,7 @@ honest network never trips this while clocks are right, and with wrong clocks it
 
 ## Interleavings
 
-Each is a test in `internal/transport/gossip`.
+Each is a test in `internal/summary/gossip`.
 
 | what happens | what holds |
 | --- | --- |

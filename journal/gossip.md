@@ -34,7 +34,7 @@ what goes over a link.
 The test steps the real core and publishers of 1,000 nodes in virtual time, with 100 ms each way and no layers kept but the node's own group's.
 The counts therefore do not depend on the machine. They are one seed's means, for what one node receives each second. Versions average about 650 bytes.
 
-    go test ./internal/transport/gossip -run Costs -v -timeout 30m -nodes 1000
+    go test ./internal/summary/gossip -run Costs -v -timeout 30m -nodes 1000
 
 | | flood | tell, then pull | trees, unbatched | **trees in rounds** |
 | --- | --- | --- | --- | --- |

@@ -4,7 +4,7 @@ Steps 3, 6 and 7 of [the format](manifest-format.md). Among 1,000 nodes at 1,800
 
 ## What each change gains
 
-The machine was shared, at load averages up to 500. Counts are from `go test ./internal/transport/gossip -run TestCosts -v -nodes 1000 -rsa`, in virtual time, with the tiers of 0.3.0. Each is one run.
+The machine was shared, at load averages up to 500. Counts are from `go test ./internal/summary/gossip -run TestCosts -v -nodes 1000 -rsa`, in virtual time, with the tiers of 0.3.0. Each is one run.
 
 | Change | Before | After | |
 | --- | --- | --- | --- |

@@ -8,7 +8,7 @@ All figures below are from a 32-core virtual AMD EPYC that was running other wor
 
 100 million records are 34 GB of JSON. A stored corpus would have to be copied to every machine and parsed for every
 check. Instead a record is computed from (seed, archive, index, stamp) with its own SplitMix64 stream: 0.41 µs as
-numbers, 1.3 µs with its JSON (`go test -bench . ./internal/testing/tidebench/corpus`). Three things follow.
+numbers, 1.3 µs with its JSON (`go test -bench . ./internal/local/corpus`). Three things follow.
 
 - One archive loads over any number of connections, and each machine loads only its own nodes.
 - A later write is just a stamp, its moment in microseconds. An inserted record uses the stamp as its index, so drivers

@@ -144,7 +144,7 @@ These are for progress and order, and are **not modelled**:
 
 ## The states of a machine
 
-They are in [register/state.go](../internal/membership/register/state.go), with what each may do.
+They are in [register/state.go](../internal/replication/register/state.go), with what each may do.
 
 ## What is stored
 

@@ -81,7 +81,7 @@ With gossip slowed to 2 s a hop ([simulation.md](simulation.md)), bay queries as
 
 ## Results
 
-`go test ./internal/transport/gossip -run XXX -bench ColdFrame -cpu 1` times one member of 1,000 taking 8 versions and 40 notices with empty caches: 67 µs a version by signature, and 13 to 18 by seal.
+`go test ./internal/summary/gossip -run XXX -bench ColdFrame -cpu 1` times one member of 1,000 taking 8 versions and 40 notices with empty caches: 67 µs a version by signature, and 13 to 18 by seal.
 
 On real processes, 260 nodes took 2,500 records a second with the pace cut to 2.3 s, so as to make the versions of 1,000. Two runs each, in turn, on a shared machine.
 CPU is the whole process's, writes included.

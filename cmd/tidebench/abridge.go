@@ -6,8 +6,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 func newAbridgeCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/links"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 type emulateOptions struct {

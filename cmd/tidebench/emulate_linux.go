@@ -15,10 +15,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/emulator"
 	"tidewater/internal/testing/links"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 func (o *emulateOptions) run(cmd *cobra.Command, args []string) (err error) {

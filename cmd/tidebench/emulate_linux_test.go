@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestEmulateGivesEachProcessAMachineAndStopsThemAll(t *testing.T) {

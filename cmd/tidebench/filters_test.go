@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 	"tidewater/internal/testing/tidebench/driver"
 )
 

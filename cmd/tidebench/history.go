@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/tidebench/history"
 	"tidewater/internal/testing/tidebench/judge"
 	"tidewater/internal/testing/tidebench/recorder"

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 	"tidewater/internal/testing/tidebench/history"
 	"tidewater/internal/testing/tidebench/judge"
 	"tidewater/internal/testing/tidebench/recorder"

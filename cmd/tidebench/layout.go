@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/shelf/shelver"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/hosts"
 	"tidewater/internal/testing/tidebench/testbed"
 )

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // errBroken means that the cluster was measured, and broke a promise.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 	"tidewater/internal/testing/tidebench/driver"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/tidebench/history"
 	"tidewater/internal/testing/tidebench/nemesis"
 )

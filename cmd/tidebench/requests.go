@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/fanout"
 )
 

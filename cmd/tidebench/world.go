@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // worldFlags choose the links. With the same ones and the same corpus, simulate and emulate have the same world.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/about"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestOtherMembersShowHowAnArchiveDescribesItself(t *testing.T) {

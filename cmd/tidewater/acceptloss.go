@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/membership/steward"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/salvage"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/node/steward"
+	"tidewater/internal/replication/salvage"
 )
 
 func newAcceptLossCommand() *cobra.Command {

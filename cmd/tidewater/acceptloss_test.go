@@ -11,13 +11,13 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/salvage"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/salvage"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAWipedNodeWaitsForAcceptLoss(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // oddRecord makes a Feature of names and values that mean something to an import. The API may refuse it.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/backup"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/backup"
 )
 
 type backupOptions struct {

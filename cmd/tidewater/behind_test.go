@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAFolderThatItsMirrorShowsToBeOldDoesNotPassForWhole(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/cluster"
 )
 
 // claim takes a node's folder. A process that has just been killed keeps it until

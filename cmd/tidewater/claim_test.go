@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestACommandWaitsForTheNodeThatIsEnding(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/storage/shelf/shelver"
-	"tidewater/internal/testing/cluster"
 )
 
 const (

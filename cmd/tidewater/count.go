@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 )
 
 // grouping is a value of --by. One of time has the layout of its keys and the step between them.

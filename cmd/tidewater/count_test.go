@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAggregationsAgreeWithAScan(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tidewater/internal/client"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 type deleteOptions struct {

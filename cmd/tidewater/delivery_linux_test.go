@@ -13,9 +13,9 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/search/ask"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
+	"tidewater/internal/transport/ask"
 )
 
 // farClient is on another address than the node's, and can lose all that is sent to it.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/demo"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/local/demo"
 )
 
 type demoOptions struct {

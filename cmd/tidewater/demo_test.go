@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestDemoLeavesNothingBehind(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/testing/clustertest"
 )
 
 // startPairs returns four archives with mirrors, and a ledger that writes through the first one's mirror.

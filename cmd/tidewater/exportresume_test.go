@@ -15,9 +15,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnExportResumesAndCanBeCited(t *testing.T) {

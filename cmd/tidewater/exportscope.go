@@ -10,18 +10,18 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
 	"tidewater/internal/files/exporter"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 // fetch gathers the records of an export, and fails rather than leave out an archive that was meant.

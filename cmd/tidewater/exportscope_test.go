@@ -10,7 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnOwnerCanExportAfterItsRemoval(t *testing.T) {

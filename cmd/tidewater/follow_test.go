@@ -11,10 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // catalogue is a STAC API with pages of one Item. It fails at the page broken, unless that is 0.

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // Each file in testdata/releases is a cluster as that version left it after a

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
-	"tidewater/internal/node/schema"
 	"tidewater/internal/node/sender"
-	"tidewater/internal/storage/vfs"
 )
 
 type forwardOptions struct {

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // poorLine passes requests on to a node, keeps those of a sender, and loses the replies that loses picks.

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // runGuide runs the commands of a page of the docs, with only its ports changed.

@@ -16,8 +16,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 func request(t *testing.T, method, url, token, body string) (status int, reply string) {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestABulkImportTakesSeveralFilesAndMayBeRunAgain(t *testing.T) {

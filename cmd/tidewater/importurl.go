@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/files/remote"
-	"tidewater/internal/storage/vfs"
 )
 
 // open opens a file, or fetches all that is at a web address.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/membership/register"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
 

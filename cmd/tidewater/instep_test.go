@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestOnlyAMachineWithEveryWriteIsBackedUpOrPurged(t *testing.T) {

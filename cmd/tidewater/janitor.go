@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 )
 
 func newJanitorCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestJoiningGuide(t *testing.T) {

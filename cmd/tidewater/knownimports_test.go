@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // Each of these leaves a source with fewer records than its table has rows. They are expected to fail.

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/tuning"
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 )
 
 // sessionSize is how many of a cluster's processes share a session. Linux divides

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 // peakOf samples the anonymous memory of a process, in MiB, until done is closed.

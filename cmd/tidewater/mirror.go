@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
 )
 
 type mirrorInitOptions struct {

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // ledger writes to one node of a cluster, and remembers what was acknowledged.

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 // The first write is a little under the 1 MiB that a mirror always holds back, and its entry in the log a little over.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/node/steward"
 )
 
 const hostIsTrusted = `The host is fully trusted: it can read, change and delete every record of the archive,

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestRowsOfOneIDInSeveralCollectionsKeepTheirRecords(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // Nobody listens at the roster's address of nodes 0 and 1, so they can dial and cannot be dialled, as behind NAT. No member relays.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // filesIn returns the content of every file under dir, by its path.

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 // The node starts from an old folder without its mirror. When that is back, the node closes its data, copies from the mirror and opens again.

@@ -18,9 +18,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func logOf(t *testing.T, c *clustertest.Cluster, node int) string {

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/node/schema"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestANodeMayHaveNoAddress(t *testing.T) {

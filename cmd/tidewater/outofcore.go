@@ -7,7 +7,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/replication/datadir"
 )
 
 // threadsPerCore is for a store that is larger than memory. Go does not know when a thread waits for a

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnExportSendsNoEscapesToATerminal(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestReplacingAFileKeepsItsLinksAndItsMode(t *testing.T) {

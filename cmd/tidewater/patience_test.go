@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestASearchWaitsForAPausedMemberAsLongAsItsClientDoes(t *testing.T) {

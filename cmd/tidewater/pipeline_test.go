@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // The delete waits out the hold of the read before it, which is longer than the deadlines of the reads behind it.

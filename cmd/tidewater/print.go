@@ -13,8 +13,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 	"tidewater/internal/search/coverage"
 )
 

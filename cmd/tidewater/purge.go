@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/backup"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/backup"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 func newPurgeCommand() *cobra.Command {

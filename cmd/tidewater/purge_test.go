@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // filesWith returns the files under dir that have a text, in any case.

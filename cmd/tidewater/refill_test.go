@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/membership/steward"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/node/steward"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {

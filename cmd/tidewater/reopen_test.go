@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/node/client"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestACleanStopAfterALoadLeavesAManifestThatRulesOut(t *testing.T) {

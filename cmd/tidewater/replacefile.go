@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // replaceFile leaves the file as it was unless write succeeds. It follows symbolic links, keeps

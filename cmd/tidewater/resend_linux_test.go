@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/search/ask"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
+	"tidewater/internal/transport/ask"
 )
 
 // dialNarrow connects from afar, with packets of an ordinary network's size.

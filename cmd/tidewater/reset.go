@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/client"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/node/client"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/replication/witness"
 )
 
 // checkReset refuses a reset that would stop its node, since too many of the witnesses that it draws are down.

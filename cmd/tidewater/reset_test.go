@@ -8,10 +8,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/client"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/node/client"
-	"tidewater/internal/node/schema"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAResetThatWouldDrawTheDeadIsRefused(t *testing.T) {

@@ -15,10 +15,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/backup"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/backup"
+	"tidewater/internal/replication/witness"
 )
 
 // A restore copies the backup into a folder of its own, renames that once it is whole and checked, and then exchanges it

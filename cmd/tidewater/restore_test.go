@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // watchedFS calls step before each change to a name, and each sync of a folder.

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/datadir"
 )
 
 // A data folder that is a mount point cannot be renamed, and one that is a link must go on leading to its disk. So a

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // A delete reaches the node's disk and not its mirror's. No second attempt may then find that there is nothing to do.

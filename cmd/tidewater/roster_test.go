@@ -11,9 +11,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestANodeRefusesAStepBeforeTheLastHasSettled(t *testing.T) {

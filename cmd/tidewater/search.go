@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
-	"tidewater/internal/node/client"
 	"tidewater/internal/search/coverage"
 )
 

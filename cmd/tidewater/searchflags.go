@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
 )
 

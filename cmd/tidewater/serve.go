@@ -16,14 +16,14 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/tuning"
-	"tidewater/internal/membership/steward"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/node/steward"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 func newServeCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
 )
 
 // A hosted mirror is one that a node runs for another member. It is a process of its own, so that neither's failure or

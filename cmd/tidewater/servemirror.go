@@ -11,11 +11,11 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/datadir"
 )
 
 // loadMirror reads a mirror's folder, and returns what runs it.

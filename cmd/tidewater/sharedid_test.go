@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnIDOfSeveralArchivesNamesNoOneRecord(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 type shelfOptions struct{ dir, card, addr, key, site, statusListen string }

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"strconv"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
-	"tidewater/internal/node/schema"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/shelflink"
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 // What the commands that work on a node's folder do about its shelves.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 )
 
 const sortOrders = "newest, oldest, relevance, distance (from --near), -PROPERTY (greatest first) or +PROPERTY"

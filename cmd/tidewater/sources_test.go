@@ -13,10 +13,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/client"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // owner runs commands against one node, as its operator would.

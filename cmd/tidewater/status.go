@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/client"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/node/client"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 )
 
 type statusOptions struct {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 )
 
 // A link is called slow from slowMS of round trip and queue, since two requests in a row then take most of the default

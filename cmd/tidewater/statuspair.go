@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"io"
 
-	"tidewater/internal/membership/register"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/replication/register"
 )
 
 // printPair says which of the archive's two machines leads it.

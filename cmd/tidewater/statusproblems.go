@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/node/client"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/client"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )

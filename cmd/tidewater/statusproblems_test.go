@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestStatusSaysWhyAnotherMemberIsNotReady(t *testing.T) {

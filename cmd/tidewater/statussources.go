@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 )
 
 func printSources(out io.Writer, sources []schema.Source) {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/client"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/steward"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
 )
 
 type stewardOptions struct {

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/node/client"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/client"
+	"tidewater/internal/testing/clustertest"
 )
 
 // numbered repeats a line, with each number from one up to before another in place of #.

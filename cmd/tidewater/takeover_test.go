@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 // startCopy runs a copy of the first node's folder on other ports, and returns that folder and a ledger of it.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAFailedWriteThatWasReadStaysVisible(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 )
 
 // usageError is a fault in the command line that shows only once the command runs.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/membership/steward"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/node/steward"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAWrongValueOfAFlagIsWrongUsage(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/node/client"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/client"
+	"tidewater/internal/testing/clustertest"
 )
 
 // mailedCard returns a copy of the node's card as it is now.

@@ -12,10 +12,10 @@ import (
 	"github.com/BurntSushi/toml"
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/storage/backup"
-	"tidewater/internal/storage/backup/s3"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/backup"
+	"tidewater/internal/replication/backup/s3"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 func s3Flag(cmd *cobra.Command, file *string) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestNoVersionFallsOverARestart(t *testing.T) {

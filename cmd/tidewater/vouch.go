@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/witness"
 )
 
 func newVouchCommand() *cobra.Command {

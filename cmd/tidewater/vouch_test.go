@@ -5,11 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestVouchWorksOnAFullDisk(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 var sleepsOfThread = regexp.MustCompile(`\nvoluntary_ctxt_switches:\s*(\d+)`)

@@ -18,9 +18,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
-	"tidewater/internal/node/client"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/search/coverage"
 )
 

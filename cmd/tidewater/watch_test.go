@@ -13,9 +13,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/node/schema"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/testing/clustertest"
 )
 
 // feed follows /changes.

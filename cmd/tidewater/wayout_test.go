@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // outsider is a node that a test makes beside its cluster.

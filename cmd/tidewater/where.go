@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 )
 
 // filterOf joins the conditions of --where, each of which must be whole. It warns of names

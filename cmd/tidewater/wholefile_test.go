@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // feed imports a text as a user does whose state folder lasts from run to run. It checks the exit code, the output and the source's size.

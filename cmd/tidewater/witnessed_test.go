@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnOldFolderUndoesNothingAmongThreeMembers(t *testing.T) {

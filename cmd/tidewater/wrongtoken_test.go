@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestNoCommandTakesAWrongTokenForNone(t *testing.T) {

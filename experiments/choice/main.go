@@ -17,7 +17,7 @@ import (
 	"net/http"
 	"slices"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"

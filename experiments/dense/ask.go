@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
 )

@@ -20,8 +20,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/sorted"
 )
 

@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 var (

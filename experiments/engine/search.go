@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
 )

@@ -18,11 +18,11 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
-	"tidewater/internal/transport/wire"
 )
 
 var (

@@ -1,16 +1,16 @@
 """The rules by which only one process acts for an archive, each switched off."""
 from fault import STORIES, Fault, Tests, sim
 
-TESTS = (sim("^Test(ANewcomer|AClone|TheClone|ACopy|AtMostOne)"), STORIES, Tests("membership/witness"))
+TESTS = (sim("^Test(ANewcomer|AClone|TheClone|ACopy|AtMostOne)"), STORIES, Tests("replication/witness"))
 
 FAULTS = [
-    Fault("No wait after a take-over", "membership/witness/ownlease.go", "now.Mono+takeoverWait", "now.Mono"),
-    Fault("A node answers after its lease", "membership/witness/ownlease.go", "return from == nil || leased", "return true || leased"),
-    Fault("The clone of a witness confirms beside its original", "membership/witness/overlap.go", "return w.takingOver && (", "return false && ("),
-    Fault("No claim shows an earlier process's lease", "membership/witness/ownlease.go", "return w.phase == checking &&", "return false &&"),
-    Fault("A forgotten process hides no lease", "membership/witness/ownlease.go", " || s.Major > w.remembered", ""),
-    Fault("A restart ends the wait after a take-over", "membership/witness/ownlease.go", "w.takingOver = w.notes.Takeover != noTakeover || ", "w.takingOver = "),
-    Fault("No wait after a drop", "membership/witness/naming.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
+    Fault("No wait after a take-over", "replication/witness/ownlease.go", "now.Mono+takeoverWait", "now.Mono"),
+    Fault("A node answers after its lease", "replication/witness/ownlease.go", "return from == nil || leased", "return true || leased"),
+    Fault("The clone of a witness confirms beside its original", "replication/witness/overlap.go", "return w.takingOver && (", "return false && ("),
+    Fault("No claim shows an earlier process's lease", "replication/witness/ownlease.go", "return w.phase == checking &&", "return false &&"),
+    Fault("A forgotten process hides no lease", "replication/witness/ownlease.go", " || s.Major > w.remembered", ""),
+    Fault("A restart ends the wait after a take-over", "replication/witness/ownlease.go", "w.takingOver = w.notes.Takeover != noTakeover || ", "w.takingOver = "),
+    Fault("No wait after a drop", "replication/witness/naming.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
     Fault("A mirror answers after its lease", "node/core/mirror.go", " || !grant.Leased(m.cfg.Clock())", ""),
-    Fault("A claim replaces one that it has not seen", "membership/witness/wardship.go", "m.over == 0 ||", "true ||"),
+    Fault("A claim replaces one that it has not seen", "replication/witness/wardship.go", "m.over == 0 ||", "true ||"),
 ]

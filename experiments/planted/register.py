@@ -1,11 +1,11 @@
 """The rules of the register, each switched off. The numbers are those of journal/register.md."""
 from fault import Fault, Tests
 
-TESTS = (Tests("membership/register"),)
+TESTS = (Tests("replication/register"),)
 
 
 def rule(name: str, file: str, old: str, new: str) -> Fault:
-    return Fault(name, f"membership/register/{file}.go", old, new)
+    return Fault(name, f"replication/register/{file}.go", old, new)
 
 
 FAULTS = [
@@ -62,10 +62,10 @@ FAULTS = [
     rule("25: Any mirror stands in for witnesses that were reset", "follow", "if m.wasLeased {", "if true {"),
     rule("25: All who remain will do, though none does", "quorum", "removed++; removed == len(s.Witnesses)", "removed++; removed < 0"),
     rule("25: A setup of one witness is never orphaned", "quorum", "min(need, len(s.Witnesses))", "need"),
-    Fault("25: Former witnesses that have all forgotten will do", "membership/register/quorum.go", "len(s.Witnesses)-len(counted) < second", "second > 0", (Tests("testing/sim", "TestStories/paired-reset-without"),)),
-    Fault("25: A mirror with an old roster answers with no pledge", "membership/witness/paired.go", "r.Includes(number-byRoster)", "true", (Tests("membership/witness", "TestAPairedMirrorThatIsAsked"),)),
+    Fault("25: Former witnesses that have all forgotten will do", "replication/register/quorum.go", "len(s.Witnesses)-len(counted) < second", "second > 0", (Tests("testing/sim", "TestStories/paired-reset-without"),)),
+    Fault("25: A mirror with an old roster answers with no pledge", "replication/witness/paired.go", "r.Includes(number-byRoster)", "true", (Tests("replication/witness", "TestAPairedMirrorThatIsAsked"),)),
     Fault("21: A mirror leads only for a write", "node/core/paired.go", "s.judgedAt+manifest.Lease", "s.judgedAt+time.Hour", (Tests("testing/sim", "TestStories/paired-node-gone"),)),
-    Fault("7: A node that drops its mirror ignores its lease", "membership/register/round.go", "return at + leaseTime\n", "return longAgo\n", (Tests("testing/sim", "TestStories/paired-forgotten-mirror"),)),
-    Fault("25: A claim outdates the operator's word", "membership/register/claim.go", "m.lossClaim = c.Epoch", "", (Tests("testing/sim", "TestStories/paired-closing"),)),
-    Fault("14: A clone begins a register at once", "membership/witness/status.go", " && !w.outwaitsStandIn()", "", (Tests("testing/sim", "TestACloneOutwaitsANodeThatHasJustPaired"),)),
+    Fault("7: A node that drops its mirror ignores its lease", "replication/register/round.go", "return at + leaseTime\n", "return longAgo\n", (Tests("testing/sim", "TestStories/paired-forgotten-mirror"),)),
+    Fault("25: A claim outdates the operator's word", "replication/register/claim.go", "m.lossClaim = c.Epoch", "", (Tests("testing/sim", "TestStories/paired-closing"),)),
+    Fault("14: A clone begins a register at once", "replication/witness/status.go", " && !w.outwaitsStandIn()", "", (Tests("testing/sim", "TestACloneOutwaitsANodeThatHasJustPaired"),)),
 ]

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/search/admission"
+	"tidewater/internal/transport/admission"
 )
 
 var errOverloaded = errors.New("this node is overloaded")

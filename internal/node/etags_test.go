@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestASearchForETagsFetchesNoRecords(t *testing.T) {

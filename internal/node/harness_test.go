@@ -14,18 +14,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/config"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/ask"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
-	"tidewater/internal/transport/wire"
 )
 
 // alliance is whole nodes, with all their goroutines, on disks and a network in memory and under synctest's clock.

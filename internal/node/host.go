@@ -9,10 +9,10 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/logs"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/permit"
-	"tidewater/internal/storage/vfs"
 )
 
 // host is what a node and a mirror both have, for as long as they run. It serves the writes to their archive.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/transport/wire"
 )
 
 // leaving is what a node learns after its own removal.

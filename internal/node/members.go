@@ -5,15 +5,15 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // Member is one member of the roster as this node sees it.

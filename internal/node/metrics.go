@@ -6,7 +6,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/transport/link"

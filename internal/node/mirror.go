@@ -16,18 +16,18 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/mirror"
 	"tidewater/internal/storage/shelf/shelflink"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/admission"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
-	"tidewater/internal/transport/wire"
 )
 
 // Mirror is one running mirror. It is safe for concurrent use.

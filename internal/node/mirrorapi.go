@@ -9,11 +9,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/transport/wire"
 )
 
 // What a Mirror does for clients, beyond what any machine does.

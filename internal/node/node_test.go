@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 func TestASearchNamesTheNodeThatIgnoresItByItsDeadline(t *testing.T) {

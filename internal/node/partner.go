@@ -10,14 +10,14 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/forward"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/transport/dial"
-	"tidewater/internal/transport/wire"
 )
 
 // partner is a machine's two links to the other machine of its archive.

@@ -8,10 +8,10 @@ import (
 	"runtime"
 	"strings"
 
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/replication/witness"
 )
 
 // whereabouts holds the Place, the Machine and the System of a witness.Config.

@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 func TestContainersWithOneHostNameAndNoMachineIDAreNotOneMachine(t *testing.T) {

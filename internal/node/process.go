@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
-	"tidewater/internal/storage/mirror"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/mirror"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
-	"tidewater/internal/transport/wire"
 )
 
 // Process steps a core.Process for real. The caller has claimed its folder.

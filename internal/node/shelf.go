@@ -10,13 +10,13 @@ import (
 
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
-	"tidewater/internal/node/schema"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/shelf/shelflink"
-	"tidewater/internal/storage/vfs"
 )
 
 // Shelf is one running shelf. It is safe for concurrent use.

@@ -11,11 +11,11 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/testing/cluster"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // The end-to-end tests build the program without the race detector. This one has real sockets and disks in its own process.

@@ -12,12 +12,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/testing/seeded"
-	"tidewater/internal/transport/wire"
 )
 
 var rounds = flag.Int("rounds", 3, "how often TestStress cuts a node's power")

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/tuning"
-	"tidewater/internal/search/admission"
+	"tidewater/internal/transport/admission"
 )
 
 const (

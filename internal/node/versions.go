@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/datadir"
 )
 
 // shownVersions is the highest manifest version that clients have been shown of each member. It is saved before a higher

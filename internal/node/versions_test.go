@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/datadir"
 )
 
 func TestAVersionIsShownOnlyOnceItIsSaved(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/node/core"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
 )
 
 type lagging struct{ mesh }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/bug"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
 

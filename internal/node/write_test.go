@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/node/core"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/transport/wire"
 )
 
 func TestAWriteTakesOneRoundTripAndItsTokenShowsItEverywhere(t *testing.T) {

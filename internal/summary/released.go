@@ -10,11 +10,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // AsReleased returns the summary, with its keys, that releases up to 0.3.0 stored for the records of a small segment.

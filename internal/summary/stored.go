@@ -7,11 +7,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // The name of the section in which a segment of release 0.3.0 has its summary, and the version of any stored one.

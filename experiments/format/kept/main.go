@@ -8,12 +8,12 @@ import (
 	"strconv"
 	"time"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 func must[T any](v T, err error) T {

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 const batch, batchesEach = 20, 6

@@ -15,10 +15,10 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 var (

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/vfs"
 )
 
 var (

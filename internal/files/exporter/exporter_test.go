@@ -9,9 +9,9 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )

@@ -16,11 +16,11 @@ import (
 	"github.com/tidwall/pretty"
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
-	"tidewater/internal/node/client"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // streams is how many pages are asked for at once. Any node lets a client have so many.

@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/about"
-	"tidewater/internal/node/client"
 	"tidewater/internal/search/coverage"
 )
 

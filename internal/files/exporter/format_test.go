@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 func TestAFileHoldsTheFormatThatItsNamePromises(t *testing.T) {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
-	"tidewater/internal/node/client"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 const (

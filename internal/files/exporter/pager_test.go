@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 	"tidewater/internal/search/coverage"
 )
 

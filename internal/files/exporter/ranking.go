@@ -12,9 +12,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 // ranking puts an export in order of relevance. A node scores every match for each page by relevance,

@@ -11,8 +11,8 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
 )
 
 // A spool is a file of the pages that have been fetched, in the order in which they came. Each is one frame:

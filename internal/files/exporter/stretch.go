@@ -5,8 +5,8 @@ import (
 	"math"
 	"sort"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
-	"tidewater/internal/node/client"
 )
 
 // A stretch is a part of an export that is paged through by itself: the records of one lane whose ranks, in an order by time, are

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 const (

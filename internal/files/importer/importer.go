@@ -17,8 +17,8 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/spreadsheet"
-	"tidewater/internal/storage/vfs"
 )
 
 // Import is an open file, and the decisions about how to read it.

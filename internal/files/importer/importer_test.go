@@ -17,9 +17,9 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/encoding/unicode"
 
+	"tidewater/internal/client"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/client"
 )
 
 type result struct {

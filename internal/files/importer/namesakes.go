@@ -11,8 +11,8 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 // namesakes settles the ids of rows that differ only in their collection. In a new source the first row gets the bare id, and the

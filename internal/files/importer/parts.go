@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 )
 
 // sizeLimit is the most bytes that a node has lately said it takes in one write, as it does while its archive's other machine is away.

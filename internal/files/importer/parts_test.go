@@ -9,7 +9,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 )
 
 func TestAnImportLeavesAFrozenNodeForItsMirrorAndShrinksItsBatches(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"context"
 	"slices"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 // idsPerSearch keeps a list of the longest ids within the 1 MiB that a search allows.

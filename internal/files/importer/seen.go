@@ -8,7 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 const (

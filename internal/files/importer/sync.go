@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"os"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 // roll is what the rows of a file say about which records it still has, beyond the ids that were loaded.

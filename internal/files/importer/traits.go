@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 // The traits that are no columns. No column's key has a space.

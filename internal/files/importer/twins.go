@@ -11,9 +11,9 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 var derivedForm = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[0-9a-f]{24}(?:-\d+)?$`) })

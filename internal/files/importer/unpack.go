@@ -12,8 +12,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/spreadsheet"
-	"tidewater/internal/storage/vfs"
 )
 
 // The first bytes of files that are not text.

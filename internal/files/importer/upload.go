@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 )
 
 // attemptTimeout gives a batch time to cross a slow link.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Limits on a workbook. Its shared texts are held in memory.

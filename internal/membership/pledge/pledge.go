@@ -7,7 +7,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Kind says what a pledge allows.

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 // Release 0.3.0 made these of one pledge of an area that has grown: the part of its manifest, with two entries, and what it stored and hashed.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // The retired kinds. No setting asks for one, but members of release 0.3.0 make them, and stored state may hold them.

@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Standing is what a node's manifest says about pledges. It is immutable once shared.

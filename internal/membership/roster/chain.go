@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // The stored chain is a roster file inside the checksummed envelope of vfs.Save.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Charter founds an alliance.

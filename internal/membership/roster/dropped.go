@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // An operator's file can drop the step that admitted a member, and a later step can admit it again, by a card which says that

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // An entry is the charter or a step. Its signature is its checksum.

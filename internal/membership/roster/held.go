@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // The stored chain does not show every admission that a node has acted on: its operator may delete it to give up a side

@@ -4,9 +4,9 @@ import (
 	"crypto/ed25519"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestADroppedAdmissionIsKnownWithoutTheStoredChain(t *testing.T) {

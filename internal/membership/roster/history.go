@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A roster follows from a set of entries, whatever the order in which they came. Each step names

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 )
 
 func must[T any](v T, err error) T {

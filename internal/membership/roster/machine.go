@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Machine is one of the machines that hold a member's archive. The zero value is none.

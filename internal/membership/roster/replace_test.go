@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestAMirrorsChainGivesWayToItsNodes(t *testing.T) {

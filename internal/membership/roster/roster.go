@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // ErrRemoved is what a node tells its operator once it has learnt of its own removal.

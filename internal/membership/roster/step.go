@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Action is what a step does.

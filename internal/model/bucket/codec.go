@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // The fields of a grouping, and of a table.

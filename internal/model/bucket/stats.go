@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
-	"tidewater/internal/transport/wire"
 )
 
 // Stats sums up some numbers. The zero Stats is of none.

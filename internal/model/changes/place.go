@@ -8,9 +8,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Maker is a hash of the process that made a write. After a loss of data an archive uses the same sequences again, under

@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // The properties that say who may see a record.

@@ -8,8 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/text/cases"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Limits on a Census.

@@ -5,9 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
-	"tidewater/internal/transport/wire"
 )
 
 // Packed is a Census as it is stored and sent. It is empty if there is no property. Numbers are uvarints.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/base/work"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // MaxName is the most bytes in the name of a property that can be filtered by.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/base/work"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
-	"tidewater/internal/transport/wire"
 )
 
 // Test is a set of values. A property passes if any of its values is in the set.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
-	"tidewater/internal/transport/wire"
 )
 
 // Basis is what an order goes by: a point for Nearest, and a property for Greatest and Least.

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Page says which of the matches are wanted.

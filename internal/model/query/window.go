@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Window selects the records of one archive that changed between two of its writes: by a write, or by the end of an embargo.

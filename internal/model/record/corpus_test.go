@@ -3,8 +3,8 @@ package record_test
 import (
 	"testing"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // fieldRecords returns records of several archives of the benchmark corpus, as written and as stored.

@@ -13,8 +13,8 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
-	"tidewater/internal/transport/wire"
 )
 
 // parser holds the members of one Feature, and buffers that outlive it.

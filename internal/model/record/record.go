@@ -8,9 +8,9 @@ import (
 	"math/bits"
 	"strings"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/words"
-	"tidewater/internal/transport/wire"
 )
 
 // Limits on one record.

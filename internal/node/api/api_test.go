@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/node/port"
-	"tidewater/internal/storage/vfs"
 
 	"github.com/tidwall/gjson"
 )

@@ -20,9 +20,9 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/writeorder"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/ask"
 )
 
 // pause points the fixture at a server that reads nothing until wake is called.

@@ -8,7 +8,7 @@ import (
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/changes"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )

@@ -12,9 +12,9 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/transport/ask"
 )
 
 const collectionsPerPage = 100

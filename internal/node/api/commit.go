@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node"
@@ -16,6 +15,7 @@ import (
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/writeorder"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
 

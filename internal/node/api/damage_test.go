@@ -7,7 +7,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 func TestDamageIsUnavailabilityForEveryRequest(t *testing.T) {

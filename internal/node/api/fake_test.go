@@ -19,24 +19,24 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/memory"
-	"tidewater/internal/membership/register"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 // fakeNode holds the archive a0000 in a store and in a map, and searches the map by a scan.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 )
 
 // sourcesFor returns the state of the node's sources. Their problems may name hosts and quote rows, so only the operator gets those.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/node/forward"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
 )
 
 // errandEnd is one end of a link for errands.

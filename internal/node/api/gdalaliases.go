@@ -12,9 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
 )
 
 // gdalAPIAccept is how GDAL asks for the OpenAPI document, which it reads before it acts on any condition.

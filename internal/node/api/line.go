@@ -3,9 +3,9 @@ package api
 import (
 	"math"
 
+	"tidewater/internal/base/wire"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
-	"tidewater/internal/node/schema"
-	"tidewater/internal/transport/wire"
 )
 
 func lineOf(p wire.Path, relay string) schema.Line {

@@ -23,8 +23,8 @@ import (
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/delivery"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"tidewater/docs"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
 )
 
 const metricPrefix = "tidewater_"

@@ -14,9 +14,9 @@ import (
 	"github.com/peterstace/simplefeatures/geom"
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/clustertest"
 )
 
 // scanned is an item as libraries read it, sharing no code with the nodes.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/transport/ask"
 )
 
 const defaultLimit = 10

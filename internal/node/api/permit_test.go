@@ -13,10 +13,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port/delivery"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
 

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"net/http"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/vfs"
 )
 
 // lastKnownChain returns the rosters by which a node that is not open words its refusals.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/storage/vfs"
 )
 
 const (

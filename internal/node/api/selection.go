@@ -8,7 +8,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 )
 
 // selection is what a listing asks for.

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/follow"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/writeorder"
-	"tidewater/internal/storage/vfs"
 )
 
 const (

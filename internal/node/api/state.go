@@ -7,12 +7,12 @@ import (
 	"os"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/port"
-	"tidewater/internal/node/schema"
-	"tidewater/internal/transport/wire"
 )
 
 func (s *server) ready(w http.ResponseWriter, r *http.Request) error {

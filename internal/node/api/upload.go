@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/port"
-	"tidewater/internal/storage/vfs"
 )
 
 const (

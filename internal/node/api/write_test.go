@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
+	"tidewater/internal/replication/witness"
 )
 
 func TestTransactions(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/datadir"
 )
 
 // LockFile is locked by the process that runs in a node's folder. The kernel

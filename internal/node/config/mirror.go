@@ -14,8 +14,8 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/storage/vfs"
 )
 
 // The names inside a mirror's folder, beside DataDir, RosterFile, PidFile and LogFile.

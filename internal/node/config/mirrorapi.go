@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Clients returns where the mirror serves the API, or "".

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"unicode"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // minTokenLength keeps out tokens that could be guessed.

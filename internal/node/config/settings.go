@@ -17,10 +17,10 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
 )
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
 

@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // rig is the first member of an alliance, on a disk in memory, with a clock that only run moves. No message of its arrives.

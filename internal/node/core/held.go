@@ -1,6 +1,6 @@
 package core
 
-import "tidewater/internal/membership/witness"
+import "tidewater/internal/replication/witness"
 
 // HoldsAcknowledged returns an error unless a store that has reached seq holds every write
 // that this node has noted as acknowledged. It asks no witness, so it cannot tell if the note is old too.

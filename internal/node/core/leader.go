@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/witness"
 )
 
 // openLeader notes this start in the data folder's history, and begins to ship to the mirror if there is one.

@@ -10,19 +10,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
-	"tidewater/internal/search/admission"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/answer"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // Mirror is the state and logic of an archive's second machine. It stores what its node ships, and answers and plans

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/summary/gossip"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/gossip"
-	"tidewater/internal/transport/wire"
 )
 
 // seat is a mirror's Planning. It lasts while the roster keeps every machine's ID, however often the store is reopened.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A mirror with no clients needs the view only to lead, or to plan the searches that its node hands over. Otherwise it rests from gossip.

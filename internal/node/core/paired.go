@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/membership/register"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )

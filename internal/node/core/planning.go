@@ -5,16 +5,16 @@ import (
 	"math/rand/v2"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/gossip"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/gossip"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // Planning is what either machine of an archive needs in order to plan searches. It is safe for concurrent use.

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/mirror"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // Role is what an open folder does for its archive: a Member leads, and a Mirror follows.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 type closer struct{ err error }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
@@ -13,7 +14,6 @@ import (
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/transport/wire"
 )
 
 // Removed reports whether the member has learnt of its own removal. SearchRemoved then takes the place of its Planner.

@@ -8,18 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // replica is one machine's copy of its archive, with the parts that both machines have. It is safe for concurrent use.

@@ -4,15 +4,15 @@ import (
 	"crypto/ed25519"
 	"math"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 // restorer is a mirror.Restorer that knows what the node's own folder says of its past, and notes there what the mirror shows.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/shelver"

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 // Task is one kind of a member's background work. Tasks may run at the same

@@ -3,13 +3,13 @@ package core
 import (
 	"time"
 
-	"tidewater/internal/membership/register"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 )
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 )
 
 // Once a batch has had its place in the store's queue, later writes of its records are let go. A second try would undo those.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/membership/register"
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 )

@@ -6,8 +6,8 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/membership/register"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
 

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/membership/register"
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/store"
 )
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/membership/register"
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/summary/manifest"
 )
 

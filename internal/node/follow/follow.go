@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/node/client"
+	"tidewater/internal/client"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
-	"tidewater/internal/node/schema"
 )
 
 // firstRetry is the pause after a read that fails. It doubles with each further one, up to the source's own interval.

@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/bug"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/files/remote"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
 )
 
 // defaultFullEvery is how often a source with a changed column is read whole even so.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
 )
 
 const (

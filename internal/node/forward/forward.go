@@ -19,7 +19,7 @@ import (
 	"tidewater/internal/base/bug"
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/writeorder"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
 )
 
 // quiet is how long the other machine may send nothing, not even its ping of each second, before a write stops waiting for it.

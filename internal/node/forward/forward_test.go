@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/model/idset"
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/writeorder"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
 )
 
 // line is one direction of a connection.

@@ -19,9 +19,9 @@ import (
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/port/delivery"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/transport/ask"
 )
 
 const (

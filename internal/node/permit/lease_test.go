@@ -6,8 +6,8 @@ import (
 
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/port/delivery"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/transport/ask"
 )
 
 func TestOnlyASearchThatAWriteHasLeftNoTimeGetsItsDeadlineAnew(t *testing.T) {

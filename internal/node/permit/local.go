@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/model/idset"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/delivery"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // DeleteWait is how long a delete waits for a reply that has its record, before it cuts the reply off.

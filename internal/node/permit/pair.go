@@ -6,7 +6,7 @@ import (
 
 	"tidewater/internal/model/idset"
 	"tidewater/internal/search/answer"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // In a pair, the other machine may acknowledge a delete while this one sends a listing that it has forwarded, or a reply

@@ -7,7 +7,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/node/port/socket"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // resetPoll is how often a connection is looked at while its client may have left.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 func TestALongSearchEndsIfItsClientLeavesButNotIfItOnlyStopsSending(t *testing.T) {

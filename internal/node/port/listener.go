@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/node/port/socket"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 
 	"golang.org/x/sys/unix"
 )

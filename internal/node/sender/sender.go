@@ -13,14 +13,14 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/client"
-	"tidewater/internal/node/schema"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/ask"
 )
 
 // A request has about mostBytes of records. Each failure halves that, so that a line which keeps dropping still carries some.

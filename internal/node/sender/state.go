@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/model/sources"
-	"tidewater/internal/node/schema"
-	"tidewater/internal/storage/vfs"
 )
 
 const stateFormat = 1

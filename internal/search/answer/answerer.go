@@ -13,14 +13,14 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // Config is what an Answerer works with.

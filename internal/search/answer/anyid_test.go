@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 func TestADeleteOfAnyIDWaitsForEverySearch(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/ask"
 )
 
 // readChanges is read for a search with Since.

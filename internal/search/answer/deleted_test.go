@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 func TestAnOwnerVouchesOnlyForRecordsThatItKnowsWereNotDeleted(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // maxWaiting bounds the asks that wait at a Gate.

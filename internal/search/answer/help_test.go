@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"tidewater/internal/search/admission"
+	"tidewater/internal/transport/admission"
 )
 
 func TestIdleWorkersHelpButLeaveACoreFree(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/idset"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 func (b *bench) receive(from wire.MachineID, req ask.Request) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/bug"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 func TestAPanicCostsOnlyItsAsk(t *testing.T) {

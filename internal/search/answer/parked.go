@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // Parked replies take at most maxParkedBytes. One counts as parkedOverhead more than its payload.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // parking returns a bench that may show the first of its two writes, until the caller raises that.

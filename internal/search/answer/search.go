@@ -7,8 +7,8 @@ import (
 
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/ask"
 )
 
 // maxScratch is the largest buffer that is kept for the next ask. It holds a piece of a large page, and the pool drops it when idle.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/transport/wire"
 )
 
 // maxUnfinished bounds the pages that are kept, at 8 KiB each. A planner whose page was not kept starts it again.

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // writeLarge writes a record of which a first reply has room for one.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/search/admission"
+	"tidewater/internal/transport/admission"
 )
 
 // judgedFreely is how many manifests a search may open before admission is consulted. So few cost less to open than a

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // reporting makes some members send a report with every reply.

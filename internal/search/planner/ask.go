@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const (

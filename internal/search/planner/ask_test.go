@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // rig runs the queue and the asker alone, over bounds that the test chooses. It is their network, and admits everything.

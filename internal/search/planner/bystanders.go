@@ -1,9 +1,9 @@
 package planner
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // findBystanders sets plan.bystanders, once the targets are known: the other members that may hold records, among the

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // watchedNet notes what the planner says of its requests.

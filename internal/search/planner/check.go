@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 const (

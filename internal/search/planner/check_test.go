@@ -9,8 +9,8 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 // zigzag is a line of n long edges, each of which lies in the boxes of all the others, and of those of the next zigzag.

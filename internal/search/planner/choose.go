@@ -4,9 +4,9 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // If a member's pledge lets its copies answer, a request goes first to the nearest or least busy of its machines.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // racingNet answers each ask twice, from goroutines of their own, and now and then says that a link broke.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A message has one cost, in time: the CPU that it takes at both ends, and a share of the time for which its bytes

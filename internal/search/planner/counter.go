@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 func countBy(q *query.Query, g *bucket.Grouping, owners ...*owner) *bucket.Counter {

@@ -9,10 +9,10 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const ms = time.Millisecond

@@ -3,12 +3,12 @@ package planner
 import (
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // eliminator rules members out by what this node already holds, and sends nothing. It goes through the whole roster,

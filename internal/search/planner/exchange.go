@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // terms are the parameters that differ between the asks of one search.

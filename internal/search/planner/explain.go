@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // verdicts says why the members that are not eligible were ruled out.

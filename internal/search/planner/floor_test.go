@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 // led is a crowd whose manifests show that member 7 is the largest. Member 9 has three of the newest twenty.

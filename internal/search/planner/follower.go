@@ -8,8 +8,8 @@ import (
 
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -1,9 +1,9 @@
 package planner
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // groups is a roster's members by keeper group.

@@ -3,8 +3,8 @@ package planner
 import (
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/transport/wire"
 )
 
 // Admission reacts to each long wait as to the start of an overload: it refuses searches, and ends the others early by up to two

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/admission"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
 )
 
 func TestAPlannerThatHaltsByHabitWaitsForDistantMembersOnlyWhileOthersAreCalm(t *testing.T) {

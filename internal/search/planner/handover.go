@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // A node on a poor line hands its wide searches to its own mirror, its deputy, so that only the page crosses that line.

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // A request that several of a member's machines could answer goes to one more of them whenever the last that was asked

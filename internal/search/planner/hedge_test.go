@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // copiedWorld returns a world in which only member 1 has a match, and the machines of that member.

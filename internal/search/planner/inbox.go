@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"tidewater/internal/base/memory"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // A request's ID is its search's serial number, then its index in that search.

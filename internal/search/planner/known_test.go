@@ -3,8 +3,8 @@ package planner
 import (
 	"testing"
 
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 // expectFailure ends the test of a known bug, which fails once the bug no longer shows.

@@ -9,8 +9,8 @@ import (
 
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 // hiddenKeyword has three members with two records for each keyword of their own, and one for the keyword of all.

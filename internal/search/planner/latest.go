@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Each target has a latest time to be asked, by its own round trip. It is asked by then, whatever the waves say, unless

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // noFloor is the floor of a page that is not full. No bound is below it.

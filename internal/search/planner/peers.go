@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // A member's part of a page comes in pieces if its records are too large for a first reply. Each piece is the member's

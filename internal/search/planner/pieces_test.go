@@ -10,8 +10,8 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 // addLarge adds a record that holds the word dune, and has about size bytes.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // plan says, for one search, which members are eligible and why the others are not. The eliminator fills it in. After

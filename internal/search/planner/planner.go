@@ -46,11 +46,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // Config is what a Planner needs from its node.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 const (

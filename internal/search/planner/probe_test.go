@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/ask"
 )
 
 func TestKeepers(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // promptCancels limits the releases that one of so many members sends unasked to owners that would recall. Within it an

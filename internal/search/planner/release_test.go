@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // lingeringWorld has a match at members 1 and 3, and none at 2. With no manifests, all are asked.

@@ -8,10 +8,10 @@ import (
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // Search is one search in progress. Planner.Start eliminates members and sets up the screener. Step runs the current

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/model/bucket"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/transport/ask"
 )
 
 func TestADistantMemberLeavesTheOthersTimeForTheirSecondAsks(t *testing.T) {

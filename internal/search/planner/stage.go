@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // never is a time that does not come. Times are on the monotonic clock.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // watch is the writes of one member that a search must see.

@@ -10,7 +10,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Format is the version of the log's layout.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Extent locates the whole frames of a log, in bytes.

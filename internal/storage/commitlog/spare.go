@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // A log's spare is a second file with the same frames at the same places, from which Fill mends bad sectors. A frame

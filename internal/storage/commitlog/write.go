@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // A small frame that overwrites zeros changes no file metadata, so its sync is

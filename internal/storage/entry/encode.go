@@ -3,7 +3,7 @@ package entry
 import (
 	"math"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // The section "audience" lists the restricted docs: those whose property.Access is not the zero one. It is empty if

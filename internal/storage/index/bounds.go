@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Digest names a segment by its content: it is the SHA-256 of the whole file.

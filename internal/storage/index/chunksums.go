@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
-	"tidewater/internal/transport/wire"
 )
 
 // noRank is below every rank, and unlike the least int64 it can be negated.

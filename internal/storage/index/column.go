@@ -3,8 +3,8 @@ package index
 import (
 	"sort"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
-	"tidewater/internal/transport/wire"
 )
 
 // The columns section finds docs by the values of their properties, other than those that record.IsCore names. It is

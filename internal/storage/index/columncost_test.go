@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // journal/filters.md has the results of these benchmarks.

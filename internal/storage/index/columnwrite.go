@@ -7,9 +7,9 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 var columnsSection = Section{

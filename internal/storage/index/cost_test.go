@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // These benchmarks report CPU time, which a busy machine disturbs least. journal/sections.md has the results.

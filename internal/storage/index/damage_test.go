@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 // Whatever byte is damaged, a read gives the right answer or ErrCorrupt, and Verify finds it.

@@ -2,7 +2,7 @@ package index
 
 import (
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // FindIDs yields each live doc of parts that has one of ids. What it yields counts only if it returns no error.

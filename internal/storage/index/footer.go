@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // A segment file is a body of sections, and a footer that lists them. Fixed-size

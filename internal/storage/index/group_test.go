@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 func (m *maker) groupings() (list []bucket.Grouping) {

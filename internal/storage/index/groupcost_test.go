@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 
 	"github.com/tidwall/gjson"
 )

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
-	"tidewater/internal/transport/wire"
 )
 
 // slots is a direct-mapped table of counts by the number of a period or a tile, which is quicker than a map. On a

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // idSpelling stores ids in few bytes. Most ids of an archive start with one stem, and go on in a small alphabet.

@@ -28,12 +28,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
-	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/radix"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // inverter builds postings: it takes each doc's terms in turn, and then writes each term's docs.

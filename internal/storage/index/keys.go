@@ -2,10 +2,10 @@ package index
 
 import (
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/summary"
 	keys "tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // scan gives a Scanner the live docs from their rows, and their terms from the postings. It reads those twice: the first

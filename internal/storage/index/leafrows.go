@@ -3,9 +3,9 @@ package index
 import (
 	"math/bits"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // leafRows reads the entries and rows of one leaf, by the segment's doc numbers.

@@ -5,8 +5,8 @@ import (
 	"io"
 	"testing"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

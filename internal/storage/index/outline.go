@@ -7,10 +7,10 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/transport/wire"
 )
 
 // The section "outline" has the half of a segment's summary that a start needs, for each audience that has docs. The

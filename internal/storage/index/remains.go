@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 )
 
 // No record can be read without three things: the footer, the checksums and the phrase book. Wherever a file repeats

@@ -14,9 +14,9 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // These benchmarks set the segment's own codecs against the libraries that could

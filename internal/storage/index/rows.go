@@ -5,9 +5,9 @@ import (
 	"math"
 	"math/bits"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Docs are stored in groups. What a search reads of every candidate is

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // postings maps the terms of a buffer to docs. Its arrays hold no pointers, so the garbage collector does not scan

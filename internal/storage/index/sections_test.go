@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 func setFor[T any](t testing.TB, variable *T, value T) {

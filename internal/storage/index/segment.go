@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"unique"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // Segment is an index of up to MaxDocs records in one mapped file; footer.go has the layout. Its content never changes:

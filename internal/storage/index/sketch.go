@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/transport/wire"
 )
 
 // Sketch rules a segment out far more often than its Bounds, for about half a byte a doc. It has a filter of the segment's

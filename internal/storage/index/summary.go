@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/transport/wire"
 )
 
 // ours turns wire.ErrMalformed into ErrInternal: a summary that passes its checksums and still cannot be read is a bug.

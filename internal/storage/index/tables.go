@@ -6,7 +6,7 @@ import (
 	"unique"
 	"weak"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // tables is what reading needs of a packed book beside its phrases. Segments with the same book share them, since a

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Terms are in ascending order, in blocks of 32, each after the lists of its terms.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"weak"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Mapped bytes can change at any moment: someone writes the file, or the kernel drops a page and reads it again from a

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // useChunkSums gives the test a cache with that many rows.

@@ -6,8 +6,8 @@ import (
 	"runtime"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 // Write writes a segment of records, whose ids must be distinct, and returns the

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/transport/wire"
 )
 
 const (

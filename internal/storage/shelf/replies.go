@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/transport/wire"
 )
 
 // AppendPlace appends a doc of one of a request's parts.

@@ -7,9 +7,9 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/transport/wire"
 )
 
 // Op is what a request wants done.

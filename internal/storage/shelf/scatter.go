@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/transport/wire"
 )
 
 // Patience says how a caller waits for shelves. The zero value waits for defaultWithin.

@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // OutlineSource returns a source that has only an encoded outline.

@@ -8,8 +8,8 @@ import (
 	"io"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Apply is the whole of a write for a store that no register orders: its entries are of epoch 0, and are shown once they are synced.

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // The body of an entry is the store's part of it. It has the same bytes at both machines of an archive.

@@ -8,11 +8,11 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 const catalogueFormat = 2

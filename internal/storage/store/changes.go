@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/transport/wire"
 )
 
 // goneAtOnce is how many of the gone one page looks at. Those that were only replaced by a match give no change.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestACopyThatFollowsTheChangesIsTheArchive(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // claim is the inputs of a merge or a cut, which no other may take until it ends. It holds no snapshot: that would

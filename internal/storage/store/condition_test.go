@@ -11,8 +11,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 func is(body []byte) Condition { return func(stored []byte) bool { return bytes.Equal(stored, body) } }

@@ -8,11 +8,11 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 // Verify checks every byte of a store that nobody is writing, and changes nothing.

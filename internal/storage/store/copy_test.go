@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // busyDisk lets a writer work before each file is read.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // overlapping returns a store of that many full segments, each with records of every year, for which a cut is due.

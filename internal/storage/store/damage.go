@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // A segment becomes suspect when any reader finds a bad page in it, and merges then leave it out.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // withLargeSegment returns a store whose one segment has many pages, and that file's name.

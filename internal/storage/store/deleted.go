@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // A ".del" file lists the deleted docs of one segment, as appendDocs does, in the envelope of vfs.Save.

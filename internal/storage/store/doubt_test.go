@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // These need two or more faults in a row, which random faults seldom give.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // logged is an entry as this machine's log holds it.

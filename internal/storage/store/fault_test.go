@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/vfs"
 )
 
 // At every step of I/O a copy of the disk loses power and is reopened. With odd

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // Every file but the catalogue has a number of its own.

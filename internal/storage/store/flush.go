@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // flush turns the buffer into a segment and lists it, and any bulk batches, in

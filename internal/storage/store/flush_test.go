@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // A writer may find the open buffer full an instant after it found no backlog, and then

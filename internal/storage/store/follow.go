@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // Follow makes durable and visible what another store's AppendCommits gave, under the same sequence numbers.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/vfs"
 )
 
 // Writers wait for flushes and merges that are behind, and fail with them. While the disk is full,

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 func TestAnEmptiedSegmentGoesThoughNoOtherWorkFits(t *testing.T) {

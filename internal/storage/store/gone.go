@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // A store remembers what has changed since its horizon, which is a sequence. Segments know when each of their records was

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/property"
-	"tidewater/internal/storage/vfs"
 )
 
 // diary is a store with a clock, and the plain twin of its gone.

@@ -10,11 +10,11 @@ import (
 	"testing"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/storage/vfs"
 )
 
 func restricted(id string, words int, a property.Access) *record.Record {

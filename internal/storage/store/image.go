@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // Image is the files of a store after one batch. Put in an empty directory, they are that store.

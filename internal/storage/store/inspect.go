@@ -7,9 +7,9 @@ import (
 	"math"
 	"path"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // CheckFormats returns vfs.ErrNewerFormat if a later version wrote any of a store's files,

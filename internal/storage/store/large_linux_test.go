@@ -17,12 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // These benchmarks imitate the largest archive by linking one full segment many times. The links

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestASortedBuildRewritesEachRecordTwice(t *testing.T) {

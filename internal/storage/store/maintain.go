@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 const (

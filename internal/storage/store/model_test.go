@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 // smallLimits make a few hundred records exercise every kind of file and merge.

@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/storage/vfs"
 )
 
 // Open recovers the store in cfg.FS, or makes an empty one. It reads the logs and

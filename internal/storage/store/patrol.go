@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/vfs"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // simulate adds segments of one size under the merge policy, and returns how often

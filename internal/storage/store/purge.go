@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // A deleted or replaced record stays in the log until a flush, and in its segment until a merge. Its words

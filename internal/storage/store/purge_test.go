@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 // secrets returns records to take down, whose every part has a word that starts with ZQ.

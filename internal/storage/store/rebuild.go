@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // A segment is outdated if its format is an earlier one, or it lacks a section that this version derives from the records, or

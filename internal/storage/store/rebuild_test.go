@@ -14,10 +14,10 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 	terms "tidewater/internal/summary/entry"
 )
 

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // The catalogue and the frames of releases up to 0.3.0. A store reads them for good. It writes them only for another

@@ -9,7 +9,7 @@ import (
 	"path"
 	"testing"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // releasedStore returns the store in the backup that a release made, and its first segment.

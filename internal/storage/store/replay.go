@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/entry"
-	"tidewater/internal/storage/vfs"
 )
 
 // readLogs returns the content of the catalogue's logs, or of those before an error.

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestABulkThatIsIndexedInRunsIsAllOrNothingAndLeavesOneSegment(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"io"
 	"math"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // Salvage makes a damaged store usable, at the price of records. It leaves out the records

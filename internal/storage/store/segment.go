@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // segment is a mapped segment file. It is unmapped with the last snapshot that shows it.

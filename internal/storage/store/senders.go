@@ -6,12 +6,12 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/transport/wire"
 )
 
 // An entry of kindBatch begins a batch that another node forwards. The catalogue has the last of each source.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/property"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 // A ".shelved" file has a layout.Table, in the envelope of vfs.Save. The catalogue names it, and has the docs that were deleted since.

@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 )
 
 // What a node ships to its mirror, until their archive has changed over to the register.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/vfs"
 )
 
 // A bad page must cost no more than the records on it. So whatever other records depend on is in a second file, which

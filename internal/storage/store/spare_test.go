@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 const page = 4096

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // A large write is a segment, and its entry only names that by its digest. Until the entry is shown the segment is

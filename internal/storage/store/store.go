@@ -20,11 +20,11 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 )
 

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	terms "tidewater/internal/summary/entry"
 	"tidewater/internal/summary/entry/entrytest"
 )

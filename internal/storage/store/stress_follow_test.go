@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 func TestStressFollowed(t *testing.T) { stress(t, rig{ids: 200, followed: true}) }

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/testing/seeded"
 )
 

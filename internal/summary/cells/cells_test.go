@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 const year = 365 * 24 * 3600e6

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"tidewater/internal/base/radix"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
-	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -3,8 +3,8 @@ package cells
 import (
 	"encoding/binary"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
-	"tidewater/internal/transport/wire"
 )
 
 // Square is one square of the map on which words are placed: its level, and then its number in Z order. At level 0 its

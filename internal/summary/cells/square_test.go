@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry/entrytest"
-	"tidewater/internal/transport/wire"
 )
 
 func TestAnAreaTouchesTheSquaresOfEveryBoxThatItMeets(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
 )
 
 // Run is encoded entries in order of key, on the heap or in a mapped file. It is immutable. Numbers of a given size are

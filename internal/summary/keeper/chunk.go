@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // receiveChunk takes a request for a chunk, or the answer to one.

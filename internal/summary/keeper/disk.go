@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // A large layer is written to a pack of its own as it arrives. Small ones wait

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // FirstMessage is the lowest first byte of a keeper's messages, which all take the bulk lane. Those of release 0.3.0

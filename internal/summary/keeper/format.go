@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // CheckFormats returns vfs.ErrNewerFormat if a later version wrote any pack in dir, and no other error.

@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // Config is what a keeper needs of its node.

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // Nearly every version of a busy owner names a new small tier, and a quarter of the members keep one of its layers.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/entry/entrytest"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 func must[T any](v T, err error) T {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 const (

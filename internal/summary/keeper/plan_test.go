@@ -4,11 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // nowhere is a node with no layers of its own and no way to its peers.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // sliceSet has a bit for each slice.

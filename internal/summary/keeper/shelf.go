@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // maxRetired is the most layers of one slice of an owner's that are held though its manifest does not list them.

@@ -1,9 +1,9 @@
 package keeper
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // Stock is layers that something else in this process holds, for many keepers. A real node has none.

@@ -1,9 +1,9 @@
 package manifest
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
 )
 
 // Atlas is a rough map of every member's manifest, without pointers, for a first

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // The checkpoint lists the tiers that are in files, so that after a restart the owner builds none of those and keepers

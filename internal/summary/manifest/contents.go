@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/property"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
 )
 
 // The parts of a manifest. Each changes rarely or only near its end, so a delta is the last bytes of each.

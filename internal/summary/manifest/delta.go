@@ -9,8 +9,8 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest/released"
-	"tidewater/internal/transport/wire"
 )
 
 // ErrMissing reports a delta or a head that builds on a version other than the one held.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 func roundTrip(t *testing.T, old, next []byte, unit int) (edits []byte) {

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
 )

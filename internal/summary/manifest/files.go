@@ -8,10 +8,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // files is a publisher's folder. Only Maintain uses it, once the publisher is open.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
 )
 

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 var member = &roster.Member{ID: 7, Key: testKey.Public().(ed25519.PublicKey)}

@@ -11,10 +11,10 @@ import (
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/manifest/sign"
-	"tidewater/internal/transport/wire"
 )
 
 // form is a way to sign a head. Each head has one.

@@ -1,9 +1,9 @@
 package manifest
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // minGroup is the fewest keepers that a group has on average, if there are several.

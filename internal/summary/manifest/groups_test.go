@@ -3,8 +3,8 @@ package manifest
 import (
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 func TestOneKeyNeedsFewGroups(t *testing.T) {

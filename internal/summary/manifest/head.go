@@ -4,11 +4,11 @@ import (
 	"errors"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest/released"
-	"tidewater/internal/transport/wire"
 )
 
 // ErrForged reports a head, beat, part or proof that its owner did not make.

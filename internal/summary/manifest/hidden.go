@@ -6,12 +6,12 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
 )
 
 // A manifest's head, outline and tiers are of its public records alone. Two more parts tell of others:

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/transport/wire"
 )
 
 // hiding is the part of a Publisher's state that concerns hidden records. mu guards it.

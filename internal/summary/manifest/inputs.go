@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/summary/entry"
 )
 

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // harbour has "erosion" and "tidewater" in a tier on the disk, and "flooding" in one on the heap.

@@ -1,10 +1,10 @@
 package manifest
 
 import (
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // Layers is the layers that a node holds.

@@ -3,9 +3,9 @@ package manifest
 import (
 	"bytes"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // itemSize is the bytes that a keyList spends on a key. A list of 2,000 keys passes 0.012% of absent ones.

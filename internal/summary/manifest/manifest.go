@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/geo"
@@ -12,7 +13,6 @@ import (
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // cover is what a pruner is judged by. It is immutable. Planners read it with

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"sort"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // outline is an owner's cells, steps, tags and properties while they are being added to.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/transport/wire"
 )
 
 func TestNoBeatVouchesForATimeAfterAWriteThatWidensNothing(t *testing.T) {

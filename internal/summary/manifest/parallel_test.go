@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
 )

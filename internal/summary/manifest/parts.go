@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

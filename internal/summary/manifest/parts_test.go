@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -14,7 +15,6 @@ import (
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/entry/entrytest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // signParts makes the manifest that a member with any bytes in its parts, and any further fields in its head, would.

@@ -9,11 +9,11 @@ import (
 	"sync"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 const (

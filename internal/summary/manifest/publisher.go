@@ -10,16 +10,16 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 // Snapshot is what a publisher reads of its store.

@@ -9,17 +9,17 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 func among(members int) *owner {

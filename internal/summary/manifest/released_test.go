@@ -5,9 +5,9 @@ import (
 	"io/fs"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest/released"
-	"tidewater/internal/transport/wire"
 )
 
 // This file joins package released to the rest, and goes with it.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"

@@ -3,12 +3,12 @@ package manifest
 import (
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/wire"
 )
 
 const (

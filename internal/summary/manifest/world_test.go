@@ -20,10 +20,10 @@ import (
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
 
+	"tidewater/internal/base/wire"
 	tokens "tidewater/internal/model/words"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
-	"tidewater/internal/transport/wire"
 )
 
 var testKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

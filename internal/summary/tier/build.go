@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // A list of over inlineBytes goes outside its page, in blocks of about blockBytes of visits, or of up to blockSpans.

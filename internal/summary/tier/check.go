@@ -3,8 +3,8 @@ package tier
 import (
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
 )
 
 // maxListDepth is the most forks that lie above a block.

@@ -7,8 +7,8 @@ import (
 	"hash"
 	"sync"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/transport/wire"
 )
 
 // DigestSize is 96 bits. Each hash is keyed by its tier's salt and its own position, so a forger needs a second

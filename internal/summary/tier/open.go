@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // maxBlockBytes is many times the size of any block that an owner makes.

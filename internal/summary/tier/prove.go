@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 // A proof. Numbers are varints.

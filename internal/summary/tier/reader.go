@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"runtime"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/summary/entry"
 )
 

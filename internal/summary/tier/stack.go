@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/entry/entrytest"
-	"tidewater/internal/transport/wire"
 )
 
 func must[T any](v T, err error) T {

@@ -2,7 +2,7 @@ package tier
 
 import (
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/summary/entry"
 )
 

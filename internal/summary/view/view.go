@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // Entry is what is known of one member. Its zero value rules nothing out.

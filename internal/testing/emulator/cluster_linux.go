@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/links"
 )
 

@@ -5,10 +5,10 @@ import (
 	"slices"
 
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/node/core"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/testing/cost"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // A search whose request has Linger is a remote client's. Its page is on its way for a while after the search has

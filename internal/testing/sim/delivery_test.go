@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/ask"
 )
 
 // A planner that is busy sends no release unasked, so the machine that answered has to recall the record.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/witness"
 )
 
 // Disk is a node's folder and the data folder in it, with the writes that reached them.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/register"
+	"tidewater/internal/replication/register"
 )
 
 // faults strikes at random. Each fault undoes itself after a while, unless calm comes first.

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/transport/wire"
 )
 
 // Fork has two stewards sign from the same roster, each unaware of the other. Later steps follow both.

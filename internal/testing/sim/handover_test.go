@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // pledgeOf returns the pledge that a node's own view shows for it.

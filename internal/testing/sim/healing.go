@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // healLimit is how long an alliance may take to be whole again once its faults have ended.

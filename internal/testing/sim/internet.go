@@ -4,12 +4,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/netsim"
 	"tidewater/internal/testing/simlink"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // A world may have an internet. Members then talk through the real link logic, over packets, in place of network.go.

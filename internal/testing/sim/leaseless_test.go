@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // A mirror of commit 1a33730 answers without a lease, and holds no write that is named by the full name of its era.

@@ -10,14 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
 )

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/mirror"
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/replication/mirror"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
 )

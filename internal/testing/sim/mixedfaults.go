@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
 )
 
 // strikeMixed adds, to the faults of an alliance with mirrors, clones of nodes, forks of the roster and old disks of every sort.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 )
 
 // Weather is what the network does to every message.

@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/cost"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 var (

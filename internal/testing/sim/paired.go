@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/membership/register"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/node/core"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // Either machine of a paired archive takes writes. The model does not follow which disk has which entry of a register. It

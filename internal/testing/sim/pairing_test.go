@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/membership/register"
+	"tidewater/internal/replication/register"
 )
 
 const aboutToPair = "found size=3; new-mirror n0; start m0; restart n0; advance by=30s; admit-mirror m0 / n1"

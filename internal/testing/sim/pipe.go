@@ -8,8 +8,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"tidewater/internal/storage/mirror"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/mirror"
 )
 
 // As on a real link to a mirror, a connection ends after pipeSilence, and a node that has none dials again within redialAfter.

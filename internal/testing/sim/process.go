@@ -12,16 +12,16 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/register"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/testing/simlink"
-	"tidewater/internal/transport/wire"
 )
 
 // Node is one archive's machine.

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/shelf/shelver"
-	"tidewater/internal/storage/vfs"
 )
 
 // shelving is the shelves of one archive.

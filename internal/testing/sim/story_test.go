@@ -14,13 +14,13 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/view"
-	"tidewater/internal/transport/wire"
 )
 
 // TestStories plays the files of testdata, with the model judging throughout. After

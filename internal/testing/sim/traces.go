@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/transport/wire"
 )
 
 // A machine that goes back to a snapshot reads what it would read after a reboot at that time. It can tell the two apart only

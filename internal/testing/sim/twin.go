@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/membership/witness"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/witness"
 )
 
 // Twin starts a second process with the node's key, on a copy of a folder. It runs on another machine, or with image on

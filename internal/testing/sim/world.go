@@ -10,11 +10,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // epoch is the true wall time at which every simulation starts.

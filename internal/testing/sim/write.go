@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/register"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/core"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 )

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/netsim"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 const mbit = 1e6 / 8

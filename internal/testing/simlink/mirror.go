@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/replication/mirror"
 	"tidewater/internal/testing/netsim"
 )
 

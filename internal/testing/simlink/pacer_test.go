@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // oneThinLine returns a machine with that uplink, among seven on fast lines.

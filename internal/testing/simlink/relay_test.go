@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // Machines from firstClosed on cannot be dialled.

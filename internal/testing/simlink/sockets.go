@@ -8,10 +8,10 @@ import (
 	"net/netip"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/netsim"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // Port is every machine's peer port.

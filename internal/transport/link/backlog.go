@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Limits on what waits to be sent, in bytes, for each kind of message on each link.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Call opens a circuit to a machine, through each of a few relays in turn until one has a way there.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A chunk is one thing that the two ends of a connection say to each other. A datagram holds a run of them, and so

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

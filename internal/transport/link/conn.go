@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Conn is one connection, and takes its stream's reports. Those of Arrived, Receive, UnreadFor and Closed

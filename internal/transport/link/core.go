@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/transport/wire"
 )
 
 // Node is what the links serve. Every field but Parted and the limits is required.

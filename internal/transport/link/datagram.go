@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A datagram is a run of chunks, encrypted by AES-GCM. Its numbers are little endian.

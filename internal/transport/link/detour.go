@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/transport/wire"
 )
 
 // This file decides when a link is dialled through a relay, and when one that is relayed is dialled straight again.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // crossedWait is how long a declined dial leaves for the peer's own to arrive.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 func TestCrossedDialsLoseNothingInAnyOrder(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // exchange sends an ask and answers it.

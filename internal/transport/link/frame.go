@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A frame is the plaintext of one TLS record, which gives its length and its checksum.

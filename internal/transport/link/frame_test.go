@@ -9,8 +9,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 func connInto(m *Core, handle func(wire.Kind, []byte)) *Conn {

@@ -6,7 +6,7 @@ import (
 	"math"
 	"net/netip"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // versions is a range of versions of the link, ends included. A pair speaks the highest that both have.

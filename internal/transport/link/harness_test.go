@@ -19,9 +19,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/transport/wire"
 )
 
 // world runs cores on one goroutine, over streams that lose nothing and datagrams with which a test can meddle.

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Most pairs seldom talk, so each peer would learn only by a late reply that this machine halts, or has a poor uplink.

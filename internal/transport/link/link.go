@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Reasons for ending a connection.

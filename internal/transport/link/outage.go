@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // outage paces the redials of a link that is down.

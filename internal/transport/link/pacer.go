@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

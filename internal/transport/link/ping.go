@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package link
 import (
 	"errors"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 const (

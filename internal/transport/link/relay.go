@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/ratelimit"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // This file is what a machine does for two others that cannot reach each other. It copies the chunks of their

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // maxNumber is the highest that a request can have.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // An exchange is a request and a reply that go as datagrams. The reply is the request's only acknowledgement and has none itself,

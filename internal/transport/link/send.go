@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // message is one on its way out.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 func TestAReplyAnswersItsOwnRequestAndNoOther(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // session is what a link's connection has beyond its messages: all that is said in chunks. link.mu guards it.

@@ -3,7 +3,7 @@ package link
 import (
 	"sync/atomic"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Stats is a snapshot of a Core's gauges and counters.

@@ -3,7 +3,7 @@ package link
 import (
 	"sync/atomic"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // use is what bytes are sent for: a caller's purpose, a reply with that purpose, or something of the link's own.

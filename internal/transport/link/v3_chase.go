@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // A note is a message on the stream that resolves an exchange:

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // In version 3, a letter is a request or a reply as it travels outside the stream:

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/testing/mutate"
-	"tidewater/internal/transport/wire"
 )
 
 func testCipher() cipher.AEAD {

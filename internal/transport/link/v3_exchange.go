@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // The files whose names begin with v3 are the exchanges of version 3, which only a member of 0.3.0 needs. Nothing is sent

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 func newOldWorld(t testing.TB, members int, seed uint64) *world {

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // The warmer connects to every member ahead of need. Its pause between dials

@@ -3,9 +3,9 @@ package peer
 import (
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/transport/wire"
 )
 
 func mustStore(t *testing.T, n *testNode, entry []byte) {

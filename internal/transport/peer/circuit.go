@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // DialCircuit connects to a machine through a relay. That machine's Config.AcceptCircuit gets the other end.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/ask"
 )
 
 // relayDistantly passes connections from one address to another as a path with that round trip would.

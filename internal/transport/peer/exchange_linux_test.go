@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/transport/wire"
 )
 
 // exchange sends an ask and answers it.

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // patience only ends a test that would otherwise hang.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/transport/wire"
 )
 
 func TestMessagesOfEverySizeArriveWhole(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/transport/wire"
 )
 
 // apart starts two relays, and two nodes that have no address.

@@ -3,7 +3,7 @@ package peer
 import (
 	"testing"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 func TestAPeerThatTakesNothingIsDropped(t *testing.T) {

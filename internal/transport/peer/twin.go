@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/mtls"
-	"tidewater/internal/transport/wire"
 )
 
 // twinTimeout is what a start loses where a machine cannot reach its own public address.

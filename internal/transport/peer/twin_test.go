@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 func lookUpAfter(delay time.Duration) func(context.Context, string, string) ([]netip.Addr, error) {

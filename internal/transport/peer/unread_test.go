@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 func TestAPeerThatIsLeftUnreadLosesNothingAndDelaysNobody(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // Visit is DialCircuit for a machine that has no Mesh. It links to a few machines, drawn at random, until the connection is

@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/storage/vfs"
 )
 
 // Alliance is a chain of rosters together with all its private keys.

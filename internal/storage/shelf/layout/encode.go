@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/transport/wire"
 )
 
 const (

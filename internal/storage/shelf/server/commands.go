@@ -6,9 +6,9 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/transport/wire"
 )
 
 var errNoTransfer = errors.New("the transfer was cut off")

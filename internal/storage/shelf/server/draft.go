@@ -8,9 +8,9 @@ import (
 	"io"
 	"regexp"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 // draft is a file that is being written, and is named by its digest once it is whole.

@@ -6,12 +6,12 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
-	"tidewater/internal/transport/wire"
 )
 
 func outlineOf(seg *index.Segment) ([]byte, error) {

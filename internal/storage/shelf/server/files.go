@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 // A segment's file is DIGEST.seg, or DIGEST.LOAD.PIECE.seg if a load has offered it. A draft ends in draftSuffix.

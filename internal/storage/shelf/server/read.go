@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/bug"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/admission"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
 )
 
 // read is a request that a search or a write is waiting for.

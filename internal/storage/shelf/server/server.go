@@ -13,12 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/admission"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/admission"
 )
 
 // Config is what a Server needs.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
@@ -20,7 +21,6 @@ import (
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/shelf/shelflink"
-	"tidewater/internal/storage/vfs"
 )
 
 const docs = 600

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
-	"tidewater/internal/transport/wire"
 )
 
 // Session is one connection to a shelf. It is safe for concurrent use.

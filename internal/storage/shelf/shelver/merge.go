@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -24,7 +25,6 @@ import (
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 )
 

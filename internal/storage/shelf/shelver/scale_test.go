@@ -10,12 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
 )

@@ -8,9 +8,9 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/shelf/layout"
-	"tidewater/internal/storage/vfs"
 )
 
 // SettingsFile is in the folder of a node that has shelves. A running node reads it every few seconds.

@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 )
 

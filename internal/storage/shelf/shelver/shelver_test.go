@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
@@ -19,7 +20,6 @@ import (
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	terms "tidewater/internal/summary/entry"
 )
 

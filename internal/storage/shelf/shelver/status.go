@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater/internal/node/schema"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/storage/shelf/layout"
 )
 

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/wire"
 )
 
 // Store keeps records in memory. The zero Store is empty and safe for concurrent use.

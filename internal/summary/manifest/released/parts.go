@@ -10,7 +10,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/base/wire"
 )
 
 // Domain keeps a head's signature from passing for any other of the node's.

@@ -14,11 +14,11 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

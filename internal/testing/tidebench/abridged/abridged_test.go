@@ -4,11 +4,11 @@ import (
 	"errors"
 	"testing"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mixquery"
 	"tidewater/internal/testing/tidebench/oracle"
 )

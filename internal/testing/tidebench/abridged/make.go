@@ -15,13 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/local/corpus"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/store"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/oracle"
-	"tidewater/internal/transport/wire"
 )
 
 // batchRecords is how many records go into a store at a time.

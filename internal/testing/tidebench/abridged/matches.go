@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
 	"tidewater/internal/testing/tidebench/oracle"

@@ -5,13 +5,13 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/base/wire"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
-	"tidewater/internal/transport/wire"
 )
 
 // Searched summarises only the words and tags that some searches name, and no properties. That is several times as fast,

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/wire"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
-	"tidewater/internal/testing/tidebench/corpus"
-	"tidewater/internal/transport/wire"
 )
 
 // segmentRecords is how many of an archive's indexes one summary stands for.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/testbed"

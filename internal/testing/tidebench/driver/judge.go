@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
 )

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"

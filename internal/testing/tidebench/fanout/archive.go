@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
-	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 func small() Plan {

@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/admission"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mixquery"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/admission"
+	"tidewater/internal/transport/ask"
 )
 
 // costs is what one search takes.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 func TestADealIsEvenAndKeepsCopiesApart(t *testing.T) {

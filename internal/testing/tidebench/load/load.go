@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/sorted"

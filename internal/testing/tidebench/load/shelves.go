@@ -13,10 +13,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/node/schema"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/shelf/shelver"
-	"tidewater/internal/storage/vfs"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/sorted"
 	"tidewater/internal/testing/tidebench/testbed"

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // This file holds the kinds of query that the field mix adds. They need the Field corpus to find much.

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 func TestFieldSearchesHaveTheirLimitsAndCounts(t *testing.T) {

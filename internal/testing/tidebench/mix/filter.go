@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // Filter is a condition on the readings, the instruments, the datetime or the footprint of a record.

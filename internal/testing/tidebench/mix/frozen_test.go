@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // fingerprint hashes a sample of the records, searches and writes of a full-size corpus and a mix.

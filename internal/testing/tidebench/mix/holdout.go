@@ -3,7 +3,7 @@ package mix
 import (
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // holdoutRecipe is kept for final figures. Whoever tunes the node should neither read this file nor profile its mix.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // kinds fill in the conditions of each kind of query.

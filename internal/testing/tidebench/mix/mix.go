@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // recipes are the named blends.

@@ -6,7 +6,7 @@ import (
 	"reflect"
 	"testing"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 func mustMix(t testing.TB, name string, archives int, records int64, recipe string) *Mix {

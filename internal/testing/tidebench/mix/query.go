@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // Limit is the page size of a Query that names none.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // surveyRecipe is what analysts and portals send to the Field corpus.

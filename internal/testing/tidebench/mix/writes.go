@@ -1,6 +1,6 @@
 package mix
 
-import "tidewater/internal/testing/tidebench/corpus"
+import "tidewater/internal/local/corpus"
 
 // Write is one request to one archive: a batch of inserts and replacements, or the delete of one record.
 type Write struct {

@@ -3,11 +3,11 @@
 package mixquery
 
 import (
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

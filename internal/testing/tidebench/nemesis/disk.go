@@ -11,7 +11,7 @@ import (
 	"strings"
 	"syscall"
 
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
 

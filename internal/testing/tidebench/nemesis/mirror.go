@@ -8,8 +8,8 @@ import (
 	"regexp"
 	"time"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
 

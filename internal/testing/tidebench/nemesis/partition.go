@@ -8,7 +8,7 @@ import (
 	"net"
 	"strings"
 
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
 

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
 

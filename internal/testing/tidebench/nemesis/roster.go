@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
 

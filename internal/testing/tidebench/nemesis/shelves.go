@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/cluster"
 )
 
 // shelfFaults returns two faults for each archive that has shelves. One shelf comes back with an old or an empty disk, at

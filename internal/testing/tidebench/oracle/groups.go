@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

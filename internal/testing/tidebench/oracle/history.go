@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // Never is the moment of an acknowledgement that did not come. Moments are microseconds since 1970.

@@ -9,7 +9,7 @@ import (
 	"reflect"
 	"slices"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

@@ -13,10 +13,10 @@ import (
 
 	"github.com/peterstace/simplefeatures/geom"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // A tally is what a scan found for one search. Only holders looks at the archives that were missing.

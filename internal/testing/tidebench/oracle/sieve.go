@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // A sieve lists the searches that a record might match, so that a scan need not try every pair. Each search

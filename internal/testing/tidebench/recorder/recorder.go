@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/testing/cluster"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/tidebench/history"
 )
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/search/ask"
 	"tidewater/internal/testing/tidebench/driver"
 	"tidewater/internal/testing/tidebench/oracle"
+	"tidewater/internal/transport/ask"
 )
 
 // assess has the oracle judge the searches, and sums up a run that was timed from some moment.

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/links"
+	"tidewater/internal/transport/ask"
 )
 
 // causes counts the searches that were not good, by the state of their planner or else by their first missing archive.

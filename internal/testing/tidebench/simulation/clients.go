@@ -3,18 +3,18 @@ package simulation
 import (
 	"time"
 
+	"tidewater/internal/base/wire"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/node/core"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/testing/cost"
 	"tidewater/internal/testing/lockstep"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/ask"
 )
 
 // A client is on another machine of its node's site, so its requests and their replies take no time and no part of the line.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"path"
 
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/base/vfs"
 )
 
 // disk is a disk in memory that starts with the files of a real folder, and reads each from there until it is changed.

@@ -9,14 +9,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
-	"tidewater/internal/search/ask"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/vfs"
+	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
@@ -25,8 +25,8 @@ import (
 	"tidewater/internal/testing/cost"
 	"tidewater/internal/testing/simlink"
 	"tidewater/internal/testing/tidebench/abridged"
+	"tidewater/internal/transport/ask"
 	"tidewater/internal/transport/link"
-	"tidewater/internal/transport/wire"
 )
 
 // machine is a node or a mirror, with the shell that package node would give it.

@@ -8,12 +8,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/gossip"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/transport/gossip"
-	"tidewater/internal/transport/wire"
 )
 
 // versions remembers what members have made of each owner's last heads, so that a signature is checked once and a manifest

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/tidebench/abridged"
-	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/driver"
 )
 

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // dealer finds the pieces of records. Every machine does so for the whole archive, so it goes by a record's bay where

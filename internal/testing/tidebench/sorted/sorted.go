@@ -12,10 +12,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 const (

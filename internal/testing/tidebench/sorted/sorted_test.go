@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
-	"tidewater/internal/testing/tidebench/corpus"
 )
 
 func must[T any](v T, err error) T {

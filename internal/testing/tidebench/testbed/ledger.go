@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
 )

@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 )
 
 // Node is one entry of cluster.json. Its place in the list is its archive's number in the corpus.

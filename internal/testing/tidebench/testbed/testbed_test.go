@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"testing"
 
-	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
 )

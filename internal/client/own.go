@@ -1,0 +1,86 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"tidewater/internal/model/schema"
+	"tidewater/internal/model/sources"
+)
+
+// Import writes one Feature a line, each of which names its source. With replace, there are
+// no conflicts. With dryRun, nothing is written. After an Error with status 503, the same call may be made again.
+func (c Client) Import(ctx context.Context, archive string, lines []byte, access sources.Access, replace, dryRun bool) (result sources.Imported, err error) {
+	options := url.Values{"replace": {strconv.FormatBool(replace)}, "dry_run": {strconv.FormatBool(dryRun)}}
+	for name, value := range map[string]string{"visibility": access.Visibility, "embargo_until": access.Embargo} {
+		if value != "" { // a node of an earlier release refuses it, and so publishes nothing
+			options.Set(name, value)
+		}
+	}
+	_, reply, err := c.do(ctx, writePatience, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
+	if err != nil {
+		return result, err
+	}
+	err = c.decode(reply, &result)
+	return result, err
+}
+
+// Selection picks records of a node's own archive.
+type Selection = schema.Selection[Search]
+
+// List returns one page. It needs no other member.
+func (c Client) List(ctx context.Context, archive string, s Selection) (page sources.Listing, err error) {
+	err = c.exchange(ctx, "/collections/"+archive+"/list", s, &page)
+	return page, err
+}
+
+// Delete removes those of the records that still have these versions, in one write.
+// After an Error with status 503, the same call may be made again.
+func (c Client) Delete(ctx context.Context, archive string, records []sources.Version) (result sources.Deletion, err error) {
+	err = c.exchange(ctx, "/collections/"+archive+"/delete", map[string]any{"records": records}, &result)
+	return result, err
+}
+
+func (c Client) exchange(ctx context.Context, path string, request, into any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return fmt.Errorf("encoding the request: %w", err)
+	}
+	_, reply, err := c.do(ctx, writePatience, http.MethodPost, path, body)
+	if err != nil {
+		return err
+	}
+	return c.decode(reply, into)
+}
+
+// Forward makes one request of a node that forwards its changes. It may be made again at any time.
+func (c Client) Forward(ctx context.Context, archive string, f sources.Forward) (result sources.Forwarded, err error) {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false) // a record keeps its spelling
+	if err := encoder.Encode(f); err != nil {
+		return result, err
+	}
+	const patience = 45 * time.Second // for a line that drops without a word
+	_, reply, err := c.do(ctx, patience, http.MethodPost, "/collections/"+archive+"/forward", body.Bytes())
+	if err == nil {
+		err = c.decode(reply, &result)
+	}
+	return result, err
+}
+
+// Archive returns the name of a ready node's own archive.
+func (c Client) Archive(ctx context.Context) (string, error) {
+	var ready struct{ Archive string }
+	_, reply, err := c.do(ctx, readPatience, http.MethodGet, "/readyz", nil)
+	if err == nil {
+		err = c.decode(reply, &ready)
+	}
+	return ready.Archive, err
+}

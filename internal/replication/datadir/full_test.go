@@ -1,0 +1,93 @@
+package datadir
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/store"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// backedDisk returns a data folder with a whole reserve.
+func backedDisk(t *testing.T) (*vfs.Mem, vfs.FS) {
+	disk := vfs.NewMem()
+	reserve := vfs.NewReserve(disk, ReserveFile)
+	must(t, reserve.Fill(ReserveSize(0)))
+	_, data := Backed(disk, disk, reserve)
+	return disk, data
+}
+
+func wantWholeReserve(t *testing.T, disk vfs.FS) {
+	t.Helper()
+	if held, err := vfs.ReadFile(disk, ReserveFile); int64(len(held)) != ReserveSize(0) {
+		t.Fatalf("the reserve has %d bytes, %v", len(held), err)
+	}
+}
+
+// A record may reach the store although the disk is full, since the reserve was whole when it set out.
+func TestNewRecordsNeverDrawOnTheReserve(t *testing.T) {
+	disk, data := backedDisk(t)
+	s, err := store.Open(store.Config{FS: vfs.Sub(data, StoreDir)})
+	must(t, err)
+	put := func(id string, size int) error {
+		r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"properties":{"datetime":"2020-01-01T00:00:00Z","a":%q}}`, id, strings.Repeat("x", size)))
+		must(t, err)
+		_, err = s.Apply([]store.Op{{Record: r}})
+		return err
+	}
+	must(t, put("old", 1))
+	for range 3 {
+		disk.SetCapacity(disk.Used())
+		if err := put("new", 100<<10); !vfs.NoRoom(err) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	wantWholeReserve(t, disk)
+	disk.SetCapacity(disk.Used())
+	_, err = s.Apply([]store.Op{{Kind: store.Delete, ID: "old"}})
+	must(t, err)
+}
+
+// Another program takes all that is free after each save.
+func TestAStateFileGivesBackTheRoomThatItBorrows(t *testing.T) {
+	disk, data := backedDisk(t)
+	must(t, vfs.Save(data, WitnessFile, 1, make([]byte, 100<<10)))
+	for range 20 {
+		disk.SetCapacity(disk.Used())
+		must(t, vfs.Save(data, WitnessFile, 1, make([]byte, 100<<10)))
+	}
+	wantWholeReserve(t, disk)
+}
+
+func TestTheReserveServesADiskThatHasNoMoreFiles(t *testing.T) {
+	for _, full := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		disk, data := backedDisk(t)
+		must(t, vfs.Save(data, WitnessFile, 1, nil))
+		most := len(disk.Names())
+		disk.SetHook(func(op vfs.Op, name string) error {
+			if op == vfs.OpCreate && len(disk.Names()) >= most {
+				return full
+			}
+			return nil
+		})
+		for range 20 {
+			must(t, vfs.Save(data, WitnessFile, 1, nil))
+		}
+		disk.SetHook(func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpCreate: full}[op] })
+		if err := vfs.Save(data, WitnessFile, 1, nil); !vfs.NoRoom(err) || !slices.Contains(disk.Names(), WitnessFile) {
+			t.Fatalf("got %v", err)
+		}
+		wantWholeReserve(t, disk)
+	}
+}

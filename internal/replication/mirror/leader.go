@@ -1,0 +1,287 @@
+package mirror
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/store"
+)
+
+// Standing is what a Leader needs to know of its node's pledge and witnesses.
+type Standing struct {
+	// Checked says that the disk is known to hold every acknowledged write.
+	Checked bool
+	// Second says that another process of the node may be running. This one then leaves the mirror to that.
+	Second bool
+	// Named says that the pledge names the mirror, or is about to.
+	Named bool
+	// Paired says that the register brings the mirror its entries. Checked then also says that the node leads.
+	Paired bool
+	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
+	WentBack bool
+	// Saves changes after each save of the witness file, before any write that rests on it.
+	Saves uint64
+}
+
+// LeaderConfig is what a Leader works with.
+type LeaderConfig struct {
+	Data    vfs.FS
+	Store   *store.Store
+	Mirror  ed25519.PublicKey
+	Entropy io.Reader
+	// Acknowledged is as for a Restorer.
+	Acknowledged uint64
+	Standing     func() Standing
+	Roster       func() *roster.Roster
+	// Mirrored returns the last entry of the register that is shown, and that the connected mirror has confirmed, or zero.
+	Mirrored func() uint64
+	// Met is told of the mirror's process before a session ships anything to it.
+	Met func(process uint64)
+	// Wake asks for a Tick, Changed says that Status has, and Stop asks for the node
+	// to be closed, with ErrBehind or ErrSuperseded. None of them may block.
+	Wake, Changed func()
+	Stop          func(error)
+	Log           *slog.Logger
+}
+
+// Status is how a node stands with its mirror.
+type Status struct {
+	// Awaited says that each write waits for the mirror. That begins once a new mirror has been filled.
+	Awaited bool
+	// Level says that the mirror has also been told that it holds every acknowledged write.
+	Level bool
+	// Saves is the Standing's, as of the last state that the mirror has stored.
+	Saves uint64
+	// Pairs says that the mirror can keep a register.
+	Pairs bool
+	// Problem says why the mirror is not storing writes as they come, or is nil.
+	Problem error
+}
+
+// Connecting reports whether the first session has yet to show whether the mirror can take writes.
+func (s Status) Connecting() bool { return errors.Is(s.Problem, errConnecting) }
+
+// Leader is the running node's side of the pair. It is safe for concurrent use, but only one Tick may run at a time.
+type Leader struct {
+	Port
+	cfg LeaderConfig
+
+	mu      sync.Mutex // guards the next two, and is never held over I/O
+	status  Status
+	waiting []*Ticket // not yet part of a round
+
+	room atomic.Int64 // as the mirror last reported it
+	hold hold
+	// confirmed is the last batch that the mirror has said it stores, and named says that a Standing has been Named.
+	confirmed atomic.Uint64
+	named     atomic.Bool
+	paired    atomic.Bool // as the last Standing was
+
+	history History // as saved
+	state   *state  // the witness file as last read, or nil
+	saves   uint64  // Standing.Saves before that
+	met     bool    // a mirror has stored this run
+	logged  string
+	session *session // nil between connections
+}
+
+// NewLeader notes the start of a node whose store has just been opened with Mirrored set.
+func NewLeader(cfg LeaderConfig) (*Leader, error) {
+	history, err := begin(cfg.Data, cfg.Entropy, cfg.Store.Seq(), cfg.Mirror)
+	l := &Leader{Port: Port{wake: cfg.Wake}, cfg: cfg, history: history}
+	l.status = Status{Awaited: history.Mirror != nil || cfg.Standing().Named, Problem: away(errConnecting)}
+	l.room.Store(math.MaxInt64)
+	l.followPairing()
+	if !l.paired.Load() {
+		cfg.Store.Shipped(0, l.status.Awaited)
+	}
+	cfg.Store.AskBeforeRecords(l.holdsRoom)
+	if err == nil {
+		err = l.recallMirror()
+	}
+	return l, err
+}
+
+// recallMirror has writes wait for the mirror from now on, and after any restart, if the data may have forgotten that they did.
+func (l *Leader) recallMirror() error {
+	if l.history.Mirror != nil || !l.cfg.Standing().WentBack {
+		return nil
+	}
+	l.mu.Lock()
+	l.status.Awaited = true
+	l.mu.Unlock()
+	h := l.history
+	h.Mirror = l.cfg.Mirror
+	if err := h.save(l.cfg.Data); err != nil {
+		return err
+	}
+	l.history = h
+	return nil
+}
+
+// Status returns the present status without waiting.
+func (l *Leader) Status() Status {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.status
+}
+
+// Showable returns the last batch that a read at the node may show, so that no later read at the mirror lacks it. It rises only
+// in a Tick. While the mirror is away all may be shown, since the archive would otherwise be missing until that is back.
+func (l *Leader) Showable() uint64 {
+	if s := l.Status(); !s.Awaited || s.Problem != nil || l.paired.Load() || !l.named.Load() && !l.cfg.Standing().Named {
+		return math.MaxUint64
+	}
+	return l.confirmed.Load()
+}
+
+func (l *Leader) update(change func(*Status)) {
+	l.mu.Lock()
+	before := l.status
+	change(&l.status)
+	changed := l.status != before
+	l.mu.Unlock()
+	if changed {
+		l.cfg.Changed()
+	}
+}
+
+// Tick handles what was received, and ships what is new. It is also due whenever the Standing or the roster has changed.
+func (l *Leader) Tick(now clock.Instant) time.Duration {
+	if l.cfg.Standing().Named {
+		l.named.Store(true)
+	}
+	l.followPairing()
+	if err := l.recallMirror(); err != nil {
+		l.end(err)
+	}
+	for _, e := range l.take() {
+		if err := l.handle(now, e); err != nil {
+			l.end(err)
+		}
+	}
+	if s := l.session; s != nil && !s.greeted && !l.cfg.Standing().Second {
+		s.greeted = true
+		send(s.conn, message{Hello: &hello{l.history.last().ID}})
+	}
+	if l.session != nil && l.session.shipping {
+		if err := l.ship(now); err != nil {
+			l.end(err)
+		}
+	}
+	if s := l.session; s != nil && s.pollAt > now.Mono {
+		return s.pollAt - now.Mono
+	}
+	return idle
+}
+
+// Close fails the writes that wait. No Tick may be running.
+func (l *Leader) Close() { l.drop(errors.New("the node is stopping")) }
+
+func (l *Leader) handle(now clock.Instant, e event) error {
+	s, m := l.session, e.message
+	switch {
+	case m == nil && e.err == nil:
+		if s != nil {
+			l.drop(errors.New("connecting again"))
+		}
+		l.session = &session{conn: e.conn}
+	case e.conn == nil && s == nil:
+		return e.err
+	case s == nil || e.conn != s.conn:
+	case e.err != nil:
+		return e.err
+	case m.Welcome != nil && !s.shipping:
+		l.cfg.Store.PeerReads(m.Format)
+		l.update(func(s *Status) { s.Pairs = m.Pairs })
+		return l.compare(m.Welcome)
+	case m.Stored != nil:
+		return l.confirm(now, m.Stored)
+	case m.List || m.Read != nil:
+		return s.source.answer(s.conn, m, l.cfg.Data, l.cfg.Store)
+	default:
+		return errOutOfTurn
+	}
+	return nil
+}
+
+// compare has the mirror copy the node's files, unless the log will do.
+func (l *Leader) compare(w *welcome) error {
+	s := l.session
+	s.source.close()
+	if w.Superseded {
+		return ErrSuperseded
+	}
+	ours, theirs := &survey{History: l.history, Seq: l.cfg.Store.Last(), Log: surveyLog(l.cfg.Store.Mark())}, &w.Survey
+	behind, err := mirrorLeads(ours, theirs, l.cfg.Acknowledged)
+	after, _ := l.cfg.Store.Unshipped()
+	copies := theirs.Damage != "" || theirs.Seq < after || len(l.history.upTo(theirs.Seq)) == 0 || theirs.endsInRegister() && theirs.Seq != ours.Log.ClosedAt || theirs.Log.Open
+	if s.paired = l.paired.Load(); s.paired {
+		copies = theirs.Damage != "" || theirs.blank() || w.Refill
+	}
+	switch {
+	case err != nil:
+		return err
+	case theirs.Damage != "" && !l.cfg.Standing().Checked: // the damage may hide how much newer the mirror is
+		return fmt.Errorf("the mirror's data is damaged (%s), and is replaced only once this node's is known to be current", theirs.Damage)
+	case behind && (ours.Log.Open || theirs.endsInRegister()):
+		return ErrBehind
+	case copies && theirs.endsInRegister() && (!l.cfg.Standing().Checked || !ours.mayRefill(theirs)):
+		if copies = false; !s.paired {
+			return errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
+		}
+	case behind && ours.holds(theirs) && theirs.holds(ours):
+		l.history.Saves, l.state = theirs.History.Saves, nil // the witnesses have made up for an old state file
+	case behind && l.met:
+		return ErrSuperseded
+	case behind:
+		return ErrBehind
+	}
+	if copies {
+		l.cfg.Log.Info("copying files to the mirror", "write", ours.Seq, "mirror_write", theirs.Seq, "damage", theirs.Damage)
+		l.update(func(s *Status) { s.Problem = away(errors.New("copying to the mirror")) })
+		send(s.conn, message{Fetch: true})
+		return nil
+	}
+	s.shipping, s.sent, s.roster, s.process = true, theirs.Seq, w.Roster, w.Process
+	if s.paired && theirs.Log.Open {
+		s.sent = theirs.Log.Shown
+	}
+	l.cfg.Met(w.Process)
+	return nil
+}
+
+// end ends the session, if there is one, and says why.
+func (l *Leader) end(cause error) {
+	l.drop(cause)
+	if errors.Is(cause, ErrSuperseded) || errors.Is(cause, ErrBehind) {
+		l.cfg.Stop(cause)
+	} else if cause.Error() != l.logged {
+		l.logged = cause.Error()
+		l.cfg.Log.Warn("the mirror is not in step", "writes_wait_for_it", l.Status().Awaited, "error", cause)
+	}
+}
+
+func (l *Leader) drop(cause error) {
+	l.update(func(s *Status) { s.Level, s.Problem = false, away(cause) })
+	failed := l.takeWaiting()
+	if s := l.session; s != nil {
+		l.stopCarrying(s.conn)
+		hangUp(s.conn, cause)
+		s.source.abandon(l.cfg.Data, cause)
+		failed, l.session = append(failed, s.tickets()...), nil
+	}
+	for _, t := range failed {
+		t.finish(Receipt{Err: away(cause)})
+	}
+}

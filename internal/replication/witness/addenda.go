@@ -1,0 +1,275 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/summary/manifest"
+)
+
+const (
+	// addendaFile is the log of the manifests and write positions that the node holds as a witness.
+	addendaFile = "witness-addenda"
+	// The log is written afresh once it is this much longer than twice its first frame.
+	addendaSlack = 1 << 20
+)
+
+// A frame of the log is a run of entries, each a field of tag logEntry. An entry's
+// delta starts from the manifest of the last entry with the same owner, if there is one.
+const (
+	logGeneration = 1*wire.Field | wire.Number // counts frames; the mark repeats it, so that an old copy is noticed
+	logEntry      = 2*wire.Field | wire.Blob | wire.Required
+	logRegister   = 3*wire.Field | wire.Blob | wire.Required // an update of a register.Ward
+
+	entryOwner    = 1*wire.Field | wire.Number | wire.Required
+	entryProgress = 2*wire.Field | wire.Blob | wire.Required
+	entryHead     = 3*wire.Field | wire.Blob | wire.Required
+	entryDelta    = 4*wire.Field | wire.Blob | wire.Required
+)
+
+// addendaLog is the open addendaFile. One frame holds the changes of all wards, so that they share one sync.
+type addendaLog struct {
+	writer     *commitlog.Writer // nil if the next save must write the log afresh
+	limit      int64             // the size past which the log is written afresh
+	generation uint64            // of the last frame synced
+	// eraseAt is when to write it afresh, since it has sealed entries that no register needs any more, or zero.
+	eraseAt time.Duration
+}
+
+// custody is the part of a ward that is stored in the addenda log.
+type custody struct {
+	manifest *manifest.Manifest // the highest edition, or nil
+	// logged and position are the manifest and the progress stamp as last synced.
+	logged   *manifest.Manifest
+	position stamp
+}
+
+// holdSent is hold for a manifest that one of the owner's machines has sent under an incarnation.
+func (w *Witness) holdSent(d *ward, incarnation uint64, signed, delta []byte) error {
+	head, err := manifest.ReadAuthenticated(signed)
+	if err != nil {
+		return err
+	}
+	if head.Owner != d.Owner || head.Version.Incarnation() != incarnation {
+		return manifest.ErrForged
+	}
+	return w.hold(d, head, delta)
+}
+
+// hold assembles a manifest from head and delta and makes it the ward's, unless the ward has that edition or a later
+// one.
+func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
+	if d.manifest != nil && !d.manifest.Edition().Before(head.Edition()) {
+		return nil
+	}
+	m, err := manifest.Assemble(head, d.manifest, delta)
+	if err == nil {
+		d.manifest, w.wardship.unlogged = m, true
+		if d.joint && committed(d.Stamps[header], m) {
+			d.joint, w.wardship.change = false, true
+		}
+		if d.listed {
+			w.wardship.nextLook = 0 // a manifest that the network held back is listed in its turn, with no gap
+		}
+		w.unlist(d)
+	}
+	return err
+}
+
+func appendEntry(frame []byte, d *ward, base *manifest.Manifest) []byte {
+	return wire.AppendNested(frame, logEntry, func(b []byte) []byte {
+		b = wire.AppendNested(wire.AppendUint(b, entryOwner, d.Owner), entryProgress, d.Stamps[progress].append)
+		b = wire.AppendBlob(b, entryHead, d.manifest.Bytes())
+		return wire.AppendNested(b, entryDelta, func(b []byte) []byte { return d.manifest.AppendSince(b, base) })
+	})
+}
+
+// saveAddenda syncs what the log lacks, in one frame.
+func (w *Witness) saveAddenda() error {
+	log := &w.wardship.log
+	if !w.wardship.unlogged {
+		return nil
+	}
+	afresh := log.writer == nil || log.writer.Size() > log.limit || slices.ContainsFunc(w.state.Wards, (*ward).droppedAName)
+	frame := wire.AppendUint(make([]byte, 0, 2<<10), logGeneration, log.generation+1)
+	empty := len(frame)
+	for _, d := range w.state.Wards {
+		switch {
+		case d.manifest == nil:
+		case afresh:
+			frame = appendEntry(frame, d, nil)
+		case d.manifest != d.logged || !d.position.same(d.Stamps[progress]):
+			frame = appendEntry(frame, d, d.logged)
+		}
+	}
+	for _, r := range w.wardship.registers {
+		if afresh || r.Unsaved() {
+			frame = wire.AppendNested(frame, logRegister, func(b []byte) []byte { return r.AppendUpdate(b, afresh) })
+		}
+	}
+	var err error
+	if afresh {
+		err = log.rewrite(w.cfg.Data, frame)
+	} else if len(frame) > empty {
+		// On a full disk the log does not grow. It is written afresh, which gives back the room that it borrows.
+		if err = log.writer.AppendIfRoom(frame); vfs.NoRoom(err) {
+			_ = log.close() // all that counts is synced
+			return w.saveAddenda()
+		}
+	} else {
+		w.wardship.unlogged = false
+		return nil
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("save %s: %w", addendaFile, err), log.close())
+	}
+	for _, d := range w.state.Wards {
+		d.logged, d.position = d.manifest, d.Stamps[progress]
+	}
+	for _, r := range w.wardship.registers {
+		r.Saved(afresh)
+	}
+	log.generation, w.wardship.unlogged = log.generation+1, false
+	w.counts.syncs.Add(1)
+	return w.mark.update(func(v *markValues) { v.logged = log.generation })
+}
+
+// droppedAName reports whether the log has the name of a property that the ward's manifest no longer has.
+func (d *ward) droppedAName() bool {
+	return d.logged != nil && d.manifest != nil && d.manifest.DropsAName(d.logged)
+}
+
+// rewrite replaces the log with one that holds only frame.
+func (l *addendaLog) rewrite(data vfs.FS, frame []byte) (err error) {
+	const draft = addendaFile + vfs.DraftSuffix
+	if err = l.close(); err != nil {
+		return err
+	}
+	if l.writer, err = commitlog.Create(data, draft); err != nil {
+		return err
+	}
+	if err = l.writer.Append(frame); err != nil {
+		return err
+	}
+	if err = data.Rename(draft, addendaFile); err != nil {
+		return err
+	}
+	l.limit = 2*int64(len(frame)) + addendaSlack
+	return data.SyncDir(".")
+}
+
+func (l *addendaLog) close() error {
+	writer := l.writer
+	if l.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}
+
+// readAddenda returns what a log holds, by owner. After an error that is what came before the damage. Restore
+// is given each update of a register.
+func readAddenda(data vfs.FS, restore func(update []byte) error) (held map[wire.NodeID]custody, generation uint64, err error) {
+	content, err := vfs.ReadFile(data, addendaFile)
+	if err != nil {
+		return nil, 0, err
+	}
+	held = map[wire.NodeID]custody{}
+	_, err = commitlog.Read(content, func(frame []byte) error {
+		f := wire.NewFields(frame)
+		for f.Next() {
+			switch f.Tag {
+			case logGeneration:
+				generation = f.Uint()
+			case logEntry:
+				f.Check(readEntry(f.Blob(), held))
+			case logRegister:
+				f.Check(restore(f.Blob()))
+			default:
+				f.Unknown()
+			}
+		}
+		if errors.Is(f.Err(), wire.ErrUnsupported) {
+			return fmt.Errorf("%s: %w", addendaFile, vfs.ErrNewerFormat)
+		} else if f.Err() != nil {
+			return fmt.Errorf("%s: %w", addendaFile, vfs.ErrCorrupt)
+		}
+		return nil
+	})
+	return held, generation, err
+}
+
+func readEntry(entry []byte, held map[wire.NodeID]custody) error {
+	var owner wire.NodeID
+	var c custody
+	var signed, delta []byte
+	f := wire.NewFields(entry)
+	for f.Next() {
+		switch f.Tag {
+		case entryOwner:
+			owner = wire.NodeID(f.Bounded(math.MaxInt32))
+		case entryProgress:
+			r := wire.NewReader(f.Blob())
+			c.position = readStamp(&r)
+			f.Check(r.Done())
+		case entryHead:
+			signed = f.Blob()
+		case entryDelta:
+			delta = f.Blob()
+		default:
+			f.Unknown()
+		}
+	}
+	if err := f.Err(); err != nil {
+		return err
+	}
+	head, err := manifest.ReadAuthenticated(signed)
+	if err == nil {
+		c.manifest, err = manifest.Assemble(head, held[owner].manifest, delta)
+	}
+	if err == nil {
+		held[owner] = c
+	}
+	return err
+}
+
+// openAddenda loads the log into the wards, and reports whether it still has every frame that the mark knows of. The
+// first save writes the log afresh, so nothing rests on bytes that a failed sync left in the page cache.
+func (w *Witness) openAddenda() (whole bool, err error) {
+	held, generation, err := readAddenda(w.cfg.Data, func(update []byte) error { return w.registerOf(register.ArchiveOf(update)).Restore(update) })
+	w.wardship.registers = slices.DeleteFunc(w.wardship.registers, func(r *register.Ward) bool { return !r.Genuine() })
+	damaged := errors.Is(err, vfs.ErrCorrupt)
+	if err != nil && !damaged && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("open %s: %w", addendaFile, err)
+	}
+	for _, d := range w.state.Wards {
+		member, ok := w.roster.ByID(d.Owner)
+		for id, c := range held {
+			// A merged fork can give an owner another ID. Its position still counts, but its manifest names the old one.
+			if !ok || id != d.Owner && w.roster.Forks() == 0 {
+				continue
+			}
+			if c.position.outranks(d.Stamps[progress]) && w.wasSigned(c.position, progress, member.Key) {
+				d.Stamps[progress] = c.position
+			}
+			if id == d.Owner && (w.roster.Forks() == 0 || w.signedBy(member, c.manifest)) {
+				d.manifest = c.manifest
+			}
+		}
+	}
+	w.wardship.log.generation = max(generation, w.mark.logged)
+	return !damaged && generation >= w.mark.logged, nil
+}
+
+func (w *Witness) signedBy(owner *roster.Member, m *manifest.Manifest) bool {
+	_, err := manifest.Verify(m.Bytes(), owner, w.roster.Alliance())
+	return err == nil
+}

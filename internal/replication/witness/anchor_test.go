@@ -1,0 +1,166 @@
+package witness
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/register"
+)
+
+// birthless is a filesystem that keeps no times of birth.
+type birthless struct{ vfs.FS }
+
+func (b birthless) Stat(name string) vfs.Stat {
+	s := b.FS.Stat(name)
+	s.Born = time.Time{}
+	return s
+}
+
+var filesystems = map[string]func(dir string) vfs.FS{
+	"with times of birth": vfs.OS,
+	"without":             func(dir string) vfs.FS { return birthless{vfs.OS(dir)} },
+}
+
+// copyFiles writes the files of one folder over those of another, in place. A filesystem's clock moves in ticks, so it
+// lets one pass before and after.
+func copyFiles(t *testing.T, to, from string, keepTimes bool, only ...string) {
+	time.Sleep(20 * time.Millisecond)
+	defer time.Sleep(20 * time.Millisecond)
+	names, err := vfs.OS(from).List(".")
+	must(t, err)
+	if only != nil {
+		names = only
+	}
+	for _, name := range names {
+		content, err := os.ReadFile(filepath.Join(from, name))
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(to, name), content, 0o600))
+		if keepTimes {
+			must(t, os.Chtimes(filepath.Join(to, name), time.Time{}, vfs.OS(from).Stat(name).Written))
+		}
+	}
+}
+
+// runIn does to a folder what a start and so many unwitnessed writes do, and reports whether the start took it for a copy.
+func runIn(t *testing.T, home vfs.FS, incarnation, writes uint64) (copied bool) {
+	origin, err := ReadOrigin(home, true)
+	must(t, err)
+	m, err := openMark(home, origin.copied)
+	must(t, err)
+	defer m.file.close()
+	must(t, m.reserve(reservation{incarnation: incarnation}))
+	if origin.copied {
+		return true
+	}
+	must(t, m.moveAnchor())
+	for seq := range writes {
+		must(t, m.noteWrite(position{incarnation, 1, seq + 1}))
+		must(t, m.secure(position{incarnation, 1, seq + 1}))
+	}
+	return false
+}
+
+func TestACopyShowsHoweverItIsPutBack(t *testing.T) {
+	for kind, open := range filesystems {
+		for later := range uint64(3) {
+			for _, only := range [][]string{nil, {markFile}} { // a tool may skip the files that look the same
+				dir, saved := t.TempDir(), t.TempDir()
+				home := open(dir)
+				m, err := openMark(home, false)
+				must(t, err)
+				must(t, m.moveAnchor())
+				copyFiles(t, saved, dir, true)
+				for seq := range later + 1 {
+					must(t, m.noteWrite(position{1, 1, seq + 1}))
+					must(t, m.secure(position{1, 1, seq + 1}))
+				}
+				must(t, m.file.close())
+				if o, err := ReadOrigin(home, true); err != nil || o.copied {
+					t.Errorf("%s, the folder passes for a copy: %v", kind, err)
+				}
+				if copyFiles(t, dir, saved, true, only...); !runIn(t, home, 2, 0) || !runIn(t, open(saved), 2, 0) {
+					t.Errorf("%s, a copy that lacks %d writes passes for the original (files: %v)", kind, later+1, only)
+				}
+			}
+		}
+	}
+}
+
+func TestACopyFromAnEarlierReleaseShows(t *testing.T) {
+	for kind, open := range filesystems {
+		now := register.TickAt(time.Now().UnixMicro())
+		earlier := func(incarnation uint64) (dir string) {
+			dir = t.TempDir()
+			m, err := openMark(open(dir), false)
+			must(t, err)
+			must(t, m.reserve(reservation{incarnation: incarnation}))
+			must(t, m.file.close())
+			return dir
+		}
+		dir, saved := earlier(now), t.TempDir()
+		if copyFiles(t, saved, dir, true); runIn(t, open(dir), now+1, 1) || runIn(t, open(dir), now+2, 1) {
+			t.Errorf("%s, an upgrade in place passes for a copy", kind)
+		}
+		if copyFiles(t, dir, saved, false); !runIn(t, open(dir), now+3, 0) {
+			t.Errorf("%s, a copy that is written over the upgraded folder passes", kind)
+		}
+		if !runIn(t, open(saved), now+3, 0) || !runIn(t, open(saved), now+4, 0) {
+			t.Errorf("%s, a copy that kept its times passes, at its first start or its second", kind)
+		}
+		if fresh := t.TempDir(); !open(fresh).Stat(".").Born.IsZero() {
+			if copyFiles(t, fresh, earlier(now-15), false); !runIn(t, open(fresh), now, 0) {
+				t.Errorf("%s, a copy that was made a minute after the last start passes", kind)
+			}
+		}
+	}
+}
+
+func TestOnlyTheRequestThatAcceptLossMadeCounts(t *testing.T) {
+	for kind, open := range filesystems {
+		dir, saved := t.TempDir(), t.TempDir()
+		counts := func(dir string) bool {
+			a, err := readAcceptance(open(dir))
+			must(t, err)
+			return a.waives(0)
+		}
+		must(t, AcceptLoss(open(dir), false, time.Now()))
+		if copyFiles(t, saved, dir, true); !counts(dir) || counts(saved) {
+			t.Errorf("%s, the request counts: %v, and its copy: %v", kind, counts(dir), counts(saved))
+		}
+		must(t, clearAcceptance(open(dir)))
+		if copyFiles(t, dir, saved, true); counts(dir) {
+			t.Errorf("%s, a request counts again once it is put back", kind)
+		}
+	}
+}
+
+func TestALossOfPowerAtAnyStepLeavesTheFolderAnOriginal(t *testing.T) {
+	home, steps := vfs.NewMem(), 0
+	home.SetHook(func(op vfs.Op, name string) error {
+		steps++
+		for seed := range uint64(8) {
+			if o, err := ReadOrigin(home.Crash(seed), true); err != nil || o.copied {
+				t.Errorf("a loss of power before step %d, %s of %s, leaves a copy: %v", steps, op, name, err)
+			}
+		}
+		return nil
+	})
+	runIn(t, home, 1, 3)
+	runIn(t, home, 2, 2)
+}
+
+// This is expected to fail, as docs/known-issues.md says.
+func TestACopyFromAnEarlierReleaseShowsWithNeitherItsTimesNorBirths(t *testing.T) {
+	dir, fresh := t.TempDir(), t.TempDir()
+	m, err := openMark(vfs.OS(dir), false)
+	must(t, err)
+	must(t, m.reserve(reservation{incarnation: 1}))
+	must(t, m.file.close())
+	if copyFiles(t, fresh, dir, false); runIn(t, birthless{vfs.OS(fresh)}, 2, 0) {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
+	}
+	t.Log("fails as expected: the copy passes for the folder")
+}

@@ -1,0 +1,111 @@
+package witness
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+)
+
+// A rolled-back machine has an old roster, which may name witnesses that were since removed or reset. So a starting
+// node needs half of the members to confirm its roster, by showing no later one. In a large alliance that many links
+// take long to make, so sampleNeeds of a sample of sampleSize members are enough. If more than half of all members have
+// a later roster, the sample confirms the old one less than once in three billion times.
+const (
+	sampleSize  = 64
+	sampleNeeds = 56
+	// sampleWait is how long only the sample is asked, before other members are too.
+	sampleWait = 2 * time.Second
+)
+
+// drawSample returns the members whose answers may replace those of half of r, or none if half is no more than a
+// sample. Members are ranked by a hash of the unordered pair of IDs, so two nodes tend to choose each other, and when
+// many start together most links serve both ends.
+func drawSample(r *roster.Roster, self wire.NodeID) (sample []wire.NodeID) {
+	if roster.Half(len(r.Members)) <= sampleSize {
+		return nil
+	}
+	ranks := make([]uint64, r.Slots())
+	var pair [8]byte
+	for i := range r.Members {
+		if id := r.Members[i].ID; id != self {
+			binary.LittleEndian.PutUint64(pair[:], uint64(min(self, id))<<32|uint64(max(self, id)))
+			ranks[id], sample = xxh3.Hash(pair[:]), append(sample, id)
+		}
+	}
+	slices.SortFunc(sample, func(a, b wire.NodeID) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return slices.Clone(sample[:sampleSize])
+}
+
+// confirmers returns how many other members make up half of the roster.
+func (w *Witness) confirmers() int {
+	return min(roster.Half(len(w.roster.Members)), len(w.roster.Members)-1)
+}
+
+// unconfirmed returns how many more members must show a roster from oldest up to the node's own, before its check can end.
+func (w *Witness) unconfirmed() (need int, oldest uint64) {
+	need, oldest = w.confirmers(), 1
+	sample := w.sample
+	if w.canvassing() {
+		need, oldest, sample = len(w.roster.Members)-1, w.roster.Number, nil
+	}
+	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) }
+	sampled := 0
+	for _, id := range sample {
+		if confirms(id) {
+			sampled++
+		}
+	}
+	if sampled >= sampleNeeds {
+		return 0, oldest
+	}
+	for i := 0; i < len(w.roster.Members) && need > 0; i++ {
+		if confirms(w.roster.Members[i].ID) {
+			need--
+		}
+	}
+	return need, oldest
+}
+
+// seekConfirmers polls members that have yet to confirm the roster. If there is a sample, it dials only the sample's
+// members, since other handshakes would delay theirs.
+func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
+	if w.sample == nil || w.canvassing() {
+		w.poll(now, w.showed, oldest, max(need, pollDials), pollDials)
+		return
+	}
+	if now.Mono >= w.nextPoll {
+		for _, id := range w.sample {
+			if w.showed(id) < oldest {
+				w.question(id)
+			}
+		}
+	}
+	if now.Mono < w.checkingSince+sampleWait {
+		need = 0
+	}
+	w.poll(now, w.showed, oldest, need, 0)
+}
+
+// canvassing reports whether the check needs every other member to have the node's roster, and to say what it holds.
+// Once a write quorum of a pledge's witnesses are removed, or if it has none, a later pledge or write may be known to none of the rest.
+// So it may if the disk knows only the first witnesses, and a merged fork may have changed who those are.
+func (w *Witness) canvassing() bool {
+	return w.self().Contested && w.state.Own.p.Number == 0 ||
+		!w.jointly(func(witnesses []wire.NodeID) bool {
+			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.WriteQuorum(len(witnesses))
+		})
+}
+
+// remaining counts the witnesses that are still members.
+func (w *Witness) remaining(witnesses []wire.NodeID) int {
+	_, members := w.tally(witnesses, func(*contact) bool { return true })
+	return members
+}

@@ -1,0 +1,128 @@
+package witness
+
+import (
+	"slices"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+)
+
+// The check passes when a read quorum of witnesses show no write that the disk lacks. That is proof only if a write quorum
+// stored every write, and enough of those are left to ask. This file finds the cases in which it is not. The node then
+// waits for its mirror to bring a newer copy, or for its operator's word.
+
+// unproven says why the witnesses' silence does not show the disk to be current, or returns "" if it does, or if the
+// operator has given their word.
+func (w *Witness) unproven() string {
+	switch {
+	case w.vouched || w.waives(w.newest.Minor):
+		return ""
+	case w.copied && !w.vetted && !w.writesKnownElsewhere():
+		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
+	case w.forgotNewest && !w.pledgesManifest(w.newest):
+		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
+	case !w.vetted && !w.jointly(w.keptWriteHolder):
+		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
+	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()):
+		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
+	case w.mayBeWrongNamesake():
+		return "another node was admitted under this name across a fork, and may have the archive's records. If it does, a steward removes this one, and admits that node's card again"
+	case w.missedStewards() && !w.membersCanTell():
+		return "the stewards were changed while it was not answering, which may have dropped steps that gave it other witnesses"
+	case w.missedStewards() && !w.allHaveTold():
+		return "the stewards were changed while it was stopped. It goes on once every member is running with the new roster"
+	case w.missedReset():
+		return "its witnesses were reset while it was not answering, and the new ones have not heard of its writes"
+	case !w.vetted && w.rosterWentBack():
+		return "its data names members that its roster has never had, as when the file `roster` was lost. Start another member, or copy in the steward's current roster.pem and restart"
+	case !w.vetted && w.missedRemoval():
+		return "nobody knows of a witness of this node, and a member that was removed meanwhile may have been the only one"
+	}
+	return ""
+}
+
+// neverRan reports whether no process is known to have passed its check in this folder.
+func (w *Witness) neverRan() bool { return w.passed == 0 && !w.marksData }
+
+// writesKnownElsewhere reports whether others knew of each write before it was acknowledged, under the folder's pledge: its
+// witnesses, or a mirror that the node has met before it opened the folder. Witnesses are needed to tell of a rival too.
+func (w *Witness) writesKnownElsewhere() bool {
+	if w.paired() {
+		return true
+	}
+	own, newest := w.state.Own.p, w.newestPledge().Kind // the process may have committed a pending pledge since
+	bySetting := w.witnessed && !w.forGood && (newest == pledge.Manifest || newest == pledge.Anything)
+	witnessed := own.Kind == pledge.Manifest && newest == pledge.Manifest || bySetting
+	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
+}
+
+// predatesStewards reports whether the stewards have changed since the node got its first witnesses, and its data has yet to note that.
+func (w *Witness) predatesStewards() bool {
+	return w.roster.StewardsSet > w.origin() && !w.settled(w.roster.StewardsSet)
+}
+
+// mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Echoes then name its key.
+// Witnesses of earlier releases only show doubt, and only if they stored that admission, so one that holds no header is enough.
+func (w *Witness) mayBeReadmitted() bool {
+	blank := func(c *contact) bool { return c.claimed && !c.last.stamps[header].exists() }
+	if w.cfg.Chain.Dropped(w.publicKey()) && slices.ContainsFunc(w.contacts, blank) {
+		return true
+	}
+	if w.roster.StewardsSet == 0 || w.self().Admitted < w.roster.StewardsSet {
+		return false
+	}
+	forgetful := func(c *contact) bool { return blank(c) && c.last.doubt }
+	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
+	})
+}
+
+// mayBeWrongNamesake reports whether a merge has kept this node of two under one name, and its admission had not settled by then.
+func (w *Witness) mayBeWrongNamesake() bool {
+	return !w.vetted && w.self().Namesake && !w.settled(w.self().Admitted)
+}
+
+// rosterWentBack reports whether the data has had other members, and no change of stewards since explains that the roster has none.
+// In a larger one the members show a later roster.
+func (w *Witness) rosterWentBack() bool {
+	if len(w.roster.Members) > 1 || w.stewardsUnsettled() {
+		return false
+	}
+	return w.wardship.strays || !w.jointly(func(witnesses []wire.NodeID) bool {
+		return !slices.ContainsFunc(witnesses, func(id wire.NodeID) bool { return int(id) >= w.roster.Slots() })
+	})
+}
+
+// keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.
+func (w *Witness) keptWriteHolder(witnesses []wire.NodeID) bool {
+	removed := 0
+	for _, id := range witnesses {
+		if _, member := w.roster.ByID(id); !member && int(id) < w.roster.Slots() {
+			removed++
+		}
+	}
+	return removed < pledge.WriteQuorum(len(witnesses))
+}
+
+// forgot reports whether a header was signed after everything that the folder remembers, in its data or in its mark.
+func (w *Witness) forgot(h stamp) bool {
+	incarnation, number := w.passed, w.pledged
+	if l := w.state.Lineage; len(l) > 0 {
+		incarnation = max(incarnation, l[len(l)-1].Incarnation)
+	}
+	if p := w.newestPledge(); p.Number >= w.state.TrustedFrom {
+		number = max(number, p.Number)
+	}
+	return h.Minor > incarnation || h.Major > number
+}
+
+// pledgesManifest reports whether a header is that of the pledge manifest, with a mirror that this node knows of or with none.
+// Such a pledge has no cells, so its digest can be worked out from the header.
+func (w *Witness) pledgesManifest(h stamp) bool {
+	for _, mirror := range []pledge.MirrorName{0, pledge.NameOf(w.cfg.Mirror), pledge.NameOf(w.self().Mirror().Key)} {
+		if h.Tag == digest(&pledge.Pledge{Number: h.Major, Kind: pledge.Manifest, Witnesses: h.Witnesses, Mirror: mirror}) {
+			return true
+		}
+	}
+	return h.paired()
+}

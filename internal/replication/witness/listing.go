@@ -1,0 +1,182 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+)
+
+const (
+	// listAfter is the age of an owner's last beat at which its witnesses list it: each publishes, in its own manifest,
+	// the edition of the owner's manifest that it holds. The rest of the lease is for the listings to spread.
+	listAfter = 15 * time.Second
+	// lookEvery is how often a witness looks at an owner that is silent. It lists none that it has heard from in that time.
+	lookEvery = 3 * time.Second
+)
+
+// neverStarted reports whether no process is known to have claimed the ward's key.
+func (d *ward) neverStarted() bool { return !d.Stamps[claim].exists() }
+
+// mayBeEmpty reports whether a member holds no record if its first witnesses have never seen it start. A new key can
+// inherit data, a founder or a used node can bring it from an earlier charter, and a merged fork can change the first witnesses.
+func mayBeEmpty(m *roster.Member) bool {
+	return m.WitnessReset == 0 && m.EarlierKeys == 0 && m.Admitted > 1 && !m.Contested && !m.Used
+}
+
+// unlist withdraws a ward's listing. It takes effect before any reply leaves.
+func (w *Witness) unlist(d *ward) {
+	if d.listed {
+		d.listed, w.wardship.change = false, true
+	}
+}
+
+// held returns what this node's manifest says about its wards. It leaves out a ward that is not listed, if the ward is
+// unconfirmed or has replaced this witness. An omission counts toward no quorum, so it cannot hide a newer pledge.
+func (w *Witness) held() []pledge.Held {
+	var held []pledge.Held
+	for _, d := range w.state.Wards {
+		h := pledge.Held{Owner: d.Owner, Number: d.Stamps[header].Major, Listed: d.listed}
+		if d.joint {
+			h.Number--
+		}
+		if d.listed && d.manifest != nil {
+			h.Edition = d.manifest.Edition()
+		}
+		if d.listed || d.confirmed && d.names(w.cfg.Self) {
+			held = append(held, h)
+		}
+	}
+	slices.SortFunc(held, func(a, b pledge.Held) int { return cmp.Compare(a.Owner, b.Owner) })
+	return held
+}
+
+// lookAtWards finds the wards that are silent. It lists those about which this node is up to date, and starts or
+// continues a merge for the others.
+func (w *Witness) lookAtWards(now clock.Instant) {
+	k := &w.wardship
+	if now.Mono < k.nextLook || w.phase != checked {
+		return
+	}
+	k.nextLook = max(now.Mono+watchEvery, k.mergeFrom)
+	lookBy := func(at time.Duration) { k.nextLook = min(k.nextLook, at) }
+	if now.Mono < k.mergeFrom {
+		lookBy(k.mergeFrom)
+	}
+	w.cfg.View.Read(func(v *view.State) {
+		if v.Roster != w.roster {
+			lookBy(now.Mono + retryFirst)
+			return
+		}
+		w.findWards(now, v)
+		for _, d := range w.state.Wards {
+			e := entry(v, d.Owner)
+			d.viewed, d.silent = e.Manifest, true
+			w.keepPledge(d)
+			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 {
+				d.silent, d.calledAt = false, 0
+				lookBy(now.Mono + left)
+			}
+		}
+	})
+	for _, d := range w.state.Wards {
+		member, ok := w.roster.ByID(d.Owner)
+		if ok && d.unconfirmed(w.cfg.Self) {
+			k.call(d.Owner)
+			lookBy(now.Mono + retryMost)
+		}
+		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !d.names(w.cfg.Self) {
+			w.unlist(d)
+			continue
+		}
+		lookBy(now.Mono + lookEvery)
+		switch {
+		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
+		case !d.current || !d.confirmed:
+			if now.Mono >= k.mergeFrom {
+				lookBy(w.inquire(now, d, member))
+			}
+		case d.appendedAt != 0 && now.Mono < d.appendedAt+lookEvery:
+		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
+		case d.manifest != nil && d.Stamps[header].exists():
+			w.list(d, member)
+		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && !w.state.Reseated:
+			d.listed, k.change = true, k.change || !d.listed
+		}
+	}
+}
+
+// keepPledge stores a gossiped manifest for a ward that sends no addenda, once for each of its pledges. Only a manifest has the
+// content of a pledge, and no view is saved. So otherwise nobody could tell what a silent ward may hold, or that
+// it has a mirror, once the other members had restarted together.
+func (w *Witness) keepPledge(d *ward) {
+	m := d.viewed
+	if !committed(d.Stamps[header], m) || m.Standing.Own.Kind == pledge.Manifest || m.Standing.Own.Kind == pledge.Anything && m.Standing.Own.Mirror == 0 {
+		return
+	}
+	if held := d.manifest; !d.joint && (held == nil || held.Edition().Before(m.Edition()) && (!committed(d.Stamps[header], held) || bringsStewards(w.cfg.Chain.Current(), held, m))) {
+		d.manifest, w.wardship.unlogged = m, true
+		w.unlist(d)
+	}
+}
+
+// bringsStewards reports whether next shows the last change of stewards, and held does not. Planners need that; see vouched.
+func bringsStewards(r *roster.Roster, held, next *manifest.Manifest) bool {
+	return !r.ShowsStewards(held.Roster) && r.ShowsStewards(next.Roster)
+}
+
+// mayBeRunning asks a ward that has no recent beat to answer, and reports whether it still has time to. A running ward
+// should not be listed: planners can ask it directly, and if gossip is merely slow, listings would slow it further.
+func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
+	if w.cfg.Net.Path(d.Owner.FirstMachine()).State == wire.Down {
+		return false
+	}
+	if d.calledAt <= d.heardAt {
+		d.calledAt = now.Mono
+		w.wardship.call(d.Owner)
+	}
+	return now.Mono < d.calledAt+lookEvery
+}
+
+// list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
+func (w *Witness) list(d *ward, member *roster.Member) {
+	d.listed, w.wardship.change = true, w.wardship.change || !d.listed
+	if (d.viewed == nil || d.viewed.Edition().Before(d.manifest.Edition())) && w.signedBy(member, d.manifest) {
+		w.wardship.relays = append(w.wardship.relays, d.manifest)
+	}
+}
+
+// findWards makes a ward of each silent member that has this node for a witness, as far as the view or the roster tells.
+func (w *Witness) findWards(now clock.Instant, v *view.State) {
+	for i := range w.roster.Members {
+		m := &w.roster.Members[i]
+		e := entry(v, m.ID)
+		var witnesses []wire.NodeID
+		switch {
+		case m.ID == w.cfg.Self:
+		case e.Manifest == nil && now.Mono >= w.wardship.openedAt+listAfter:
+			witnesses = firstOf(v, m)
+		case e.Manifest != nil && now.Age(e.Vouched) >= listAfter && e.Manifest.Standing.Own != nil:
+			witnesses = e.Manifest.Standing.Own.Witnesses
+		}
+		if slices.Contains(witnesses, w.cfg.Self) {
+			w.ward(m.ID)
+		}
+	}
+}
+
+// firstOf returns the witnesses that a member starts with.
+func firstOf(v *view.State, m *roster.Member) []wire.NodeID {
+	return v.FirstWitnesses(m.ID, func() []wire.NodeID { return First(v.Roster.At(max(m.Admitted, m.WitnessReset)), m.ID) })
+}
+
+// committed reports whether a manifest shows that the pledge of a header was committed.
+func committed(h stamp, m *manifest.Manifest) bool {
+	return m != nil && m.Standing.Own != nil && m.Standing.Own.Number == h.Major && (h.paired() || digest(m.Standing.Own) == h.Tag|1)
+}

@@ -1,0 +1,153 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/ask"
+)
+
+// A pledge may name the archive's mirror. Planners ask a mirror only while a pledge that names it is vouched for. So
+// every write must reach the named mirror until a later pledge has dropped the name, and dropWait has passed.
+const (
+	// dropWait outlasts a planner's lease on the earlier pledge, and then the longest search.
+	dropWait = manifest.Lease + ask.MaxDeadline + time.Second
+	// unknownMirror stands for any mirror that a forgotten pledge may have named. It is no key's name.
+	unknownMirror pledge.MirrorName = 2
+)
+
+// mirrorsInUse returns the names in the committed pledge, the pending one and a dropped one. A forgotten pledge named no mirror if no roster has had one.
+func (w *Witness) mirrorsInUse() [3]pledge.MirrorName {
+	dropped := w.state.Dropped
+	if dropped == unknownMirror && !w.self().EverMirrored {
+		dropped = 0
+	}
+	return [...]pledge.MirrorName{leasedMirror(w.state.Own.p), leasedMirror(w.newestPledge()), dropped}
+}
+
+// leasedMirror returns the mirror that a pledge lets answer outside a register, or zero.
+func leasedMirror(p *pledge.Pledge) pledge.MirrorName {
+	if p.Paired {
+		return 0
+	}
+	return p.Mirror
+}
+
+// wantedMirror returns the name for the next pledge.
+func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
+	name := pledge.NameOf(w.cfg.Mirror)
+	switch {
+	case name == 0 || w.forGood || !w.trusted(): // under anything, an old copy of this node could write without the mirror
+		return 0
+	case name == leasedMirror(w.state.Own.p):
+		return name
+	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
+	case w.mayName() && w.mirrorLevel() && (w.mayPair() || w.cannotPair()) && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
+		return name
+	}
+	return 0
+}
+
+func (w *Witness) mirrorLevel() bool {
+	level, _ := w.cfg.MirrorLevel()
+	return level
+}
+
+// mirrorLacksPending reports whether the named mirror is about to store the pending pledge. Once a manifest shows that pledge,
+// a mirror that lacks it gets no lease until the node sends it, so the node waits. It never waits for one that is away.
+func (w *Witness) mirrorLacksPending() bool {
+	if leasedMirror(w.state.Own.p) == 0 || w.paired() {
+		return false
+	}
+	level, saves := w.cfg.MirrorLevel()
+	return level && saves < w.proposedIn
+}
+
+// headerWaitsForMirror reports whether the witnesses are not yet to be told of the pending pledge. Only under manifest do they
+// go on giving a lease to a mirror that lacks it. The commit waits for the mirror in any case.
+func (w *Witness) headerWaitsForMirror() bool {
+	return w.phase == checked && w.handsOver() && w.state.Own.p.Kind != pledge.Manifest && w.mirrorLacksPending()
+}
+
+// mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.
+func (w *Witness) mayName() bool {
+	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror().Key)
+}
+
+// drop notes that planners may go on asking a mirror that the newest pledge no longer names.
+func (w *Witness) drop(name pledge.MirrorName) {
+	s := &w.state
+	if name == 0 {
+		return
+	}
+	if s.Dropped != 0 && s.Dropped != name {
+		name = unknownMirror
+	}
+	s.Dropped, w.dirty, w.dropEnds = name, true, 0
+}
+
+// stepDrop clears state.Dropped once dropWait has passed. The wait begins when the committed pledge is in the node's
+// manifest, and begins again after each start.
+func (w *Witness) stepDrop(now clock.Instant) {
+	switch s := &w.state; {
+	case s.Dropped == 0:
+	case w.phase == checked && w.mirrorsInUse()[2] == 0: // the check has shown the roster to be current
+		s.Dropped, w.dirty = 0, true
+	case w.phase != checked || !w.admitted() || !w.trusted():
+		w.dropEnds = 0
+	case w.dropEnds == 0 && w.shown.standing.Own != s.Own.p:
+		w.dueBy(now.Mono + retryFirst)
+	case w.dropEnds == 0 || now.Mono < w.dropEnds:
+		w.dropEnds = cmp.Or(w.dropEnds, now.Mono+dropWait)
+		w.dueBy(w.dropEnds)
+	default:
+		s.Dropped, w.dirty, w.dropEnds = 0, true, 0
+	}
+}
+
+// judgeMirror fills in the mirror's fields of a status.
+func (w *Witness) judgeMirror(s *Status) {
+	own, inUse := pledge.NameOf(w.cfg.Mirror), w.mirrorsInUse()
+	s.MirrorNamed, s.MirrorDue = s.Paired || own != 0 && slices.Contains(inUse[:], own), w.mayName() && w.state.Own.p.Mirror != own && (!w.mirrorLevel() || w.mayPair() || w.cannotPair())
+}
+
+// dropsMirror reports whether planners may be asking a mirror other than the one in the settings.
+func (w *Witness) dropsMirror() bool {
+	inUse := w.mirrorsInUse()
+	return slices.ContainsFunc(inUse[:], func(name pledge.MirrorName) bool { return name != 0 && name != pledge.NameOf(w.cfg.Mirror) })
+}
+
+// NamingPledge returns the pledge in a member's manifest, if it names the mirror that the roster gives the member.
+// A search may ask that mirror if, at its start, the manifest is fresh or the pledge is Newest.
+//
+// Only leases keep a copy of the mirror from giving an old answer. So the member and each of its witnesses must be known to
+// keep them, and the search must ask the mirror to hold the manifest's FirstEra.
+func NamingPledge(v *view.State, id wire.NodeID) *pledge.Pledge {
+	member, ok := v.Roster.ByID(id)
+	m := entry(v, id).Manifest
+	if !ok || m == nil || m.Standing.Own == nil || member.Mirror().Key == nil || m.Standing.Own.Mirror != pledge.NameOf(member.Mirror().Key) {
+		return nil
+	}
+	unfenced := func(id wire.NodeID) bool {
+		_, stays := v.Roster.ByID(id)
+		held := entry(v, id).Manifest
+		return stays && (held == nil || !held.KeepsLeases())
+	}
+	if unfenced(id) || slices.ContainsFunc(m.Standing.Own.Witnesses, unfenced) {
+		return nil
+	}
+	return m.Standing.Own
+}
+
+// Newest reports whether a read quorum of fresh witnesses hold no later pledge of a member than p.
+func (ps Pledges) Newest(id wire.NodeID, p *pledge.Pledge) bool {
+	member, _ := ps.view.Roster.ByID(id)
+	_, vouched := ps.vouched(member, p.Witnesses, func(h pledge.Held) bool { return h.Number <= p.Number })
+	return vouched && p.Number >= pledge.First(member.WitnessReset)
+}

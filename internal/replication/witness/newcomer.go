@@ -1,0 +1,51 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/membership/roster"
+)
+
+// Members count a newcomer as empty until it first starts among them (see mayBeEmpty). They cannot see what it does
+// meanwhile, so they may do that only if the node is bound to their alliance: until that start it runs in no other, and
+// takes in no data of another node.
+
+// bindingFile lies beside the key, and holds the AllianceID to which the node is bound. It goes at that first start.
+const bindingFile = "first-alliance"
+
+// Bind binds the node in home, which must never have run.
+func Bind(home vfs.FS, alliance roster.AllianceID) error {
+	return vfs.WriteFile(home, bindingFile, []byte(alliance))
+}
+
+// openBinding returns an error if this start would break the node's binding.
+func (w *Witness) openBinding() error {
+	alliance, err := vfs.ReadFile(w.cfg.Home, bindingFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	switch w.bound = true; {
+	case err != nil:
+		return err
+	case roster.AllianceID(alliance) != w.roster.AllianceID():
+		return fmt.Errorf("this node was made to join the alliance %s, whose members may be counting it as empty, and its roster is of another. "+
+			"Copy in the right %s, or make a new node with `tidewater node init`", alliance, roster.FileName)
+	case w.cfg.Store.Seq() > 0 && !w.publicKey().Equal(w.state.Writer) && mayBeEmpty(w.self()):
+		return errors.New("this node was admitted as empty, and has been given data before its first start. " +
+			"Start it without that, and import the records. Or have a steward remove it, and admit a new node that has the data")
+	}
+	return nil
+}
+
+// endBinding releases a node that has passed a check, since a read quorum of its witnesses then know that it has started.
+func (w *Witness) endBinding() error {
+	if !w.bound || w.passed == 0 {
+		return nil
+	}
+	err := removeFiles(w.cfg.Home, bindingFile)
+	w.bound = err != nil
+	return err
+}

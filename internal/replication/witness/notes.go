@@ -1,0 +1,95 @@
+package witness
+
+import (
+	"errors"
+	"io/fs"
+
+	"tidewater/internal/base/vfs"
+)
+
+// notesFile lies beside the mark, and exists only while there is something to note.
+const notesFile, notesFormat = "notes", 1
+
+// notes is what a folder must remember apart from its data, and changes seldom. It is stored by vfs.SaveCBOR as a map of these fields.
+type notes struct {
+	// Takeover keeps a restart from cutting short the wait for a predecessor; see ownlease.go.
+	Takeover takeover
+	// Roster is the version of one that a process knew of after its check; see orphan.go.
+	Roster uint64
+	// Removals is how many the folder has seen, if it has Counted them; see removals.go.
+	Removals int
+	Counted  bool
+	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see amnesia.go.
+	ForgotUpTo uint64
+	Behind     behind
+}
+
+// takeover says whether a process that was not seen to end may still be answering.
+type takeover uint8
+
+const (
+	noTakeover  takeover = iota
+	maybeLeased          // if today's settings have writes witnessed
+	leaseOwed            // whatever they are
+)
+
+// readNotes takes damaged ones for none, but for the wait, which is safe to assume.
+func readNotes(home vfs.FS) (n notes, err error) {
+	switch err := vfs.LoadCBOR(home, notesFile, notesFormat, &n); {
+	case errors.Is(err, vfs.ErrCorrupt):
+		n = notes{Takeover: leaseOwed}
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return n, err
+	}
+	err = n.readReleased(home)
+	return n, err
+}
+
+// update makes a change durable, unless it changes nothing. After an error the notes are as they were.
+func (n *notes) update(home vfs.FS, change func(*notes)) (err error) {
+	next := *n
+	switch change(&next); next {
+	case *n:
+		return nil
+	case notes{}:
+		err = removeFiles(home, notesFile)
+	default:
+		err = vfs.SaveCBOR(home, notesFile, notesFormat, next)
+	}
+	if err == nil {
+		err = removeFiles(home, releasedNotes...)
+	}
+	if err == nil {
+		*n = next
+	}
+	return err
+}
+
+// updateNotes is update for a folder that no Witness has open.
+func updateNotes(home vfs.FS, change func(*notes)) error {
+	n, err := readNotes(home)
+	if err != nil {
+		return err
+	}
+	return n.update(home, change)
+}
+
+// removeFiles durably removes those of some files that exist.
+func removeFiles(home vfs.FS, names ...string) error {
+	for _, name := range names {
+		if err := home.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return home.SyncDir(".")
+}
+
+// saveNotes comes before a witness takes this process's claim, or the mark its Place, after which a restart would see nothing to wait for.
+func (w *Witness) saveNotes() error {
+	return w.notes.update(w.cfg.Home, func(n *notes) {
+		if n.Takeover = w.takeover(); w.owesNote() {
+			n.Roster = w.roster.Version()
+		}
+		w.noteRemovals(n)
+	})
+}

@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
+)
+
+// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed, system and stopped, a line each.
+// Commit 3125d45 kept its own Birth and that of the mark in the first two.
+const originalFile = "original"
+
+// Origin is what a folder's files say of its past. One that has never run is taken at its word.
+type Origin struct {
+	copied    bool   // the folder or its mark is not the one that the node last ran in; see anchor
+	ranAt     string // its address in the roster then
+	witnessed bool   // all writes of that process were witnessed, which today's settings do not tell
+	system    string // the Config's System then
+	stopped   string // the incarnation of that process if it stopped cleanly, or else 0
+}
+
+// ReadOrigin reads a node's folder, and changes nothing. Alone says that its roster has no other member.
+func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
+	content, err := vfs.ReadFile(home, originalFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return o, err
+	}
+	var lines [6]string
+	copy(lines[:], strings.Split(string(content), "\n"))
+	o.ranAt, o.witnessed, o.system, o.stopped = lines[2], lines[3] == "true", lines[4], lines[5]
+	v, err := readMark(home)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return o, err
+	case v.anchor != 0:
+		o.copied = findAnchor(home, v.anchor) < 0
+	case home.Stat(anchorFiles[1]) != vfs.Stat{}: // a later mark has named an anchor
+		o.copied = true
+	case lines[0] != "":
+		o.copied = lines[0] != home.Stat(originalFile).Birth() || lines[1] != home.Stat(markFile).Birth()
+	case v.incarnation != 0 && (alone || v.unbound != 0): // any other node first asks witnesses, which know if it has been upgraded
+		o.copied = handled(home.Stat(markFile), v.incarnation)
+	}
+	return o, nil
+}
+
+// handled reports whether the times of a mark that names no anchor show that something other than its node has made or
+// changed it. A copy that keeps the time of writing is changed after that, and one that does not is born after the node's
+// last start, with which the incarnation keeps up.
+func handled(mark vfs.Stat, incarnation uint64) bool {
+	const slack = 2 * register.TickSeconds // a start reads the clock before it makes the mark
+	return mark.Changed.After(mark.Written) || mark.Born.After(time.Unix(register.FirstTick+int64(incarnation)*register.TickSeconds+slack, 0))
+}
+
+// LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has
+// moved the node meanwhile: that process then ran from a copy at the new address, and this one must not take its place.
+func (o Origin) LeftBehind(self *roster.Member) error {
+	if o.copied || o.ranAt == "" || o.ranAt == self.Addr() {
+		return nil
+	}
+	return fmt.Errorf("%s has moved from %s to %s and has run there, so this folder is the copy that was left behind: delete it. "+
+		"If the node is to run from here after all, stop it there and delete the file %q here", self.Archive, o.ranAt, self.Addr(), originalFile)
+}
+
+// noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
+func (w *Witness) noteOriginal(stopped uint64) {
+	if w.mark.moveAnchor() == nil {
+		witnessed := w.cfg.Setting == pledge.Manifest && len(w.witnessing()) > 0 // under another setting that ends with the next pledge
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d\n%d", w.ranAt, witnessed, w.cfg.System, stopped))
+	}
+}

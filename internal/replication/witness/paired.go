@@ -1,0 +1,275 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
+)
+
+// A node whose writes are witnessed pairs with its mirror, if a steward has admitted that. The archive's writes, reads and
+// manifests then follow package register. This package goes on showing that the node is its key's only process and has the
+// current roster, and choosing the witnesses. It tells the register so by a Mandate.
+//
+// A pledge that is Paired turns the register on. That begins only once a write quorum have the pledge's header, so every
+// later start knows to ask it. The register is closed before any later header says otherwise, and a new era then begins,
+// whose progress stamp goes with that header.
+
+const (
+	// pairedTag is the upper half of the Tag of a header whose pledge is Paired.
+	pairedTag = 0x70616972 << 32
+	// inRegister is the nonce of a position in the mark that has an epoch for its incarnation.
+	inRegister = 0
+)
+
+func (s stamp) paired() bool { return s.Tag>>32 == pairedTag>>32 }
+
+func pairedPledge(number uint64, witnesses []wire.NodeID, mirror ed25519.PublicKey) *pledge.Pledge {
+	p := &pledge.Pledge{Number: number, Witnesses: witnesses, Mirror: pledge.NameOf(mirror), Paired: true}
+	if len(witnesses) >= pledge.MinWitnesses {
+		p.Kind = pledge.Manifest
+	}
+	return p
+}
+
+// pairing is how far this process has come with turning the register on.
+type pairing uint8
+
+const (
+	unpaired pairing = iota // it has not tried, or that register is closed
+	proposed                // the pledge is pending, and writes go on as before
+	draining                // it is about to be committed, so writes wait
+	fresh                   // it is committed
+)
+
+// pairer is the owner's state of its register.
+type pairer struct {
+	pairing pairing
+	logged  register.Stance // as of this Tick
+	// unasked and leastSeq are as in a Mandate. agreedTo is the last pending pledge whose header enough witnesses have stored.
+	unasked  bool
+	leastSeq uint64
+	agreedTo *pledge.Pledge
+	given    terms
+	// outlasted says that this process has been Alone.
+	outlasted bool
+}
+
+// terms is all that the last Mandate was made of.
+type terms struct {
+	roster                 *roster.Roster
+	own, pending, agreedTo *pledge.Pledge
+
+	incarnation, spent, givesUp, leastSeq, shown       uint64
+	governs, mayLead, mayBegin, final, isFresh, sawEnd bool
+}
+
+// paired reports whether the register governs the archive.
+func (w *Witness) paired() bool {
+	log := &w.logged
+	if newest := w.newestPledge(); newest != nil && newest.Paired && (!log.Closed || log.Number < newest.Number) {
+		return w.pairing != proposed && w.pairing != draining
+	}
+	closedSince := w.newest.exists() && !w.newest.paired() && w.newest.Major > log.Number
+	return log.Open && log.LogEpoch >= w.spent() && !closedSince
+}
+
+// spent returns an epoch below which every register is closed.
+func (w *Witness) spent() uint64 {
+	for _, e := range slices.Backward(w.state.Lineage) {
+		if e.Loss {
+			return e.Incarnation
+		}
+	}
+	return 0
+}
+
+// registerHas reports whether a write was made before the log's register began, which then answers for it.
+func (w *Witness) registerHas(p position) bool {
+	return (w.logged.Open || w.logged.Closed) && p.incarnation < w.logged.LogEpoch
+}
+
+// hadBeforeCharter reports whether the log holds an entry of a register that it has forgotten, as it does under a new charter.
+func (w *Witness) hadBeforeCharter(p position) bool {
+	if p.nonce != inRegister || p.incarnation == 0 || w.logged.Open || w.logged.Closed {
+		return false
+	}
+	return p.seq <= w.cfg.Store.Seq() && w.cfg.Store.RunOf(p.seq).Epoch == p.incarnation
+}
+
+// justClosed reports whether the register is closed, and no era has begun since.
+func (w *Witness) justClosed() bool {
+	return w.logged.Closed && w.spent() <= w.logged.LogEpoch && !w.paired()
+}
+
+// followClosing takes an incarnation above the last epoch of a register that has just been closed.
+func (w *Witness) followClosing(now clock.Instant) {
+	if !w.justClosed() || w.phase > checked {
+		return
+	}
+	if w.pairing, w.leastSeq = unpaired, 0; w.begun() || w.incarnation <= w.logged.Epoch {
+		w.claimIncarnation(now, max(w.incarnation, w.logged.Epoch)+1)
+	}
+}
+
+// suitsPair reports whether the settings and the roster allow a register.
+func (w *Witness) suitsPair() bool {
+	return w.cfg.Setting == pledge.Manifest && w.mayName() && !w.accepting
+}
+
+// mayPair reports whether the next pledge may turn the register on.
+func (w *Witness) mayPair() bool {
+	witnesses := w.state.Own.p.Witnesses
+	return w.suitsPair() && w.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.mirrorLevel() && w.cfg.MirrorPairs() &&
+		len(witnesses) > 0 && w.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
+}
+
+// keepsNoRegisters reports whether a member is of release 0.3.0, or has yet to say that it is not.
+func (w *Witness) keepsNoRegisters(id wire.NodeID) bool {
+	return !w.cfg.Net.Path(id.FirstMachine()).Offers.Has(wire.OffersRegister)
+}
+
+// wantsClosing reports whether the register is to be closed.
+func (w *Witness) wantsClosing() bool {
+	return !w.suitsPair() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
+}
+
+func (w *Witness) mayDrain(stored func(*contact) bool) bool {
+	w.pairing = proposed
+	return w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored)
+}
+
+// drained closes the gate, and reports whether the last write outside the register has ended.
+func (w *Witness) drained(now clock.Instant) bool {
+	if w.pairing = draining; w.gate.refuse(ErrPending) && !w.cfg.Writing() {
+		w.pairing, w.withheld = fresh, 0
+	}
+	w.dueBy(now.Mono + 10*time.Millisecond)
+	return w.pairing == fresh
+}
+
+// stepPairedPledge is stepPledge under a register. A pending pledge becomes the register's setup once its header is
+// stored, and is committed when that change has ended.
+func (w *Witness) stepPairedPledge(now clock.Instant, stored func(*contact) bool) {
+	own, pending := w.state.Own.p, w.state.Pending.p
+	switch {
+	case pending != nil:
+		if w.agreedTo != pending && w.agreed(now, stored) {
+			w.agreedTo = pending
+		}
+		if w.agreedTo == pending && w.logged.Open && w.logged.Settled >= pending.Number {
+			w.commit(now)
+		}
+	case w.successors == nil || w.wantsClosing() || w.logged.State != register.Leading || w.logged.Settled < own.Number:
+	default:
+		strangers := slices.DeleteFunc(slices.Clone(*w.successors), func(id wire.NodeID) bool { return slices.Contains(own.Witnesses, id) || !w.keepsNoRegisters(id) })
+		if len(strangers) > 0 && now.Mono >= w.nextPoll {
+			w.nextPoll = now.Mono + pollEvery
+			for _, id := range strangers {
+				w.question(id)
+			}
+		} else if len(strangers) == 0 && w.reachable(now) {
+			w.setPending(now, pairedPledge(own.Number+1, *w.successors, w.cfg.Mirror))
+		}
+	}
+}
+
+// instruct gives the register its mandate, if that has changed. Announced says that the pledges are saved, and that the rest of
+// the node already knows that the register governs.
+func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
+	t := terms{roster: w.roster, spent: w.spent()}
+	if governs {
+		if !w.logged.Answers && w.phase == checked {
+			w.pollVouch(now)
+		}
+		t.own, t.pending, t.agreedTo, t.incarnation, t.leastSeq = w.state.Own.p, w.state.Pending.p, w.agreedTo, w.incarnation, w.leastSeq
+		t.governs, t.mayLead = w.phase != fenced && w.origin() > 0, w.phase == checked && announced
+		t.final, t.isFresh, t.sawEnd = w.wantsClosing(), w.pairing == fresh, !w.takingOver
+		if t.mayBegin = w.newestPledge().Paired && (t.pending == nil || t.pending == t.agreedTo || t.final); w.waives(0) {
+			t.givesUp = w.upTo
+		}
+		if w.phase == lost && w.missing.namesEntryOf(w.cfg.Store) {
+			t.shown = w.missing.seq
+		}
+	}
+	if t != w.given {
+		w.given = t
+		if w.cfg.Register.SetMandate(w.mandate(&t)); governs {
+			w.dueBy(now.Mono)
+		}
+	}
+}
+
+func (w *Witness) mandate(t *terms) register.Mandate {
+	m := MandateOf(t.roster, w.self())
+	if m.Spent = t.spent; !t.governs {
+		return m
+	}
+	m.Governs, m.MayLead, m.MayBegin, m.LeastEpoch, m.LeastSeq = true, t.mayLead, t.mayBegin, t.incarnation+1, t.leastSeq
+	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp, m.Shown = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp, t.shown
+	for _, p := range []*pledge.Pledge{t.own, t.pending} {
+		if p != nil {
+			m.Pledged = append(m.Pledged, &register.Setup{Number: p.Number, Witnesses: keysOf(t.roster, p.Witnesses)})
+		}
+	}
+	if m.Want = *m.Pledged[0]; t.pending == t.agreedTo || t.final {
+		m.Want = *m.Pledged[len(m.Pledged)-1]
+	}
+	last := w.state.Lineage.position(w.cfg.Store.Seq())
+	m.Want.Second, m.Want.Era = register.KeyOf(w.cfg.Mirror), era{Incarnation: last.incarnation, Nonce: last.nonce}.fullName()
+	m.Want.DeletesOnly, m.Want.Final = w.cfg.Sealed, t.final
+	return m
+}
+
+// MandateOf returns the part of a mandate that follows from the roster, which is all that a mirror has.
+func MandateOf(r *roster.Roster, owner *roster.Member) register.Mandate {
+	return register.Mandate{LeastNumber: pledge.First(owner.WitnessReset), IsMember: func(key register.Key) bool {
+		_, member := r.ByKey(key[:])
+		return member
+	}}
+}
+
+// keysOf returns the keys of some witnesses. One that was removed still counts in their number, under a key that nobody has.
+func keysOf(r *roster.Roster, ids []wire.NodeID) []register.Key {
+	keys := make([]register.Key, len(ids))
+	for i, id := range ids {
+		if m, ok := r.ByID(id); ok {
+			keys[i] = register.KeyOf(m.Key)
+		} else {
+			keys[i][0] = byte(i + 1)
+		}
+	}
+	return keys
+}
+
+// RunName is EraName for a write of a register.
+func RunName(epoch, process uint64) uint64 { return era{Incarnation: epoch, Nonce: process}.fullName() }
+
+// NoteEntry records in the mark that the node is about to acknowledge an entry of its register.
+func (w *Witness) NoteEntry(epoch, seq uint64) error {
+	return w.mark.noteWrite(position{epoch, inRegister, seq})
+}
+
+// byRoster is added to the version of a roster, to give a number that no pledge has. A mirror that is not paired refuses it.
+const byRoster = 1 << 63
+
+// AnyPaired returns what stands in for a member's pledge in asks of its mirror, if no pledge that names the mirror is vouched for.
+// A paired one needs none, since its lease shows that it lacks no write. That holds unless a step of the roster has parted the
+// node from its witnesses, so the mirror must have the planner's roster. It returns nil if even that may not tell.
+func (ps Pledges) AnyPaired(member *roster.Member) *pledge.Pledge {
+	r, m := ps.view.Roster, entry(ps.view, member.ID).Manifest
+	if !ps.current || member.Admitted < r.StewardsSet || member.Contested || m != nil && m.Standing.Own != nil && m.Standing.Own.Mirror == 0 {
+		return nil
+	}
+	return &pledge.Pledge{Number: byRoster | r.Version(), Mirror: pledge.NameOf(member.Mirror().Key)}
+}
+
+// PairedMayAnswer reports whether a paired mirror whose register goes by a roster may answer an ask with a pledge's number.
+func PairedMayAnswer(r *roster.Roster, number uint64) bool {
+	return number < byRoster || r != nil && r.Includes(number-byRoster)
+}

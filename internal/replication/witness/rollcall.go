@@ -1,0 +1,47 @@
+package witness
+
+import (
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/view"
+)
+
+// A planner knows that its roster is current by half of the members' beats. To a node whose clock is ahead, every beat
+// looks old. So it asks the members instead, and dates their echoes by its own clock alone.
+
+// callRoll polls the linked members whose beats are old, if too few are left to confirm the roster.
+func (w *Witness) callRoll(now clock.Instant) {
+	var stale []wire.NodeID
+	need := roster.Half(len(w.roster.Members)) - 1
+	w.cfg.View.Read(func(v *view.State) {
+		for i := range w.roster.Members {
+			id := w.roster.Members[i].ID
+			switch e := entry(v, id); {
+			case id == w.cfg.Self || e.Manifest == nil:
+			case e.Fresh(now):
+				need--
+			case w.cfg.Net.Path(id.FirstMachine()).State == wire.Up:
+				stale = append(stale, id)
+			}
+		}
+	})
+	if w.calling = need > 0; w.calling {
+		poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
+		for _, id := range stale {
+			w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, poll)
+		}
+	}
+}
+
+// hearRollCall notes in the view which roster a member has echoed, as of when it was asked.
+func (w *Witness) hearRollCall(now clock.Instant, from wire.NodeID, m *message) {
+	if !w.calling || !m.current || m.asker != w.wardship.nonce || m.sent == 0 || m.sent > now.Mono {
+		return
+	}
+	w.cfg.View.Write(func(v *view.State) {
+		if _, member := v.Roster.ByID(from); member {
+			v.Entries[from].Echoed = &view.Echo{Asked: now.Add(m.sent - now.Mono), RosterVersion: m.roster}
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package witness
+
+import (
+	"errors"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/summary/manifest"
+)
+
+// A node that is not paired gives its register a register.Sole, and a witness stores the bare appends that follow from that.
+
+// returnTime is how long the first beat may take to reach every member, once a node has its lease again.
+const returnTime = 10 * time.Second
+
+// soleTerms is all that a register.Sole is made of.
+type soleTerms struct {
+	roster              *roster.Roster
+	own, pending, shown *pledge.Pledge
+	epoch               uint64
+	presence            register.Presence
+}
+
+// instructSole gives the register its Sole if that has changed, and tells it of the echoes since. The pledges are saved. Epoch is
+// zero unless the node signs its own manifests.
+func (w *Witness) instructSole(now clock.Instant, epoch uint64) {
+	t := soleTerms{w.roster, w.state.Own.p, w.state.Pending.p, w.shown.standing.Own, epoch, register.Present}
+	if !w.hasLease(now) {
+		t.presence, w.shown.returnsAt = register.Lapsed, now.Mono+returnTime
+	} else if now.Mono < w.shown.returnsAt {
+		t.presence = register.Returning
+	}
+	changed := t != w.shown.sole
+	if w.shown.sole = t; changed {
+		w.cfg.Register.SetSole(w.soleOf(&t))
+	}
+	for _, c := range w.contacts {
+		if epoch != 0 && c.claimed && (changed || c.metAt != c.heardAt) {
+			c.metAt = c.heardAt
+			w.cfg.Register.Met(w.keyOf(c), c.last.nonce, !c.last.doubt && !c.last.unsure)
+		}
+	}
+}
+
+func (w *Witness) soleOf(t *soleTerms) register.Sole {
+	claim, sets := w.claim, w.witnessing()
+	s := register.Sole{Epoch: t.epoch, Pledge: t.shown, Presence: t.presence, Stamps: func() []byte { return appendStamps(claim, w.reporter.stamp(w.signer)) }}
+	switch {
+	case len(sets) > 0:
+		s.Duty = register.Witnessed
+	case t.pending != nil && t.pending == w.chosen:
+		s.Duty = register.HandingOver
+	}
+	if t.epoch == 0 {
+		return s
+	}
+	if len(sets) == 0 && len(t.own.Witnesses) > 0 { // for the writes that still wait
+		sets = [][]wire.NodeID{t.own.Witnesses}
+	}
+	for _, set := range sets {
+		s.Setups = append(s.Setups, &register.Setup{Witnesses: keysOf(t.roster, set)})
+	}
+	for _, c := range w.contacts {
+		s.Witnesses = append(s.Witnesses, w.keyOf(c))
+	}
+	return s
+}
+
+func (w *Witness) keyOf(c *contact) register.Key {
+	member, _ := w.roster.ByID(c.id)
+	return register.KeyOf(member.Key)
+}
+
+// holdsManifest reports whether the witness's process that last echoed could list this node with a manifest that has the pledge p.
+func (w *Witness) holdsManifest(c *contact, p *pledge.Pledge) bool {
+	return c.claimed && w.cfg.Register.Holder(w.keyOf(c), p) == c.last.nonce
+}
+
+// appendStamps returns those of a register.Rider.
+func appendStamps(claim, progress stamp) []byte {
+	return progress.append(claim.append(make([]byte, 0, 192)))
+}
+
+// readStamps returns none if they are malformed.
+func readStamps(b []byte) (stamps [slots]stamp) {
+	r := wire.NewReader(b)
+	if stamps[claim], stamps[progress] = readStamp(&r), readStamp(&r); r.Done() != nil {
+		return [slots]stamp{}
+	}
+	return stamps
+}
+
+// hearBare keeps the manifest and the progress stamp of a bare append, if it is from the process with the highest claim, and
+// queues the receipt. It checks the signature of neither: the link has authenticated the sender, and a bad manifest can spoil only
+// the sender's archive. Any member to which they are passed on does check.
+func (w *Witness) hearBare(now clock.Instant, in *received) {
+	k, m, stamps := &w.wardship, in.register, readStamps(in.register.Stamps)
+	if m.Kind != register.Append || !in.sender.Machine.IsFirst() || w.overlaps(now) && stamps[progress].outranks(w.shared[in.from][progress]) {
+		return
+	}
+	told := message{kind: report, stamps: [slots]stamp{claim: stamps[claim]}, asker: m.Process, sent: m.Sent, knowsRegisters: in.kind != addendum || in.knowsRegisters}
+	d := w.hearTell(now, in.sender, &told)
+	if d == nil {
+		return
+	}
+	reply := &register.Message{Kind: register.Report, Flags: register.Bare, Process: k.nonce, Nonce: m.Process, Sent: m.Sent, Position: m.Position, Standing: register.Voting}
+	switch err := w.holdSent(d, stamps[claim].Major, m.Head, m.Delta); {
+	case errors.Is(err, manifest.ErrMissing):
+		reply.Lacks, reply.Have = 1, manifest.AppendHave([]byte{}, d.manifest)
+	case err != nil:
+		w.counts.forged.Add(1)
+		return
+	default:
+		if stamps[progress].outranks(d.Stamps[progress]) {
+			d.Stamps[progress] = stamps[progress]
+		}
+		if w.confirm(d, false, m.Nonce == k.nonce); d.current {
+			reply.Flags |= register.Led
+		}
+		k.unlogged, reply.Leases = true, k.leasesFor(d, now.Mono)
+	}
+	d.hear(now.Mono, &told)
+	k.reports = append(k.reports, envelope{in.sender, reply, in.kind == addendum})
+}

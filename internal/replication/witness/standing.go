@@ -1,0 +1,111 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/view"
+)
+
+var unknown view.Entry
+
+// entry returns an empty entry for a node that the view does not hold.
+func entry(v *view.State, id wire.NodeID) *view.Entry {
+	if int(id) >= len(v.Entries) {
+		return &unknown
+	}
+	return &v.Entries[id]
+}
+
+// Pledges tells a planner by which pledge it may judge each silent node, given one view at one moment.
+type Pledges struct {
+	view *view.State
+	now  clock.Instant
+	// current is set if half of the roster showed no newer one, as of currentAt.
+	current   bool
+	currentAt clock.Instant
+}
+
+// ReadPledges checks whether the view's roster is current. The result is valid only while the caller holds the view. If
+// the roster may be old it gives no pledge, since a later roster may have reset or removed the witnesses.
+func ReadPledges(v *view.State, now clock.Instant) Pledges {
+	ps := Pledges{view: v, now: now, currentAt: now}
+	need := roster.Half(len(v.Roster.Members))
+	for i := 0; i < len(v.Entries) && need > 0; i++ {
+		if e := &v.Entries[i]; v.Roster.Includes(e.RosterVersion) && e.Fresh(now) {
+			ps.currentAt = ps.older(ps.currentAt, e.Vouched)
+			need--
+		}
+	}
+	ps.current = need == 0 && !v.Disputed(now)
+	return ps
+}
+
+func (ps Pledges) older(a, b clock.Instant) clock.Instant {
+	if ps.now.Age(a) > ps.now.Age(b) {
+		return a
+	}
+	return b
+}
+
+// Of returns the pledge by which a silent node may be judged: every write that it acknowledged before asOf
+// is inside it. If its kind KeepsToManifest, the view's manifest of the node covers those writes too.
+// That holds while a read quorum of the pledge's witnesses are fresh and hold nothing newer,
+// since any write quorum that stored something newer shares a witness with them.
+// It never holds for a member that was once alone, which a snapshot could take back to writing without witnesses.
+func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
+	member, ok := ps.view.Roster.ByID(id)
+	m := entry(ps.view, id).Manifest
+	if !ok || member.OnceAlone || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
+		return nil, asOf, false
+	}
+	p = m.Standing.Own
+	asOf, ok = ps.vouched(member, p.Witnesses, func(h pledge.Held) bool {
+		// A listing with no edition says that the node never started.
+		return h.Number <= p.Number && (p.Kind != pledge.Manifest || h.Listed && h.Edition.Version != 0 && !m.Edition().Before(h.Edition))
+	})
+	return p, asOf, ok
+}
+
+// NeverStarted reports whether a member had not started by asOf, and so had no records.
+// It could not have, without a read quorum of its first witnesses storing its claim.
+func (ps Pledges) NeverStarted(id wire.NodeID) (asOf clock.Instant, ok bool) {
+	member, ok := ps.view.Roster.ByID(id)
+	if !ok || !ps.current || entry(ps.view, id).Manifest != nil || !mayBeEmpty(member) {
+		return asOf, false
+	}
+	return ps.vouched(member, firstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 })
+}
+
+// vouched reports whether a read quorum of fresh witnesses publish something about a member that satisfies agrees. asOf
+// is the oldest of the beats on which that rests.
+//
+// Under steps that new stewards have dropped, the member may have left these witnesses without telling them. So their word
+// counts only about a member that is known to have had the change of stewards.
+func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
+	v, now := ps.view, ps.now
+	if member.Admitted < v.Roster.StewardsSet && !v.Roster.ShowsStewards(entry(v, member.ID).RosterVersion) {
+		return asOf, false
+	}
+	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)
+	for _, witness := range witnesses {
+		e := entry(v, witness)
+		// To a witness across a fork, any ID but a founder's may mean another member.
+		if _, stays := v.Roster.ByID(witness); !stays || !e.Fresh(now) || member.Admitted > 1 && !v.Roster.Includes(e.RosterVersion) {
+			continue
+		}
+		if h, holds := e.Manifest.Standing.Holds(member.ID); holds && agrees(h) {
+			vouched = append(vouched, e.Vouched)
+		}
+	}
+	need := pledge.ReadQuorum(len(witnesses))
+	if !ps.current || len(vouched) < need {
+		return asOf, false
+	}
+	slices.SortFunc(vouched, func(a, b clock.Instant) int { return cmp.Compare(now.Age(a), now.Age(b)) })
+	return ps.older(vouched[need-1], ps.currentAt), true
+}

@@ -1,0 +1,199 @@
+package witness
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/register"
+)
+
+// Status says what a node may do.
+type Status struct {
+	// State decides the next two.
+	State register.State
+	// Answers is set while the node may answer for its records, and Writes while it may acknowledge writes.
+	Answers, Writes bool
+	// Paired says that the archive's register must allow each answer too, and takes the writes; see register.State.
+	Paired bool
+	// Incarnation is durable, and never falls.
+	Incarnation uint64
+	// Problem says what happened and what to do, unless the node both answers and writes.
+	Problem string
+	// Notice says where the node does not follow its settings.
+	Notice string
+	Loss   Loss
+	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it
+	// once it has every write.
+	MirrorNamed, MirrorDue bool
+	// Second says that this process has yet to learn that no other runs with its key.
+	Second bool
+	// WentBack says that this process has found its data to be an earlier copy, which may have forgotten a mirror.
+	WentBack bool
+}
+
+// Loss is what accept-loss gave up, once it has taken effect in this process.
+type Loss struct {
+	Accepted bool
+	// Held is the last write on the disk. Acknowledged is the last that the mark or a witness knew of and the disk lacked, or 0.
+	Held, Acknowledged uint64
+	Gaps               bool // damaged parts of earlier writes were set aside
+}
+
+// Writes returns how many writes, at least, were lost.
+func (l Loss) Writes() uint64 { return l.Acknowledged - min(l.Held, l.Acknowledged) }
+
+// Status returns the current status without waiting.
+func (w *Witness) Status() Status { return *w.status.Load() }
+
+// shown is what the rest of the node was last told.
+type shown struct {
+	started   uint64 // the incarnation that the publisher runs under, or 0
+	own       *pledge.Pledge
+	standing  pledge.Standing
+	sole      soleTerms
+	returnsAt time.Duration // when it is register.Present again
+}
+
+// show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
+func (w *Witness) show(now clock.Instant, unsaved error) {
+	status, refusal := w.judge()
+	old := w.status.Load()
+	if unsaved != nil {
+		status.Answers = status.Answers && old.Answers && old.Incarnation == status.Incarnation
+		status.Writes, status.Incarnation, refusal = false, old.Incarnation, ErrRecovering
+		status.Problem = fmt.Sprintf("cannot save this node's pledges: %v. Free some space or repair the disk; the node then goes on by itself", unsaved)
+	}
+	publishes := status.Answers && !status.Paired
+	if w.shown.started != 0 && (!publishes || w.shown.started != status.Incarnation) {
+		w.cfg.Courier.Halt()
+		w.shown.started = 0
+	}
+	if unsaved == nil {
+		w.showStanding()
+	}
+	w.stepStandIn(now, &status)
+	if publishes && w.shown.started == 0 {
+		w.cfg.Courier.Start(status.Incarnation)
+		w.shown.started = status.Incarnation
+	}
+	w.instruct(now, status.Paired, unsaved == nil && old != nil && old.Paired && !w.outwaitsStandIn())
+	changed := old == nil || *old != status
+	if changed {
+		w.status.Store(new(status))
+	}
+	if unsaved != nil {
+		w.gate.refuse(refusal)
+	} else {
+		w.mirrorLeases.set(now.Mono, w.state.Own.p, status.MirrorNamed && !status.Paired)
+		w.instructSole(now, w.shown.started)
+		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
+		changed = changed || w.shown.own != w.state.Own.p
+		w.shown.own = w.state.Own.p
+	}
+	var told []*contact
+	if w.phase == checked && status.Answers {
+		told = w.contacts
+	}
+	w.reporter.address(w.claim, told, len(w.roster.Members))
+	if changed && old != nil {
+		w.cfg.Changed()
+	}
+}
+
+// witnessing returns the sets of witnesses that must each store an addendum before a write is acknowledged.
+// The setting counts even where it is not pledged, so that the first writes too outlast a rollback, as do those of
+// an alliance of two.
+func (w *Witness) witnessing() [][]wire.NodeID {
+	own, pending := w.state.Own.p, w.state.Pending.p
+	var sets [][]wire.NodeID
+	if own.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(own.Witnesses) > 0 {
+		sets = append(sets, own.Witnesses)
+	}
+	if pending != nil && (pending.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(pending.Witnesses) > 0) {
+		sets = append(sets, pending.Witnesses)
+	}
+	return sets
+}
+
+// showStanding gives the publisher this package's part of the manifest, if that has changed: the node's pledge, its
+// site, and what it vouches for as a witness.
+func (w *Witness) showStanding() {
+	next := w.shown.standing
+	if w.wardship.change {
+		next.Held, w.wardship.change = w.held(), false
+	}
+	next.Own, next.Site = nil, w.site
+	if w.trusted() && w.settled(w.self().Admitted) {
+		if next.Own = w.state.Own.p; w.chosen != nil && w.chosen == w.state.Pending.p {
+			next.Own = w.chosen
+		}
+	}
+	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || !slices.Equal(next.Held, w.shown.standing.Held) {
+		w.cfg.Courier.SetStanding(next)
+		// The witnesses no longer vouch for the previous pledge, so the new one is gossiped before the gate lets a
+		// write rely on it.
+		if before := w.shown.standing.Own; before != nil && before != next.Own {
+			w.cfg.Announce()
+		}
+		w.shown.standing = next
+	}
+}
+
+// standing returns the node's state.
+func (w *Witness) standing() register.State {
+	switch paired := w.paired(); {
+	case w.origin() == 0:
+		return register.Removed
+	case w.phase == fenced:
+		return register.Fenced
+	case w.rivalled():
+		return register.Rivalled
+	case w.phase == lost:
+		return register.Lost
+	case !w.sole:
+		return register.Checking
+	case w.phase == checking || !w.begun() || !w.trusted() && !paired:
+		return register.Confirming
+	case !w.admitted():
+		return register.Joining
+	case paired && w.logged.State.Answers() && !w.mayName():
+		return register.Dropping
+	case paired:
+		return max(w.logged.State, register.Following)
+	case w.takingOver:
+		return register.Outwaiting
+	case w.dropsMirror():
+		return register.Dropping
+	}
+	return register.Serving
+}
+
+// judge gives the status, and the error for a write outside a register if the node takes none.
+func (w *Witness) judge() (Status, error) {
+	state := w.standing()
+	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
+	s.Writes = state.Writing() >= register.Holds || state.Writing() == register.TakesIfUnbound && w.writesUnchecked() && w.begun() && w.admitted() && !w.dropsMirror()
+	s.Second = w.rivalled() || w.phase == checking && !w.Claimed() && !w.writesUnchecked()
+	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
+		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
+			"while it is down, every search needs it. A narrower pledge needs a new key"
+	}
+	refusal := ErrRecovering
+	switch s.Problem = w.describe(state); {
+	case s.Writes && (s.Paired || w.pairing == draining):
+		refusal = ErrPending
+	case s.Writes:
+		refusal = nil
+	case state == register.Joining:
+		refusal = ErrNotAdmitted
+	case state == register.Outwaiting:
+		refusal = errTakingOver
+	case state == register.Dropping:
+		refusal = ErrDropping
+	}
+	return s, refusal
+}

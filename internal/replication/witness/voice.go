@@ -1,0 +1,93 @@
+package witness
+
+import (
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/register"
+)
+
+// A process votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
+// starting too, so every process may first show what it holds and take a claim.
+
+func (w *Witness) voice() register.Voice {
+	v := w.standing().Voice()
+	if w.lapsed && v != register.Mute {
+		return register.Stale
+	}
+	return v
+}
+
+// holdsKey reports whether a read quorum have stored this process's claim. Any two read quorums overlap, so of two
+// processes that could each take over, one has then been shown the other.
+func (w *Witness) holdsKey() bool {
+	return w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed })
+	})
+}
+
+// hear handles one message, as far as the voice allows. A tell that could not be answered in full is kept for
+// hearPostponed, which spares its sender the wait for a retry.
+func (w *Witness) hear(now clock.Instant, in *received) {
+	k := &w.wardship
+	w.lapsed = w.phase == checked && !w.hasLease(now)
+	switch v := w.voice(); {
+	case in.register != nil && in.register.Flags&register.Bare != 0:
+		if v == register.Votes {
+			w.hearBare(now, in)
+		}
+	case in.register != nil:
+		if v != register.Mute {
+			w.hearRegister(now, in.sender, in.register)
+		}
+	case in.parting:
+		w.hearParting(now, in.from, &in.message)
+	case in.kind == echo:
+		w.hearDropped(&in.message)
+		w.hearExtent(in.from, &in.message)
+		w.hearRollCall(now, in.from, &in.message)
+		w.hearEcho(now, in.from, &in.message)
+	case in.kind == testimony:
+		w.hearTestimony(in.from, &in.message)
+	case v == register.Mute:
+	case in.kind == inquiry:
+		w.hearInquiry(now.Mono, in.sender, &in.message)
+	case v == register.Votes && !w.outrunsOriginal(now, in):
+		w.hearTell(now, in.sender, &in.message)
+	default:
+		if v == register.Unsure && in.kind == tell {
+			k.postponed = append(slices.DeleteFunc(k.postponed, func(old received) bool { return old.from == in.from }), *in)
+		}
+		m := in.message
+		m.stamps[header] = stamp{}
+		w.hearTell(now, in.sender, &m)
+	}
+}
+
+// hearPostponed handles the tells that came while the process was unsure, once it no longer is.
+func (w *Witness) hearPostponed(now clock.Instant) {
+	if w.voice() == register.Unsure {
+		return
+	}
+	for _, in := range w.wardship.postponed {
+		w.hear(now, &in)
+	}
+	w.wardship.postponed = nil
+}
+
+// reply sends an echo or a testimony, marked with the voice that the process has now.
+func (w *Witness) reply(to wire.ReturnAddress, m *message) {
+	v := w.voice()
+	if v == register.Mute {
+		return
+	}
+	m.doubt, m.unsure = m.doubt || v != register.Votes, v == register.Unsure
+	w.cfg.Net.Send(to.Machine, wire.ForWitness, m.encode())
+}
+
+// corrects reports whether m is the echo to a tell that was postponed, and other the first echo to that tell, which it may have overtaken.
+func (m *message) corrects(other *message) bool {
+	return other.unsure && !m.unsure && m.nonce == other.nonce && m.asker == other.asker && m.sent >= other.sent
+}

@@ -1,0 +1,319 @@
+// Package witness lets other members vouch for what a node may hold while it is silent, and lets a node find out that
+// its disk is an old copy. docs/pledges.md and docs/recovery.md give the rules as an operator sees them.
+//
+// Every node has two roles. As an owner it has up to six witnesses, which are other members. As a witness it stores
+// signed statements of other owners, which are its wards. Three statements are stamps (message.go): the claim names the
+// one process that may use the owner's key, the progress names its last write, and the header names its newest pledge.
+// Under the pledge manifest a witness also stores the latest addendum, which is the owner's manifest as of its last
+// write.
+//
+// Every read quorum of an owner's witnesses overlaps every write quorum. The protocol rests on that:
+//   - At each start an owner asks a read quorum whether its disk lacks a write or a pledge. This is the check
+//     (recovery.go). It also learns whether an earlier process may still be running (takeover.go).
+//   - An owner has a write quorum store each pledge before it relies on it (pledging.go) and, under the pledge
+//     manifest, an addendum before it acknowledges a write (sole.go).
+//   - A process counts as a witness only once it knows that no other has its key (voice.go).
+//   - A witness syncs headers and addenda before it replies (wardship.go, addenda.go). In its own manifest it publishes
+//     each ward's pledge number and, for a silent ward, the edition of the highest manifest that it holds. The second
+//     is called listing the ward (listing.go).
+//   - A witness that has just started may have an old disk too. So it abstains, which means that it publishes nothing
+//     about a ward, until the ward or a read quorum of its other witnesses has brought it up to date (merge.go).
+//   - An owner whose writes are witnessed reads its records only for a moment after its witnesses have shown that no
+//     other process has taken over (ownlease.go).
+//   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
+//     (standing.go).
+//
+// Package register takes every write to the witnesses. A node that is paired with its mirror leaves its log, reads and manifests
+// to that too (paired.go), and a witness keeps that package's wards (registers.go). One register.State says what a node may do.
+// The files whose names begin with "released" serve only an alliance that has members of release 0.3.0.
+//
+// The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
+package witness
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+)
+
+// Publisher signs and vouches for the node's manifest, between Start and Halt.
+type Publisher interface {
+	Start(incarnation uint64)
+	Halt()
+	Version() manifest.Version
+	SetStanding(pledge.Standing)
+	Addendum(clock.Instant) (*manifest.Manifest, error)
+}
+
+// Config is what a Witness works with.
+type Config struct {
+	Self  wire.NodeID
+	Key   ed25519.PrivateKey
+	Chain *roster.Chain
+	Place Place
+	// Machine is a further hash of the machine's name in Place, or 0; see MachineOf.
+	Machine wire.NodeID
+	// System stands for that name less the host name, or is 0; see SystemOf.
+	System uint64
+	// Setting is the kind of pledge that the operator asks for. Sealed refuses every write but deletes.
+	Setting pledge.Kind
+	Sealed  bool
+	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
+	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
+	Mirror      ed25519.PublicKey
+	MirrorLevel func() (level bool, saves uint64)
+	// MirrorPairs reports whether that mirror can keep a register. Writing reports whether any
+	// write that Admit has let in is still waiting for other machines.
+	MirrorPairs, Writing func() bool
+	Register             *register.Machine
+	// Courier is that of the Register, and signs the manifests.
+	Courier *Courier
+	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
+	Data, Home vfs.FS
+	Store      *store.Store
+	View       *view.Table
+	Net        wire.Net
+	Rand       *rand.Rand
+	// Wake asks for an early Tick. Changed says that the status or the pledge has moved. Neither may block.
+	Wake, Changed func()
+	// Stop asks for the process to end, and says why. It must not block.
+	Stop func(error)
+	// Announce starts gossiping the publisher's newest version at once.
+	Announce func()
+	// Relay gossips another member's manifest, whose signature has been checked.
+	Relay func(*manifest.Manifest)
+}
+
+// Witness is one node's part in the protocol, as owner and as witness of others.
+//
+// Receive queues messages. Each Tick handles them, saves what has changed, updates the status and the manifest, and
+// only then sends. Writes do not wait for a Tick: they call Admit, then Committed, then Ticket.Step.
+//
+// It is safe for concurrent use. Only Tick and Close wait for a disk sync, and Committed if writes are not witnessed.
+type Witness struct {
+	cfg          Config
+	signer       signer
+	status       atomic.Pointer[Status]
+	lineage      atomic.Pointer[lineage] // as saved
+	inbox        inbox
+	gate         gate
+	reporter     reporter
+	mirrorLeases mirrorLeases
+	mark         *mark
+	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
+	shownFrom    time.Duration                 // set only by Open
+	counts       counters
+	doubted      atomic.Bool            // set by Doubt, and cleared by the next Tick
+	claimed      atomic.Bool            // see Claimed
+	warmingUp    atomic.Pointer[string] // see WarmingUp
+
+	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
+	// leaves this process until state is saved.
+	mu       sync.Mutex
+	roster   *roster.Roster
+	state    state
+	dirty    bool  // state differs from its file
+	notes    notes // as saved
+	wardship wardship
+	owner
+	shown   shown
+	standIn standIn
+}
+
+// Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
+func Open(cfg Config, now clock.Instant) (*Witness, error) {
+	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
+	w.logged = cfg.Register.Status().Stance
+	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
+	w.inbox.budgets = map[wire.MachineID]ratelimit.Bucket{}
+	w.warmingUp.Store(new(storingPledge))
+	var err error
+	if w.state, err = loadState(cfg.Data); err != nil {
+		return nil, err
+	}
+	if w.Origin, err = ReadOrigin(cfg.Home, len(w.roster.Members) == 1); err != nil {
+		return nil, err
+	}
+	if w.notes, err = readNotes(cfg.Home); err != nil {
+		return nil, err
+	}
+	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
+		return nil, err
+	}
+	if err = w.openBinding(); err != nil {
+		return nil, errors.Join(err, w.mark.file.close())
+	}
+	w.takeSeat()
+	if err = errors.Join(w.openWardship(now), w.openOwner(now)); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	w.show(now, nil)
+	return w, nil
+}
+
+// Tick handles what was received, and returns the time until it is due again.
+func (w *Witness) Tick(now clock.Instant) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.logged = w.cfg.Register.Status().Stance
+	w.outlasted = w.outlasted || w.logged.Alone && w.suitsPair()
+	w.followRoster(now)
+	for _, in := range w.inbox.take() {
+		if in.at.Mono > now.Mono { // a quorum's age counts up to its last reply
+			now = in.at
+		}
+		w.hear(now, &in)
+	}
+	w.due = w.nextWatch
+	w.stepRecovery(now)
+	w.hearPostponed(now)
+	watching := now.Mono >= w.nextWatch
+	if watching {
+		w.watch(now)
+	}
+	w.stepPledge(now)
+	w.stepDrop(now)
+	w.stepLease(now)
+	if w.lookAtWards(now); w.phase == checked {
+		w.dueBy(w.wardship.nextLook)
+	}
+	w.tendRegisters(now)
+	w.noteWarmUp(now)
+
+	err := w.save()
+	w.show(now, err)
+	if err != nil {
+		w.wardship.replies, w.wardship.relays, w.wardship.reports = nil, nil, nil // they are asked for again
+		return retryMost
+	}
+	w.sendReplies(now)
+	w.sendRenewals(now)
+	w.sendTells(now)
+	if watching && w.shown.started != 0 {
+		w.cfg.Register.Refresh()
+	}
+	if at, waiting := w.sendReport(now); waiting {
+		w.dueBy(at)
+	}
+	return max(min(w.due, w.nextWatch)-now.Mono, 0)
+}
+
+// dueBy asks for the next Tick no later than at.
+func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
+
+// save writes the mark, the addenda log and the state file, as far as they have changed.
+func (w *Witness) save() error {
+	if w.phase == checked {
+		w.pledged = max(w.pledged, w.newestPledge().Number)
+	}
+	if err := w.saveNotes(); err != nil {
+		return err
+	}
+	if err := w.mark.reserve(w.reservation); err != nil {
+		return err
+	}
+	if err := w.endBinding(); err != nil {
+		return err
+	}
+	if err := w.saveAddenda(); err != nil { // first, since the state may clear a ward's Doubt on the strength of the log
+		return err
+	}
+	return w.saveState()
+}
+
+func (w *Witness) saveState() error {
+	if !w.dirty {
+		return nil
+	}
+	w.state.Generation++
+	if err := w.state.save(w.cfg.Data); err != nil {
+		return err
+	}
+	w.counts.saves.Add(1)
+	saved := slices.Clip(w.state.Lineage)
+	w.lineage.Store(&saved)
+	if w.accepting && w.begun() {
+		if err := clearAcceptance(w.cfg.Home); err != nil {
+			return err
+		}
+		w.accepting = false
+	}
+	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
+		return err
+	}
+	w.dirty = false
+	return nil
+}
+
+// RosterChanged has the next Tick look at the chain again.
+func (w *Witness) RosterChanged() { w.cfg.Wake() }
+
+// Finish prepares for a clean stop. It reports whether planners could judge the node by its manifest once it has
+// stopped, and has the next Tick bring the witnesses up to date with that.
+func (w *Witness) Finish(now clock.Instant) (judged bool) {
+	w.mu.Lock()
+	defer w.cfg.Wake()
+	defer w.mu.Unlock()
+	w.nextWatch = now.Mono
+	return w.Status().Answers && w.hasLease(now) && w.state.Own.p.Kind.KeepsToManifest()
+}
+
+// Claimed reports whether this process may have told a witness that it speaks for the node's key.
+func (w *Witness) Claimed() bool { return w.claimed.Load() }
+
+// Doubt has the next Tick start the check of the disk again.
+func (w *Witness) Doubt() {
+	w.doubted.Store(true)
+	w.cfg.Wake()
+}
+
+// Close refuses further writes, notes the stop in the mark, syncs that and the heard file, and closes the files.
+// The process must answer no more searches.
+func (w *Witness) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.gate.refuse(ErrRecovering)
+	if w.begun() {
+		w.noteOriginal(w.incarnation)
+	}
+	return errors.Join(w.noteRosterFile(), w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
+}
+
+// Stats counts what a Witness has done since Open.
+type Stats struct {
+	Pledges  uint64 // committed as owner
+	Replaced uint64 // witnesses replaced, for silence, removal or a better spread
+	Reports  uint64 // reports of the write position, each sent to all witnesses
+	Saves    uint64 // of the state file
+	Forged   uint64 // messages that held a stamp which its owner never signed
+	Rounds   uint64 // addenda that a write quorum has stored
+	Addenda  uint64 // sent, to one witness each
+	Syncs    uint64 // of the log of other members' addenda
+	Merges   uint64 // wards brought up to date from their other witnesses
+}
+
+type counters struct{ pledges, replaced, reports, saves, forged, syncs, merges atomic.Uint64 }
+
+// Stats returns the counters.
+func (w *Witness) Stats() Stats {
+	c, r := &w.counts, w.cfg.Register.Stats()
+	return Stats{
+		c.pledges.Load(), c.replaced.Load(), c.reports.Load(), c.saves.Load(), c.forged.Load(),
+		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(),
+	}
+}
