@@ -44,6 +44,7 @@ func New(w *links.World, timeline func(machine int) Timeline) *Network {
 type Host struct {
 	Line   *links.Line
 	Router *links.Router
+	Tunnel Tunnel
 	// Sent is the bytes of its packets, with their headers, by use.
 	Sent [Uses]int64
 
@@ -52,7 +53,7 @@ type Host struct {
 	timeline Timeline
 	off      bool
 	boots    uint32 // a stream of an earlier one no longer exists
-	process  *Process
+	processes []*Process
 	dials    uint32
 	entering int // packets that the line has taken in, and not yet handed over
 	spare    []*packet
@@ -79,12 +80,12 @@ const (
 	SegmentSize = links.MTU - tcpHeader
 )
 
-// PowerOff ends the process and all its streams without a word. The machine is silent until the next Open.
+// PowerOff ends the processes and all their streams without a word. The machine is silent until the next Open.
 func (h *Host) PowerOff() {
-	if h.process != nil {
-		h.process.ended = true
+	for _, p := range h.processes {
+		p.ended = true
 	}
-	h.off, h.process, h.boots = true, nil, h.boots+1
+	h.off, h.processes, h.boots = true, nil, h.boots+1
 }
 
 // packet is on its way, and is the event of its arrival: first at a line, and then at the kernel behind it.
@@ -93,6 +94,7 @@ type packet struct {
 	from, to netip.AddrPort
 	size     int
 	protocol links.Protocol
+	use      Use
 	entered  bool
 
 	data []byte // of a datagram
@@ -116,7 +118,7 @@ func (h *Host) recycle(p *packet) {
 	}
 }
 
-// send puts a packet from one of the machine's ports on its line.
+// send sends a packet from one of the machine's ports.
 func (h *Host) send(p *packet, use Use, port uint16, to netip.AddrPort) {
 	n, now := h.network, h.timeline.Now()
 	h.Sent[use] += int64(p.size)
@@ -126,11 +128,18 @@ func (h *Host) send(p *packet, use Use, port uint16, to netip.AddrPort) {
 		h.timeline.At(now, (*looped)(p))
 		return
 	}
-	var at time.Duration
-	if ok {
-		p.host, p.from, p.to = &n.Hosts[machine], h.Router.Out(now, p.protocol, port, to), to
-		at, ok = h.Line.Leave(now, machine, p.size)
+	if !ok {
+		h.recycle(p)
+		return
 	}
+	p.host, p.from, p.to, p.use = &n.Hosts[machine], h.Router.Out(now, p.protocol, port, to), to, use
+	h.Tunnel.Out.take(h, p, (*Host).leave)
+}
+
+// leave puts a packet on the line.
+func (h *Host) leave(p *packet) {
+	n, machine := h.network, p.host.number
+	at, ok := h.Line.Leave(h.timeline.Now(), machine, p.size)
 	if !ok || n.Blocks != nil && n.Blocks(h.number, machine) {
 		h.recycle(p)
 		return
@@ -159,7 +168,12 @@ func (p *packet) Fire() {
 		h.timeline.At(at, p)
 		return
 	}
-	if port, ok := h.Router.In(now, p.protocol, p.from, p.to); ok {
+	h.Tunnel.In.take(h, p, (*Host).enter)
+}
+
+// enter takes a packet from the line.
+func (h *Host) enter(p *packet) {
+	if port, ok := h.Router.In(h.timeline.Now(), p.protocol, p.from, p.to); ok {
 		h.receive(p, port)
 	}
 	h.recycle(p)
@@ -170,7 +184,19 @@ func (h *Host) receive(p *packet, port uint16) {
 	case h.off:
 	case p.protocol == links.TCP:
 		h.receiveSegment(p, port)
-	case h.process != nil && h.process.Port == port:
-		h.process.receiveDatagram(p)
+	default:
+		if listener := h.listener(port); listener != nil {
+			listener.receiveDatagram(p)
+		}
 	}
+}
+
+// listener returns the process that has a port, or nil.
+func (h *Host) listener(port uint16) *Process {
+	for _, p := range h.processes {
+		if p.Port == port {
+			return p
+		}
+	}
+	return nil
 }

@@ -66,10 +66,11 @@ const (
 // DatagramBuffer is how many bytes of datagrams wait at most. The kernel reckons datagramCost for each, whatever its size.
 const DatagramBuffer, datagramCost = 4 << 20, 2 << 10
 
-// Open starts a process on the machine, which must have no other.
+// Open starts a process on the machine, which must have no other with its port.
 func (h *Host) Open(cfg Config) *Process {
-	h.off, h.process = false, &Process{Config: cfg, host: h, accepting: map[*Stream]*Stream{}}
-	return h.process
+	p := &Process{Config: cfg, host: h, accepting: map[*Stream]*Stream{}}
+	h.off, h.processes = false, append(h.processes, p)
+	return p
 }
 
 // Exit ends the process. The kernel closes its streams, and refuses new ones.
@@ -80,7 +81,8 @@ func (p *Process) Exit() {
 	for _, s := range slices.Clone(p.streams) {
 		s.Close()
 	}
-	p.ended, p.notices, p.taken, p.host.process = true, nil, 0, nil
+	p.ended, p.notices, p.taken = true, nil, 0
+	p.host.processes = slices.DeleteFunc(p.host.processes, func(other *Process) bool { return other == p })
 }
 
 // Send sends a copy of a datagram, and reports false if it is longer than MaxDatagram.

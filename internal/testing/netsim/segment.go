@@ -102,7 +102,7 @@ func (s *Stream) sendOpening() {
 
 func (h *Host) receiveSegment(p *packet, port uint16) {
 	s := p.receiver
-	if listener := h.process; p.flag == syn && listener != nil && listener.Port == port {
+	if listener := h.listener(port); p.flag == syn && listener != nil {
 		if s = listener.accepting[p.sender]; s == nil {
 			s = listener.newStream(port, p.from, p.service, p.serial)
 			s.state, s.other, s.peer, listener.accepting[p.sender] = accepting, p.sender, p.identity, s

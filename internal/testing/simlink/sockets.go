@@ -44,9 +44,13 @@ const (
 
 // Open opens the peer port of a process that shows key. It comes before all but Net and Lag.
 func (s *Sockets) Open(host *netsim.Host, process Process, key ed25519.PublicKey) {
+	s.openAt(Port, host, process, key)
+}
+
+func (s *Sockets) openAt(port uint16, host *netsim.Host, process Process, key ed25519.PublicKey) {
 	s.process = process
 	s.kernel = host.Open(netsim.Config{
-		Port: Port, Key: key, Wake: s.wake, AckTimeout: link.AckTimeout, KeepAlive: link.KeepAlive, UnsentLimit: link.UnsentLimit,
+		Port: port, Key: key, Wake: s.wake, AckTimeout: link.AckTimeout, KeepAlive: link.KeepAlive, UnsentLimit: link.UnsentLimit,
 	})
 }
 

@@ -1,0 +1,105 @@
+package simlink
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/testing/netsim"
+)
+
+var (
+	farmSize = flag.Int("members", 200, "the members of the farm, each with a mirror")
+	farmSeed = flag.Uint64("seed", 1, "the seed of the farm")
+)
+
+// period is what passed the watched server of a farm in some time. Counts are for each second of it.
+type period struct {
+	packets     [netsim.Uses]float64 // that were offered to the tunnel, both ways
+	answered    float64              // the share of the asks that were, in time
+	connections float64              // that were made
+	// These are as they were at its end.
+	queued int // packets
+	down   int // ends of links
+}
+
+func (p period) offered() (sum float64) {
+	for _, n := range p.packets {
+		sum += n
+	}
+	return sum
+}
+
+func (p period) String() string {
+	return fmt.Sprintf("%5.1f%% answered; %6.0f packets a second (datagrams, stream, resent, control: %6.0f); %4.0f connections; %5d queued, %5d down",
+		100*p.answered, p.offered(), p.packets, p.connections, p.queued, p.down)
+}
+
+func (f *farm) connections() (sum float64) {
+	for _, p := range f.tenants {
+		if p.server == 0 {
+			sum += float64(p.Stats().Connected)
+		}
+	}
+	return sum
+}
+
+func (f *farm) watch(d time.Duration) (got period) {
+	in, out, before := &f.watched.In, &f.watched.Out, f.connections()
+	clear(in.Offered[:])
+	clear(out.Offered[:])
+	f.Advance(d)
+	for use := range got.packets {
+		got.packets[use] = float64(in.Offered[use]+out.Offered[use]) / d.Seconds()
+	}
+	asked := 0
+	for _, p := range f.tenants {
+		asked, got.answered, p.asked, p.answered = asked+p.asked, got.answered+float64(p.answered), 0, 0
+		for _, other := range f.tenants {
+			if p.crosses(other) && p.Path(other.Self()).State == wire.Down {
+				got.down++
+			}
+		}
+	}
+	got.answered, got.connections, got.queued = got.answered/float64(asked), (f.connections()-before)/d.Seconds(), in.Waiting()+out.Waiting()
+	return got
+}
+
+func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// The tunnel carries these multiples of the usual traffic, during the trouble and otherwise.
+		during, otherwise float64
+		lasts             time.Duration
+		starved, cut      bool
+	}{
+		{name: "starved", during: 0.7, otherwise: 3, lasts: time.Minute, starved: true},
+		{name: "tight", during: 1.3, otherwise: 3, lasts: time.Minute, starved: true},
+		{name: "stalled", during: 0.05, otherwise: 2, lasts: 10 * time.Second},
+		{name: "cut", during: 3, otherwise: 3, lasts: 30 * time.Second, cut: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			f := newFarm(t, *farmSize, *farmSeed)
+			f.Advance(time.Minute)
+			for _, p := range f.tenants {
+				p.work()
+			}
+			f.watch(10 * time.Second)
+			usual := f.watch(10 * time.Second)
+			t.Log("usual ", usual)
+			eachWay := usual.offered() / 2
+			f.watched.Rate, f.watched.Depth, f.starved = int(c.during*eachWay), int(10*eachWay), c.starved
+			f.network.Blocks = func(from, to int) bool { return c.cut && (from == 0 || to == 0) }
+			for range c.lasts / (10 * time.Second) {
+				t.Log("during", f.watch(10*time.Second))
+			}
+			f.watched.Rate, f.starved, f.network.Blocks = int(c.otherwise*eachWay), false, nil
+			for i := range 8 {
+				t.Log("after ", f.watch([]time.Duration{5, 20}[i/4]*time.Second))
+			}
+		})
+	}
+}
