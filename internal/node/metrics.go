@@ -128,24 +128,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.gauge("roster_forks_merged", float64(n.chain.Current().Forks()))
 	s.gauge("manifest_bytes", float64(bytes))
 
-	links := n.mesh.Stats()
-	s.gauge(`links{state="up"}`, float64(links.Up))
-	s.gauge(`links{state="down"}`, float64(links.Down))
-	s.gauge(`links{state="cold"}`, float64(links.Cold))
-	s.gauge("link_queued_bytes", float64(links.QueuedBytes))
-	s.counter("link_dropped_total", links.Dropped)
-	s.counter("link_refused_total", links.Refused)
-	s.counter("link_violations_total", links.Violations)
-	s.counter("link_exchanges_total", links.Exchanged)
-	s.counter("link_chased_total", links.Chased)
-	s.counter("link_lost_total", links.Lost)
-	s.counter("link_retried_total", links.Retried)
-	s.counter("link_late_total", links.Late)
-	s.gauge("link_uplink_bytes_per_second", float64(links.Uplink))
-	s.gauge("links_relayed", float64(links.Relayed))
-	s.gauge("relay_circuits", float64(links.Carried))
-	s.counter("relay_refused_total", links.RelayRefused)
-	s.sent(links.Sent)
+	s.links(n.mesh.Stats())
 
 	g := n.plans.Gossip.Stats()
 	s.counter("gossip_sent_bytes_total", g.BytesSent)
@@ -200,6 +183,32 @@ func (s exposition) store(records *store.Store) {
 }
 
 // sent takes two passes, since the lines of one metric must stand together.
+func (s exposition) links(links link.Stats) {
+	s.gauge(`links{state="up"}`, float64(links.Up))
+	s.gauge(`links{state="down"}`, float64(links.Down))
+	s.gauge(`links{state="cold"}`, float64(links.Cold))
+	s.gauge("link_queued_bytes", float64(links.QueuedBytes))
+	s.counter("link_dropped_total", links.Dropped)
+	s.counter("link_dials_total", links.Dials)
+	s.counter("link_connections_total", links.Connected)
+	s.counter("link_breaks_total", links.Breaks)
+	s.gauge("link_jammed_hosts", float64(links.Jammed))
+	s.counter("link_jams_total", links.Jams)
+	s.counter("link_shed_total", links.Shed)
+	s.counter("link_refused_total", links.Refused)
+	s.counter("link_violations_total", links.Violations)
+	s.counter("link_exchanges_total", links.Exchanged)
+	s.counter("link_chased_total", links.Chased)
+	s.counter("link_lost_total", links.Lost)
+	s.counter("link_retried_total", links.Retried)
+	s.counter("link_late_total", links.Late)
+	s.gauge("link_uplink_bytes_per_second", float64(links.Uplink))
+	s.gauge("links_relayed", float64(links.Relayed))
+	s.gauge("relay_circuits", float64(links.Carried))
+	s.counter("relay_refused_total", links.RelayRefused)
+	s.sent(links.Sent)
+}
+
 func (s exposition) sent(purposes []link.Traffic) {
 	for _, sent := range purposes {
 		s.counter(fmt.Sprintf("link_sent_messages_total{purpose=%q}", sent.Purpose), sent.Messages)

@@ -48,15 +48,15 @@ type Host struct {
 	// Sent is the bytes of its packets, with their headers, by use.
 	Sent [Uses]int64
 
-	network  *Network
-	number   int
-	timeline Timeline
-	off      bool
-	boots    uint32 // a stream of an earlier one no longer exists
+	network   *Network
+	number    int
+	timeline  Timeline
+	off       bool
+	boots     uint32 // a stream of an earlier one no longer exists
 	processes []*Process
-	dials    uint32
-	entering int // packets that the line has taken in, and not yet handed over
-	spare    []*packet
+	dials     uint32
+	entering  int // packets that the line has taken in, and not yet handed over
+	spare     []*packet
 }
 
 // Use is what a packet is for.

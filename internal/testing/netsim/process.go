@@ -22,6 +22,8 @@ type Config struct {
 	AckTimeout time.Duration
 	// KeepAlive, unless it is zero, is how long a dialled stream may hear nothing before the kernel probes it.
 	KeepAlive time.Duration
+	// ProbeTimeout, unless it is zero, replaces AckTimeout for such a probe.
+	ProbeTimeout time.Duration
 	// UnsentLimit is the bytes that a stream takes beyond those that it has sent.
 	UnsentLimit int
 }

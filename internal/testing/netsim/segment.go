@@ -1,6 +1,7 @@
 package netsim
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -221,7 +222,7 @@ func (s *Stream) deliver(chunks []chunk) {
 	}
 }
 
-// keepAlive is the timer that probes an idle stream, and ends it if nothing comes back within AckTimeout.
+// keepAlive is the timer that probes an idle stream, and ends it if nothing comes back in time.
 type keepAlive Stream
 
 func (k *keepAlive) Fire() {
@@ -230,14 +231,14 @@ func (k *keepAlive) Fire() {
 		return
 	}
 	p, now := s.process, s.now()
-	next := s.heardAt + p.KeepAlive
+	next, patience := s.heardAt+p.KeepAlive, cmp.Or(p.ProbeTimeout, p.AckTimeout)
 	switch {
-	case now >= next+p.AckTimeout:
+	case now >= next+patience:
 		s.end(ErrTimeout)
 		return
 	case now >= next:
 		s.emit(Control, 0, segment{flag: probe})
-		next += p.AckTimeout
+		next += patience
 	}
 	p.host.timeline.At(next, k)
 }

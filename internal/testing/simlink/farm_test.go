@@ -42,7 +42,7 @@ type tenant struct {
 	random   *rand.Rand
 	friends  []*tenant // its neighbours in gossip, then its witnesses, and then the keepers of its layers
 	requests uint64
-	open     map[uint64]time.Duration // when each ask was sent that has had no answer
+	open     map[uint64]bool // the asks that have had no answer
 
 	asked, answered int // asks, and those that were answered by the deadline
 }
@@ -68,7 +68,7 @@ func newFarm(t *testing.T, members int, seed uint64) *farm {
 	}
 	chain := a.Chain(vfs.NewMem())
 	for i, key := range keys {
-		p := &tenant{farm: f, server: serverOf(i), random: rand.New(rand.NewPCG(random.Uint64(), 0)), open: map[uint64]time.Duration{}}
+		p := &tenant{farm: f, server: serverOf(i), random: rand.New(rand.NewPCG(random.Uint64(), 0)), open: map[uint64]bool{}}
 		p.sockets.openAt(uint16(Port+i/servers), &f.network.Hosts[p.server], p, rostertest.Public(key))
 		node := link.Node{Key: key, Chain: chain, Log: slog.New(slog.DiscardHandler), Handle: p.handle, LinkDown: func(wire.MachineID) {}}
 		core, err := link.New(link.Config{Node: node, Host: host{&p.sockets}, Port: port{p.sockets.kernel}, Random: rand.New(rand.NewPCG(random.Uint64(), 0))})
@@ -164,7 +164,7 @@ func (p *tenant) request(to *tenant, purpose wire.Purpose, within time.Duration,
 		return 0
 	}
 	if p.requests++; purpose == wire.ForAsk {
-		p.asked, p.open[p.requests] = p.asked+1, p.Now()
+		p.await(p.requests)
 	}
 	body := make([]byte, size)
 	binary.LittleEndian.PutUint64(body, p.requests)
@@ -181,9 +181,18 @@ func (p *tenant) handle(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			purpose = wire.ForRegister
 		}
 		p.Reply(from, purpose, reply)
-	} else if sent, open := p.open[id]; open {
-		if delete(p.open, id); p.Now()-sent <= deadline {
+	} else {
+		delete(p.open, id)
+	}
+}
+
+// await counts an ask at its deadline.
+func (p *tenant) await(id uint64) {
+	p.open[id] = true
+	p.At(p.Now()+deadline, lockstep.Func(func() {
+		if p.asked++; !p.open[id] {
 			p.answered++
 		}
-	}
+		delete(p.open, id)
+	}))
 }

@@ -12,6 +12,7 @@ import (
 
 var (
 	farmSize = flag.Int("members", 200, "the members of the farm, each with a mirror")
+	trouble  = flag.Duration("trouble", 20*time.Second, "how long the trouble lasts")
 	farmSeed = flag.Uint64("seed", 1, "the seed of the farm")
 )
 
@@ -67,18 +68,19 @@ func (f *farm) watch(d time.Duration) (got period) {
 	return got
 }
 
+// With -members 1000 -trouble 1m -v it prints the figures of journal/jams.md.
 func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
+	const step = 5 * time.Second
 	for _, c := range []struct {
 		name string
-		// The tunnel carries these multiples of the usual traffic, during the trouble and otherwise.
-		during, otherwise float64
-		lasts             time.Duration
-		starved, cut      bool
+		// The tunnel carries these multiples of the usual traffic, during the trouble and after it.
+		during, after float64
+		starved, cut  bool
 	}{
-		{name: "starved", during: 0.7, otherwise: 3, lasts: time.Minute, starved: true},
-		{name: "tight", during: 1.3, otherwise: 3, lasts: time.Minute, starved: true},
-		{name: "stalled", during: 0.05, otherwise: 2, lasts: 10 * time.Second},
-		{name: "cut", during: 3, otherwise: 3, lasts: 30 * time.Second, cut: true},
+		{name: "tight", during: 1.3, after: 3, starved: true},
+		{name: "starved", during: 0.7, after: 3, starved: true},
+		{name: "stalled", during: 0.05, after: 3},
+		{name: "cut", during: 3, after: 3, cut: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -87,19 +89,27 @@ func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
 			for _, p := range f.tenants {
 				p.work()
 			}
-			f.watch(10 * time.Second)
-			usual := f.watch(10 * time.Second)
-			t.Log("usual ", usual)
+			f.watch(step)
+			usual := f.watch(2 * step)
+			log := fmt.Sprintln("\nusual ", usual)
+			watch := func(when string, d time.Duration) (last period, offered float64) {
+				for range d / step {
+					last = f.watch(step)
+					log, offered = log+fmt.Sprintln(when, last), offered+last.offered()/float64(d/step)
+				}
+				return last, offered / usual.offered()
+			}
 			eachWay := usual.offered() / 2
 			f.watched.Rate, f.watched.Depth, f.starved = int(c.during*eachWay), int(10*eachWay), c.starved
 			f.network.Blocks = func(from, to int) bool { return c.cut && (from == 0 || to == 0) }
-			for range c.lasts / (10 * time.Second) {
-				t.Log("during", f.watch(10*time.Second))
+			if _, offered := watch("during", *trouble); offered > max(1, min(c.during, 1.5)) {
+				t.Errorf("the trouble raised the traffic to %.2f times the usual", offered)
 			}
-			f.watched.Rate, f.starved, f.network.Blocks = int(c.otherwise*eachWay), false, nil
-			for i := range 8 {
-				t.Log("after ", f.watch([]time.Duration{5, 20}[i/4]*time.Second))
+			f.watched.Rate, f.starved, f.network.Blocks = int(c.after*eachWay), false, nil
+			if last, _ := watch("after ", 4*step); last.answered < 0.98 || last.down > 0 {
+				t.Error("15 s after the trouble:", last)
 			}
+			t.Log(log)
 		})
 	}
 }

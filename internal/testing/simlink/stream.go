@@ -149,7 +149,9 @@ func (s *stream) Addrs() (local, remote netip.Addr) {
 }
 
 // KeepAlive holds for all of the process's streams. The core sets them all alike.
-func (s *stream) KeepAlive(idle time.Duration) { s.sockets.kernel.KeepAlive = idle }
+func (s *stream) KeepAlive(idle, patience time.Duration) {
+	s.sockets.kernel.KeepAlive, s.sockets.kernel.ProbeTimeout = idle, patience
+}
 
 func (s *stream) Cipher(string, []byte) (cipher.AEAD, error) { return plain(s.kernel.Serial()), nil }
 

@@ -226,7 +226,7 @@ func (*Circuit) SegmentSize() int { return relayedLimit }
 func (*Circuit) Addrs() (local, remote netip.Addr) { return local, remote }
 
 // KeepAlive does nothing, since the connections to the relay have their own.
-func (*Circuit) KeepAlive(time.Duration) {}
+func (*Circuit) KeepAlive(_, _ time.Duration) {}
 
 // flushSoonLocked leaves the sending to a timer, since it takes the lock of the relay's link.
 func (c *Circuit) flushSoonLocked() {

@@ -52,7 +52,8 @@ func (c *Conn) endLocked(cause error) {
 func (c *Conn) breakLocked(cause error) {
 	if l := c.link; l.conn == c {
 		l.disconnectLocked(cause)
-		l.markDownLocked(refused)
+		l.markDownLocked(false)
+		l.core.breaks.Add(1)
 	} else {
 		c.endLocked(cause)
 	}

@@ -96,6 +96,9 @@ type table struct {
 	links  []*link
 	// unlisted says that the roster has no address for this machine.
 	unlisted bool
+	servers  []*server
+	// neighbours counts the machines at this one's host, with itself.
+	neighbours int
 }
 
 // OwnID returns the ID of the machine that has key.
@@ -183,7 +186,8 @@ func (m *Core) SetRoster(r *roster.Roster) {
 		}
 	}
 	self, _ := r.Machine(m.self)
-	m.table.Store(&table{r, links, roster.IsNoAddr(self.Addr())})
+	servers, neighbours := m.groupByServer(links, self.Addr())
+	m.table.Store(&table{r, links, roster.IsNoAddr(self.Addr()), servers, neighbours})
 	if old.roster != nil {
 		if was, _ := old.roster.Machine(m.self); stays && was.Addr() != self.Addr() {
 			m.reach.doubt(m.now())
@@ -213,6 +217,9 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 		return p
 	}
 	state, uplink := l.state(), load(l.uplink.Load())
+	if l.sparedFor() >= AckTimeout {
+		state = wire.Down
+	}
 	p := wire.Path{
 		State: state, RTT: l.roundTrip(), Rate: uplink.rate(), Offers: wire.Offers(l.offers.Load()),
 		Unsupported: state != wire.Up && l.unsupported.Load(), Relayed: state == wire.Up && l.relayed.Load(), OutboundOnly: l.outboundOnly.Load(),

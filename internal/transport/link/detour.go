@@ -66,10 +66,9 @@ func (d *Dial) approachLocked() {
 		d.stopLocked = func() {}
 		m.call(call{to: l.id, service: LinkService, eager: l.relayed.Load() && l.failuresLocked() == 1, done: d.called}, relays)
 	case roster.IsNoAddr(l.addr):
-		failure := m.cfg.Host.AfterFunc(0, func() { d.Failed(errNoAddr) })
-		d.stopLocked = func() { failure.Stop() }
+		d.failSoonLocked(errNoAddr)
 	default:
-		d.stopLocked = m.cfg.Host.Dial(l.addr, d)
+		d.connectLocked()
 	}
 }
 
@@ -80,13 +79,14 @@ func (d *Dial) swallowedLocked() bool {
 
 // noteFailureLocked follows the failure of an approach.
 func (d *Dial) noteFailureLocked() {
-	switch {
-	case d.plan[0] != straight || d.link.expectsDetourLocked():
+	switch now := d.link.core.now(); {
+	case d.plan[0] != straight || d.admission != admitted || d.reached != 0:
 	case d.swallowedLocked():
-		d.failure = unanswered
-	case d.reached != 0 && d.link.core.now()-d.reached >= ConnectTimeout:
-		d.failure = stalled
+		d.unanswered = !d.link.expectsDetourLocked()
+	default:
+		d.server.refused(now-d.left, now)
 	}
+	d.server.release(d)
 }
 
 // called takes the outcome of a detour's call.

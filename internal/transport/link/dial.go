@@ -33,7 +33,11 @@ type Dial struct {
 	plan    []approach // those that are left, with the one under way first
 
 	began, reached time.Duration // reached is when TCP connected
-	failure        failure       // of its straight approach
+	unanswered     bool          // its straight approach had no answer at all
+	// server gave that approach its admission, and may be nil. left is when the host was asked to connect.
+	server    *server
+	admission admission
+	left      time.Duration
 	// greeted says that the greeting has gone out. From then on the peer may be using the connection.
 	greeted bool
 	// stopLocked ends whatever the dial is waiting for: the host, the greetings, or crossedWait.
@@ -59,6 +63,13 @@ func (l *link) startLocked(d *Dial) {
 func (d *Dial) finishLocked() {
 	d.link.dial = nil
 	d.link.core.warmer.recent.remove(d)
+	d.server.release(d)
+}
+
+// failSoonLocked has the approach fail in an event of its own.
+func (d *Dial) failSoonLocked(cause error) {
+	failure := d.link.core.cfg.Host.AfterFunc(0, func() { d.Failed(cause) })
+	d.stopLocked = func() { failure.Stop() }
 }
 
 // Connected reports that TCP's handshake is over.
@@ -67,6 +78,9 @@ func (d *Dial) Connected() {
 	defer d.link.mu.Unlock()
 	d.reached = d.link.core.now()
 	d.link.core.warmer.lastReached.Store(int64(d.reached))
+	if d.plan[0] == straight {
+		d.server.heard(d.reached-d.left, d.reached, byStream)
+	}
 }
 
 // Secured reports that TLS's handshake is over. After an error the stream is still the host's, which closes it and calls Failed.
@@ -144,7 +158,7 @@ func (d *Dial) fail(cause error) (ended, down bool) {
 		return true, false
 	}
 	l.dropBacklogLocked()
-	l.markDownLocked(d.failure)
+	l.markDownLocked(d.unanswered)
 	return true, true
 }
 

@@ -10,6 +10,7 @@
 //	host.go, alarm.go                                 what the core needs of its machine
 //	core.go, link.go                                  the links of a roster, and the state of one
 //	dial.go, detour.go, warm.go                       when and how to connect
+//	server.go, serverdial.go                          what the links to one host share, so that they do not jam it
 //	conn.go, handshake.go, greeting.go                a connection's life, and which of two is kept
 //	catchup.go, errand.go                             what passes between machines that have no link
 //	send.go, backlog.go, write.go, frame.go, receive.go   messages on the stream

@@ -9,9 +9,10 @@ import (
 
 // errand is the part of a Dial that is not to connect a link: it is for Part, or tests whether a machine can be dialled.
 type errand struct {
-	key  ed25519.PublicKey // the machine's
-	test bool              // it ends with errTested once TLS has shown that key
-	body string            // of a parting
+	key    ed25519.PublicKey // the machine's
+	test   bool              // it ends with errTested once TLS has shown that key
+	server *server           // whose jam it tests, or nil
+	body   string            // of a parting
 	// taken says that the member's roster has the removal, and version is that roster's.
 	taken   bool
 	version uint64
@@ -34,7 +35,7 @@ func (m *Core) runErrand(to roster.Machine, e *errand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if e.place = m.handshakes.add(l.retire); e.place != nil {
-		l.startLocked(&Dial{errand: e, plan: onlyStraight})
+		l.startLocked(&Dial{errand: e, server: e.server, plan: onlyStraight})
 	}
 }
 

@@ -42,6 +42,15 @@ type world struct {
 	speaks         versions // of each machine that starts
 }
 
+// failure is how a dial ends.
+type failure uint8
+
+const (
+	refused    failure = iota
+	unanswered         // it has no answer at all
+	stalled            // it connects, but its handshake times out
+)
+
 func addrOf(id int) string {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(id + 1)}), 7000).String()
 }
@@ -53,7 +62,7 @@ func newWorld(t testing.TB, members int, seed uint64) *world {
 	}
 	return &world{
 		TB: t, Alliance: rostertest.NewAt(addrs, 1), random: rand.New(rand.NewPCG(seed, 0)),
-		speaks: spoken, oneWay: time.Millisecond, window: 64 << 10, machines: map[netip.Addr]*machine{},
+		speaks: spoken, absent: refused, oneWay: time.Millisecond, window: 64 << 10, machines: map[netip.Addr]*machine{},
 	}
 }
 
@@ -292,7 +301,7 @@ func (s *stream) RoundTrip() time.Duration          { return 2 * s.machine.oneWa
 func (s *stream) SegmentSize() int                  { return 1448 }
 func (s *stream) Addrs() (local, remote netip.Addr) { return s.machine.addr, s.other.machine.addr }
 
-func (*stream) KeepAlive(time.Duration) {}
+func (*stream) KeepAlive(_, _ time.Duration) {}
 
 func (s *stream) Cipher(label string, context []byte) (cipher.AEAD, error) {
 	key := sha256.Sum256(slices.Concat(s.key, []byte(label), context))

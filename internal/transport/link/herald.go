@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -10,7 +11,8 @@ import (
 // Most pairs seldom talk, so each peer would learn only by a late reply that this machine halts, or has a poor uplink.
 // The herald tells the distant ones, which then choose other relays, keepers and copies. Near peers have time in any case.
 const (
-	// A change is told to tellAtOnce peers every tellEvery, since the machine or its line may be overloaded.
+	// A change is told to tellAtOnce peers every tellEvery, since the machine or its line may be overloaded. The machines
+	// of one host halt together, so they share that number.
 	tellAtOnce, tellEvery = 100, 200 * time.Millisecond
 	// Changes are at least changeEvery apart.
 	changeEvery = 15 * time.Second
@@ -54,16 +56,25 @@ func (h *herald) step(now time.Duration) (tell []*link) {
 		h.alarm.by(now, h.nextChange)
 	default:
 		m.changeStanding(func(s *standing) { s.halting, s.poorRate = halting, rate })
-		h.untold = m.linksThat((*link).heralded)
+		h.untold = fromNext(m.linksThat((*link).heralded), h.untold)
 		h.nextChange = now + changeEvery
 	}
-	n := min(len(h.untold), tellAtOnce)
+	n := min(len(h.untold), divideUp(tellAtOnce, m.table.Load().neighbours))
 	if tell, h.untold = h.untold[:n], h.untold[n:]; len(h.untold) > 0 {
 		h.alarm.by(now, now+tellEvery)
 	} else if halting {
 		h.alarm.by(now, now+changeEvery)
 	}
 	return tell
+}
+
+// fromNext rotates a list of peers to begin with those that were still untold, so that frequent changes do not leave them out.
+func fromNext(peers, untold []*link) []*link {
+	if len(untold) == 0 {
+		return peers
+	}
+	i := max(slices.Index(peers, untold[0]), 0)
+	return slices.Concat(peers[i:], peers[:i])
 }
 
 // heralded reports whether the two ends tell each other of changes.

@@ -38,6 +38,10 @@ const (
 	// Some routers forget after 30 s. Once a machine knows that it can be dialled, it waits for dialableKeepAlive.
 	KeepAlive         = 25 * time.Second
 	dialableKeepAlive = time.Minute
+	// In a large alliance it waits longer still, and as long again for the answer. One probe that is lost or late ends a
+	// connection, so a minute's jam would otherwise end them all. Some firewalls forget a connection after four minutes.
+	keepAlivePerMember = 200 * time.Millisecond
+	longestKeepAlive   = 200 * time.Second
 	// UnsentLimit is how many bytes a stream's socket takes beyond those in flight. It keeps a backlog in the lanes,
 	// where urgent messages can pass it.
 	UnsentLimit = 64 << 10
@@ -68,8 +72,8 @@ type Stream interface {
 	Write(records [][]byte, more bool) (busy bool, err error)
 	// Close leads to Conn.Closed. What has entered the socket is still sent.
 	Close()
-	// KeepAlive replaces the constant of that name, for a stream that was dialled.
-	KeepAlive(idle time.Duration)
+	// KeepAlive replaces the constant of that name, for a stream that was dialled, and sets how long a probe may go unanswered.
+	KeepAlive(idle, patience time.Duration)
 
 	// RoundTrip is the estimate that TCP has made. It is never zero.
 	RoundTrip() time.Duration

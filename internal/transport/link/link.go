@@ -35,6 +35,9 @@ type link struct {
 	relayed, outboundOnly, halting, reachable atomic.Bool
 	// proven says that datagrams get through; see trials.
 	proven atomic.Bool
+	// server is nil unless the peer shares one. spared says that the link has itself gone unanswered there, or been held back.
+	server atomic.Pointer[server]
+	spared atomic.Bool
 	// outlet is that of the connection, unless it is relayed.
 	outlet atomic.Pointer[outlet]
 	// envelopes limits what is relayed from the peer. relayBudget.mu guards it.
@@ -110,6 +113,9 @@ func (c *Conn) beginLocked(now time.Duration) {
 	if c.circuit == nil {
 		c.link.outlet.Store(s.out)
 	}
+	if !c.dialled {
+		s.watcher().heard(c.link.roundTrip(), now, byStream)
+	}
 	if m.reach.connectedLocked(c, now); m.reach.verdict() == Dialable {
 		s.keepAliveLocked()
 	}
@@ -145,6 +151,7 @@ func (l *link) disconnectLocked(cause error) {
 	l.outlet.Store(nil)
 	l.reachable.Store(false)
 	l.proven.Store(false)
+	l.spared.Store(false)
 	l.conn = nil
 	l.dropBacklogLocked()
 }

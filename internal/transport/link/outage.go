@@ -23,24 +23,14 @@ const (
 	demandWaitPerMember = 2 * time.Millisecond
 	firstIdleWait       = 100 * time.Millisecond
 	idleWaitPerMember   = 30 * time.Millisecond
-	// A dial that times out may have met a line or a machine that is full of the others' dials. So the next wait is
-	// the longest at once, and longer still if a peer that is plainly there stalls again. journal/bugs/storm-of-dials.md has the figures.
-	stalledWaitPerMember = 120 * time.Millisecond
-	mostDoublings        = 16
-	// crowd is the fewest members whose dials could do that.
-	crowd = 64
+	mostDoublings       = 16
+	// A dial with no answer has sent several SYNs, where a refused one sends one. Among crowd members or more it counts for so many more failures.
+	unansweredDoublings = 4
+	crowd               = 64
 )
 
-// failure is how a link went down.
-type failure uint8
-
-const (
-	refused    failure = iota // or any other end that was quick, or expected
-	unanswered                // a dial had no answer at all
-	stalled                   // a dial connected, but its handshake timed out
-)
-
-func (l *link) markDownLocked(how failure) {
+// markDownLocked follows a break or a failed dial.
+func (l *link) markDownLocked(unanswered bool) {
 	l.status.Store(uint32(wire.Down))
 	o, now := l.outage, l.core.now()
 	if o == nil {
@@ -50,17 +40,13 @@ func (l *link) markDownLocked(how failure) {
 		o.redial.Stop()
 	}
 	members, doublings := time.Duration(l.core.table.Load().roster.Slots()), min(o.failures, mostDoublings)
-	if o.failures++; how != refused && members >= crowd {
-		doublings = mostDoublings
+	if o.failures++; unanswered && members >= crowd {
+		doublings += unansweredDoublings
 	}
 	if doublings > 0 {
 		o.quietUntil = now + min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond))
 	}
-	wait := min(firstIdleWait<<doublings, l.core.longestIdleWait())
-	if how == stalled && o.failures > 1 && members >= crowd {
-		wait = members * stalledWaitPerMember
-	}
-	l.redialLocked(o, wait)
+	l.redialLocked(o, min(firstIdleWait<<doublings, l.core.longestIdleWait()))
 }
 
 func (m *Core) longestIdleWait() time.Duration {

@@ -58,7 +58,13 @@ func (s *session) proveLocked(in *arrival) {
 
 // measureLocked takes a reading of the round trip, since the stream may be too quiet to. The lesser of
 // the last two counts, because a process may be preempted between reading its clock and sending.
-func (s *session) measureLocked(trip time.Duration) {
+func (s *session) measureLocked(trip, now time.Duration) {
+	if server := s.watcher(); server != nil {
+		if server.heard(trip, now, byDatagram); server.is(jammed) {
+			return // the queue will be gone by the time that the link is used again
+		}
+		s.link.spared.Store(false)
+	}
 	trip = min(max(trip, time.Microsecond), AckTimeout)
 	s.link.rtt.Store(int64(min(trip, cmp.Or(s.trip, s.link.roundTrip()))))
 	s.trip = trip
@@ -114,7 +120,7 @@ func (s *session) takePongLocked(sent, arrived, held time.Duration, strange bool
 		}
 	default:
 		s.proveLocked(in)
-		s.measureLocked(in.at - sent - held)
+		s.measureLocked(in.at-sent-held, in.now)
 		if in.way == byDatagram && s.conn.reachable() {
 			if wait, known := s.least.excess(in.now, arrived-sent); known {
 				s.core.pacer.takeReading(in.now, s.link, sent, wait)

@@ -150,7 +150,7 @@ func (r *reach) takeReport(from *link, reached bool, now time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.Index(r.asked, from)
-	if i < 0 {
+	if i < 0 || !reached && from.server.Load().slow() { // a dial that meets a full queue shows nothing
 		return
 	}
 	r.asked, r.lead, r.reports = slices.Delete(r.asked, i, i+1), r.lead+2*int(bit(reached))-1, r.reports+1
@@ -163,9 +163,10 @@ func (r *reach) takeReport(from *link, reached bool, now time.Duration) {
 // keepAliveLocked spares a machine that can be dialled the probes that keep a router's mappings.
 func (s *session) keepAliveLocked() {
 	if c := s.conn; c.dialled && s.core.reach.verdict() == Dialable {
-		c.stream.KeepAlive(dialableKeepAlive)
+		long := min(time.Duration(s.core.table.Load().roster.Slots())*keepAlivePerMember, longestKeepAlive)
+		c.stream.KeepAlive(max(long, dialableKeepAlive), max(long, AckTimeout))
 	} else if c.dialled {
-		c.stream.KeepAlive(KeepAlive)
+		c.stream.KeepAlive(KeepAlive, AckTimeout)
 	}
 }
 

@@ -106,7 +106,7 @@ func (s *session) splice(id uint64, to wire.MachineID, service Service, now time
 	near.credit.Store(circuitWindow)
 	far.credit.Store(circuitWindow)
 	m.linkTo(to).withSession(func(onward *session) {
-		if far.session = onward; onward != s {
+		if far.session = onward; onward != s && !onward.watcher().is(jammed) {
 			far.id, ok = onward.addLegLocked(far)
 		}
 	})

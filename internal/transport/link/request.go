@@ -105,7 +105,7 @@ func (s *session) mayAskLocked(now time.Duration) bool {
 	if _, ok := s.routeLocked(now); !ok {
 		return false
 	}
-	if s.unanswered >= silentTries && now-s.silentSince > 2*s.patienceLocked(1) {
+	if s.unanswered >= silentTries && now-s.silentSince > 2*s.patienceLocked(1) && !s.watcher().slow() {
 		s.link.proven.Store(false) // so a peer that is paused or cut off meets TCP's flow control and timeouts
 	}
 	if !s.link.proven.Load() {
@@ -192,7 +192,7 @@ func (s *session) replyBeginsLocked(r *request, p *piece, in *arrival) {
 	}
 	if in.way != byStream && int(p.try) < min(r.tries, maxTry) {
 		s.held = min(p.time, minPatience)
-		s.measureLocked(in.at - r.sent[p.try] - p.time)
+		s.measureLocked(in.at-r.sent[p.try]-p.time, in.now)
 	}
 }
 
@@ -205,6 +205,7 @@ func (s *session) takeStatusLocked(value []byte, in *arrival) bool {
 	switch s.proveLocked(in); {
 	case r == nil:
 	case said == working:
+		s.watcher().heard(in.at-r.sent[0], in.now, byDatagram) // which try it answers is not known
 		r.stage, r.silent = max(r.stage, received), 0
 	case said == forgotten && r.deadline == never:
 		s.conn.breakLocked(errReplyLost)

@@ -85,19 +85,45 @@ func (r *request) parcel() parcel {
 
 // overdueLocked acts on a request that is due. None is while a try of it waits in the pacer.
 func (s *session) overdueLocked(r *request, now time.Duration) {
-	switch m := s.core; {
+	switch {
 	case now >= r.deadline:
-		suspect := r.stage == unheard && r.tries >= silentTries && s.unanswered > 0
+		if r.stage == unheard && r.tries > 0 && now-r.sent[0] > doubtPingAfter {
+			s.missedLocked(r, now) // a queue may have lengthened the round trip so much that it was never overdue
+		}
+		suspect := r.stage == unheard && r.tries >= silentTries && s.unanswered > 0 && !s.watcher().slow()
 		if s.closeLocked(r, now); suspect {
 			s.nudgeLocked()
 		}
 	case r.deadline-now < s.link.roundTrip():
-		m.retries.schedule(r, now, r.deadline)
-	case r.wait == ordinaryWait && m.cfg.Port.Unread(): // this process is behind, and the reply may be there
+		s.missedLocked(r, now)
+		s.core.retries.schedule(r, now, r.deadline)
+	case r.wait == ordinaryWait && s.core.cfg.Port.Unread(): // this process is behind, and the reply may be there
 		r.wait = extendedWait
-		m.retries.schedule(r, now, min(now+replySlack, r.deadline))
-	case r.wait != lastChance && r.silent >= silentTries, r.deadline == never && r.tries >= silentTries:
+		s.core.retries.schedule(r, now, min(now+replySlack, r.deadline))
+	default:
+		s.pursueLocked(r, now)
+	}
+}
+
+// missedLocked tells the peer's server of a request that is due, unless it is not yet overdue.
+func (s *session) missedLocked(r *request, now time.Duration) (mayRetry, mayStream bool) {
+	if r.wait == lastChance && now < r.deadline {
+		return !s.watcher().slow(), false
+	}
+	if mayRetry, mayStream = s.watcher().missed(r.sent[0], now); !mayStream {
+		s.link.spared.Store(true)
+	}
+	return mayRetry, mayStream
+}
+
+// pursueLocked chases a request, tries it again, or goes on waiting.
+func (s *session) pursueLocked(r *request, now time.Duration) {
+	mayRetry, mayStream := s.missedLocked(r, now)
+	switch m := s.core; {
+	case mayStream && r.silent >= silentTries, r.deadline == never && r.tries >= silentTries:
 		s.chaseLocked(r, now)
+	case !mayRetry:
+		s.waitLocked(r, now)
 	case r.wait == lastChance && r.tries == 1 && s.guardsLocked(), (r.wait != lastChance || !m.pacer.crowded()) && m.retries.spend(m.exchanged.Load()):
 		s.retryLocked(r, now)
 	default:

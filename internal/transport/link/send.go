@@ -91,14 +91,19 @@ func (l *link) send(out message) bool {
 	if l.retired || !l.backlog.hasRoom(out.kind, len(out.body), l.core.queued.Load()) {
 		return false
 	}
+	if l.sheds(&out) {
+		l.core.shed.Add(1)
+		return false
+	}
 	if c := l.conn; c != nil {
 		return c.sendLocked(out)
 	}
 	if l.dial == nil && l.outage != nil && l.core.now() < l.outage.quietUntil {
 		return false
 	}
-	l.queueLocked(out)
-	l.dialLocked(firm)
+	if l.queueLocked(out); !l.dialLocked(firm) && l.dial.admission == queued {
+		l.dial.connectLocked()
+	}
 	return true
 }
 

@@ -23,7 +23,11 @@ type Stats struct {
 	Dropped uint64
 	// Connected counts connections made, and Crossed the ones given up for the peer's own dial.
 	Connected, Crossed uint64
-	FailedDials        uint64
+	// Dials counts those that were sent, FailedDials also those that a jam forbade, and Breaks the connections that failed or that the peer closed.
+	Dials, FailedDials, Breaks uint64
+	// Jammed counts the servers that are, Jams how often one has become so, and Shed the messages that were dropped for it.
+	Jammed     int
+	Jams, Shed uint64
 	// Refused counts the incoming connections that did not prove a member's key.
 	Refused uint64
 	// Violations counts the connections closed for bad framing or for taking too much memory.
@@ -50,6 +54,7 @@ type counters struct {
 	queued, assembling, hops                                      atomic.Int64
 	received                                                      [wire.LastKind + 1]atomic.Uint64
 	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
+	dials, breaks, jams, shed                                     atomic.Uint64
 	exchanged, retried, chased, lost, late, relayRefused          atomic.Uint64
 }
 
@@ -58,12 +63,16 @@ func (m *Core) Stats() Stats {
 	s := Stats{
 		Sent: m.sent.read(), Handshakes: m.handshakes.count(), QueuedBytes: m.queued.Load() + m.pacer.parcels.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
 		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
+		Dials: m.dials.Load(), Breaks: m.breaks.Load(), Jams: m.jams.Load(), Shed: m.shed.Load(),
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
 		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(), Retried: m.retried.Load(), Late: m.late.Load(), Uplink: m.pacer.rate.Load(),
 		Reach: m.reach.verdict(), Homes: m.standing.Load().homes, Carried: int(m.hops.Load() / 2), RelayRefused: m.relayRefused.Load(),
 	}
 	for kind := range s.Received {
 		s.Received[kind] = m.received[kind].Load()
+	}
+	for _, server := range m.table.Load().servers {
+		s.Jammed += int(bit(server.is(jammed)))
 	}
 	for _, l := range m.table.Load().links {
 		if l == nil || !l.id.IsFirst() {

@@ -122,7 +122,7 @@ func (w *warmer) stepLocked() time.Duration {
 		w.phase, w.settleBy = settling, w.core.now()+WorkingTime
 		return 0
 	case settling:
-		if w.core.now() < w.settleBy && w.core.anyLink((*link).dialing) {
+		if w.core.now() < w.settleBy && w.core.anyLink((*link).dialing) || w.core.anyLink((*link).awaitsTurn) {
 			return WorkingTime / 25
 		}
 		w.introduced.Store(true)

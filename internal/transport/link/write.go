@@ -62,7 +62,7 @@ func (c *Conn) streamLocked(out message) bool {
 	l := c.link
 	now, allowance := l.core.now(), 0
 	if !c.busy && l.backlog == nil {
-		allowance = l.core.pacer.room(l, now)
+		allowance = c.roomLocked(now)
 	}
 	if allowance <= 0 {
 		l.queueLocked(out)
@@ -84,6 +84,14 @@ func (c *Conn) streamLocked(out message) bool {
 	return true
 }
 
+// roomLocked returns the bytes that may be written now, without a turn.
+func (c *Conn) roomLocked(now time.Duration) int {
+	if c.heldLocked(now) {
+		return 0
+	}
+	return c.link.core.pacer.room(c.link, now)
+}
+
 // streamOwnLocked sends a message of the link's own, or else breaks the connection.
 func (c *Conn) streamOwnLocked(out message) {
 	switch l := c.link; {
@@ -101,9 +109,9 @@ func (l *link) spend(b *burst, now time.Duration) {
 	}
 }
 
-// awaitTurnLocked gets the backlog a turn in the pacer, unless it has one as early, or Refill is to come.
+// awaitTurnLocked gets the backlog a turn in the pacer, unless it has one as early, or Refill is to come, or the end of a jam.
 func (c *Conn) awaitTurnLocked(now time.Duration) {
-	if l := c.link; !c.busy && l.conn == c && l.backlog != nil {
+	if l := c.link; !c.busy && l.conn == c && l.backlog != nil && !c.heldLocked(now) {
 		if due := now + l.core.pacer.deferral(&l.backlog.first().message) + 1; c.turn == 0 || due < c.turn {
 			c.turn = due
 			l.core.pacer.enqueue(now, turn{due: due, conn: c})
@@ -116,7 +124,7 @@ func (c *Conn) takeTurnLocked(due time.Duration, allowance int, now time.Duratio
 	if c.turn != due {
 		return
 	}
-	if c.turn = 0; !c.busy && c.cause == nil {
+	if c.turn = 0; !c.busy && c.cause == nil && !c.heldLocked(now) {
 		b := newBurst(allowance)
 		defer bursts.Put(b)
 		c.writeLocked(c.link.nextBurstLocked(b, now), false)
@@ -139,7 +147,7 @@ func (c *Conn) Refill(err error, take func(records [][]byte) error) bool {
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
 	now := c.link.core.now()
-	b := newBurst(c.link.core.pacer.room(c.link, now))
+	b := newBurst(c.roomLocked(now))
 	defer bursts.Put(b)
 	var records [][]byte
 	switch {
