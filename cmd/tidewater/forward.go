@@ -78,7 +78,7 @@ func (o *forwardOptions) open() (err error) {
 	if cfg.WriteToken == o.Receiver.Token {
 		return usagef("that is this node's own token; give the other archive's")
 	}
-	o.Dir, o.Own, o.Archive = vfs.OS(o.dir), client.Own(cfg), cfg.Archive
+	o.Dir, o.Own, o.Archive = vfs.OS(o.dir), client.Own(cfg.Listen, cfg.Certificate != nil), cfg.Archive
 	o.Own.Token, o.Source = cfg.WriteToken, fmt.Sprintf("node:%s:%.6x", cfg.Archive, cfg.Key.Public())
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/stall"
-	"tidewater/internal/node/config"
+	"tidewater/internal/transport/dial"
 )
 
 // A request's patience is how long the node may stay silent, before its reply and within it. A reply that keeps coming may take any time.
@@ -68,7 +68,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 		req.Header.Set("Tidewater-Require-Token", "true")
 	}
-	if config.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
+	if dial.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
 		req.Header.Set("Accept-Encoding", "identity")
 	}
 	resp, err := (&http.Client{Transport: c.transport, CheckRedirect: followSameRequest}).Do(req)

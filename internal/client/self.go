@@ -5,20 +5,19 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-
-	"tidewater/internal/node/config"
 )
 
 // Own returns a client for the process that holds a node's port, by which it reaches that port.
-func Own(cfg *config.Config) Client {
+// listen is the port's address, and secure says whether it serves HTTPS.
+func Own(listen string, secure bool) Client {
 	scheme := "http"
-	if cfg.Certificate != nil {
+	if secure {
 		scheme = "https"
 	}
-	_, port, _ := net.SplitHostPort(cfg.Listen)
+	_, port, _ := net.SplitHostPort(listen)
 	return Client{URL: scheme + "://localhost:" + port, transport: &http.Transport{
 		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, cfg.Listen)
+			return new(net.Dialer).DialContext(ctx, network, listen)
 		},
 		// The other end is this process, whose certificate is for its public name and may have expired.
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // see above

@@ -73,7 +73,7 @@ func dialFrom(listen string, addr func() string) mirror.Dialer {
 		switch to := addr(); {
 		case to == "" || roster.IsNoAddr(to):
 			return nil, errors.New("it has no known address, and has not dialled this machine")
-		case config.IsLoopback(to):
+		case dial.IsLoopback(to):
 			return nearby.Dial(ctx, to)
 		default:
 			return anywhere.Dial(ctx, to)

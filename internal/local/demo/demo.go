@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -17,8 +16,6 @@ import (
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/local/corpus"
 	"tidewater/internal/node/config"
-	"tidewater/internal/testing/tidebench/load"
-	"tidewater/internal/testing/tidebench/testbed"
 )
 
 const (
@@ -56,19 +53,11 @@ func populate(ctx context.Context, c *cluster.Temporary, archives *corpus.Corpus
 	if err := c.Up(ctx, c.Launcher, c.Nodes, patience); err != nil {
 		return err
 	}
-	bed, err := testbed.Open(c.Dir)
-	if err != nil {
-		return err
-	}
 	bar := progressbar.NewOptions64(archives.Records,
 		progressbar.OptionSetWriter(progress), progressbar.OptionSetDescription("Loading made-up records"),
 		progressbar.OptionShowCount(), progressbar.OptionThrottle(100*time.Millisecond),
 		progressbar.OptionOnCompletion(func() { fmt.Fprintln(progress) }))
-	options := load.Options{Batch: 5000, Connections: 4 * runtime.GOMAXPROCS(0), PerArchive: 1, Progress: func(n int) { _ = bar.Add(n) }}
-	for i := range c.Nodes {
-		options.Archives = append(options.Archives, i)
-	}
-	return load.Run(ctx, bed, archives, options)
+	return load(ctx, c.Nodes, archives, func(n int) { _ = bar.Add(n) })
 }
 
 // AwaitSpread waits until the first node's count of matches for a search is the

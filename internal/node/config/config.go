@@ -19,6 +19,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/dial"
 )
 
 // The names inside a node's folder.
@@ -85,7 +86,7 @@ func Load(dir string) (*Config, error) {
 // opening returns a setting that lets other machines reach the API, or "".
 func (s *Settings) opening() string {
 	switch {
-	case !IsLoopback(s.Listen):
+	case !dial.IsLoopback(s.Listen):
 		return fmt.Sprintf("listen = %q", s.Listen)
 	case s.BaseURL != "":
 		return fmt.Sprintf("base_url = %q", s.BaseURL)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/transport/dial"
 )
 
 func newFolder(t *testing.T, s Settings) string {
@@ -68,7 +69,7 @@ func TestTheArchiveMustBeTheOneThatTheKeyBelongsTo(t *testing.T) {
 func TestDefaultsAreSafe(t *testing.T) {
 	dir := newFolder(t, Defaults())
 	c, err := Load(dir)
-	if err != nil || c.Public || !IsLoopback(c.Listen) || len(c.Exposed) > 0 {
+	if err != nil || c.Public || !dial.IsLoopback(c.Listen) || len(c.Exposed) > 0 {
 		t.Fatalf("got %+v, %v", c, err)
 	}
 	if _, _, err := Create(dir, c.Settings); err == nil {

@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
+	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/link"
 )
 
@@ -148,16 +149,10 @@ func checkListen(setting, addr string) error {
 // address, unless it is loopback. On its own machine a name may resolve to
 // loopback, and an address may lie behind NAT.
 func ListenFor(addr string) string {
-	if _, port, _ := net.SplitHostPort(addr); !IsLoopback(addr) {
+	if _, port, _ := net.SplitHostPort(addr); !dial.IsLoopback(addr) {
 		return ":" + port
 	}
 	return addr
-}
-
-// IsLoopback reports whether only this machine can reach the HOST:PORT addr.
-func IsLoopback(addr string) bool {
-	host, _, _ := net.SplitHostPort(addr)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 //go:embed settings.toml

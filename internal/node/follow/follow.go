@@ -55,7 +55,7 @@ func (s *Sources) Run(ctx context.Context) {
 
 func (s *Sources) follow(ctx context.Context, i int) {
 	r := reader{Source: s.cfg.Sources[i], dir: s.cfg.Dir}
-	log, node := s.log.With("source", r.Name), client.Own(s.cfg)
+	log, node := s.log.With("source", r.Name), client.Own(s.cfg.Listen, s.cfg.Certificate != nil)
 	for retry := firstRetry; ; {
 		node.Token = s.cfg.Current().WriteToken
 		began, pause := time.Now(), r.Every
