@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/client"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
+	"tidewater/internal/testing/samples"
 )
 
 type result struct {
@@ -224,10 +225,7 @@ func TestPublicFiles(t *testing.T) {
 		"sargassum-dwc-event.csv": {2168}, "sargassum-dwc-occurrence.csv": {2168}, "naip-stac-items.ndjson": {1000},
 		"bays-10m.geojson": {216}, "ports-10m.geojson": {1081}, "coastline-50m.geojson": {1428},
 	} {
-		r := loadFile(t, "../../../../shared/data/"+name, Options{Undated: "2020"})
-		if errors.Is(r.err, os.ErrNotExist) {
-			t.Skip(r.err)
-		}
+		r := loadFile(t, samples.Path(t, name), Options{Undated: "2020"})
 		if got := [2]int{len(r.records), len(r.bad)}; got != want {
 			t.Errorf("%s: %v loaded and bad, want %v: %s", name, got, want, r.problems())
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"tidewater/internal/testing/samples"
 )
 
 const example = `{"type": "Feature", "id": "r-17", "geometry": {"type": "Point", "coordinates": [-76.3, 37.10]},
@@ -187,9 +189,9 @@ func TestLinksKeepAllButNavigation(t *testing.T) {
 }
 
 func TestRealItems(t *testing.T) {
-	data, err := os.ReadFile("../../../../shared/data/naip-stac-items.ndjson")
+	data, err := os.ReadFile(samples.Path(t, "naip-stac-items.ndjson"))
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	for _, line := range slices.Collect(bytes.Lines(data))[:100] {
 		checkRoundTrip(t, line, parse(t, string(line)))

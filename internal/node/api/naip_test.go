@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/client"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/clustertest"
+	"tidewater/internal/testing/samples"
 )
 
 // scanned is an item as libraries read it, sharing no code with the nodes.
@@ -35,9 +36,9 @@ type trial struct {
 
 func readData(t *testing.T, name string) []byte {
 	t.Helper()
-	data, err := os.ReadFile("../../../../shared/data/" + name)
+	data, err := os.ReadFile(samples.Path(t, name))
 	if err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	return data
 }

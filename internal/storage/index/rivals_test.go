@@ -2,8 +2,6 @@ package index
 
 import (
 	"bytes"
-	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -17,6 +15,7 @@ import (
 	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/testing/samples"
 )
 
 // These benchmarks set the segment's own codecs against the libraries that could
@@ -45,10 +44,7 @@ func BenchmarkBodies(b *testing.B) {
 		compareBodies(b, s, records)
 	})
 	b.Run("naip", func(b *testing.B) {
-		lines, err := os.ReadFile("../../../../shared/data/naip-stac-items.ndjson")
-		if errors.Is(err, fs.ErrNotExist) {
-			b.Skip(err)
-		}
+		lines := must(os.ReadFile(samples.Path(b, "naip-stac-items.ndjson")))
 		var records []*record.Record
 		for line := range bytes.Lines(lines) {
 			records = append(records, must(record.Parse(line)))
