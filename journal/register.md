@@ -1,6 +1,6 @@
 # A register for each archive
 
-**Status: built. Every witnessed write goes through it.** [What was built](#what-was-built) comes first, and [one-machine.md](one-machine.md) has archives without a mirror. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
+**Status: built. Every witnessed write goes through it.** [What was built](#what-was-built) comes first, and [sole-machine.md](sole-machine.md) has archives without a mirror. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
 The code's comments cite its rules. [experiments/register](../experiments/register) checks those rules exhaustively, and the departures that it lists. Only seeds have tested the others.
 
 ## What was built
@@ -11,7 +11,7 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | --- | --- |
 | Either machine is killed, paused, cut off or destroyed | Writes go on after 2.1 to 3.0 s, and deletes after 12.2 to 13.1 s. None of 4,023 searches lacked the archive. The history is linearizable |
 | A rolling upgrade from 0.3.0, with lost disks and pauses | Every check holds, and every archive ends paired |
-| The median write across three sites | At first 202 to 206 ms, from 288 to 297: the round trip to the farthest witness, because of rule 7's wait for all that answer. [one-machine.md](one-machine.md#the-wait-for-all-witnesses) has the cure |
+| The median write across three sites | At first 202 to 206 ms, from 288 to 297: the round trip to the farthest witness, because of rule 7's wait for all that answer. [sole-machine.md](sole-machine.md#the-wait-for-all-witnesses) has the cure |
 
 ### Departures
 
