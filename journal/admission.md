@@ -1,6 +1,6 @@
 # Admission: one price, set by queue delay
 
-The price that this entry describes [swung on 1,000 nodes, and was replaced](swing.md). The queue, and the handling of greedy searches, still stand.
+**Status: current in part.** The owner's queue and the handling of greedy searches stand. [swing](swing.md) replaced the price.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Counts by group
 
+**Status: current.**
+
 Analysts could not ask "how many by year" or "where do they cluster" without downloading every match. The aims were exact buckets
 with a search's coverage, bounded memory at every node, and a bay's aggregation at no more than twice the cost of its count.
 

@@ -1,5 +1,7 @@
 # Mirrors that answer
 
+**Status: current in part.** A mirror still has its own store, and answers. The order of a write holds only if it is not paired; a pair goes by the [register](register.md).
+
 No proof helps when the archive that is down has a record on the page, and the largest archives are in most searches. With 200 simulated
 members and 2% of them down, 74 to 96% of `field` searches were complete (mean 89%), although silent nodes were judged by their whole manifests.
 Their mirrors held every write and answered nothing, since the [first mirror](mirror.md) repeated edits of files.
@@ -41,7 +43,7 @@ and 55,000 to 90,000 with those of 0.2.0. We guessed that the mirror's three syn
 
 ## The name in the pledge
 
-The rules are those of the lab's model. Three things that it leaves out needed more.
+The rules are those of a trial model. Three things that it leaves out needed more.
 
 - **A forgotten pledge may have named any mirror.** A node that adopts one from its witnesses, or whose witnesses are reset, waits out a drop if any roster has given it a mirror.
   It names a mirror only once most members store the roster that admits it. Our first version looked at the roster at the moment of adoption. A rolled-back

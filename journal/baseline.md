@@ -1,5 +1,7 @@
 # The baseline, and what has been gained on it
 
+**Status: a record** of the code of its time.
+
 The tag `baseline` is 334bf12, the first commit that ran as a network. It has the same engine and links as its
 successors, with each archive's summary reduced to one box and one 32 KiB Bloom filter. The full manifest's code is
 present, but switched off. Later commits also change scheduling, admission and the engine, so the gain below is not the manifest's alone.

@@ -1,5 +1,7 @@
 # Tests that failed by chance
 
+**Status: a record** of the code of its time.
+
 Whole runs of the suite on two busy cores showed nothing. Repeating the packages that use real sockets, several copies at once, showed two faults,
 both in the tests of `peer`.
 

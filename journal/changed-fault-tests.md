@@ -1,5 +1,7 @@
 # The fault tests that changed with the new formats and fail-over
 
+**Status: a record** of the code of its time.
+
 A reviewer who wrote none of the changes read them from `186fbc32` to `2d70072f`, and looked for loosenings that nobody had declared. Most verdicts rest on reading, a few on a mutation or on seeds, and the planted faults were not run again.
 
 | Test | Change | Verdict |

@@ -1,5 +1,7 @@
 # What changed, and forwarding it
 
+**Status: current.**
+
 **Problem.** A trial by a model in the role of a new user found no way to ask what had changed: `datetime` misses late reports, and deletes left no trace. And one boat that had joined refused every search while it was at sea.
 Segments already had each doc's write sequence, and the store its [lists of the gone](store-log.md). Nothing read either.
 

@@ -1,5 +1,7 @@
 # The check of fail-over and shelves
 
+**Status: a record** of the code of its time.
+
 A tester who wrote none of the code tried [the register](register.md), [the second machine](second-machine.md) and [shelves](shelves.md) on real processes. The runs are of a4e07729 to 8fbf6a61. None is left out.
 
 No acknowledged write was lost, no deleted record was returned, no read went back, no match was wrongly left out, and no coverage was false. Nine bugs were found, and two of them are open.

@@ -1,5 +1,7 @@
 # A check of links, heads, tiers and the planner
 
+**Status: a record** of the code of its time.
+
 An independent check of [link version 4](link-format.md), [relays](relays.md), [heads](heads.md), [tiers](tiers.md) and [the planner](planner.md), on real processes.
 **It found no wrong answer,** and two faults that cost time, both [mended](bugs/copies-behind-nat.md). All runs shared three cores, often several at once, so the timings are weak evidence.
 

@@ -1,5 +1,7 @@
 # The check of one register
 
+**Status: a record** of the code of its time.
+
 A tester who wrote none of the code tried the protocols that came after 2d1872bf on real processes: [the register](register.md) for every archive, [hidden records](hidden.md), hosted mirrors, searches that are handed over, sketches, the new tiers and [changes](changes.md).
 
 | Bug | State |

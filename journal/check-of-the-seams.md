@@ -1,5 +1,7 @@
 # The check of the seams
 
+**Status: a record** of the code of its time.
+
 A tester who wrote none of the code tried six changes on real processes: reads that wait for the mirror, the lazy release and the reset of clients, the write and the start in `core`,
 the link's core, the lookout without its timer, and the retired pledges with the stewards' new waits. The runs are of 38e3cd80 to 7ca6473d. None is left out.
 

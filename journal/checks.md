@@ -1,5 +1,7 @@
 # Checks side by side, and tests of whole nodes
 
+**Status: current.**
+
 ## A short run and a long one
 
 The run grew to 29 minutes, of which about 24 played the same 32,000 seeds each time. A fixed seed finds a bug once, so the short run now plays 500 of each kind, and `.ci/deep/run` plays new ones.

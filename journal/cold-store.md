@@ -1,5 +1,7 @@
 # A store ten times the size of memory
 
+**Status: a record** of the code of its time.
+
 The largest archive will not fit in memory, and we had never run one that did not. Here 20 million records (seed 78, 4.3 GB, 6 segments) ran in a
 memory cgroup of 430 MiB, with `GOMAXPROCS=2`, starting from an empty page cache. The disk is virtio, takes about 0.1 ms for a page, and reads ahead 8 MB.
 **The machine and its disk were shared**, with a load average of 100 to 1,500. Counts of faults and bytes repeat within a few percent; times vary by half.

@@ -1,5 +1,7 @@
 # One reading for each column
 
+**Status: current.**
+
 ## The problem
 
 Version 0.2.0 read each cell by itself. Twelve small files showed it storing a wrong time or place with exit code 0: `71.63` under

@@ -1,8 +1,10 @@
 # What a written record costs
 
+**Status: a record** of the code of its time.
+
 At 1a33730 one node passed 3 times a tuned OpenSearch node where the aim is 5, and a load took a fifth more CPU than a09e045 where a tenth is allowed.
-With no writes a search took 389 µs of CPU, and with its five records about 1,050. So this round profiled whole nodes, and followed the writes.
-[opensearch.md](opensearch.md) has the rates that came of it, and [one-node.md](one-node.md) the round before.
+With no writes a search took 389 µs of CPU, and with its five records about 1,050. So we profiled whole nodes, and followed the writes.
+[opensearch.md](opensearch.md) has the rates that came of it, and [one-node.md](one-node.md) the work before.
 
 ## Measuring
 

@@ -1,5 +1,7 @@
 # A crowd: why 1,000 nodes failed by a hair, and what is left
 
+**Status: current.**
+
 A **crowd** is over 256 nodes that `cluster up` starts on one machine. The target is three times the rate of 0.3.0. **It is missed: 2.3 times.**
 
 ## The problem

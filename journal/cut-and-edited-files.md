@@ -1,5 +1,7 @@
 # Files that were cut, edited or paged
 
+**Status: current.**
+
 ## The problem
 
 Three scripts showed an import that exits with 0 and leaves a wrong archive. A pipe's producer was killed after 15,100 of 20,000 rows, and `--sync` deleted 4,900 records.

@@ -1,5 +1,7 @@
 # Cuts: a search should not look in every segment
 
+**Status: current in part.** Full segments are still cut, but by region and then by time: see [segment-format](segment-format.md).
+
 A node of 150 million records in 4 GiB passed 96 asks a second, and 456 with 16 GiB. Nobody had profiled it. This is what the profile showed, and what we did.
 
 `go -C experiments run ./kinds -dir STORE -records N` runs the `field` mix in process and prints each kind's cost. Unless it says otherwise, a figure here is one run on a quiet

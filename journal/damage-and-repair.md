@@ -1,5 +1,7 @@
 # Lost buffers, damaged segments and repairs
 
+**Status: current.**
+
 Five faults of the store had one cause: a step that destroys something (removing a log, replacing a folder, dropping a segment, labelling a
 backup) trusted its caller's word. Each step now checks its own evidence. Each forced test named here fails at a09e045.
 

@@ -1,5 +1,7 @@
 # Datagrams for asks, replies and addenda
 
+**Status: current in part.** Datagrams still run beside the stream. [pacing](pacing.md) added retries by datagram, and [link-format](link-format.md) has their present form.
+
 Two things led back to datagrams, which [had lost once](transport.md#which-protocol). Among 1,000 processes on one machine, messages were
 the largest share of CPU. And with 2% loss between sites, about one search in twenty missed its deadline: a lone TCP segment that is lost
 waits a round trip and 200 ms, and a search of two or three stages has no such time to spare.

@@ -1,5 +1,7 @@
 # Loads, counts and cold pages at the density of 3 billion
 
+**Status: current.**
+
 [segment-5](segment-5.md) missed two targets: a quarter of 0.3.0's CPU to load a record, and half of its cost for a count. **Both are nearer, and both are still missed**, but for counts in a dense bay.
 
 | | Before | Now | |

@@ -1,5 +1,7 @@
 # Less disk on 30 small archives
 
+**Status: a record** of the code of its time.
+
 On 30 archives of 3 million records in all we took 353 bytes a record, and [OpenSearch](opensearch.md) 338. We loaded the same corpus as `bench/opensearch.sh`
 does (seed 83117, `du` of each `data` once the nodes are quiet), on a shared machine. OpenSearch was not run again.
 

@@ -1,5 +1,7 @@
 # The engine: a segment format of our own
 
+**Status: current in part.** Leaves, masks and the phrase book stand. [segment-format](segment-format.md) changed the order and the codings, and [late-damage](late-damage.md) the checking of pages.
+
 ## The problem
 
 Every ask runs "words, a polygon and a time: the newest 20, and perhaps the exact count" on one node's records. A node has from a

@@ -1,5 +1,7 @@
 # Exports that finish
 
+**Status: current.**
+
 **Problem.** A restart of 5 s ended an export with nothing written, and paging was slow.
 
 1.78 million records of three archives, as NDJSON to `/dev/null`. The command and five nodes share 3 cores of a busy machine, and the nodes run the same program in every row.

@@ -1,5 +1,7 @@
 # One member with a buggy build
 
+**Status: current in part.** Records are checked as described. The caps on statistics were [taken out](bugs/weights-not-of-one-index.md), and [swing](swing.md) replaced the reading of lag.
+
 ## The problem
 
 The planner checked a member's records only so far that the page stayed valid JSON. We gave one member of the planner's test world a faulty build, at a09e045:

@@ -1,5 +1,7 @@
 # A yardstick with the traits of real collections
 
+**Status: current.**
+
 ## The problem
 
 On the standard corpus, with 1,000 nodes and 100 million records, a09e045 asked 37 nodes a search. On traffic modelled on real

@@ -1,5 +1,7 @@
 # Workbooks, gzip, GeoParquet, and CSV for DuckDB
 
+**Status: current.**
+
 Archives keep tables in `.xlsx` and `.gz` files, which `import` refused, and analysts read results with DuckDB and GeoPandas.
 The timings are in [importing.md](../docs/importing.md#size-and-speed). All are single runs on a busy machine.
 

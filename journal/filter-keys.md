@@ -1,5 +1,7 @@
 # Which keys go in the word filter
 
+**Status: superseded** by [manifest-format](manifest-format.md).
+
 A keeper holds a 32nd of all filters ([slices.md](slices.md)) and may spend 500 MB on them at 60 billion records. That is under 3 bytes a
 word, and the words themselves take 2.17: 16 bits in 64-byte Bloom pages, and a twelfth more for the Merkle tree. Every
 other kind of key has to fit in what is left. A new key also goes to all 1,000 members, at 3 bytes, until the next fold.

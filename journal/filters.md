@@ -1,5 +1,7 @@
 # Property filters
 
+**Status: current.**
+
 Analysts could not ask for earthquakes above magnitude 4 without downloading everything. The targets were 50 ms for a selective filter over 10 million records,
 no cost for records without further properties, and manifests that rule archives out. All figures are CPU time on a busy 32-core AMD EPYC, from one or two runs.
 

@@ -1,5 +1,7 @@
 # Following a database or a service
 
+**Status: current.**
+
 **Problem.** Most archives keep their records in PostgreSQL or behind an API. The only way in was `psql` piped to `import --sync` from cron, which cannot tell a failed query from a short table.
 
 **Choice.** The node gathers a read in a scratch file, and imports it through its own port. So conflicts, bad rows and saved deletes are the importer's, and a source has no state on disk that a restore could put out of step. The price is a full read at each start.

@@ -1,5 +1,7 @@
 # Forks: a roster as a function of its entries
 
+**Status: current.**
+
 ## The problem
 
 Members named their roster by its number. Two stewards who each admitted a member under number 2, through different nodes, were both told

@@ -1,5 +1,7 @@
 # Sending each version's keys, or leaving fresh records open
 
+**Status: current.**
+
 ## The trade-off
 
 Every live archive is busy, so it always has records that no fold has taken in. Either each version sends their keys to the keepers as a [fresh tier](words-by-place.md),

@@ -1,5 +1,7 @@
 # Freshness: when may a manifest rule a node out?
 
+**Status: current.**
+
 ## The problem
 
 From 30 s after a write is acknowledged, no planner may rule its node out for a matching query. A manifest is a statement about the past, and

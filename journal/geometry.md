@@ -1,5 +1,7 @@
 # One geometry, exact and planar
 
+**Status: current.**
+
 ## The problem
 
 A planner rules an archive out with the same test that the archive's index would match by. If the two disagree at one point,

@@ -1,5 +1,7 @@
 # Gossip: six neighbours, one tree for each origin, and rounds
 
+**Status: current.**
+
 ## The problem
 
 Every member needs every other's newest manifest and beat. With 1,000 members that is 333 beats a second when idle, and about 110

@@ -1,5 +1,7 @@
 # Hidden records
 
+**Status: current.**
+
 Any record could be read with no token through any public member, so an office with nesting sites could not join. [The manual](../docs/hidden.md) has what was built.
 This is why it has that shape, and where it departs from [segment-format](segment-format.md#who-may-see-a-record) and [manifest-format](manifest-format.md). Only the chosen options were built.
 

@@ -1,5 +1,7 @@
 # The history checker
 
+**Status: current.**
+
 The simulation runs the real cores, but not the HTTP layer, the process around them or the kernel. We wanted a judge that knows only
 what clients are promised, so its checks were listed from the promises, the contract and the manual before any of the node's code was read.
 

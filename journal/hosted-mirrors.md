@@ -1,5 +1,7 @@
 # A pair's link through a relay, and hosted mirrors
 
+**Status: current.**
+
 Mirrors are of use only if nearly everybody has one. Many members have one machine, and nearly half cannot be dialled, so a fifth of all pairs of members cannot meet straight.
 And a cut of only a pair's own link [stopped the mirror](bugs/no-relay-within-a-pair.md).
 

@@ -1,5 +1,7 @@
 # Importing files that people made
 
+**Status: current.**
+
 The importer meets files that we have never seen, and its worst failure is a record that is silently wrong or silently gone.
 Each decision below was judged by that first, and by convenience second.
 

@@ -1,5 +1,7 @@
 # Kept filters, or everyone holding every filter
 
+**Status: current in part.** Keepers and `kept_mib` stand. [tiers](tiers.md) changed what a node keeps beyond its share.
+
 A word filter that still works for a 50-million-record archive takes megabytes. Either every member holds all of them and
 judges a rare word alone, or each holds its group's share and asks keepers for proofs. Both are the same code: `kept_mib`
 sets how much a node holds beyond its share.

@@ -1,5 +1,7 @@
 # The largest node
 
+**Status: current in part.** [cuts](cuts.md) changed which segments a search opens, [late-damage](late-damage.md) replaced the stamps, and [shelves](shelves.md) spread an archive over machines.
+
 The largest archive has 3 billion records, in 750 segments or more, and far less memory than data. We imitated the number of segments by linking
 one full segment of `field` records 750 times, and ran a real node for the rest. The links share their memory, so they flatter the CPU's caches.
 

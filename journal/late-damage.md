@@ -1,5 +1,7 @@
 # Damage after a page's check
 
+**Status: current.**
+
 A segment is mapped, and its pages have checksums. A page that has passed its check can still go bad: the kernel drops it and reads it again from a disk that has rotted, or someone writes the file.
 The first cure was *stamps*, which the second half of this entry describes. They left three ways for damage to reach an answer, and made any read of the disk void every check.
 At ten billion records the busiest nodes spent 35% of their time on checksums and 30% asking for pages that they had.

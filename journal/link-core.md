@@ -1,5 +1,7 @@
 # A core for the link, and requests in `wire.Net`
 
+**Status: current.**
+
 **Problem.** Pacing, retries and relays belong below `wire.Net`, and must be tried among 1,000 members in simulation. But the link's logic was spread over goroutines, sockets
 and timers, so no simulation could run it. It also found requests by looking into bodies, and took any message of the right kind for a reply.
 

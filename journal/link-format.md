@@ -1,6 +1,6 @@
 # Version 4 of the link
 
-**Status: built.** This page has the format, and where it left its first design. [Pacing](pacing.md) and [relays](relays.md) have the measurements.
+**Status: current.** This page has the format, and where it left its first design. [Pacing](pacing.md) and [relays](relays.md) have the measurements.
 The layouts are also drawn above their encoders, in `chunk.go` and `datagram.go`.
 
 ## What version 3 could not do

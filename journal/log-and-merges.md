@@ -1,5 +1,7 @@
 # The log and the merges
 
+**Status: current in part.** The log's sectors and syncs stand. [store-log](store-log.md) changed what its frames hold, and [segment-5](segment-5.md) the merges during a load.
+
 The store must sync every write before it is acknowledged, with 1,000 processes on one disk; take batches of hundreds
 of MiB; keep few segments without rewriting much; and never turn damage into a shorter answer.
 

@@ -1,5 +1,7 @@
 # Longer lists of uses: fewer asks for words that must meet
 
+**Status: current.**
+
 All figures are of one run each, on four shared cores of a virtual AMD EPYC.
 
 ## The problem

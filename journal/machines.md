@@ -1,5 +1,7 @@
 # An archive is not a machine
 
+**Status: current.**
+
 **Problem.** One integer, `wire.NodeID`, named a member, its key, its node and, with bit 30 set, its mirror. The compiler could not tell which was meant, and the planner
 found "the other machine" by flipping that bit. Fail-over lets either machine lead, and replacing one needs three for a while. Relays need machines with no address, or several.
 

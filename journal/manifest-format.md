@@ -1,5 +1,7 @@
 # The next format of manifests, tiers and proofs
 
+**Status: current.**
+
 A specification, with the measurements that chose it. **It is built:** [heads](heads.md), [tiers](tiers.md) and [hidden](hidden.md) say where the product departs from this page. The prototype, `experiments/format`, is in the history.
 "Today" is fa3f9b2a, whose formats are those of 0.3.0. *Est.* marks what was worked out and not run.
 

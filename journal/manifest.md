@@ -1,5 +1,7 @@
 # The manifest: what every node holds of every other
 
+**Status: current in part.** Widening first, and the test of safety, stand. [summary](summary.md) replaced the quadtree, [tiers](tiers.md) the layers, and [heads](heads.md) the deltas.
+
 A planner must rule out nearly all of 1,000 archives in a fraction of a millisecond, from a few kilobytes of each, and
 never rule out one that holds a match. One box and one Bloom filter cannot: they ask 12 times the nodes that match.
 This file covers cells, versions, rebuilding and the test of safety. [filter-keys.md](filter-keys.md) covers words.

@@ -1,5 +1,7 @@
 # Where the map page's time goes
 
+**Status: current.**
+
 The page had not been timed since it gained the density and the timeline. The guess was that these made it wait for the nodes: each search is now three
 requests, and each counts every match. That was wrong. With 4 million records in 20 nodes the requests took 20 to 70 ms, and the browser's main thread 350 to 730.
 `internal/node/web/ui/test/speed.js` times it, and gives each run another end date so that no node has its counts cached.

@@ -1,5 +1,7 @@
 # The map page
 
+**Status: current.**
+
 This entry was written afterwards, from the code and its three commits (9b16e79, ceb4fb6, 90839b3). They record no rival that
 was built or timed, so it gives the choices and their stated reasons, and no comparison.
 

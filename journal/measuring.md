@@ -1,5 +1,7 @@
 # The measuring kit
 
+**Status: current.**
+
 Every speed claim here is "right answers a second", so the kit has to generate a billion records without storing them,
 offer load without slowing down when the cluster does, and say which answers were right while writes went on.
 All figures below are from a 32-core virtual AMD EPYC that was running other work too.

@@ -1,5 +1,7 @@
 # A budget for the memory of requests
 
+**Status: current.**
+
 ## The problem
 
 Every client below stayed within the documented limits. `bench/greedy.py` reproduces each on four real nodes, beside 100 cheap searches a second.

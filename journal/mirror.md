@@ -1,5 +1,7 @@
 # The mirror, and backups
 
+**Status: superseded** by [answering-mirrors](answering-mirrors.md) and [register](register.md).
+
 This is the first mirror, up to release 0.2.0. [Mirrors that answer](answering-mirrors.md) replaced its protocol, and kept its atomic swap and its tests.
 
 A node that loses its disk must come back with every acknowledged write, no deleted record, and the pledges that it holds

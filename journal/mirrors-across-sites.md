@@ -1,5 +1,7 @@
 # Mirrors on separate machines
 
+**Status: current in part.** The filling of a mirror stands. With the [register](register.md), a pair takes writes while one machine is down.
+
 [Mirrors that answer](answering-mirrors.md) were measured on one machine, through a proxy and in the simulation. Real machines and real TCP showed several things that those could not.
 The machines are virtual, with 8 cores, and differ in speed by up to a half. Their traffic goes through tunnels, which lose packets when they are full.
 

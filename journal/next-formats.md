@@ -1,6 +1,6 @@
 # The four new formats, and where they meet
 
-**Status: built, with departures.** This is the agreement as it was made. [heads](heads.md), [tiers](tiers.md), [segment-5](segment-5.md), [link-format](link-format.md) and [register](register.md) say what was built.
+**Status: superseded** by [tiers](tiers.md), [heads](heads.md), [segment-5](segment-5.md), [link-format](link-format.md) and [register](register.md). This is the agreement as it was made, and those say what was built.
 
 Four redesigns change what members store and send. Each change of a format costs every archive a migration, so each part gets one new format, designed before any of it is built.
 

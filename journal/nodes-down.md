@@ -1,5 +1,7 @@
 # What nodes that are down cost
 
+**Status: superseded** by [witnessed-writes](witnessed-writes.md) and [retiring-areas](retiring-areas.md).
+
 ## The problem
 
 With 2% of the nodes down, bay searches should be complete at least 0.8 times as often as under an ideal planner, which needs exactly the archives

@@ -1,5 +1,7 @@
 # Records that break a client
 
+**Status: current.**
+
 One accepted record could make pystac-client fail on every page that held it, at any node. Refusing such records is not enough, since archives hold some already.
 
 | where to mend a stored record | why not, or its cost |

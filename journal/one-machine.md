@@ -1,5 +1,7 @@
 # A thousand processes on one kernel
 
+**Status: current.**
+
 Each node wakes about 75 times a second and runs for a quarter of a millisecond. In between, 30 others have used its core.
 So the profile is flat, with no function of ours over 3%, and the cost is cache misses and wake-ups. Little of this shows on
 separate machines, but it decides the figures on one.

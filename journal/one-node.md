@@ -1,10 +1,12 @@
 # What limits one node
 
+**Status: a record** of the code of its time.
+
 The aim was 5 times the rate of a [tuned OpenSearch](opensearch.md) on 8 cores, on the `field` mix with its five written records a search.
 That is 11,000 searches a second, or about 660 µs of CPU for each with its writes. **We reached 6,600 to 7,260, at about 960 µs.**
 Outranking, summaries, property columns and the check of each page all came in meanwhile, so this is only a little better than a09e045.
 
-[The next round](cost-of-writes.md) followed the writes. Most figures below are from a shared machine with a load average of 25 to 250. So two builds ran at the same time on one core, once, and
+[Later work](cost-of-writes.md) followed the writes. Most figures below are from a shared machine with a load average of 25 to 250. So two builds ran at the same time on one core, once, and
 we give their CPU time. Shares of a profile are from real nodes with 3 million records.
 
 ## The roofline

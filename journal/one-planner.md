@@ -1,5 +1,7 @@
 # One planner for all links
 
+**Status: current.**
+
 ## The problem
 
 The planner of 0.3.0 counted requests, and neither bytes nor time. It waited up to 300 ms for proofs, asked nobody meanwhile, and then asked all that were left in one burst.

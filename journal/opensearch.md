@@ -1,5 +1,7 @@
 # Side by side with OpenSearch
 
+**Status: a record** of the code of its time.
+
 The aims are 5 times the rate of one tuned OpenSearch node, and on 30 nodes 3 times that of one tuned index of all their records.
 **Both are missed: 89edb8a passes 3.5 times on one node, and 0.85 times on 30.** [cost-of-writes.md](cost-of-writes.md) and [one-node.md](one-node.md) say where the CPU goes.
 

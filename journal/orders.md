@@ -1,5 +1,7 @@
 # Other orders and figures
 
+**Status: current.**
+
 "The ten nearest", "the ten largest" and "the mean depth by month" each needed a full export.
 
 ## Choices

@@ -1,5 +1,7 @@
 # Asking in waves, and stopping when the page is proved
 
+**Status: current.**
+
 ## The problem
 
 A search asked every archive that might hold a match, though a page of ten comes from about five. [Scouts](scouts.md) saved the others their sort keys, but not their messages,

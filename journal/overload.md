@@ -1,6 +1,6 @@
 # Overload: shed by how long messages wait in their sockets
 
-These rules were replaced by [one controller](admission.md).
+**Status: superseded** by [admission](admission.md) and [swing](swing.md).
 
 ## The problem
 

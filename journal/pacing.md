@@ -1,5 +1,7 @@
 # Pacing and retries
 
+**Status: current.**
+
 On thin lines a node sent whatever it had at once. The line's queue dropped it, and each lost request was chased over TCP into the same queue.
 Now all that a node sends leaves through one queue, at a rate that it finds, and a lost datagram is sent again as one. [The format](link-format.md) has a page of its own.
 

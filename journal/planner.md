@@ -1,5 +1,7 @@
 # The planner: one wave, and asking again instead of fetching
 
+**Status: current in part.** Winners are still asked again. [outranking](outranking.md) replaced the single wave, and [one-planner](one-planner.md) decides whom to ask and when.
+
 ## The problem
 
 A search of the standard mix asks 14 members at the median and 1,000 at the most, for a page of 20. Sending 20 records

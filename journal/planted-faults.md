@@ -1,5 +1,7 @@
 # Planted faults, and a second look at changed fault tests
 
+**Status: current.**
+
 **The problem.** A day of refactors changed about 60 stories, the simulation's write and start, and the depth of CI. Each author said that the tests were as strict as before.
 The way to know is to break the product and see a test fail, but nothing ran the scripts that do so. Of their 133 faults, 12 no longer applied, 2 no longer compiled, and 5 applied and were caught by nothing.
 

@@ -1,6 +1,6 @@
 # Pledges: ruling out a node that cannot speak
 
-Superseded: areas were [retired](retiring-areas.md).
+**Status: superseded** by [witnessed-writes](witnessed-writes.md) and [retiring-areas](retiring-areas.md).
 
 ## The problem
 

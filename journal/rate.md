@@ -1,5 +1,7 @@
 # The rate of 1,000 nodes on `field`
 
+**Status: a record** of the code of its time.
+
 The aim was 2,000 searches a second for ten minutes at 100 million records, and then three times a09e045. **Both are missed.**
 At 100 million, 3e203ea passes 1,350 a second for ten seconds and fails it over ten minutes, so no rate is shown to last that long. At 50 million, a459b3a passes 2,200, which is 1.8 times a09e045.
 

@@ -1,5 +1,7 @@
 # Recovery: knowing that a disk is current
 
+**Status: current in part.** The mark, the lineage and the poll stand. Since [witnessed-writes](witnessed-writes.md) a write waits for its witnesses, and a pair goes by the [register](register.md).
+
 ## The problem
 
 An old disk is consistent with itself. After a delete it may even match the network's manifest. The evidence has to be somewhere else,

@@ -1,6 +1,6 @@
 # A register for each archive
 
-**Status: built. Every witnessed write goes through it.** [What was built](#what-was-built) comes first, and [sole-machine.md](sole-machine.md) has archives without a mirror. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
+**Status: current.** Every witnessed write goes through it. [What was built](#what-was-built) comes first, and [sole-machine.md](sole-machine.md) has archives without a mirror. From [The problem](#the-problem) on is the specification as it was written beforehand, in which "today" is 0.3.0.
 The code's comments cite its rules. [experiments/register](../experiments/register) checks those rules exhaustively, and the departures that it lists. Only seeds have tested the others.
 
 ## What was built

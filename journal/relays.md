@@ -1,5 +1,7 @@
 # Relays
 
+**Status: current.**
+
 Nearly half of the profile's members cannot be dialled, and two such members never met. Among 260 simulated nodes a third never became ready, and no answer was good.
 With relays all were ready after 25 s, and 90.5% were good with the old planner, against 88.8% for version 3 with no NAT at all. [The format](link-format.md#relays) has the circuits and envelopes, and the options that were rejected.
 

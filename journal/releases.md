@@ -1,5 +1,7 @@
 # Releasing records without a message for each ask
 
+**Status: current.**
+
 **Problem.** For a client on another address, owners hold the records of a reply until the planner releases them. It did so by one cancel for each ask, over TCP.
 No benchmark had paid for that, since the driver shared its nodes' address. Once it had its own, a search cost 26 to 42% more CPU than a local one.
 

@@ -1,5 +1,7 @@
 # Two pledges in place of four
 
+**Status: current.**
+
 ## The problem
 
 Under `area`, `sealed` and `anything` a node acknowledged writes that no witness had stored. So it could not tell a snapshot of its disk from a reboot,

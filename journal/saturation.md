@@ -1,5 +1,7 @@
 # Do the filters of very large archives still rule them out?
 
+**Status: a record** of the code of its time.
+
 A filter of fixed size fills up, and then its archive is asked for every word. Ours are sized to the vocabulary, and by itself one passes
 0.09% of absent words ([filter-keys.md](filter-keys.md)). But a running node builds its filter in layers while writes arrive, says "any word" until
 they are built, and depends on keepers that must fetch them. So we ran whole networks. The target is that each big archive is

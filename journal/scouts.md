@@ -1,6 +1,6 @@
 # Scouts: a floor for the page before most archives are asked
 
-[Outranking](outranking.md) has since replaced scouts.
+**Status: superseded** by [outranking](outranking.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Seals: taking a version without checking its signature
 
+**Status: superseded** by [heads](heads.md).
+
 Seals were removed: they let a stolen key forge manifests, and a badly signed version keep sound members from starting
 ([the bug](bugs/mac-stood-for-signature.md)). Every signature is checked. This entry records what that costs, and the options that were tried.
 

@@ -1,5 +1,7 @@
 # The second machine: planning, forwarding and staging
 
+**Status: current.**
+
 ## The problem
 
 [The register](register.md) lets a mirror lead. That is of no use to a client while the mirror has no API, no view of the alliance, and no way to pass a write to the node.

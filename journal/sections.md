@@ -1,5 +1,7 @@
 # A segment of tagged sections
 
+**Status: current in part.** Sections and their rebuilding stand. [segment-format](segment-format.md) has the present format, 5.
+
 A new tokenizer had to reach every stored segment, with no operator and no wrong answer on the way. A kept summary and columns of
 properties were to follow. Formats 2 and 3 had a fixed footer, so each of those would have been a format and a migration of its own.
 

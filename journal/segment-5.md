@@ -1,5 +1,7 @@
 # Building segment 5 and the sorted build
 
+**Status: current.**
+
 [segment-format](segment-format.md) has the design, and the prototype's figures. This is what changed as it became the product, and what it then measured. [dense](dense.md) has later gains.
 
 | Target | 0.3.0 | Now | |

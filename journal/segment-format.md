@@ -1,6 +1,6 @@
 # Segment 5, the catalogue and the log's bodies (a design)
 
-**Status: the segment, the sorted build, the log, shelves and backups are built.** [segment-5](segment-5.md) says where the first two depart from this, and has their figures. [store-log](store-log.md) does so for the log and the catalogue, [hidden](hidden.md) for who may see a record, and [shelves](shelves.md) for the rest. The figures here are a prototype's.
+**Status: current.** The segment, the sorted build, the log, shelves and backups are built. [segment-5](segment-5.md) says where the first two depart from this, and has their figures. [store-log](store-log.md) does so for the log and the catalogue, [hidden](hidden.md) for who may see a record, and [shelves](shelves.md) for the rest. The figures here are a prototype's.
 That had the order, the codings, the summary from postings, the sorted build and the merges. Nothing of the catalogue, the log or shelves was built, and figures marked *est.* were not measured.
 
 One format must serve an archive of 3 billion records on shelves, a mirror that takes over, hidden records and `/changes`. Each change of format rewrites every archive, so they come together.

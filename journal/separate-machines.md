@@ -1,5 +1,7 @@
 # 1,000 nodes on separate machines
 
+**Status: a record** of the code of its time.
+
 On one machine a round trip is free and the nodes fight for cores. We wanted to know whether the planner's rounds fit in 750 ms when a round trip costs 200.
 Someone who wrote none of the code ran 1,000 nodes on 50 machines with a billion records. No checked answer was wrong, of 48,059.
 

@@ -1,5 +1,7 @@
 # The package under a real systemd
 
+**Status: current.**
+
 The unit and the steps in [operating.md](../docs/operating.md#install) had never run. We ran them in Debian 12 with systemd 252, under QEMU with no
 network, as an alliance of one at a loopback address: install, make the node, enable, import, `kill -9`, reinstall, back up, restore, accept a loss,
 reboot and remove. Peers on other machines, name lookups, TLS for clients, mirrors and arm64 were not tried under the unit.

@@ -1,5 +1,7 @@
 # Backups that copy each segment once
 
+**Status: current.**
+
 A full copy each night is too much for a large archive, and segments never change. So `backup --into` keeps files by their content, and each backup is a list of them, written last.
 
 | Choice | Instead of | Why |

@@ -1,5 +1,7 @@
 # Fair shares for clients
 
+**Status: current.**
+
 **Problem.** Admission prices a search by its asks, and knows no clients. One client that pages on many connections raises the price for all.
 
 **Measured** with `bench/shares.py`: 5 nodes with 5 million `field` records on 3 cores of a machine at load 130. A visitor sends 20 searches a second. Three turns each, of 8 s, so each p99 rests on two searches.

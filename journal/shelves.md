@@ -1,6 +1,6 @@
 # One archive on many machines
 
-**Status: built.** [The manual](../docs/shelves.md) says how to use it. [shelves-at-size](shelves-at-size.md) has what 3 billion records then needed, and later figures.
+**Status: current.** [The manual](../docs/shelves.md) says how to use it. [shelves-at-size](shelves-at-size.md) has what 3 billion records then needed, and later figures.
 
 The aim is 3 billion records on 64 shelves, at 2,000 asks a second through one head, with every promise as it is.
 

@@ -1,5 +1,7 @@
 # Simulation: the real code under a seed
 
+**Status: current.**
+
 ## The choice
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # Slicing filters by word
 
+**Status: current in part.** Filters are still sliced by key. [manifest-format](manifest-format.md) replaced the numbers of slices and groups, and the proofs.
+
 ## The problem
 
 A keeper held the whole filters of its group's 31 members. That had two faults.

@@ -1,5 +1,7 @@
 # Overload in small alliances, and on a few slow machines
 
+**Status: current.**
+
 ## The problem
 
 The [controller that cured 1,000 nodes](swing.md) had late replies in the simulation's `few slow` and `crowd`, and on real alliances of 1 to 65. Four of its unit tests had been made easier to pass.

@@ -1,5 +1,7 @@
 # The register for an archive with one machine
 
+**Status: current.**
+
 ## The problem
 
 Only paired archives ran on [the register](register.md). The others had rounds, tickets, retries and messages of their own, in package `witness`. So every rule about a write's quorum was written twice.

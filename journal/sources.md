@@ -1,5 +1,7 @@
 # Sources: imports that cannot lose records
 
+**Status: current.**
+
 ## The problem
 
 An import was a bulk upsert. `log-v1.csv` and `other-2025.csv` both number their rows from 1, so the second replaced two records

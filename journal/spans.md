@@ -1,5 +1,7 @@
 # Spans and neighbours: ruling out words that never meet
 
+**Status: current in part.** Spans and neighbours stand. [manifest-format](manifest-format.md) replaced their encoding and the tiles of large bays, and [long-lists](long-lists.md) their sizes.
+
 ## The problem
 
 At 1,000 nodes and 100 million `field` records a search made 53 requests, and 46 with no count, against targets of 45 and 36. Four kinds, 9% of the searches, made 29 of the 44 asks:

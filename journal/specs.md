@@ -1,5 +1,7 @@
 # The code against the texts that it relies on
 
+**Status: a record** of the code of its time.
+
 One of us who had written none of it read the code beside its specifications. The public contract wins over any of them.
 
 ## What was read

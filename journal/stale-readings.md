@@ -1,5 +1,7 @@
 # An overload judged by stale readings
 
+**Status: current.**
+
 ## The problem
 
 `TestOverload/crowd` had one late reply at four times its rate, and `few slow 3` was still overloaded 5 s after its load had fallen. Both had passed at 6bbe38db.

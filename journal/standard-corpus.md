@@ -1,5 +1,7 @@
 # The figures of 0.2.0, on the standard corpus
 
+**Status: a record** of the code of its time.
+
 These were the published figures of a09e045. The standard corpus proved [too kind](field.md), and they have not been measured again.
 Unless stated, each is one run on a 32-core virtual AMD EPYC with 128 GiB.
 

@@ -1,5 +1,7 @@
 # Other forms of a word
 
+**Status: current.**
+
 **The problem.** `flood` missed `floods` and `flooding`. Any cure had to leave elimination exact, and stored segments and summaries as they are.
 
 ## Options

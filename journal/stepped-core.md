@@ -1,5 +1,7 @@
 # The write and the start as steps in `core`
 
+**Status: current.**
+
 ## The problem
 
 The simulation ran the real parts of a node, but not what joins them. A write's waiting loop was in `node`, its hold in `api`, and a simpler copy of both in `sim`.

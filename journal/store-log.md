@@ -1,5 +1,7 @@
 # The store's log and catalogue of format 2
 
+**Status: current.**
+
 ## The problem
 
 The store showed a batch as soon as its own log had it. [The register](register.md) must store an entry before anybody knows whether it will stand, decide later writes against it, and perhaps drop it.

@@ -1,5 +1,7 @@
 # One summary
 
+**Status: current in part.** A summary still merges by union, but a segment now stores only its outline. [manifest-format](manifest-format.md) replaced the stored keys and the filters.
+
 ## The problem
 
 At a09e045 the publisher had a summary of its own, apart from the store, which it made by reading records.

@@ -1,5 +1,7 @@
 # Why goodput collapsed on 1,000 nodes, and the controller that replaced it
 
+**Status: current.**
+
 ## The problem
 
 With 1,000 nodes on one machine, twice the passing rate left 35% of the peak under the [first controller](admission.md), with idle cores and replies 3.6 s late.

@@ -1,5 +1,7 @@
 # Formats that a later release can add to
 
+**Status: current.**
+
 ## The problem
 
 Messages and manifests were fixed sequences of numbers. Releases 0.1.0 and 0.2.0 each changed them, and each told a thousand independent archives to upgrade on one day.

@@ -1,5 +1,7 @@
 # Takedowns, the scrub and a full disk
 
+**Status: current.**
+
 ## Where a deleted record stayed
 
 In the log until a flush replaced it, which a quiet archive never does. In its segment, until a third of the *records* there were gone, so deleting 200

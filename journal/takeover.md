@@ -1,5 +1,7 @@
 # Takeover: one process for each key
 
+**Status: current in part.** This still guards the key of one machine, with [a lease](bugs/clone-and-original.md) added. A mirror takes over by the [register](register.md).
+
 ## The problem
 
 Pause a node, start a copy of its folder, and wake the original. In an alliance of two, or under `area` or `anything`, the original acknowledged a delete that the copy never saw.

@@ -1,5 +1,7 @@
 # One and ten billion records on separate machines
 
+**Status: a record** of the code of its time.
+
 [The earlier run](separate-machines.md) of a billion records used the tidy standard corpus. On [`field`](field.md), a09e045 passed 600 searches a second there, and gave 102 good when offered 2,000.
 The targets were 2,000 a second at a billion records, with a p99 of 600 ms, and the same rate at ten billion. **Both are missed.** None of 7,457 checked answers was wrong.
 [A later run of a billion](#a-billion-again), with fewer requests and a new admission controller, missed too.

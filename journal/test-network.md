@@ -1,5 +1,7 @@
 # A test network with Internet links
 
+**Status: current.**
+
 **The problem.** Members are offices and ships, and every figure so far was from one machine or from data centres. Trial models said that 15% of the
 answers would be good on thin lines, but they had copies of the link logic, no writes, no handshakes and no CPU. The next transport, relays and planner
 need a yardstick that runs their real code at 1,000 archives and 100 million records, repeats exactly, and is known to agree with real kernels.

@@ -1,5 +1,7 @@
 # Tiers, keepers and proofs, as built
 
+**Status: current.**
+
 [manifest-format](manifest-format.md) has the problem, the format and the prototype's measurements. This page has where the product departs from it, and what it measured.
 All times are from a shared virtual AMD EPYC at load averages of 30 and more, and each is of one run.
 

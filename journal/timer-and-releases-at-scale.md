@@ -1,5 +1,7 @@
 # What the timer and the releases gain among 1,000 nodes
 
+**Status: a record** of the code of its time.
+
 [Stopping the lookout's timer](write-order.md) and [releasing records lazily](releases.md) were each measured on at most 100 nodes, where `field`'s writes hid the gain.
 A study of 0.3.0 had put the timer at 12% of all CPU, and a remote client at 14 to 32% more.
 

@@ -1,5 +1,7 @@
 # The second tokenizer
 
+**Status: current.**
+
 The first took runs of letters and digits. Searches for `kaneohe`, `Oahu`, `Marthas`, `Aero` and `海岸` were marked complete and found nothing,
 though `Kāneʻohe`, `O‘ahu`, `Martha's`, `Ærø` and `東京湾の海岸侵食調査` were stored. It also followed whatever Unicode tables it was built with.
 

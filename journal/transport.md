@@ -1,5 +1,7 @@
 # Links between nodes
 
+**Status: current in part.** Each pair still has one TLS connection. [datagrams](datagrams.md) now carry most asks, and [link-core](link-core.md) and [pacing](pacing.md) replaced the sending.
+
 An ask is small, and there are many: 2,000 searches a second with a fan-out of 50 are 100,000 asks a second. The hardest
 setting is 1,000 processes on one 32-core machine, with 499,500 links between them. Each process is asleep and out of the
 cache when a message arrives. So the questions were what an ask costs in CPU, what an idle link costs in memory, and how

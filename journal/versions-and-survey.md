@@ -1,5 +1,7 @@
 # The fixed cost of versions, and the rate on other traffic
 
+**Status: a record** of the code of its time.
+
 ## The problem
 
 Among 1,000 nodes on 30 cores, [about 9 cores do not depend on the rate](crowd.md). We looked for a way to cut them with no change of format, timing or promise. **We found none that was worth its code.**

@@ -1,5 +1,7 @@
 # A planner that wakes from a pause
 
+**Status: current.**
+
 The [history checker](history-checker.md) failed `on time` at planners that had been paused: 75 times in longer runs, and then in CI at 87f09f0.
 We had written the first off as a stated limit, since no order of service can bound an unbounded backlog. That was true and beside the point.
 Nearly all of a backlog has expired, and only a handful of searches can still be on time. We served exactly those last.

@@ -1,5 +1,7 @@
 # Ways out: stuck rosters, new stewards, new keys and copies of a folder
 
+**Status: current.**
+
 Each fault here was reproduced at a09e045 by the test in `cmd/tidewater/wayout_test.go` that now guards it. The takeover is the exception, since there was no command to try.
 
 ## A stuck admission

@@ -1,5 +1,7 @@
 # Planning around weak members
 
+**Status: current.**
+
 With [one planner](one-planner.md), 83% of the answers of 1,000 archives were good on the profile's links. We gave the simulation a `--trace` of every search, sorted the bad ones by cause, cured the largest class, and repeated.
 **Few were the planner's choice between an ask and a proof, so hints were not built.** Most came from the twentieth of the machines that halt, and the seventh on thin lines.
 

@@ -1,5 +1,7 @@
 # Using the whole machine, and where the rate stands after the new formats
 
+**Status: current.**
+
 ## The problem
 
 With busy planners and hot spots, release 0.3.0 refused searches while 8 of 30 cores were idle. And the target is three times its rate among 1,000 nodes.

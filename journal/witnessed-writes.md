@@ -1,5 +1,7 @@
 # Witnessed writes: judging a silent node by its whole manifest
 
+**Status: current in part.** Addenda, quorums and placement stand. The rounds are now those of the register ([sole-machine](sole-machine.md)), and the pledge `area` is gone ([retiring-areas](retiring-areas.md)).
+
 ## The problem
 
 Under `area`, a silent node may have acknowledged anything inside its area, and matches every search that has none. With 2% of 1,000 nodes down,

@@ -1,5 +1,7 @@
 # Words by place and age
 
+**Status: superseded** by [manifest-format](manifest-format.md).
+
 ## The problem
 
 A search wants the newest 20 matches. To [skip an archive](outranking.md), a planner needs a proof that its newest match is older than the page's last.

@@ -1,5 +1,7 @@
 # The order of writes
 
+**Status: current.**
+
 A client sent a 60 MiB bulk, gave up, and then wrote two of its records again. Both later writes were acknowledged at once, and seconds later the bulk
 undid them. Twice before we had answered this kind of fault by looking for a hang-up, each time a little later in the request. No moment is late enough:
 the hang-up can come while the segment is being written, and a client or proxy can give up without hanging up at all.

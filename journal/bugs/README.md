@@ -1,0 +1,384 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, the fix and its cost, and its test.
+An entry that is not listed under [Open](#open) is closed, though it may name a narrow limit of its fix. The design is in [the journal](../README.md).
+
+## Open
+
+Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says what to do, and also has the limits that have no entry here.
+
+| Can lose a record or give a wrong answer | Entry |
+| --- | --- |
+| A lone node, or one set to `anything`, can miss that its disk went back | [unwitnessed-rollback](unwitnessed-rollback.md) |
+| A clone of such a node runs beside its original | [clone-and-original](clone-and-original.md) |
+| A founder that goes back to being alone, and is cut off, calls its answers complete | [founder-once-alone](founder-once-alone.md) |
+| One kind of copy from an earlier release passes for the folder | [copy-put-back-in-place](copy-put-back-in-place.md) |
+| Too many old or lying witnesses can hide a write. Three of six down stop writes | [what-the-quorums-cannot-bear](what-the-quorums-cannot-bear.md) |
+| A snapshot can pass after `vouch` under a roster that no other member stored | [snapshot-across-a-stewards-step](snapshot-across-a-stewards-step.md) |
+| A dropped admission is unknown if all who held it go back | [takeover-revives-witnesses](takeover-revives-witnesses.md) |
+| Damage from before the upgrade can cost a segment | [segment-lost-whole](segment-lost-whole.md) |
+| `--sync` can follow a file that has lost its last rows | [sync-trusted-guesses](sync-trusted-guesses.md) |
+| Some cut or paged JSON files pass for whole | [other-inputs-of-the-same-kinds](other-inputs-of-the-same-kinds.md) |
+| An unlisted stand-in date is stored as a date | [stand-in-dates](stand-in-dates.md) |
+| A row whose id a spreadsheet has respelled is stored again | [twins-by-respelled-ids](twins-by-respelled-ids.md) |
+| A record can follow its delete if the client's node is paused for 9 s | [record-sent-again-after-delete](record-sent-again-after-delete.md) |
+| A record can follow its delete if the network holds a packet for over 9 s | [record-waits-in-the-uplink](record-waits-in-the-uplink.md) |
+| Under QGIS's name, GDAL gets one row for `id = 'a' OR id = 'b'` | [gdal-got-too-few-rows](gdal-got-too-few-rows.md) |
+| A failed write can show and then vanish, if the mirror is not paired | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
+| False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
+| A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
+| A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
+
+| Costs time, memory or a refusal | Entry |
+| --- | --- |
+| A stall of most of a large alliance refuses broad searches | [a-burst-is-priced](a-burst-is-priced.md) |
+| A node without the CPU to refuse its requests is late | [late-in-an-overload](late-in-an-overload.md) |
+| A first ask over a cold link can miss its deadline | [cold-links](cold-links.md) |
+| Round trips of several seconds break links | [long-round-trips-broke-links](long-round-trips-broke-links.md) |
+| A copy behind NAT does not exit, and a restart there is noticed late | [copies-behind-nat](copies-behind-nat.md) |
+| A node that is killed during a bulk load spoils searches for words | [down-node-spoiled-words](down-node-spoiled-words.md) |
+| A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
+| One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
+| Tags or names that never repeat take more memory than they are charged | [distinct-words-memory](distinct-words-memory.md) |
+| So some bulks pass their budget | [writes-passed-their-budget](writes-passed-their-budget.md) |
+| Some forks do not merge unaided | [fork-stranded-a-member](fork-stranded-a-member.md) |
+| A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
+| A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
+| After a reset, a node with a mirror takes no writes for 40 s | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
+| Under `anything`, a new host name makes a start wait | [needless-vouch](needless-vouch.md) |
+| A refused write can stop a clone | [refused-write-stops-a-clone](refused-write-stops-a-clone.md) |
+| A paired node can wait for `vouch`, or for one witness | [paired-seeds](paired-seeds.md) |
+| A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
+| A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
+| A mirror that keeps crashing keeps its node from the lead | [half-dead-machine](half-dead-machine.md) |
+| Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
+
+## Matching and ranking
+
+- [Some legal areas could never be searched](costly-geometry.md) **(open)**
+- [The bound on one archive's sway changed honest pages, and did not hold](weights-not-of-one-index.md) **(open)**
+- [A pause, a stopped member or `max_fanout` changed a complete page by relevance](weights-without-a-member.md) **(open)**
+- [One record with many apostrophes hung whoever matched a phrase against it](apostrophes-hung-a-phrase.md)
+- [The buckets shown were not always the largest, and the answer did not say so](buckets-not-the-largest.md)
+- [Case counted in Cherokee](cherokee-case.md)
+- [A word in nearly all records gave them all one rank](common-word-ranked-nothing.md)
+- [CQL2 escapes found the wrong record](cql2-escapes.md)
+- [Deleted and replaced records counted in the weights of words](deleted-records-in-weights.md)
+- [`--near` left out the inside of a place whose ring crosses itself](near-lost-the-inside.md)
+- [`NOT IN` a list of mixed types matched where it was unknown](not-in-mixed-list.md)
+- [An id that spells a number did not compare as one](numeric-ids.md)
+- [`stem` missed some regular forms](stem-misses.md)
+- [Whole numbers from 2^63 up were compared as doubles](unsigned-numbers.md)
+- [`within` a small area timed out over many footprints](within-over-many-footprints.md)
+
+## Planning and coverage
+
+- [One distant member made sound archives go missing](distant-member.md)
+- [A refusal listed archives as missing that the search left out](excluded-listed-as-missing.md)
+- [A node whose clock was ahead refused narrow searches](fast-clock-doubted-its-roster.md)
+- [A GET with an earlier `after` token gave 404 for an acknowledged record](get-with-after-404.md)
+- [Tokens of over 1,024 runs of a node made it missing](many-after-tokens.md)
+- [The planner's check of a page ignored the deadline](page-check-ignored-deadline.md)
+- [A complete page dropped a record that always matched, and showed half of a bulk](page-in-pieces.md)
+- [One member's slow pieces held back everybody else's](slow-pieces.md)
+
+## Manifests and gossip
+
+- [A node that stopped amid new words spoiled every search for words](down-node-spoiled-words.md) **(open)**
+- [A lying relay and a wrong clock made an old beat young](old-beat-made-young.md) **(open)**
+- [A node's own version dipped, and two writes shared a token](own-version-dipped.md) **(open)**
+- [False ages put off a neighbour's folds](false-ages-put-off-folds.md)
+- [A MAC stood in for a manifest's signature](mac-stood-for-signature.md)
+- [A node spoiled unrelated searches just after a long cut had healed](return-from-a-cut.md)
+- [A record that was shelved right after its embargo was never found](shelved-before-its-lapse-was-covered.md)
+- [Short notices slowed the repair of a lost version](short-notices-slowed-repair.md)
+- [Versions fell when a node restarted, or reopened its folder](versions-fell-at-a-reopening.md)
+
+## Faulty members
+
+- [One member's huge filter page made sound planners late](huge-filter-page.md)
+- [A wrong count of pages in one manifest got sound keepers blamed](keepers-blamed.md)
+- [One planner that repeated its asks starved the others' long ones](long-asks-starved.md)
+- [One ask ended every member that was asked](one-ask-crashed-members.md)
+- [A padded reply held memory that other members' replies needed](padded-replies.md)
+- [A layer of another shape passed for the one with its root](reshaped-layer.md)
+- [A modified member could push without limit](unasked-pushes.md)
+
+## Links
+
+- [Among 1,000 members, answers were incomplete a minute after a start](cold-links.md) **(open)**
+- [A copy of a machine behind NAT took its original's links](copies-behind-nat.md) **(open)**
+- [Links broke once the round trip passed 1 s](long-round-trips-broke-links.md) **(open)**
+- [A slow name server kept every link down](slow-name-server.md)
+- [After a restart of all, one machine never got its links back](storm-of-dials.md)
+- [Writes resumed late after a cut that dropped packets](writes-resumed-late.md)
+
+## Witnesses and pledges
+
+- [After a reset of its witnesses, a node with a mirror takes no writes for 40 s](reset-stops-mirrored-writes.md) **(open)**
+- [What the quorums cannot bear](what-the-quorums-cannot-bear.md) **(open)**
+- [A write rested on a bare quorum although all witnesses were up](bare-quorum.md)
+- [A change of witnesses stood still for 10 s after a cut had healed](handover-stalled-after-a-cut.md)
+- [A pledge's header could leave before it was saved](header-left-unsaved.md)
+- [After a joint restart of three, one that died early spoiled every search](joint-restart-of-three.md)
+- [A write passed over a sound witness whose receipts had crossed](overtaken-receipt.md)
+- [Members that restarted together forgot a down node's mirror](pledge-forgotten-with-the-views.md)
+- [Removing a running member while another was off stopped all writes](removal-stopped-writes.md)
+- [A reset drew the same dead witnesses](reset-drew-the-dead.md)
+- [A restart soon after a reset left a node pledging anything for good](restart-amid-a-reset.md)
+- [A node that stopped while it changed its pledge spoiled every search](stop-in-a-change-of-pledge.md)
+- [Settings that named no pledge gave `area`](unnamed-pledge-was-area.md)
+- [A witness that had to wait was asked without pause](waiting-witness-asked-without-pause.md)
+
+## Old disks, copies and clones
+
+- [The original of a cloned machine went on answering](clone-and-original.md) **(open)**
+- [Three kinds of restored copy passed for the folder itself](copy-put-back-in-place.md) **(open)**
+- [The others ruled out a founder that had gone back to being alone](founder-once-alone.md) **(open)**
+- [A start waited needlessly for `vouch`](needless-vouch.md) **(open)**
+- [A write that was refused stops the process that took over](refused-write-stops-a-clone.md) **(open)**
+- [A snapshot passed after a reset of witnesses, or after new stewards had dropped steps](snapshot-across-a-stewards-step.md) **(open)**
+- [A node whose writes nobody witnessed missed a rollback, and ran beside its copy](unwitnessed-rollback.md) **(open)**
+- [A snapshot brought `accept-loss` back, and gave up later writes unasked](accept-loss-came-back.md)
+- [Four ways past the wait for a clone's original](clone-outran-the-lease.md)
+- [A process voted before it knew that it was the only one, and current](copies-voted.md)
+- [A copy passed for witnessed after its node had left the pledge manifest](copy-after-a-change-of-pledge.md)
+- [The old copy of a moved node ran on, and took its links and its mirror](copy-left-behind.md)
+- [A snapshot from when a founder was alone passed once its witnesses were removed](lone-snapshot-outlived-its-witnesses.md)
+- [A founder that had lost its stored roster ran alone](lost-roster-left-a-founder-alone.md)
+- [A lack of evidence passed for proof](silence-passed-for-proof.md)
+- [A wiped founder passed its check once its only witness was removed](wiped-founder-passed.md)
+
+## Rosters, stewards and newcomers
+
+- [A member on one side of a fork never learnt of the other](fork-stranded-a-member.md) **(open)**
+- [A merge can repeat a reset of witnesses](merge-repeats-a-reset.md) **(open)**
+- [After a merge, a node with no records answered for its namesake](namesake-answered-after-a-merge.md) **(open)**
+- [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
+- [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
+- [An archive that changed alliance counted as empty](archive-changed-alliance.md)
+- [Steps that new stewards had dropped stranded nodes](dropped-steps-stranded-nodes.md)
+- [Nothing wrote a lost `card.json` again](lost-card.md)
+- [The roster's quorums let a newcomer be hidden](newcomer-hidden.md)
+- [An archive's former node was still read](old-node-of-an-archive.md)
+- [Removing a node through itself exited 1](removal-through-itself.md)
+- [A second takeover left a mirrored node unable to start](second-takeover.md)
+- [A step passed for settled because a dropped one had its number](settled-by-number.md)
+- [A third member that had never started spoiled every search](third-member-never-started.md)
+
+## Mirrors and fail-over
+
+- [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md) **(open)**
+- [A half-dead machine kept its sound partner from serving](half-dead-machine.md) **(open)**
+- [A mirror that is cut from its node alone serves nothing of its archive](no-relay-within-a-pair.md) **(open)**
+- [A paired node whose only witness was removed needed nobody's word](only-witness-removed.md) **(open)**
+- [Rare seeds in which a paired archive fails](paired-seeds.md) **(open)**
+- [A failed write kept a sound mirror from answering](failed-write-silenced-the-mirror.md)
+- [A record that a full mirror could not store held up every delete](full-mirror-holds-deletes.md)
+- [A copy of a mirror was not fenced beside members of 1a33730](mirror-copy-among-old-members.md)
+- [A slow page was cut off if its archive had a mirror and a record was corrected](mirror-cut-slow-pages.md)
+- [A mirror with a damaged or former roster answered nothing, and said that it was ready](mirror-kept-a-bad-roster.md)
+- [The old copy of a moved mirror ran on, and took its links](mirror-left-behind.md)
+- [A mirror fell silent if its node stopped while it changed witnesses](mirror-silent-in-a-handover.md)
+- [A mirror with an old folder showed its own archive at version 0](mirror-version-after-old-folder.md)
+- [A mirror was ready, and nobody asked it](mirror-with-no-manifest.md)
+- [With a mirror, reads went back with no fault at all](reads-went-back.md)
+- [A slow mirror stopped a load](slow-mirror-filled-the-witnesses.md)
+- [A long write to a mirror behind a slow link could never be acknowledged](slow-mirror-timed-out.md)
+- [A copy that had to wait took the mirror all the same](waiting-copy-took-the-mirror.md)
+
+## Refilling a node from its mirror
+
+- [`accept-loss` took effect on data that came from the mirror afterwards](accept-loss-outlived-a-refill.md)
+- [A founder that was refilled from its mirror took itself to be alone](founder-refilled-alone.md)
+- [A new charter hid the writes that a mirror had taken alone](new-charter-behind-the-mirror.md)
+- [A new mirror had diverged as soon as it was filled](new-mirror-diverged.md)
+- [A node forgot that its mirror had shown it to be behind](note-of-being-behind-was-ignored.md)
+- [An old disk with a failed write outranked the mirror](old-disk-outranked-its-mirror.md)
+- [A node was refilled under the charter that it had left](refilled-under-old-charter.md)
+- [Without a mark, a lost last commit passed for a crash](repair-without-a-mark.md)
+- [An unfinished copy from a mirror was carried out over newer records](stale-swap.md)
+- [`vouch` during a refill had no effect, and said nothing](vouch-during-a-refill.md)
+
+## The store, damage and full disks
+
+- [A few bad pages cost a whole segment](segment-lost-whole.md) **(open)**
+- [One bad page in the log or the catalogue cost acknowledged records](bad-page-in-log-or-catalogue.md)
+- [Five bad pages that held no record cost a whole segment](both-copies-of-the-checksums.md)
+- [One bad page beside the records cost thousands of them](damage-beside-the-records.md)
+- [A listing of a damaged page was a 500](damage-gave-500.md)
+- [A damaged state file was reported as an older copy](damaged-state-file-unnamed.md)
+- [A failed write came back over a later acknowledged one](failed-write-came-back.md)
+- [A full node never freed the room of deleted records](full-disk-freed-no-room.md)
+- [Two messages about repairs said too much](misleading-messages-of-repairs.md)
+- [A node did not start on a disk without inodes](no-start-without-inodes.md)
+- [Commands called a sound folder damaged after shelves had merged](placement-after-a-merge.md)
+- [Two promises about the disk that the manual contradicted](promises-about-the-disk.md)
+- [A replay made a buffer that could never be flushed](replay-overfilled-the-buffer.md)
+- [Records and addenda used up the room that was kept for deletes](reserve-used-up.md)
+- [A record of 0.2.0 stopped the upgraded node](stored-bbox-stopped-upgrade.md)
+- [A page that the disk could not read was not taken for damage](unreadable-pages.md)
+- [`vouch` failed on a full disk](vouch-on-a-full-disk.md)
+- [Zeroed pages passed for sound](zeroed-pages-passed-for-sound.md)
+
+## Backups, restores and purges
+
+- [A backup across a restart let a lost write's token pass](backup-across-a-restart.md)
+- [A backup during a refill saved the old data](backup-during-a-refill.md)
+- [A node that lacked its mirror's writes was backed up, and called purged](backup-of-a-lagging-node.md)
+- [`backup` and `export --dir` passed old or empty data](backup-of-unchecked-data.md)
+- [A backup to an address went to a local folder](backup-to-an-address.md)
+- [`purge` and `restore` took the operator's folders for their own](folders-taken-for-leftovers.md)
+- [A killed `accept-loss` gave records up in silence](killed-accept-loss.md)
+- [A killed `restore` left a copy of the records, or no data](killed-restore.md)
+- [`purge` left files that nothing named](purge-left-files.md)
+- [`purge` left the hashes of deleted words in `data`](purge-left-hashed-words.md)
+- [A purged record's property names stayed in plain text](purge-left-property-names.md)
+- [`purge` passed old data, and could not reach a removed node](purge-of-old-or-stopped-node.md)
+- [A purge waited for an absent mirror, and blamed the disk](purge-waited-unexplained.md)
+- [A purge or a restore ran on the data of a running node](repair-under-a-running-node.md)
+- [`restore` could not fill a `data` that was on another disk](restore-onto-another-disk.md)
+- [After a restore, a node's only folder took itself for the one left behind](restore-taken-for-left-behind.md)
+
+## The order of writes
+
+- [An earlier write undid a later, acknowledged one](earlier-write-undoes-later.md)
+- [A client that pipelined writes was refused after 15 s](long-pipeline-refused.md)
+- [A write was refused as overtaken, though it was sent after the other's reply](next-request-dated-by-the-last.md)
+- [A write that waited for its mirror's room undid later ones](retry-undid-later-writes.md)
+- [Over HTTPS a write that was given up undid a later one](write-dated-by-its-tls-record.md)
+- [Writes to one record waited for their 503 in turn](writes-queued-for-503.md)
+
+## Deletes and the replies that they wait for
+
+- [The kernel sent a record again after its delete was acknowledged](record-sent-again-after-delete.md) **(open)**
+- [A record that waited in the machine's own queue left after its delete was acknowledged](record-waits-in-the-uplink.md) **(open)**
+- [Deletes at healthy nodes take over 5 s while planners are killed or paused](slow-deletes-beside-stopped-planners.md) **(open)**
+- [`delete` removed a record that had been written again with the same content](delete-after-equal-rewrite.md)
+- [A delete missed the other machine's rewrite](delete-missed-the-other-machines-rewrite.md)
+- [A delete waited for ever for a mirror's later searches](delete-waited-for-later-searches.md)
+- [A forwarded listing outlived a delete](forwarded-listing-outlived-a-delete.md)
+- [A listing seemed to bring a record just after its delete (no bug)](listing-just-after-a-delete.md)
+- [A read that was pipelined behind a delete was refused](pipelined-behind-a-delete.md)
+- [A record was sent after its delete was acknowledged](record-sent-after-delete.md)
+- [A slowly read record was fetched whole again every 0.8 s](slow-readers-refetched-records.md)
+
+## Overload and lateness
+
+- [A short stall of a large alliance refuses broad searches](a-burst-is-priced.md) **(open)**
+- [Replies are late in an overload, and at a starved start](late-in-an-overload.md) **(open)**
+- [A 429 came after the deadline](a-429-came-late.md)
+- [An overloaded node refused more once work gave way](gave-way-too-soon.md)
+- [A listing that waited held up large writes](list-holds-loads.md)
+- [A search waited behind a write that had been answered](search-behind-a-hold.md)
+- [An idle node refused searches whose bodies came slowly](slow-body-as-overload.md)
+- [A write's 503 took over 5 s](slow-refusals-of-writes.md)
+- [A client that did not read its reply held up all large writes](stalled-reader-held-large-writes.md)
+- [Giving way delayed writes](writes-give-way.md)
+
+## Memory
+
+- [A bulk of words or names that never repeat took far more memory than it was charged](distinct-words-memory.md) **(open)**
+- [Writes, listings and patches took more than their budget](writes-passed-their-budget.md) **(open)**
+- [A bulk of plain lines took 40 times its size](bulk-of-lines-memory.md)
+- [One search of 6 KB took gigabytes at the member that was asked](repeated-word-memory.md)
+- [A start could need more memory than the process that had been killed](replay-took-more-memory.md)
+- [Small requests took gigabytes](small-requests-took-gigabytes.md)
+- [A write passed a small limit on memory](write-passes-the-memory-limit.md)
+
+## The HTTP API and its clients
+
+- [GDAL got too few rows, or none](gdal-got-too-few-rows.md) **(open)**
+- [Under some `base_url`s a record was 404 at its own link](base-url-404.md)
+- [A blank list in a POST hid every match](blank-list.md)
+- [A blank list made a listing select its whole source](blank-widened-a-listing.md)
+- [A request that said `dry_run` wrote and deleted](dropped-write-parameters.md)
+- [An early 401 was lost if the client had said `Connection: close`](early-error-lost.md)
+- [`fields` could not name a property with a dot](fields-with-dots.md)
+- [GDAL lost every id if the newest looked like a date](gdal-blanked-ids.md)
+- [GDAL 3.6 never read the schema](gdal-ignored-the-schema.md)
+- [GDAL still sent `IS NULL`, and got too few rows](gdal-sent-is-null.md)
+- [The body of a GET was ignored](get-body-ignored.md)
+- [A write from a client that had closed its sending half was stored, and got a 503](half-closed-write.md)
+- [A node hung up on clients as it started or reopened](hangs-up-at-a-start.md)
+- [A `next` link outgrew the limit on a request's head](next-link-too-long.md)
+- [A page stalled for 14 s when a window update was lost](page-stalls-on-a-lost-window-update.md)
+- [A panic in a request could end the node, or leave it running in doubt](panic-in-a-request.md)
+- [A PATCH got round the check of its times, or kept an old box](patch-slips.md)
+- [SIGTERM cut off requests in progress](stop-cut-requests.md)
+
+## Reading files
+
+- [Other inputs got past the fixes to imports and commands](other-inputs-of-the-same-kinds.md) **(open)**
+- [Stand-in dates were guessed, and NaN was a word](stand-in-dates.md) **(open)**
+- [A workbook's hemisphere was dropped with its number format](hemisphere-in-a-format.md)
+- [LibreOffice's early dates were a day late](libreoffice-early-dates.md)
+- [A lost bracket cost the rest of a file, or made a record of a part](lost-bracket.md)
+- [Minutes south counted as seconds too, and metres as degrees](minutes-counted-twice.md)
+- [Times and places were read by the first 1,000 rows](read-by-the-first-rows.md)
+- [A record above the header was passed over if it had a word among numbers](record-above-the-header.md)
+- [Respelled tables were misread or refused](respelled-tables.md)
+- [An import passed over rows in silence](rows-passed-over.md)
+- [Times of day were read as years](start-and-end-as-years.md)
+- [A time of day was dropped or misread](time-of-day-lost.md)
+- [Some cells of workbooks were misread](workbook-cells-misread.md)
+- [Wrong places were stored in silence](wrong-places-stored.md)
+- [Wrong times were stored in silence](wrong-times-stored.md)
+
+## Ids of rows, and `--sync`
+
+- [`--sync` deleted records that it should have kept](sync-trusted-guesses.md) **(open)**
+- [Rows with different ids were taken for twins](twins-by-respelled-ids.md) **(open)**
+- [A table that was saved again doubled its records](resaved-numbers-doubled.md)
+- [Rows without ids were stored twice](rows-stored-twice.md)
+- [Ids that two collections share went by the order of the rows](shared-ids-went-by-order.md)
+- [A sync deleted records that the map's partial file lacked](sync-of-a-partial-map-save.md)
+
+## Exports
+
+- [An export that GDAL had copied did not load](export-copied-by-gdal.md)
+- [With one archive paused, a save took minutes](export-crawled-past-a-paused-archive.md)
+- [An export did not import as it was](export-imported-altered.md)
+- [An export replaced the file behind standard output](export-replaced-standard-output.md)
+- [An exported table gained a span, and lost numbers](exported-table-gained-a-span.md)
+- [A record of nearly 4 MiB could be exported and not imported again](largest-record-not-reimported.md)
+- [Parquet exports dropped heights](parquet-dropped-heights.md)
+- [Parquet exports read records otherwise than the node](parquet-stricter-than-the-node.md)
+
+## Commands and settings
+
+- [Slips of `export` and the command line](command-line-slips.md)
+- [Behind a redirect, commands dropped their conditions](commands-followed-redirects.md)
+- [`delete --all --exclude-archive all` selected everything](delete-excluding-all.md)
+- [A demo chose ports that a stopping node still held](demo-took-a-peer-port.md)
+- [SIGHUP took certificates that clients refuse](reload-took-unfit-certificates.md)
+- [A reload took a chain without its issuer, and a link to no tokens](reload-took-unfit-files.md)
+- [`serve` as root left files that the service could not open](serve-as-root.md)
+- [`status` hid why a node was not ready, and called a silent mirror answering](status-said-too-little.md)
+- [`--token-file` failed on a file that the node accepts](token-file-with-a-comment.md)
+- [Files of tokens were misread](token-files-misread.md)
+- [Wrong values of flags exited with 1](wrong-values-exited-1.md)
+
+## The map
+
+- [The map drew an abandoned search](map-abandoned-search.md)
+- [Partial tiles and timelines said nothing when they were empty](map-empty-partial-tiles.md)
+- [The map filled a polygon's overlap if it crossed the antimeridian](map-filled-an-overlap.md)
+- [The map joined places whose names differ only in vowel signs](map-joined-places.md)
+- [The map lost a track's tile](map-lost-a-tracks-tile.md)
+- [A polygon's notch on the antimeridian matched records](map-notch-on-antimeridian.md)
+- [Odd properties and ids spoiled a record's display](map-odd-properties.md)
+- [The map straightened quotes inside a filter's strings](map-quotes-in-filters.md)
+- [The map page changed large numbers](map-rounded-numbers.md)
+- [A save lost an archive of large records, or ended in silence](map-save-of-large-records.md)
+- [The map saved the search before](map-saved-the-search-before.md)
+- [The map let formulas through, warned of no property, and cut a long timeline](map-small-slips.md)
+- [Asking again left the timeline partial](map-stale-timeline-after-retry.md)
+- [Listing a tile dropped the search's area](map-tile-dropped-area.md)
+- [Matches with no position went unmentioned once zoomed in](map-undrawn-matches.md)
+- [A bad Until marked Since, and a mistyped property passed unremarked](map-wrong-field-marked.md)
+
+## The simulation's judge
+
+- [The simulation's judge excused more than the manual](judge-excused-too-much.md)
+- [The simulation takes a refill that lost power for done](model-assumed-a-refill.md)
