@@ -50,5 +50,7 @@ In the same run an archive whose node had lost power was missing from about 4,00
 
 Coverage said `unreachable` because it gives the node's reason when both machines fail, whatever the mirror's was.
 
-**Open: a mirror that keeps crashing.** An independent test on real processes found no lost write and no stale read, in 26 pauses and 25 kills. But each restart of a mirror deposes a node that is on probation, which counts as another lapse.
-Ten kills left 270 of 5,329 searches incomplete, against none before probation existed. Not counting that lapse during a probation (`&& !m.health.onProbation(now)` in `review`) left 52 of 4,422. That change is not made: it has no test yet, and has not been through the seeds.
+## A mirror that keeps crashing
+
+An independent test on real processes found no lost write and no stale read, in 26 pauses and 25 kills. But each restart of a mirror deposed a node that was on probation, which counted as another lapse.
+Ten kills left 270 of 5,329 searches incomplete, against none before probation existed. A lead that is lost during a probation is now no lapse, which left 52 of 4,422. `register.TestASecondMachineThatKeepsCrashingDoesNotProlongAProbation` fails without that.

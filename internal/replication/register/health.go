@@ -8,7 +8,7 @@ import (
 )
 
 // A machine lapses when a quorum of its witnesses leave it without a reply for replyTime, and the first machine also
-// when the lead is taken from it. One lapse costs nothing.
+// when the lead is taken from it, unless its probation invited that. One lapse costs nothing.
 // A machine that relapses is on probation: while the other machine is sound, it leaves the lead to that one, and at first asks for
 // no lease, so that no read or write waits for it. This decides only who asks for what, and no promise rests on it.
 

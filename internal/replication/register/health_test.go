@@ -76,3 +76,22 @@ func TestALeaderOnProbationKeepsTheLeadUntilItHoldsTheOtherUp(t *testing.T) {
 	a.arrives = w.now + time.Second // too soon for it to count as gone
 	w.must("a take-over", w.until(time.Second, func() bool { return b.Stats().Wins == 1 }))
 }
+
+func TestASecondMachineThatKeepsCrashingDoesNotProlongAProbation(t *testing.T) {
+	w, a, b := calm(t, 6, 0)
+	for range 2 {
+		a.lapse()
+		w.run(4 * time.Second)
+	}
+	w.must("a probation", a.health.onProbation(w.clock()))
+	for range 4 {
+		b.Machine = nil
+		w.must("a write at the first machine", a.writes(5*time.Second))
+		b.start()
+		for range 6 {
+			a.write(1)
+			w.run(500 * time.Millisecond)
+		}
+	}
+	w.must("the end of the probation", !a.health.onProbation(w.clock()) && a.Status().State == Leading)
+}

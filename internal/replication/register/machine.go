@@ -232,7 +232,7 @@ func (m *Machine) review(now clock.Instant) {
 	case m.state.unpaired() || m.state == Retired:
 		m.enter(now, Following)
 	case m.state >= Claiming && m.highest > m.reign.epoch:
-		if m.first && m.state.Leads() {
+		if m.first && m.state.Leads() && !m.health.onProbation(now) {
 			m.health.note(now.Mono, false)
 		}
 		m.standDown(now, retryLeast)
