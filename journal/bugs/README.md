@@ -50,7 +50,6 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A paired node can wait for `vouch`, or for one witness | [paired-seeds](paired-seeds.md) |
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
-| A mirror that keeps crashing keeps its node from the lead | [half-dead-machine](half-dead-machine.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
 
 ## Matching and ranking
@@ -169,7 +168,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 ## Mirrors and fail-over
 
 - [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md) **(open)**
-- [A half-dead machine kept its sound partner from serving](half-dead-machine.md) **(open)**
+- [A half-dead machine kept its sound partner from serving](half-dead-machine.md)
 - [A mirror that is cut from its node alone serves nothing of its archive](no-relay-within-a-pair.md) **(open)**
 - [A paired node whose only witness was removed needed nobody's word](only-witness-removed.md) **(open)**
 - [Rare seeds in which a paired archive fails](paired-seeds.md) **(open)**

@@ -89,7 +89,7 @@ func TestASecondMachineThatKeepsCrashingDoesNotProlongAProbation(t *testing.T) {
 		w.must("a write at the first machine", a.writes(5*time.Second))
 		b.start()
 		for range 6 {
-			a.write(1)
+			_ = a.write(1) // refused once it has lost the lead
 			w.run(500 * time.Millisecond)
 		}
 	}

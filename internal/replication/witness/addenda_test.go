@@ -258,7 +258,7 @@ func TestWitnessesAreSpreadOverMachines(t *testing.T) {
 	for id := range wire.NodeID(24) {
 		candidates = append(candidates, place{id: id + 1, machine: fmt.Sprint(id / 6), site: 1})
 	}
-	ids, _ := spread(candidates, "0")
+	ids, _ := spread(candidates, place{machine: "0"})
 	if got := fmt.Sprint(ids); got != "[1 7 8 13 14 19]" {
 		t.Errorf("with six members on each machine, the first machine's owner chose %s", got)
 	}
@@ -273,7 +273,7 @@ func TestASiteWithMostOfTheMembersMayHaveEveryWitness(t *testing.T) {
 		}
 		candidates = append(candidates, p)
 	}
-	if ids, cost := spread(candidates, ""); cost != 0 || fmt.Sprint(ids) != "[0 1 2 3 4 5]" {
+	if ids, cost := spread(candidates, place{}); cost != 0 || fmt.Sprint(ids) != "[0 1 2 3 4 5]" {
 		t.Errorf("a few members with sites of their own drew the choice to %v, at a cost of %d", ids, cost)
 	}
 }

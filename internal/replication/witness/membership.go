@@ -122,7 +122,7 @@ func (w *Witness) watch(now clock.Instant) {
 	w.boundAmnesia()
 	own, written := w.state.Own.p, w.reporter.position()
 	w.successors, w.wishedAt = nil, 0
-	w.findSite()
+	w.cfg.View.Read(w.findSite)
 	w.callRoll(now)
 	w.cfg.View.Read(func(v *view.State) {
 		var kept []wire.NodeID

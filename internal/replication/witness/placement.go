@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"time"
@@ -22,43 +23,62 @@ const (
 	// member that is alone in its site.
 	shortlist = 48
 	// respreadAfter is how long a better choice must last before the node makes it, since members learn their
-	// sites at different times. Load blurs round trips, so the wait doubles with each such change, up to mostRespreads times.
-	respreadAfter = 25 * time.Second
-	mostRespreads = 6
-	// leaveAfter is how many watches in a row must find a node far from its site before it leaves.
-	leaveAfter = 3
+	// sites at different times. Load changes how lines are graded, so the wait doubles with each such change, up to mostRespreads times.
+	// It doubles only urgentRespreads times for a change that takes a third witness off a machine or out of a site.
+	respreadAfter                  = 25 * time.Second
+	mostRespreads, urgentRespreads = 6, 2
+	// bunched is the cost of such a third witness.
+	bunched = 10
 )
 
 // placer is what a node remembers in order to place its witnesses.
 type placer struct {
-	site       pledge.Site
-	farWatches int           // watches in a row that found the node far from its site
-	spreadAt   time.Duration // when the witnesses were last found to be spread as well as they could be
-	respreads  int           // changes made for a better spread, up to mostRespreads
+	site      pledge.Site
+	spreadAt  time.Duration // when the witnesses were last found to be spread as well as they could be
+	respreads int           // changes made for a better spread, up to mostRespreads
 }
 
-// findSite names the node's site after the first member in the roster that is near and up, which may be the node
-// itself. The name stays as it is while the round trip to an earlier member is still unmeasured.
-func (w *Witness) findSite() {
+// findSite gives the node's site the name that most of the members near it use, itself included. Those that have none yet count
+// for the first of them in the roster, once the round trips to all earlier members are measured.
+//
+// A link that was measured on a busy machine can seem long for hours. So no single link decides, or one site would have several names.
+func (w *Witness) findSite(v *view.State) {
+	var first pledge.Site
+	votes, measuring := map[pledge.Site]int{}, false
 	for i := range w.roster.Members {
-		id := w.roster.Members[i].ID
-		link, limit := w.cfg.Net.Path(id.FirstMachine()), near
-		if w.site == pledge.SiteOf(id) {
-			limit *= 2
+		id, name := w.roster.Members[i].ID, w.site
+		if id != w.cfg.Self {
+			link, limit := w.cfg.Net.Path(id.FirstMachine()), near
+			if name = siteOf(v, id); name != 0 && name == w.site {
+				limit *= 2
+			}
+			if link.State != wire.Down && link.RTT == 0 && first == 0 && !measuring {
+				w.question(id)
+				measuring = true
+			}
+			if link.State == wire.Down || link.RTT == 0 || link.RTT >= limit {
+				continue
+			}
 		}
-		switch {
-		case id != w.cfg.Self && link.State == wire.Down:
-		case w.site == pledge.SiteOf(id) && link.RTT >= limit && w.farWatches < leaveAfter:
-			w.farWatches++
-			return
-		case id != w.cfg.Self && link.RTT == 0:
-			w.question(id)
-			return
-		case id == w.cfg.Self || link.RTT < limit:
-			w.site, w.farWatches = pledge.SiteOf(id), 0
-			return
+		if first == 0 && !measuring {
+			first = pledge.SiteOf(id)
+		}
+		votes[cmp.Or(name, first)]++
+	}
+	delete(votes, 0)
+	for name, count := range votes {
+		if most := votes[w.site]; count > most || count == most && name < w.site {
+			w.site = name
 		}
 	}
+}
+
+// siteOf returns the name that a member gives its site, or 0.
+func siteOf(v *view.State, id wire.NodeID) pledge.Site {
+	if m := entry(v, id).Manifest; m != nil {
+		return m.Standing.Site
+	}
+	return 0
 }
 
 // place is where a member runs.
@@ -71,12 +91,9 @@ type place struct {
 }
 
 func (w *Witness) placeOf(v *view.State, id wire.NodeID) place {
-	p := place{id: id, grade: w.cfg.Net.Path(id.FirstMachine()).Grade()}
+	p := place{id: id, site: siteOf(v, id), grade: w.cfg.Net.Path(id.FirstMachine()).Grade()}
 	if m, ok := w.roster.ByID(id); ok {
 		p.machine, _, _ = net.SplitHostPort(m.Addr())
-	}
-	if m := entry(v, id).Manifest; m != nil {
-		p.site = m.Standing.Site
 	}
 	return p
 }
@@ -95,8 +112,9 @@ func centre(v *view.State) pledge.Site {
 }
 
 // overlap returns the cost of adding p to the witnesses chosen so far. A third witness on one machine or in one site
-// costs most, as does an unknown site. A second on home, the owner's machine, costs a little, and so does a line that is not good.
-func overlap(chosen []place, p place, home string) (cost int) {
+// costs most, as does an unknown site. A second on one machine costs a little, and so does a line that is not good.
+// A mirror needs five witnesses to take over. So one on the owner's machine costs a little too, and a second in home's site.
+func overlap(chosen []place, p, home place) (cost int) {
 	var onMachine, inSite int
 	for _, other := range chosen {
 		if other.machine == p.machine {
@@ -107,19 +125,21 @@ func overlap(chosen []place, p place, home string) (cost int) {
 		}
 	}
 	if onMachine >= 2 {
-		cost += pledge.MaxWitnesses
+		cost += bunched
 	}
 	if inSite >= 2 && !p.central || p.site == 0 {
-		cost += pledge.MaxWitnesses
+		cost += bunched
 	}
-	if onMachine >= 1 && p.machine == home {
-		cost++
+	for _, shared := range []bool{onMachine >= 1, p.machine == home.machine, inSite == 1 && p.site == home.site && !p.central} {
+		if shared {
+			cost++
+		}
 	}
 	return cost + int(p.grade)
 }
 
 // spread chooses the witnesses that overlap least, and the earlier of equal candidates. It also returns their overlap.
-func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
+func spread(candidates []place, home place) (ids []wire.NodeID, cost int) {
 	var chosen []place
 	for candidates = slices.Clone(candidates); len(chosen) < pledge.MaxWitnesses && len(candidates) > 0; {
 		best, least := 0, overlap(chosen, candidates[0], home)
@@ -139,7 +159,10 @@ func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 // silent or out of reach for too long. Fresh members within reach fill the other places, and replace kept witnesses where that spreads them better.
 // A silent witness stays if no other member is available.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
-	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
+	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self)
+	if w.cfg.Mirror == nil {
+		home.site = 0 // near witnesses make writes quicker
+	}
 	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
 		return entry(v, id).Fresh(now) && !slices.Contains(kept, id) && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down
 	})
@@ -153,10 +176,14 @@ func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire
 	next, cost := spread(places, home)
 	if len(kept) == pledge.MaxWitnesses {
 		unplaced := slices.ContainsFunc(places[:len(kept)], func(p place) bool { return p.site == 0 })
-		if _, present := spread(places[:len(kept)], home); cost >= present || unplaced {
+		_, present := spread(places[:len(kept)], home)
+		doublings := w.respreads
+		if cost >= present || unplaced {
 			w.spreadAt = now.Mono
+		} else if present-cost > bunched/2 {
+			doublings = min(doublings, urgentRespreads)
 		}
-		if now.Mono < w.spreadAt+respreadAfter<<w.respreads {
+		if now.Mono < w.spreadAt+respreadAfter<<doublings {
 			return
 		}
 		w.spreadAt, w.respreads = now.Mono, min(w.respreads+1, mostRespreads)

@@ -249,6 +249,9 @@ func (p *process) part(member *roster.Member, wait time.Duration) {
 func (p *process) Path(to wire.MachineID) wire.Path {
 	w, peer := p.node.world, p.machineAt(to)
 	link := wire.Path{State: wire.Up, Offers: wire.Offered, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
+	if w.blur != nil {
+		link.RTT += w.blur(p.node, peer)
+	}
 	if w.Unpaired {
 		link.Offers &^= wire.OffersRegister
 	}

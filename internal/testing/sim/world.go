@@ -45,11 +45,12 @@ type World struct {
 	now       time.Duration
 	events    events
 	scheduled uint64
-	maxEvents uint64                      // if set, turns a run that would never end into a failure
-	cuts      map[direction]time.Duration // since when, by sender and receiver
-	heads     map[string]*manifest.Head   // those verified, by key and bytes
-	onWitness func(*Node)                 // if set, is told of each message that a witness or its ward sends
-	garble    func([]byte) []byte         // if set, returns what arrives in place of each message
+	maxEvents uint64                         // if set, turns a run that would never end into a failure
+	cuts      map[direction]time.Duration    // since when, by sender and receiver
+	heads     map[string]*manifest.Head      // those verified, by key and bytes
+	blur      func(a, b *Node) time.Duration // if set, is added to what a link takes for its round trip
+	onWitness func(*Node)                    // if set, is told of each message that a witness or its ward sends
+	garble    func([]byte) []byte            // if set, returns what arrives in place of each message
 	trace     uint64
 	violation error
 	routines  routines
