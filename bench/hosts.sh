@@ -26,24 +26,28 @@ dir=$1 host=$2 bin=${BIN:-$(dirname "$0")/../bin} port=${PORT:-9990} warmup=${WA
 hosts() { awk -v gone=" ${GONE:-} " '{ name = $1; site = $2; role = $4 } NF && !index(gone, " " name " ") && ('"${1:-1}"') { print name }' "$dir/hosts"; }
 drivers() { hosts 'role == "driver"'; }
 servers() { hosts 'role == "server"'; }
-# share prints this machine's place among those on its input, as K/N.
-share() { awk -v host="$host" '$1 == host { k = NR - 1 } END { print k "/" NR }'; }
+# share HOST prints a machine's place among those on its input, as K/N.
+share() { awk -v host="$1" '$1 == host { k = NR - 1 } END { print k "/" NR }'; }
 corpus() { python3 -c 'import json, sys; print(json.load(sys.stdin)[sys.argv[1]])' "$1" <"$dir/bench/corpus.json"; }
 
 # publish NAME COMMAND... offers the command's output to the others, whole or not at all.
 publish() { "${@:2}" >"$dir/$1.part" && mv "$dir/$1.part" "$dir/public/$1"; }
 
-# fetch HOST NAME FILE waits for what a machine publishes.
+# fetch HOST NAME FILE waits for what a machine publishes: for 15 minutes while it answers, and for half a minute once it does not.
 fetch() {
-	curl --silent --fail --connect-timeout 5 --retry 400 --retry-delay 1 --retry-max-time 400 --retry-all-errors --output "$3" "http://$1:$port/$2" ||
-		{ echo "$1 has not published $2" >&2 && return 1; }
+	local began=$SECONDS heard=$SECONDS not_found=22
+	until curl --silent --fail --connect-timeout 10 --speed-time 20 --output "$3" "http://$1:$port/$2"; do
+		(($? != not_found)) || heard=$SECONDS
+		((SECONDS < began + 900 && SECONDS < heard + 30)) || { echo "$1 has not published $2" >&2 && return 1; }
+		sleep 1
+	done
 }
 
-# gather NAME FOLDER fetches a file of every server.
+# gather NAME FOLDER [COMMAND] fetches a file of every server. For one that is lost, the command gets its name and prints the file.
 gather() {
 	local pids=()
 	mkdir -p "$2"
-	for from in $(servers); do fetch "$from" "$1" "$2/$from" & pids+=($!); done
+	for from in $(servers); do { fetch "$from" "$1" "$2/$from" || "${3:-false}" "$from" >"$2/$from"; } & pids+=($!); done
 	for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
@@ -98,7 +102,7 @@ drive() {
 	site=$(awk -v host="$host" '$1 == host { print $2 }' "$dir/hosts")
 	touch "$dir/began"
 	"$bin/tidebench" run --dir "$dir" --seed "$1" --rate "$2" --duration "$3s" --warmup "${warmup}s" --settle 0s \
-		--share "$(drivers | share)" --near "$(hosts "site == \"$site\"" | paste -sd,)" "${@:4}" >/dev/null
+		--share "$(drivers | share "$host")" --near "$(hosts "site == \"$site\"" | paste -sd,)" "${@:4}" >/dev/null
 	find "$dir/bench" -type f -newer "$dir/began" -printf '%f\n' | publish "run-$1.tgz" tar -C "$dir/bench" -c -I 'gzip -1' -T -
 }
 
@@ -130,23 +134,35 @@ machines() {
 		END { print line[int((NR + 1) / 2)], "(the median)"; printf "%d servers: their processes used %.1f cores, and they sent %.0f Mbit/s\n", NR, cores, sent }'
 }
 
+# take_pack SEED DRIVER unpacks what a driver recorded. Each machine passes it on to two more, since it is too large for the driver to send to all.
+take_pack() {
+	local pack=pack-$1-$2 parent
+	parent=$({ echo "$2" && hosts "name != \"$2\"" | sort --random-sort --random-source <(yes "$2"); } |
+		awk -v host="$host" '{ name[NR] = $1 } $1 == host && NR > 1 { print name[int(NR / 2)] }')
+	[[ $parent ]] && fetch "$parent" "$pack" "$dir/$pack" || fetch "$2" "run-$1.tgz" "$dir/$pack"
+	tar -C "$dir/bench" -xzf "$dir/$pack"
+	mv "$dir/$pack" "$dir/public"
+}
+
+# scan SERVER prints what that server's share of the records holds for the sampled searches.
+scan() { "${report[@]}" --share "$(servers | share "$1")" "${logs[@]}"; }
+
 # check needs the writes of every run so far, and not only this one's.
 check() {
-	local report=("$bin/tidebench" report --dir "$dir" --clock-slack 100ms "${@:2}") results=$dir/results/$1
-	mkdir -p "$dir/fetched"
-	for start in "$dir"/start-*; do
-		for from in $(drivers | shuf); do
-			local pack=$dir/fetched/${start##*-}-$from
-			[[ -e $pack ]] || { fetch "$from" "run-${start##*-}.tgz" "$pack.tgz" && tar -C "$dir/bench" -xzf "$pack.tgz" && rm "$pack.tgz" && touch "$pack"; }
-		done
+	local report=("$bin/tidebench" report --dir "$dir" --clock-slack 100ms "${@:2}") results=$dir/results/$1 runs=("$dir"/start-*) pids=()
+	for seed in "${runs[@]##*-}"; do
+		for from in $(drivers); do [[ -e $dir/public/pack-$seed-$from ]] || take_pack "$seed" "$from" & pids+=($!); done
 	done
-	local logs=("$dir/bench/log-$1"-*) scan
-	scan=scan-$1-$(find "$dir/fetched" -type f | wc -l)-$(hosts | wc -l)
-	drivers | grep -qxF "$host" || [[ -e $dir/public/$scan ]] || publish "$scan" "${report[@]}" --share "$(servers | share)" "${logs[@]}"
+	for pid in "${pids[@]}"; do wait "$pid"; done
+	local logs=("$dir/bench/log-$1"-*) scanned
+	scanned=scan-$1-${#runs[@]}-$(hosts | wc -l)
+	drivers | grep -qxF "$host" || [[ -e $dir/public/$scanned ]] || publish "$scanned" scan "$host"
 	[[ $host == "$(drivers | head -1)" ]] || return 0
-	gather "$scan" "$results/$scan"
-	gather "usage-$1" "$results/usage"
-	{ machines "$results/usage" && "${report[@]}" --scans "$results/$scan" --json "$results/report.json" "${logs[@]}"; } | tee "$results/report.txt"
+	gather "usage-$1" "$results/usage" true &
+	local gathering=$!
+	gather "$scanned" "$results/$scanned" scan
+	wait "$gathering"
+	{ machines "$results/usage" && "${report[@]}" --scans "$results/$scanned" --json "$results/report.json" "${logs[@]}"; } | tee "$results/report.txt"
 }
 
 run() {
