@@ -102,7 +102,8 @@ drive() {
 	site=$(awk -v host="$host" '$1 == host { print $2 }' "$dir/hosts")
 	touch "$dir/began"
 	"$bin/tidebench" run --dir "$dir" --seed "$1" --rate "$2" --duration "$3s" --warmup "${warmup}s" --settle 0s \
-		--share "$(drivers | share "$host")" --near "$(hosts "site == \"$site\"" | paste -sd,)" "${@:4}" >/dev/null
+		--share "$(drivers | share "$host")" --near "$(hosts "site == \"$site\"" | paste -sd,)" "${@:4}" >/dev/null ||
+		echo "$host has no log of this run, so its check will fail" >&2 # its writes must still be published
 	find "$dir/bench" -type f -newer "$dir/began" -printf '%f\n' | publish "run-$1.tgz" tar -C "$dir/bench" -c -I 'gzip -1' -T -
 }
 

@@ -13,6 +13,11 @@ At 14 GB a shelf, 64 machines of 16 GiB are the fewest that hold it in memory.
 **The billion again.** The first run missed for causes that no run on one machine had shown: stalls taken for thin uplinks, layers sent again, a storm of dials, and saturated machines. Do their cures hold?
 The median machine was 61% busy, and some have only half of its speed. So this run has 108 servers, for 72.
 
+**The archive of 3 billion again.** Its head stood still for 7 s, and no fold ended. Neither showed at the 40 million that one machine holds, so only the same 64 shelves can say whether the cures work. Ten billion depends on those folds.
+
+**A third billion.** Does a machine's network still jam after a loss of power, or within ten minutes? The jam needs 20 processes with 40,000 connections behind one slow tunnel, which we can only model on one machine.
+It has the same 108 servers as the second, so that a gain is the code's.
+
 ## The setting
 
 `bench/hosts.sh`, in three sites 80, 140 and 200 ms apart, with MTU 1,500 and two drivers in each. The corpus is `field` with no cap, so the largest archive has 55 million records. Each mirror is in another site.
