@@ -230,5 +230,6 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
+| [figures-of-0.3.0](figures-of-0.3.0.md) | The figures of 0.3.0: overloads, greedy clients, mirrors, one large node and OpenSearch |
 | [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |
 | [baseline](baseline.md) | The baseline, and the gain on it |

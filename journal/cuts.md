@@ -87,7 +87,7 @@ A real node with 100 million records, beside 1,000 writes a second. Each row add
 So cuts are most of the gain, and **the step from a depth of 3 to 2 did not show** on this store. The last two rows work because Linux then sees those pages being used, and keeps them.
 A miss there reads its neighbours too, 8 MB on this disk, so a node does that only while all such parts fit in a sixth of its memory.
 
-[Performance](../docs/performance.md#one-large-node) has the final figures: 2,150, 1,890 and 880 asks a second at 15, 50 and 150 million records, against 1,017, 458 and 96. The first two were not pushed until they failed.
+[Performance](figures-of-0.3.0.md#one-large-node) has the final figures: 2,150, 1,890 and 880 asks a second at 15, 50 and 150 million records, against 1,017, 458 and 96. The first two were not pushed until they failed.
 **The target of 1,000 at 150 million is missed.** The cores are full there: the kernel's paging takes 40% of them. With 750 segments, bulks run at 38% of their rate with 12 (target: half; it was 52%).
 Seeking ids costs about 40 ns a segment, and a quarter of that is the id tables, which a filter's false positive now reaches through a check of the whole page.
 

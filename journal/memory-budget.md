@@ -18,7 +18,7 @@ single runs and rough; with no greedy client the p99 was 11 to 14 ms. Memory is 
 | `stalled_heads` | not run | | | 100% | 62 | 2,243 |
 
 Beside stalled uploads no other bulk got through, and beside stalled searches no large search. A delete beside an export waited 9.9 s, and an export by relevance
-was unfinished after 60. [Performance](../docs/performance.md#greedy-clients) has the figures now.
+was unfinished after 60. [Performance](figures-of-0.3.0.md#greedy-clients) has the figures now.
 
 The old bound was two semaphores that charged a request for its declared length before it had sent a byte. So three requests that sent nothing could
 hold either. Neither saw what really took the memory: members' replies, which were copied four times at the owner and three at the planner.
