@@ -25,6 +25,8 @@ type Standing struct {
 	Second bool
 	// Named says that the pledge names the mirror, or is about to.
 	Named bool
+	// ShowsAlone is the last write that reads may show although the mirror has not confirmed it.
+	ShowsAlone uint64
 	// Paired says that the register brings the mirror its entries. Checked then also says that the node leads.
 	Paired bool
 	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
@@ -82,9 +84,8 @@ type Leader struct {
 
 	room atomic.Int64 // as the mirror last reported it
 	hold hold
-	// confirmed is the last batch that the mirror has said it stores, and named says that a Standing has been Named.
+	// confirmed is the last batch that the mirror has said it stores.
 	confirmed atomic.Uint64
-	named     atomic.Bool
 	paired    atomic.Bool // as the last Standing was
 
 	history History // as saved
@@ -137,12 +138,12 @@ func (l *Leader) Status() Status {
 }
 
 // Showable returns the last batch that a read at the node may show, so that no later read at the mirror lacks it. It rises only
-// in a Tick. While the mirror is away all may be shown, since the archive would otherwise be missing until that is back.
+// in a Tick, or with the Standing.
 func (l *Leader) Showable() uint64 {
-	if s := l.Status(); !s.Awaited || s.Problem != nil || l.paired.Load() || !l.named.Load() && !l.cfg.Standing().Named {
+	if !l.Status().Awaited || l.paired.Load() {
 		return math.MaxUint64
 	}
-	return l.confirmed.Load()
+	return max(l.confirmed.Load(), l.cfg.Standing().ShowsAlone)
 }
 
 func (l *Leader) update(change func(*Status)) {
@@ -158,9 +159,6 @@ func (l *Leader) update(change func(*Status)) {
 
 // Tick handles what was received, and ships what is new. It is also due whenever the Standing or the roster has changed.
 func (l *Leader) Tick(now clock.Instant) time.Duration {
-	if l.cfg.Standing().Named {
-		l.named.Store(true)
-	}
 	l.followPairing()
 	if err := l.recallMirror(); err != nil {
 		l.end(err)

@@ -45,9 +45,9 @@ func TestKnownIssues(t *testing.T) {
 			"found size=4; write n0 id=a text=erosion count=10000; kill n0; advance by=40s; search n1 text=dredging",
 			"n0 unreachable",
 		},
-		"a failed write, with a mirror that is not paired": {
+		"a failed write, and then the loss of a node that is not paired": {
 			"found size=4 mirrors=1 unpaired; cut n0 / m0; write n0 id=a text=survey at=0,50; kill m0; heal; advance by=10s; search n1 text=survey of=a0000; " +
-				"kill n0; start m0; advance by=10s; search n1 text=survey of=a0000",
+				"advance by=3s; search n1 text=survey of=a0000; wipe n0; start m0 n0; advance by=60s; search n1 text=survey of=a0000",
 			"[n0/a n0/first]\nsearch n1: complete, 1 eligible, 1 asked; found [n0/first]",
 		},
 		"the mirror of one of two members": {
