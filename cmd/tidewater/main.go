@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newServeCommand(),
 		newClusterCommand(),
+		newJoinCommand(),
 		newNodeCommand(),
 		newStewardCommand(),
 		newMirrorCommand(),

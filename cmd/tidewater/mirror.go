@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -65,27 +66,31 @@ func writeMirrorCard(dir, addr string) error {
 	return card.Write(filepath.Join(dir, steward.CardFile))
 }
 
+// createMirror makes a mirror's folder and its card. One with no addr is outbound-only. m.Listen may be left to follow from addr.
+func createMirror(dir string, m config.Mirror, addr string) (config.PublicKey, error) {
+	m.Listen = cmp.Or(m.Listen, config.ListenFor(cmp.Or(addr, fmt.Sprint(":", config.DefaultPort+2))))
+	key, err := config.CreateMirror(dir, m)
+	if err != nil {
+		return key, err
+	}
+	return key, writeMirrorCard(dir, cmp.Or(addr, roster.NoAddr(key.Key())))
+}
+
 func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
-	listen := config.ListenFor(o.addr)
-	if o.outboundOnly {
-		listen = fmt.Sprint(":", config.DefaultPort+2)
-	} else if err := roster.CheckAddr(o.addr); err != nil {
+	if err := roster.CheckAddr(o.addr); err != nil && !o.outboundOnly {
 		return misuse(err)
 	}
 	card, err := steward.ReadCard(o.card)
 	if err != nil {
 		return err
 	}
-	key, err := config.CreateMirror(o.dir, config.Mirror{Archive: card.Archive, Listen: listen, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)})
+	key, err := createMirror(o.dir, config.Mirror{Archive: card.Archive, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)}, o.addr)
 	if err != nil {
 		return err
 	}
 	first := "Run here"
 	if o.outboundOnly {
 		o.addr, first = roster.NoAddr(key.Key()), fmt.Sprintf("Copy %s from the node's folder into %s, and run here", config.RosterFile, o.dir)
-	}
-	if err := writeMirrorCard(o.dir, o.addr); err != nil {
-		return err
 	}
 	_, err = fmt.Fprintf(out, `Made the mirror of %s.
 Next:

@@ -119,14 +119,10 @@ func makeHosted(folder string, m config.Mirror, addr string, members *roster.Ros
 		return err
 	}
 	defer os.RemoveAll(draft)
-	key, err := config.CreateMirror(draft, m)
-	if err != nil {
+	if _, err := createMirror(draft, m, addr); err != nil {
 		return err
 	}
-	if addr == "" {
-		addr = roster.NoAddr(key.Key())
-	}
-	if err := errors.Join(writeMirrorCard(draft, addr), vfs.WriteFile(vfs.OS(draft), config.RosterFile, members.File())); err != nil {
+	if err := vfs.WriteFile(vfs.OS(draft), config.RosterFile, members.File()); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(draft, folder), vfs.OS(hosted).SyncDir("."))

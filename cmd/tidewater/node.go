@@ -32,9 +32,7 @@ func newNodeCommand() *cobra.Command {
 	requiredFlag(cmd, &o.settings.Archive, "archive", "the archive's name, which cannot change later")
 	o.addrFlags(cmd)
 	cmd.Flags().StringVar(&o.alliance, "alliance", "", "the id of the alliance that it will join, from a steward; members then know it to be empty until it starts")
-	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
-	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
-	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, sealed or anything, which cannot be undone")
+	o.settingsFlags(cmd)
 	card := &cobra.Command{
 		Use: "card", Short: "Write a node's card again, for a mirror or a new charter", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runNodeCard(o, cmd.OutOrStdout()) },
@@ -47,6 +45,12 @@ func newNodeCommand() *cobra.Command {
 func (o *nodeInitOptions) addrFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.addr, "addr", "", "HOST:PORT at which other members reach the node (required, unless it is --outbound-only)")
 	cmd.Flags().BoolVar(&o.outboundOnly, "outbound-only", false, "nobody can dial the node, so it has no address")
+}
+
+func (o *nodeInitOptions) settingsFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
+	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
+	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, sealed or anything, which cannot be undone")
 }
 
 func (o *nodeInitOptions) checkAddr() error {

@@ -36,9 +36,11 @@ func newStewardCommand() *cobra.Command {
 		return cmd
 	}
 	online := func(cmd *cobra.Command) *cobra.Command {
-		cmd.Flags().StringVar(&o.node.URL, "url", "", "a running node through which to submit")
-		cmd.Flags().StringVar(&o.node.Token, "token", "", "a reader token, if that node needs one")
-		cmd.Flags().DurationVar(&o.patience, "wait", time.Minute, "how long to wait for more than half of the members to store the roster")
+		o.onlineFlags(cmd)
+		run := cmd.RunE
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			return steward.InTurn(cmd.Context(), o.dir, func() error { return run(cmd, args) })
+		}
 		return cmd
 	}
 	change := func(use, short string, action roster.Action, args int) *cobra.Command {
@@ -61,6 +63,7 @@ copying roster.pem into the node's folder and restarting the node.`
 	return newGroupCommand("steward", "Found an alliance and change its membership",
 		command("init", "Make a steward's key", cobra.NoArgs, o.makeKey),
 		found,
+		newInviteCommand(&o),
 		online(command("admit CARD", "Admit the node whose card is given", cobra.ExactArgs(1), o.admit)),
 		online(command("admit-mirror CARD", "Let the mirror whose card is given answer for its archive, in place of any other", cobra.ExactArgs(1), o.admitMirror)),
 		change("remove-mirror ARCHIVE", "Stop members asking an archive's mirror", roster.SetMirror, 1),
@@ -71,6 +74,12 @@ copying roster.pem into the node's folder and restarting the node.`
 		submit,
 		command("list", "List the members in the folder's roster file", cobra.NoArgs, o.list),
 	)
+}
+
+func (o *stewardOptions) onlineFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&o.node.URL, "url", "", "a running node through which to submit")
+	cmd.Flags().StringVar(&o.node.Token, "token", "", "a reader token, if that node needs one")
+	cmd.Flags().DurationVar(&o.patience, "wait", time.Minute, "how long to wait for more than half of the members to store the roster")
 }
 
 func (o *stewardOptions) makeKey(_ context.Context, _ []string, out io.Writer) error {
@@ -151,7 +160,10 @@ func (o *stewardOptions) admit(ctx context.Context, args []string, out io.Writer
 	if err != nil {
 		return err
 	}
-	step, err := card.Admission(book.Roster, args[0])
+	if err := card.BindIfUnused(args[0], book.Roster.AllianceID()); err != nil {
+		return fmt.Errorf("%s: %w. Admit a copy of the card", args[0], err)
+	}
+	step, err := card.Admission(book.Roster)
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[0], err)
 	}

@@ -80,14 +80,30 @@ func ReadCard(path string) (Card, error) {
 	return c, nil
 }
 
-// Admission returns the step that admits to r the node of a card, which was read from path. If that is in the node's own
-// folder, and the node is unused, it first binds the node to r's alliance.
-func (c Card) Admission(r *roster.Roster, path string) (roster.Step, error) {
-	if c.Unused && c.Alliance == "" && c.isInUnusedFolder(path) {
-		if err := c.Bind(filepath.Dir(path), r.AllianceID()); err != nil {
-			return roster.Step{}, fmt.Errorf("%w. Admit a copy of the card", err)
-		}
+// MachineKey returns the key of the machine whose card this is.
+func (c Card) MachineKey() ed25519.PublicKey {
+	if c.Mirror.Key != nil {
+		return c.Mirror.Key
 	}
+	return c.Key
+}
+
+// IsIn reports whether r has admitted the card's machine.
+func (c Card) IsIn(r *roster.Roster) bool {
+	m, ok := r.ByKey(c.Key)
+	return ok && m.Archive == c.Archive && (c.Mirror.Key == nil || c.Mirror.Key.Equal(m.Mirror().Key))
+}
+
+// BindIfUnused binds the node of a card that was read from path, if that is in the node's own folder, and the node is unused.
+func (c *Card) BindIfUnused(path string, alliance roster.AllianceID) error {
+	if c.Unused && c.Alliance == "" && c.isInUnusedFolder(path) {
+		return c.Bind(filepath.Dir(path), alliance)
+	}
+	return nil
+}
+
+// Admission returns the step that admits the card's node to r.
+func (c Card) Admission(r *roster.Roster) (roster.Step, error) {
 	if err := c.checkFreeFor(r.AllianceID()); err != nil {
 		return roster.Step{}, err
 	}

@@ -133,3 +133,12 @@ func (b *Book) Key() (ed25519.PublicKey, error) {
 	}
 	return ed25519.PublicKey(key[ed25519.SeedSize:]), nil
 }
+
+// CheckSteward returns an error unless the folder's key may sign the next step.
+func (b *Book) CheckSteward() error {
+	key, err := b.Key()
+	if err == nil && !b.Roster.IsSteward(key) {
+		return fmt.Errorf("the key in %s is no steward's of this alliance", b.dir)
+	}
+	return err
+}

@@ -57,6 +57,9 @@ func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID { return draw(r, o
 // AfterReset returns the witnesses that a member would have if the step after r reset them.
 func AfterReset(r *roster.Roster, owner wire.NodeID) []wire.NodeID { return draw(r, owner, r.Number+1) }
 
+// OfNewcomer returns the witnesses that a member would start with if the step after r admitted it.
+func OfNewcomer(r *roster.Roster) []wire.NodeID { return draw(r, wire.NodeID(r.Slots()), r.Number+1) }
+
 func draw(r *roster.Roster, owner wire.NodeID, salt uint64) []wire.NodeID {
 	ids := ranked(r, owner, salt, pledge.MaxWitnesses, func(wire.NodeID) bool { return true })
 	slices.Sort(ids)
