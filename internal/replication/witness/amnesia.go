@@ -2,6 +2,7 @@ package witness
 
 import (
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/view"
 )
 
 // A disk that was found old may lack wards, so it is in doubt about any member of which it knows nothing. That would keep
@@ -28,6 +29,7 @@ func (w *Witness) hearDropped(m *message) {
 	if !w.cfg.Chain.NoteDropped(m.dropped) {
 		return
 	}
+	w.cfg.View.Write((*view.State).ForgetEmpty)
 	for _, d := range w.state.Wards {
 		if owner, ok := w.roster.ByID(d.Owner); ok && !d.Stamps[header].exists() && w.cfg.Chain.Dropped(owner.Key) {
 			d.Doubt, d.confirmed, d.current, w.dirty = true, false, false, true

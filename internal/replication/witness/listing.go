@@ -69,6 +69,9 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 	if now.Mono < k.mergeFrom {
 		lookBy(k.mergeFrom)
 	}
+	if w.noteEmpty(now) {
+		lookBy(now.Mono + lookEvery)
+	}
 	w.cfg.View.Read(func(v *view.State) {
 		if v.Roster != w.roster {
 			lookBy(now.Mono + retryFirst)

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
 
@@ -71,14 +72,19 @@ func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok b
 	return p, asOf, ok
 }
 
-// NeverStarted reports whether a member had not started by asOf, and so had no records.
-// It could not have, without a read quorum of its first witnesses storing its claim.
-func (ps Pledges) NeverStarted(id wire.NodeID) (asOf clock.Instant, ok bool) {
+// NeverWrote reports whether a member with no manifest had no records at asOf, which is less than a lease ago. It could not have
+// started without a read quorum of its first witnesses storing its claim. Just after its admission they have yet to list it, and
+// just before its first manifest they no longer do. The view's EmptyAsOf covers those two gaps.
+func (ps Pledges) NeverWrote(id wire.NodeID) (asOf clock.Instant, ok bool) {
 	member, ok := ps.view.Roster.ByID(id)
 	if !ok || !ps.current || entry(ps.view, id).Manifest != nil || !mayBeEmpty(member) {
 		return asOf, false
 	}
-	return ps.vouched(member, firstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 })
+	if asOf, ok = ps.vouched(member, firstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 }); ok {
+		return asOf, true
+	}
+	asOf, ok = ps.view.EmptyAsOf[id]
+	return ps.older(asOf, ps.currentAt), ok && ps.now.Age(asOf) < manifest.Lease
 }
 
 // vouched reports whether a read quorum of fresh witnesses publish something about a member that satisfies agrees. asOf

@@ -34,7 +34,7 @@ func (el *eliminator) isEmpty(m *manifest.Manifest) bool {
 // vouchedFor reports whether a silent member's witnesses show that it has written nothing that its manifest lacks.
 func (el *eliminator) vouchedFor(id wire.NodeID) bool {
 	el.readPledges()
-	if _, ok := el.pledges.NeverStarted(id); ok {
+	if _, ok := el.pledges.NeverWrote(id); ok {
 		return true
 	}
 	p, _, ok := el.pledges.Of(id)

@@ -148,7 +148,7 @@ func (el *eliminator) judge(e *view.Entry, t *target) {
 	}
 	if t.silent {
 		el.readPledges()
-		if asOf, ok := el.pledges.NeverStarted(t.id); ok {
+		if asOf, ok := el.pledges.NeverWrote(t.id); ok {
 			el.plan.oldest, t.judgement.Cause = max(el.plan.oldest, el.start.Age(asOf)), manifest.Empty
 			return
 		}

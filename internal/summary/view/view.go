@@ -55,6 +55,11 @@ type State struct {
 	Atlas manifest.Atlas
 	// Outdated says that the node has stored a later roster, which it can use only after a restart.
 	Outdated bool
+	// EmptyAsOf has, for some members that were admitted without records, the latest moment at which each is known to have
+	// acknowledged no write. Like a beat, it counts for one lease.
+	EmptyAsOf map[wire.NodeID]clock.Instant
+	// AdmitsOnce says that the node has checked that no member can have run before the step that admits it.
+	AdmitsOnce bool
 
 	settled atomic.Pointer[roster.Roster] // the last that was found settled
 	firsts  *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
@@ -85,6 +90,7 @@ func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 
 // SetRoster makes room for the members of r and forgets all others.
 func (s *State) SetRoster(r *roster.Roster) {
+	s.noteNewcomers(r)
 	entries := make([]Entry, r.Slots())
 	for _, m := range r.Members {
 		if int(m.ID) < len(s.Entries) {

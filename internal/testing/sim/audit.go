@@ -198,7 +198,7 @@ func (n *Node) auditPledges() {
 			id, known := owner.idIn(v.Roster)
 			p, asOf, ok := pledges.Of(id)
 			var allows func(*record.Record) bool
-			switch emptyAsOf, empty := pledges.NeverStarted(id); {
+			switch emptyAsOf, empty := pledges.NeverWrote(id); {
 			case !known:
 				continue
 			case empty:
