@@ -38,17 +38,18 @@ def search(url: str, conditions: str) -> str:
 
 
 def keep_searching(url: str, stop: threading.Event) -> collections.Counter[str]:
-    outcomes, turns = collections.Counter(), itertools.cycle(SEARCHES)
+    outcomes: collections.Counter[str] = collections.Counter()
+    turns = itertools.cycle(SEARCHES)
     while not stop.wait(0.1):
         outcomes[search(url, next(turns))] += 1
     return outcomes
 
 
 def join(args: argparse.Namespace, url: str, i: int) -> Path:
-    folder, port = args.dir / f"new{i}", args.base_port + 100 + 2 * i
+    folder, port = Path(args.dir, f"new{i}"), args.base_port + 100 + 2 * i
     invite = [args.program, "steward", "invite", folder.name, "--dir", args.dir, "--url", url, "--addr", f"127.0.0.1:{port}", "--expires", "10m"]
     with subprocess.Popen(invite, stdout=subprocess.PIPE, text=True) as steward:
-        code = next(line for line in steward.stdout if line.startswith("tidewater join")).split()[2]
+        code = next(line for line in steward.stdout or () if line.startswith("tidewater join")).split()[2]
         try:
             flags = ["--dir", folder, "--addr", f"127.0.0.1:{port + 1}", "--listen", f"127.0.0.1:{port}"]
             subprocess.run([args.program, "join", code, *flags], check=True, stdout=subprocess.DEVNULL)
@@ -59,13 +60,13 @@ def join(args: argparse.Namespace, url: str, i: int) -> Path:
     return folder
 
 
-def measure(args: argparse.Namespace, nodes: list[subprocess.Popen]) -> None:
+def measure(args: argparse.Namespace, nodes: list[subprocess.Popen[bytes]]) -> None:
     founders = json.loads((args.dir / "cluster.json").read_text())["nodes"]
     first, running = founders[0], founders[: len(founders) - args.down]
     token = {"Authorization": f"Bearer {first['token']}"}
     urllib.request.urlopen(urllib.request.Request(f"{first['url']}/collections/{first['archive']}/bulk", json.dumps(RECORD).encode(), token))
     time.sleep(20)
-    for node in founders[len(running) :]:
+    for node in founders[len(running):]:
         subprocess.run(["kill", (args.dir / node["dir"] / "pid").read_text().strip()], check=True)
         time.sleep(35)
 
@@ -105,7 +106,8 @@ def main() -> None:
     parser.add_argument("--late", type=float, default=0, help="seconds from each newcomer's admission to its start")
     parser.add_argument("--down", type=int, default=0, help="founders that are stopped beforehand")
     parser.add_argument("--base-port", type=int, default=9000)
-    args, nodes = parser.parse_args(), []
+    args = parser.parse_args()
+    nodes: list[subprocess.Popen[bytes]] = []
     try:
         up = ["cluster", "up", "--dir", args.dir, "--nodes", str(args.founders), "--base-port", str(args.base_port)]
         subprocess.run([args.program, *up], check=True, stdout=subprocess.DEVNULL)

@@ -166,13 +166,14 @@ func TestNoAdmissionIsSignedThatWouldStopSearches(t *testing.T) {
 	r := rostertest.New(20, 1).Roster
 	for _, c := range []struct {
 		witnesses, others int
+		version           uint64 // of those that do not run
 		room              bool
-	}{{6, 14, true}, {6, 5, true}, {6, 4, false}, {4, 14, true}, {2, 14, false}} {
+	}{{6, 5, 0, true}, {6, 4, 0, false}, {5, 14, 0, true}, {4, 14, 0, false}, {4, 14, 1, true}, {3, 14, 1, false}} {
 		var network schema.Network
 		left := map[bool]int{true: c.witnesses, false: c.others}
 		for _, m := range r.Members {
 			drawn := slices.Contains(witness.OfNewcomer(r), m.ID)
-			network.Members = append(network.Members, schema.Member{Archive: m.Archive, Fresh: left[drawn] > 0})
+			network.Members = append(network.Members, schema.Member{Archive: m.Archive, Fresh: left[drawn] > 0, ManifestVersion: c.version})
 			left[drawn]--
 		}
 		if err := checkRoom(r, network); (err == nil) != c.room {

@@ -29,19 +29,24 @@ func awaitRoom(ctx context.Context, node client.Client, r *roster.Roster, patien
 }
 
 // checkRoom refuses an admission that would stop searches. Until the newcomer starts, those that run must be half of the
-// new roster, or planners doubt it. They must also be a read quorum of its witnesses, or it can neither start nor be listed as empty.
+// new roster, or planners doubt it. They must also be a read quorum of its witnesses, or it cannot start.
+// Listing it as empty may take one more. That is asked only if a witness has yet to start, so that members who are down block no more than they must.
 func checkRoom(r *roster.Roster, network schema.Network) error {
 	drawn := witness.OfNewcomer(r)
 	var silent []string
-	running, witnesses := 0, 0
+	running, witnesses, need := 0, 0, pledge.ReadQuorum(len(drawn))
 	for _, seen := range network.Members {
-		if m, ok := r.ByArchive(seen.Archive); !ok || !seen.Fresh {
-			silent = append(silent, seen.Archive)
-		} else if running++; slices.Contains(drawn, m.ID) {
-			witnesses++
+		m, ok := r.ByArchive(seen.Archive)
+		isDrawn := ok && slices.Contains(drawn, m.ID)
+		if seen.Fresh {
+			if running++; isDrawn {
+				witnesses++
+			}
+		} else if silent = append(silent, seen.Archive); isDrawn && seen.ManifestVersion == 0 {
+			need = witness.NeededToList(len(drawn))
 		}
 	}
-	if running >= roster.Half(len(r.Members)+1) && witnesses >= pledge.ReadQuorum(len(drawn)) {
+	if running >= roster.Half(len(r.Members)+1) && witnesses >= need {
 		return nil
 	}
 	return fmt.Errorf("nothing was signed, since one more member would stop searches while these %d are not running: %.300s. Start them, or remove those that are gone for good",

@@ -35,7 +35,8 @@ func newJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "join CODE", Short: "Make a node or a mirror, and have it admitted, by a steward's code", Args: cobra.MinimumNArgs(1),
 		Long: `Make the folder of a node or a mirror, and have it admitted, by the code that
-"tidewater steward invite" printed. If this is cut short, run it again with the same folder.`,
+"tidewater steward invite" printed. If this is cut short, run it again with the same folder,
+which keeps the settings that it was made with.`,
 		Example: "  tidewater join CODE --addr crew.example.org:7701\n  tidewater join CODE --outbound-only",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if j.code, err = invite.ParseCode(strings.Join(args, "")); err != nil {

@@ -72,6 +72,11 @@ func (d *ward) mergeQuorum(witnesses int) int {
 	return pledge.ReadQuorum(witnesses)
 }
 
+// NeededToList returns how many of a newcomer's witnesses must run for it to be listed as empty: a read quorum, each of which can merge.
+func NeededToList(witnesses int) int {
+	return min(max(pledge.ReadQuorum(witnesses), new(ward).mergeQuorum(witnesses)+1), witnesses)
+}
+
 // inquire asks the witnesses that have yet to testify, and returns when to ask again.
 func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (due time.Duration) {
 	if d.wait == 0 || now.Mono >= d.askedAt+d.wait {
