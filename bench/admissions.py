@@ -51,7 +51,7 @@ def join(args: argparse.Namespace, url: str, i: int) -> Path:
     with subprocess.Popen(invite, stdout=subprocess.PIPE, text=True) as steward:
         code = next(line for line in steward.stdout or () if line.startswith("tidewater join")).split()[2]
         try:
-            flags = ["--dir", folder, "--addr", f"127.0.0.1:{port + 1}", "--listen", f"127.0.0.1:{port}"]
+            flags = ["--dir", str(folder), "--addr", f"127.0.0.1:{port + 1}", "--listen", f"127.0.0.1:{port}"]
             subprocess.run([args.program, "join", code, *flags], check=True, stdout=subprocess.DEVNULL)
         except subprocess.CalledProcessError:
             steward.terminate()

@@ -141,6 +141,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [forks](forks.md) | A roster as a function of its entries |
 | [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
+| [invitations](invitations.md) | Joining by one code, and admissions that refuse no search |
 | [tagged-formats](tagged-formats.md) | Formats that a later release can add to |
 
 | Superseded | Subject | By |
