@@ -296,7 +296,7 @@ func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
 	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 	frame := append(relay.frameTo(victim), byte(itemLater), 0, 3, 1, 2, 3)
 	it := whole(t, owner.signed())
-	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {keeper.FirstMessage + 9, 1}, it.append(frame, flagShort, 0)} {
+	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {keeper.FirstMessage + 19, 1}, it.append(frame, flagShort, 0)} {
 		if err := victim.deliver(relay, body); err != nil {
 			t.Errorf("%x: %v", body, err)
 		}

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -21,8 +20,9 @@ func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
 	if kind == msgGet {
 		var top tier.Name
 		wanted, offset := sliceSet(r.Uvarint()), r.Int(tier.MaxLayerSize)
-		if copy(top[:], r.Take(len(top))); r.Done() == nil {
-			k.serve(sender, id, &name, &top, wanted, offset)
+		copy(top[:], r.Take(len(top)))
+		if chunks := 1 + int(r.Byte()); r.Done() == nil {
+			k.serve(sender, id, chunkID{name, wanted, offset}, &top, chunks)
 		}
 		return r.Done()
 	}
@@ -35,14 +35,31 @@ func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
 	if f.overdue = slices.DeleteFunc(f.overdue, func(id wire.NodeID) bool { return id == from }); !asked && (len(body) > 2*cheapBytes || offset > 0) {
 		return nil
 	}
-	defer k.ask()
+	defer func() {
+		if due := k.now + k.pump(); due+minPause/2 < k.nextPump {
+			k.nextPump = due
+			k.cfg.Wake()
+		}
+	}()
+	if kind == msgLater {
+		if awaited {
+			k.putOff(f)
+		}
+		return r.Done()
+	}
+	if asked {
+		transferLimit.Borrow(&k.receiving, k.now, int64(min(len(body)/speedOf(int(f.LayerSize)), chunkSize)))
+	}
 	gained, err := k.take(f, &r, asked)
 	if gained && err == nil {
-		f.asking, f.failures, f.due, f.source, f.proven, f.overdue = false, 0, 0, from, true, nil
+		if f.more = min(f.more+1, maxSpeed-1); f.failures > 0 || f.due-k.now < 2*askTimeout {
+			f.more = 0
+		}
+		f.asking, f.failures, f.due, f.putOffAt, f.source, f.proven, f.overdue = false, 0, 0, 0, from, true, nil
 	} else if awaited {
 		k.fail(f)
 	}
-	if k.pursue(id); k.owners[id].fetch != f && k.owners[id].fetch != nil && !k.owners[id].fetch.proven {
+	if k.pursue(id); k.owners[id].fetch != f && k.owners[id].fetch != nil && (k.owners[id].fetch.cheap() || !k.owners[id].fetch.duty && !f.duty) {
 		k.owners[id].fetch.source, k.owners[id].fetch.proven = from, true
 	}
 	if k.onHeap > heapBytes {
@@ -52,53 +69,13 @@ func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
 	return err
 }
 
-// serve answers with as many whole layers as fit in a chunk, or else with a part of the first. A busy node sends none.
-func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, name, top *tier.Name, wanted sliceSet, offset int) {
-	const messageCost = 2 << 10
-	if !serveOne.Take(&k.served[to.Member()], k.now, messageCost) {
-		return
-	}
-	k.startMessage(msgChunk, id, name)
-	k.out = binary.AppendUvarint(k.out, uint64(offset))
-	empty, limit := len(k.out), k.serveLimit()
-	for _, l := range k.layersFrom(id, name, top, wanted) {
-		before, n := len(k.out), min(l.SentSize()-offset, chunkSize)
-		if n <= 0 || before > empty && (before+n > chunkSize || offset > 0) || !serveOne.Has(k.served[to.Member()], k.now, int64(n+messageCost)) || !limit.Take(&k.serving, k.now, int64(n)) {
-			break
-		}
-		serveOne.Spend(&k.served[to.Member()], k.now, int64(n))
-		var sound bool
-		if k.out, sound = l.AppendSent(binary.AppendUvarint(binary.AppendUvarint(l.Append(k.out), uint64(l.SentSize())), uint64(n)), offset, n); !sound {
-			k.out = k.out[:before]
-			break
-		}
-	}
-	k.send(to, k.out)
-}
-
-// layersFrom returns those that are held of some slices of a tier, and then those above them up to another.
-func (k *Keeper) layersFrom(id wire.NodeID, name, top *tier.Name, wanted sliceSet) (layers []*tier.Layer) {
-	var above []*tier.Layer
-	for slice := range wanted.all {
-		s := manifest.SliceNamed(k, id, slice, name)
-		if s == nil {
-			continue
-		}
-		if whole := manifest.SliceNamed(k, id, slice, top); whole != nil && slices.Contains(whole.Layers, s.Top()) {
-			above = append(above, whole.Layers[len(s.Layers):]...)
-		}
-		layers = append(layers, s.Top())
-	}
-	return append(layers, above...)
-}
-
 // take reads the layers of an answer, and reports whether they were of any use. Only a source that was asked may send a part of one.
 func (k *Keeper) take(f *fetch, r *wire.Reader, asked bool) (gained bool, err error) {
 	o, wanted := &k.owners[f.owner], f.slices
 	most := max(int(o.sliceSize), maxOffer) // a keeper may have been offered a layer whose size its owner then misstates
 	for r.Len() > 0 {
 		label, size, data := tier.ReadLabel(r), r.Int(most), r.Bytes()
-		if r.Err() != nil || len(data) != min(size-len(f.got), chunkSize) {
+		if r.Err() != nil || len(data) < min(size-len(f.got), chunkSize) || len(data) > size-len(f.got) {
 			return gained, wire.ErrMalformed
 		}
 		if !wanted.has(int(label.Slice)) || f.got != nil && label.Slice != f.label.Slice || !asked && len(data) < size {

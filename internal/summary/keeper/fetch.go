@@ -1,13 +1,12 @@
 package keeper
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
-	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
@@ -16,11 +15,12 @@ import (
 // FirstMessage is the lowest first byte of a keeper's messages, which all take the bulk lane. Those of release 0.3.0
 // have the first four, and each release drops the other's. Numbers are varints.
 //
-//	msgGet     | owner | name (16) | a bit for each slice | offset in the first | name of the top of its stack (16)
+//	msgGet     | owner | name (16) | a bit for each slice | offset in the first | name of the top of its stack (16) | how many more chunks of that layer may come at once (1)
 //	msgChunk   | owner | name (16) | offset | for each layer that the sender has of that tier and those above, up to chunkSize in all: label | its bytes | length | those from the offset
 //	msgOffer   | a field for each layer that is sent unasked (offer.go): owner | label | its bytes. And perhaps one that asks for a receipt
 //	msgRelay   | the same, from their owner, to be passed on as an offer
 //	msgReceipt | the number that was asked for
+//	msgLater   | owner | name (16) | offset. It answers a msgGet that should be sent again soon
 const FirstMessage = 0x40
 
 const (
@@ -29,6 +29,7 @@ const (
 	msgOffer
 	msgRelay
 	msgReceipt
+	msgLater
 )
 
 const (
@@ -41,11 +42,11 @@ const (
 	// A node has at most this many requests, for this many bytes, under way.
 	maxAsking      = 32
 	maxAskingBytes = 4 * chunkSize
+	// A source that says "later" is asked again after a quarter of the time that it has been waited for, within these bounds.
+	minPause, maxPause = 100 * time.Millisecond, 3 * time.Second
 	// A request times out after askTimeout, and as much again for each timedBytes that it asks for.
 	askTimeout = time.Second
 	timedBytes = chunkSize / 2
-	// A remote keeper is taken as a source one time in remoteOdds. From a geostationary line all are remote.
-	remoteOdds = 8
 	// quickTries is how many sources are tried before the waits begin to grow.
 	quickTries = 10
 	// After a failure, up to cheapBytes are asked of further sources at once.
@@ -54,26 +55,6 @@ const (
 	// maxPartialBytes is how much of unfinished layers may be on the heap before no other large one is begun.
 	maxPartialBytes = 128 << 20
 )
-
-// A popular owner says that it is busy, and its keepers then ask each other.
-var (
-	serveOne = ratelimit.Limit{PerSecond: 16 << 20, Burst: 16 << 20}
-	relayOne = ratelimit.Limit{PerSecond: 64 << 10, Burst: 2 << 20}
-	serveAll = ratelimit.Limit{PerSecond: 32 << 20, Burst: 32 << 20}
-)
-
-// serveLimit is serveAll, or half of this machine's uplink if that is less. More would only wait in its queues until the
-// keepers had given up and asked again.
-func (k *Keeper) serveLimit() ratelimit.Limit {
-	self := k.cfg.Self.FirstMachine()
-	if k.cfg.OwnOnly {
-		self = k.cfg.Self.Machine(1)
-	}
-	if rate := int64(k.cfg.Net.Path(self).Rate); rate > 0 && rate/2 < serveAll.PerSecond {
-		return ratelimit.Limit{PerSecond: (rate + 1) / 2, Burst: max(rate, chunkSize)}
-	}
-	return serveAll
-}
 
 // fetch is some layers of one tier on their way.
 type fetch struct {
@@ -90,13 +71,18 @@ type fetch struct {
 	overdue  []wire.NodeID // the sources whose requests for the next chunk timed out. Their answers still count
 	proven   bool          // source has just served layers of the owner's
 	asking   bool
+	more     byte          // chunks that the next answer may have beyond one. It grows while answers come promptly
 	failures int           // since the last chunk that came
 	bad      int           // whole layers that could not be used
+	putOffAt time.Duration // when source first said "later" about the next chunk, or zero
 	due      time.Duration // when the request times out, or the next may go
 }
 
 // chunk returns about the bytes of the answer to the next request.
 func (f *fetch) chunk() int { return int(min(int64(f.LayerSize)*int64(f.slices.len()), chunkSize)) }
+
+// cheap reports whether every keeper may as well ask the owner.
+func (f *fetch) cheap() bool { return f.chunk() <= cheapBytes }
 
 func (k *Keeper) startFetch(id wire.NodeID, t *tier.Listed, lacking sliceSet) {
 	o := &k.owners[id]
@@ -108,13 +94,8 @@ func (k *Keeper) startFetch(id wire.NodeID, t *tier.Listed, lacking sliceSet) {
 		k.fetching = append(k.fetching, o.fetch)
 		return
 	}
-	// Of a large fold that is not yet in use, one keeper of the group fetches the layer from its owner, and the others from that one.
-	if t.LayerSize <= maxOffer {
+	if offered(t, o.stack) {
 		o.fetch.due = o.offeredBy
-	} else if group := slices.DeleteFunc(slices.Clone(k.members[k.group]), func(m wire.NodeID) bool { return m == id }); len(group) > 0 && !lists(o.stack, t.Name) {
-		if first := group[int(t.Name[0])%len(group)]; k.serves(first) {
-			o.fetch.source, o.fetch.proven, o.fetch.due = first, true, k.now+manifest.FetchTime(t)/3
-		}
 	}
 	k.fetching = slices.Insert(k.fetching, 0, o.fetch) // others rely on these
 }
@@ -129,10 +110,20 @@ func (k *Keeper) endFetch(f *fetch) {
 
 // fail puts off a fetch. The first few sources are tried in quick succession.
 func (k *Keeper) fail(f *fetch) {
-	f.asking, f.due = false, k.now
+	f.asking, f.due, f.putOffAt = false, k.now, 0
 	f.failures++
 	if n := f.failures + 3*f.bad - quickTries; n > 0 {
 		f.due += min(250*time.Millisecond<<min(n, 8), maxBackoff)
+	}
+}
+
+// putOff takes a source's word that it will have the chunk, or time to send it, later. One that says so for too long has failed.
+func (k *Keeper) putOff(f *fetch) {
+	f.putOffAt = cmp.Or(f.putOffAt, k.now)
+	if waited := k.now - f.putOffAt; f.cheap() || waited > 2*manifest.FetchTime(&f.Listed) {
+		k.fail(f)
+	} else {
+		f.asking, f.due = false, k.now+min(max(waited/4, minPause), maxPause)
 	}
 }
 
@@ -141,8 +132,12 @@ func (k *Keeper) pump() (wait time.Duration) {
 	wait = idle
 	k.ask()
 	for _, f := range k.fetching {
-		if f.due > k.now && (f.asking || f.failures > 0 || f.proven) {
+		switch {
+		case f.due <= k.now:
+		case f.asking || f.failures > 0:
 			wait = min(wait, max(f.due-k.now, askTimeout/4))
+		case !f.cheap():
+			wait = min(wait, max(f.due-k.now, minPause))
 		}
 	}
 	return wait
@@ -171,7 +166,11 @@ func (k *Keeper) ask() {
 		if f.asking || k.now < f.due || partial > maxPartialBytes && f.got == nil && f.LayerSize > chunkSize {
 			continue
 		}
-		if !f.proven || f.failures > 0 {
+		if !f.cheap() && !transferLimit.Has(k.receiving, k.now, chunkSize) {
+			f.due = transferLimit.When(k.receiving, chunkSize)
+			continue
+		}
+		if f.putOffAt == 0 && (!f.proven || f.failures > 0) {
 			f.source = k.pickSource(f, 0)
 		}
 		slowness := 1 + f.chunk()*(1+min(f.failures, 9))/timedBytes + min(max(f.failures-quickTries, 0), 9)
@@ -183,36 +182,12 @@ func (k *Keeper) ask() {
 		}
 		k.startMessage(msgGet, f.owner, &f.Name)
 		k.out = binary.AppendUvarint(binary.AppendUvarint(k.out, uint64(wanted)), uint64(len(f.got)))
-		k.out = append(k.out, f.top[:]...)
+		k.out = append(append(k.out, f.top[:]...), f.more)
 		k.send(k.machineOf(f.source, f.owner), k.out)
 		for extra := min(f.failures, maxExtraSources); extra > 0 && f.chunk() <= cheapBytes; extra-- {
 			k.send(k.machineOf(k.pickSource(f, extra), f.owner), k.out)
 		}
 	}
-}
-
-// pickSource takes turns between the owner and its keepers.
-func (k *Keeper) pickSource(f *fetch, later int) wire.NodeID {
-	turn := f.failures + f.bad + later
-	if turn%3 == 0 && k.cfg.Net.Path(k.machineOf(f.owner, f.owner)).State != wire.Down {
-		return f.owner
-	}
-	group := manifest.SliceGroup(f.owner, bits.TrailingZeros32(uint32(f.slices)), k.groups)
-	if k.small.Load() && turn%3 == 2 { // any member is likely to have it
-		group = k.cfg.Rand.IntN(k.groups)
-	}
-	members := k.members[group]
-	for try := 0; try < 8 && len(members) > 0; try++ {
-		if id := members[k.cfg.Rand.IntN(len(members))]; k.serves(id) {
-			return id
-		}
-	}
-	return f.owner
-}
-
-// serves reports whether a keeper is worth fetching from.
-func (k *Keeper) serves(id wire.NodeID) bool {
-	return k.reachable(id) && (!k.cfg.Net.Path(id.FirstMachine()).Remote() || k.cfg.Rand.IntN(remoteOdds) == 0)
 }
 
 func (k *Keeper) startMessage(kind byte, id wire.NodeID, name *tier.Name) {
@@ -245,7 +220,7 @@ func (k *Keeper) Receive(now time.Duration, from wire.MachineID, body []byte) (e
 	k.stats.BytesReceived += uint64(len(body))
 	switch kind := body[0]; {
 	case int(from.Member()) >= len(k.owners): // the two rosters differ
-	case kind == msgGet || kind == msgChunk:
+	case kind == msgGet || kind == msgChunk || kind == msgLater:
 		err = k.receiveChunk(from, body)
 	case (kind == msgOffer || kind == msgRelay) && !k.cfg.OwnOnly:
 		err = k.receiveOffer(from, body)

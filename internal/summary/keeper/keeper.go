@@ -77,6 +77,9 @@ type Keeper struct {
 	served, relayed []ratelimit.Bucket // by NodeID
 	relay           relay
 	serving         ratelimit.Bucket
+	receiving       ratelimit.Bucket          // under transferLimit
+	lastSent        map[wire.NodeID]sentChunk // by receiver
+	nextPump        time.Duration             // when the next Tick is due for the fetches
 	fetching        []*fetch
 	delivery        delivery
 	plan
@@ -90,7 +93,7 @@ type Keeper struct {
 // Open finds the layers that an earlier run left on disk. They are checked when
 // a manifest names them.
 func Open(cfg Config) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, stock: stock{opener: tier.Open}}
+	k := &Keeper{cfg: cfg, lastSent: map[wire.NodeID]sentChunk{}, stock: stock{opener: tier.Open}}
 	if err := k.scan(); err != nil {
 		return nil, fmt.Errorf("list kept layers: %w", err)
 	}
@@ -138,7 +141,7 @@ func (k *Keeper) Tick(now time.Duration) time.Duration {
 		k.relist(id)
 	}
 	wait := min(k.passOn(), k.replan(), k.pump())
-	if now >= k.nextTidy {
+	if k.nextPump = now + wait; now >= k.nextTidy {
 		k.nextTidy = now + tidyEvery
 		k.tidy()
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
@@ -16,7 +17,7 @@ import (
 // So the owner sends them unasked, ahead of the manifest. In a large alliance it sends each to one member
 // of the group, the relay, which passes on all that it has had in one message. A layer that is lost is fetched.
 const (
-	// maxOffer is the largest layer that is sent unasked, as it is stored.
+	// maxOffer is the largest layer that is taken unasked, as it is stored.
 	maxOffer = 256 << 10
 	// offerWait is how long a keeper waits for such a layer, once a manifest has named it, before it asks.
 	offerWait = time.Second
@@ -27,6 +28,14 @@ const (
 	// maxTransient bounds the heap of the layers that no manifest lists.
 	maxTransient = 64 << 20
 )
+
+var relayOne = ratelimit.Limit{PerSecond: 64 << 10, Burst: 2 << 20}
+
+// offered reports whether a tier's layers are sent unasked. They all leave at once, so they must be small, and smaller still if
+// the tier is not yet in use and there is time to fetch them.
+func offered(t *tier.Listed, inUse []tier.Listed) bool {
+	return t.LayerSize <= maxOffer/16 || t.LayerSize <= maxOffer/4 && lists(inUse, t.Name)
+}
 
 // relay is the layers that this node is to pass on to its group.
 type relay struct {
@@ -87,7 +96,7 @@ func (k *Keeper) offer(m, before *manifest.Manifest) {
 		known.stack = stack[:len(stack)-1] // those are from an earlier run
 	}
 	for t := range tiersOf(m.Stack(), m.NextStack()) {
-		if !known.lists(t.Name) && t.LayerSize <= maxOffer {
+		if !known.lists(t.Name) && offered(t, m.Stack()) {
 			fresh = append(fresh, t)
 		}
 	}

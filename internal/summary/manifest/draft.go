@@ -35,7 +35,7 @@ func (d *draft) announces() bool { return d != nil && len(d.stack.filed()) > d.k
 
 // FetchTime returns how long keepers get for a tier of the next stack, once they have heard of it.
 func FetchTime(t *tier.Listed) time.Duration {
-	const least, layerRate = 2 * time.Second, 128 << 10
+	const least, layerRate = 2 * time.Second, 64 << 10
 	return min(least+time.Duration(t.LayerSize)*time.Second/layerRate, longestFetchTime)
 }
 
