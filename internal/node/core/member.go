@@ -157,8 +157,8 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
-		Snapshot: m.published,
-		Pending:  m.Store.InheritsPending,
+		Snapshot: m.published, AskPartner: m.askForTiers,
+		Pending: m.Store.InheritsPending,
 		MayVouch: func(now clock.Instant) bool {
 			return m.Witness.Leased(now) && (!m.paired() || m.Register.Status().Leased(now))
 		},

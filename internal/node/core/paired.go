@@ -89,7 +89,7 @@ func (m *Mirror) pair(s *serving) error {
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: owner.ID, Ordinal: self.Ordinal(), Entropy: cfg.Entropy,
 		Alliance: s.node.Alliance, Release: cfg.Release, About: cfg.About,
 		Snapshot: func() manifest.Snapshot { return s.Store.Snapshot() },
-		Pending:  s.Store.InheritsPending,
+		Pending:  s.Store.InheritsPending, AskPartner: s.askForTiers,
 		MayVouch: func(now clock.Instant) bool { return s.Register.Status().Leased(now) },
 		FirstEra: func() manifest.Era { return m.lineage.Load().FirstEra() },
 		Wake:     func() { cfg.Wake(Gossiping) }, WakeMaintain: func() { cfg.Wake(Summarising) },

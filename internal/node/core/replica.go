@@ -52,6 +52,7 @@ func (r *replica) openRegister(owner *roster.Member, process uint64, link regist
 	cfg := &r.cfg
 	r.key, r.courier = register.KeyOf(owner.Key), witness.NewCourier(r.Publisher, cfg.Net, current)
 	r.Store.Cover(r.widen)
+	r.errands.Handle(mirror.ShareTiers, r.shareTiers)
 	r.Register, err = register.Open(register.Config{
 		Archive: register.Archive{Alliance: current().Alliance(), First: r.key}, Key: cfg.Key, Process: process,
 		Log: replicaLog{r.Store, r}, Link: link, Witnesses: r.courier, Clock: cfg.Clock, Holds: holds, Failed: cfg.Failed,

@@ -28,6 +28,8 @@ const (
 	TellTime
 	// ShareTokens gives a mirror the tokens of its node.
 	ShareTokens
+	// ShareTiers reads the word filters of the machine that signs the manifests.
+	ShareTiers
 	errandKinds
 )
 

@@ -46,6 +46,14 @@ func Purged(dir vfs.FS) (bool, error) {
 	return false, RequestPurge(dir)
 }
 
+// NeverPurged reports whether the store's folder is sure to have no mark of a purge, finished or not.
+func (s *Store) NeverPurged() bool {
+	return !slices.ContainsFunc([]string{purgeAsked, purgeBegun, purgeDone}, func(name string) bool {
+		found, err := exists(s.cfg.FS, name)
+		return found || err != nil
+	})
+}
+
 func exists(dir vfs.FS, name string) (bool, error) {
 	f, err := dir.OpenRead(name)
 	if err != nil {

@@ -97,6 +97,10 @@ func (p *Publisher) prepare(next job, now clock.Instant, before storeSize) error
 	if b.keyed {
 		f.live, f.lost, f.pending, f.purges = p.words.stack, p.words.lost, p.words.pending.all(), p.keysBuilt.store.purges
 		f.embargoes, f.hidings = p.until, p.keysBuilt.store.hidings
+		f.inUse, f.shared = f.live, p.sharedLocked()
+	}
+	if next == copyTiers { // the runs at hand lack what the old base passes, so the store gives all that lies on the copy
+		f.live, f.shared, f.lost = p.copy.stack, len(p.copy.stack), true
 	}
 	p.mu.Unlock()
 	snap := p.cfg.Snapshot()
@@ -113,6 +117,7 @@ func (p *Publisher) prepare(next job, now clock.Instant, before storeSize) error
 	var err error
 	if b.keyed {
 		err = f.run(d, snap)
+		d.kept = min(d.kept, f.inUse.common(f.live.names()))
 	} else {
 		d.outline, d.hidden, err = p.buildOutlines(snap)
 	}

@@ -20,6 +20,8 @@ import (
 type files struct {
 	vfs.FS
 	last uint64 // the highest number in use
+	// copying names the files of a copy that is under way; see share.go.
+	copying []string
 }
 
 func tierName(number uint64) string { return fmt.Sprintf("%08d.tier", number) }
@@ -30,12 +32,12 @@ func (fs *files) next() uint64 {
 	return fs.last
 }
 
-// sweep removes all but the checkpoint and the files of some tiers.
+// sweep removes all but the checkpoint, a copy that is under way, and the files of some tiers.
 func (fs *files) sweep(filed stack) error {
 	names, err := fs.List(".")
 	for _, name := range names {
 		uses := func(t *ownTier) bool { return name == tierName(t.file) || t.hasRun && name == runName(t.file) }
-		if name != checkpointName && !slices.ContainsFunc(filed, uses) {
+		if name != checkpointName && !slices.Contains(fs.copying, name) && !slices.ContainsFunc(filed, uses) {
 			err = errors.Join(err, fs.Remove(name))
 		}
 	}

@@ -21,6 +21,10 @@ type fold struct {
 	lost    bool
 	before  summary.Position
 
+	// inUse is live, unless that is a copy of the other machine's. The fold leaves so many shared tiers alone if it can.
+	inUse  stack
+	shared int
+
 	narrows   bool               // it is to be rid of deleted records
 	purges    int                // that the live stack has followed
 	hidings   uint64             // likewise
@@ -35,7 +39,7 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 	defer func() {
 		f.inputs.staging.clear()
 		if f.inputs.clear(); err != nil {
-			err = errors.Join(err, f.files.sweep(f.live.filed()))
+			err = errors.Join(err, f.files.sweep(f.inUse.filed()))
 		}
 	}()
 	store := d.built.store
@@ -88,7 +92,8 @@ func (f *fold) choose(snap Snapshot, store storeSize, largest weight) (kept, mer
 	if f.lost || f.narrows {
 		usable, added = filed, weight{records: max(store.records-filed.weight().records, 0)}
 	}
-	return min(filed.foldSurvivors(added, largest), maxFiled-1), len(usable)
+	shared := min(f.shared, len(filed))
+	return min(shared+filed[shared:].foldSurvivors(added, largest), maxFiled-1), len(usable)
 }
 
 // clean returns how many tiers are not worth rebuilding, since they have no more than a quarter of the deleted and replaced records.

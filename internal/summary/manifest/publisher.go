@@ -70,6 +70,8 @@ type Config struct {
 	MayVouch func(clock.Instant) bool
 	// FirstEra, if not nil, gives Head.FirstEra.
 	FirstEra func() Era
+	// AskPartner, if not nil, passes a request to Share at the archive's other machine. It calls done once, and must not block.
+	AskPartner func(request []byte, done func(reply []byte, err error))
 }
 
 // Publisher keeps its node's summary wider than its store, and signs and vouches
@@ -103,6 +105,7 @@ type Publisher struct {
 	signer
 	upkeep
 	hiding
+	sharing
 }
 
 // foldAtOpen is the most records among which OpenPublisher seeks those that the checkpoint lacks, before it
@@ -113,6 +116,7 @@ const foldAtOpen = 2_000_000
 // it cannot read leaves the summary wide, for Maintain to report. It signs nothing until Start.
 func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
 	p := &Publisher{cfg: cfg, files: files{FS: cfg.FS}, wall: record.Time(now.Wall)}
+	p.askAt = now.Mono + askEvery
 	snap := cfg.Snapshot()
 	defer snap.Release()
 	from, store := snap.Summaries(), measure(snap)

@@ -53,6 +53,7 @@ type history struct {
 	t *testing.T
 	d dice
 
+	follower    *manifest.Publisher // the archive's other machine, or nil
 	incarnation uint64
 	backup      *manifesttest.Store
 	unfinished  []func() // writes that are widened for but not applied
@@ -172,8 +173,12 @@ func (h *history) records(n, words int) (records []*record.Record) {
 }
 
 func (h *history) begin(records []*record.Record) (finish func()) {
-	done := h.Widen(records)
+	done, followed := h.Widen(records), func() {}
+	if h.follower != nil {
+		followed = h.follower.Widen(records)
+	}
 	return func() {
+		defer followed()
 		if h.d.IntN(20) > 0 { // or else the store refused it
 			h.store.Apply(records)
 		}

@@ -77,6 +77,7 @@ const (
 	foldKeys         // those that the larger tiers lack, into one new tier
 	narrowKeys       // the same, from the store, for as many tiers as have deleted records
 	coverLapsed      // the records whose embargoes the store's clock has passed
+	copyTiers        // from the archive's other machine, a piece at a time
 )
 
 // upkeep is the part of a Publisher's state that decides what to rebuild and when. mu guards it.
@@ -117,6 +118,15 @@ func (p *Publisher) damagedLocked(now time.Duration) bool {
 
 // nextJobLocked returns the next job and how long until it is due.
 func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time.Duration) {
+	next, wait := p.nextRebuildLocked(now, store)
+	if untilCopy := p.untilCopyLocked(now, store); wait > max(untilCopy, 0) {
+		return copyTiers, untilCopy
+	}
+	return next, wait
+}
+
+// nextRebuildLocked is nextJobLocked for the jobs that need no other machine.
+func (p *Publisher) nextRebuildLocked(now time.Duration, store storeSize) (job, time.Duration) {
 	p.observeLocked(now, store)
 	v := p.words
 	if p.until.Lapsed(property.Members, store.clock) && now >= max(p.coverAt, p.retryAt) {
@@ -150,11 +160,11 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost:
 		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
-	case v.stack.needsFold(largestTier(store.records)):
+	case v.stack[p.sharedLocked():].needsFold(largestTier(store.records)):
 		return foldKeys, 0
 	case p.outlineBuilt.narrowingDue(now, pace, store):
 		return buildOutline, 0
-	case p.keysBuilt.narrowingDue(now, pace, store):
+	case p.keysBuilt.narrowingDue(now, pace, store) && p.sharedLocked() == 0:
 		return narrowKeys, 0
 	}
 	p.load.waiting = false
@@ -221,6 +231,8 @@ func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 		err = p.adopt(now.Mono)
 	case coverLapsed:
 		err = p.coverLapsed(now.Mono)
+	case copyTiers:
+		err = p.copyTiers(now, store)
 	default:
 		err = p.prepare(next, now, store)
 	}
