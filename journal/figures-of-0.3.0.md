@@ -115,7 +115,7 @@ The drivers send 100 `field` searches a second with their writes, and count from
 
 ## One large node
 
-`field` records and searches, by [`bench/one-node.sh`](../docs/tidebench.md#one-large-node) with `fill`, once the node has [cut its segments](../docs/how-it-works.md#merges-and-cuts). Trials last 10 to 20 s, and none of 494 checked answers was wrong.
+`field` records and searches, by [`bench/one-node.sh`](../docs/tidebench.md#one-large-node) with `fill`, once the node has [cut its segments](../docs/how-it-works.md#merges-and-repartitioning). Trials last 10 to 20 s, and none of 494 checked answers was wrong.
 The table is of release 0.3.0. In segment format 5, 13 million records take 1.9 GB, and 26 µs of the node's CPU each by `tidebench load`; [the journal](segment-5.md) compares the two.
 The first two columns are from a quiet machine of 8 cores. The third shared its cores with other work, at a load of 50 to 110 on 32.
 

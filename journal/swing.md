@@ -73,3 +73,25 @@ On ordinary machines 1cdc779 passes with 1,000 members, in a storm too, and in 3
 - With a few slow machines the simulation keeps 115 to 235% of the peak, but replies are late at those machines. We think that they drown in their work as witnesses, which no price covers. Real separate machines were not run.
 - Among 64 members or more, a stall of most of them for 0.2 s now refuses dear searches, which the first controller let pass.
 - A load driver needs about 150 µs for each request, so four cores of its own at 8,800 a second. With fewer it sends in bursts.
+
+## Every rule and threshold, as built
+
+Every ask and reply names its sender's lag: how long messages wait there for a CPU. From the median of the last 14 members heard and itself, each node sets the alliance's **price**,
+from 0 to 7. It is 0 while that median is under a target: 40 ms for up to 10 members, 16 ms for 64, and 4 ms for 1,000. Above the target it rises at once, and then goes on until the lag is back.
+While two members lag by over 25 ms and twice the median, the target falls to 2.5 ms. A lag heard over 100 ms ago counts for no more than the highest heard since. A node that hears nobody goes by how long its own searches wait to begin.
+A node whose own work waits over 80 ms also has a price of its own.
+
+So no one member's reports refuse a search, and a saturated machine costs only the searches that ask it. But among 64 members or more, a stall of most of them refuses dear searches even if it lasts only 0.2 s.
+
+| Where | Defence |
+| --- | --- |
+| A planner | Gives each search a **bid**, from the size of its first wave and one random draw, and refuses it before it sends anything if the price is higher. So cheap searches go first, but one in 50 runs at any price. One with a low `min_coverage` asks fewer members instead. A running search ends if the price leaps far above its bid. |
+| A saturated owner | Answers `busy` to an ask whose bid is below its own price. All the asks of a search have one bid, so the owners turn away the same searches. A wait that only one other member has raises only that member's price. Its lag does not count while the others have none and its asks take under a tenth of a core. It also turns away an ask whose time ran out unread, or half of it in a standing backlog. |
+| A backlog | Once waits have been over 20 ms for 50 ms, a search that waited over 120 ms to begin, and a seventh of its deadline, is refused if it needs any member. A running search ends early by three to twelve times the lag. Under a price that is at least 60 times the median lag, up to 400 ms. It is at least twice the longest recent wait for a core. But a nearly idle machine that often stands still, among calm and distant members, refuses nothing, and ends early by three times its usual wait. |
+| A node whose lag is 80 ms, or where a request has waited 120, and that has under half a core | Lets clients' searches go first. Asks, writes, handshakes and background work wait until those have had a turn, and then run for half as long as that took. So do messages, from 120 and 300 ms. After a wait of 20 ms, work also stands back whenever no request has had a turn for 80. A node that gets only writes does so only once a second. |
+| A refusal | If over 128 manifests are left to open, they stay unopened and count as eligible. With `explain` they are always opened. |
+| An owner | Serves planners in order of the time that each has used, and each one's asks by deadline. Replies `busy` at once if an ask would wait half its time. Answers identical costly asks once while nothing is written. |
+| A long ask | After 10 ms it needs one of a few places, which members share equally, and the other workers stay free for short asks. It is cancelled if its search ends with over 750 ms to spare, as when the client of a long search hangs up. |
+| A write | Bids like a very dear search, and less the larger it is, against both prices. At a node that has searches or asks, it also loses if it has waited 40 ms to be read, falling to 4 ms as it nears 32 KB. It is then held, and tries again for 2 s before it gets a 503; at once, if the overload has lasted that long. One of over 32 KB is held, but never refused. |
+| Slow witnesses | While several members lag by over 60 ms (2 of up to 36, 11 of 1,000), a node's writes beyond two a second bid against a price that follows that lag. |
+| The links | Share one [paced queue](../docs/operating.md#the-uplink): short replies, gossip, asks, long replies, and then filter layers. Retries that prove needless are limited to a tenth of the requests. Each queue is bounded, so a paused peer blocks nobody. |
