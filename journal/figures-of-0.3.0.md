@@ -215,3 +215,36 @@ The rest goes to summaries, witnessed writes, and the filters that each member o
 | The same into 30 nodes | 21,976 | 17,369 | 27% more |
 | Loading 2 million `standard` records into 80 nodes | 17,337 | 10,883 | 59% more |
 | The `standard` mix there, 200 a second: ms of CPU for a search with its writes | 3.86, 3.27 | 5.25, 4.38 | 35% more |
+
+## Syncs and deletes
+
+Seconds, with the CPU seconds of the node in brackets. Each is the median of three runs on a made-up table of 260 bytes a row,
+with the command and one node on 4 cores each of a busy 32-core Linux machine.
+
+| rows | first import | again, unchanged | `--sync`, 1% edited and 1% gone | `delete --source` |
+| --- | --- | --- | --- | --- |
+| 500 | 0.06 (0.04) | 0.05 (0.01) | 0.05 (0.02) | 0.03 (0.03) |
+| 100,000 | 1.0 (3.5) | 0.6 (1.6) | 0.9 (1.9) | 2.0 (2.0) |
+| 500,000 | 3.9 (14.4) | 2.3 (7.9) | 4.4 (10.3) | 6.8 (8.5) |
+
+These leave out the first reading of the file, the sync's wait for a file that was just written, and the saving of what it deletes, about 1 s for 100,000 records.
+
+## Imports and exports
+
+Each figure is one run on made-up tables, with the command and one node sharing 4 cores of a Linux VM. Peak memory is the command's, and includes the mapped file of ids.
+The imports leave out the comparison, which takes about as long as `--print`. An import is bound by the node's indexing, which costs most for long text.
+
+| job | records | file | time | CPU: command, node | peak memory |
+| --- | --: | --: | --: | --: | --: |
+| import CSV | 500 | 0.1 MB | 0.05 s | 0.04 s, 0.02 s | 30 MB |
+| import CSV, 16 words a row | 300,000 | 49 MB | 5.7 s | 3.1 s, 16 s | 126 MB |
+| import CSV, 86 words a row | 1,450,000 | 968 MB | 81 s | 23 s, 280 s | 167 MB |
+| import CSV, short rows without ids | 2,000,000 | 78 MB | 17 s | 16 s, 47 s | 300 MB |
+| `import --print` of CSV | 300,000 | 49 MB | 1.4 s | 3.6 s | 110 MB |
+| the same, of gzip | 300,000 | 27 MB | 2.1 s | 4.5 s | 113 MB |
+| the same, of `.xlsx` | 300,000 | 35 MB | 4.2 s | 6.2 s | 146 MB |
+| export GeoJSON | 300,000 | 285 MB | 6.6 s | 5.4 s, 5.7 s | 40 MB |
+| export CSV | 300,000 | 93 MB | 8.9 s | 8.2 s, 3.9 s | 40 MB |
+| export Parquet | 300,000 | 44 MB | 12 s | 12 s, 3.6 s | 160 MB |
+
+A workbook of 500 rows, or an export of as many, takes under 0.1 s.

@@ -118,3 +118,8 @@ It needs a modified member, so it is measured in gossip's simulated network (`Te
 A page of 1,000 records goes from 791 to 95 KB, for 2.1 ms more at the node (8.2 to 10.3 ms of CPU). Replies under 14 KiB fit TCP's first flight and never reach the compressor.
 The first version gathered 256 KiB of compressed bytes before its first write, so a page that compressed well could expire unsent. A test under the race detector showed it.
 On loopback it only costs: `export` took 40% more CPU, so the command does not ask for it there.
+
+## Under a container's limit
+
+Loading 5 million records peaked at 469 MiB under a limit of 512, and at 574 under 768.
+Under 256 a node stays within its limit for single writes, but its merges passed it in a load of 1.4 million.
