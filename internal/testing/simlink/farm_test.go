@@ -1,6 +1,7 @@
 package simlink
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ type farm struct {
 	*lockstep.Engine
 	network *netsim.Network
 	watched *netsim.Tunnel
+	chain   *roster.Chain
 	members int
 	tenants []*tenant // the nodes, and then their mirrors
 	// starved says that the watched server's processes stand still for half of the time.
@@ -38,6 +40,9 @@ type tenant struct {
 	*link.Core
 	farm     *farm
 	server   int
+	port     uint16
+	key      ed25519.PrivateKey
+	ended    bool
 	sockets  Sockets
 	random   *rand.Rand
 	friends  []*tenant // its neighbours in gossip, then its witnesses, and then the keepers of its layers
@@ -66,16 +71,11 @@ func newFarm(t *testing.T, members int, seed uint64) *farm {
 		keys = append(keys, a.MirrorKey(archive, 0))
 		a.Step(roster.Step{Action: roster.SetMirror, Archive: archive, Key: rostertest.Public(keys[members+i]), Addr: addrs[members+i]})
 	}
-	chain := a.Chain(vfs.NewMem())
+	f.chain = a.Chain(vfs.NewMem())
 	for i, key := range keys {
-		p := &tenant{farm: f, server: serverOf(i), random: rand.New(rand.NewPCG(random.Uint64(), 0)), open: map[uint64]bool{}}
-		p.sockets.openAt(uint16(Port+i/servers), &f.network.Hosts[p.server], p, rostertest.Public(key))
-		node := link.Node{Key: key, Chain: chain, Log: slog.New(slog.DiscardHandler), Handle: p.handle, LinkDown: func(wire.MachineID) {}}
-		core, err := link.New(link.Config{Node: node, Host: host{&p.sockets}, Port: port{p.sockets.kernel}, Random: rand.New(rand.NewPCG(random.Uint64(), 0))})
-		if err != nil {
-			t.Fatal(err)
-		}
-		p.Core, p.sockets.Links, f.tenants = core, core, append(f.tenants, p)
+		p := &tenant{farm: f, server: serverOf(i), port: uint16(Port + i/servers), key: key, random: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		p.start(t)
+		f.tenants = append(f.tenants, p)
 	}
 	for _, p := range f.tenants {
 		for range 44 {
@@ -91,6 +91,36 @@ func newFarm(t *testing.T, members int, seed uint64) *farm {
 	return f
 }
 
+func (p *tenant) start(t *testing.T) {
+	p.sockets.openAt(p.port, &p.farm.network.Hosts[p.server], p, rostertest.Public(p.key))
+	node := link.Node{Key: p.key, Chain: p.farm.chain, Log: slog.New(slog.DiscardHandler), Handle: p.handle, LinkDown: func(wire.MachineID) {}}
+	core, err := link.New(link.Config{Node: node, Host: host{&p.sockets}, Port: port{p.sockets.kernel}, Random: rand.New(rand.NewPCG(p.random.Uint64(), 0))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.Core, p.sockets.Links, p.open = core, core, map[uint64]bool{}
+}
+
+// powerOff ends the watched server's processes without a word.
+func (f *farm) powerOff() {
+	f.network.Hosts[0].PowerOff()
+	for _, p := range f.tenants {
+		p.ended = p.server == 0
+	}
+}
+
+func (f *farm) powerOn(t *testing.T) {
+	for i, old := range f.tenants {
+		if old.ended {
+			p := &tenant{farm: f, port: old.port, key: old.key, random: old.random, friends: old.friends}
+			p.start(t)
+			p.Start()
+			p.work()
+			f.tenants[i] = p
+		}
+	}
+}
+
 func (p *tenant) Now() time.Duration { return p.farm.Timelines[p.server].Now() }
 
 func (p *tenant) At(at time.Duration, e netsim.Event) {
@@ -98,7 +128,11 @@ func (p *tenant) At(at time.Duration, e netsim.Event) {
 	if p.server == 0 && p.farm.starved {
 		at = max(at, at.Truncate(2*halt)+halt)
 	}
-	p.farm.Timelines[p.server].At(at, e)
+	p.farm.Timelines[p.server].At(at, lockstep.Func(func() {
+		if !p.ended {
+			e.Fire()
+		}
+	}))
 }
 
 func (p *tenant) anyNode() *tenant { return p.farm.tenants[p.random.IntN(p.farm.members)] }

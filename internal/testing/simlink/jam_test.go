@@ -13,6 +13,7 @@ import (
 var (
 	farmSize = flag.Int("members", 200, "the members of the farm, each with a mirror")
 	trouble  = flag.Duration("trouble", 20*time.Second, "how long the trouble lasts")
+	healing  = flag.Duration("healing", 20*time.Second, "how long to go on after it")
 	farmSeed = flag.Uint64("seed", 1, "the seed of the farm")
 )
 
@@ -74,13 +75,14 @@ func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
 	for _, c := range []struct {
 		name string
 		// The tunnel carries these multiples of the usual traffic, during the trouble and after it.
-		during, after float64
-		starved, cut  bool
+		during, after     float64
+		starved, cut, off bool
 	}{
 		{name: "tight", during: 1.3, after: 3, starved: true},
 		{name: "starved", during: 0.7, after: 3, starved: true},
 		{name: "stalled", during: 0.05, after: 3},
 		{name: "cut", during: 3, after: 3, cut: true},
+		{name: "off", during: 6, after: 6, off: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -102,12 +104,16 @@ func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
 			eachWay := usual.offered() / 2
 			f.watched.Rate, f.watched.Depth, f.starved = int(c.during*eachWay), int(10*eachWay), c.starved
 			f.network.Blocks = func(from, to int) bool { return c.cut && (from == 0 || to == 0) }
+			if c.off {
+				f.powerOff()
+			}
 			if _, offered := watch("during", *trouble); offered > max(1, min(c.during, 1.5)) {
 				t.Errorf("the trouble raised the traffic to %.2f times the usual", offered)
 			}
 			f.watched.Rate, f.starved, f.network.Blocks = int(c.after*eachWay), false, nil
-			if last, _ := watch("after ", 4*step); last.answered < 0.98 || last.down > 0 {
-				t.Error("15 s after the trouble:", last)
+			f.powerOn(t)
+			if last, _ := watch("after ", *healing); last.answered < 0.98 || last.down > 0 {
+				t.Error("it has not healed:", last)
 			}
 			t.Log(log)
 		})
