@@ -69,9 +69,36 @@ func (f *farm) watch(d time.Duration) (got period) {
 	return got
 }
 
+const step = 5 * time.Second
+
+func busyFarm(t *testing.T) (f *farm, usual period) {
+	f = newFarm(t, *farmSize, *farmSeed)
+	f.Advance(time.Minute)
+	for _, p := range f.tenants {
+		p.work()
+	}
+	f.watch(step)
+	return f, f.watch(2 * step)
+}
+
+func TestAShortStallOfAServersNetworkCostsOnlyTheAsksThatItMeets(t *testing.T) {
+	t.Parallel()
+	f, usual := busyFarm(t)
+	f.watched.Depth = int(5 * usual.offered())
+	for _, stall := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		f.watched.Rate = 100
+		f.watch(stall)
+		f.watched.Rate = int(3 * usual.offered())
+		f.watch(2 * deadline)
+		after := f.watch(step)
+		if t.Log(stall, after); after.answered < 0.99 || after.connections > 0 {
+			t.Error("too few were answered, or connections were lost")
+		}
+	}
+}
+
 // With -members 1000 -trouble 1m -v it prints the figures of journal/jams.md.
 func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
-	const step = 5 * time.Second
 	for _, c := range []struct {
 		name string
 		// The tunnel carries these multiples of the usual traffic, during the trouble and after it.
@@ -86,13 +113,7 @@ func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			f := newFarm(t, *farmSize, *farmSeed)
-			f.Advance(time.Minute)
-			for _, p := range f.tenants {
-				p.work()
-			}
-			f.watch(step)
-			usual := f.watch(2 * step)
+			f, usual := busyFarm(t)
 			log := fmt.Sprintln("\nusual ", usual)
 			watch := func(when string, d time.Duration) (last period, offered float64) {
 				for range d / step {

@@ -19,15 +19,18 @@ const (
 
 	// An answer is prompt if it takes at most promptWithin beyond the least round trip, and passable within passableWithin.
 	promptWithin   = 150 * time.Millisecond
-	passableWithin = time.Second
+	passableWithin = 500 * time.Millisecond
+	// A jam ends with a prompt answer, so that the queue empties first. A part in lenience of its age is allowed too, up
+	// to a passable answer, since the queue may be of other people's traffic.
+	lenience = 50
 	// assumedTrip is the least round trip until one is measured. Each answer that is not prompt adds tripCreep, since the route may have changed.
 	assumedTrip = 400 * time.Millisecond
 	tripCreep   = time.Millisecond
 
 	// freeMisses is how many requests may be tried again between two prompt answers.
 	freeMisses = 2
-	// A server in doubt is pinged once, after doubtPingAfter. A jammed one is pinged at intervals in proportion to the alliance.
-	doubtPingAfter    = 500 * time.Millisecond
+	// A server in doubt is pinged once, after doubtPingAfter. A jammed one is pinged ever more seldom, up to an interval in proportion to the alliance.
+	doubtPingAfter    = 400 * time.Millisecond
 	pingWaitPerMember = 4 * time.Millisecond
 	// A server that is found by a dial has so many others tested at once, in case the fault was at this end.
 	wakesOthers = 4
@@ -180,7 +183,7 @@ func (s *server) heard(trip, now time.Duration, by way) {
 	}
 	switch {
 	case s.is(flowing):
-	case trip > s.least+passableWithin:
+	case trip > s.least+passableWithin, s.is(jammed) && trip > s.least+promptWithin+s.jammedFor()/lenience:
 		s.testAt = max(s.testAt, now+s.core.longestIdleWait()/2) // the way is only slow, and a dial would show no more
 	default:
 		if s.is(jammed) {
@@ -229,7 +232,7 @@ func (s *server) advance() (ping, test *link) {
 		}
 	}
 	s.condition.Store(uint32(jammed))
-	s.stepInLocked(m.random.within(max(time.Duration(m.table.Load().roster.Slots())*pingWaitPerMember, doubtPingAfter)))
+	s.stepInLocked(m.random.within(max(min(age, time.Duration(m.table.Load().roster.Slots())*pingWaitPerMember), doubtPingAfter)))
 	return ping, test
 }
 
