@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/base/clock"
 )
 
@@ -155,6 +157,11 @@ func (k *Link) hangUpIfStale(ctx context.Context, conn *tls.Conn, dial Dialer, h
 	}
 	var probing sync.WaitGroup
 	defer probing.Wait()
+	// The kernel repeats each unanswered dial every second, so one second's worth find a healed way as soon as more would.
+	// More would only help to keep a slow network full.
+	var dialling errgroup.Group
+	dialling.SetLimit(int(time.Second/probeEvery) + 1)
+	defer func() { _ = dialling.Wait() }()
 	var calling sync.Mutex // a relay takes only so many circuits
 	for pause := overdue; clock.Sleep(ctx, pause); {
 		since := w.waitingSince.Load()
@@ -165,7 +172,7 @@ func (k *Link) hangUpIfStale(ctx context.Context, conn *tls.Conn, dial Dialer, h
 			continue
 		}
 		if pause = probeEvery; dial != nil {
-			probing.Go(func() { probe(dial, since) })
+			dialling.TryGo(func() error { probe(dial, since); return nil })
 		}
 		if k.Detour != nil && calling.TryLock() {
 			probing.Go(func() {

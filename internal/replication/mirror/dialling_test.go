@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -77,4 +78,22 @@ func TestALinkGoesThroughARelayOnlyWhileItsStraightWayIsCut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASilentLinkDrawsFewDialsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), silence)
+		defer stop()
+		w := new(watched)
+		w.waitingSince.Store(new(time.Now()))
+		var dials atomic.Int32
+		new(Link).hangUpIfStale(ctx, tls.Client(w, nil), func(ctx context.Context) (net.Conn, error) {
+			dials.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}, nil)
+		if n := dials.Load(); n < 2 || n > 7 {
+			t.Errorf("%d dials", n)
+		}
+	})
 }

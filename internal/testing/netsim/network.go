@@ -45,6 +45,8 @@ type Host struct {
 	Line   *links.Line
 	Router *links.Router
 	Tunnel Tunnel
+	// DropsDatagrams says that a firewall lets none in.
+	DropsDatagrams bool
 	// Sent is the bytes of its packets, with their headers, by use.
 	Sent [Uses]int64
 
@@ -184,7 +186,7 @@ func (h *Host) receive(p *packet, port uint16) {
 	case h.off:
 	case p.protocol == links.TCP:
 		h.receiveSegment(p, port)
-	default:
+	case !h.DropsDatagrams:
 		if listener := h.listener(port); listener != nil {
 			listener.receiveDatagram(p)
 		}

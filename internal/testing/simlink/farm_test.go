@@ -38,16 +38,16 @@ type farm struct {
 // tenant is a process that makes searches, writes and gossip of the real sizes, and no more of them when they fail but for one hedge.
 type tenant struct {
 	*link.Core
-	farm     *farm
-	server   int
-	port     uint16
-	key      ed25519.PrivateKey
-	ended    bool
-	sockets  Sockets
-	random   *rand.Rand
-	friends  []*tenant // its neighbours in gossip, then its witnesses, and then the keepers of its layers
-	requests uint64
-	open     map[uint64]bool // the asks that have had no answer
+	farm          *farm
+	server        int
+	port          uint16
+	key           ed25519.PrivateKey
+	ended, paused bool // a paused one never wakes
+	sockets       Sockets
+	random        *rand.Rand
+	friends       []*tenant // its neighbours in gossip, then its witnesses, and then the keepers of its layers
+	requests      uint64
+	open          map[uint64]bool // the asks that have had no answer
 
 	asked, answered int // asks, and those that were answered by the deadline
 }
@@ -129,7 +129,7 @@ func (p *tenant) At(at time.Duration, e netsim.Event) {
 		at = max(at, at.Truncate(2*halt)+halt)
 	}
 	p.farm.Timelines[p.server].At(at, lockstep.Func(func() {
-		if !p.ended {
+		if !p.ended && !p.paused {
 			e.Fire()
 		}
 	}))
@@ -197,7 +197,7 @@ func (p *tenant) request(to *tenant, purpose wire.Purpose, within time.Duration,
 	if !p.crosses(to) {
 		return 0
 	}
-	if p.requests++; purpose == wire.ForAsk {
+	if p.requests++; purpose == wire.ForAsk && !to.paused {
 		p.await(p.requests)
 	}
 	body := make([]byte, size)

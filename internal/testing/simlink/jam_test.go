@@ -97,6 +97,28 @@ func TestAShortStallOfAServersNetworkCostsOnlyTheAsksThatItMeets(t *testing.T) {
 	}
 }
 
+func TestPausedProcessesCostTheOthersOfTheirServerNothing(t *testing.T) {
+	t.Parallel()
+	f, _ := busyFarm(t)
+	for _, p := range f.tenants {
+		p.paused = p.server == 0 && p.port%2 == 0
+	}
+	f.watch(deadline)
+	if got := f.watch(4 * step); got.answered < 0.998 {
+		t.Error(got)
+	}
+}
+
+func TestAServerWhoseDatagramsAreBlockedGoesOnByStreams(t *testing.T) {
+	t.Parallel()
+	f, _ := busyFarm(t)
+	f.network.Hosts[0].DropsDatagrams = true
+	f.watch(6 * step) // in which each process finds that it is no queue that loses its soundings
+	if got := f.watch(2 * step); got.answered < 0.99 || got.down > 0 {
+		t.Error(got)
+	}
+}
+
 // With -members 1000 -trouble 1m -v it prints the figures of journal/jams.md.
 func TestAServersNetworkDoesNotStayJammed(t *testing.T) {
 	for _, c := range []struct {

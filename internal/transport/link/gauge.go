@@ -75,6 +75,7 @@ type gauge struct {
 	emptyAt        time.Duration // when the last pause for the line's queue ended
 	heldSince      time.Duration // from when all that has left had to wait its turn, or zero
 	uneasy         bool          // the last sounding met a queue, or the one before was lost
+	blocked        bool          // no pong has come since the least rate failed to bring any
 	burstAt        time.Duration // when the last burst was, or zero
 
 	soundings    [40]sounding // the latest first

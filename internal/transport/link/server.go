@@ -184,7 +184,7 @@ func (s *server) heard(trip, now time.Duration, by way) {
 	switch {
 	case s.is(flowing):
 	case trip > s.least+passableWithin, s.is(jammed) && trip > s.least+promptWithin+s.jammedFor()/lenience:
-		s.testAt = max(s.testAt, now+s.core.longestIdleWait()/2) // the way is only slow, and a dial would show no more
+		s.testAt = max(s.testAt, now+s.core.longestTestWait()/2) // the way is only slow, and a dial would show no more
 	default:
 		if s.is(jammed) {
 			s.core.cfg.Host.AfterFunc(0, func() { s.resume(by) })
@@ -221,7 +221,7 @@ func (s *server) advance() (ping, test *link) {
 		return ping, nil
 	}
 	if s.is(inDoubt) || now >= s.testAt {
-		wait := m.longestIdleWait()
+		wait := m.longestTestWait()
 		if ping == nil {
 			wait = min(wait, max(age, ConnectTimeout))
 		}
@@ -235,6 +235,8 @@ func (s *server) advance() (ping, test *link) {
 	s.stepInLocked(m.random.within(max(min(age, time.Duration(m.table.Load().roster.Slots())*pingWaitPerMember), doubtPingAfter)))
 	return ping, test
 }
+
+func (m *Core) longestTestWait() time.Duration { return max(m.longestIdleWait(), 2*ConnectTimeout) }
 
 // nextLocked takes the links that suit in turn, and returns nil if none does.
 func (s *server) nextLocked(suits func(*link) bool) *link {

@@ -39,10 +39,8 @@ func (p *pacer) sound(now time.Duration) {
 		g.uneasy = true
 	}
 	blind := g.isBlind(now)
-	if blind && now >= g.noise.trustAt {
-		sent := g.sent.within(now, time.Second)
-		g.floor = 0
-		g.lower(now, 0, float64(sent), sent, deepestCut)
+	if blind && now >= g.noise.trustAt && !g.blocked {
+		g.cutBlindly(now)
 		p.applyLocked()
 	}
 	if age := now - g.chosenAt; g.chosenAt == 0 || blind || age >= referencesFor || age >= routineEvery && (len(g.references) < 2 || g.halfAnswered > recentSoundings) {
@@ -74,6 +72,17 @@ func (p *pacer) sound(now time.Duration) {
 	}
 }
 
+// cutBlindly follows the loss of many soundings. If the least rate has not cured that, it is no queue that loses them.
+func (g *gauge) cutBlindly(now time.Duration) {
+	if g.found == minRate {
+		g.found, g.blocked = 0, true
+		return
+	}
+	sent := g.sent.within(now, time.Second)
+	g.floor = 0
+	g.lower(now, 0, float64(sent), sent, deepestCut)
+}
+
 func (l *link) isReference() bool {
 	return l.roundTrip() >= nearTrip && l.reachable.Load() && l.proven.Load()
 }
@@ -94,6 +103,7 @@ func (p *pacer) takeReading(now time.Duration, from *link, sent, wait time.Durat
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	g := &p.gauge
+	g.blocked = false
 	s := g.soundingAt(sent)
 	if s == nil || s.took > calmWait || !slices.Contains(s.awaited[:], from) || now-sent > historyTime-lookBack {
 		return
