@@ -19,6 +19,7 @@ import (
 type layOutOptions struct {
 	dir, hosts string
 	basePort   int
+	diskGB     uint32
 	spec       corpus.Spec
 	hosts.Wanted
 }
@@ -42,6 +43,7 @@ func newLayOutCommand() *cobra.Command {
 	flags.BoolVar(&o.Mirrors, "mirrors", false, "give each archive a mirror, in another site")
 	flags.Int64Var(&o.ShelfRecords, "shelf-records", 0, "give larger archives shelves that each hold about this many records (default: no shelves)")
 	flags.IntVar(&o.ShelfCopies, "shelf-copies", shelver.DefaultCopies, "how many shelves have each segment")
+	flags.Uint32Var(&o.diskGB, "disk-gb", 0, "deal no machine more than fits in so much disk, at the peak of the load (default: no limit)")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("hosts")))
 	return cmd
 }
@@ -62,7 +64,7 @@ func (o *layOutOptions) run(cmd *cobra.Command) error {
 	for _, archive := range c.Members {
 		o.Sizes = append(o.Sizes, archive.Size)
 	}
-	o.ShelfCopies = cmp.Or(o.ShelfCopies, shelver.DefaultCopies)
+	o.ShelfCopies, o.DiskBytes = cmp.Or(o.ShelfCopies, shelver.DefaultCopies), int64(o.diskGB)*1e9
 	deal, err := o.To(servers)
 	if err != nil {
 		return err
@@ -79,7 +81,8 @@ func (o *layOutOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	for _, l := range deal.Loads {
-		cmd.Printf("%s in %s: %d members, %d shelves, %d records\n", l.Name, l.Site, l.Members, l.Shelves, l.Records)
+		cmd.Printf("%s in %s: %d members, %d shelves, %d records, about %.1f GB, and up to %.1f in the load\n",
+			l.Name, l.Site, l.Members, l.Shelves, l.Records, float64(l.Bytes)/1e9, float64(l.PeakBytes())/1e9)
 	}
 	return errors.Join(made.SetCorpus(c.Spec), os.WriteFile(filepath.Join(o.dir, "hosts"), list, 0o600))
 }

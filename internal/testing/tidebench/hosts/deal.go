@@ -13,6 +13,8 @@ type Wanted struct {
 	// An archive of over ShelfRecords has shelves that each hold about that many, with their copies. Zero means no shelves.
 	ShelfRecords int64
 	ShelfCopies  int
+	// DiskBytes is what each host has free, or zero for no limit.
+	DiskBytes int64
 }
 
 // Deal says where each process runs.
@@ -26,16 +28,14 @@ type Deal struct {
 type Load struct {
 	Host
 	Members, Shelves int // a member is a node or a mirror
-	Records          int64
-	weight           float64
+	Needs
 }
 
 // A process has its place in Deal.Hosts.
 type process struct {
 	place, archive int
 	kind           kind
-	records        int64
-	weight         float64
+	Needs
 }
 
 type kind uint8
@@ -45,9 +45,6 @@ const (
 	mirror
 	shelf
 )
-
-// memberWeight is how many mean archives' records cost as much as a member does by planning, gossip and witnessing alone.
-const memberWeight = 1.0
 
 // To deals the heaviest process first, each to the host that is then least loaded for its cores. An archive's shelves are in
 // its node's site, on hosts that have no other process of it. Its mirror is in another site, if there are several.
@@ -65,9 +62,9 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 		kind kind
 	}
 	siblings := make([][]placed, len(w.Sizes))
-	var all process
+	var all Needs
 	for _, p := range processes {
-		all.weight, all.records = all.weight+p.weight, all.records+p.records
+		all = all.plus(p.Needs)
 	}
 	for _, p := range processes {
 		var best *Load
@@ -76,12 +73,13 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 			clashes := slices.ContainsFunc(siblings[p.archive], func(s placed) bool {
 				return s.Name == l.Name || !oneSite && (s.Site == l.Site) == (s.kind == mirror || p.kind == mirror)
 			})
-			if !clashes && (best == nil || l.with(p, all) < best.with(p, all)) {
+			fits := w.DiskBytes == 0 || l.plus(p.Needs).PeakBytes() <= w.DiskBytes
+			if fits && !clashes && (best == nil || l.with(p, all) < best.with(p, all)) {
 				best = l
 			}
 		}
 		if best == nil {
-			return nil, fmt.Errorf("too few hosts, in all or in one site, for an archive of %d records with %d shelves", w.Sizes[p.archive], d.Shelves[p.archive])
+			return nil, fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves", w.Sizes[p.archive], d.Shelves[p.archive])
 		}
 		best.take(p)
 		d.Hosts[p.place], siblings[p.archive] = best.Name, append(siblings[p.archive], placed{best.Host, p.kind})
@@ -101,44 +99,38 @@ func (w Wanted) swapSome(d *Deal) {
 
 // processes lists them in the order of their places, and sets d.Shelves.
 func (w Wanted) processes(d *Deal) (all []process) {
-	var mean float64
 	for _, size := range w.Sizes {
-		mean += float64(size) / float64(len(w.Sizes))
 		shelves := 0
 		if w.ShelfRecords > 0 && size > w.ShelfRecords {
 			shelves = int((size*int64(w.ShelfCopies) + w.ShelfRecords - 1) / w.ShelfRecords)
 		}
 		d.Shelves = append(d.Shelves, shelves)
 	}
-	members := []kind{node}
+	members, upkeep := []kind{node}, upkeepAmong(w.Sizes)
 	if w.Mirrors {
 		members = append(members, mirror)
 	}
 	for _, k := range members {
 		for archive, size := range w.Sizes {
-			p := process{place: len(all), archive: archive, kind: k, records: size, weight: memberWeight*mean + float64(size)}
-			if d.Shelves[archive] > 0 { // it holds no records, but passes on every ask, and needs room for its folds
-				p.records, p.weight = 0, memberWeight*mean+float64(size)/5
-			}
-			all = append(all, p)
+			all = append(all, process{len(all), archive, k, upkeep.plus(needsOfMember(size, d.Shelves[archive] > 0))})
 		}
 	}
 	for archive, shelves := range d.Shelves {
-		for range shelves {
-			records := w.Sizes[archive] * int64(w.ShelfCopies) / int64(shelves)
-			all = append(all, process{place: len(all), archive: archive, kind: shelf, records: records, weight: float64(records)})
+		for number := range shelves {
+			all = append(all, process{len(all), archive, shelf, needsOfShelf(w.Sizes[archive], w.ShelfCopies, number, shelves)})
 		}
 	}
 	return all
 }
 
-// with returns each core's share of all the weight, or of all the records if that is more, were the host to take a process.
-func (l *Load) with(p, all process) float64 {
-	return max((l.weight+p.weight)/all.weight, float64(l.Records+p.records)/float64(all.records)) / float64(l.Cores)
+// with returns each core's share of all the weight, records or bytes, whichever is most, were the host to take a process.
+func (l *Load) with(p process, all Needs) float64 {
+	n := l.plus(p.Needs)
+	return max(n.weight/all.weight, float64(n.Records)/float64(all.Records), float64(n.Bytes)/float64(all.Bytes)) / float64(l.Cores)
 }
 
 func (l *Load) take(p process) {
-	l.weight, l.Records = l.weight+p.weight, l.Records+p.records
+	l.Needs = l.plus(p.Needs)
 	if p.kind == shelf {
 		l.Shelves++
 	} else {

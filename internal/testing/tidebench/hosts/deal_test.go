@@ -61,3 +61,31 @@ func TestBadListsOfHostsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
+	for seed := range uint64(8) {
+		var servers []Host
+		dice, speed := corpus.NewDice(seed), 0
+		for i := range 165 {
+			servers = append(servers, Host{fmt.Sprint("h", i), fmt.Sprint("s", i%3), 30 + dice.Below(31)})
+			speed += servers[i].Cores
+		}
+		c, err := corpus.New(corpus.Spec{Seed: seed, Archives: 1000, Records: 1e10})
+		if err != nil {
+			t.Fatal(err)
+		}
+		w := Wanted{ShelfRecords: 16e6, ShelfCopies: 1, DiskBytes: 22e9}
+		for _, a := range c.Members {
+			w.Sizes = append(w.Sizes, a.Size)
+		}
+		d, err := w.To(servers)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, l := range d.Loads {
+			if share := float64(l.Records) / 1e10 * float64(speed) / float64(l.Cores); l.PeakBytes() > w.DiskBytes || share > 1.25 {
+				t.Errorf("%+v has %.2f times its share of the records", l, share)
+			}
+		}
+	}
+}

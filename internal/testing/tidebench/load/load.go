@@ -29,7 +29,7 @@ type Options struct {
 	Host        string // unless it is empty, the only one whose shelves are loaded
 	Batch       int    // records a request, or 0 for what suits each archive
 	AsArrived   bool   // no archive is sorted first, or built on its shelves
-	AtOnce      int    // the most archives being loaded at one time, or 0 for all
+	AtOnce      int    // the most archives being sent to their nodes at one time, or 0 for all
 	Connections int    // in all
 	PerArchive  int    // the most connections to one node
 	// Progress is told of each acknowledged batch, by many goroutines at once.
@@ -68,20 +68,24 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	if err := l.toEach(ctx, api.BeforeLoad); err != nil {
 		return err
 	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(cmp.Or(l.AtOnce, -1))
+	var shelved, others []int
 	bySize := func(a, b int) int { return cmp.Compare(c.Members[b].Size, c.Members[a].Size) }
 	for _, archive := range slices.SortedFunc(slices.Values(l.Archives), bySize) {
-		group.Go(func() error { return l.loadArchive(groupCtx, archive) })
+		if l.onShelves(archive) {
+			shelved = append(shelved, archive)
+		} else {
+			others = append(others, archive)
+		}
 	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.buildShelved(groupCtx, shelved) })
+	group.Go(func() error { return l.loadThroughNodes(groupCtx, others) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, archive := range l.Archives { // only now, so that no host is idle while it has other archives to load
-		if l.onShelves(archive) {
-			if err := l.awaitAdoption(ctx, archive); err != nil {
-				return err
-			}
+	for _, archive := range shelved { // only now, so that no host is idle while it has other archives to load
+		if err := l.awaitAdoption(ctx, archive); err != nil {
+			return err
 		}
 	}
 	if err := l.toEach(ctx, api.AfterLoad); err != nil {
@@ -128,10 +132,16 @@ func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ err
 	return batch, func(n int64) uint64 { return uint64(all[n]) }, err
 }
 
-func (l *loader) loadArchive(ctx context.Context, archive int) error {
-	if l.onShelves(archive) {
-		return l.loadShelves(ctx, archive)
+func (l *loader) loadThroughNodes(ctx context.Context, archives []int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cmp.Or(l.AtOnce, -1))
+	for _, archive := range archives {
+		group.Go(func() error { return l.loadArchive(ctx, archive) })
 	}
+	return group.Wait()
+}
+
+func (l *loader) loadArchive(ctx context.Context, archive int) error {
 	batch, at, err := l.order(archive)
 	if err != nil {
 		return err

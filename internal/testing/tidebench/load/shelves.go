@@ -1,16 +1,19 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
@@ -27,8 +30,20 @@ func (l *loader) onShelves(archive int) bool {
 	return l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived
 }
 
-// loadShelves builds final segments in the folders of an archive's shelves on this host. No record passes through its node.
-func (l *loader) loadShelves(ctx context.Context, archive int) error {
+// buildShelved makes the final segments of some archives, in that order. All share one builder for each core, so that
+// none is idle while an archive's last pieces are made. No record passes through a node.
+func (l *loader) buildShelved(ctx context.Context, archives []int) error {
+	builders, ctx := errgroup.WithContext(ctx)
+	builders.SetLimit(runtime.GOMAXPROCS(0))
+	var err error
+	for i := 0; i < len(archives) && err == nil; i++ {
+		err = l.startPieces(ctx, builders, archives[i])
+	}
+	return cmp.Or(builders.Wait(), err)
+}
+
+// startPieces returns once builders have begun all that an archive's shelves on this host lack.
+func (l *loader) startPieces(ctx context.Context, builders *errgroup.Group, archive int) error {
 	shelves, size := l.cluster.Nodes[archive].Shelves, l.corpus.Members[archive].Size
 	if l.Host != "" && !slices.ContainsFunc(shelves, func(shelf testbed.Node) bool { return shelf.Host() == l.Host }) {
 		return nil
@@ -37,17 +52,21 @@ func (l *loader) loadShelves(ctx context.Context, archive int) error {
 	// The pieces are dealt in turn, so that each shelf has a like share of the busy regions.
 	share.Takes = func(number int) bool { return l.Host == "" || shelves[number%len(shelves)].Host() == l.Host }
 	name := fmt.Sprintf("tidebench-%016x-of-%d", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, share.PieceRecords)), size)
-	return share.Write(func(p sorted.Piece, fill func(io.Writer) error) error {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		defer l.Progress(len(p.Records))
-		data, piece := vfs.OS(l.cluster.DataDir(shelves[p.Number%len(shelves)])), fmt.Sprintf("%s.%d-%d", name, p.Number, p.Rest)
-		if files, err := data.List("."); err != nil || slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, piece+".seg") }) {
-			return err // an earlier attempt has built it
-		}
-		return server.Offer(data, piece, fill)
-	})
+	pieces, err := share.Pieces()
+	for _, p := range pieces {
+		builders.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			defer l.Progress(len(p.Records))
+			data, piece := vfs.OS(l.cluster.DataDir(shelves[p.Number%len(shelves)])), fmt.Sprintf("%s.%d-%d", name, p.Number, p.Rest)
+			if files, err := data.List("."); err != nil || slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, piece+".seg") }) {
+				return err // an earlier attempt has built it
+			}
+			return server.Offer(data, piece, func(w io.Writer) error { return share.WritePiece(w, p.Records) })
+		})
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // awaitAdoption returns once an archive has adopted, sketched and folded the segments of all its shelves.
@@ -57,8 +76,9 @@ func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
 		Archive string
 		Shelves *schema.Shelves
 	}
-	pause := time.Second / 2 * time.Duration(1+len(l.cluster.Nodes[archive].Shelves)/8) // the host of each asks
-	for adopted, since := int64(0), time.Now(); clock.Sleep(ctx, pause); {
+	// The host of each shelf asks, and the reply describes every member.
+	pause := time.Second / 2 * time.Duration(1+len(l.cluster.Nodes[archive].Shelves)/8+len(l.cluster.Nodes)/100)
+	for adopted, since := int64(0), time.Now(); ctx.Err() == nil; clock.Sleep(ctx, pause) {
 		err := l.insist(ctx, archive, engine.Request{Method: http.MethodGet, Path: "/network"}, func(status int, reply []byte) bool {
 			return status == http.StatusOK && json.Unmarshal(reply, &network) == nil && network.Shelves != nil
 		})

@@ -3,7 +3,6 @@
 package sorted
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"math"
@@ -57,14 +56,13 @@ func (s Share) Pieces() (pieces []Piece, _ error) {
 		}
 	}
 	d := s.newDealer(division, func(piece int) bool { return found[piece] != nil })
-	_ = onAllCores(chunks, func(chunk int) error {
+	onAllCores(chunks, func(chunk int) {
 		m := maker{Share: s}
 		for i := chunk * chunkRecords; i < min((chunk+1)*chunkRecords, size); i++ {
 			if own := found[d.pieceOf(&m, uint32(i))]; own != nil {
 				own[chunk] = append(own[chunk], uint32(i))
 			}
 		}
-		return nil
 	})
 	for piece := range found {
 		for rest, records := range slices.Collect(slices.Chunk(slices.Concat(found[piece]...), s.PieceRecords)) {
@@ -75,8 +73,11 @@ func (s Share) Pieces() (pieces []Piece, _ error) {
 	return pieces, nil
 }
 
+// Planned returns how many records a piece is meant to have, if it may have at most so many.
+func Planned(pieceRecords int) int { return pieceRecords - pieceRecords/32 }
+
 func (s Share) divide(size int) *index.Division {
-	planned, m, dice := s.PieceRecords-s.PieceRecords/32, maker{Share: s}, corpus.NewDice(uint64(size))
+	planned, m, dice := Planned(s.PieceRecords), maker{Share: s}, corpus.NewDice(uint64(size))
 	sample := make([]index.Place, min(size, (size/planned+1)*samplePerPiece))
 	for i := range sample {
 		from, to := size*i/len(sample), size*(i+1)/len(sample)
@@ -85,19 +86,7 @@ func (s Share) divide(size int) *index.Division {
 	return index.NewDivision(sample, size, planned)
 }
 
-// Write makes the share's final segments, on all cores, each of which takes about a gigabyte for a full one. For each it
-// calls create, which calls fill with a new file.
-func (s Share) Write(create func(p Piece, fill func(io.Writer) error) error) error {
-	pieces, err := s.Pieces()
-	if err != nil {
-		return err
-	}
-	return onAllCores(len(pieces), func(n int) error {
-		return create(pieces[n], func(w io.Writer) error { return s.WritePiece(w, pieces[n].Records) })
-	})
-}
-
-// WritePiece makes one segment of the records with these indexes.
+// WritePiece makes one segment of the records with these indexes. A full one takes about a gigabyte of memory.
 func (s Share) WritePiece(w io.Writer, piece []uint32) error {
 	m, places := maker{Share: s}, make([]index.Place, len(piece))
 	for i, number := range piece {
@@ -110,14 +99,13 @@ func (s Share) WritePiece(w io.Writer, piece []uint32) error {
 	return index.Build(w, len(piece), func(i int) *record.Record { return m.record(arranged[i]) }, nil)
 }
 
-// onAllCores begins no more work after the first error.
-func onAllCores(n int, do func(i int) error) error {
-	group, failed := errgroup.WithContext(context.Background())
+func onAllCores(n int, do func(i int)) {
+	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := 0; i < n && failed.Err() == nil; i++ {
-		group.Go(func() error { return do(i) })
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
 	}
-	return group.Wait()
+	_ = group.Wait() // none fails
 }
 
 // maker makes the records of an archive, for one goroutine.

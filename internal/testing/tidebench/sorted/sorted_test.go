@@ -3,8 +3,6 @@ package sorted
 import (
 	"bytes"
 	"fmt"
-	"io"
-	"sync/atomic"
 	"testing"
 
 	"tidewater/internal/base/vfs"
@@ -23,11 +21,11 @@ func must[T any](v T, err error) T {
 func TestTheSharesHoldEveryRecordOnceInSegmentsThatDoNotOverlap(t *testing.T) {
 	const records, most = 20_000, 1500
 	c, disk := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: 3, Archives: 1, Records: records})), vfs.NewMem()
-	var files atomic.Int64
 	for part := range 3 {
-		must(0, Share{Corpus: c, Takes: func(n int) bool { return n%3 == part }, PieceRecords: most}.Write(func(_ Piece, fill func(io.Writer) error) error {
-			return fill(must(disk.Create(fmt.Sprint(files.Add(1)))))
-		}))
+		share := Share{Corpus: c, Takes: func(n int) bool { return n%3 == part }, PieceRecords: most}
+		for _, p := range must(share.Pieces()) {
+			must(0, share.WritePiece(must(disk.Create(fmt.Sprint(p.Number, "-", p.Rest))), p.Records))
+		}
 	}
 	var parts []index.Part
 	var bounds []*index.Bounds

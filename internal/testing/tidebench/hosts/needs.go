@@ -1,0 +1,66 @@
+package hosts
+
+import (
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/shelf/shelver"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/testing/tidebench/sorted"
+)
+
+// Needs is an estimate of what some processes take of a host, with the field corpus.
+type Needs struct {
+	Records int64 // that it stores, and so must index
+	Bytes   int64 // of the files that searches read
+	scratch int64 // bytes more while the folds after a load run
+	weight  float64
+}
+
+const (
+	// Weight is the CPU that searches take, in records. For planning, gossip and witnessing, a member weighs memberWeight
+	// mean archives. A head holds no records, but passes on every ask, and weighs one in headShare of them.
+	memberWeight, headShare = 1.0, 5
+
+	// These are bytes a record. A fold has its inputs and their merge on the disk together, for up to foldedRecords.
+	segmentBytes, foldBytes, foldedRecords = 147, 45, 1 << 28
+	// A tier takes tierBytes for each record, and as much again for each of the first denseRecords.
+	tierBytes, denseRecords = 6, 16_000_000
+)
+
+// PeakBytes returns the disk that is needed if all folds run at once.
+func (n Needs) PeakBytes() int64 { return n.Bytes + n.scratch }
+
+func (n Needs) plus(o Needs) Needs {
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.scratch + o.scratch, n.weight + o.weight}
+}
+
+func needsOfRecords(records int64) Needs {
+	return Needs{Records: records, Bytes: segmentBytes * records, weight: float64(records)}
+}
+
+func bytesOfTiers(records int64) int64 { return tierBytes * (records + min(records, denseRecords)) }
+
+// upkeepAmong returns what any member of an alliance needs, whatever its own size. Its bytes are the layers that it keeps.
+func upkeepAmong(sizes []int64) (n Needs) {
+	for _, size := range sizes {
+		n.weight, n.Bytes = n.weight+memberWeight*float64(size)/float64(len(sizes)), n.Bytes+bytesOfTiers(size)
+	}
+	n.Bytes /= int64(manifest.Groups(&roster.Roster{Members: make([]roster.Member, len(sizes))}))
+	return n
+}
+
+// needsOfMember returns what a node or a mirror needs for its own archive.
+func needsOfMember(size int64, shelved bool) Needs {
+	n := Needs{Bytes: bytesOfTiers(size), scratch: foldBytes * min(size, foldedRecords)}
+	if shelved {
+		return n.plus(Needs{weight: float64(size) / headShare})
+	}
+	return n.plus(needsOfRecords(size))
+}
+
+// needsOfShelf returns those of one of an archive's shelves. A load deals its pieces in turn, so the first few have one more.
+func needsOfShelf(size int64, copies, number, shelves int) Needs {
+	planned := sorted.Planned(shelver.SegmentDocs(shelves, size))
+	pieces := (int(size) + planned - 1) / planned
+	own := (pieces - number + shelves - 1) / shelves
+	return needsOfRecords(size*int64(own)/int64(pieces) + size*int64(copies-1)/int64(shelves))
+}
