@@ -6,15 +6,13 @@ import (
 	"runtime"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/datadir"
 )
 
-// threadsPerCore is for a store that is larger than memory. Go does not know when a thread waits for a
-// mapped page, and so leaves its core idle. This gained half as many asks again (journal/largest-node.md).
-const threadsPerCore = 3
-
 // addThreadsForDisk raises GOMAXPROCS if the segments in the folder of a node, mirror or shelf cannot stay in memory.
+// Coming before those open, it also gives them more workers.
 func addThreadsForDisk(dir string) {
 	segments := filepath.Join(dir, config.DataDir, datadir.StoreDir)
 	if config.IsShelf(dir) {
@@ -28,6 +26,6 @@ func addThreadsForDisk(dir string) {
 		}
 	}
 	if size > memory.Physical() {
-		runtime.GOMAXPROCS(threadsPerCore * runtime.GOMAXPROCS(0))
+		runtime.GOMAXPROCS(node.ThreadsPerCore * runtime.GOMAXPROCS(0))
 	}
 }

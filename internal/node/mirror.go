@@ -103,6 +103,7 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	})
 	running.Go(func() { m.NoteInStep(ctx, inStep) })
 	running.Go(func() { m.keepMesh(ctx) })
+	running.Go(func() { m.threads.followDisk(ctx, vfs.Faults) })
 	m.tasks.run(ctx, m.step)
 	running.Wait()
 	m.core.Shelver().Close()

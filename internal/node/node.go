@@ -177,6 +177,10 @@ func (n *Node) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
+		n.threads.followDisk(ctx, vfs.Faults)
+		return nil
+	})
+	group.Go(func() error {
 		n.leave(ctx)
 		return nil
 	})

@@ -48,6 +48,9 @@ func (s *Shelf) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.host.Go(func() { new(threads).followDisk(ctx, vfs.Faults) })
 	return shelflink.Serve(ctx, listener, s.cfg.Key, s.Server, func(err error) { s.noisy.Warn("refused a connection", "error", err) })
 }
 

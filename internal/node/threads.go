@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"time"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/transport/admission"
 )
@@ -23,6 +26,7 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
+	forDisk    int // the least that followDisk wants
 	// Each of these is made once at a time.
 	forQueue, forStarved, forLasting loan
 }
@@ -33,11 +37,43 @@ func (t *threads) lend(n int) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.lent += n
+	t.applyLocked()
+}
+
+func (t *threads) applyLocked() {
 	if t.base == 0 {
 		t.base = runtime.GOMAXPROCS(0)
 	}
-	if t.lent += n; t.base < min(sharedThreads, runtime.NumCPU()) {
-		runtime.GOMAXPROCS(min(t.base+max(t.lent, 0), runtime.NumCPU()))
+	n := t.base
+	if n < min(sharedThreads, runtime.NumCPU()) {
+		n = min(n+max(t.lent, 0), runtime.NumCPU())
+	}
+	runtime.GOMAXPROCS(max(n, t.forDisk))
+}
+
+// ThreadsPerCore is for a process that waits for the disk. Go does not know when a thread waits for a mapped page, and
+// so runs nothing in its place (journal/out-of-memory.md).
+const ThreadsPerCore = 3
+
+// followDisk gives any process ThreadsPerCore while it often waits for pages, as when others have taken the memory that
+// cached its files. Faults returns how often it has so far. A crowded node does without, since looking would wake it.
+func (t *threads) followDisk(ctx context.Context, faults func() uint64) {
+	const lookEvery, manyFaults, calmLooks = 200 * time.Millisecond, 10, 50
+	for before, calm := faults(), calmLooks; !tuning.Crowded() && clock.Sleep(ctx, lookEvery); {
+		now, wanted := faults(), 0
+		if calm++; now-before >= manyFaults {
+			calm = 0
+		}
+		if before = now; calm < calmLooks {
+			wanted = ThreadsPerCore * cpu.Cores
+		}
+		t.mu.Lock()
+		if wanted != t.forDisk {
+			t.forDisk = wanted
+			t.applyLocked()
+		}
+		t.mu.Unlock()
 	}
 }
 

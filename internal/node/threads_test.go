@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/tuning"
 )
 
@@ -72,5 +75,22 @@ func TestANodeThatIsNotTunedBorrowsNothing(t *testing.T) {
 		threads.lendForLastingAsks()
 		want(0)
 		time.Sleep(time.Second)
+	})
+}
+
+func TestAProcessHasMoreThreadsWhileItWaitsForPages(t *testing.T) {
+	onOneThread(t, false, func(threads *threads, want func(int)) {
+		var faults atomic.Uint64
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go threads.followDisk(ctx, func() uint64 { return faults.Add(1) })
+		time.Sleep(time.Minute)
+		want(0)
+		faults.Add(100)
+		if time.Sleep(time.Second); runtime.GOMAXPROCS(0) != ThreadsPerCore*cpu.Cores {
+			t.Errorf("%d threads for %d cores", runtime.GOMAXPROCS(0), cpu.Cores)
+		}
+		time.Sleep(time.Minute)
+		want(0)
 	})
 }

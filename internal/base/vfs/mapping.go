@@ -8,10 +8,17 @@ import (
 
 // DiskReads returns about how many bytes the process has had read from any disk.
 func DiskReads() uint64 {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for bad arguments
+	usage := ownUsage()
 	// Linux counts blocks, read-ahead included. On macOS only the faults can be relied on.
 	return max(uint64(usage.Inblock)*512, uint64(usage.Majflt)*uint64(unix.Getpagesize()))
+}
+
+// Faults returns how often the process has waited for the disk to read a mapped page.
+func Faults() uint64 { return uint64(ownUsage().Majflt) }
+
+func ownUsage() (usage unix.Rusage) {
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for bad arguments
+	return usage
 }
 
 type osMapping struct {

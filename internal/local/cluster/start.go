@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/node/config"
+	"tidewater/internal/storage/shelf/shelver"
 )
 
 // Launcher says how nodes are started.
@@ -35,6 +36,8 @@ const (
 	// and they aim at crowdMiB of memory each.
 	crowd    = 256
 	crowdMiB = 76
+	// Among up to fewPerCore processes for each core, a head or a shelf gets two threads at least, since its archive is large.
+	fewPerCore = 5
 )
 
 // Start runs a node in the background with its output in its log file, and
@@ -54,6 +57,9 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	// own environment comes later in the list, and so wins.
 	cores := runtime.GOMAXPROCS(0)
 	procs := min(max(2*cores/max(l.Neighbours, 1), 1), cores)
+	if l.Neighbours <= fewPerCore*cores && isShelved(dir) {
+		procs = min(max(procs, 2), cores)
+	}
 	cmd.Env = []string{fmt.Sprint("GOMAXPROCS=", procs)}
 	if l.Neighbours > crowd {
 		// Such nodes' heaps are alike and fill with the same gossip, so they would all collect at once.
@@ -84,6 +90,12 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	}
 	pid = cmd.Process.Pid
 	return pid, cmd.Process.Release()
+}
+
+// isShelved reports whether a folder is that of a head or a shelf.
+func isShelved(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, shelver.SettingsFile))
+	return err == nil || config.IsShelf(dir)
 }
 
 // AwaitFreePorts keeps another program's port from passing for a ready node.
