@@ -132,6 +132,7 @@ type scanner struct {
 	after    uint64
 	postings entry.Postings
 	numbers  []uint32 // that postings gives each doc
+	shifted  bool     // some doc's number is not its own
 	list     []uint32
 	row      record.Record
 }
@@ -142,15 +143,19 @@ func (s *scanner) Doc(d *Doc) bool {
 	}
 	s.row.ID, s.row.Shape, s.row.Sort, s.row.Span = d.ID, d.Shape, d.Sort, d.Span
 	s.numbers[d.Number] = s.postings.AddRecord(&s.row, d.Words)
+	s.shifted = s.numbers[d.Number] != d.Number
 	return true
 }
 
 func (s *scanner) Term(term string, isWord bool, docs []uint32, neighbours entry.Neighbours) {
-	s.list = s.list[:0]
-	for _, doc := range docs {
-		s.list = append(s.list, s.numbers[doc])
+	if s.shifted {
+		s.list = s.list[:0]
+		for _, doc := range docs {
+			s.list = append(s.list, s.numbers[doc])
+		}
+		docs = s.list
 	}
-	s.postings.AddTerm(term, isWord, s.list, neighbours)
+	s.postings.AddTerm(term, isWord, docs, neighbours)
 }
 
 // Scanner is given what an index holds of its records, which spares parsing them: first every live doc in ascending

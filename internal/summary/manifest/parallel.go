@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"cmp"
-	"runtime"
 	"sync"
 	"time"
 
@@ -14,21 +13,22 @@ import (
 // workerBytes is how many bytes of runs are worth another core.
 var workerBytes int64 = 128 << 20
 
-// widthFor returns how many slices of some runs a fold works on at once. It leaves two cores to searches, and holds no
-// more than a sixteenth of the memory.
+// widthFor returns how many slices of some runs a fold works on at once. It holds no more than a sixteenth of the memory.
 func widthFor(w weight) int {
 	if w.bytes < 2*workerBytes {
 		return 1
 	}
-	return int(max(min(w.bytes/workerBytes, int64(runtime.GOMAXPROCS(0)-2), memory.Physical()/16*entry.Slices/w.bytes), 1))
+	return int(max(min(w.bytes/workerBytes, int64(cpu.Cores), memory.Physical()/16*entry.Slices/w.bytes), 1))
 }
 
 // newShare is cpu.NewShare. Tests replace it.
 var newShare = cpu.NewShare
 
 // bySlice has up to so many workers make something of each slice of some mapped runs, and takes the results in order. It
-// starts with one, and does without two for each core that the rest of the process has lately used.
+// starts with one, and does without two for each core that the rest of the process has lately used, and two more
+// unless that is nearly idle.
 func bySlice[T any](width int, build func(worker, slice int) (T, error), take func(slice int, made T) error) error {
+	const nearlyIdle = 0.2 // cores
 	share, began := newShare(), time.Now()
 	for first, n := 0, 1; first < entry.Slices; {
 		made, errs := make([]T, n), make([]error, n)
@@ -52,7 +52,11 @@ func bySlice[T any](width int, build func(worker, slice int) (T, error), take fu
 			return err
 		}
 		first += n
-		n = min(max(width-int(2*max(share.At(time.Since(began))-float64(n), 0)), 1), entry.Slices-first)
+		spare := width
+		if rest := share.At(time.Since(began)) - float64(n); rest > nearlyIdle {
+			spare -= 2 + int(2*rest)
+		}
+		n = min(max(spare, 1), entry.Slices-first)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package manifest
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +15,8 @@ import (
 )
 
 func TestAFoldOnManyCoresWritesWhatOneDoes(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(7))
+	defer func(usual int) { cpu.Cores = usual }(cpu.Cores)
+	cpu.Cores = 5
 	defer func(usual int64) { workerBytes = usual }(workerBytes)
 	var runs []entry.Run
 	for run := range 3 {
