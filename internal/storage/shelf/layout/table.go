@@ -153,6 +153,7 @@ func LoadOf(piece string) string {
 }
 
 // SizeOfLoad returns how many records the load of a piece has in all, if its name ends in "-of-" and that number. Otherwise it returns 0.
+// Such a load also vouches that its pieces are divided by region and time.
 func SizeOfLoad(piece string) int64 {
 	_, digits, _ := strings.Cut(LoadOf(piece), "-of-")
 	records, _ := strconv.ParseInt(digits, 10, 64)

@@ -22,16 +22,26 @@ type read struct {
 
 type job = admission.Job[read]
 
+// lineOf returns the member that a read counts as in the queue. Look-ups take turns with searches. In one line, which
+// goes by deadline, a write's would wait for seconds behind searches that came after it.
+func lineOf(op shelf.Op) wire.MachineID {
+	const searches, lookUps wire.NodeID = 0, 1
+	if op == shelf.OpFind || op == shelf.OpBodies {
+		return lookUps.FirstMachine()
+	}
+	return searches.FirstMachine()
+}
+
 func (s *Server) enqueue(r read) (cancel func()) {
 	now := s.cfg.Host.Now()
 	s.searchedAt.Store(int64(now))
-	j := &job{Work: r, ID: s.serial.Add(1), Bytes: len(r.Data), Arrived: now, Deadline: now + r.Within}
+	j := &job{Work: r, From: lineOf(r.Op), ID: s.serial.Add(1), Bytes: len(r.Data), Arrived: now, Deadline: now + r.Within}
 	if !s.queue.Push(j) {
 		r.release()
 		r.reply(s.refusal(index.ErrStopped))
 	}
 	s.work.Notify()
-	return func() { s.queue.Cancel(0, j.ID) }
+	return func() { s.queue.Cancel(j.From, j.ID) }
 }
 
 // worker is the buffers of one goroutine that serves reads.

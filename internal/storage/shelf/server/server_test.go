@@ -188,6 +188,21 @@ func TestAShelfRefusesEarlierLeadersAndStrangers(t *testing.T) {
 }
 
 // No request may end the process, and no reply or entry either.
+func TestALookUpDoesNotWaitForAllSearchesWithEarlierDeadlines(t *testing.T) {
+	session, replies := start(t).server.Connect(), make(chan shelf.Op)
+	defer session.Close()
+	const searches = 100
+	// A worker waits until its reply is taken.
+	for _, req := range append(slices.Repeat([]shelf.Request{{Op: shelf.OpSearch, Within: time.Minute}}, searches), shelf.Request{Op: shelf.OpFind, Within: 2 * time.Minute}) {
+		session.Handle(req.Append(nil), func([]byte) { replies <- req.Op })
+	}
+	for place := range searches + 1 {
+		if time.Sleep(time.Millisecond); <-replies == shelf.OpFind && place > searches*3/4 {
+			t.Errorf("%d searches went first", place)
+		}
+	}
+}
+
 func FuzzMessages(f *testing.F) {
 	r := start(f)
 	part := shelf.Part{Name: r.file.Digest.Name(), Deleted: 1, Sum: layout.SumOf([]uint32{5}), Last: []uint32{5}}

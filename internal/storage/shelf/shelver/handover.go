@@ -21,6 +21,8 @@ const (
 	segmentsPerShelf, leastDocs = 4, 64
 	// buildTime is more than a load takes for each record of a piece.
 	buildTime = 40 * time.Microsecond
+	// LoadPatience is how long a load that is known to lack pieces may bring none. The hosts of its shelves may have other archives to load first.
+	LoadPatience = 30 * time.Minute
 
 	handingOver = "handing records over"
 )
@@ -202,16 +204,15 @@ func (j *job) adopt(at int, held shelf.Held) error {
 // expectMore has merges and moves wait for the next piece of a load, after one with so many docs. If the load names its
 // size, folds wait too, and all wait longer, but only until it is whole.
 func (j *job) expectMore(piece string, docs int) {
-	const slack = time.Minute
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	now, wait := j.cfg.Host.Now(), time.Duration(docs)*buildTime
+	now := j.cfg.Host.Now()
 	switch t, size := j.table(), layout.SizeOfLoad(piece); {
 	case size == 0:
-		j.loadingUntil = max(j.loadingUntil, now+wait)
+		j.loadingUntil = max(j.loadingUntil, now+time.Duration(docs)*buildTime)
 		return
 	case t.Records+t.Dead < size:
-		j.loadingUntil = max(j.loadingUntil, now+2*wait+slack)
+		j.loadingUntil = max(j.loadingUntil, now+LoadPatience)
 	default:
 		j.loadingUntil = 0
 	}

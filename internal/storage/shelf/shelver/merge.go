@@ -124,14 +124,14 @@ func (p *plan) cut(full []int, most int) {
 // entangled returns those of some segments that share their regions and their times with two of the others. When a region's
 // boundary moves, all its slices of time seem to overlap in the order of cuts. Writing those again would spare a search little.
 func (p *plan) entangled(segments []int, divided *index.Regions) (kept []int) {
-	reaches := make([]index.Reach, len(segments))
+	reaches, loaded := make([]index.Reach, len(segments)), make([]bool, len(segments))
 	for i, segment := range segments {
-		reaches[i] = divided.ReachOf(&p.Segments[segment].Bounds)
+		reaches[i], loaded[i] = divided.ReachOf(&p.Segments[segment].Bounds), p.isSortedPiece(p.Segments[segment])
 	}
 	for i, segment := range segments {
-		others := -1
-		for _, other := range reaches {
-			if other.Coincides(reaches[i]) {
+		others := 0
+		for j, other := range reaches {
+			if i != j && (!loaded[i] || !loaded[j]) && other.Coincides(reaches[i]) {
 				others++
 			}
 		}
@@ -140,6 +140,12 @@ func (p *plan) entangled(segments []int, divided *index.Regions) (kept []int) {
 		}
 	}
 	return kept
+}
+
+// isSortedPiece reports whether a segment came from a load that named its size. Such a load has divided all its records
+// by far more marks than a table has, so its pieces only seem to overlap each other.
+func (p *plan) isSortedPiece(seg layout.Segment) bool {
+	return slices.ContainsFunc(seg.Copies, func(at int) bool { return layout.SizeOfLoad(p.seen[at].files[seg.Digest.Name()].Load) > 0 })
 }
 
 // startMerge gives a merge to the idle shelf that has the most of its inputs, if there is one.

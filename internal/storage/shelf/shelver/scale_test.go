@@ -81,7 +81,7 @@ func TestAFoldWaitsForTheRestOfALoadButNotForGood(t *testing.T) {
 			if _, err := r.folded(func() {}); !errors.Is(err, want) {
 				r.Errorf("after piece %d: %v", piece, err)
 			}
-			time.Sleep(2 * time.Minute)
+			time.Sleep(LoadPatience)
 			_, err := r.folded(func() {})
 			r.must(err)
 		}
@@ -89,26 +89,49 @@ func TestAFoldWaitsForTheRestOfALoadButNotForGood(t *testing.T) {
 }
 
 func TestOnlySegmentsOfTheSameTimesAreCut(t *testing.T) {
-	for _, sliced := range []bool{true, false} {
+	for _, c := range []struct {
+		load        string
+		sliced, cut bool
+	}{{"load", true, false}, {"load", false, true}, {"load-of-8000", false, false}} {
 		inRig(t, 2, 1000, func(r *rig) {
 			var records []*record.Record
 			for i := range 8000 {
 				records = append(records, r.record(fmt.Sprint("r", i), ""))
 			}
-			if sliced { // as if the map had been one region
+			if c.sliced { // as if the map had been one region
 				slices.SortFunc(records, func(a, b *record.Record) int { return int(a.Sort - b.Sort) })
 			}
 			for i, piece := range slices.Collect(slices.Chunk(records, 1000)) {
-				r.must(server.Offer(r.shelves[i%2].data, fmt.Sprint("load-of-8000.", i), func(w io.Writer) error {
+				r.must(server.Offer(r.shelves[i%2].data, fmt.Sprint(c.load, ".", i), func(w io.Writer) error {
 					_, err := index.Write(w, piece, nil)
 					return err
 				}))
 			}
-			if r.settle(); (len(r.head.Shelved().Replaced) == 0) != sliced {
-				r.Errorf("sliced by time: %v, and %d segments were replaced", sliced, len(r.head.Shelved().Replaced))
+			time.Sleep(5 * roundEvery)
+			if r.settle(); (len(r.head.Shelved().Replaced) > 0) != c.cut {
+				r.Errorf("%+v, and %d segments were replaced", c, len(r.head.Shelved().Replaced))
 			}
 		})
 	}
+}
+
+func TestNothingMovesWhileTheHostOfOneShelfHasOtherArchivesToLoad(t *testing.T) {
+	inRig(t, 4, 1000, func(r *rig) {
+		r.settings.Copies = 1
+		r.must(r.settings.Save(r.home))
+		r.settle()
+		for range 4 {
+			r.offer(0, "load-of-1600")
+		}
+		time.Sleep(12 * time.Minute)
+		if held := r.shelver.Status().Shelves[0].Segments; held != 4 {
+			r.Errorf("the first shelf has %d of its 4 pieces", held)
+		}
+		time.Sleep(20 * time.Minute)
+		if held := r.shelver.Status().Shelves[0].Segments; held == 4 {
+			r.Error("a load that was given up still holds the shelves up")
+		}
+	})
 }
 
 func TestNothingIsLostWhenAllMachinesLosePowerAtOnce(t *testing.T) {

@@ -71,7 +71,7 @@ func (l *loader) startPieces(ctx context.Context, builders *errgroup.Group, arch
 
 // awaitAdoption returns once an archive has adopted, sketched and folded the segments of all its shelves.
 func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
-	const stalled = 30 * time.Minute
+	const stalled = shelver.LoadPatience
 	var network struct {
 		Archive string
 		Shelves *schema.Shelves
