@@ -55,7 +55,8 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	if err != nil {
 		return err
 	}
-	if err := cluster.RequireRunning(options.Archives); err != nil {
+	elsewhere := func(archive int) bool { return options.Host != "" && cluster.Nodes[archive].Host() != options.Host }
+	if err := cluster.RequireRunning(slices.DeleteFunc(slices.Clone(options.Archives), elsewhere)); err != nil {
 		return err
 	}
 	if err := cluster.SetCorpus(c.Spec); err != nil {
