@@ -63,7 +63,7 @@ Among 8 shelves at 515 asks a second, one was paused in the middle of the run. A
 
 ## On 66 machines
 
-3 billion `field` records of seed 6619, in 735 segments on 64 shelves of four cores, with a head of eight. This was one run, **before** the cures below, which have not run at that size.
+3 billion `field` records of seed 6619, in 735 segments on 64 shelves of four cores, with a head of eight. This was one run, **before** the cures below.
 
 | | |
 | --- | --- |
@@ -80,6 +80,19 @@ The head had 3.7 GB of runs on its heap, in pieces of 750 MB, and lay at its sof
 - A fold does without two workers for each core that the rest of the process uses. So a busy head gives it one.
 - It holds its files on the shelves, as a backup does. If shelves fail, it waits as long as it has already worked. One that still fails starts again from nothing.
 - Each probe of a sketch's filter was a cache miss, so they are prefetched. The gain was not measured.
+
+## On 66 machines again, with those cures
+
+The same sizes of machines, with build 94464a75 and corpus seed 4177. The cluster took 130 core-hours.
+All records were on shelves after 6 minutes, and the fold ended after 12.3. The head then held 4.9 GB of summaries on its disk, and had held at least 8.9 on the way.
+
+| Seed | Seconds | Asks a second | Good | Pages: p50, p99 ms | Counts | Checked, wrong | Circumstance |
+| --: | --: | --: | --: | --- | --- | --- | --- |
+| 401 | 45 | 2,043 | 100.00% | 25, 117 | 30, 112 | | The head lost 21% of its time to its host, and was profiled for 10 s |
+| 402 | 100 | 2,035 | 100.00% | 13, 71 | 17, 63 | 416, 0 | It lost 7%. The shelf with the most calls was destroyed at 51 s, and no second after that had a p99 over 95 ms |
+
+All 500 written records a second were acknowledged. The head used 2.8 cores and 1.4 GiB of heap, and sent 240 Mbit/s. The median shelf was 11% busy.
+**The gain is mostly that the fold had ended,** so these runs do not show searches beside a first fold at this size. Nor did we wait for the lost copies to be made again.
 
 ## Doubling the shelves
 
