@@ -14,4 +14,6 @@ A message still causes a dial within 2 s, and a member that restarts dials the o
 **Cost.** At first one stall was enough for the long wait. Among 1,000 nodes on one machine, a few searches then lacked an `unreachable` member soon after a start, which we took to be the cause.
 After a short partition, an idle link of a large alliance comes back within 30 s, where it took about as long as the partition.
 
-**Test.** `link.TestInACrowdADialThatTimesOutIsNotSoonRepeated`. Among 250, a stalled peer draws under 2 dials in 30 s from each, for 2.5. No test has a line that the dials fill, so this shows fewer dials, and not that every such jam clears.
+**Test.** Among 250, a stalled peer drew under 2 dials in 30 s from each, for 2.5. No test had a line that the dials fill, so this showed fewer dials, and not that every such jam clears.
+
+**It did not cure the jam,** and links came back later after a restart. [Pooling the state of the links to one host](../jams.md) has replaced the long waits.
