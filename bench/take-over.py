@@ -16,6 +16,7 @@ import sys
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 
 programs, folder, records = Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3])
@@ -44,14 +45,19 @@ def pid(name: str) -> int:
     return int((folder / name / "pid").read_text())
 
 
-def segments(name: str) -> int:
-    """Returns the TCP segments that a machine has sent on the connections that it has now."""
+def segments(name: str) -> Counter[str]:
+    """Returns the TCP segments that a machine has sent on each connection that it has now."""
     sockets = subprocess.run(["ss", "-HOtinp"], check=True, capture_output=True, text=True).stdout
-    return sum(map(int, re.findall(rf"pid={pid(name)},.* segs_out:(\d+)", sockets)))
+    own = f"pid={pid(name)},"
+    lines = (line.split() for line in sockets.splitlines() if own in line)
+    found = ((words[3] + words[4], w[9:]) for words in lines for w in words if w.startswith("segs_out:"))
+    return Counter({ends: int(n) for ends, n in found})
 
 
-def watch(event: str, name: str, url: str, seconds: int) -> None:
-    first, packets, began = sent(url), segments(name), time.monotonic()
+def watch(event: str, name: str, url: str, seconds: int, begin: Callable[[], object] = lambda: None) -> None:
+    packets = segments(name)  # which can take many seconds
+    first, began = sent(url), time.monotonic()
+    begin()
     last, at, peak, ended = first, began, 0.0, began
     while at < began + seconds:
         time.sleep(1)
@@ -60,7 +66,7 @@ def watch(event: str, name: str, url: str, seconds: int) -> None:
         last, at, peak, ended = counts, time.monotonic(), max(peak, rate), now if rate > 2e5 else ended
     purposes = ", ".join(f"{purpose} {n / 1e6:.1f}" for purpose, n in (last - first).most_common(3))
     print(
-        f"{event}: {name} sent MB {purposes}; {segments(name) - packets} TCP segments; "
+        f"{event}: {name} sent MB {purposes}; {(segments(name) - packets).total()} TCP segments; "
         f"layers at up to {peak / 1e6:.1f} MB/s, until {ended - began:.0f} s",
         flush=True,
     )
@@ -85,13 +91,11 @@ try:
     subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
     run("tidebench", "load", "--dir", alone, "--records", records, "--seed", 3307, "--quiet")
     watch("after the load", owner["dir"], owner["url"], 60)
-    writes = ["run", "--dir", alone, "--rate", "1", "--writes", "100", "--duration", "140s", "--sample", "0"]
+    writes = ["run", "--dir", alone, "--rate", "1", "--writes", "100", "--duration", "180s", "--sample", "0"]
     with subprocess.Popen([programs / "tidebench", *writes], stdout=subprocess.DEVNULL):
         watch("with writes", owner["dir"], owner["url"], 50)
-        os.kill(pid(owner["dir"]), signal.SIGKILL)
-        watch("take-over", owner["mirror_dir"], owner["mirror_url"], 40)
-        with subprocess.Popen(up, stdout=subprocess.DEVNULL):
-            watch("return", owner["dir"], owner["url"], 50)
+        watch("take-over", owner["mirror_dir"], owner["mirror_url"], 40, lambda: os.kill(pid(owner["dir"]), signal.SIGKILL))
+        watch("return", owner["dir"], owner["url"], 50, lambda: subprocess.Popen(up, stdout=subprocess.DEVNULL))
     time.sleep(15)
     synced = sum(json.loads(get(node["url"] + "/network"))["members"][0]["synced"] for node in others)
     layers = sorted(sent(node["url"])["layer"] / 1e6 for node in others)

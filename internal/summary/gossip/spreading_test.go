@@ -82,3 +82,21 @@ func TestAnOwnerBehindAFullQueueSendsNoChunkAgain(t *testing.T) {
 		t.Errorf("the owner sent %d bytes of a tier of %d", sent, s.size)
 	}
 }
+
+// After a load, nearly all of a keeper's fetches wait for its parents. They must not crowd out those that others wait for.
+func TestManyOwnersSpreadTheirTiersAtOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 48, 1)
+	n.delay, n.keptBytes = 250*time.Millisecond, 0
+	n.tamper = func(_, _ wire.NodeID, body []byte) []byte {
+		if body[0] == msgOfferLayer {
+			return nil
+		}
+		return body
+	}
+	for _, a := range n.nodes {
+		a.write(56_000)
+	}
+	n.startAll()
+	n.within(20*time.Second, "the fetching", n.converged)
+}

@@ -81,6 +81,14 @@ type fetch struct {
 // chunk returns about the bytes of the answer to the next request.
 func (f *fetch) chunk() int { return int(min(int64(f.LayerSize)*int64(f.slices.len()), chunkSize)) }
 
+// expected is chunk, but far less if the answer will probably be "later" again. Such requests must leave room for those that others wait for.
+func (f *fetch) expected() int {
+	if f.putOffAt != 0 {
+		return f.chunk() / 8
+	}
+	return f.chunk()
+}
+
 // cheap reports whether every keeper may as well ask the owner.
 func (f *fetch) cheap() bool { return f.chunk() <= cheapBytes }
 
@@ -153,7 +161,7 @@ func (k *Keeper) ask() {
 			k.fail(f)
 		}
 		if f.asking {
-			requests, bytes = requests+1, bytes+f.chunk()
+			requests, bytes = requests+1, bytes+f.expected()
 		}
 	}
 	for _, f := range k.fetching {
@@ -175,7 +183,7 @@ func (k *Keeper) ask() {
 		}
 		slowness := 1 + f.chunk()*(1+min(f.failures, 9))/timedBytes + min(max(f.failures-quickTries, 0), 9)
 		f.asking, f.due = true, k.now+askTimeout*time.Duration(slowness)+2*k.cfg.Net.Path(k.machineOf(f.source, f.owner)).RTT
-		requests, bytes = requests+1, bytes+f.chunk()
+		requests, bytes = requests+1, bytes+f.expected()
 		wanted := f.slices
 		if f.got != nil {
 			wanted = 1 << f.label.Slice
