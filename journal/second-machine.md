@@ -104,6 +104,9 @@ A second try used 40 archives, 60,000 records and 80 searches a second, on two c
 A mirror with an API keeps its view, since its first search would otherwise be late or ask everybody. What is left is flat: its own log and merges, gossip, and a pair's seven lease requests a second.
 Pairing also costs the *nodes* 7 to 42% more.
 
+A third try had 32 archives in memory, 100,000 records and 100 searches a second, in one turn with the profiler on: 9.7 ms for 6.5, or **1.48**. By the profiles the nodes took 26% more, and the mirrors 28% of what nodes alone had taken.
+Of a mirror's time, 27% is its log and register, 16% gossip and 12% merges. Trusting its node's check of signatures would gain 0.04 at most, so we changed nothing.
+
 ## Open
 
 - A member on a poor line still plans its own searches, and does not hand them to its mirror.

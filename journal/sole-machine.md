@@ -28,6 +28,25 @@ A pledge now names such a mirror only if a witness or the mirror may be of that 
 Step 9 of the specification also listed `Place`, the node's lease, `overlap`, `behind`, `withheld`, `mirror.History` and the 40 s after a drop. **They all stay.**
 The first three are rule 14. The next three serve a mirror under `anything`, or one that no steward has admitted. The last also follows a reset. So package `witness` only went from 7,850 lines to 7,540, while `register` grew from 4,310 to 4,760.
 
+### A second search for code to delete
+
+It found none. `deadcode` names one function of `witness`, which the simulation uses. The simulation's tests alone run 2,679 of its 2,828 statements.
+The rest handle errors, older folders, alliances of over 128, and cases and commands that those tests do not reach. So the register replaced only the rounds, and the wish to delete the package rested on a wrong guess: most of it does other jobs.
+
+Two of those became packages: `placement` chooses witnesses, and `vouching` is the planner's side. The other files are named by their jobs, and [the overview](../internal/replication/witness/doc.go) lists them.
+
+| Job | Lines | Why it stays |
+| --- | --: | --- |
+| A witness's side | 1,185 | It stores the register's wards, and lists silent members |
+| The files beside the key and in the data folder | 920 | They expose an old folder before anybody is asked |
+| The checks of the disk and the roster | 936 | They expose an old machine |
+| Pledges, and pairing | 841 | They tell the register who its witnesses are |
+| One process for each key | 497 | It is rule 14 |
+| Writes of one machine | 421 | See the options above |
+| Members and folders of 0.3.0 | 621 | The next release can delete these `released_*.go`, and those of `mirror` and `core`. `answer/parked.go` goes with them |
+
+`witness` has 7,349 lines. `register/state.go` says what each state may do, and `witness/state.go` which state a node is in. That is still worked out from flags at each step, and not kept as one variable.
+
 ## Cost
 
 12 real nodes, each taking five small writes a second, before and after, side by side on five busy cores. The totals include gossip, which is most of them.

@@ -23,7 +23,7 @@ import (
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/steward"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/testing/clustertest"
 )
 
@@ -172,7 +172,7 @@ func TestNoAdmissionIsSignedThatWouldStopSearches(t *testing.T) {
 		var network schema.Network
 		left := map[bool]int{true: c.witnesses, false: c.others}
 		for _, m := range r.Members {
-			drawn := slices.Contains(witness.OfNewcomer(r), m.ID)
+			drawn := slices.Contains(placement.OfNewcomer(r), m.ID)
 			network.Members = append(network.Members, schema.Member{Archive: m.Archive, Fresh: left[drawn] > 0, ManifestVersion: c.version})
 			left[drawn]--
 		}

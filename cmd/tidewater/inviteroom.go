@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/schema"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/witness"
 )
 
@@ -32,7 +33,7 @@ func awaitRoom(ctx context.Context, node client.Client, r *roster.Roster, patien
 // new roster, or planners doubt it. They must also be a read quorum of its witnesses, or it cannot start.
 // Listing it as empty may take one more. That is asked only if a witness has yet to start, so that members who are down block no more than they must.
 func checkRoom(r *roster.Roster, network schema.Network) error {
-	drawn := witness.OfNewcomer(r)
+	drawn := placement.OfNewcomer(r)
 	var silent []string
 	running, witnesses, need := 0, 0, pledge.ReadQuorum(len(drawn))
 	for _, seen := range network.Members {

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/schema"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/placement"
 )
 
 // checkReset refuses a reset that would stop its node, since too many of the witnesses that it draws are down.
@@ -23,7 +23,7 @@ func checkReset(ctx context.Context, node client.Client, r *roster.Roster, archi
 	if err != nil {
 		return err
 	}
-	drawn := witness.AfterReset(r, owner.ID)
+	drawn := placement.AfterReset(r, owner.ID)
 	// One that hangs keeps its link. So does one that waits for a reset of its own, so silence counts only against a node that works.
 	works := slices.ContainsFunc(network.Members, func(seen schema.Member) bool { return seen.Archive == archive && seen.Fresh })
 	var down []string

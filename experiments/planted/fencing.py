@@ -4,13 +4,13 @@ from fault import STORIES, Fault, Tests, sim
 TESTS = (sim("^Test(ANewcomer|AClone|TheClone|ACopy|AtMostOne)"), STORIES, Tests("replication/witness"))
 
 FAULTS = [
-    Fault("No wait after a take-over", "replication/witness/ownlease.go", "now.Mono+takeoverWait", "now.Mono"),
-    Fault("A node answers after its lease", "replication/witness/ownlease.go", "return from == nil || leased", "return true || leased"),
-    Fault("The clone of a witness confirms beside its original", "replication/witness/overlap.go", "return w.takingOver && (", "return false && ("),
-    Fault("No claim shows an earlier process's lease", "replication/witness/ownlease.go", "return w.phase == checking &&", "return false &&"),
-    Fault("A forgotten process hides no lease", "replication/witness/ownlease.go", " || s.Major > w.remembered", ""),
-    Fault("A restart ends the wait after a take-over", "replication/witness/ownlease.go", "w.takingOver = w.notes.Takeover != noTakeover || ", "w.takingOver = "),
-    Fault("No wait after a drop", "replication/witness/naming.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
+    Fault("No wait after a take-over", "replication/witness/key_lease.go", "now.Mono+takeoverWait", "now.Mono"),
+    Fault("A node answers after its lease", "replication/witness/key_lease.go", "return from == nil || leased", "return true || leased"),
+    Fault("The clone of a witness confirms beside its original", "replication/witness/key_overlap.go", "return w.takingOver && (", "return false && ("),
+    Fault("No claim shows an earlier process's lease", "replication/witness/key_lease.go", "return w.phase == checking &&", "return false &&"),
+    Fault("A forgotten process hides no lease", "replication/witness/key_lease.go", " || s.Major > w.remembered", ""),
+    Fault("A restart ends the wait after a take-over", "replication/witness/key_lease.go", "w.takingOver = w.notes.Takeover != noTakeover || ", "w.takingOver = "),
+    Fault("No wait after a drop", "replication/witness/pledge_mirror.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
     Fault("A mirror answers after its lease", "node/core/mirror.go", " || !grant.Leased(m.cfg.Clock())", ""),
-    Fault("A claim replaces one that it has not seen", "replication/witness/wardship.go", "m.over == 0 ||", "true ||"),
+    Fault("A claim replaces one that it has not seen", "replication/witness/ward.go", "m.over == 0 ||", "true ||"),
 ]

@@ -63,7 +63,7 @@ FAULTS = [
     rule("25: All who remain will do, though none does", "quorum", "removed++; removed == len(s.Witnesses)", "removed++; removed < 0"),
     rule("25: A setup of one witness is never orphaned", "quorum", "min(need, len(s.Witnesses))", "need"),
     Fault("25: Former witnesses that have all forgotten will do", "replication/register/quorum.go", "len(s.Witnesses)-len(counted) < second", "second > 0", (Tests("testing/sim", "TestStories/paired-reset-without"),)),
-    Fault("25: A mirror with an old roster answers with no pledge", "replication/witness/paired.go", "r.Includes(number-byRoster)", "true", (Tests("replication/witness", "TestAPairedMirrorThatIsAsked"),)),
+    Fault("25: A mirror with an old roster answers with no pledge", "replication/vouching/mirror.go", "r.Includes(number-byRoster)", "true", (Tests("replication/vouching", "TestAPairedMirrorThatIsAsked"),)),
     Fault("21: A mirror leads only for a write", "node/core/paired.go", "s.judgedAt+manifest.Lease", "s.judgedAt+time.Hour", (Tests("testing/sim", "TestStories/paired-node-gone"),)),
     Fault("7: A node that drops its mirror ignores its lease", "replication/register/round.go", "return at + leaseTime\n", "return longAgo\n", (Tests("testing/sim", "TestStories/paired-forgotten-mirror"),)),
     Fault("25: A claim outdates the operator's word", "replication/register/claim.go", "m.lossClaim = c.Epoch", "", (Tests("testing/sim", "TestStories/paired-closing"),)),

@@ -15,7 +15,7 @@ FAULTS = [
     Fault("AwaitingWitnesses: skipped with a mirror", "node/core/writewait.go", "\tcase w.quorum:\n", "\tcase true:\n"),
     Fault("AwaitingWitnesses: their failure is ignored", "node/core/writewait.go", "\tcase err != nil:\n", "\tcase err != nil && false:\n"),
     Fault("AwaitingWitnesses: a write that gives up succeeds", "node/core/write.go", "}\n\t\tw.end(witness.ErrUnwitnessed)", "}\n\t\tw.state = Ended"),
-    Fault("AwaitingLeases: they count as known", "node/core/writewait.go", "ends); !known {", "ends); !known && false {"),
+    Fault("AwaitingLeases: they count as known", "node/core/released_mirror.go", "ends); !known {", "ends); !known && false {"),
     Fault("Holding: leases are not waited out", "node/core/holds.go", "w.receipt.Held, w.leased)", "w.receipt.Held)"),
     Fault("Holding: a review ends the wait for the node's searches", "node/core/holds.go", "min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))", "0"),
     Fault("Holding: a review ends the wait for the mirror's searches", "node/core/holds.go", "min(w.receipt.Held, receipt.Held)", "0"),

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -123,7 +123,7 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 			m.Unreachable = m.Fresh && e.Manifest.Machine == 0 && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
 			if rm.Mirror().Key != nil {
 				id := rm.Mirror().ID
-				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Path(id), n.plans.Planner.Load(now.Mono, id)}
+				m.Mirror = &MemberMirror{vouching.NamingPledge(state, rm.ID) != nil, n.mesh.Path(id), n.plans.Planner.Load(now.Mono, id)}
 			}
 			if self == rm.ID.FirstMachine() {
 				m.Link.State, m.Load = wire.Up, n.archive.Load()

@@ -6,7 +6,7 @@
 
 | What happened | Effect | Now |
 | --- | --- | --- |
-| The clone, as a witness, stored another member's write or pledge | The original went on vouching for the state before it, so a planner ruled that member out wrongly | Until the original's lease is over, the clone confirms only what its disk knew at its start (`witness/overlap.go`) |
+| The clone, as a witness, stored another member's write or pledge | The original went on vouching for the state before it, so a planner ruled that member out wrongly | Until the original's lease is over, the clone confirms only what its disk knew at its start (`witness/key_overlap.go`) |
 | The clone told a newcomer that it had stored its admission | The newcomer wrote at once, and the original would have given 404 for that record | An echo says that its sender is waiting out a predecessor, in a field that earlier releases skip. A newcomer counts only other echoes, and no manifest |
 | The clone's folder was wiped or rolled back | It saw only a claim from its own boot, and wrote at once | A start also waits if the witnesses show a process that its folder has forgotten |
 | The clone was given another `pledge` | Its wait ended with the new pledge | The wait goes by whether the predecessor had a lease, and `taking-over` keeps that |

@@ -7,7 +7,7 @@ it heard of its original. A rolled-back witness leased a rolled-back mirror. Eac
 
 **Cause.** Quorums overlap in a member, and we took that for one process. Only the handler of addenda asked whether there might be two, and it took "no rival heard of yet" for "no rival".
 
-**Fix.** `witness/voice.go` decides for every message. A process with a rival says nothing. One that does not know yet keeps claims and shows its stamps, so that a joint start has no deadlock, and counts toward nothing.
+**Fix.** `witness/key_voice.go` decides for every message. A process with a rival says nothing. One that does not know yet keeps claims and shows its stamps, so that a joint start has no deadlock, and counts toward nothing.
 It votes once a read quorum of its own witnesses hold its claim. A testimony to a mirror is in doubt until the witness has caught up on that node.
 The mark of an unsure echo is a field that earlier releases skip. They see `doubt`, and get no header or receipt from such a process.
 

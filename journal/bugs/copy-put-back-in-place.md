@@ -19,4 +19,4 @@ The mark's own change time needs no sync, but many containers change the owner o
 
 One copy from an earlier release still passes: one that drops the files' times, and is either made on a filesystem with no births, or put back within 12 s of its last start. It has the bytes and times of a folder whose node wrote its mark at that moment, which must start.
 
-**Test.** `witness/anchor_test.go`.
+**Test.** `witness/home_anchor_test.go`.

@@ -16,7 +16,7 @@
 
 **Cause.** Each test had two outcomes where there are three. "Unknown" fell to the side that lets the node run.
 
-**Fix.** "Unknown" refuses. `witness/evidence.go` holds the cases of the check. The mark gains the last pledge's number, in room that it had, so that an old `data` under a current mark still needs nobody.
+**Fix.** "Unknown" refuses. `witness/check_evidence.go` holds the cases of the check. The mark gains the last pledge's number, in room that it had, so that an old `data` under a current mark still needs nobody.
 
 **Cost.** A sound node that was down while a write quorum of its witnesses were removed needs `vouch`. Among three that is one removal. So does a machine that went back past a restart or a change of
 pledge under `area`, `sealed` or `anything`. A founder that has never started spoils every search. After a restore, writes wait while a new mirror fills.

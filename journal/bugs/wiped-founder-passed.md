@@ -6,7 +6,7 @@
 
 **Cause.** The rule for removed witnesses looks at those that the node's pledge names. An empty disk has the founder's first pledge, which names none, and the remaining members knew of no later one.
 
-**Fix.** If the folder has never run, no member names a witness, and the roster has lost a member, the node waits for its mirror or for `vouch` (`witness/evidence.go`).
+**Fix.** If the folder has never run, no member names a witness, and the roster has lost a member, the node waits for its mirror or for `vouch` (`witness/check_evidence.go`).
 
 **Cost.** A lone founder whose first start comes after a removal needs `vouch`.
 

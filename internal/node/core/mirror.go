@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/store"
@@ -143,14 +144,6 @@ func (m *Mirror) leftBehind(s *serving) bool {
 	return s.Register != nil && s.Register.Status().Closed && m.lineage.Load().Paired()
 }
 
-func (m *Mirror) inquire(s *serving) time.Duration {
-	id, admitted := m.Self()
-	if !admitted {
-		return Idle
-	}
-	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.lineage.Load(), m.Chain().Current().Version(), m.Follower.InStep())
-}
-
 // Run does one step of a task, and returns how long until its next step is due.
 func (m *Mirror) Run(task Task) time.Duration {
 	s := m.serving.Load()
@@ -202,12 +195,7 @@ func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) e
 	case kind == wire.Register && s.Register != nil:
 		return s.receiveRegister(from, body, nil)
 	case kind == wire.Witness && s.Store != nil:
-		reached := s.Store.Seq() // first, since the replica has the era of every write that the store shows
-		steps, err := s.inquirer.Receive(from.Machine, body, m.lineage.Load(), s.Store, reached)
-		if len(steps) > 0 {
-			_ = m.CatchUp(steps...) // a step that it cannot take is for its node to bring, or is sent again
-		}
-		return err
+		return m.hearTestimony(s, from, body)
 	default:
 		return nil
 	}
@@ -219,7 +207,7 @@ func (m *Mirror) holds(s *serving, req *ask.Request) bool {
 		return false
 	}
 	if grant := s.inquirer.Grant(); s.governed() {
-		if !witness.PairedMayAnswer(m.followed.Load(), req.Pledge) || !s.Register.Status().Leased(m.cfg.Clock()) {
+		if !vouching.PairedMayAnswer(m.followed.Load(), req.Pledge) || !s.Register.Status().Leased(m.cfg.Clock()) {
 			return false
 		}
 	} else if req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) || !m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed) {

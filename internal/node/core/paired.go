@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
@@ -149,7 +150,7 @@ func (m *Mirror) leadIfUnjudged(s *serving) time.Duration {
 	judged := seat == nil || s.judgedAt == 0 || !s.governed() || s.Register.Status().InStep
 	if !judged {
 		seat.View.Read(func(v *view.State) {
-			_, _, judged = witness.ReadPledges(v, now).Of(seat.Machine.Member())
+			_, _, judged = vouching.ReadPledges(v, now).Of(seat.Machine.Member())
 			judged = judged || v.Entries[seat.Machine.Member()].Fresh(now)
 		})
 	}

@@ -141,17 +141,3 @@ func (w *Write) awaitWitnesses() time.Duration {
 	}
 	return 0
 }
-
-func (w *Write) awaitLeases() time.Duration {
-	m := w.member
-	ends, known := m.Witness.LeasesEnd(w.receipt.Process, w.ticket, len(w.deleted) > 0)
-	// A node that has lost its pledge, as by a reset, no longer knows of the leases. The status shows that first.
-	if m.Leader != nil && !m.Witness.Status().Writes {
-		return w.fail(witness.ErrRecovering)
-	}
-	if w.leased = max(w.leased, ends); !known {
-		return w.stay(pledgePoll)
-	}
-	w.beginHolding()
-	return 0
-}

@@ -137,15 +137,6 @@ func (l *Leader) Status() Status {
 	return l.status
 }
 
-// Showable returns the last batch that a read at the node may show, so that no later read at the mirror lacks it. It rises only
-// in a Tick, or with the Standing.
-func (l *Leader) Showable() uint64 {
-	if !l.Status().Awaited || l.paired.Load() {
-		return math.MaxUint64
-	}
-	return max(l.confirmed.Load(), l.cfg.Standing().ShowsAlone)
-}
-
 func (l *Leader) update(change func(*Status)) {
 	l.mu.Lock()
 	before := l.status

@@ -10,10 +10,11 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/summary/view"
 )
 
-// Members count a newcomer as empty until it first starts among them (see mayBeEmpty). They cannot see what it does
+// Members count a newcomer as empty until it first starts among them (see vouching.MayBeEmpty). They cannot see what it does
 // meanwhile, so they may do that only if the node is bound to their alliance: until that start it runs in no other, and
 // takes in no data of another node.
 
@@ -37,7 +38,7 @@ func (w *Witness) openBinding() error {
 	case roster.AllianceID(alliance) != w.roster.AllianceID():
 		return fmt.Errorf("this node was made to join the alliance %s, whose members may be counting it as empty, and its roster is of another. "+
 			"Copy in the right %s, or make a new node with `tidewater node init`", alliance, roster.FileName)
-	case w.cfg.Store.Seq() > 0 && !w.publicKey().Equal(w.state.Writer) && mayBeEmpty(w.self()):
+	case w.cfg.Store.Seq() > 0 && !w.publicKey().Equal(w.state.Writer) && vouching.MayBeEmpty(w.self()):
 		return errors.New("this node was admitted as empty, and has been given data before its first start. " +
 			"Start it without that, and import the records. Or have a steward remove it, and admit a new node that has the data")
 	}
@@ -61,7 +62,7 @@ func (w *Witness) noteEmpty(now clock.Instant) bool {
 	once := w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0 && !w.state.Reseated && !w.vouched
 	empty, changed := map[wire.NodeID]clock.Instant{}, false
 	w.cfg.View.Read(func(v *view.State) {
-		pledges := ReadPledges(v, now)
+		pledges := vouching.ReadPledges(v, now)
 		for i := range v.Roster.Members {
 			id := v.Roster.Members[i].ID
 			if asOf, ok := pledges.NeverWrote(id); ok {

@@ -15,12 +15,8 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-const (
-	// renewEvery is how often a mirror asks each witness.
-	renewEvery = time.Second
-	// leaseMargin allows for clocks that run at different rates.
-	leaseMargin = leaseTime / 32
-)
+// renewEvery is how often a mirror asks each witness.
+const renewEvery = time.Second
 
 // Inquirer is a mirror's side of the witnesses' protocol. It keeps asking the node's witnesses for its last write and
 // pledge. A read quorum that know of nothing that the disk lacks give it a lease (released_lease.go).
@@ -165,14 +161,6 @@ func (q *Inquirer) standing(id wire.NodeID) *standing {
 		return &q.standings[i]
 	}
 	return nil
-}
-
-// later returns the later of two moments. Nil stands for one before all others.
-func later(a, b *clock.Instant) *clock.Instant {
-	if a == nil || b != nil && b.Mono > a.Mono {
-		return b
-	}
-	return a
 }
 
 // quorumSince returns the latest moment that a read quorum of a pledge's witnesses have reached, or nil.

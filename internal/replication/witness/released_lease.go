@@ -15,7 +15,7 @@ import (
 
 // A copy of a mirror's folder can run beside the original, and the node ships its writes to only one of them. So a
 // process of a mirror answers only under a lease: for leaseTime after it asked, if a read quorum of the node's
-// witnesses then knew of no write or pledge that it lacks (replica.go). A write is acknowledged once the lease of every
+// witnesses then knew of no write or pledge that it lacks (released_inquirer.go). A write is acknowledged once the lease of every
 // process but the one that stored it has ended. The owner learns of those leases in one of two ways.
 //
 //   - Under the pledge manifest each receipt lists the leases that its witness has given. Read and write quorums
@@ -170,15 +170,4 @@ func (p *mirrorLeases) set(now time.Duration, own *pledge.Pledge, named bool) {
 		p.any = lease{anyProcess, now}
 	}
 	p.own, p.named = own, named
-}
-
-// cannotPair reports whether the node has no witness, or a witness or a mirror that may run release 0.3.0. Only then does a
-// pledge name a mirror that is not paired.
-func (w *Witness) cannotPair() bool {
-	witnesses := w.state.Own.p.Witnesses
-	return len(witnesses) == 0 || w.cfg.Setting.Retired() || !w.cfg.MirrorPairs() || slices.ContainsFunc(witnesses, w.keepsNoRegisters)
-}
-
-func (w *Witness) runsReleased(id wire.NodeID) bool {
-	return w.keepsNoRegisters(id) && w.cfg.Net.Path(id.FirstMachine()).State == wire.Up
 }

@@ -1,118 +1,84 @@
 package witness
 
 import (
-	"bytes"
-	"crypto/ed25519"
-	"errors"
-	"fmt"
-	"io/fs"
-
-	"tidewater/internal/base/vfs"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
 )
+
+// What a node may do follows from its register.State alone; register/state.go has the table. This file gives the node that state.
+
+// phase is how far the owner has come with its check, which finds out whether its disk holds every acknowledged write
+// and its newest pledge. A process starts in checking, and goes to checked when enough members and witnesses have
+// answered. recheck takes it back. Either can lead to lost or fenced, which last until the process ends, but for retractLoss.
+type phase uint8
 
 const (
-	// StateFile is the name of the saved state in the data folder.
-	StateFile   = "witness"
-	stateFormat = 2
+	checking phase = iota // not yet known whether the disk is current
+	checked
+	lost   // the disk lacks acknowledged writes
+	fenced // a newer process has this key
 )
 
-// state is what a node keeps in its data folder, as owner and as witness.
-// It is stored by vfs.SaveCBOR as an array of these fields, with pledges as pledge.Append gives them.
-type state struct {
-	_ struct{} `cbor:",toarray"`
-	// Generation counts saves. The mark repeats it, so that an old copy is noticed.
-	Generation uint64
-	Lineage    lineage
-	// Settled is the version of the newest roster admitting or resetting this node, or changing the stewards, that enough members
-	// are known to store. Earlier releases kept only its number.
-	Settled uint64
-
-	// Own is committed. Pending follows it, is saved before it is sent, and never changes.
-	Own, Pending storedPledge
-	// Before holds the witnesses of the pledge before Own.
-	Before []wire.NodeID
-	// TrustedFrom is the lowest pledge number whose content this disk knows to be
-	// true. Of a lower one it knows only the witnesses, and must replace it.
-	TrustedFrom uint64
-
-	Wards []*ward
-	// Amnesia is set once this disk has been found old, and so may lack wards.
-	Amnesia bool
-
-	// Seat is a digest of the alliance and the key to which the pledges and wards belong.
-	Seat roster.Digest
-	// Writer is the key under which the last era began. It is nil until one begins in this format.
-	Writer ed25519.PublicKey
-	// Dropped names a mirror that an earlier pledge named, until planners have stopped asking it.
-	Dropped pledge.MirrorName
-	// Reseated is set if the disk has been in another alliance. Any member that has yet to start may then bring records from there.
-	Reseated bool
-}
-
-// stateFormat1 is the state as format 1 stored it.
-type stateFormat1 struct {
-	_            struct{} `cbor:",toarray"`
-	Generation   uint64
-	Lineage      lineage
-	Settled      uint64
-	Own, Pending storedPledge
-	Before       []wire.NodeID
-	TrustedFrom  uint64
-	Wards        []*ward
-	Amnesia      bool
-}
-
-func readState(data vfs.FS) (s state, err error) {
-	var old stateFormat1
-	if vfs.LoadCBOR(data, StateFile, 1, &old) == nil {
-		return state{
-			Generation: old.Generation, Lineage: old.Lineage, Settled: old.Settled, Own: old.Own, Pending: old.Pending,
-			Before: old.Before, TrustedFrom: old.TrustedFrom, Wards: old.Wards, Amnesia: old.Amnesia,
-		}, nil
+// standing returns the node's state. The first case that holds decides.
+func (w *Witness) standing() register.State {
+	switch paired := w.paired(); {
+	case w.origin() == 0:
+		return register.Removed
+	case w.phase == fenced:
+		return register.Fenced
+	case w.rivalled():
+		return register.Rivalled
+	case w.phase == lost:
+		return register.Lost
+	case !w.sole:
+		return register.Checking
+	case w.phase == checking || !w.begun() || !w.trusted() && !paired:
+		return register.Confirming
+	case !w.admitted():
+		return register.Joining
+	case paired && w.logged.State.Answers() && !w.mayName():
+		return register.Dropping
+	case paired:
+		return max(w.logged.State, register.Following)
+	case w.takingOver:
+		return register.Outwaiting
+	case w.dropsMirror():
+		return register.Dropping
 	}
-	err = vfs.LoadCBOR(data, StateFile, stateFormat, &s)
-	return s, err
+	return register.Serving
 }
 
-// storedPledge is a pledge, or none.
-type storedPledge struct{ p *pledge.Pledge }
-
-func (s storedPledge) MarshalBinary() ([]byte, error) {
-	var prefix []byte
-	if s.p != nil && s.p.Paired {
-		prefix = []byte(pairedPrefix)
+// judge gives the status, and the error for a write outside a register if the node takes none.
+func (w *Witness) judge() (Status, error) {
+	state := w.standing()
+	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
+	s.Writes = state.Writing() >= register.Holds || state.Writing() == register.TakesIfUnbound && w.writesUnchecked() && w.begun() && w.admitted() && !w.dropsMirror()
+	s.Second = w.rivalled() || w.phase == checking && !w.Claimed() && !w.writesUnchecked()
+	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
+		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
+			"while it is down, every search needs it. A narrower pledge needs a new key"
 	}
-	return pledge.Standing{Own: s.p}.Append(prefix), nil
-}
-
-// pairedPrefix comes before a pledge that is Paired. No standing begins with it.
-const pairedPrefix = "\x02"
-
-func (s *storedPledge) UnmarshalBinary(b []byte) error {
-	b, paired := bytes.CutPrefix(b, []byte(pairedPrefix))
-	r := wire.NewReader(b)
-	if s.p = pledge.ReadStanding(&r).Own; s.p != nil {
-		s.p.Paired = paired
+	refusal := ErrRecovering
+	switch s.Problem = w.describe(state); {
+	case s.Writes && (s.Paired || w.pairing == draining):
+		refusal = ErrPending
+	case s.Writes:
+		refusal = nil
+	case state == register.Joining:
+		refusal = ErrNotAdmitted
+	case state == register.Outwaiting:
+		refusal = errTakingOver
+	case state == register.Dropping:
+		refusal = ErrDropping
 	}
-	return r.Done()
+	return s, refusal
 }
 
-// loadState gives a blank state for a damaged file as for a missing one: the mark
-// and the witnesses then show what was lost, and accept-loss is the way on.
-func loadState(data vfs.FS) (state, error) {
-	s, err := readState(data)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return s, nil
-	case errors.Is(err, vfs.ErrCorrupt):
-		return state{Amnesia: true}, nil
-	case err != nil:
-		return s, fmt.Errorf("load pledges: %w", err)
+// voice returns that of the state, or less while the node has no lease.
+func (w *Witness) voice() register.Voice {
+	v := w.standing().Voice()
+	if w.lapsed && v != register.Mute {
+		return register.Stale
 	}
-	return s, nil
+	return v
 }
-
-func (s *state) save(data vfs.FS) error { return vfs.SaveCBOR(data, StateFile, stateFormat, s) }

@@ -128,7 +128,7 @@ func (w *Witness) showStanding() {
 	if w.wardship.change {
 		next.Held, w.wardship.change = w.held(), false
 	}
-	next.Own, next.Site = nil, w.site
+	next.Own, next.Site = nil, w.placer.Site()
 	if w.trusted() && w.settled(w.self().Admitted) {
 		if next.Own = w.state.Own.p; w.chosen != nil && w.chosen == w.state.Pending.p {
 			next.Own = w.chosen
@@ -143,59 +143,4 @@ func (w *Witness) showStanding() {
 		}
 		w.shown.standing = next
 	}
-}
-
-// standing returns the node's state.
-func (w *Witness) standing() register.State {
-	switch paired := w.paired(); {
-	case w.origin() == 0:
-		return register.Removed
-	case w.phase == fenced:
-		return register.Fenced
-	case w.rivalled():
-		return register.Rivalled
-	case w.phase == lost:
-		return register.Lost
-	case !w.sole:
-		return register.Checking
-	case w.phase == checking || !w.begun() || !w.trusted() && !paired:
-		return register.Confirming
-	case !w.admitted():
-		return register.Joining
-	case paired && w.logged.State.Answers() && !w.mayName():
-		return register.Dropping
-	case paired:
-		return max(w.logged.State, register.Following)
-	case w.takingOver:
-		return register.Outwaiting
-	case w.dropsMirror():
-		return register.Dropping
-	}
-	return register.Serving
-}
-
-// judge gives the status, and the error for a write outside a register if the node takes none.
-func (w *Witness) judge() (Status, error) {
-	state := w.standing()
-	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
-	s.Writes = state.Writing() >= register.Holds || state.Writing() == register.TakesIfUnbound && w.writesUnchecked() && w.begun() && w.admitted() && !w.dropsMirror()
-	s.Second = w.rivalled() || w.phase == checking && !w.Claimed() && !w.writesUnchecked()
-	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
-		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
-			"while it is down, every search needs it. A narrower pledge needs a new key"
-	}
-	refusal := ErrRecovering
-	switch s.Problem = w.describe(state); {
-	case s.Writes && (s.Paired || w.pairing == draining):
-		refusal = ErrPending
-	case s.Writes:
-		refusal = nil
-	case state == register.Joining:
-		refusal = ErrNotAdmitted
-	case state == register.Outwaiting:
-		refusal = errTakingOver
-	case state == register.Dropping:
-		refusal = ErrDropping
-	}
-	return s, refusal
 }

@@ -1,33 +1,3 @@
-// Package witness lets other members vouch for what a node may hold while it is silent, and lets a node find out that
-// its disk is an old copy. docs/pledges.md and docs/recovery.md give the rules as an operator sees them.
-//
-// Every node has two roles. As an owner it has up to six witnesses, which are other members. As a witness it stores
-// signed statements of other owners, which are its wards. Three statements are stamps (message.go): the claim names the
-// one process that may use the owner's key, the progress names its last write, and the header names its newest pledge.
-// Under the pledge manifest a witness also stores the latest addendum, which is the owner's manifest as of its last
-// write.
-//
-// Every read quorum of an owner's witnesses overlaps every write quorum. The protocol rests on that:
-//   - At each start an owner asks a read quorum whether its disk lacks a write or a pledge. This is the check
-//     (recovery.go). It also learns whether an earlier process may still be running (takeover.go).
-//   - An owner has a write quorum store each pledge before it relies on it (pledging.go) and, under the pledge
-//     manifest, an addendum before it acknowledges a write (sole.go).
-//   - A process counts as a witness only once it knows that no other has its key (voice.go).
-//   - A witness syncs headers and addenda before it replies (wardship.go, addenda.go). In its own manifest it publishes
-//     each ward's pledge number and, for a silent ward, the edition of the highest manifest that it holds. The second
-//     is called listing the ward (listing.go).
-//   - A witness that has just started may have an old disk too. So it abstains, which means that it publishes nothing
-//     about a ward, until the ward or a read quorum of its other witnesses has brought it up to date (merge.go).
-//   - An owner whose writes are witnessed reads its records only for a moment after its witnesses have shown that no
-//     other process has taken over (ownlease.go).
-//   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
-//     (standing.go).
-//
-// Package register takes every write to the witnesses. A node that is paired with its mirror leaves its log, reads and manifests
-// to that too (paired.go), and a witness keeps that package's wards (registers.go). One register.State says what a node may do.
-// The files whose names begin with "released" serve only an alliance that has members of release 0.3.0.
-//
-// The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
 package witness
 
 import (

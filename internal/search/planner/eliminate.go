@@ -6,7 +6,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -23,7 +23,7 @@ type eliminator struct {
 
 	searched []bool                // by id: whether the search covers the member; nil if it covers all
 	watches  map[wire.NodeID]watch // for each member that a token names
-	pledges  *witness.Pledges      // read only once a member is found silent
+	pledges  *vouching.Pledges     // read only once a member is found silent
 }
 
 // sieve is the lists that sift reuses from one search to the next.
@@ -164,7 +164,7 @@ func (el *eliminator) judge(e *view.Entry, t *target) {
 
 func (el *eliminator) readPledges() {
 	if el.pledges == nil {
-		el.pledges = new(witness.ReadPledges(el.state, el.start))
+		el.pledges = new(vouching.ReadPledges(el.state, el.start))
 	}
 }
 
@@ -173,7 +173,7 @@ func (el *eliminator) copiesOf(member *roster.Member, e *view.Entry) copies {
 	if len(member.Machines) == 1 || el.Undeleted > 0 {
 		return copies{}
 	}
-	c := copies{naming: witness.NamingPledge(el.state, member.ID)}
+	c := copies{naming: vouching.NamingPledge(el.state, member.ID)}
 	if c.naming != nil {
 		c.firstEra = e.Manifest.FirstEra
 	}

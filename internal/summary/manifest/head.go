@@ -50,7 +50,7 @@ type Head struct {
 	// Maker is that of the write at Seq. It is zero if there may be later ones, and from an earlier release.
 	Maker changes.Maker
 	// FirstEra is set if the pledge names a mirror, and is the start of the owner's history as a token would name it.
-	// Only a mirror that answers under a lease can say that it holds that; see witness.NamingPledge.
+	// Only a mirror that answers under a lease can say that it holds that; see vouching.NamingPledge.
 	FirstEra Era
 	// Machine is the ordinal of the owner's machine that signed.
 	Machine int

@@ -127,3 +127,13 @@ func (t *Table) Write(f func(*State)) {
 	defer t.mu.Unlock()
 	f(&t.state)
 }
+
+var unknown Entry
+
+// Entry returns a member's, which is empty if the view does not hold that member. The caller must not change it.
+func (s *State) Entry(id wire.NodeID) *Entry {
+	if int(id) >= len(s.Entries) {
+		return &unknown
+	}
+	return &s.Entries[id]
+}

@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
@@ -193,7 +193,7 @@ func (n *Node) auditPledges() {
 	}
 	w, now := n.world, n.process.clock()
 	n.process.View.Read(func(v *view.State) {
-		pledges := witness.ReadPledges(v, now)
+		pledges := vouching.ReadPledges(v, now)
 		for _, owner := range w.members() {
 			id, known := owner.idIn(v.Roster)
 			p, asOf, ok := pledges.Of(id)

@@ -7,7 +7,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/summary/view"
 )
 
@@ -38,7 +38,7 @@ func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
 				if size <= pledge.MaxWitnesses {
 					w.Admit(n).Start()
 				} else {
-					w.Remove(w.Nodes[witness.First(w.alliance.Roster, wire.NodeID(0))[0]], n)
+					w.Remove(w.Nodes[placement.First(w.alliance.Roster, wire.NodeID(0))[0]], n)
 				}
 				return w, n
 			}
@@ -88,7 +88,7 @@ func TestAMirrorAnswersForANodeThatStopsWhileItChangesWitnesses(t *testing.T) {
 				n := w.Nodes[0]
 				n.Write(Put("a", "erosion", nil, 1))
 				w.Advance(6 * time.Second)
-				w.Remove(w.Nodes[witness.First(w.alliance.Roster, n.ID)[0]], n)
+				w.Remove(w.Nodes[placement.First(w.alliance.Roster, n.ID)[0]], n)
 				return w, n
 			}
 			w, n := change()

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -130,7 +130,7 @@ func (w *World) checkAbsence(n *Node) {
 	planner, paused := pick(w, others), w.now
 	reason := w.poll(manifest.Lease, time.Second, func() (reason string) {
 		planner.process.View.Read(func(v *view.State) {
-			if _, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(id); !ok && !mirrorVouches(&v.Entries[id], planner.process.clock(), w.now-paused) {
+			if _, _, ok := vouching.ReadPledges(v, planner.process.clock()).Of(id); !ok && !mirrorVouches(&v.Entries[id], planner.process.clock(), w.now-paused) {
 				reason = describeStanding(v, id)
 			}
 		})
@@ -166,7 +166,7 @@ func (n *Node) forGood() bool {
 func (w *World) unvouched(planner *Node) (reason string) {
 	members := w.members()
 	planner.process.View.Read(func(v *view.State) {
-		pledges := witness.ReadPledges(v, planner.process.clock())
+		pledges := vouching.ReadPledges(v, planner.process.clock())
 		for _, n := range members {
 			want := n.Setting
 			id, _ := n.idIn(v.Roster)

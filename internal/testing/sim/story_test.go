@@ -18,7 +18,8 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
-	"tidewater/internal/replication/witness"
+	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/view"
 )
@@ -122,10 +123,10 @@ func (s *story) parse(line string) command {
 		case scans(field, "n%d..n%d", &a, &b):
 			*group = append(*group, s.Nodes[a:b+1]...)
 		case scans(field, "n%d.w%d", &a, &b):
-			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
+			first := placement.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
 			*group = append(*group, s.Nodes[first[b]])
 		case scans(field, "n%d.x%d", &a, &b):
-			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
+			first := placement.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
 			rest := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return int(n.ID) == a || slices.Contains(first, n.ID) })
 			*group = append(*group, rest[b])
 		case scans(field, "m%d", &a):
@@ -419,7 +420,7 @@ func (s *story) status(n *Node, why bool) {
 // it is enough that all of them vouch for the pledge's number.
 func (s *story) pledge(n, planner *Node, held bool) {
 	planner.process.View.Read(func(v *view.State) {
-		p, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(n.ID)
+		p, _, ok := vouching.ReadPledges(v, planner.process.clock()).Of(n.ID)
 		if m := v.Entries[n.ID].Manifest; !ok && onceAlone(v.Roster, n.ID) && m != nil && m.Standing.Own != nil {
 			s.printf("pledge n%d: %v, witnesses %v, but it was once alone", n.ID, m.Standing.Own.Kind, m.Standing.Own.Witnesses)
 			return

@@ -1,4 +1,4 @@
-package witness
+package placement
 
 import (
 	"fmt"
@@ -27,5 +27,30 @@ func TestAMirrorKeepsFiveWitnessesWhereItCan(t *testing.T) {
 		if ids, _ := spread(candidates[1:], candidates[0]); fmt.Sprint(ids) != want {
 			t.Errorf("in %d sites it chose %v, wanted %s", sites, ids, want)
 		}
+	}
+}
+
+func TestWitnessesAreSpreadOverMachines(t *testing.T) {
+	var candidates []place
+	for id := range wire.NodeID(24) {
+		candidates = append(candidates, place{id: id + 1, machine: fmt.Sprint(id / 6), site: 1})
+	}
+	ids, _ := spread(candidates, place{machine: "0"})
+	if got := fmt.Sprint(ids); got != "[1 7 8 13 14 19]" {
+		t.Errorf("with six members on each machine, the first machine's owner chose %s", got)
+	}
+}
+
+func TestASiteWithMostOfTheMembersMayHaveEveryWitness(t *testing.T) {
+	var candidates []place
+	for id := range wire.NodeID(12) {
+		p := place{id: id, machine: fmt.Sprint(id), site: 1, central: true}
+		if id > 8 {
+			p.site, p.central = pledge.SiteOf(id), false
+		}
+		candidates = append(candidates, p)
+	}
+	if ids, cost := spread(candidates, place{}); cost != 0 || fmt.Sprint(ids) != "[0 1 2 3 4 5]" {
+		t.Errorf("a few members with sites of their own drew the choice to %v, at a cost of %d", ids, cost)
 	}
 }

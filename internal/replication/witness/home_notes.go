@@ -12,14 +12,14 @@ const notesFile, notesFormat = "notes", 1
 
 // notes is what a folder must remember apart from its data, and changes seldom. It is stored by vfs.SaveCBOR as a map of these fields.
 type notes struct {
-	// Takeover keeps a restart from cutting short the wait for a predecessor; see ownlease.go.
+	// Takeover keeps a restart from cutting short the wait for a predecessor; see key_lease.go.
 	Takeover takeover
-	// Roster is the version of one that a process knew of after its check; see orphan.go.
+	// Roster is the version of one that a process knew of after its check; see check_orphan.go.
 	Roster uint64
-	// Removals is how many the folder has seen, if it has Counted them; see removals.go.
+	// Removals is how many the folder has seen, if it has Counted them; see check_removals.go.
 	Removals int
 	Counted  bool
-	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see amnesia.go.
+	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see ward_amnesia.go.
 	ForgotUpTo uint64
 	Behind     behind
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/summary/manifest"
 )
@@ -50,7 +51,7 @@ func (w *Witness) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
 	case d.hint != nil:
 		return [][]wire.NodeID{d.hint}
 	}
-	return [][]wire.NodeID{First(w.roster.At(max(member.Admitted, member.WitnessReset)), d.Owner)}
+	return [][]wire.NodeID{placement.First(w.roster.At(max(member.Admitted, member.WitnessReset)), d.Owner)}
 }
 
 // counts reports whether a witness has given a testimony that counts toward the merge. A blank one does not if the ward

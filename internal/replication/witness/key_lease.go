@@ -24,6 +24,8 @@ const (
 	ownLease      = 10 * time.Second
 	ownLeaseRenew = 4 * time.Second
 	takeoverWait  = ownLease + ask.MaxDeadline + ask.Hold
+	// leaseMargin allows for clocks that run at different rates.
+	leaseMargin = 3 * time.Second / 32
 )
 
 var (
@@ -185,4 +187,12 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int)
 	slices.Sort(ages)
 	enough := min(max(len(witnesses)-w.departed(witnesses)-pledge.ReadQuorum(len(witnesses)), 0)+1, len(ages))
 	return now.Add(-ages[enough-1]), enough
+}
+
+// later returns the later of two moments. Nil stands for one before all others.
+func later(a, b *clock.Instant) *clock.Instant {
+	if a == nil || b != nil && b.Mono > a.Mono {
+		return b
+	}
+	return a
 }

@@ -17,7 +17,7 @@ func (w *Witness) callRoll(now clock.Instant) {
 	w.cfg.View.Read(func(v *view.State) {
 		for i := range w.roster.Members {
 			id := w.roster.Members[i].ID
-			switch e := entry(v, id); {
+			switch e := v.Entry(id); {
 			case id == w.cfg.Self || e.Manifest == nil:
 			case e.Fresh(now):
 				need--

@@ -12,14 +12,6 @@ import (
 // A process votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
 // starting too, so every process may first show what it holds and take a claim.
 
-func (w *Witness) voice() register.Voice {
-	v := w.standing().Voice()
-	if w.lapsed && v != register.Mute {
-		return register.Stale
-	}
-	return v
-}
-
 // holdsKey reports whether a read quorum have stored this process's claim. Any two read quorums overlap, so of two
 // processes that could each take over, one has then been shown the other.
 func (w *Witness) holdsKey() bool {

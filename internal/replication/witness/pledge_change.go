@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/placement"
 )
 
 // pledger is the state from which the node's next pledge is decided.
@@ -30,7 +31,7 @@ type pledger struct {
 }
 
 func (w *Witness) openPledger(now clock.Instant) {
-	w.spreadAt = now.Mono
+	w.placer = placement.New(now, placement.Owner{Self: w.cfg.Self, Net: w.cfg.Net, Mirrored: w.cfg.Mirror != nil})
 	w.restart(now)
 }
 

@@ -1,7 +1,6 @@
-package witness
+package placement
 
 import (
-	"cmp"
 	"net"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/view"
 )
 
@@ -17,8 +17,6 @@ import (
 // A site with most of the members is exempt, since no search is complete without it anyway.
 
 const (
-	// near is the round trip below which two members are in one site.
-	near = 15 * time.Millisecond
 	// shortlist is how many members a node considers as new witnesses. Without a bound, every node would choose a
 	// member that is alone in its site.
 	shortlist = 48
@@ -31,55 +29,23 @@ const (
 	bunched = 10
 )
 
-// placer is what a node remembers in order to place its witnesses.
-type placer struct {
+// Owner is the node whose witnesses are placed.
+type Owner struct {
+	Self     wire.NodeID
+	Net      wire.Net
+	Mirrored bool
+}
+
+// Placer is what a node remembers in order to place its witnesses. It is not safe for concurrent use.
+type Placer struct {
+	Owner
 	site      pledge.Site
 	spreadAt  time.Duration // when the witnesses were last found to be spread as well as they could be
 	respreads int           // changes made for a better spread, up to mostRespreads
 }
 
-// findSite gives the node's site the name that most of the members near it use, itself included. Those that have none yet count
-// for the first of them in the roster, once the round trips to all earlier members are measured.
-//
-// A link that was measured on a busy machine can seem long for hours. So no single link decides, or one site would have several names.
-func (w *Witness) findSite(v *view.State) {
-	var first pledge.Site
-	votes, measuring := map[pledge.Site]int{}, false
-	for i := range w.roster.Members {
-		id, name := w.roster.Members[i].ID, w.site
-		if id != w.cfg.Self {
-			link, limit := w.cfg.Net.Path(id.FirstMachine()), near
-			if name = siteOf(v, id); name != 0 && name == w.site {
-				limit *= 2
-			}
-			if link.State != wire.Down && link.RTT == 0 && first == 0 && !measuring {
-				w.question(id)
-				measuring = true
-			}
-			if link.State == wire.Down || link.RTT == 0 || link.RTT >= limit {
-				continue
-			}
-		}
-		if first == 0 && !measuring {
-			first = pledge.SiteOf(id)
-		}
-		votes[cmp.Or(name, first)]++
-	}
-	delete(votes, 0)
-	for name, count := range votes {
-		if most := votes[w.site]; count > most || count == most && name < w.site {
-			w.site = name
-		}
-	}
-}
-
-// siteOf returns the name that a member gives its site, or 0.
-func siteOf(v *view.State, id wire.NodeID) pledge.Site {
-	if m := entry(v, id).Manifest; m != nil {
-		return m.Standing.Site
-	}
-	return 0
-}
+// New returns the Placer of a node that has just started.
+func New(now clock.Instant, o Owner) *Placer { return &Placer{Owner: o, spreadAt: now.Mono} }
 
 // place is where a member runs.
 type place struct {
@@ -90,25 +56,12 @@ type place struct {
 	grade   wire.Grade // of its line
 }
 
-func (w *Witness) placeOf(v *view.State, id wire.NodeID) place {
-	p := place{id: id, site: siteOf(v, id), grade: w.cfg.Net.Path(id.FirstMachine()).Grade()}
-	if m, ok := w.roster.ByID(id); ok {
+func (pl *Placer) placeOf(v *view.State, r *roster.Roster, id wire.NodeID) place {
+	p := place{id: id, site: siteOf(v, id), grade: pl.Net.Path(id.FirstMachine()).Grade()}
+	if m, ok := r.ByID(id); ok {
 		p.machine, _, _ = net.SplitHostPort(m.Addr())
 	}
 	return p
-}
-
-// centre returns the site that more than half of the members name, or 0.
-func centre(v *view.State) pledge.Site {
-	counts := map[pledge.Site]int{}
-	for i := range v.Entries {
-		if m := v.Entries[i].Manifest; m != nil {
-			if counts[m.Standing.Site]++; 2*counts[m.Standing.Site] > len(v.Roster.Members) {
-				return m.Standing.Site
-			}
-		}
-	}
-	return 0
 }
 
 // overlap returns the cost of adding p to the witnesses chosen so far. A third witness on one machine or in one site
@@ -155,21 +108,21 @@ func spread(candidates []place, home place) (ids []wire.NodeID, cost int) {
 	return ids, cost
 }
 
-// chooseSuccessors sets w.successors if the witnesses should change. kept holds the present ones that have not been
-// silent or out of reach for too long. Fresh members within reach fill the other places, and replace kept witnesses where that spreads them better.
-// A silent witness stays if no other member is available.
-func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
-	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self)
-	if w.cfg.Mirror == nil {
+// Choose returns the best witnesses, or false if the present ones are to stay for now. Kept holds those that have not been silent or
+// out of reach for too long. Fresh members within reach fill the other places, and replace kept ones where that spreads them better.
+// Salt is the number of the roster from which the first were drawn.
+func (pl *Placer) Choose(now clock.Instant, v *view.State, r *roster.Roster, salt uint64, kept []wire.NodeID) (_ []wire.NodeID, due bool) {
+	home := pl.placeOf(v, r, pl.Self)
+	if !pl.Mirrored {
 		home.site = 0 // near witnesses make writes quicker
 	}
-	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
-		return entry(v, id).Fresh(now) && !slices.Contains(kept, id) && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down
+	others := ranked(r, pl.Self, salt, shortlist, func(id wire.NodeID) bool {
+		return v.Entry(id).Fresh(now) && !slices.Contains(kept, id) && pl.Net.Path(id.FirstMachine()).State != wire.Down
 	})
 	var places []place
 	central := centre(v)
 	for _, id := range slices.Concat(kept, others) {
-		p := w.placeOf(v, id)
+		p := pl.placeOf(v, r, id)
 		p.central = p.site == central
 		places = append(places, p)
 	}
@@ -177,26 +130,16 @@ func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire
 	if len(kept) == pledge.MaxWitnesses {
 		unplaced := slices.ContainsFunc(places[:len(kept)], func(p place) bool { return p.site == 0 })
 		_, present := spread(places[:len(kept)], home)
-		doublings := w.respreads
+		doublings := pl.respreads
 		if cost >= present || unplaced {
-			w.spreadAt = now.Mono
+			pl.spreadAt = now.Mono
 		} else if present-cost > bunched/2 {
 			doublings = min(doublings, urgentRespreads)
 		}
-		if now.Mono < w.spreadAt+respreadAfter<<doublings {
-			return
+		if now.Mono < pl.spreadAt+respreadAfter<<doublings {
+			return nil, false
 		}
-		w.spreadAt, w.respreads = now.Mono, min(w.respreads+1, mostRespreads)
+		pl.spreadAt, pl.respreads = now.Mono, min(pl.respreads+1, mostRespreads)
 	}
-	for _, c := range w.contacts {
-		if len(next) < pledge.MaxWitnesses && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
-			next = append(next, c.id)
-		}
-	}
-	if slices.Sort(next); !slices.Equal(next, own.Witnesses) {
-		w.successors = &next
-	}
-	if len(next) < min(len(w.roster.Members)-1, pledge.MaxWitnesses) {
-		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
-	}
+	return next, true
 }

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/replication/register"
 )
 
 // originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed, system and stopped, a line each.
@@ -49,14 +47,6 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 		o.copied = handled(home.Stat(markFile), v.incarnation)
 	}
 	return o, nil
-}
-
-// handled reports whether the times of a mark that names no anchor show that something other than its node has made or
-// changed it. A copy that keeps the time of writing is changed after that, and one that does not is born after the node's
-// last start, with which the incarnation keeps up.
-func handled(mark vfs.Stat, incarnation uint64) bool {
-	const slack = 2 * register.TickSeconds // a start reads the clock before it makes the mark
-	return mark.Changed.After(mark.Written) || mark.Born.After(time.Unix(register.FirstTick+int64(incarnation)*register.TickSeconds+slack, 0))
 }
 
 // LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has

@@ -14,11 +14,11 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -253,31 +253,6 @@ func offer(c chan struct{}) {
 	}
 }
 
-func TestWitnessesAreSpreadOverMachines(t *testing.T) {
-	var candidates []place
-	for id := range wire.NodeID(24) {
-		candidates = append(candidates, place{id: id + 1, machine: fmt.Sprint(id / 6), site: 1})
-	}
-	ids, _ := spread(candidates, place{machine: "0"})
-	if got := fmt.Sprint(ids); got != "[1 7 8 13 14 19]" {
-		t.Errorf("with six members on each machine, the first machine's owner chose %s", got)
-	}
-}
-
-func TestASiteWithMostOfTheMembersMayHaveEveryWitness(t *testing.T) {
-	var candidates []place
-	for id := range wire.NodeID(12) {
-		p := place{id: id, machine: fmt.Sprint(id), site: 1, central: true}
-		if id > 8 {
-			p.site, p.central = pledge.SiteOf(id), false
-		}
-		candidates = append(candidates, p)
-	}
-	if ids, cost := spread(candidates, place{}); cost != 0 || fmt.Sprint(ids) != "[0 1 2 3 4 5]" {
-		t.Errorf("a few members with sites of their own drew the choice to %v, at a cost of %d", ids, cost)
-	}
-}
-
 func TestAnOwnerThatAnswersIsNotListedThoughGossipIsSlow(t *testing.T) {
 	net, _ := witnessedNet(t, 4) // it has no gossip at all
 	listed := func() bool { h, _ := net.nodes[1].standing.Holds(0); return h.Listed }
@@ -326,7 +301,7 @@ func TestAPlannerNeedsTheHighestEditionThatIsListed(t *testing.T) {
 	for _, held := range []*manifest.Manifest{version.Manifest, addendum} {
 		table.Write(func(v *view.State) {
 			v.Set(held, clock.Instant{})
-			if _, _, ok := ReadPledges(v, net.now.Add(listAfter)).Of(0); ok != (held == addendum) {
+			if _, _, ok := vouching.ReadPledges(v, net.now.Add(listAfter)).Of(0); ok != (held == addendum) {
 				t.Errorf("with %v listed, judging by %v gives %v", addendum.Edition(), held.Edition(), ok)
 			}
 		})

@@ -131,7 +131,7 @@ func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
 	w.cfg.View.Read(func(v *view.State) {
 		for i := range w.roster.Members {
 			m := &w.roster.Members[i]
-			if held := entry(v, m.ID).Manifest; held != nil && held.Standing.Own != nil {
+			if held := v.Entry(m.ID).Manifest; held != nil && held.Standing.Own != nil {
 				first = max(first, m.Admitted)
 			}
 		}
@@ -148,7 +148,7 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 	if m.ID == w.cfg.Self {
 		return w.roster.Number
 	}
-	return max(w.roster.Shared(entry(v, m.ID).RosterVersion), w.attested(m.ID), m.Admitted)
+	return max(w.roster.Shared(v.Entry(m.ID).RosterVersion), w.attested(m.ID), m.Admitted)
 }
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the

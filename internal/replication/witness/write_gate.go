@@ -70,7 +70,7 @@ func (w *Witness) InTouch(now clock.Instant) bool {
 	witnesses, heard := own.Witnesses, 0
 	for _, id := range witnesses {
 		var e view.Entry
-		w.cfg.View.Read(func(v *view.State) { e = *entry(v, id) })
+		w.cfg.View.Read(func(v *view.State) { e = *v.Entry(id) })
 		if e.Fresh(now) && now.Age(e.Vouched) < lately && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
 			heard++
 		}

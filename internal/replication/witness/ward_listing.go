@@ -9,6 +9,8 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/vouching"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -23,12 +25,6 @@ const (
 
 // neverStarted reports whether no process is known to have claimed the ward's key.
 func (d *ward) neverStarted() bool { return !d.Stamps[claim].exists() }
-
-// mayBeEmpty reports whether a member holds no record if its first witnesses have never seen it start. A new key can
-// inherit data, a founder or a used node can bring it from an earlier charter, and a merged fork can change the first witnesses.
-func mayBeEmpty(m *roster.Member) bool {
-	return m.WitnessReset == 0 && m.EarlierKeys == 0 && m.Admitted > 1 && !m.Contested && !m.Used
-}
 
 // unlist withdraws a ward's listing. It takes effect before any reply leaves.
 func (w *Witness) unlist(d *ward) {
@@ -79,7 +75,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		}
 		w.findWards(now, v)
 		for _, d := range w.state.Wards {
-			e := entry(v, d.Owner)
+			e := v.Entry(d.Owner)
 			d.viewed, d.silent = e.Manifest, true
 			w.keepPledge(d)
 			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 {
@@ -109,7 +105,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
-		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && !w.state.Reseated:
+		case d.neverStarted() && d.viewed == nil && vouching.MayBeEmpty(member) && !w.state.Reseated:
 			d.listed, k.change = true, k.change || !d.listed
 		}
 	}
@@ -159,12 +155,12 @@ func (w *Witness) list(d *ward, member *roster.Member) {
 func (w *Witness) findWards(now clock.Instant, v *view.State) {
 	for i := range w.roster.Members {
 		m := &w.roster.Members[i]
-		e := entry(v, m.ID)
+		e := v.Entry(m.ID)
 		var witnesses []wire.NodeID
 		switch {
 		case m.ID == w.cfg.Self:
 		case e.Manifest == nil && now.Mono >= w.wardship.openedAt+listAfter:
-			witnesses = firstOf(v, m)
+			witnesses = placement.FirstOf(v, m)
 		case e.Manifest != nil && now.Age(e.Vouched) >= listAfter && e.Manifest.Standing.Own != nil:
 			witnesses = e.Manifest.Standing.Own.Witnesses
 		}
@@ -172,11 +168,6 @@ func (w *Witness) findWards(now clock.Instant, v *view.State) {
 			w.ward(m.ID)
 		}
 	}
-}
-
-// firstOf returns the witnesses that a member starts with.
-func firstOf(v *view.State, m *roster.Member) []wire.NodeID {
-	return v.FirstWitnesses(m.ID, func() []wire.NodeID { return First(v.Roster.At(max(m.Admitted, m.WitnessReset)), m.ID) })
 }
 
 // committed reports whether a manifest shows that the pledge of a header was committed.

@@ -129,11 +129,6 @@ func (w *Witness) mayPair() bool {
 		len(witnesses) > 0 && w.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
-// keepsNoRegisters reports whether a member is of release 0.3.0, or has yet to say that it is not.
-func (w *Witness) keepsNoRegisters(id wire.NodeID) bool {
-	return !w.cfg.Net.Path(id.FirstMachine()).Offers.Has(wire.OffersRegister)
-}
-
 // wantsClosing reports whether the register is to be closed.
 func (w *Witness) wantsClosing() bool {
 	return !w.suitsPair() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
@@ -253,23 +248,4 @@ func RunName(epoch, process uint64) uint64 { return era{Incarnation: epoch, Nonc
 // NoteEntry records in the mark that the node is about to acknowledge an entry of its register.
 func (w *Witness) NoteEntry(epoch, seq uint64) error {
 	return w.mark.noteWrite(position{epoch, inRegister, seq})
-}
-
-// byRoster is added to the version of a roster, to give a number that no pledge has. A mirror that is not paired refuses it.
-const byRoster = 1 << 63
-
-// AnyPaired returns what stands in for a member's pledge in asks of its mirror, if no pledge that names the mirror is vouched for.
-// A paired one needs none, since its lease shows that it lacks no write. That holds unless a step of the roster has parted the
-// node from its witnesses, so the mirror must have the planner's roster. It returns nil if even that may not tell.
-func (ps Pledges) AnyPaired(member *roster.Member) *pledge.Pledge {
-	r, m := ps.view.Roster, entry(ps.view, member.ID).Manifest
-	if !ps.current || member.Admitted < r.StewardsSet || member.Contested || m != nil && m.Standing.Own != nil && m.Standing.Own.Mirror == 0 {
-		return nil
-	}
-	return &pledge.Pledge{Number: byRoster | r.Version(), Mirror: pledge.NameOf(member.Mirror().Key)}
-}
-
-// PairedMayAnswer reports whether a paired mirror whose register goes by a roster may answer an ask with a pledge's number.
-func PairedMayAnswer(r *roster.Roster, number uint64) bool {
-	return number < byRoster || r != nil && r.Includes(number-byRoster)
 }

@@ -1,4 +1,6 @@
-package witness
+// Package vouching tells a planner what the witnesses' manifests prove: by which pledge it may judge a silent member, and whether it
+// may ask a member's mirror. It only reads the view. Package witness makes the statements.
+package vouching
 
 import (
 	"cmp"
@@ -8,19 +10,10 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
-
-var unknown view.Entry
-
-// entry returns an empty entry for a node that the view does not hold.
-func entry(v *view.State, id wire.NodeID) *view.Entry {
-	if int(id) >= len(v.Entries) {
-		return &unknown
-	}
-	return &v.Entries[id]
-}
 
 // Pledges tells a planner by which pledge it may judge each silent node, given one view at one moment.
 type Pledges struct {
@@ -60,7 +53,7 @@ func (ps Pledges) older(a, b clock.Instant) clock.Instant {
 // It never holds for a member that was once alone, which a snapshot could take back to writing without witnesses.
 func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
 	member, ok := ps.view.Roster.ByID(id)
-	m := entry(ps.view, id).Manifest
+	m := ps.view.Entry(id).Manifest
 	if !ok || member.OnceAlone || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
 		return nil, asOf, false
 	}
@@ -77,10 +70,10 @@ func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok b
 // just before its first manifest they no longer do. The view's EmptyAsOf covers those two gaps.
 func (ps Pledges) NeverWrote(id wire.NodeID) (asOf clock.Instant, ok bool) {
 	member, ok := ps.view.Roster.ByID(id)
-	if !ok || !ps.current || entry(ps.view, id).Manifest != nil || !mayBeEmpty(member) {
+	if !ok || !ps.current || ps.view.Entry(id).Manifest != nil || !MayBeEmpty(member) {
 		return asOf, false
 	}
-	if asOf, ok = ps.vouched(member, firstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 }); ok {
+	if asOf, ok = ps.vouched(member, placement.FirstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 }); ok {
 		return asOf, true
 	}
 	asOf, ok = ps.view.EmptyAsOf[id]
@@ -94,12 +87,12 @@ func (ps Pledges) NeverWrote(id wire.NodeID) (asOf clock.Instant, ok bool) {
 // counts only about a member that is known to have had the change of stewards.
 func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
 	v, now := ps.view, ps.now
-	if member.Admitted < v.Roster.StewardsSet && !v.Roster.ShowsStewards(entry(v, member.ID).RosterVersion) {
+	if member.Admitted < v.Roster.StewardsSet && !v.Roster.ShowsStewards(v.Entry(member.ID).RosterVersion) {
 		return asOf, false
 	}
 	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)
 	for _, witness := range witnesses {
-		e := entry(v, witness)
+		e := v.Entry(witness)
 		// To a witness across a fork, any ID but a founder's may mean another member.
 		if _, stays := v.Roster.ByID(witness); !stays || !e.Fresh(now) || member.Admitted > 1 && !v.Roster.Includes(e.RosterVersion) {
 			continue
@@ -114,4 +107,10 @@ func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees
 	}
 	slices.SortFunc(vouched, func(a, b clock.Instant) int { return cmp.Compare(now.Age(a), now.Age(b)) })
 	return ps.older(vouched[need-1], ps.currentAt), true
+}
+
+// MayBeEmpty reports whether a member holds no record if its first witnesses have never seen it start. A new key can
+// inherit data, a founder or a used node can bring it from an earlier charter, and a merged fork can change the first witnesses.
+func MayBeEmpty(m *roster.Member) bool {
+	return m.WitnessReset == 0 && m.EarlierKeys == 0 && m.Admitted > 1 && !m.Contested && !m.Used
 }

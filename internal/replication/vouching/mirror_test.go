@@ -1,4 +1,4 @@
-package witness
+package vouching
 
 import (
 	"testing"
@@ -19,7 +19,9 @@ func TestNoMirrorIsAskedWhileItsNodeOrAWitnessMayKeepNoLeases(t *testing.T) {
 	signedBy := func(wordVersion uint64) *manifest.Manifest {
 		const headWordVersion = 8*wire.Field | wire.Required
 		head, err := manifest.ReadAuthenticated(append(wire.AppendUint(nil, headWordVersion, wordVersion), make([]byte, 64)...))
-		must(t, err)
+		if err != nil {
+			t.Fatal(err)
+		}
 		return &manifest.Manifest{Head: head, Standing: pledge.Standing{Own: &pledge.Pledge{Witnesses: []wire.NodeID{1, 2}, Mirror: pledge.NameOf(mirror)}}}
 	}
 	for name, c := range map[string]struct {

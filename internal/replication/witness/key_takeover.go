@@ -6,9 +6,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
 )
 
 // A process that is paused or cut off cannot be told that another has taken over its key. Unless its writes are
@@ -72,7 +75,7 @@ func SystemOf(id string) uint64 {
 
 // renamed reports whether the folder's last process may count as ended by a reboot, though the machine has another name
 // now. That takes the same machine id, and a folder which is no copy. A clone of the machine shows those too, so it also
-// takes the pledge manifest, under which the lease stops an original (ownlease.go).
+// takes the pledge manifest, under which the lease stops an original (key_lease.go).
 func (w *Witness) renamed() bool {
 	return w.cfg.System != 0 && w.system == strconv.FormatUint(w.cfg.System, 10) && !w.copied && Place(w.place)&placeBoot != w.cfg.Place&placeBoot &&
 		w.witnessed && w.cfg.Setting == pledge.Manifest && w.state.Own.p.Kind == pledge.Manifest
@@ -131,4 +134,25 @@ func NoteStop(home vfs.FS, p Place) error {
 		return err
 	}
 	return errors.Join(m.update(func(v *markValues) { v.place = 0 }), m.file.close())
+}
+
+// gossiped returns the highest version under this node's key that it has signed or heard of.
+func (w *Witness) gossiped() (newest manifest.Version) {
+	w.cfg.View.Read(func(v *view.State) { newest = v.Entry(w.cfg.Self).Newest })
+	return newest
+}
+
+// outversioned reports whether gossip has brought a manifest under this node's key that is newer than this process's
+// own, so that members would ignore the latter. If so, it fences this process or takes a higher incarnation.
+func (w *Witness) outversioned(now clock.Instant) bool {
+	switch newest := w.gossiped(); {
+	case newest.Incarnation() > w.incarnation:
+		w.fence(newest.Incarnation())
+	case newest.Incarnation() == w.incarnation && newest > w.cfg.Courier.Version():
+		// The machine was rolled back, and no witness could say that this incarnation had been used.
+		w.claimIncarnation(now, w.incarnation+1)
+	default:
+		return false
+	}
+	return true
 }

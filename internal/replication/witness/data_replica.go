@@ -6,10 +6,6 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
-// MirrorTime is the longest allowed from the mirror's storing a write to a write quorum of witnesses' storing it. After
-// that the mirror is asked again.
-const MirrorTime = quorumTime
-
 // Replica is what a mirror knows from its copy of the node's state file.
 type Replica struct {
 	lineage lineage
@@ -42,8 +38,3 @@ func (r *Replica) FirstEra() manifest.Era { return r.lineage.firstEra() }
 
 // Paired reports whether the node's pledge is.
 func (r *Replica) Paired() bool { return r.paired }
-
-// Names reports whether the node's pledge names this mirror, and has witnesses to give it a lease.
-func (r *Replica) Names(name pledge.MirrorName) bool {
-	return r.pledge != nil && r.pledge.Mirror == name && len(r.pledge.Witnesses) > 0
-}

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/ask"
 )
 
@@ -31,14 +29,6 @@ func (w *Witness) mirrorsInUse() [3]pledge.MirrorName {
 	return [...]pledge.MirrorName{leasedMirror(w.state.Own.p), leasedMirror(w.newestPledge()), dropped}
 }
 
-// leasedMirror returns the mirror that a pledge lets answer outside a register, or zero.
-func leasedMirror(p *pledge.Pledge) pledge.MirrorName {
-	if p.Paired {
-		return 0
-	}
-	return p.Mirror
-}
-
 // wantedMirror returns the name for the next pledge.
 func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 	name := pledge.NameOf(w.cfg.Mirror)
@@ -57,22 +47,6 @@ func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 func (w *Witness) mirrorLevel() bool {
 	level, _ := w.cfg.MirrorLevel()
 	return level
-}
-
-// mirrorLacksPending reports whether the named mirror is about to store the pending pledge. Once a manifest shows that pledge,
-// a mirror that lacks it gets no lease until the node sends it, so the node waits. It never waits for one that is away.
-func (w *Witness) mirrorLacksPending() bool {
-	if leasedMirror(w.state.Own.p) == 0 || w.paired() {
-		return false
-	}
-	level, saves := w.cfg.MirrorLevel()
-	return level && saves < w.proposedIn
-}
-
-// headerWaitsForMirror reports whether the witnesses are not yet to be told of the pending pledge. Only under manifest do they
-// go on giving a lease to a mirror that lacks it. The commit waits for the mirror in any case.
-func (w *Witness) headerWaitsForMirror() bool {
-	return w.phase == checked && w.handsOver() && w.state.Own.p.Kind != pledge.Manifest && w.mirrorLacksPending()
 }
 
 // mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.
@@ -122,33 +96,4 @@ func (w *Witness) judgeMirror(s *Status) {
 func (w *Witness) dropsMirror() bool {
 	inUse := w.mirrorsInUse()
 	return slices.ContainsFunc(inUse[:], func(name pledge.MirrorName) bool { return name != 0 && name != pledge.NameOf(w.cfg.Mirror) })
-}
-
-// NamingPledge returns the pledge in a member's manifest, if it names the mirror that the roster gives the member.
-// A search may ask that mirror if, at its start, the manifest is fresh or the pledge is Newest.
-//
-// Only leases keep a copy of the mirror from giving an old answer. So the member and each of its witnesses must be known to
-// keep them, and the search must ask the mirror to hold the manifest's FirstEra.
-func NamingPledge(v *view.State, id wire.NodeID) *pledge.Pledge {
-	member, ok := v.Roster.ByID(id)
-	m := entry(v, id).Manifest
-	if !ok || m == nil || m.Standing.Own == nil || member.Mirror().Key == nil || m.Standing.Own.Mirror != pledge.NameOf(member.Mirror().Key) {
-		return nil
-	}
-	unfenced := func(id wire.NodeID) bool {
-		_, stays := v.Roster.ByID(id)
-		held := entry(v, id).Manifest
-		return stays && (held == nil || !held.KeepsLeases())
-	}
-	if unfenced(id) || slices.ContainsFunc(m.Standing.Own.Witnesses, unfenced) {
-		return nil
-	}
-	return m.Standing.Own
-}
-
-// Newest reports whether a read quorum of fresh witnesses hold no later pledge of a member than p.
-func (ps Pledges) Newest(id wire.NodeID, p *pledge.Pledge) bool {
-	member, _ := ps.view.Roster.ByID(id)
-	_, vouched := ps.vouched(member, p.Witnesses, func(h pledge.Held) bool { return h.Number <= p.Number })
-	return vouched && p.Number >= pledge.First(member.WitnessReset)
 }

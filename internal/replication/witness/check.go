@@ -1,0 +1,161 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+)
+
+const (
+	// stragglerWait is how long a starting node that has its quorum waits for the other
+	// witnesses, since one of them may be alone in having heard of the last write.
+	stragglerWait = 500 * time.Millisecond
+	// loneWait is how long a starting node that is the only member waits to be dialled, in case
+	// its folder is from before others joined. They redial it about once a second, or more often.
+	loneWait = 2 * time.Second
+	// After askOthersAfter without a quorum, a node goes on to poll all members:
+	// the witnesses that its disk names may have been replaced long ago.
+	askOthersAfter = 10 * time.Second
+)
+
+// claimIncarnation starts the check afresh under a new incarnation.
+func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
+	w.incarnation = incarnation
+	nonce := newNonce(w.cfg.Rand.Uint64(), incarnation, w.ownStartTick(now))
+	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: nonce, Before: w.cfg.machineField()})
+	for _, c := range w.contacts {
+		*c = contact{id: c.id, shown: c.shown, silentSince: c.silentSince}
+	}
+	w.recheck(now)
+}
+
+// recheck starts the check again, unless the phase is lost or fenced.
+func (w *Witness) recheck(now clock.Instant) {
+	if w.phase <= checked {
+		w.phase, w.header, w.checkingSince, w.stragglersBy, w.vouched = checking, stamp{}, now.Mono, 0, false
+	}
+	if w.state.Own.p != nil {
+		w.meet(now)
+	}
+}
+
+// expect sets the phase to lost if the disk lacks the write at p. If the operator has accepted a loss, it only records
+// the write as lost.
+func (w *Witness) expect(p position) {
+	switch {
+	case w.explains(p):
+		w.told = max(w.told, p.seq)
+	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p), w.closedAt(p):
+	case w.waives(p.incarnation):
+		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
+	case p.nonce == inRegister && w.registerHas(position{}):
+		w.leastSeq = max(w.leastSeq, p.seq)
+	case w.phase != lost || !w.missing.after(p):
+		w.phase, w.missing = lost, p
+	}
+}
+
+// fence stops this process for good. The mark takes the rival's incarnation, so that a restart outranks it.
+func (w *Witness) fence(rival uint64) { w.phase, w.incarnation = fenced, rival }
+
+func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
+
+// answered reports whether enough witnesses have lately echoed the claim: a read quorum that are sure, or else all that
+// are still members.
+func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
+	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
+	return heard == members || w.quorum(pledge.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
+}
+
+// sure reports whether a witness's last echo gives no sign that it has forgotten something. The signs are its doubt
+// flag, and holding no header though the node has made a pledge: it has then lost its disk or has been away all along.
+func (w *Witness) sure(c *contact) bool {
+	blank := !c.last.stamps[header].exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
+	return !c.last.doubt && !blank
+}
+
+func (w *Witness) stepRecovery(now clock.Instant) {
+	if w.doubted.Swap(false) {
+		w.vetted, w.sole = w.vettedByOthers, w.vettedByOthers
+		w.recheck(now)
+	}
+	if later := max(w.missing.incarnation, w.newest.Minor, w.lastRival); !w.vetted && later > w.passed && w.phase != fenced && w.origin() > 0 {
+		if err := w.LeftBehind(w.self()); err != nil {
+			w.fence(w.incarnation)
+			w.cfg.Stop(err)
+		}
+	}
+	w.retractLoss(now)
+	if w.followClosing(now); w.phase == checking {
+		w.check(now)
+	}
+	w.reportWithheld()
+	if !w.begun() && (w.phase == checked || w.writesUnchecked()) && (!w.accepting || !w.paired()) {
+		w.begin(now)
+	}
+}
+
+// check ends the check of the disk if it can, and otherwise asks those that it lacks.
+func (w *Witness) check(now clock.Instant) {
+	w.vouched = w.pollVouch(now) || w.vouched
+	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() && !w.paired() {
+		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
+	}
+	short, oldest := w.unconfirmed()
+	shown := w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })
+	})
+	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
+		w.meet(now)
+	}
+	w.sole = w.sole || w.vouched || short == 0 && w.Claimed() && !w.rivalled() && w.holdsKey()
+	switch own := w.state.Own.p; {
+	case w.vouched:
+		// Witnesses that hold no claim may list the node as never started. So at its first start a read quorum
+		// must store the claim, even if the operator has vouched.
+		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(pledge.ReadQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		if started && !w.awaitStragglers(now) {
+			w.pass(now)
+		}
+	case w.rivalled():
+	case short > 0:
+		w.seekConfirmers(now, short, oldest)
+	case len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
+		w.dueBy(w.checkingSince + loneWait)
+	case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
+		if now.Mono >= w.checkingSince+askOthersAfter {
+			w.poll(now, w.showed, w.roster.Number, pollDials, pollDials)
+		}
+	case w.unproven() != "":
+		if w.missedStewards() && w.membersCanTell() {
+			w.poll(now, w.attested, w.roster.StewardsSet, pollDials, pollDials)
+		}
+	case !w.awaitStragglers(now):
+		w.forGood = w.forGood || !w.vetted && w.orphaned()
+		w.pass(now)
+	}
+}
+
+// pass ends the check.
+func (w *Witness) pass(now clock.Instant) {
+	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
+	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.roster.Members) > 1, w.vouched
+	w.passed, w.place, w.rival, w.forgotNewest = w.incarnation, uint64(w.cfg.Place), false, false
+}
+
+// awaitStragglers reports whether to keep waiting for witnesses that may be up and have not echoed the claim; see
+// stragglerWait.
+func (w *Witness) awaitStragglers(now clock.Instant) bool {
+	if w.stragglersBy == 0 {
+		w.stragglersBy = now.Mono + stragglerWait
+	}
+	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down }
+	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.contacts, expected) {
+		return false
+	}
+	w.dueBy(w.stragglersBy)
+	return true
+}

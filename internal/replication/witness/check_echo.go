@@ -1,0 +1,129 @@
+package witness
+
+import (
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+)
+
+// outclaims reports whether another process has claimed this one's incarnation, or a higher one.
+func (w *Witness) outclaims(s stamp) bool { return s.Major >= w.claim.Major && !s.same(w.claim) }
+
+// isNews reports whether an echoed stamp would change what the node does.
+func (w *Witness) isNews(slot int, s stamp) bool {
+	switch slot {
+	case claim:
+		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s)
+	case progress:
+		return !w.explains(s.position()) && !w.registerHas(s.position())
+	}
+	return s.outranks(w.newest) || s.forGood() && !w.forGood
+}
+
+// vet reports whether this node signed every stamp in an echo that is news. A stamp that names no alliance may be from
+// another alliance, so it is removed from m, unless the disk too is from before stamps named one.
+func (w *Witness) vet(m *message) bool {
+	for slot, s := range m.stamps {
+		switch {
+		case !w.isNews(slot, s) || s.verify(w.signer.context, slot, w.publicKey()):
+		case !s.verify(unboundContext, slot, w.publicKey()):
+			return false
+		case !w.trustsUnbound:
+			m.stamps[slot] = stamp{}
+		}
+	}
+	return true
+}
+
+// hearEcho compares the stamps that a member holds with the node's own state. It acts on them even after the check has
+// passed, since a slow witness may be the only one that knows of a write.
+func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
+	if w.phase > checked {
+		return
+	}
+	if !w.vet(m) {
+		w.counts.forged.Add(1)
+		return
+	}
+	w.widenAcceptance(now, m)
+	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
+	c := w.contact(from)
+	if m.asker == w.wardship.nonce {
+		if c != nil && c.shown != rival.name() {
+			if c.shown = rival.name(); w.Claimed() {
+				c.wait = 0 // it may now be sent the claim
+			}
+		}
+		w.noteRoster(now, from, m)
+	}
+	w.forGood = w.forGood || h.forGood()
+	if c != nil && w.mayHideLease(rival) {
+		w.takingOver, w.takeoverEnds = true, 0
+	}
+	if c != nil && w.mayStillRun(rival) {
+		w.rival, w.lastRival = true, max(w.lastRival, rival.Major)
+	}
+	if w.outclaims(rival) {
+		// If this witness had stored our claim, a higher one is from a process that started after ours. Any other may
+		// be from a process that has ended, so we outrank it.
+		if c != nil && c.claimed && rival.Major > w.incarnation {
+			w.fence(rival.Major)
+			return
+		}
+		w.claimIncarnation(now, rival.Major+1)
+	}
+	if w.expect(at); w.phase == lost {
+		return
+	}
+	if h.outranks(w.newest) {
+		w.adopt(now, h)
+	}
+	// A former witness may not know that it was replaced. Like any other, it is told only a header that is saved.
+	if c == nil && m.asker == 0 && w.header.exists() && !w.dirty && w.mark.reserved == w.reservation {
+		w.cfg.Net.Send(from.FirstMachine(), wire.ForWitness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
+	}
+	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
+	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) && !c.last.corrects(m) {
+		if !c.claimed || m.nonce != c.last.nonce {
+			c.wait, c.askedAt = 0, now.Mono-quorumTime
+		} else if m.asker == 0 { // a witness that cannot store the tell yet calls again and again
+			c.wait = min(c.wait, retryMost)
+		}
+		c.claimed, c.poked, c.last, c.heardAt = true, m.asker == 0, *m, now.Mono
+		if m.asker == w.wardship.nonce {
+			c.askedAt = min(m.sent, now.Mono)
+			if !m.unsure && c.askedAt >= c.leasedAt.Mono {
+				c.leasedAt = now.Add(c.askedAt - now.Mono)
+			}
+		}
+	}
+}
+
+// adopt takes a header that outranks every one that this process knows. If the disk lacks its pledge, that becomes the
+// pending one, under the same number and witnesses, since an earlier process may have committed it. A header does not
+// hold a pledge's content, so this pledge is not trusted, and another then replaces it.
+func (w *Witness) adopt(now clock.Instant, h stamp) {
+	s := &w.state
+	// A header is told only once its reset is settled. So if the members confirm a roster without that, new stewards have dropped it.
+	if h.Major >= pledge.First(w.self().WitnessReset+1) {
+		if short, _ := w.unconfirmed(); short > 0 || len(w.roster.Members) == 1 {
+			return // the reset may be yet to come
+		}
+	}
+	w.newest, w.forgotNewest = h, w.forgot(h)
+	w.wentBack = w.wentBack || w.forgotNewest
+	if h.Major >= pledge.First(w.self().WitnessReset) && !w.missedStewards() {
+		w.settle(w.origin()) // no header is told before that
+	}
+	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag|1 == digest(s.Pending.p) {
+		return
+	}
+	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
+	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
+	if s.TrustedFrom, w.dirty = h.Major+1, true; h.paired() { // whose content follows from its witnesses
+		s.TrustedFrom, s.Pending.p, w.pairing = h.Major, pairedPledge(h.Major, h.Witnesses, w.cfg.Mirror), unpaired
+	} else {
+		w.drop(unknownMirror)
+	}
+	w.recheck(now)
+}

@@ -1,0 +1,103 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/register"
+)
+
+// owner is the node's state as an owner, which lasts for one process. Witness.mu guards it.
+type owner struct {
+	phase phase
+	reservation
+	acceptance
+	Origin
+	loss           Loss
+	removals       int    // see check_removals.go
+	ranBefore      bool   // set only by Open
+	marksData      bool   // the mark has a write, or the data's last start: all that one of 1a33730 or before says of a check
+	vetted         bool   // this process has passed a check, and so knows what its key has pledged
+	vettedByOthers bool   // it passed one while there were other members, so Doubt does not clear vetted
+	rival          bool   // another process with this key may be running; see rivalled
+	crashed        uint64 // the incarnation that last passed in this folder, unless it stopped cleanly
+	renamedFrom    uint64 // the Place of that process, if the machine has only been renamed since
+	lastRival      uint64 // the highest incarnation that such a process has claimed
+	sole           bool   // this process knows that no other has its key; see voice
+	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
+	wentBack       bool   // see Status.WentBack
+	bound          bool   // the folder has a bindingFile
+	trustsUnbound  bool   // see vet
+	claim          stamp  // this process's
+	header         stamp  // of the newest pledge, once this process may tell it
+	newest         stamp  // the highest header signed by any process, as far as is known
+	contacts       []*contact
+
+	checkingSince time.Duration
+	mirrored      uint64 // the mirror's last write, if the disk lacks it; see expectMirrored
+	// told is the last write that the mark or a witness is known to have been told of. withheld is the disk's last, while
+	// that is later and the mirror may lack it.
+	told, withheld uint64
+	vouched        bool          // the operator has waived this check; see Vouch
+	nextVouch      time.Duration // when to look for the operator's word again
+	stragglersBy   time.Duration // zero until a quorum has answered
+
+	due, nextWatch time.Duration
+	lessee
+	pairer
+	poller
+	pledger
+	placer *placement.Placer
+}
+
+func (w *Witness) openOwner(now clock.Instant) (err error) {
+	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
+		return err
+	}
+	saved := slices.Clip(w.state.Lineage)
+	w.lineage.Store(&saved)
+	used := w.mark.incarnation
+	if len(saved) > 0 {
+		w.marksData = w.mark.written != position{} || used == saved[len(saved)-1].Incarnation
+		used = max(used, saved[len(saved)-1].Incarnation)
+	}
+	if w.hadBeforeCharter(w.mark.written) {
+		used = max(used, w.mark.written.incarnation)
+	}
+	w.trustsUnbound = w.state.Writer == nil
+	w.ranBefore = used > 0 || w.accepting
+	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
+	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
+	w.pledged = w.mark.pledged
+	w.openRemovals()
+	tickBegins := time.Duration((register.FirstTick+int64(w.incarnation)*register.TickSeconds)*1e6-now.Wall) * time.Microsecond
+	w.shownFrom = now.Mono + tickBegins
+	if w.place != 0 {
+		w.crashed = w.passed
+	}
+	w.rival = !w.cfg.Place.outlives(Place(w.place))
+	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
+	w.expect(w.mark.missing)
+	w.expect(w.mark.written)
+	if !w.waives(0) && w.inherited() {
+		w.phase = lost
+	}
+	w.expectMirrored()
+	if w.openPledger(now); w.rival && w.renamed() {
+		w.rival, w.renamedFrom = false, w.place
+	}
+	w.openLessee()
+	return w.mark.reserve(w.reservation)
+}
+
+// ShowsVersion reports whether clients may be shown a version of this process. Its tick must have begun (see register.TickAt),
+// and the check have passed, since only witnesses know of a start that was ahead of this clock. It waits one tick for both.
+func (w *Witness) ShowsVersion(now clock.Instant) bool {
+	return now.Mono >= w.wardship.openedAt+register.TickSeconds*time.Second || now.Mono >= w.shownFrom && w.Status().Answers
+}
+
+// RanBefore reports whether the folder shows an earlier process, even if the store is empty.
+func (w *Witness) RanBefore() bool { return w.ranBefore }

@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+)
+
+const (
+	// watchEvery is the interval between watches (see watch).
+	watchEvery = 10 * time.Second
+	// replaceAfter is how long a witness may stay silent, on top of the lease.
+	replaceAfter = 30 * time.Second
+)
+
+// watch does the periodic work that is not urgent: it syncs the mark and the heard file, pokes witnesses that are
+// behind, chooses replacements for silent, unreachable or badly placed ones, and may request a scan.
+func (w *Witness) watch(now clock.Instant) {
+	w.nextWatch = now.Mono + watchEvery
+	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
+	_, _ = w.mark.sync(), w.wardship.heard.sync()
+	if w.phase != checked || !w.begun() || !w.paired() && w.outversioned(now) {
+		return
+	}
+	w.boundAmnesia()
+	own, written := w.state.Own.p, w.reporter.position()
+	w.successors, w.wishedAt = nil, 0
+	w.cfg.View.Read(func(v *view.State) { w.placer.FindSite(v, w.roster, w.question) })
+	w.callRoll(now)
+	w.cfg.View.Read(func(v *view.State) {
+		var kept []wire.NodeID
+		for _, c := range w.contacts {
+			e, heard := v.Entry(c.id), c.last.stamps[progress]
+			if e.Fresh(now) {
+				c.silentSince = now.Mono
+				if _, vouches := e.Manifest.Standing.Holds(w.cfg.Self); !vouches {
+					c.poke()
+				}
+			}
+			if len(w.witnessing()) == 0 && written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
+				c.poke()
+			}
+			if w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down {
+				c.apartSince = now.Mono
+			}
+			// Two members behind NAT hear of each other by gossip, and never connect.
+			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter && now.Mono-c.apartSince < manifest.Lease+replaceAfter {
+				kept = append(kept, c.id)
+			}
+		}
+		w.chooseSuccessors(now, v, kept)
+	})
+}
+
+// chooseSuccessors sets w.successors if the witnesses should change. A silent one stays if no other member is available.
+func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
+	own := w.state.Own.p
+	next, due := w.placer.Choose(now, v, w.roster, w.origin(), kept)
+	if !due {
+		return
+	}
+	for _, c := range w.contacts {
+		if len(next) < pledge.MaxWitnesses && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
+			next = append(next, c.id)
+		}
+	}
+	if slices.Sort(next); !slices.Equal(next, own.Witnesses) {
+		w.successors = &next
+	}
+	if len(next) < min(len(w.roster.Members)-1, pledge.MaxWitnesses) {
+		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
+	}
+}

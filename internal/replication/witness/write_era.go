@@ -1,0 +1,64 @@
+package witness
+
+import (
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+)
+
+// writesUnchecked reports whether the node may take writes although no quorum has answered yet.
+// The setting alone is not enough: an old or empty disk does not know what was pledged under another.
+func (w *Witness) writesUnchecked() bool {
+	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && !w.rival && !w.copied && w.trusted()
+}
+
+// begun reports whether the lineage has an era for this incarnation.
+func (w *Witness) begun() bool {
+	l := w.state.Lineage
+	return len(l) > 0 && l[len(l)-1].Incarnation == w.incarnation
+}
+
+// begin adds this incarnation's era to the lineage. It first closes the gate, and does nothing more until the admitted
+// writes have ended.
+func (w *Witness) begin(now clock.Instant) {
+	if !w.gate.refuse(ErrRecovering) {
+		w.dueBy(now.Mono + 10*time.Millisecond)
+		return
+	}
+	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr()}
+	w.noteOriginal(0)
+	s := &w.state
+	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || w.justClosed()}
+	if w.accepting {
+		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
+	}
+	if w.accepting && (w.gaps || w.inherited()) {
+		s.Lineage = nil
+	}
+	s.Lineage, s.Writer, w.dirty = append(s.Lineage, e), w.publicKey(), true
+	if w.accepting && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
+		// Deleted records may be back, and lie outside the last pledge.
+		s.TrustedFrom = w.newestPledge().Number + 1
+	}
+	if w.paired() { // the register's tails take the place of progress stamps
+		w.reporter.begin(e, position{})
+		return
+	}
+	// Nobody is told of a write before the mirror has it, or the mirror's copy would pass for an old one.
+	// The disk's last writes may have failed for want of the mirror, and then neither the mark nor a witness knows of them.
+	reported := e.Start
+	if w.withheld = 0; w.cfg.Mirror != nil && w.told < e.Start && !e.Loss && !w.vouched && !s.Lineage.lostAfter(w.told) {
+		reported, w.withheld = w.told, e.Start
+	}
+	w.reporter.begin(e, w.reportable(reported))
+	w.outdating.done = reported
+}
+
+// reportWithheld lets the witnesses be told of all that the process found on its disk, once the mirror has that.
+func (w *Witness) reportWithheld() {
+	if w.withheld != 0 && w.mirrorLevel() {
+		w.reporter.advance(w.reportable(w.withheld))
+		w.withheld = 0
+	}
+}
