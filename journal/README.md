@@ -205,6 +205,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | Record | Subject |
 | --- | --- |
 | [last-check](last-check.md) | Each promise on the last code: cases and violations |
+| [last-check](last-check.md) | Every promise from 2 to 300 members, with orders, shared tiers and joining: cases and violations |
 | [check-of-one-register](check-of-one-register.md) | The one register, hidden records, hosted mirrors and changes, under load and faults |
 | [check-of-fail-over-and-shelves](check-of-fail-over-and-shelves.md) | Either machine, and shelves, under load and faults: cases and violations |
 | [check-of-links-and-tiers](check-of-links-and-tiers.md) | Relays, heads, tiers and the planner, under load and faults |
