@@ -55,8 +55,7 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	if err != nil {
 		return err
 	}
-	elsewhere := func(archive int) bool { return options.Host != "" && cluster.Nodes[archive].Host() != options.Host }
-	if err := cluster.RequireRunning(slices.DeleteFunc(slices.Clone(options.Archives), elsewhere)); err != nil {
+	if err := cluster.RequireRunning(options.Archives); err != nil {
 		return err
 	}
 	if err := cluster.SetCorpus(c.Spec); err != nil {
