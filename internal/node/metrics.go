@@ -206,14 +206,10 @@ func (s exposition) links(links link.Stats) {
 	s.gauge("links_relayed", float64(links.Relayed))
 	s.gauge("relay_circuits", float64(links.Carried))
 	s.counter("relay_refused_total", links.RelayRefused)
-	s.sent(links.Sent)
-}
-
-func (s exposition) sent(purposes []link.Traffic) {
-	for _, sent := range purposes {
+	for _, sent := range links.Sent {
 		s.counter(fmt.Sprintf("link_sent_messages_total{purpose=%q}", sent.Purpose), sent.Messages)
 	}
-	for _, sent := range purposes {
+	for _, sent := range links.Sent {
 		s.counter(fmt.Sprintf("link_sent_bytes_total{purpose=%q}", sent.Purpose), sent.Bytes)
 	}
 }

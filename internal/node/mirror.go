@@ -238,7 +238,7 @@ func (m *Mirror) writeMetrics(w io.Writer) {
 	}
 	if f := m.front.Load(); f != nil {
 		f.writeSearchMetrics(s)
-		s.sent(f.mesh.Stats().Sent)
+		s.links(f.mesh.Stats())
 	}
 }
 
