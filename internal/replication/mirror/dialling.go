@@ -148,6 +148,9 @@ func (k *Link) hangUpIfStale(ctx context.Context, conn *tls.Conn, dial Dialer, h
 	const probeEvery, grace = 150 * time.Millisecond, 100 * time.Millisecond
 	w := conn.NetConn().(*watched)
 	probe := func(way Dialer, since *time.Time) {
+		if ctx.Err() != nil { // which is also what frees the places of the unanswered dials
+			return
+		}
 		probing, end := context.WithCancel(ctx)
 		_, err := k.connect(probing, way, label{newLabel().Link, true}) // a lane of no link
 		// A machine that was only paused sends on the old connection too.

@@ -222,6 +222,9 @@ func (s *server) advance() (ping, test *link) {
 	}
 	if s.is(inDoubt) || now >= s.testAt {
 		wait := m.longestTestWait()
+		if s.is(inDoubt) { // the first test is as soon as the alliance's size allows, in case only datagrams are blocked
+			wait = m.longestIdleWait()
+		}
 		if ping == nil {
 			wait = min(wait, max(age, ConnectTimeout))
 		}
