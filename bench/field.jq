@@ -9,6 +9,10 @@ def rate:
   " p50 \(.all.latency.p50_ms | r(10)) p99 \(.all.latency.p99_ms | r(1)) ms, \(.node_cores | r(10)) cores" +
   " \(.node_cores * .seconds * 1e3 / .all.sent | r(10)) ms/search, late \(.send_delay.p99_ms | r(1))";
 
+def by_minute:
+  [range(0; .timeline | length; 60) as $from | .timeline[$from:$from + 60]]
+  | "good a second, by minute: \(map(mean(.good) | round) | join(" ")); mean p99: \(map(mean(.latency.p99_ms) | round) | join(" ")) ms";
+
 def costs: if (.sent // 0) > 0 then "\(.mean_asked | r(1))+\(.mean_probes | r(1))" else "-" end;
 
 def requests_by_kind:
@@ -31,9 +35,11 @@ def outage:
     "writes refused for a mirror that was down: \(map(.troubles | to_entries[] | select(.key | test("mirror is not connected")).value) | add // 0)" +
     " of \(map(.upserts.sent + .deletes.sent) | add);" +
     " writes acknowledged \(mean(.upserts.acknowledged) * 100 | r(100))%, p50 \(mean(.upserts.latency.p50_ms) | r(10)) ms",
+    "late replies in each draw: \(.[:20] | map(.all.late) | join(" "))",
     "complete with nodes down: \(mean(.all.complete) | percent)%";
 
 ($rates[-8:][] | rate),
+($rates | last | values | select(.seconds > 60) | by_minute, "\(.all.late) late replies, writes acknowledged \(.upserts.acknowledged | percent)%"),
 ($rates + $before | first | values | requests_by_kind),
 ($draws | select(length > 0) | outage),
 ($rates + $before + $draws | "wrong \(map(.all.wrong) | add) of \(map(.all.checked) | add) checked"),

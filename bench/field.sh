@@ -61,11 +61,11 @@ up() { ${cpus:+taskset -c "$cpus"} "$tidewater" cluster up --dir "$dir" --wait 5
 # run RESULTS FLAG... runs the driver, and adds its reports to a file of results. A wrong answer is left for the summary.
 run() { "$tidebench" run --dir "$dir" --json "$scratch/$1" ${mix:+--mix "$mix"} "${@:2}" | tee -a "$dir/reports.txt" || (($? == 2)); }
 
-# cold_links sums the links not yet dialled over every 25th node.
-cold_links() {
+# missing_links sums the links that are down or not yet dialled over every 25th node.
+missing_links() {
 	jq -r '.nodes[range(0; .nodes | length; 25)].url + "/metrics"' "$dir/cluster.json" |
 		xargs curl --silent --parallel --no-progress-meter --max-time 5 |
-		awk '/^tidewater_links{state="cold"}/ { sum += $2 } END { print sum + 0 }'
+		awk '/^tidewater_links{state="(cold|down)"}/ { sum += $2 } END { print sum + 0 }'
 }
 
 load() {
@@ -134,9 +134,9 @@ measure_storm() {
 
 warm() {
 	local first=${rates:-${find:-$draw_rate}} patience=$((SECONDS + 120))
-	while [[ $(cold_links) != 0 ]] && ((SECONDS < patience)); do sleep 2; done
+	while [[ $(missing_links) != 0 ]] && ((SECONDS < patience)); do sleep 2; done
 	((soak == 0)) || run warm --rate 10 --writes "$nodes" --seed $((seed + 1000)) --warmup 0s --duration "${soak}s" --sample 0
-	run warm --rate $((${first%%,*} / 2 + 1)) --seed $((seed + 2000)) --warmup 0s --duration "${seconds}s" --sample 0
+	run warm --rate $((${first%%,*} / 2 + 1)) --seed $((seed + 2000)) --warmup 0s --duration "$((seconds < 15 ? seconds : 15))s" --sample 0
 }
 
 measure_rates() {
