@@ -28,12 +28,19 @@ type mender struct {
 
 // afterCollection does a round if one is due.
 func (m *mender) afterCollection() {
-	if now := time.Now(); now.After(m.next) {
+	if now := time.Now(); now.After(m.next) && memoryToSpare() {
 		if m.next = now.Add(mendEvery); !m.mend() {
 			m.next = now.Add(mendAgain)
 		}
 	}
 	runtime.AddCleanup(new(*byte), (*mender).afterCollection, m) // the next collection finds this object dead
+}
+
+// memoryToSpare reports whether a sixteenth of the machine's memory is unused. With less, the kernel
+// makes a huge page by moving or evicting hundreds of pages of files, while the process stands still.
+func memoryToSpare() bool {
+	var machine unix.Sysinfo_t
+	return unix.Sysinfo(&machine) == nil && machine.Freeram > machine.Totalram/16
 }
 
 // mend reports false if the kernel refused. Each call to it interrupts every core, so one covers a whole run of pages.
