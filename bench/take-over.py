@@ -54,6 +54,10 @@ def segments(name: str) -> Counter[str]:
     return Counter({ends: int(n) for ends, n in found})
 
 
+def largest_tier(name: str) -> int:
+    return max((file.stat().st_size for file in (folder / name).glob("data/summary/*.tier")), default=0)
+
+
 def watch(event: str, name: str, url: str, seconds: int, begin: Callable[[], object] = lambda: None) -> None:
     packets = segments(name)  # which can take many seconds
     first, began = sent(url), time.monotonic()
@@ -91,6 +95,9 @@ try:
     subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
     run("tidebench", "load", "--dir", alone, "--records", records, "--seed", 3307, "--quiet")
     watch("after the load", owner["dir"], owner["url"], 60)
+    patience = time.monotonic() + 180
+    while not 0 < largest_tier(owner["dir"]) == largest_tier(owner["mirror_dir"]) and time.monotonic() < patience:
+        time.sleep(5)  # for the mirror's copy
     writes = ["run", "--dir", alone, "--rate", "1", "--writes", "100", "--duration", "180s", "--sample", "0"]
     with subprocess.Popen([programs / "tidebench", *writes], stdout=subprocess.DEVNULL):
         watch("with writes", owner["dir"], owner["url"], 50)

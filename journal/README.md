@@ -28,6 +28,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [manifest-format](manifest-format.md) | The format: one tree for all tiers, words by square, and heads inside their signatures |
 | [tiers](tiers.md) | Tiers, runs, folds and keepers, as built; an owner that dies after signing; what a keeper holds at 60 billion |
+| [spreading-layers](spreading-layers.md) | The burst of layers after a take-over; a tree of keepers; tiers that two machines share; why proofs grow with writes |
 | [long-lists](long-lists.md) | Every use of a word with up to 256, wider neighbours, and the kinds of search that still ask for nothing |
 | [heads](heads.md) | RSA heads, edits, short beats and the switch from 0.3.0, as built |
 | [freshness](freshness.md) | When a manifest may rule a node out |
