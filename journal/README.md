@@ -94,6 +94,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [largest-node](largest-node.md), in part | Costs that grew with the number of segments |
 | [shelves](shelves.md) | One archive on many machines |
 | [shelves-at-size](shelves-at-size.md) | Sketches, shared folds and hedges for 3 billion records; doubling the shelves |
+| [out-of-memory](out-of-memory.md) | Ten billion records on small shared machines: the deal, the load and a cold cache; the last figures for loads, counts and doubling |
 
 | Record | Subject |
 | --- | --- |
