@@ -9,7 +9,7 @@ FAULTS = [
     Fault("A delete waits only for the node's searches", "node/core/writewait.go", "max(w.receipt.Held, receipt.Held)", "time.Duration(0)"),
     Fault("A mirror answers without a check", "node/core/mirror.go", "!m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed)", "false"),
     Fault("The check ignores how far the node has written", "replication/witness/released_inquirer.go", " || !r.lineage.explainsWith(log, m.stamps[progress].position(), reached)", ""),
-    Fault("Witnesses may follow the mirror at any distance", "node/core/writewait.go", "now.Age(asked) >= witness.MirrorTime", "false"),
+    Fault("Witnesses may follow the mirror at any distance", "node/core/writewait.go", "now.Age(asked) >= witness.MirrorTime", "false && now.Age(asked) >= witness.MirrorTime"),
     Fault("A write does not wait for the mirror", "replication/mirror/ticket.go", "case !s.Awaited:", "case !s.Awaited || s.Problem == nil:"),
     Fault("A manifest shows a pledge that the mirror lacks", "replication/witness/pledge_change.go", "if w.mirrorLacksPending() {", "if false {"),
     Fault("Witnesses hear of a pledge that the mirror lacks", "replication/witness/released_mirror.go", "return w.phase == checked && w.handsOver() &&", "return false &&"),
