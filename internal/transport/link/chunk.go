@@ -111,7 +111,7 @@ const (
 	maxTry = 7
 )
 
-func (p *piece) cut() cut { return cut{p.total, len(p.bytes)} }
+func (p *piece) cut() cut { return cut{length: p.total, size: len(p.bytes)} }
 
 // parsePiece reports false for one that no member would send.
 func parsePiece(form chunkType, value []byte) (p piece, ok bool) {

@@ -18,20 +18,29 @@ const (
 // cut says how a body is divided into pieces: all have one size, but the last may be shorter. They are dealt in turn into groups,
 // and may be followed by one more piece for each group: the exclusive or of its pieces, called its parity.
 // With the parities, a receiver can do without any one piece of each group.
-type cut struct{ length, size int }
+type cut struct {
+	length, size int
+	old          bool // as 0.3.0 has it: groups are no larger in a long body
+}
 
 // cutInto returns the cut with the fewest pieces of at most room bytes.
 func cutInto(length, room int) cut {
 	if length <= room {
-		return cut{length, length}
+		return cut{length: length, size: length}
 	}
-	return cut{length, divideUp(length, divideUp(length, room))}
+	return cut{length: length, size: divideUp(length, divideUp(length, room))}
 }
 
 func divideUp(a, b int) int { return (a + b - 1) / b }
 
 func (c cut) whole() bool { return c.size == c.length }
-func (c cut) groups() int { return min(divideUp(c.count(), groupSize), 2+c.count()/longGroupSize) }
+
+func (c cut) groups() int {
+	if c.old {
+		return divideUp(c.count(), groupSize)
+	}
+	return min(divideUp(c.count(), groupSize), 2+c.count()/longGroupSize)
+}
 
 func (c cut) count() int {
 	if c.whole() {

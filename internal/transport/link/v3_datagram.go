@@ -99,6 +99,7 @@ func (p *packet) encrypt(aead cipher.AEAD, h oldHeader, l oldLetter, limit int, 
 		return false
 	}
 	c := cutInto(h.length, room)
+	c.old = true
 	p.plain = binary.LittleEndian.AppendUint32(append(p.plain[:0], byte(l.kind)), uint32(l.held.Microseconds()))
 	p.plain = append(p.plain, l.body...)
 	p.encrypted, p.size = p.encrypted[:0], c.size+oldOverhead
@@ -113,7 +114,7 @@ func (p *packet) encrypt(aead cipher.AEAD, h oldHeader, l oldLetter, limit int, 
 
 // addOld takes a piece that has been opened, and returns its letter if that is now whole.
 func (u *unfinished) addOld(h oldHeader, piece []byte) []byte {
-	c := cut{h.length, len(piece)}
+	c := cut{length: h.length, size: len(piece), old: true}
 	if c.whole() {
 		return piece
 	}

@@ -38,6 +38,9 @@ func TestALetterSurvivesAnyOrderAndWithParityOneLossInEachGroup(t *testing.T) {
 		if parity { // a run of losses, as long as there are groups
 			count := divideUp(letterHead+len(sent.body), p.size-oldOverhead)
 			groups := len(datagrams) - count
+			if groups != (count+3)/4 {
+				t.Fatalf("%d pieces have %d parities, but 0.3.0 expects one for every four", count, groups)
+			}
 			first := random.IntN(count - groups + 1)
 			datagrams = slices.Delete(datagrams, first, first+groups)
 		}
