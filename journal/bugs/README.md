@@ -184,6 +184,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [With a mirror, reads went back with no fault at all](reads-went-back.md)
 - [A slow mirror stopped a load](slow-mirror-filled-the-witnesses.md)
 - [A long write to a mirror behind a slow link could never be acknowledged](slow-mirror-timed-out.md)
+- [One bulk on a thin line cost a node the lead](long-entry-sent-thrice.md)
 - [A copy that had to wait took the mirror all the same](waiting-copy-took-the-mirror.md)
 
 ## Refilling a node from its mirror

@@ -77,6 +77,7 @@ func (m *Machine) hearTail(r *Message, sealed bool) {
 // hear notes what any peer's Report says.
 func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 	by := reply{now.Add(r.Sent - now.Mono), now.Mono, r.Standing, r.Position, r.Leases}
+	p.endTransit(r)
 	if r.Sent < p.heard.asked.Mono {
 		return by
 	}
@@ -91,7 +92,7 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 		p.promise, p.retry = by, 0
 	case !m.state.appends() || r.Promised > epoch:
 	case r.Lacks > 0:
-		if r.Sent >= p.repairedAt && (r.Lacks != p.lacked || now.Mono >= p.repairedAt+retryLeast) {
+		if r.Sent >= p.repairedAt && !p.awaits(now, r.Lacks) && (r.Lacks != p.lacked || now.Mono >= p.repairedAt+retryLeast) {
 			p.next, p.lacked, p.repairedAt, p.sentTail, p.retry = r.Lacks, r.Lacks, m.stamp(now), nil, 0
 		}
 	case r.Epoch == epoch:

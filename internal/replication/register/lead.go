@@ -36,6 +36,8 @@ type reign struct {
 	waitingAt             time.Duration
 	usual                 time.Duration // how long a round takes, smoothed
 	refreshAt, yieldAfter time.Duration
+	// transitTo is when the long Appends of rounds that waited have had their time, or zero.
+	transitTo time.Duration
 	// proven is as in a Status.
 	proven clock.Instant
 
@@ -131,7 +133,7 @@ func (m *Machine) stuck(now clock.Instant) bool {
 }
 
 func (m *Machine) cutOff(now clock.Instant) bool {
-	return now.Mono >= m.reign.waitingAt+m.reign.usual+stuckTime && !m.votesComing(now)
+	return now.Mono >= m.reign.waitingAt+m.reign.usual+stuckTime && !m.votesComing(now) && !m.sendingLong(now)
 }
 
 // votesComing reports whether a quorum answer, of which some have just started and will soon vote.

@@ -47,6 +47,7 @@ type subject struct {
 	// next is the first entry that it has not been sent. lacked is the last that it asked for, at repairedAt.
 	next, lacked uint64
 	repairedAt   time.Duration
+	transits     []transit // oldest first
 	// ripeAt is when it was first heard to abstain and be ripe, or zero. nonceSent says that it has since been sent its nonce.
 	ripeAt    time.Duration
 	nonceSent bool

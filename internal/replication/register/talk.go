@@ -197,7 +197,7 @@ func (m *Machine) repeat(now clock.Instant, p *peer) {
 	p.retry = min(max(2*p.retry, retryLeast), renewEvery)
 	if t := m.tailFor(p); t != nil {
 		p.next = t.Seq + 1
-		if from := p.holds.Seq + 1; p.holds.Epoch == t.Epoch && p.retry < renewEvery && sizeOf(m.reign.sent.batch(from)) <= resendSize {
+		if from := p.holds.Seq + 1; p.holds.Epoch == t.Epoch && p.retry < renewEvery && !p.awaits(now, from) && sizeOf(m.reign.sent.batch(from)) <= resendSize {
 			p.next = from
 		}
 	}
@@ -270,6 +270,7 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	if p.heard.exists() && p.holds.Epoch == 0 && m.open() && m.terms.names(p.key) {
 		r.Fellows = m.terms.newest().Witnesses
 	}
+	m.noteTransit(p, r)
 	m.sendWitness(p, r)
 }
 

@@ -37,11 +37,30 @@ type world struct {
 	cut          map[[2]any]bool // from one host or witness to another
 	loss         float64
 	straggle     float64 // the share of messages and jobs that take seconds
+	uplink       uplink
 
 	seen     []entry.Entry // the most that has been shown anywhere
 	searches []search
 	acked    int
 	lastAck  time.Duration
+}
+
+// uplink is a line on which messages that are too long for datagrams wait their turn, if it has a rate in bytes a second.
+type uplink struct {
+	rate, messages int
+	busyTo         time.Duration
+}
+
+func (u *uplink) timeFor(size int) time.Duration {
+	return time.Duration(size) * time.Second / time.Duration(u.rate)
+}
+
+func (u *uplink) wait(now time.Duration, size int) time.Duration {
+	if u.rate == 0 || size <= 48<<10 {
+		return 0
+	}
+	u.messages, u.busyTo = u.messages+1, max(u.busyTo, now)+u.timeFor(size)
+	return u.busyTo - now
 }
 
 type search struct {
@@ -170,7 +189,7 @@ func (w *world) carry(from, to any, m *Message, deliver func(*Message)) {
 	if err != nil {
 		w.failf("%v: %+v", err, m)
 	}
-	w.after(w.delay(), func() { deliver(copied) })
+	w.after(w.delay()+w.uplink.wait(w.now, sizeOf(m.Entries)), func() { deliver(copied) })
 }
 
 func (w *world) link(first, second *host) {
