@@ -8,7 +8,7 @@
 #
 #   bench/hosts.sh DIR HOST up                           also starts again what has stopped
 #   bench/hosts.sh DIR HOST load [FLAG...]               with flags of `tidebench load`; it can be repeated
-#   bench/hosts.sh DIR HOST warm                         reads the segments, as days of searches would have
+#   bench/hosts.sh DIR HOST warm [PERCENT]               reads the segments, as days of searches would have; give 52 if they do not fit in memory
 #   bench/hosts.sh DIR HOST run SEED RATE SECONDS [FLAG...]   `offer` and then `check`
 #   bench/hosts.sh DIR HOST offer SEED RATE SECONDS [FLAG...] with a new seed, and flags of `tidebench run`
 #   bench/hosts.sh DIR HOST check SEED [FLAG...]         with flags of `tidebench report`; the first driver prints the report
@@ -72,7 +72,12 @@ load() {
 	publish corpus.json cat "$dir/bench/corpus.json"
 }
 
-warm() { find "$dir" -name '*.seg' -print0 | xargs -0r -P4 -n16 cat >/dev/null; }
+# warm [PERCENT] reads that much from the end of each segment, and then the word filters. The indexes are the last 52%.
+warm() {
+	find "$dir" -name '*.seg' -printf '%s %p\n' | while read -r size file; do printf -- '-c%d\0%s\0' $((size * ${1:-100} / 100)) "$file"; done |
+		{ xargs -0r -P4 -n2 tail || true; } | cat >/dev/null # a merge may remove a file meanwhile
+	find "$dir" \( -name '*.tier' -o -name '*.layers' \) -exec cat {} + &>/dev/null || true
+}
 
 # last_load prints the note of the load that ended last.
 last_load() {

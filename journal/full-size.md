@@ -18,6 +18,9 @@ The median machine was 61% busy, and some have only half of its speed. So this r
 **A third billion.** Does a machine's network still jam after a loss of power, or within ten minutes? The jam needs 20 processes with 40,000 connections behind one slow tunnel, which we can only model on one machine.
 It has the same 108 servers as the second, so that a gain is the code's.
 
+**Ten billion.** Do 2,000 a second hold with shelves inside an alliance, and with records that do not fit in memory?
+One copy takes 1.5 TB, and kept filters 0.7 TB more. At 22 GB of disk a machine, with room for the load's peak, that needs about 170 machines. Three cores each give them 2 TB of memory, which is less than their files.
+
 ## The setting
 
 `bench/hosts.sh`, in three sites 80, 140 and 200 ms apart, with MTU 1,500 and two drivers in each. The corpus is `field` with no cap, so the largest archive has 55 million records. Each mirror is in another site.
