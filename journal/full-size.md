@@ -1,5 +1,7 @@
 # Full size: the new planner, register and shelves on separate machines
 
+**Status: current.**
+
 ## The questions, written before each run
 
 **A billion records, all mirrored.** Do the new planner and take-over hold between real machines, at 2,000 searches a second?
@@ -74,7 +76,7 @@ In run 201 the p99 was 418 ms for `subject`, 396 for `rare`, 558 for `pair`, 594
 
 So short trials pass five times the earlier rate, on twice the cores. But **neither run of ten minutes passed, and a loss of power missed its target both times.** We did not go on to ten billion.
 
-## What stops it: a machine's network jams, and stays so
+## What stopped it: a machine's network jammed, and stayed so
 
 In run 203 the jam began at a machine that was starved. In run 206 it began at two that seemed sound, which on average were 50 and 40% busy, and lost under 5% of their time.
 The first jammed 7 s after the loss of power, and the second 75 s after. Each had the only machine left of some archive, so thousands of searches lacked that.
@@ -87,3 +89,31 @@ To try next, on a few machines first: have a new leader publish the tiers that k
 The check also needs mending. It waits for a machine that has vanished, which cost us eight minutes, and passing ten minutes of writes to every machine takes four.
 
 The three clusters took 203, 118 and 395 core-hours.
+
+## The third billion: it passes
+
+Build dd96336b and corpus seed 5821, on 108 servers of the same sizes as before. The drivers had 4 cores each, for 2. The load took 9 minutes, and the cluster 286 core-hours.
+The build has two cures, which we measured apart only on one machine: [a jammed host is sent less](jams.md), and [a take-over moves almost no layers](spreading-layers.md).
+Our guess was half right. The burst was real, at 351 MB for one small archive, but the second machine that jammed had no mirror of a lost node. We never found its trigger.
+
+| Seed | Offered | Seconds | Good | p50, p99 ms | Late | Writes | Checked, wrong | Circumstance |
+| --: | --: | --: | --: | --- | --: | --: | --- | --- |
+| 501 | 2,000 | 600 | **99.81%** | 168, 484 | 63 | 99.96% | 1,181, 0 | Two random machines lost power at 480 s. The last two minutes had 2,002 good answers a second, and no second showed the loss |
+| 502 | 4,000 | 30 | **99.01%** | 183, 566 | 116 | 99.92% | 372, 0 | Half a minute after those two were started again. One machine lost 56% of its time, and planned 38% of the refusals |
+| 503 | 8,000 | 15 | 71.3% | 237, 603 | 78 | 77% | | Goodput was 5,689, the most that we saw. The median machine was 80% busy |
+| 504 | 2,000 | 50 | 68.5% | 192, 742 | 5 | 61% | | A site was cut off from 5 s on. 64% were then good, where 67% of the clients were in the other two |
+
+| | At 2,000 a second | At 4,000 |
+| --- | --- | --- |
+| Requests, and KB, a search | 48, 158 | 49, 150 |
+| CPU of nodes and mirrors for a search with its writes | 35 ms | 29 ms |
+| The busiest machine, and the median | 62% busy, with 24 lost to its host; 38% | 93%, with 56; 53% |
+| A machine sends, Mbit/s in the median | 29 | 69 |
+| Upkeep of a node and its mirror, KB/s | 128 | 200 |
+
+In run 501 the p99 was 348 ms for `rare`, 374 for `subject`, 438 for `pan`, 447 for `area`, 485 for `prefix`, 539 for `sea`, about 560 for `place`, `known`, `pair` and `quote`, and 609 for `latest`.
+Run 504 did far better than run 205, mostly because [every machine was up when it began](lost-site.md). One vanished at some time near its end.
+
+This is one long run, on a day when the worst machine lost 27% of its time, where the worst of runs 203 and 206 lost 66 and 39%. Power was cut at 2,000 a second, and not at 4,000. We tried no rate between 4,000 and 8,000, so the true peak of goodput is unknown.
+
+The check now passes the drivers' records down a tree, and scans a lost machine's share at the first driver.
