@@ -48,3 +48,15 @@ func TestKnownPageThatDoesNotImportAgain(t *testing.T) {
 	check(t, err)
 	o.expect(exitFailure, "conflicts with", "import", "--print", o.file("page", string(served)))
 }
+
+// Each of these files gets the wrong exit code. They are expected to fail.
+func TestKnownFilesThatAreMisread(t *testing.T) {
+	t.Parallel()
+	o := ownerOf(t, clustertest.Start(t, 1), 0)
+	collection := func(member string) string {
+		return `{"type":"FeatureCollection",` + member + `,"features":[{"type":"Feature","id":"a","geometry":null,"properties":{"date":"2024"}}]}`
+	}
+	o.expect(0, "1 added", "import", o.file("page", collection(`"resume_from":"b"`)))
+	o.expect(exitPartial, "another page", "import", "--print", o.file("whole", collection(`"next":"spring"`)))
+	o.expect(0, "Read 2 records", "import", "--print", o.file("stand-ins", "id,year,time\na,2019,-2209127400000\nb,2020,-2209123800000\n"))
+}

@@ -9,6 +9,6 @@ and a sync deleted the record of a bad row.
 
 **Fix.** If both ids come from columns, the record must have the row's id, as text, in one of its own.
 
-**Cost.** A row whose id a spreadsheet has respelled is a new row, as it was before. `TestKnownLimitsOfImports` shows that.
+**Cost.** A row whose id a spreadsheet has respelled is a new row, as it was before.
 
 **Test.** `TestTheSameRowsAreNeverStoredTwice`.

@@ -58,6 +58,22 @@ func TestKnownIssues(t *testing.T) {
 			"found size=8 mirrors=1; reset n0 / n0; advance by=20s; write n0 id=a text=erosion; advance by=40s; write n0 id=a text=erosion",
 			"this node has dropped a mirror",
 		},
+		"a write at a mirror, with its node's site cut off": {
+			"found size=9 mirrors=1 sites; advance by=70s; cut site0 / others m0; advance by=20s; write m0 id=a text=erosion; heal; advance by=20s; write n0 id=a text=erosion",
+			"has the lead yet\nwrite n0: acknowledged",
+		},
+		"a reset of witnesses that are gone, while the mirror is away": {
+			"found size=10 mirrors=1; kill m0 n0.w0 n0.w1 n0.w2; reset n0 / n0; advance by=60s; status n0 why",
+			"this node's witnesses were reset",
+		},
+		"the removal of every witness, while the mirror is away": {
+			"found size=2 mirrors=1; kill m0 n1; remove n1 / n0; advance by=60s; status n0 why",
+			"only its mirror can say",
+		},
+		"a newcomer that does not start, with two of its witnesses down": {
+			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=45s; search n0 text=survey of=a0006 strict",
+			"refused, 1 eligible, 1 asked, n6 unreachable",
+		},
 		"another host name after a crash, under the pledge anything": {
 			"found size=3 pledge=anything; crash n0; rename n0; start n0; advance by=30s; status n0",
 			"answers=false",
