@@ -230,6 +230,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [full-size](full-size.md) | A billion records, all mirrored, with the new planner and register; machines whose networks jam |
 | [versions-and-survey](versions-and-survey.md) | The fixed cost of versions, and the rate on the `survey` mix |
+| [hundred-million](hundred-million.md) | Why 100 million records fail on one machine, and the rate on the `holdout` mix |
 | [timer-and-releases-at-scale](timer-and-releases-at-scale.md) | What stopping the lookout's timer and lazy releases gain among 1,000 nodes |
 | [ten-billion](ten-billion.md) | `field` on separate machines, at one and ten billion records |
 | [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |
