@@ -6,7 +6,7 @@ Unless stated, 1,000 nodes had 30 cores of a virtual EPYC with 128 GiB, a new on
 
 ## `holdout`: 2.25 times
 
-0.3.0 and the code of a58b193f took turns, with 20 million records of seed 8893: `bench/field.sh --mix holdout --soak 30 --find R --seconds 8`, from 400 and from 900.
+0.3.0 and a58b193f, less a small change to links, took turns, with 20 million records of seed 8893: `bench/field.sh --mix holdout --soak 30 --find R --seconds 8`, from 400 and from 900.
 Nothing was tuned to this mix. None of 8,409 checked answers was wrong. The script now waits, on both sides, for links that are down as well as for cold ones.
 
 | | Highest passing rate | Good there | The next rate up, and good there | CPU a search | Requests a search, at the first rate | Load |
