@@ -65,3 +65,26 @@ Seals are restored for the node, but not for its mirror. A node's own version is
 
 Two runs failed meanwhile. Seed 7011 of `TestMirrors` does not heal, with or without the repairs: a paired node leads for 147 s with no lease, and gives no reason. The cause was not found.
 And `.ci/upgrade release` had 26 late replies among 27,527, on four cores that also compiled. Its other checks held, and the same history has 26 under the former notes too.
+
+## The third review: jams, shared tiers and a shorter CI
+
+A reviewer who wrote none of the changes read them from `e8f8de0b` to `675973b6`. Every verdict rests on reading alone: nothing was run, and nothing was repaired.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `link/outage_test.go` | Lost the limit of 2 dials in 30 s after stalled handshakes | **Weaker**, declared. By its author's figure the product now makes 2.5, and so fails the old limit. New tests cover the jam itself, but not that rate |
+| The race step, now `.ci/race` | Leaves out `gossip`, `tier`, `register`, `link`, `words` and the eleven kinds of seeds | **Narrower**, undeclared. All still run without the detector. A search for goroutines guards the five packages, but not what they import |
+| `shelver/scale_test.go`, a load that is given up | Waits `LoadPatience`, 30 minutes, for the fold, and no longer 2 | **Weaker**, undeclared. The product now waits that long, and the limit follows its constant |
+| The same file, cutting of segments | Expects no cut under `load-of-8000`, and the cut under `load` | Undeclared. Follows new behaviour, and both outcomes are still tested |
+| Tests of real files in `importer`, `record` and `api` | Skipped unless `TIDEWATER_SAMPLES` is set | No fault tests, but **narrower**: no script sets it |
+| Story `disk-back-to-old-witnesses` | The kill comes 1 s before the rollback | Declared. The same output is required, but the case of one instant is gone |
+| Simulation, `forward.go`, `known_test.go` | Unpaired reads go forward under more faults | Stricter |
+| Seeds of the simulation; `.ci/simulation`, `stress`, `later`; tests of placement | Moved | As strict |
+| Lanes of `.ci/run` and `.ci/deep/run` | Other cores, order and priority | As strict: no step is gone |
+| `netsim`, `simlink`, the worlds of `sim`, `link` and `register` | Tunnels, processes that share a host, uplinks; keep-alive follows the product | As strict |
+| `simlink/jam_test.go` | New. Its settling time after blocked datagrams went from 15 to 30 s after a miss | Declared. Loosens no older test |
+| Planted faults | Ported, and eight new | As strict |
+| `gossip/relay_test.go`, `manifest/safety_test.go` | Ported | As strict |
+| Judge, nemesis, recorder, driver, oracle; scripts in `bugs` | Import paths at most | As strict |
+| `bench/hosts.sh` | A lost server's share is scanned elsewhere; filters are warmed too | Undeclared. As strict on answers, but the cache is warmer |
+| `bench/field.sh` | Waits for links that are down too; warms for at most 15 s | Undeclared. As strict on answers |
