@@ -60,10 +60,13 @@ const ThreadsPerCore = 3
 // cached its files. Faults returns how often it has so far. A crowded node does without, since looking would wake it.
 func (t *threads) followDisk(ctx context.Context, faults func() uint64) {
 	const lookEvery, manyFaults, calmLooks = 200 * time.Millisecond, 10, 50
-	for before, calm := faults(), calmLooks; !tuning.Crowded() && clock.Sleep(ctx, lookEvery); {
+	for before, calm, wait := faults(), calmLooks, lookEvery; !tuning.Crowded() && clock.Sleep(ctx, wait); {
 		now, wanted := faults(), 0
-		if calm++; now-before >= manyFaults {
+		if calm++; now-before >= manyFaults*uint64(wait/lookEvery) {
 			calm = 0
+		}
+		if wait = lookEvery; now == before && calm >= calmLooks {
+			wait = time.Second // so that an idle node sleeps
 		}
 		if before = now; calm < calmLooks {
 			wanted = ThreadsPerCore * cpu.Cores

@@ -1,6 +1,6 @@
 // Turns the fields of the form, which are also those of a link, into a search.
 import type { Geometry } from "geojson";
-import syntax from "../../../client/syntax.json";
+import syntax from "../../../../client/syntax.json";
 import type { Box } from "./api";
 import { boxIn } from "./area";
 import { FieldError } from "./faults";
