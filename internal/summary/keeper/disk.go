@@ -99,7 +99,6 @@ func (k *Keeper) restore(id layerID, below *tier.Name) bool {
 		return false
 	}
 	s := left[at]
-	s.readAhead()
 	l, err := s.load()
 	if k.forget(id.owner, same); k.check(err) {
 		k.put(id.owner, copyOf{Slice: manifest.SliceNamed(k, id.owner, id.slice, below).With(l), pack: s.pack})
@@ -215,9 +214,6 @@ func (k *Keeper) worthMerging() (merged []*pack) {
 func (k *Keeper) repack(old []*pack) {
 	if k.onHeap == 0 && len(old) == 0 || k.onHeap <= heapBytes && k.now < k.nextPack {
 		return
-	}
-	for _, p := range old {
-		p.mapping.Fetch(0, uint64(len(p.mapping.Bytes())))
 	}
 	var layers []ownedLayer
 	for i := range k.owners {

@@ -63,7 +63,6 @@ type slot struct {
 	layerID
 	label tier.Label
 	pack  *pack
-	at    int // in the file
 	data  []byte
 }
 
@@ -87,7 +86,6 @@ func readPack(file []byte) ([]slot, error) {
 	}
 	for i := range slots {
 		r.Take((r.Len() - len(file)) & (packAlign - 1))
-		slots[i].at = len(file) - r.Len()
 		slots[i].data = r.Take(sizes[i])
 	}
 	if r.Done() != nil {
@@ -112,10 +110,8 @@ func openPack(fs vfs.FS, name string) (*pack, []slot, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	// A proof reads a few pages. If the kernel read around each that is not in memory, that would push out thousands of others.
-	data, err := mapping.Scattered()
 	var slots []slot
-	if err == nil && !vfs.Touch(func() { slots, err = readPack(data) }) {
+	if !vfs.Touch(func() { slots, err = readPack(mapping.Bytes()) }) {
 		err = vfs.ErrCorrupt
 	}
 	if err != nil {
@@ -132,13 +128,6 @@ func openPack(fs vfs.FS, name string) (*pack, []slot, error) {
 func (p *pack) release() {
 	if p.users.Add(-1) == 0 {
 		_ = p.mapping.Close() // fails only for a range that is not mapped
-	}
-}
-
-// readAhead starts reading from the disk what load will check at once.
-func (s slot) readAhead() {
-	if len(s.data) <= smallPack {
-		s.pack.mapping.Fetch(uint64(s.at), uint64(s.at+len(s.data)))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/entry/entrytest"
@@ -102,23 +101,4 @@ func FuzzReceive(f *testing.F) {
 			t.Error("a layer was taken")
 		}
 	})
-}
-
-// unscannable is a disk of one file, which can be mapped only for reads here and there.
-type unscannable struct {
-	vfs.FS
-	vfs.Mapping
-	file []byte
-}
-
-func (u unscannable) Map(string) (vfs.Mapping, error) { return u, nil }
-func (u unscannable) Bytes() []byte                   { return nil }
-func (u unscannable) Scattered() ([]byte, error)      { return u.file, nil }
-func (u unscannable) Close() error                    { return nil }
-
-func TestAPackIsMappedWithoutReadAhead(t *testing.T) {
-	file, layers := samplePack()
-	if _, slots, err := openPack(unscannable{file: file}, "pack"); err != nil || len(slots) != len(layers) {
-		t.Fatalf("%d layers, %v", len(slots), err)
-	}
 }
