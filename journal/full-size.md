@@ -117,3 +117,24 @@ Run 504 did far better than run 205, mostly because [every machine was up when i
 This is one long run, on a day when the worst machine lost 27% of its time, where the worst of runs 203 and 206 lost 66 and 39%. Power was cut at 2,000 a second, and not at 4,000. We tried no rate between 4,000 and 8,000, so the true peak of goodput is unknown.
 
 The check now passes the drivers' records down a tree, and scans a lost machine's share at the first driver.
+
+## Ten billion: it does not pass
+
+Build c4b95f95 and corpus seed 4101, on 171 servers with 522 cores, and three drivers. There were no mirrors. Archives of over 16 million records had one copy on 515 shelves, and the largest had 546 million.
+The load ended within 17 minutes. A machine has 12 GiB of memory for about 14 GB of files, and the median one read 7 MiB/s from its disk. Only indexes and filters were warmed.
+
+| Seed | Seconds at 2,000 | Good | p50, p99 ms | Writes | Checked, wrong | Circumstance |
+| --: | --: | --: | --- | --: | --- | --- |
+| 601 | 40 | 94.4% | 234, 644 | 99.97% | | All up. Two machines were 85% busy, and had 91% of the missing archives. The median was 48% busy |
+| 602 | 600 | 82.1% | 239, 738 | 98.3% | 511, 0 | 95% for 70 s. Then a machine vanished, with all or part of nine archives, the largest among them |
+
+In run 601 a search made 72 requests, moved 217 KB and took 71 ms of CPU. The p99 was 358 ms for `rare`, 522 for `subject`, 541 for `prefix`, and 688 to 734 for the other kinds.
+Most refusals were `busy`, from two unshelved archives on those two machines. The one that we looked at used a quarter of a core, while the tunnel and the machine's own agent took 0.8 of its three.
+So the limit is the slowest machine, and not the shelves' heads. Mirrors or a fourth core should cure it, and neither is shown. The cluster took 480 core-hours, of which about 150 were spent idle, by our own delays.
+
+We tried mapping kept layers without read-ahead [on one machine](hundred-million.md). It showed no gain there, was not in this build, and was reverted.
+
+## Sixty billion: not run
+
+Six times this cluster is 1,026 machines and 3,130 cores, and we could have 1,000 and 2,048 at most. Packed onto 700 machines of two cores, the load would take 600 to 900 core-hours, and start, run and scan 450 more, against a budget of 1,000.
+Left unshown: the rate, the filters' limit of 2 GiB, and an archive of 3 billion inside an alliance.

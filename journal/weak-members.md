@@ -75,3 +75,8 @@ The price: when a true line fell from 20 to 4 Mbit/s, the gauge took that for no
 - **Downlinks are not paced.** Poor planners with no mirror complete 85%.
 - **An idle member of 1,000 sends 12 to 13 KB/s** in its first minute on `thin`, of which 9 are gossip. Notices of every second beat might save 1, and were not tried.
 - Mirrors that said `recovering` spoiled some searches about 25 s after the set-up, when all nodes change witnesses at once. That link was not confirmed.
+
+## On new worlds
+
+Build dd96336b, corpus seed 6143, and worlds 411 to 413 gave [the manual's figures](../docs/performance.md#real-links). The mirrored row ran only in world 411: we stopped 412, which had outgrown the memory that we gave it.
+In world 413 with 2% down, no search was complete. Nearly all timed out at an archive on a geostationary line. We guess that its mirror was down and its manifest had gone stale, but did not show it.
