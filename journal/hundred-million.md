@@ -54,7 +54,7 @@ We also stopped [mending huge pages](crowd.md#what-each-change-gains) while unde
 None of 791 checked answers was wrong. Of the refusals, 43,306 were for `recovering`, though we had stopped no node. We did not find why.
 
 **Faults rose, to 32,000 to 47,000 a second,** of about 4.5 KB each. The kernel took 7 to 10 cores, and 3 or 4 waited for the disk.
-So read-ahead was not the cause, and it may have been helping. The two tries differ in host and in the order of their trials, so they do not settle that. A pair in turns should.
+So read-ahead was not the cause, and it may have been helping. The two tries differ in host and in the order of their trials, so they do not settle that. A pair in turns should. We reverted the mapping.
 
 This is worse than [3e203ea](rate.md), which had 96.6% good over ten minutes at 1,350 a second. Kept layers then took about 28 GB. We did not run 0.3.0 at this size.
 
