@@ -35,6 +35,7 @@ A `GET` of a record and a search with `after` still ask the newcomer.
 
 The proof fails for a member that wrote under an admission that was dropped. So it is not used once the stewards have changed, a step is known to be dropped, or at a mirror, which does not hear of dropped steps.
 There the first gap remains, though witnesses now look at once.
+It also remains at a member that was alone until the step. Seed 176 of `TestSeeds` took a founder back to a snapshot from before an admission. It learned the step again, and by its own beat counted as empty a member that had written.
 
 For the third cause, `invite` waits to sign until enough members run. `steward admit` does not wait.
 

@@ -19,6 +19,7 @@ FAULTS = [
     Fault("A newcomer stays empty for ever", "replication/vouching/vouching.go", "ok && ps.now.Age(asOf) < manifest.Lease", "ok && manifest.Lease > 0"),
     Fault("A second admission shows a member empty", "replication/witness/newcomer.go", "once := w.roster", "once := true || w.roster"),
     Fault("One beat shows a newcomer empty", "summary/view/newcomers.go", "need := roster.Half(len(old.Members))", "need := 1", (Tests("summary/view"),)),
+    Fault("A lone member shows a newcomer empty", "summary/view/newcomers.go", " || len(old.Members) == 1", "", (Tests("summary/view"),)),
     Fault("A copy trusts its mark alone", "replication/witness/check_echo.go", "if c != nil && w.mayStillRun(rival) {", "if false {"),
     Fault("A copy trusts its witnesses alone", "replication/witness/owner.go", "w.rival = !w.cfg.Place.outlives(Place(w.place))", "w.rival = false"),
     Fault("A clean stop is not noted", "replication/witness/key_takeover.go", "w.place == 0 ||", "true ||"),

@@ -11,6 +11,7 @@ import (
 
 // noteNewcomers fills in EmptyAsOf for the members that next adds. None of them can write until most members store next. So each was
 // empty for as long as half of the members showed no later roster than this one, which is the proof by which searches have left it out until now.
+// A roster of one proves nothing: nobody confirms it at a start, so its member may have gone back to a snapshot from before next.
 func (s *State) noteNewcomers(next *roster.Roster) {
 	old := s.Roster
 	if old == nil || !next.Includes(old.Version()) || next.StewardsSet != old.StewardsSet {
@@ -24,7 +25,7 @@ func (s *State) noteNewcomers(next *roster.Roster) {
 		}
 	}
 	need := roster.Half(len(old.Members))
-	if !s.AdmitsOnce || len(beats) < need {
+	if !s.AdmitsOnce || len(old.Members) == 1 || len(beats) < need {
 		return
 	}
 	slices.SortFunc(beats, func(a, b clock.Instant) int { return cmp.Compare(b.Mono, a.Mono) })

@@ -28,3 +28,17 @@ func TestANewcomerWasEmptyWhenHalfLastShowedTheRosterWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneMembersBeatShowsNoNewcomerEmpty(t *testing.T) {
+	a := rostertest.New(1, 1)
+	var s State
+	s.SetRoster(a.Roster)
+	s.AdmitsOnce = true
+	m := &manifest.Manifest{Head: new(manifest.Head)}
+	m.Owner, m.Roster = a.Roster.Members[0].ID, a.Roster.Version()
+	s.Set(m, clock.Instant{}.Add(time.Second))
+	a.Admit("127.0.0.1:1")
+	if s.SetRoster(a.Roster); len(s.EmptyAsOf) > 0 {
+		t.Errorf("counted as empty: %v", s.EmptyAsOf)
+	}
+}
