@@ -111,6 +111,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A slow name server kept every link down](slow-name-server.md)
 - [After a restart of all, one machine never got its links back](storm-of-dials.md)
 - [Writes resumed late after a cut that dropped packets](writes-resumed-late.md)
+- [A long letter from a member of 0.3.0 could cause a panic](old-links-parity-groups.md)
 
 ## Witnesses and pledges
 
