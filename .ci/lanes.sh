@@ -26,10 +26,9 @@ steps() {
 }
 
 # side_by_side LANE... A lane is a share of the cores, in 32nds, and the steps that run in turn on them.
-# No two such lanes share a core, so a test of deadlines is never starved by another lane.
-# A share such as +16 is for steps on a virtual clock: they run at the lowest priority on the last 16 32nds that were dealt.
+# No two lanes share a core, so a test of deadlines is never starved by another lane.
 side_by_side() {
-	local lane range words first own niceness dealt=0 cores=()
+	local lane range words first own dealt=0 cores=()
 	if ((cores_in_all < 16 || ${#apart[@]} == 0)) || ! command -v taskset >/dev/null; then
 		for lane; do read -ra words <<<"$lane" && steps "${words[@]:1}"; done
 		return
@@ -41,10 +40,9 @@ side_by_side() {
 	trap 'for job in $(jobs -p); do kill -- "-$job"; done; exit 1' INT TERM
 	for lane; do
 		read -ra words <<<"$lane"
-		if [[ $lane == +* ]]; then niceness=19; else niceness=$(nice) dealt=$((dealt + words[0])); fi
-		first=$(((dealt - words[0]) * cores_in_all / 32))
+		first=$((dealt * cores_in_all / 32)) dealt=$((dealt + words[0]))
 		own=${cores[*]:first:dealt * cores_in_all / 32 - first}
-		{ taskset --cpu-list --pid "${own// /,}" $BASHPID >/dev/null && renice "$niceness" $BASHPID >/dev/null && steps "${words[@]:1}"; } &
+		{ taskset --cpu-list --pid "${own// /,}" $BASHPID >/dev/null && steps "${words[@]:1}"; } &
 	done
 	set +m
 	wait

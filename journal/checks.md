@@ -63,26 +63,6 @@ With stress before them that is 15.5 minutes. **That is arithmetic**, from one r
 hang-ups that ended just before the note of a kill, which was [the judge's mistake](../docs/history-checker.md#reading-a-verdict), and replies that came [exactly 100 ms after a stall](bugs/a-429-came-late.md).
 A roster that never settled looked like a livelock, until the history of another lane showed writes of a minute at the same time. Cores can be set apart, and the disk cannot.
 
-## Simulations in the spare time
-
-The five lanes took 19.5 to 21 minutes, not 15.5. In the fastest run, stress took 143 s and the race lane 1,022 s, with 8,600 CPU s. The other four lanes ended after about 800 s, and their 22 cores then stood idle.
-
-| change | measured | expected gain by itself |
-| --- | --- | --- |
-| Simulation and overload run at the lowest priority on the cores of `race` and `test` | Those steps take 16,100 CPU s, which is 805 s of 20 cores | 200 s |
-| The known issues move behind `test`, and shelves to the upgrades' lane | The two lanes of real processes took 817 and 793 s, and their steps now add up to 742 s each | None, but they would be next |
-| The seeds leave the race step | One seed of each kind takes 27 CPU s under the detector, six times as long as without. A trace of 22 seeds shows coroutines, and no goroutine of the product | 430 CPU s or more |
-| So do gossip, tier, register, link and words | They took 940 s of wall time there | About 1,000 CPU s |
-
-That comes to about 15 minutes, with nothing to spare. **It is arithmetic again.** All lanes are in one session, so priorities do work between them.
-The old objection to leaving gossip out is met by a check: `.ci/race` fails if the source of a package on its list starts a goroutine or uses `unsafe`. It does not look into what they import.
-
-- The jams of `simlink` raised that package to 55 CPU s. They stay in the race step, since `lockstep` runs their machines on all cores.
-- The simulation's package took 598 s on one busy core, and `go test ./...` on two cores runs two packages at once. That is too near Go's ten minutes.
-  The seeds, 308 s of it, are now a package of their own.
-- **No hot spot to remove.** The largest in the seeds is real RSA signing, at 19%, and then hash chains, at 7%. `GOGC=400` saved 4% in one trial of nine seeds.
-- The index takes 480 CPU s under the detector, in 87 tests of which none takes a minute. Most run in turn, so the race step cannot end much sooner than that.
-
 ## Whole nodes under a virtual clock
 
 The simulation runs `core` with no goroutines, and the end-to-end tests run programs that are built without the race detector. So no test had the detector on a node's own goroutines.
