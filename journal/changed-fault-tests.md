@@ -88,3 +88,5 @@ A reviewer who wrote none of the changes read them from `e8f8de0b` to `675973b6`
 | Judge, nemesis, recorder, driver, oracle; scripts in `bugs` | Import paths at most | As strict |
 | `bench/hosts.sh` | A lost server's share is scanned elsewhere; filters are warmed too | Undeclared. As strict on answers, but the cache is warmer |
 | `bench/field.sh` | Waits for links that are down too; warms for at most 15 s | Undeclared. As strict on answers |
+
+After this review, the new lanes and the narrower race step were reverted, since they saved no time. So was the stricter rule in `forward.go`, with the cure that it tested.

@@ -24,7 +24,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A record can follow its delete if the client's node is paused for 9 s | [record-sent-again-after-delete](record-sent-again-after-delete.md) |
 | A record can follow its delete if the network holds a packet for over 9 s | [record-waits-in-the-uplink](record-waits-in-the-uplink.md) |
 | Under QGIS's name, GDAL gets one row for `id = 'a' OR id = 'b'` | [gdal-got-too-few-rows](gdal-got-too-few-rows.md) |
-| A failed write can show and then vanish, if the mirror is not paired and a disk is lost | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
+| A failed write can show and then vanish, if the mirror is not paired | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
 | False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
