@@ -11,6 +11,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -125,13 +126,8 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
-	n.mesh, err = connect(peer.Config{Listen: cfg.PeerListen, GiveWay: n.giveWay, Node: link.Node{
-		Key: cfg.Key, Chain: n.chain, Log: log, Limits: cfg.Limits(),
-		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
-		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
-		Handle:  n.receive, LinkDown: func(id wire.MachineID) { n.member.LinkDown(id) },
-		Defers: func() bool { return n.member.Witness.Status().State.MayBeACopy() },
-	}})
+	var opened atomic.Bool
+	n.mesh, err = connect(peer.Config{Listen: cfg.PeerListen, GiveWay: n.giveWay, Node: n.onceOpen(&opened, link.Node{Key: cfg.Key, Chain: n.chain, Log: log, Limits: cfg.Limits()})})
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +157,36 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		n.partner.errands.Detour = n.partner.entries.Detour
 	}
 	n.metrics.RegisterMetricsWriter(n.writeMetrics)
+	opened.Store(true)
 	return n, nil
+}
+
+// onceOpen gives the links their calls into the member. A member sends requests while it opens, so a link may call before
+// there is one. Until opened is set, messages count as lost, and no search can be waiting for a link.
+func (n *Node) onceOpen(opened *atomic.Bool, links link.Node) link.Node {
+	links.CatchUp = func(entry []byte) error {
+		if !opened.Load() {
+			return errors.New("this node is not open")
+		}
+		return n.member.CatchUp(entry)
+	}
+	links.Parted = func(from wire.NodeID, body []byte) {
+		if opened.Load() {
+			n.member.Witness.Parted(n.clock(), from, body)
+		}
+	}
+	links.Handle = func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
+		if opened.Load() {
+			n.receive(from, kind, body)
+		}
+	}
+	links.LinkDown = func(id wire.MachineID) {
+		if opened.Load() {
+			n.member.LinkDown(id)
+		}
+	}
+	links.Defers = func() bool { return !opened.Load() || n.member.Witness.Status().State.MayBeACopy() }
+	return links
 }
 
 // Run works until ctx ends, or with core.ErrRestart until the node must be reopened. Writes and searches must have ended before Close.
