@@ -51,7 +51,7 @@ With --into, backups share their files, so each copies only what is new.`,
 
 func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 	dir, to := o.dir, o.to
-	archive, err := archiveOf(dir)
+	f, err := openFolder(dir, toRead)
 	if err != nil {
 		return err
 	}
@@ -65,17 +65,18 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		return errors.Join(errors.New("there is no data to back up"), err)
 	}
 	word := backup.Word{Given: o.allowStale}
-	if either := paired(dir); (either || config.IsMirror(dir)) && !o.allowStale {
-		if word.LastWrite, word.Given = awaitInStep(ctx, dir); !word.Given && either {
-			return refuseLagging(dir)
-		} else if !word.Given {
-			return fmt.Errorf("the mirror in %s is stopped or not in step with a ready node, so it may lack acknowledged writes. "+
-				"Back up the node, or pass --allow-stale to save what the mirror has", dir)
+	if !o.allowStale {
+		s := f.standing(ctx)
+		if s.currency == isBehind { // which no flag helps
+			return s.why
+		} else if s.currency == mayLag {
+			return fmt.Errorf("%w. Back up a machine that is ready, or pass --allow-stale to save what this one has", s.why)
 		}
+		word = backup.Word{Given: s.inStep, LastWrite: s.confirmed}
 	}
 	host, hangUp := callerFor(dir)
 	defer hangUp()
-	from := backup.Source{Home: vfs.OS(dir), Data: dataOf(dir), Archive: archive, Word: word, Shelves: host}
+	from := backup.Source{Home: vfs.OS(dir), Data: dataOf(dir), Archive: f.archive, Word: word, Shelves: host}
 	if to != "" {
 		err = backUpTo(ctx, from, to, out)
 	} else {
@@ -92,14 +93,6 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 	return err
 }
 
-// refuseLagging is for a paired machine that is not in step. No flag helps a node that is known to lack a write.
-func refuseLagging(dir string) error {
-	if err := holdsDeletes(dir); err != nil && !config.IsMirror(dir) && !errors.Is(err, backup.ErrUnchecked) {
-		return err
-	}
-	return fmt.Errorf("%w. Back up that one, or pass --allow-stale to save what this one has", errMayLag)
-}
-
 func backUpTo(ctx context.Context, from backup.Source, to string, out io.Writer) error {
 	label, err := backup.Make(ctx, vfs.OS(to), from)
 	if err != nil {
@@ -111,10 +104,6 @@ func backUpTo(ctx context.Context, from backup.Source, to string, out io.Writer)
 
 // archiveOf returns the archive of the node or mirror in dir.
 func archiveOf(dir string) (string, error) {
-	if config.IsMirror(dir) {
-		m, err := config.LoadMirror(dir)
-		return m.Archive, err
-	}
-	settings, err := config.LoadSettings(dir)
-	return settings.Archive, err
+	f, err := openFolder(dir, toRead)
+	return f.archive, err
 }

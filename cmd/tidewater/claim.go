@@ -5,25 +5,34 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
 )
 
 // claim takes a node's folder. A process that has just been killed keeps it until
 // the kernel has freed its memory, so the command that follows a kill waits a little.
 func claim(dir string) (release func(), err error) {
 	const patience, poll = 3 * time.Second, 10 * time.Millisecond
-	if release, err = config.Claim(dir); errors.Is(err, config.ErrClaimed) {
+	if release, err = claimAtOnce(dir); errors.Is(err, config.ErrClaimed) {
 		fmt.Fprintln(os.Stderr, "Waiting for the process in", dir, "to end.")
 	}
 	for began := time.Now(); errors.Is(err, config.ErrClaimed) && time.Since(began) < patience; {
 		time.Sleep(poll)
-		release, err = config.Claim(dir)
+		release, err = claimAtOnce(dir)
 	}
-	if err != nil {
+	return release, err
+}
+
+// claimAtOnce is claim with no wait.
+func claimAtOnce(dir string) (release func(), err error) {
+	if release, err = config.Claim(dir); err != nil {
 		return nil, err
 	}
 	if err := finishRestore(dir); err != nil {
@@ -33,13 +42,25 @@ func claim(dir string) (release func(), err error) {
 	return release, nil
 }
 
-// refuseRoot refuses root where the node runs as another user, who could not open the files that root made.
+// onlyReading has the commands that leave nothing in their --dir which its owner will have to open.
+var onlyReading = []string{"tidewater backup", "tidewater steward list", "tidewater cluster down"}
+
+// refuseRootFor comes before every command. It refuses root in a folder that another user has made or run, who could not
+// open the files that root made. It goes by the key and not the folder, since root in a container makes its node on a volume with another owner.
+func refuseRootFor(cmd *cobra.Command) error {
+	if dir := cmd.Flag("dir"); dir != nil && dir.Changed && !slices.Contains(onlyReading, cmd.CommandPath()) {
+		return refuseRootBy(dir.Value.String(), config.LockFile, config.KeyFile, config.MirrorKeyFile, config.ShelfKeyFile, steward.KeyFile)
+	}
+	return nil
+}
+
+// refuseRoot also refuses root in another user's folder in which nothing has run yet.
 func refuseRoot(dir string) error { return refuseRootBy(dir, config.LockFile, ".") }
 
 // refuseRootBy takes the node's user to be the owner of the first of these files that exists.
 func refuseRootBy(dir string, files ...string) error {
 	if uid, known := config.Owner(dir, files...); known && uid != 0 && os.Geteuid() == 0 {
-		return fmt.Errorf("the node in %s runs as another user, who could not open what root writes: run this with sudo -u '#%d'", dir, uid)
+		return fmt.Errorf("%s belongs to another user, who could not open what root writes: run this with sudo -u '#%d'", dir, uid)
 	}
 	return nil
 }
@@ -53,11 +74,7 @@ func claimToRepair(dir string) (release func(), err error) {
 }
 
 // claimToServe also waits for the ports, which a killed process gives up last.
-// It goes by the key and not the folder, since root in a container makes its node on a volume with another owner.
 func claimToServe(dir string) (release func(), err error) {
-	if err := refuseRootBy(dir, config.LockFile, config.KeyFile); err != nil {
-		return nil, err
-	}
 	data := filepath.Join(dir, config.DataDir)
 	_, noData := os.Stat(data)
 	if release, err = claim(dir); err != nil {

@@ -51,11 +51,15 @@ func TestRootIsFirstToRunANodeOnlyIfItMadeThatNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
 	for _, dir := range []string{c.Folder(0), c.Folder(c.MirrorOf(0))} {
-		key := filepath.Join(dir, config.KeyFile)
+		key := config.KeyPath(dir)
 		if err := errors.Join(os.Chown(dir, 4321, 4321), os.Chown(key, 4321, 4321)); err != nil {
 			t.Skip(err)
 		}
 		before := filesIn(t, dir)
+		wantFailure(t, exitFailure, "sudo -u '#4321'", "forward", "--dir", dir, "--to", "http://"+c.Nodes[0].PeerAddr, "--token", "another", "--retry-for", "0s")
+		if t.Failed() { // serve would never end
+			return
+		}
 		wantFailure(t, exitFailure, "sudo -u '#4321'", "serve", "--dir", dir)
 		if after := filesIn(t, dir); len(after) != len(before) {
 			t.Errorf("root has left %d files", len(after)-len(before))

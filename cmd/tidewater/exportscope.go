@@ -5,20 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/files/exporter"
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/node/config"
-	"tidewater/internal/replication/mirror"
-	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -28,12 +25,7 @@ import (
 // A page's coverage cannot show that, since it counts only those that are members at the time.
 func (o *exportOptions) fetch(ctx context.Context, job exporter.Job) (_ *exporter.Result, receipt exporter.Receipt, _ error) {
 	if o.dir != "" {
-		result, err := fetchFolder(ctx, o.dir, job.Progress)
-		if err != nil {
-			return nil, receipt, err
-		}
-		settings, err := config.LoadSettings(o.dir)
-		return result, result.Receipt(map[string]about.About{settings.Archive: settings.About}), err
+		return fetchFolder(ctx, o.dir, job.Progress)
 	}
 	named := slices.DeleteFunc(slices.Clone(job.Search.Collections), func(name string) bool { return name == "all" })
 	// An archive in after is asked whatever its manifest says, and is missing if it is no member.
@@ -95,52 +87,45 @@ func (o *exportOptions) checkNoneLeft(ctx context.Context, before, excluded []st
 	return err
 }
 
-// fetchFolder reads every record of a stopped node, whether or not it is still a member.
-func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter.Result, error) {
-	settings, err := config.LoadSettings(dir)
-	if err == nil {
-		err = checkFormats(dir)
-	}
+// fetchFolder reads every record of a stopped node or mirror, whether or not it is still a member.
+func fetchFolder(ctx context.Context, dir string, progress func(int)) (_ *exporter.Result, none exporter.Receipt, _ error) {
+	f, err := openFolder(dir, toHold)
 	if err != nil {
-		return nil, err
+		return nil, none, err
 	}
-	release, err := claimToRepair(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	acknowledged, err := witness.ReadAcknowledged(vfs.OS(dir))
-	if err != nil {
-		return nil, err
-	}
-	if err := mirror.FinishCopy(dataOf(dir)); err != nil {
-		return nil, err
-	}
+	defer f.close()
 	host, hangUp := callerFor(dir)
 	defer hangUp()
-	st, err := store.Open(store.Config{FS: storeOf(dir), Archive: settings.Archive, ShowsPending: true, Shelves: host})
+	st, err := f.openStore(store.Config{ShowsPending: true, Shelves: host})
 	if err != nil {
-		return nil, err
+		return nil, none, err
 	}
 	defer st.Close()
-	f := &folder{snap: st.Snapshot(), archive: settings.Archive, baseURL: "http://" + settings.Listen}
-	defer f.snap.Release()
-	result, err := exporter.Fetch(ctx, exporter.Job{Node: f, Progress: progress})
-	if err == nil && (!acknowledged.Known() || acknowledged.HeldBy(dataOf(dir), f.snap.Seq()) != nil) {
-		result.Partial, result.Missing = true, []coverage.Missing{{Archive: settings.Archive, Reason: coverage.Recovering}}
+	pages := &storePages{snap: st.Snapshot(), archive: f.archive, baseURL: "http://" + f.listen}
+	defer pages.snap.Release()
+	result, err := exporter.Fetch(ctx, exporter.Job{Node: pages, Progress: progress})
+	if err != nil {
+		return nil, none, err
 	}
-	return result, err
+	if s := f.standing(ctx); s.currency != isCurrent {
+		result.Partial, result.Missing = true, []coverage.Missing{{Archive: f.archive, Reason: coverage.Recovering}}
+		fmt.Fprintf(os.Stderr, "%s: %v.\n", dir, s.why)
+		if f.hasPartner {
+			fmt.Fprintf(os.Stderr, "It ends in epoch %d, at write %d. Of the archive's two folders, the later has the higher epoch, or else the higher write.\n", st.Mark().Epoch, pages.snap.Seq())
+		}
+	}
+	return result, result.Receipt(map[string]about.About{f.archive: f.about}), nil
 }
 
-// folder pages once through all the records of a store.
-type folder struct {
+// storePages pages once through all the records of a store.
+type storePages struct {
 	snap             *store.Snapshot
 	archive, baseURL string
 	found            store.Result
 	last             *query.Position
 }
 
-func (f *folder) Search(ctx context.Context, s client.Search) (*client.Page, error) {
+func (f *storePages) Search(ctx context.Context, s client.Search) (*client.Page, error) {
 	fetch := store.Fetch{Hits: s.Limit, Bytes: 16 * record.MaxSize}
 	if err := f.snap.Search(&f.found, query.All(), query.Page{Limit: s.Limit, After: f.last}, fetch, nil); err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,23 +11,12 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/replication/register"
-	"tidewater/internal/storage/store"
 )
 
 // inStepFile lies in the folder of a mirror or a paired node, and changes each time that is found to hold every
 // acknowledged write. Only a change counts, so no clock, crash or copy of the folder can pass for one.
 // It holds random text, a space and the last write that the machine has confirmed.
 const inStepFile = "in-step"
-
-var errMayLag = errors.New("this machine is stopped, cut off or behind, so it may lack writes that the archive's other machine has acknowledged")
-
-// paired reports whether the archive's other machine can acknowledge writes without the one in dir.
-func paired(dir string) bool {
-	mark, _ := store.LastMark(storeOf(dir)) // whoever reads the store next reports its damage
-	open, _ := register.Inspect(mark)
-	return open
-}
 
 // noteInStep leaves a failure for awaitInStep to notice. It overwrites the file with text of one length, since ext4 sends
 // a file that was truncated to the disk at once.

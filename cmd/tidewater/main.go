@@ -69,8 +69,10 @@ func main() {
 	root, understood := newRootCommand(), false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkCommonFlags(cmd))
-		understood = err == nil
-		return err
+		if understood = err == nil; !understood {
+			return err
+		}
+		return refuseRootFor(cmd)
 	}
 	out := &watchedOutput{file: os.Stdout}
 	root.SetOut(out)

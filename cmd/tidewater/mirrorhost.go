@@ -52,9 +52,6 @@ func newMirrorUseCommand() *cobra.Command {
 // loadMember reads the folder of a node, which may be running, for a command that writes there.
 func loadMember(dir string) (*config.Config, *roster.Roster, error) {
 	cfg, err := config.Load(dir)
-	if err == nil {
-		err = refuseRootBy(dir, config.LockFile, config.KeyFile)
-	}
 	if err != nil {
 		return nil, nil, err
 	}

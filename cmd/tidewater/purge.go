@@ -14,10 +14,8 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
-	"tidewater/internal/replication/backup"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
-	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
 
@@ -45,18 +43,15 @@ Purge the node first and then its mirror. Backups keep what they held.`,
 const checkPair = "Check that the node is ready and can reach the mirror, and run this again"
 
 func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
-	reminder, purge := "Backups", purgeMirror
-	if !config.IsMirror(dir) {
-		settings, err := config.LoadSettings(dir)
-		if err != nil {
-			return err
-		}
-		if purge = purgeNode; settings.Mirror != "" {
-			reminder = "Now purge the mirror too. Backups"
-		}
-	}
-	if err := cmp.Or(refuseRoot(dir), checkFormats(dir)); err != nil {
+	f, err := openFolder(dir, toHoldIfStopped)
+	if err != nil {
 		return err
+	}
+	reminder, purge := "Backups", purgeNode
+	if f.isMirror {
+		purge = purgeMirror
+	} else if f.hasPartner {
+		reminder = "Now purge the mirror too. Backups"
 	}
 	const longWait = 30 * time.Second
 	defer time.AfterFunc(longWait, func() {
@@ -64,10 +59,10 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 			"A node also waits while its mirror lacks a write: start the mirror, or drop it. "+
 			"It waits for each shelf that is down, until that is back or retired.")
 	}).Stop()
-	if err := purge(ctx, dir); err != nil {
+	if err := purge(ctx, f); err != nil {
 		return err
 	}
-	if !config.IsMirror(dir) {
+	if !f.isMirror {
 		if err := purgeShelves(ctx, dir); err != nil {
 			return fmt.Errorf("the node's own records are purged, but its shelves are not: %w", err)
 		}
@@ -102,74 +97,53 @@ func dropSummaries(dir string) error {
 	return summaries.SyncDir(".")
 }
 
-func storeOf(dir string) vfs.FS { return vfs.Sub(dataOf(dir), datadir.StoreDir) }
-
-func purgeMirror(ctx context.Context, dir string) error {
-	inStep := func() error {
-		if _, heard := awaitInStep(ctx, dir); !heard {
-			return errors.New("this mirror is not in step with its node, so it may lack the deletes, and the purge is not done. " + checkPair)
-		}
+// holdsDeletes returns an error unless a folder of this standing has every delete.
+func (s folderStanding) holdsDeletes() error {
+	switch {
+	case s.currency == isCurrent:
 		return nil
+	case errors.Is(s.why, errMayLag), errors.Is(s.why, errMirrorMayLag):
+		return fmt.Errorf("%w. The purge is not done. %s", s.why, checkPair)
 	}
-	if pid, _ := config.Running(dir); pid != 0 {
+	return fmt.Errorf("%w. So it may hold deleted records as live ones. Run this again once the node is ready", s.why)
+}
+
+// purgeMirror leaves the work to the mirror, at its next start if need be. It closes the folder.
+func purgeMirror(ctx context.Context, f *folder) error {
+	inStep := func() error { return f.standing(ctx).holdsDeletes() }
+	if f.close(); !f.held() {
 		if err := inStep(); err != nil {
 			return err
 		}
 	}
-	return awaitPurge(ctx, dir, inStep)
+	return awaitPurge(ctx, f.dir, inStep)
 }
 
-func purgeNode(ctx context.Context, dir string) error {
-	release, err := config.Claim(dir)
-	if err == nil {
-		defer release()
-		if err = purgeStopped(ctx, dir); paired(dir) {
-			err = errors.Join(err, fmt.Errorf("%w. %s", errMayLag, checkPair))
-		}
-		return err
-	} else if !errors.Is(err, config.ErrClaimed) {
+// purgeNode closes the folder.
+func purgeNode(ctx context.Context, f *folder) error {
+	defer f.close()
+	if f.held() {
+		return purgeStopped(ctx, f)
+	}
+	if err := f.standing(ctx).holdsDeletes(); err != nil {
 		return err
 	}
-	if err := holdsDeletes(dir); err != nil {
+	if err := awaitPurge(ctx, f.dir, func() error { return nil }); err != nil {
 		return err
 	}
-	if paired(dir) {
-		if _, heard := awaitInStep(ctx, dir); !heard {
-			return fmt.Errorf("%w. %s", errMayLag, checkPair)
-		}
-	}
-	if err := awaitPurge(ctx, dir, func() error { return nil }); err != nil {
-		return err
-	}
-	return holdsDeletes(dir) // a node that had just started may have heard from its witnesses by now
+	return f.byOwnMark().holdsDeletes() // a node that had just started may have heard from its witnesses by now
 }
 
-// purgeStopped purges a node's folder that the caller has claimed. The node may be one that can never start again.
-func purgeStopped(ctx context.Context, dir string) error {
-	if err := cmp.Or(finishRestore(dir), mirror.FinishCopy(dataOf(dir)), holdsDeletes(dir)); err != nil {
+// purgeStopped purges a node that may be one that can never start again. So it does its work even if the mirror may have later deletes.
+func purgeStopped(ctx context.Context, f *folder) error {
+	if err := cmp.Or(mirror.FinishCopy(dataOf(f.dir)), f.byOwnMark().holdsDeletes()); err != nil {
 		return err
 	}
-	s, err := store.Open(store.Config{FS: storeOf(dir)})
+	s, err := f.openStore(store.Config{})
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.Purge(func() bool { return ctx.Err() != nil }), s.Close())
-}
-
-// holdsDeletes returns an error unless a node's data has every write that the node has acknowledged.
-func holdsDeletes(dir string) error {
-	acknowledged, err := witness.ReadAcknowledged(vfs.OS(dir))
-	if err != nil {
-		return err
-	}
-	seq, err := store.LastWrite(storeOf(dir))
-	if err == nil && !acknowledged.Known() {
-		err = backup.ErrUnchecked
-	}
-	if err = cmp.Or(err, acknowledged.HeldBy(dataOf(dir), seq)); err != nil {
-		return fmt.Errorf("%w. So it may hold deleted records as live ones. Run this again once the node is ready", err)
-	}
-	return nil
+	return errors.Join(s.Purge(func() bool { return ctx.Err() != nil }), s.Close(), f.standing(ctx).holdsDeletes())
 }
 
 // awaitPurge asks the process in dir for a purge, and waits for its end for as long as going returns nil.

@@ -39,9 +39,6 @@ func runVouch(dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := refuseRoot(dir); err != nil {
-		return err
-	}
 	release, err := config.Claim(dir)
 	if err == nil {
 		release()

@@ -95,7 +95,11 @@ func (c Card) IsIn(r *roster.Roster) bool {
 }
 
 // BindIfUnused binds the node of a card that was read from path, if that is in the node's own folder, and the node is unused.
+// A card in another user's folder counts as a copy, since that user could not open the binding.
 func (c *Card) BindIfUnused(path string, alliance roster.AllianceID) error {
+	if uid, known := config.Owner(filepath.Dir(path), config.KeyFile); known && int(uid) != os.Geteuid() {
+		return nil
+	}
 	if c.Unused && c.Alliance == "" && c.isInUnusedFolder(path) {
 		return c.Bind(filepath.Dir(path), alliance)
 	}
