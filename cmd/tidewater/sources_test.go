@@ -251,7 +251,7 @@ func TestRivalImportsNeverBothWin(t *testing.T) {
 			}
 			group.Go(func() {
 				var err error
-				if results[rival], err = uploader.Import(t.Context(), lines, false, false); err != nil {
+				if results[rival], err = uploader.Import(t.Context(), lines, sources.Intent{}); err != nil {
 					t.Error(err)
 				}
 			})

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/client"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 	"tidewater/internal/testing/samples"
 )
 
@@ -252,7 +253,7 @@ func TestUploaderRetriesOnlyWhatMayPass(t *testing.T) {
 			statuses <- status
 		}
 		u := Uploader{Node: client.Client{URL: server.URL}, Archive: "a", Patience: c.patience, Waiting: func(error) {}}
-		if _, err := u.Import(t.Context(), []byte("{}"), false, false); (err == nil) != c.saved || len(statuses) > 0 {
+		if _, err := u.Import(t.Context(), []byte("{}"), sources.Intent{}); (err == nil) != c.saved || len(statuses) > 0 {
 			t.Errorf("%v: %v, with %d replies left", c.replies, err, len(statuses))
 		}
 	}

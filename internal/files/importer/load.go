@@ -171,7 +171,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		c.cutLine = p.last.line
 	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
-		result, err := to.Import(ctx, b.lines, l.Replace, l.DryRun)
+		result, err := to.Import(ctx, b.lines, sources.Intent{Replace: l.Replace, DryRun: l.DryRun})
 		if err != nil {
 			return err
 		}

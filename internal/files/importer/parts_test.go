@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/client"
+	"tidewater/internal/model/sources"
 )
 
 func TestAnImportLeavesAFrozenNodeForItsMirrorAndShrinksItsBatches(t *testing.T) {
@@ -37,7 +38,7 @@ func TestAnImportLeavesAFrozenNodeForItsMirrorAndShrinksItsBatches(t *testing.T)
 		lines = fmt.Appendln(lines, "record", i)
 	}
 	for range 2 {
-		if result, err := u.Import(t.Context(), lines, false, false); err != nil || result.Added != 90 {
+		if result, err := u.Import(t.Context(), lines, sources.Intent{}); err != nil || result.Added != 90 {
 			t.Fatalf("%+v, %v", result, err)
 		}
 	}

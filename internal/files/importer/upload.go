@@ -3,8 +3,10 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -32,6 +34,8 @@ type Uploader struct {
 	Access sources.Access
 
 	limit sizeLimit
+	// keeps is set once the node has shown that it knows Intent.Keep.
+	keeps atomic.Value
 }
 
 // Connect learns the node's archive. It does not wait for a node that is not there.
@@ -45,15 +49,35 @@ func (u *Uploader) Connect(ctx context.Context) error {
 
 // Import returns once the node has acknowledged the lines. If it takes a second attempt,
 // what the first one wrote counts as unchanged.
-func (u *Uploader) Import(ctx context.Context, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
+func (u *Uploader) Import(ctx context.Context, lines []byte, intent sources.Intent) (result sources.Imported, err error) {
 	err = inParts(&u.limit, slices.Collect(bytes.Lines(lines)), func(line []byte) int { return len(line) }, func(part [][]byte) error {
 		return u.retry(ctx, true, func(ctx context.Context) error {
-			done, err := u.Node.Import(ctx, u.Archive, slices.Concat(part...), u.Access, replace, dryRun)
+			done, err := u.importOnce(ctx, slices.Concat(part...), intent)
 			result.Add(done)
 			return err
 		})
 	})
 	return result, err
+}
+
+var errCannotKeep = errors.New("some rows would replace records, and a machine that runs 0.4.0 or earlier cannot say which. " +
+	"Upgrade it, or let them: add --replace to --append, or --no-backup to --sync")
+
+// importOnce asks for Keep only of a node that knows it. Any other gets the lines only if they replace nothing.
+func (u *Uploader) importOnce(ctx context.Context, lines []byte, intent sources.Intent) (sources.Imported, error) {
+	if intent.Keep && u.keeps.Load() == nil {
+		switch would, err := u.Node.Import(ctx, u.Archive, lines, u.Access, sources.Intent{Replace: intent.Replace, DryRun: true}); {
+		case err != nil:
+			return sources.Imported{}, err
+		case would.Kept != nil:
+			u.keeps.Store(true)
+		case would.Replaced > 0:
+			return sources.Imported{}, errCannotKeep
+		default:
+			intent.Keep = false
+		}
+	}
+	return u.Node.Import(ctx, u.Archive, lines, u.Access, intent)
 }
 
 // List visits every record of a selection.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/sources"
 )
 
 const (
@@ -32,7 +33,7 @@ func (p *plan) checkLastRow(ctx context.Context) error {
 		return nil
 	}
 	line := p.rows.appendLine(nil, cmp.Or(p.renamed[p.lastFeature.id], p.lastFeature.id), p.lastFeature.rest)
-	would, err := p.to.Import(ctx, line, p.load.Replace, true)
+	would, err := p.to.Import(ctx, line, sources.Intent{Replace: p.load.Replace, DryRun: true})
 	p.cut = would.Unchanged == 0 && (would.Replaced > 0 || p.load.Sync && len(p.lacking) > 0)
 	return err
 }

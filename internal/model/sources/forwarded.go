@@ -29,6 +29,8 @@ type Forwarded struct {
 	// Overtaken lists the records that were left as they are, since they have been written or deleted after the batch began.
 	Overtaken []string   `json:"overtaken,omitempty"`
 	Conflicts []Conflict `json:"conflicts,omitempty"`
+	// Left lists the records of another source, or of none, that equal one of the Features or are among the Deleted.
+	Left []Conflict `json:"left,omitempty"`
 	// Invalid says, by id, why the archive cannot take a record.
 	Invalid map[string]string `json:"invalid,omitempty"`
 }

@@ -19,12 +19,25 @@ const (
 	Replaced                 // it changes a record that it may change
 	Adopted                  // an equal record takes its source
 	Unchanged                // an equal record has its source already
-	Foreign                  // an equal record keeps another source
+	Foreign                  // an equal record keeps another source, or none
 	Barred                   // it would change a record that it may not
+	Kept                     // it would be Replaced, but the import wants to know first
 )
 
+// Intent is what an import asks for.
+type Intent struct {
+	// Replace lets it change records of another source, or of none.
+	Replace bool
+	// Keep has it change nothing in a stored record but its source, and who may see it.
+	Keep bool
+	// Forward says that its rows may be copies of this archive's own records, so it adopts none.
+	Forward bool
+	// DryRun has it write nothing.
+	DryRun bool
+}
+
 // Judge compares an imported record with the stored body of its id.
-func Judge(stored []byte, rec *record.Record, replace bool) Verdict {
+func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 	if bytes.Equal(stored, rec.JSON) {
 		return Unchanged
 	}
@@ -36,17 +49,21 @@ func Judge(stored []byte, rec *record.Record, replace bool) Verdict {
 	}
 	// A stored body may leave out a box that a reader is given, and an export therefore has.
 	served := func(body []byte) gjson.Result { return gjson.ParseBytes(record.AppendItem(nil, body, "", "", "")) }
-	switch equal := sameJSON(served(stored), served(rec.JSON), marks); {
+	was, is := served(stored), served(rec.JSON)
+	isMark := func(name string) bool { return slices.Contains(marks, name) }
+	switch equal := sameJSON(was, is, isMark); {
 	case equal && own:
 		return Unchanged
-	case equal && (replace || source == ""):
+	case equal && (intent.Replace || source == "" && !intent.Forward):
 		return Adopted
 	case equal:
 		return Foreign
-	case own || replace:
-		return Replaced
+	case !own && !intent.Replace:
+		return Barred
+	case intent.Keep && !sameJSON(was, is, func(name string) bool { return isMark(name) || IsAccess(name) }):
+		return Kept
 	}
-	return Barred
+	return Replaced
 }
 
 // Of returns the source of a stored body, or "" if it has none.
@@ -56,15 +73,14 @@ func Of(body []byte) string {
 
 // sameJSON ignores the order of members, how strings are escaped, and members with the ignored names.
 // Numbers must be spelled alike, since a float64 cannot tell long ones apart.
-func sameJSON(a, b gjson.Result, ignored []string) bool {
+func sameJSON(a, b gjson.Result, ignored func(name string) bool) bool {
 	switch {
 	case a.Raw == b.Raw:
 		return true
 	case a.IsObject() && b.IsObject():
 		as, bs := a.Map(), b.Map()
-		for _, name := range ignored {
-			delete(as, name)
-			delete(bs, name)
+		for _, members := range []map[string]gjson.Result{as, bs} {
+			maps.DeleteFunc(members, func(name string, _ gjson.Result) bool { return ignored != nil && ignored(name) })
 		}
 		return maps.EqualFunc(as, bs, func(a, b gjson.Result) bool { return sameJSON(a, b, ignored) })
 	case a.IsArray() && b.IsArray():

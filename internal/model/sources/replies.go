@@ -13,15 +13,20 @@ type Imported struct {
 	Adopted   int        `json:"adopted"`
 	Foreign   int        `json:"foreign"`
 	Conflicts []Conflict `json:"conflicts"`
+	// Left names the Foreign ones.
+	Left []Conflict `json:"left,omitempty"`
+	// Kept has the ids of the records that only Intent.Keep saved from being replaced. It is nil from a node that does not know that.
+	Kept []string `json:"kept"`
 }
 
 // Add counts the reply to a later request too.
 func (i *Imported) Add(later Imported) {
 	i.Added, i.Replaced, i.Unchanged = i.Added+later.Added, i.Replaced+later.Replaced, i.Unchanged+later.Unchanged
 	i.Adopted, i.Foreign, i.Conflicts = i.Adopted+later.Adopted, i.Foreign+later.Foreign, append(i.Conflicts, later.Conflicts...)
+	i.Left, i.Kept = append(i.Left, later.Left...), append(i.Kept, later.Kept...)
 }
 
-// Conflict is a record that was not written, since it would change one of another source or of none.
+// Conflict is a record that was not written, since its id is that of one of another source or of none.
 type Conflict struct {
 	ID     string `json:"id"`
 	Source string `json:"source"` // of the stored record

@@ -95,7 +95,7 @@ func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing [
 	if err := restrict(snap, f.rows, sources.Access{}); err != nil {
 		return nil, nil, err
 	}
-	ops, result, err := planImport(snap, f.rows, false)
+	ops, result, err := planImport(snap, f.rows, sources.Intent{Forward: true})
 	for _, op := range ops {
 		if op.Record != nil {
 			changing = append(changing, op.ID)
@@ -104,18 +104,20 @@ func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing [
 	for _, c := range result.Conflicts { // a later write may be what made it one
 		changing = append(changing, c.ID)
 	}
-	f.reply.Conflicts = result.Conflicts
+	f.reply.Conflicts, f.reply.Left = result.Conflicts, result.Left
 	return ops, changing, err
 }
 
 // planDeletes leaves the records of other sources. One that is gone keeps its op, to share an earlier attempt's wait for searches.
 func (f *forwarded) planDeletes(snap *store.Snapshot) (ops []store.Op, changing []string, _ error) {
 	foreign := map[string]bool{}
+	f.reply.Left = nil
 	err := snap.GetAll(f.rows, func(i int, stored []byte) {
 		if id := f.rows[i].ID; sources.Of(stored) == f.Source {
 			changing = append(changing, id)
 		} else {
 			foreign[id] = true
+			f.reply.Left = append(f.reply.Left, sources.Conflict{ID: id, Source: sources.Of(stored)})
 		}
 	})
 	return slices.DeleteFunc(slices.Clone(f.rows), func(op store.Op) bool { return foreign[op.ID] }), changing, err

@@ -17,7 +17,8 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	p := params(r.URL.Query())
 	replace, errReplace := p.flag("replace")
 	dryRun, errDryRun := p.flag("dry_run")
-	if err := cmp.Or(errReplace, errDryRun); err != nil {
+	keep, errKeep := p.flag("keep")
+	if err := cmp.Or(errReplace, errDryRun, errKeep); err != nil {
 		return err
 	}
 	access := sources.Access{Visibility: p.first(visibilityParam), Embargo: p.first(embargoParam)}
@@ -34,7 +35,7 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	var result sources.Imported
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
 		if err = restrict(snap, rows, access); err == nil {
-			ops, result, err = planImport(snap, rows, replace)
+			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep})
 		}
 		return ops, err
 	}
@@ -63,17 +64,17 @@ func checkImport(rows []store.Op) error {
 	return nil
 }
 
-func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []store.Op, result sources.Imported, err error) {
-	verdicts, barredBy := make([]sources.Verdict, len(rows)), map[int]string{}
+func planImport(snap *store.Snapshot, rows []store.Op, intent sources.Intent) (ops []store.Op, result sources.Imported, err error) {
+	verdicts, heldBy := make([]sources.Verdict, len(rows)), map[int]string{}
 	err = snap.GetAll(rows, func(i int, stored []byte) {
-		if verdicts[i] = sources.Judge(stored, rows[i].Record, replace); verdicts[i] == sources.Barred {
-			barredBy[i] = sources.Of(stored)
+		if verdicts[i] = sources.Judge(stored, rows[i].Record, intent); verdicts[i] == sources.Barred || verdicts[i] == sources.Foreign {
+			heldBy[i] = sources.Of(stored)
 		}
 	})
 	if err != nil {
 		return nil, result, err
 	}
-	result.Conflicts = []sources.Conflict{}
+	result.Conflicts, result.Kept = []sources.Conflict{}, []string{}
 	var hidden []store.Op // perhaps by an earlier attempt, whose wait for searches this one must share
 	for i, row := range rows {
 		switch verdicts[i] {
@@ -90,9 +91,13 @@ func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []stor
 			continue
 		case sources.Foreign:
 			result.Unchanged, result.Foreign = result.Unchanged+1, result.Foreign+1
+			result.Left = append(result.Left, sources.Conflict{ID: row.ID, Source: heldBy[i]})
+			continue
+		case sources.Kept:
+			result.Kept = append(result.Kept, row.ID)
 			continue
 		case sources.Barred:
-			result.Conflicts = append(result.Conflicts, sources.Conflict{ID: row.ID, Source: barredBy[i]})
+			result.Conflicts = append(result.Conflicts, sources.Conflict{ID: row.ID, Source: heldBy[i]})
 			continue
 		}
 		ops = append(ops, row)

@@ -260,10 +260,11 @@ func (s *Sender) request(ctx context.Context, req sources.Forward) error {
 		return s.disagreement(reply.Last)
 	case len(req.Features) > 0:
 		s.bytes = min(s.bytes+s.bytes/4, mostBytes)
-		s.Written += len(req.Features) - len(reply.Conflicts) - len(reply.Invalid) - len(reply.Overtaken)
+		s.Written += len(req.Features) - len(reply.Conflicts) - len(reply.Invalid) - len(reply.Overtaken) - len(reply.Left)
 	default:
-		s.Deleted += len(req.Deleted) - len(reply.Overtaken)
+		s.Deleted += len(req.Deleted) - len(reply.Overtaken) - len(reply.Left)
 	}
+	s.noteLeft(reply.Left, len(req.Deleted) > 0)
 	s.Refused += len(reply.Conflicts) + len(reply.Invalid)
 	for _, c := range reply.Conflicts {
 		s.Note(fmt.Sprintf("%q was not taken: %s has a different record with that id, which is not from this node", c.ID, s.receiver))
