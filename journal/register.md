@@ -130,7 +130,7 @@ These are for progress and order, and are **not modelled**:
 22. **The lead goes back** to the first machine as soon as that is level: the second stops admitting writes, shows what it has, and tells the witnesses to say yes. Only then is the member a witness again, and bears as many witnesses off as today.
 23. A witness holds at most 64 MiB for an archive, the last MiB for deletes. Then writes get a 503 until the other machine is back, or an operator drops it. A write over 1 MiB is first [staged](#staged-writes) on both machines, and so is one over 64 KiB while both are there.
 24. A follower forwards a write with the epoch, and a time on the leader's clock after which it is void. It gives a 503 only when that has passed, so the write cannot undo a later one. A write may wait 15 s, in place of 3.
-25. **The roster's steps stay as they are.** A quorum that removals have made impossible is all who remain, if any do. Where `unproven` waits today, the machine is Stranded. After a reset the leader begins a new setup with no quorum of the old, and waits 40 s if either has two machines.
+25. **The roster's steps stay as they are.** A quorum that removals have made impossible is all who remain, if any do. If they may share only one witness with a quorum of the second machine's, each must vote, or the machine is Stranded. Where `unproven` waits today, the machine is Stranded. After a reset the leader begins a new setup with no quorum of the old, and waits 40 s if either has two machines.
     A witness that knows its folder to be old or empty counts toward no quorum, even of replies, unless all that remain have answered.
 
 | To | The leader appends | Then |

@@ -103,7 +103,7 @@ func (m *Machine) asksForLease(now clock.Instant, p *peer) bool {
 
 // leaseAge returns how long ago a quorum's grants of one kind were asked for, or never.
 func (m *Machine) leaseAge(now clock.Instant, s *Setup, why purpose, kind int) time.Duration {
-	_, votesOnly := quorum(m.first, why, len(s.Witnesses))
+	_, votesOnly := m.quorumIn(s, why)
 	return m.whenIn(s, why, func(p *peer) (time.Duration, Standing) {
 		switch g := p.grants[kind]; {
 		case votesOnly:

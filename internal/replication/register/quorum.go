@@ -34,6 +34,28 @@ func quorum(first bool, why purpose, witnesses int) (need int, votesOnly bool) {
 	return read, false
 }
 
+// quorumIn is this machine's quorum in a setup. If that is thin, the one witness that holds the second machine's last write may
+// have gone back to an earlier disk. It cannot always tell, but it does not vote until it has caught up.
+func (m *Machine) quorumIn(s *Setup, why purpose) (need int, votesOnly bool) {
+	need, votesOnly = quorum(m.first, why, len(s.Witnesses))
+	return need, votesOnly || m.thin(s)
+}
+
+// thin reports whether removals may have left at most one witness of a quorum of the second machine's.
+func (m *Machine) thin(s *Setup) bool {
+	second, _ := quorum(false, toAppend, len(s.Witnesses))
+	return m.state != Serving && m.removedFrom(s) >= second-1
+}
+
+func (m *Machine) removedFrom(s *Setup) (removed int) {
+	for _, key := range s.Witnesses {
+		if m.witness(key) == nil {
+			removed++
+		}
+	}
+	return removed
+}
+
 // ballot returns from when a peer's word counts, and how much. Lower is better, so it may give an age too. Never is no word.
 type ballot func(*peer) (time.Duration, Standing)
 
@@ -57,7 +79,7 @@ func (m *Machine) agree(setups []*Setup, why purpose, of func(*peer) (bool, Stan
 }
 
 func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
-	need, votesOnly := quorum(m.first, why, len(s.Witnesses))
+	need, votesOnly := m.quorumIn(s, why)
 	var buf [pledge.MaxWitnesses]time.Duration
 	counted, all, removed := buf[:0], longAgo, 0
 	for _, key := range s.Witnesses {
@@ -102,15 +124,17 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 	return at
 }
 
-// orphaned reports whether a roster's step may have left too few of a setup's witnesses to meet each quorum of the second
-// machine's. The first then has that machine stand in for them, and closes the register.
+// orphaned reports whether a roster's step may have left too few of a setup's witnesses, or too few that vote, to meet each quorum
+// of the second machine's. The first then has that machine stand in for them, and closes the register.
 func (m *Machine) orphaned(s *Setup) bool {
 	need, _ := quorum(false, toAppend, len(s.Witnesses))
-	removed := 0
-	for _, key := range s.Witnesses {
-		if m.witness(key) == nil {
-			removed++
-		}
+	restarted := func(key Key) bool {
+		p := m.witness(key)
+		return p != nil && (p.heard.standing == Forgetful || p.heard.standing == Abstaining)
 	}
+	if m.thin(s) && slices.ContainsFunc(s.Witnesses, restarted) {
+		return true
+	}
+	removed := m.removedFrom(s)
 	return m.state != Serving && (removed > 0 && removed >= min(need, len(s.Witnesses)) || s.Number < m.mandate.LeastNumber)
 }
