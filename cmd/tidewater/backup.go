@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -39,7 +41,7 @@ With --into, backups share their files, so each copies only what is new.`,
 	cmd.Flags().StringVar(&o.to, "to", "", "the folder to make, for one whole copy")
 	cmd.Flags().StringVar(&o.into, "into", "", "a folder or s3://BUCKET/PREFIX that holds many backups")
 	cmd.Flags().IntVar(&o.Keep, "keep", 0, "with --into, then remove all but so many of this archive's backups (default: keep all)")
-	cmd.Flags().BoolVar(&o.Verify, "verify", false, "with --into, read the files that are there already, and replace any that is damaged")
+	cmd.Flags().BoolVar(&o.Verify, "verify", false, "with --into, then read all of this archive's other backups, and fail if one is broken")
 	s3Flag(cmd, &o.s3)
 	cmd.MarkFlagsOneRequired("to", "into")
 	for _, flag := range []string{"into", "keep", "verify", "s3"} {
@@ -59,12 +61,12 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		return misuse(errors.New("--to must name a folder, or --into a folder or a bucket, and --keep cannot be negative"))
 	}
 	if entries, _ := os.ReadDir(to); len(entries) > 0 {
-		return fmt.Errorf("%s is not empty, and a backup overwrites nothing: choose a new folder", to)
+		return notEmpty(to)
 	}
 	if _, err := os.Stat(filepath.Join(dir, config.DataDir)); err != nil {
 		return errors.Join(errors.New("there is no data to back up"), err)
 	}
-	word := backup.Word{Given: o.allowStale}
+	word := backup.Word{Given: o.allowStale, Stale: o.allowStale}
 	if !o.allowStale {
 		s := f.standing(ctx)
 		if s.currency == isBehind { // which no flag helps
@@ -93,8 +95,40 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 	return err
 }
 
+func notEmpty(to string) error {
+	return fmt.Errorf("%s is not empty, and a backup overwrites nothing: choose a new folder", to)
+}
+
+// claimEmpty keeps every other backup out of a folder that is new or empty, until release is called.
+func claimEmpty(to string) (release func(), _ error) {
+	if err := vfs.MakeDir(to); err != nil {
+		return nil, err
+	}
+	claim, err := os.OpenFile(filepath.Join(to, "unfinished"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return nil, notEmpty(to)
+	} else if err != nil {
+		return nil, err
+	}
+	defer claim.Close()
+	release = func() { _ = os.Remove(claim.Name()) } // a restore ignores it
+	if entries, err := os.ReadDir(to); err != nil || len(entries) > 1 {
+		release()
+		return nil, cmp.Or(err, notEmpty(to))
+	}
+	return release, nil
+}
+
 func backUpTo(ctx context.Context, from backup.Source, to string, out io.Writer) error {
+	release, err := claimEmpty(to)
+	if err != nil {
+		return err
+	}
+	defer release()
 	label, err := backup.Make(ctx, vfs.OS(to), from)
+	if err == nil && isVault(to) {
+		err = errors.New("another command has meanwhile made a backup --into that folder")
+	}
 	if err != nil {
 		return fmt.Errorf("the backup in %s is unfinished: %w", to, err)
 	}

@@ -74,7 +74,7 @@ func backUpInto(ctx context.Context, from backup.Source, o backupOptions, out io
 		fmt.Fprintf(out, "%d files there were damaged, and have been replaced. Check that disk.\n", added.Mended)
 	}
 	if err != nil {
-		return fmt.Errorf("the backup is whole, but not all that --keep lets go is removed: %w", err)
+		return fmt.Errorf("the backup is whole, but %w", err)
 	}
 	if added.Removed > 0 {
 		fmt.Fprintf(out, "Removed %d earlier backups.\n", added.Removed)

@@ -40,6 +40,8 @@ var ErrUnchecked = errors.New("the node's mark is missing, damaged or new, so it
 type Word struct {
 	Given     bool
 	LastWrite uint64
+	// Stale says that the data is wanted though it may lack acknowledged writes.
+	Stale bool
 }
 
 // Source is the folder of a node or mirror that is to be backed up.
@@ -55,7 +57,7 @@ type Source struct {
 // It refuses data that the source's Home shows to lack such a write, or that has no store.
 // Unless the caller gives its word, Home must also show that it lacks none.
 func Make(ctx context.Context, dst vfs.FS, from Source) (Label, error) {
-	files, err := openPool(ctx, Folder{dst}, false)
+	files, err := openPool(ctx, Folder{dst})
 	if err != nil {
 		return Label{}, err
 	}

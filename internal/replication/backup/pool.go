@@ -1,13 +1,17 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"path"
+	"strings"
 	"sync"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/store"
 )
 
 // poolDir holds files that are named by their content, so that each is stored once however many backups have it.
@@ -23,36 +27,25 @@ type Tally struct {
 // pool adds one backup's files to a poolDir. It is safe for concurrent use.
 type pool struct {
 	place Place
-	// verify has it read each file that is there already.
-	verify bool
 
 	mu    sync.Mutex
 	sizes map[string]int64
 	Tally
 }
 
-func openPool(ctx context.Context, place Place, verify bool) (*pool, error) {
+func openPool(ctx context.Context, place Place) (*pool, error) {
 	sizes, err := place.List(ctx, poolDir)
-	return &pool{place: place, verify: verify, sizes: sizes}, err
+	return &pool{place: place, sizes: sizes}, err
 }
 
-// add stores a file unless it is there. Sum is its SHA-256, or nil if only fill can tell.
-func (p *pool) add(ctx context.Context, name string, size int64, sum []byte, fill func(io.Writer) error) (err error) {
+// add stores a file unless it is there, and is what its name says.
+func (p *pool) add(ctx context.Context, name string, size int64, fill func(io.Writer) error) (err error) {
 	p.mu.Lock()
 	stored, there := p.sizes[name]
 	p.mu.Unlock()
-	sound := there && stored == size
-	if sound && p.verify {
-		if sum == nil {
-			if sum, err = sumOf(fill); err != nil {
-				return err
-			}
-		}
-		found, err := sumOf(func(w io.Writer) error { return p.place.Get(ctx, path.Join(poolDir, name), w) })
-		sound = err == nil && bytes.Equal(found, sum)
-	}
+	sound := there && stored == size && readPooled(ctx, p.place, name, io.Discard) == nil
 	if !sound {
-		if err := p.place.Put(ctx, path.Join(poolDir, name), size, fill); err != nil {
+		if err := p.place.Put(ctx, path.Join(poolDir, name), size, func(w io.Writer) error { return checked(name, w, fill) }); err != nil {
 			return err
 		}
 	}
@@ -66,10 +59,33 @@ func (p *pool) add(ctx context.Context, name string, size int64, sum []byte, fil
 	return nil
 }
 
-func sumOf(fill func(io.Writer) error) ([]byte, error) {
-	sum := sha256.New()
-	err := fill(sum)
-	return sum.Sum(nil), err
+// ownForm is that of the name of a segment that is not shelved. Any other file is named by its SHA-256.
+const ownForm = "%x-%d.seg"
+
+func ownName(d store.Digest) string { return fmt.Sprintf(ownForm, d.Hash, d.Size) }
+
+// checked has fill write to w, and then returns vfs.ErrCorrupt unless that was the file which a name in a pool stands for.
+func checked(name string, w io.Writer, fill func(io.Writer) error) (err error) {
+	var size int64
+	var fits bool
+	if _, notOwn := fmt.Sscanf(name, ownForm, new([]byte), &size); notOwn == nil {
+		digester := store.NewDigester(size)
+		err = fill(io.MultiWriter(w, digester))
+		fits = ownName(digester.Digest()) == name
+	} else {
+		sum := sha256.New()
+		err = fill(io.MultiWriter(w, sum))
+		fits = hex.EncodeToString(sum.Sum(nil)) == strings.TrimSuffix(name, ".seg")
+	}
+	if err == nil && !fits {
+		return fmt.Errorf("%s has other content than its name says: %w", path.Join(poolDir, name), vfs.ErrCorrupt)
+	}
+	return err
+}
+
+// readPooled writes a file of a pool to w. What it has written counts only if it returns no error.
+func readPooled(ctx context.Context, from Place, name string, w io.Writer) error {
+	return checked(name, w, func(w io.Writer) error { return from.Get(ctx, path.Join(poolDir, name), w) })
 }
 
 // stillHas returns an error unless some files are all there now.

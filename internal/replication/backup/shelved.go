@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -64,7 +63,7 @@ func (s shelved) save(ctx context.Context, host shelf.Host, to *pool) error {
 		group.Go(func() error {
 			failure := fmt.Errorf("no shelf gives the segment %s", seg.Digest)
 			for _, at := range census.Holders[seg.Digest] {
-				err := to.add(ctx, poolName(seg), seg.Size, seg.Digest[:], func(w io.Writer) error {
+				err := to.add(ctx, poolName(seg), seg.Size, func(w io.Writer) error {
 					return shelf.Download(w, host, &s.Shelves[at], seg.Digest, seg.Size, stop)
 				})
 				if err == nil {
@@ -76,7 +75,7 @@ func (s shelved) save(ctx context.Context, host shelf.Host, to *pool) error {
 				failure = errors.Join(failure, census.Problems[at])
 			}
 			// An earlier backup may have it.
-			return to.add(ctx, poolName(seg), seg.Size, seg.Digest[:], func(io.Writer) error { return failure })
+			return to.add(ctx, poolName(seg), seg.Size, func(io.Writer) error { return failure })
 		})
 	}
 	return group.Wait()
@@ -89,7 +88,8 @@ type Shelves struct {
 	Wanted func(layout.Setup) (layout.Setup, error)
 }
 
-// restore puts each shelved segment of some restored data on one shelf, unless one has it. The node makes the other copies.
+// restore puts each shelved segment of some restored data on one shelf, unless one has it, and replaces each copy that is damaged.
+// The node makes the other copies.
 func (s Shelves) restore(ctx context.Context, data vfs.FS, from Place) error {
 	placements, err := store.Placements(vfs.Sub(data, datadir.StoreDir))
 	all := shelvedIn(placements)
@@ -111,29 +111,36 @@ func (s Shelves) restore(ctx context.Context, data vfs.FS, from Place) error {
 		}
 	}
 	for _, seg := range all.segments {
-		if len(census.Holders[seg.Digest]) > 0 {
-			continue
-		}
-		if usable == nil {
-			return fmt.Errorf("the archive has shelves, and none is running: start them, or add others with `tidewater shelf add`: %w", errors.Join(census.Problems...))
-		}
 		at := seg.Copies[0]
-		if !slices.Contains(usable, at) {
+		if usable != nil && !slices.Contains(usable, at) {
 			at = slices.MinFunc(usable, func(a, b int) int { return cmp.Compare(given[a], given[b]) })
 		}
-		given[at] += seg.Size
-		group.Go(func() error {
+		listers := slices.Concat(census.Holders[seg.Digest], census.Damaged[seg.Digest])
+		if len(listers) == 0 {
+			given[at] += seg.Size
+		}
+		put := func(at int) error {
 			upload := client.NewUpload(&setup.Shelves[at], stop)
 			defer upload.Abandon()
-			name := path.Join(poolDir, poolName(seg))
-			if err := from.Get(ctx, name, upload); err != nil {
+			if err := readPooled(ctx, from, poolName(seg), upload); err != nil {
 				return err
-			}
-			if upload.Digest() != seg.Digest {
-				return fmt.Errorf("%s has another digest: %w", name, vfs.ErrCorrupt)
 			}
 			_, err := upload.Seal()
 			return err
+		}
+		group.Go(func() error {
+			sound := false
+			for _, at := range listers { // a shelf knows only of the damage that it has met
+				err := shelf.Download(io.Discard, s.Host, &setup.Shelves[at], seg.Digest, seg.Size, stop)
+				sound = err == nil || put(at) == nil || sound
+			}
+			switch {
+			case sound:
+				return nil
+			case usable == nil:
+				return fmt.Errorf("the archive has shelves, and none is running: start them, or add others with `tidewater shelf add`: %w", errors.Join(census.Problems...))
+			}
+			return put(at)
 		})
 	}
 	return group.Wait()

@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"path"
 	"regexp"
@@ -41,6 +43,17 @@ type contents struct {
 	// Files gives the name in the pool of each file of the data folder. Shelved has those of the shelved segments.
 	Files   map[string]string
 	Shelved []string
+	// Stale is as in Word, and Epoch as in entry.Mark.
+	Stale bool
+	Epoch uint64
+}
+
+// lags reports whether a backup lacks writes that one which was made before it has.
+func (c *contents) lags(before *contents) bool {
+	if c.Epoch != 0 && before.Epoch != 0 && c.Epoch != before.Epoch {
+		return c.Stale && c.Epoch < before.Epoch
+	}
+	return c.Stale && c.Seq < before.Seq
 }
 
 func (c *contents) names() []string {
@@ -49,7 +62,7 @@ func (c *contents) names() []string {
 
 // Options says what Add does besides.
 type Options struct {
-	// Verify has it read the files that are there already, and replace any that is damaged.
+	// Verify has it then read all the archive's other backups.
 	Verify bool
 	// Keep, unless it is zero, has it then remove all but so many of the archive's backups, and the files that no other has.
 	Keep int
@@ -65,21 +78,23 @@ type Added struct {
 
 // Add is Make for a vault. It copies only the files that the vault lacks. If the result has a Name, the backup is whole even after an error.
 func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, err error) {
-	ctx, unlock, err := v.lock(ctx)
+	ctx, held, err := v.lock(ctx)
 	if err != nil {
 		return added, err
 	}
-	defer unlock()
-	files, err := openPool(ctx, v, o.Verify)
+	defer held.release()
+	v.Place = held
+	files, err := openPool(ctx, v)
 	if err != nil {
 		return added, err
 	}
-	c, small := contents{Files: map[string]string{}}, vfs.NewMem()
-	// A segment is known by its checksums, so one that the vault has need not be read.
+	mark, _ := store.LastMark(vfs.Sub(from.Data, datadir.StoreDir)) // the copy says what is wrong
+	c, small := contents{Files: map[string]string{}, Stale: from.Word.Stale, Epoch: mark.Epoch}, vfs.NewMem()
+	// A segment is known by its checksums, so the node's disk need not give one that the vault has.
 	c.Label, c.Shelved, err = from.copyTo(ctx, small, files, store.Copier{Segment: func(name string, digest store.Digest, fill func(io.Writer) error) error {
 		stored := ownName(digest)
 		c.Files[path.Join(datadir.StoreDir, name)] = stored
-		return files.add(ctx, stored, digest.Size, nil, fill)
+		return files.add(ctx, stored, digest.Size, fill)
 	}})
 	for _, name := range small.Names() {
 		content, readErr := vfs.ReadFile(small, name)
@@ -88,18 +103,70 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 		}
 		sum := sha256.Sum256(content)
 		c.Files[name] = fmt.Sprintf("%x", sum)
-		err = files.add(ctx, c.Files[name], int64(len(content)), sum[:], writing(content))
+		err = files.add(ctx, c.Files[name], int64(len(content)), writing(content))
 	}
 	if err == nil {
-		err = files.stillHas(ctx, c.names())
+		err = cmp.Or(held.check(ctx), files.stillHas(ctx, c.names()))
 	}
-	if err == nil {
-		added.Name, err = v.save(ctx, c)
+	if err != nil {
+		return added, err
 	}
-	if added.Label, added.Tally = c.Label, files.Tally; err == nil && o.Keep > 0 {
-		added.Removed, err = v.prune(ctx, c.Archive, o.Keep)
+	name, err := v.save(ctx, c)
+	if err != nil {
+		return added, err
+	}
+	if err := held.check(ctx); err != nil { // whoever took the lock may be removing the files
+		return added, errors.Join(err, held.Place.Remove(context.WithoutCancel(ctx), contentsPath(c.Archive, name)))
+	}
+	if added = (Added{Label: c.Label, Tally: files.Tally, Name: name}); o.Keep > 0 {
+		if added.Removed, err = v.prune(ctx, c.Archive, name, o.Keep); err != nil {
+			err = fmt.Errorf("not all that --keep lets go is removed: %w", err)
+		}
+	}
+	if o.Verify {
+		err = errors.Join(err, v.verify(ctx, c))
 	}
 	return added, err
+}
+
+// verify reads every backup of an archive, but for the files of one that is known to be sound. Its error names each that is broken.
+func (v Vault) verify(ctx context.Context, sound contents) error {
+	read := map[string]error{}
+	for _, file := range sound.names() {
+		read[file] = nil
+	}
+	names, failure := v.Backups(ctx, sound.Archive)
+	for _, name := range names {
+		c, err := v.load(ctx, contentsPath(sound.Archive, name))
+		for _, file := range c.names() {
+			if _, known := read[file]; !known {
+				read[file] = readPooled(ctx, v, file, io.Discard)
+			}
+			err = cmp.Or(err, read[file])
+		}
+		if err != nil {
+			failure = errors.Join(failure, fmt.Errorf("the backup %s cannot be restored: %w", name, err))
+		}
+	}
+	return failure
+}
+
+// byProgress is Backups, with each stale one before those that it lags behind. One that is damaged stays in its place.
+func (v Vault) byProgress(ctx context.Context, archive string) (names []string, _ error) {
+	made, err := v.Backups(ctx, archive)
+	var all []*contents
+	for _, name := range made {
+		c, err := v.load(ctx, contentsPath(archive, name))
+		if err != nil && !errors.Is(err, vfs.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		at := len(all)
+		for at > 0 && c.lags(all[at-1]) {
+			at--
+		}
+		names, all = slices.Insert(names, at, name), slices.Insert(all, at, &c)
+	}
+	return names, err
 }
 
 // save returns the name that it has given a backup. That comes after all others, even if a clock has gone back.
@@ -150,10 +217,11 @@ func (v Vault) load(ctx context.Context, file string) (c contents, _ error) {
 // poolFile matches the names that a backup gives, so that no other file is ever removed.
 var poolFile = regexp.MustCompile(`^([0-9a-f]{64}(\.seg)?|[0-9a-f]{32}-\d+\.seg)(\.tmp)?$`)
 
-// prune returns how many backups it has removed. It removes no file unless it can read the contents of all that stay.
-func (v Vault) prune(ctx context.Context, archive string, keep int) (removed int, _ error) {
-	names, err := v.Backups(ctx, archive)
-	for ; removed < len(names)-keep && err == nil; removed++ {
+// prune returns how many backups it has removed. It spares the one just made, and removes no file unless it can read the contents of all that stay.
+func (v Vault) prune(ctx context.Context, archive, made string, keep int) (removed int, _ error) {
+	names, err := v.byProgress(ctx, archive)
+	names = slices.DeleteFunc(names[:max(len(names)-keep, 0)], func(name string) bool { return name == made })
+	for ; removed < len(names) && err == nil; removed++ {
 		err = v.Remove(ctx, contentsPath(archive, names[removed]))
 	}
 	left, leftErr := v.List(ctx, backupsDir)
@@ -176,9 +244,13 @@ func (v Vault) prune(ctx context.Context, archive string, keep int) (removed int
 	return removed, err
 }
 
-// Restore is that function for one of a vault's backups, or for its last if name is empty.
+// Restore is that function for one of a vault's backups, or for the one with the latest write if name is empty.
 func (v Vault) Restore(ctx context.Context, data vfs.FS, archive, name string, shelves Shelves) (Label, error) {
-	names, err := v.Backups(ctx, archive)
+	list := v.Backups
+	if name == "" {
+		list = v.byProgress
+	}
+	names, err := list(ctx, archive)
 	switch {
 	case err != nil:
 		return Label{}, err
@@ -210,25 +282,5 @@ func (v Vault) fetch(ctx context.Context, data vfs.FS, file, stored string) erro
 	if !poolFile.MatchString(stored) || !slices.Contains([]string{".", datadir.StoreDir}, path.Dir(file)) || path.Base(file) == ".." {
 		return fmt.Errorf("the backup names the file %q as %q: %w", file, stored, vfs.ErrCorrupt)
 	}
-	sum := sha256.New()
-	err := Folder{data}.Put(ctx, file, 0, func(w io.Writer) error { return v.Get(ctx, path.Join(poolDir, stored), io.MultiWriter(w, sum)) })
-	if err != nil {
-		return err
-	}
-	found := fmt.Sprintf("%x", sum.Sum(nil))
-	if path.Ext(stored) != "" {
-		mapping, err := data.Map(file)
-		if err != nil {
-			return err
-		}
-		defer mapping.Close()
-		found = ownName(store.DigestOf(file, mapping.Bytes()))
-	}
-	if found != stored {
-		return fmt.Errorf("%s has other content than its name says: %w", path.Join(poolDir, stored), vfs.ErrCorrupt)
-	}
-	return nil
+	return Folder{data}.Put(ctx, file, 0, func(w io.Writer) error { return readPooled(ctx, v, stored, w) })
 }
-
-// ownName returns the name in the pool of a segment that is not shelved.
-func ownName(d store.Digest) string { return fmt.Sprintf("%x-%d.seg", d.Hash, d.Size) }

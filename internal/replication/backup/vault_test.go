@@ -140,7 +140,11 @@ func TestDamageToAVaultIsRefusedAndVerifyMendsIt(t *testing.T) {
 			if _, err := a.recordsIn(damaged, first); err == nil {
 				t.Errorf("damage to %s went unseen", name)
 			}
-			a.wantRecords(damaged, a.addTo(damaged, Options{Verify: true}).Name, 100)
+			added, err := Vault{Folder{damaged}}.Add(t.Context(), a.Source, Options{Verify: true})
+			if beyondRepair := damaged == rotten && path.Dir(name) == backupsDir; beyondRepair != (err != nil) {
+				t.Errorf("after damage to %s: %v", name, err)
+			}
+			a.wantRecords(damaged, added.Name, 100)
 		}
 	}
 }
@@ -150,7 +154,7 @@ func TestOneCommandAtATimeChangesAVault(t *testing.T) {
 	a.grow()
 	for age, refused := range map[time.Duration]bool{time.Minute: true, lockTime: false} {
 		disk := vfs.NewMem()
-		lock, _ := json.Marshal(holder{"elsewhere", 7, time.Now().Add(-age)})
+		lock, _ := json.Marshal(holder{"elsewhere", 7, time.Now().Add(-age), ""})
 		must(t, vfs.WriteFile(disk, locksDir+"/other", lock))
 		if _, err := (Vault{Folder{disk}}).Add(t.Context(), a.Source, Options{}); refused != (err != nil) {
 			t.Errorf("beside a lock that is %v old: %v", age, err)

@@ -11,15 +11,15 @@ const SurveyWithin = 5 * time.Second
 
 // Census is what some shelves have, for a command that runs beside the node.
 type Census struct {
-	// Holders has the numbers of the shelves with a sound copy of each file.
-	Holders map[layout.Digest][]int
+	// Holders has the numbers of the shelves with a copy of each file, and Damaged those that know theirs to be damaged.
+	Holders, Damaged map[layout.Digest][]int
 	// Problems has, by shelf, why it has not answered.
 	Problems []error
 }
 
 // TakeCensus asks each shelf in turn, but for those that are retired.
 func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
-	census, client := Census{map[layout.Digest][]int{}, make([]error, len(shelves))}, NewClient(host)
+	census, client := Census{map[layout.Digest][]int{}, map[layout.Digest][]int{}, make([]error, len(shelves))}, NewClient(host)
 	for at := range shelves {
 		var v Inventory
 		if census.Problems[at] = ErrUnreachable; shelves[at].Service != layout.Retired {
@@ -28,6 +28,8 @@ func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
 		for _, held := range v.Files {
 			if !held.Damaged {
 				census.Holders[held.Digest] = append(census.Holders[held.Digest], at)
+			} else {
+				census.Damaged[held.Digest] = append(census.Damaged[held.Digest], at)
 			}
 		}
 	}

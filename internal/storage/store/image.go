@@ -112,15 +112,46 @@ type Digest struct {
 // DigestOf reads only the end of a segment, which has the checksums of all its pages.
 // Content that cannot be read gets a digest that equals no file's.
 func DigestOf(name string, content []byte) Digest {
-	const footerRoom, share = 256 << 10, 128 // checksums and parity take about 1/200 of a segment
 	d := Digest{Size: int64(len(content))}
 	if path.Ext(name) == segmentSuffix {
-		content = content[max(len(content)-len(content)/share-footerRoom, 0):]
+		content = content[digestedFrom(d.Size):]
 	}
 	if !vfs.Touch(func() { d.Hash = xxh3.Hash128(content).Bytes() }) {
 		d.Size = -1
 	}
 	return d
+}
+
+// digestedFrom returns where the part of a segment begins that its Digest is a hash of.
+func digestedFrom(size int64) int64 {
+	const footerRoom, share = 256 << 10, 128 // checksums and parity take about 1/200 of a segment
+	return max(size-size/share-footerRoom, 0)
+}
+
+// Digester is DigestOf and CheckFile for a segment whose bytes are written to it in order.
+type Digester struct {
+	pages   index.Passing
+	hash    *xxh3.Hasher
+	written int64
+}
+
+// NewDigester returns one for a segment of that size.
+func NewDigester(size int64) *Digester {
+	return &Digester{pages: index.Passing{End: digestedFrom(size)}, hash: xxh3.New()}
+}
+
+func (d *Digester) Write(data []byte) (int, error) {
+	_, _ = d.hash.Write(data[min(max(d.pages.End-d.written, 0), int64(len(data))):]) // a hash never fails
+	d.written += int64(len(data))
+	return d.pages.Write(data)
+}
+
+// Digest returns that of what was written. It is no file's if a page is damaged.
+func (d *Digester) Digest() Digest {
+	if !d.pages.Sound() {
+		return Digest{Size: -1}
+	}
+	return Digest{Size: d.written, Hash: d.hash.Sum128().Bytes()}
 }
 
 // CheckFile returns vfs.ErrCorrupt unless a file has the wanted digest and, if it is a segment, every page is sound.

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -34,7 +36,10 @@ type Bucket struct {
 }
 
 // Open returns the place at an address such as s3://BUCKET/PREFIX. It sends nothing yet.
-func Open(address string, a Access) (*Bucket, error) {
+func Open(address string, a Access) (*Bucket, error) { return open(address, a, time.Minute) }
+
+// open is Open for requests that fail once no byte has passed for some time.
+func open(address string, a Access, patience time.Duration) (*Bucket, error) {
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(address, Scheme), "/")
 	u, err := url.Parse(a.Endpoint)
 	if err != nil || u.Scheme != "https" && u.Scheme != "http" || u.Host == "" || u.User != nil || strings.Trim(u.Path, "/") != "" {
@@ -43,14 +48,43 @@ func Open(address string, a Access) (*Bucket, error) {
 	if a.AccessKey == "" || a.SecretKey == "" {
 		return nil, errors.New("access_key and secret_key must both be set")
 	}
+	transport, err := minio.DefaultTransport(u.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := dial(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return impatient{conn, patience}, nil
+	}
 	client, err := minio.New(u.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(a.AccessKey, a.SecretKey, ""), Secure: u.Scheme == "https", Region: cmp.Or(a.Region, "us-east-1"),
+		Transport: transport,
+		Creds:     credentials.NewStaticV4(a.AccessKey, a.SecretKey, ""), Secure: u.Scheme == "https", Region: cmp.Or(a.Region, "us-east-1"),
 	})
 	if err != nil {
 		return nil, err
 	}
 	client.SetS3EnableDualstack(false)
 	return &Bucket{client, name, strings.Trim(prefix, "/")}, nil
+}
+
+// impatient is a connection that fails once it has been silent both ways for too long.
+type impatient struct {
+	net.Conn
+	patience time.Duration
+}
+
+func (c impatient) Read(b []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.patience)) // if this fails, so does the read
+	return c.Conn.Read(b)
+}
+
+func (c impatient) Write(b []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.patience))
+	return c.Conn.Write(b)
 }
 
 func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
