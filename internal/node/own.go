@@ -14,8 +14,14 @@ import (
 
 // Snapshot returns the archive's records, which the caller releases. It fails
 // while the disk is not known to hold every acknowledged write.
+//
+// Writers plan by it, and their writes follow the whole log. So unlike a read, it waits for the leader's own pending
+// entries too: one whose client has had a 503 would otherwise take effect over a plan that found nothing to change.
 func (n *host) Snapshot() (*store.Snapshot, error) {
 	records, err := n.awaitShown()
+	if err == nil {
+		records, err = n.awaitShownUpTo(records.Last())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("this node cannot answer for its records: %w", err)
 	}
@@ -36,10 +42,13 @@ func (n *host) NoteInStep(ctx context.Context, inStep func(lastWrite uint64)) {
 }
 
 // awaitShown returns the store once it shows all that any of the archive's machines has shown.
-func (n *host) awaitShown() (*store.Store, error) {
+func (n *host) awaitShown() (*store.Store, error) { return n.awaitShownUpTo(0) }
+
+// awaitShownUpTo also waits until the entries up to a sequence are shown or dropped.
+func (n *host) awaitShownUpTo(seq uint64) (*store.Store, error) {
 	const poll = 2 * time.Millisecond
 	records, pending, err := n.archive.Readable()
-	for began := time.Now(); err == nil && records.Seq() < min(pending, records.Last()); records, _, err = n.archive.Readable() {
+	for began := time.Now(); err == nil && records.Seq() < min(max(pending, seq), records.Last()); records, _, err = n.archive.Readable() {
 		if time.Since(began) > core.WriteWait {
 			return nil, errors.New("a write is still in doubt")
 		}

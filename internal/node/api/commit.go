@@ -123,6 +123,9 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	for wait := ack.Hold(); wait > 0; wait = ack.Hold() { // after the turn, so that it holds up no other write
 		time.Sleep(wait)
 	}
+	if err == nil && (b.plan != nil || len(b.ops) == 0) {
+		err = s.checkReign(r)
+	}
 	if err != nil {
 		return s.refusal(r, err)
 	}
@@ -155,6 +158,10 @@ func (s *server) refusal(r *http.Request, err error) error {
 		return problemf(http.StatusPreconditionFailed, "%v; read it again for its ETag", err)
 	case errors.Is(err, core.ErrAlone):
 		p, _ := errors.AsType[*problem](notAcknowledged(err))
+		p.MaxBytes = core.LoneWrite
+		return p
+	case errors.Is(err, store.ErrLongEntry):
+		p, _ := errors.AsType[*problem](problemf(http.StatusRequestEntityTooLarge, "%v; nothing was written", err))
 		p.MaxBytes = core.LoneWrite
 		return p
 	case errors.Is(err, core.ErrOldMirror):

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/writeorder"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/search/planner"
 )
 
@@ -39,7 +40,7 @@ func (s *server) atLeader(next handler, there func(w http.ResponseWriter, r *htt
 		case err != nil:
 			return notAcknowledged(err)
 		case here:
-			return next(w, r)
+			return next(w, s.inThisReign(r))
 		case forward.Of(r) != nil:
 			return problemf(http.StatusMisdirectedRequest, "the lead has just passed to the archive's other machine")
 		}
@@ -51,8 +52,24 @@ func (s *server) atLeader(next handler, there func(w http.ResponseWriter, r *htt
 			return err
 		}
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		return next(w, r)
+		return next(w, s.inThisReign(r))
 	}
+}
+
+type reignKey struct{}
+
+// inThisReign notes the epoch in which a request begins to read the archive.
+func (s *server) inThisReign(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), reignKey{}, s.epoch()))
+}
+
+// checkReign fails a request whose reading is from an earlier epoch. The log that has been adopted since may have a write
+// which failed before the request was sent, and which the reading lacked.
+func (s *server) checkReign(r *http.Request) error {
+	if began, _ := r.Context().Value(reignKey{}).(uint64); began != 0 && began != s.epoch() {
+		return register.ErrDeposed
+	}
+	return nil
 }
 
 func (s *server) forwardWrite(w http.ResponseWriter, r *http.Request, body []byte) error {

@@ -49,7 +49,7 @@ type Port struct {
 
 // Listen opens the port of the node whose folder is home. Why says what keeps the node from opening, and failed is called if the port stops by itself.
 func Listen(cfg *config.Config, home vfs.FS, why func() error, failed func(), log *slog.Logger) (_ *Port, err error) {
-	p := &Port{Sources: follow.New(cfg, log), cfg: cfg, why: why, log: log, order: new(writeorder.Order), transit: memory.NewBudget(transitBudget), ended: make(chan error, 1)}
+	p := &Port{Sources: follow.New(cfg, log), cfg: cfg, why: why, log: log, order: writeorder.New(), transit: memory.NewBudget(transitBudget), ended: make(chan error, 1)}
 	chain, err := lastKnownChain(home, cfg)
 	if err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)

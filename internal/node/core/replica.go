@@ -65,7 +65,7 @@ func (r *replica) openRegister(owner *roster.Member, process uint64, link regist
 		},
 		Wake:    func(job register.Job) { cfg.Wake(Talking + Task(job)) },
 		Changed: func() { cfg.Wake(Witnessing); r.changed() },
-		Shown:   r.turnedAway.changed,
+		Shown:   r.turnedAway.changed, TakesOver: r.Store.RefuseArrivedBy,
 	})
 	return err
 }

@@ -30,6 +30,9 @@ func (w *Write) admitToRegister() time.Duration {
 	if w.member == nil && errors.Is(err, register.ErrNotLeading) {
 		w.began = max(w.began, min(w.now(), w.arrived+takeOverWait))
 	}
+	if err == nil && w.member != nil && w.member.Leader != nil {
+		err = w.member.Leader.AdmitPaired(w.bytes, int64(r.Register.Status().Backlog))
+	}
 	if err != nil {
 		return w.refuse(err)
 	}
@@ -75,6 +78,9 @@ func (w *Write) propose() time.Duration {
 	})
 	if widened(); err != nil {
 		return w.refuse(err)
+	}
+	if w.bytes > 0 && w.member != nil && w.member.Leader != nil {
+		w.member.Leader.Proposed(w.bytes)
 	}
 	if len(w.ops) > 0 && w.ops[0].Queued != nil {
 		w.ops[0].Queued()

@@ -29,7 +29,7 @@ const (
 var ErrOvertaken = errors.New("one of its records was written by another request while this one was on its way; nothing was written")
 
 // Order is the order of one archive's writes. It keeps one that its client gave up on from undoing the next.
-// The node does not know who gave up, and need not. The zero value is ready for use.
+// The node does not know who gave up, and need not.
 //
 // A write takes a place when its head has been read, and names its ids once it is read whole. It gives the requests
 // that arrived before it a moment to name theirs. It then waits for the writes that have named one of its ids and
@@ -50,6 +50,10 @@ type Order struct {
 	remembered int       // the size of finished, as maxRemembered counts it
 	recent     recentTurns
 }
+
+// New returns an order that refuses whatever arrived before now. The archive's other machine may forward such a request,
+// and the writes that an earlier process has put before it are forgotten.
+func New() *Order { return &Order{forgotten: time.Now()} }
 
 // Place is one request's place in the order.
 type Place struct {

@@ -73,6 +73,18 @@ func (l *Leader) Admit(size int64) error {
 	return nil
 }
 
+// AdmitPaired is Admit for an entry of the register, beside a backlog of entries that the mirror may lack.
+// A mirror that is away refuses nothing, since the witnesses hold the entries for it.
+func (l *Leader) AdmitPaired(size, backlog int64) error {
+	if size > 0 && l.Up() && backlog+roomFactor*size > l.room.Load() {
+		return ErrFull
+	}
+	return nil
+}
+
+// Proposed counts an entry's bytes against the mirror's room, until that is next reported.
+func (l *Leader) Proposed(size int64) { l.room.Add(-store.OnDisk(size)) }
+
 // holdsRoom reports whether the mirror is sure to have room for a commit of that many bytes.
 func (l *Leader) holdsRoom(bytes int64) bool {
 	if !l.Status().Awaited || l.hold.covers(l.cfg.Store.UnshippedOnDisk(), bytes) {

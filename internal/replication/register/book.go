@@ -26,6 +26,8 @@ type book struct {
 	closed bool
 	// predecessor is the process of this machine that last claimed from this folder, or zero.
 	predecessor uint64
+	// won is the last epoch that a process is known to have won from this folder, or zero.
+	won uint64
 }
 
 // note is the register's part of the log's mark.
@@ -91,7 +93,9 @@ func (m *Machine) openBook() (err error) {
 	m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt = Position{m.epoch, last, m.floor, m.shown}, m.claim.Epoch, never, never
 	m.closed, m.highest = m.terms.closedAt(m.shown), m.promised()
 	if m.claim.Machine == m.self {
-		m.predecessor = m.claim.Process
+		if m.predecessor = m.claim.Process; m.claim.Epoch == m.epoch {
+			m.won = m.epoch
+		}
 	}
 	return err
 }

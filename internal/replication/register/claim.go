@@ -2,8 +2,10 @@ package register
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/entry"
 )
 
@@ -132,12 +134,20 @@ func (m *Machine) win() error {
 		next.terms, first = m.firstTerms(), []entry.Entry{m.setupEntry()}
 		r.source = 0
 	}
+	otherUntil, keep := m.othersLedUntil(now), m.lastSendable()
+	if keep < m.last {
+		m.giveUpGrants()
+	}
 	m.mu.Unlock()
-	if err := m.cfg.Log.Add(KeepAll, first, entry.Mark{Epoch: r.epoch, Note: next.encode()}); err != nil {
+	if m.cfg.TakesOver != nil {
+		m.cfg.TakesOver(otherUntil)
+	}
+	if err := m.cfg.Log.Add(keep, first, entry.Mark{Epoch: r.epoch, Note: next.encode()}); err != nil {
 		return err
 	}
 	m.update(func(now clock.Instant) {
-		if first != nil {
+		m.last, m.synced.Seq, m.dropping = min(m.last, keep), min(m.synced.Seq, keep), false
+		if m.won = r.epoch; first != nil {
 			if m.floor, m.last, m.closed = m.last, m.last+1, false; m.mandate.Unasked {
 				m.drains.noneBefore = now.Mono
 			}
@@ -151,6 +161,34 @@ func (m *Machine) win() error {
 		m.meet()
 	})
 	return nil
+}
+
+// othersLedUntil returns when another process can last have begun a round that was committed, unless an earlier reign of this
+// folder has told of it. Each round asks for a lease, at some witness of every quorum of promises. A write that changes nothing has a round too.
+func (m *Machine) othersLedUntil(now clock.Instant) time.Duration {
+	switch {
+	case !m.reign.unfit && (!m.open() || m.epoch == m.won):
+		return longAgo
+	case slices.ContainsFunc(m.judged(), m.orphaned):
+		return now.Mono
+	}
+	last := now.Mono - leaseTime - searchTime // older leases are not listed
+	for _, p := range m.witnesses {
+		for _, l := range p.promise.leases {
+			last = max(last, p.promise.cameAt-l.Age)
+		}
+	}
+	return last
+}
+
+// lastSendable returns the entry before the first pending one that no link can carry, or KeepAll. Release 0.4.0 logged such
+// entries. No witness can hold one, so neither it nor any later one was committed, and a new reign may drop them.
+func (m *Machine) lastSendable() uint64 {
+	pending, _ := m.cfg.Log.Entries(min(max(m.showable, m.terms.Changed, m.terms.Ended), m.last)) // beginRound reports the error
+	if i := slices.IndexFunc(pending, func(e entry.Entry) bool { return len(e.Body) >= wire.MaxBody }); i >= 0 {
+		return pending[i].Seq - 1
+	}
+	return KeepAll
 }
 
 // firstTerms returns those of a register that begins with the next entry. One that takes the place of a log which was given up

@@ -39,6 +39,8 @@ type Config struct {
 	// None may block, or call the Machine.
 	Wake           func(Job)
 	Changed, Shown func()
+	// TakesOver, if set, is told before a reign until when another process may have taken a write that it acknowledged.
+	TakesOver func(otherUntil time.Duration)
 	// Failed is told of errors that no caller is waiting for.
 	Failed func(error)
 }

@@ -54,7 +54,7 @@ func (w *window) batch(from uint64) [][]byte {
 		return nil
 	}
 	rest, n := w.entries[from-w.tail.Floor-1:], 0
-	for size := 0; n < len(rest) && size < batchSize; n++ {
+	for size := 0; n < len(rest) && size < batchSize && (n == 0 || len(rest[n]) < batchSize); n++ { // a long entry goes alone
 		size += len(rest[n])
 	}
 	return rest[:n]

@@ -30,6 +30,7 @@ type inbox struct {
 }
 
 // senderBudget bounds the bytes that one member can make this node sync, or send in testimonies.
+// One message may leave it in debt, so that none is too long ever to be taken.
 var senderBudget = ratelimit.Limit{PerSecond: 8 << 20, Burst: 16 << 20}
 
 // inquiryCost is about the size of a whole manifest.
@@ -57,7 +58,8 @@ func (b *inbox) put(in received) {
 	} else if m := in.register; m != nil {
 		cost = m.Cost()
 	}
-	if alike < maxQueued && senderBudget.Take(&budget, in.at.Mono, int64(cost)) {
+	if alike < maxQueued && senderBudget.Has(budget, in.at.Mono, 0) {
+		senderBudget.Borrow(&budget, in.at.Mono, int64(cost))
 		b.queued, b.budgets[in.sender.Machine] = append(b.queued, in), budget
 	}
 }

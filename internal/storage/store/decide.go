@@ -16,6 +16,19 @@ import (
 // ErrWait says that a batch can be decided only once the pending entries are shown or dropped. See EntryOp.
 var ErrWait = errors.New("an earlier change to the archive has yet to be confirmed")
 
+// ErrLongEntry refuses a batch whose entry the archive's witnesses could not be sent.
+var ErrLongEntry = errors.New("an archive with a mirror takes at most 4 MiB of ids to delete, or of records that depend on each other, in one write: send it in parts")
+
+// maxEntry returns the most bytes that a proposed entry's body may have. An entry goes to each witness in one message,
+// and none that is pending can be withdrawn. A write gets what the largest record needs, and an entry of the store's own
+// what a witness of any release takes.
+func (b *Batch) maxEntry() int {
+	if b.own != nil {
+		return 14 << 20
+	}
+	return record.MaxSize + 64<<10
+}
+
 // Propose decides a batch against the whole log, and makes its entry pending, in memory.
 // With an error that is Refused, seq is the entry on which the refusal rests.
 func (s *Store) Propose(b *Batch, epoch, process uint64) (seq uint64, err error) {
@@ -26,6 +39,9 @@ func (s *Store) Propose(b *Batch, epoch, process uint64) (seq uint64, err error)
 	s.lock()
 	defer s.unlock()
 	e, err := s.decideLocked(b)
+	if err == nil && len(e.Body) > b.maxEntry() {
+		err = ErrLongEntry
+	}
 	if err != nil {
 		return s.lastLocked(), err
 	}

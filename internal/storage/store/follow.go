@@ -91,7 +91,6 @@ func (f *follower) followLocked(entries ...*decoded) error {
 	if entries[0].unsought { // a released node names no runs
 		f.beginRunLocked(entries[0])
 	}
-	f.noteForeignLocked(entries)
 	f.coverLocked(entries)
 	f.replaceLocked(entries[0].Seq, entries...)
 	last := entries[len(entries)-1]

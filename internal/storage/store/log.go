@@ -62,7 +62,6 @@ func (s *Store) Add(keep uint64, entries []entry.Entry, mark entry.Mark) (err er
 		s.frame = appendDrop(s.frame, keep+1)
 	}
 	s.coverLocked(added)
-	s.noteForeignLocked(added)
 	s.replaceLocked(keep+1, added...)
 	s.tail.mu.Lock()
 	mark.Shown, s.noted = 0, s.noted || mark.Note != nil && !bytes.Equal(mark.Note, s.tail.mark.Note)

@@ -301,12 +301,14 @@ func TestAWriteThatWaitedCannotUndoOneOfTheOtherMachine(t *testing.T) {
 	must(t, err)
 	other.propose(t, nil, 1, upserts(r, "same", 1))
 	(&machine{Store: s}).follow(t, other)
+	s.RefuseArrivedBy(now.Mono)
+	s.RefuseArrivedBy(0)
 	now.Mono += time.Second
 	for _, c := range []struct {
 		id   string
 		age  time.Duration
 		want error
-	}{{"same", 2 * time.Second, ErrOvertaken}, {"another", 2 * time.Second, nil}, {"same", time.Second / 2, nil}} {
+	}{{"same", 2 * time.Second, ErrOvertaken}, {"another", 2 * time.Second, ErrOvertaken}, {"same", time.Second / 2, nil}} {
 		ops := upserts(r, c.id, 1)
 		ops[0].Age = func() time.Duration { return c.age }
 		b, err := s.Prepare(ops, math.MaxInt)

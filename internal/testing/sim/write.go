@@ -45,7 +45,13 @@ func putDated(id, text string, at *[2]float64, times string) store.Op {
 
 // Write sends the node a batch. The result is filled in as the world advances,
 // and is never Done if the node dies first.
-func (n *Node) Write(ops ...store.Op) *Write {
+func (n *Node) Write(ops ...store.Op) *Write { return n.writeHeld(n.world.now, ops...) }
+
+// writeHeld is Write for a request that has lain unread since it arrived.
+func (n *Node) writeHeld(arrived time.Duration, ops ...store.Op) *Write {
+	if ops = slices.Clone(ops); len(ops) > 0 {
+		ops[0].Age = func() time.Duration { return n.world.now - arrived }
+	}
 	write := &Write{Node: cmp.Or(n.of, n), acked: never, shownAt: never}
 	if !n.Running() {
 		write.Err, write.Done = ErrNoReply, true
@@ -137,7 +143,7 @@ func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
 		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway, shelf.ErrUnavailable,
 		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
-		store.ErrWait,
+		store.ErrWait, store.ErrOvertaken,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
