@@ -18,7 +18,8 @@ import (
 
 // What a Mirror does for clients, beyond what any machine does.
 
-var errUnadmitted = errors.New("this mirror serves no client until a steward has admitted it, and it has dialled the members")
+// ErrUnadmitted refuses every client of a mirror that has no view of the alliance.
+var ErrUnadmitted = errors.New("this mirror serves no client until a steward has admitted it, and it has dialled the members")
 
 // Search is as for a Node.
 func (m *Mirror) Search(ctx context.Context, req planner.Request) planner.Result {
@@ -27,7 +28,7 @@ func (m *Mirror) Search(ctx context.Context, req planner.Request) planner.Result
 	}
 	c := coverage.NoneAsked(m.Chain().Current().Archives(), req.Archives, coverage.Unreachable, req.Explain)
 	c.RosterInDoubt = true
-	return planner.Result{Coverage: c, Refusal: errUnadmitted.Error()}
+	return planner.Result{Coverage: c, Refusal: ErrUnadmitted.Error()}
 }
 
 // AdmitWrite is as for a Node.
@@ -35,7 +36,7 @@ func (m *Mirror) AdmitWrite(bytes int64, arrived time.Time) (held func() error, 
 	if f := m.front.Load(); f != nil {
 		return f.AdmitWrite(bytes, arrived)
 	}
-	return nil, errUnadmitted
+	return nil, ErrUnadmitted
 }
 
 // Members is as for a Node.
@@ -58,7 +59,9 @@ func (m *Mirror) ShowMembers(ctx context.Context) ([]Member, error) {
 		plans, _ := m.core.Planning()
 		late := time.Since(m.opened) > patience || ctx.Err() != nil
 		switch {
-		case plans == nil, plans.Gossip.HeardPartner(), late && plans.Gossip.Heard():
+		case plans == nil || m.front.Load() == nil:
+			return nil, ErrUnadmitted
+		case plans.Gossip.HeardPartner(), late && plans.Gossip.Heard():
 			return m.settled(m.Members(), ""), nil
 		case late:
 			return nil, errors.New("recovering: this mirror has heard from no member since its start. Check its peer port")

@@ -24,7 +24,7 @@ So a later newcomer also waits while one of its witnesses is found old. That sti
 Having later members doubt every newcomer would make each need `vouch`, for good. A mark in the admission would not do either: its steward may be offline, or ask a member that joined later.
 
 Three cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
-A dropped admission is likewise unknown if every member that held it goes back to a snapshot from before.
+A dropped admission is likewise unknown if every member that held it goes back to a snapshot from before, so [no newcomer now counts as empty](absence-by-an-unconfirmed-roster.md) after a change of stewards.
 And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
 
-**Test.** The stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, `roster.TestADroppedAdmissionIsKnownWithoutTheStoredChain`, `witness.TestWordOfADroppedAdmissionEndsAListingAndOutlastsARestart`, and `sim.TestKnownIssues` for what remains.
+**Test.** The stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, `roster.TestADroppedAdmissionIsKnownWithoutTheStoredChain`, `witness.TestWordOfADroppedAdmissionEndsAListingAndOutlastsARestart`.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -12,9 +11,6 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node"
-	"tidewater/internal/search/coverage"
-	"tidewater/internal/search/planner"
-	"tidewater/internal/transport/ask"
 )
 
 const collectionsPerPage = 100
@@ -28,19 +24,25 @@ func (s *server) isCollection(name string) bool {
 	return ok || name == everyArchive
 }
 
-// provesUnknown reports whether a search of one name shows that no archive of that name holds a record. A newcomer
-// writes nothing while a member can be sure of an earlier roster, but one that is not ready may have forgotten a later.
-func (s *server) provesUnknown(result *planner.Result, name string) bool {
-	return result.Coverage.Status == coverage.Complete && s.node.Ready() == nil && !s.isCollection(name)
-}
-
 func noCollection(name string) error {
 	return problemf(http.StatusNotFound, "no archive is named %.80q; /collections lists them", name)
 }
 
+// members returns what a reader may know of each. A mirror that is not admitted knows none, which is no list.
+func (s *server) members(r *http.Request) ([]node.Member, error) {
+	members := s.node.Members()
+	if len(members) == 0 {
+		return nil, problemf(http.StatusServiceUnavailable, "%v", node.ErrUnadmitted)
+	}
+	return s.asSeenBy(r, members), nil
+}
+
 // catalog lists the collection of every archive, then the members by name.
-func (s *server) catalog(r *http.Request) []node.Member {
-	members := s.asSeenBy(r, s.node.Members())
+func (s *server) catalog(r *http.Request) ([]node.Member, error) {
+	members, err := s.members(r)
+	if err != nil {
+		return nil, err
+	}
 	slices.SortFunc(members, func(a, b node.Member) int { return strings.Compare(a.Archive, b.Archive) })
 	all := node.Member{Archive: everyArchive, Known: true, Box: geo.Nowhere, Span: record.Span{Start: record.MaxTime, End: record.MinTime}}
 	for _, m := range members {
@@ -48,7 +50,7 @@ func (s *server) catalog(r *http.Request) []node.Member {
 			all.Box, all.Span = all.Box.Union(m.Box), all.Span.Union(m.Span)
 		}
 	}
-	return slices.Insert(members, 0, all)
+	return slices.Insert(members, 0, all), nil
 }
 
 func named(name string) func(node.Member) bool {
@@ -56,24 +58,16 @@ func named(name string) func(node.Member) bool {
 }
 
 func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
-	catalog, name := s.catalog(r), r.PathValue("archive")
+	catalog, err := s.catalog(r)
+	if err != nil {
+		return err
+	}
+	name := r.PathValue("archive")
 	i := slices.IndexFunc(catalog, named(name))
 	if i >= 0 {
 		return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
 	}
 	return s.unlisted(r, name)
-}
-
-// unlisted returns the error for a name that this node's roster lacks.
-func (s *server) unlisted(r *http.Request, name string) error {
-	result := s.node.Search(context.WithoutCancel(r.Context()), planner.Request{
-		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
-		Deadline: ask.DefaultDeadline, MinCoverage: 1,
-	})
-	if s.provesUnknown(&result, name) {
-		return noCollection(name)
-	}
-	return cannotSay(&result)
 }
 
 // collections pages by the last name given, so a change of members skips nobody else.
@@ -86,7 +80,11 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	rest, base := s.catalog(r), baseURL(r)
+	rest, err := s.catalog(r)
+	if err != nil {
+		return err
+	}
+	base := baseURL(r)
 	if last := p.first(cursorParam); last == everyArchive {
 		rest = rest[1:]
 	} else if last != "" {

@@ -1,8 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"net/http"
 
 	"tidewater/internal/model/query"
@@ -36,6 +36,9 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 			return held.Search(context.WithoutCancel(r.Context()), req)
 		})
 	})
+	if errors.Is(err, errUnlisted) {
+		err = s.unlisted(r, r.PathValue("archive"))
+	}
 	if err != nil {
 		return err
 	}
@@ -47,17 +50,17 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+var errUnlisted = errors.New("the roster has no such archive")
+
 // find reads one record from its owner. A manifest may lag a write, so it is no
 // proof of absence: a token for no write at all makes the planner ask anyway.
 func (s *server) find(req planner.Request, archive, id string, search func(planner.Request) planner.Result) (planner.Hit, error) {
 	req.Query = query.AnyID(id)
 	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
-	known := s.isCollection(archive)
+	asked, known := s.node.Chain().Current(), s.isCollection(archive)
 	if archive == everyArchive {
 		req.Page.Limit = 2 // an id is unique only within its archive
-		for _, m := range s.node.Chain().Current().Members {
-			req.After = append(req.After, planner.Token{Archive: m.Archive})
-		}
+		req.After = append(req.After, askingEvery(asked)...)
 	} else if req.Archives.Only = []string{archive}; known {
 		req.After = append(req.After, planner.Token{Archive: archive})
 	}
@@ -69,8 +72,11 @@ func (s *server) find(req planner.Request, archive, id string, search func(plann
 			result.Hits[0].Archive, result.Hits[1].Archive, id)
 	case len(result.Hits) > 0:
 		return result.Hits[0], nil
-	case known && result.Coverage.Status == coverage.Complete, s.provesUnknown(&result, archive):
+	case archive == everyArchive && s.coversNewcomers(&result) && s.node.Chain().Current() == asked,
+		archive != everyArchive && known && result.Coverage.Status == coverage.Complete:
 		return planner.Hit{}, noRecord(archive, id)
+	case !known && result.Coverage.Status == coverage.Complete:
+		return planner.Hit{}, errUnlisted
 	case len(result.Coverage.Missing) > 0:
 		m := result.Coverage.Missing[0]
 		return planner.Hit{}, problemf(http.StatusServiceUnavailable, "%s did not answer (%s); try again", m.Archive, m.Reason)
@@ -81,8 +87,4 @@ func (s *server) find(req planner.Request, archive, id string, search func(plann
 
 func noRecord(archive, id string) error {
 	return problemf(http.StatusNotFound, "%.80s has no record %.200q", archive, id)
-}
-
-func cannotSay(result *planner.Result) error {
-	return problemf(http.StatusServiceUnavailable, "%s", cmp.Or(result.Refusal, "this node is not sure of its roster yet; try again"))
 }

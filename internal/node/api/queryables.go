@@ -34,8 +34,12 @@ func (s *server) propertyTypes(r *http.Request) (map[string]property.Type, error
 	if !s.isCollection(archive) {
 		return nil, s.unlisted(r, archive)
 	}
+	members, err := s.members(r)
+	if err != nil {
+		return nil, err
+	}
 	types, holders := map[string]property.Type{}, map[string]int{}
-	for _, m := range s.asSeenBy(r, s.node.Members()) {
+	for _, m := range members {
 		if archive != m.Archive && archive != everyArchive {
 			continue
 		}

@@ -48,8 +48,8 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 			defer done()
 			return held.Search(wanted, asked.Request)
 		})
-		if archive := r.PathValue("archive"); archive != "" && result.Refusal != overShare && s.provesUnknown(&result, archive) {
-			return nil, noCollection(archive)
+		if archive := r.PathValue("archive"); archive != "" && result.Coverage.Status == coverage.Complete && !s.isCollection(archive) {
+			return nil, s.unknown(r, &result, archive)
 		}
 		return &result, nil
 	})

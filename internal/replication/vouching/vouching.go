@@ -68,9 +68,10 @@ func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok b
 // NeverWrote reports whether a member with no manifest had no records at asOf, which is less than a lease ago. It could not have
 // started without a read quorum of its first witnesses storing its claim. Just after its admission they have yet to list it, and
 // just before its first manifest they no longer do. The view's EmptyAsOf covers those two gaps.
+// New stewards may have dropped an earlier admission, under which it had other witnesses, and all who knew of that may have forgotten it.
 func (ps Pledges) NeverWrote(id wire.NodeID) (asOf clock.Instant, ok bool) {
 	member, ok := ps.view.Roster.ByID(id)
-	if !ok || !ps.current || ps.view.Entry(id).Manifest != nil || !MayBeEmpty(member) {
+	if !ok || !ps.current || ps.view.Entry(id).Manifest != nil || !MayBeEmpty(member) || ps.view.Roster.StewardsSet > 0 {
 		return asOf, false
 	}
 	if asOf, ok = ps.vouched(member, placement.FirstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 }); ok {

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/view"
 )
 
 const (
@@ -80,6 +81,7 @@ func (w *Witness) sure(c *contact) bool {
 func (w *Witness) stepRecovery(now clock.Instant) {
 	if w.doubted.Swap(false) {
 		w.vetted, w.sole = w.vettedByOthers, w.vettedByOthers
+		w.cfg.View.Write((*view.State).ForgetEmpty)
 		w.recheck(now)
 	}
 	if later := max(w.missing.incarnation, w.newest.Minor, w.lastRival); !w.vetted && later > w.passed && w.phase != fenced && w.origin() > 0 {

@@ -58,8 +58,9 @@ func (w *Witness) endBinding() error {
 // noteEmpty renews the view's EmptyAsOf from the witnesses' listings, and reports whether any member still counts as empty.
 // It also says whether an admission alone may count. A member may have run before that if steps can have been dropped,
 // or this node was in another alliance. One that started on its operator's word may not have heard of dropped steps.
+// And one whose roster no other member has confirmed may have gone back to a snapshot, and be learning of old admissions.
 func (w *Witness) noteEmpty(now clock.Instant) bool {
-	once := w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0 && !w.state.Reseated && !w.vouched
+	once := w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0 && !w.state.Reseated && !w.vouched && w.vettedByOthers
 	empty, changed := map[wire.NodeID]clock.Instant{}, false
 	w.cfg.View.Read(func(v *view.State) {
 		pledges := vouching.ReadPledges(v, now)

@@ -45,11 +45,11 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	} else if o.overloaded {
 		c.Missing = make([]coverage.Missing, 0, c.Eligible)
 	}
-	confirmed := p.confirmed
+	confirmed, echoed := p.confirmed, 0
 	for i := range p.targets {
 		t := &p.targets[i]
 		c.Asked, c.Answered, c.Outranked = c.Asked+one(t.asked), c.Answered+one(t.answered), c.Outranked+one(t.outranked)
-		confirmed += one(t.sameRoster && !t.confirms)
+		confirmed, echoed = confirmed+one(t.sameRoster && !t.confirms), echoed+one(t.sameRoster)
 		list := &c.Missing
 		if t.answered || t.outranked {
 			if list, t.reason = &r.covered, ""; r.covered == nil {
@@ -64,6 +64,7 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	}
 	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
 	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < roster.Half(len(j.roster.Members)))
+	r.RosterEchoed = !p.disputed && echoed >= roster.Half(len(j.roster.Members))
 	explain(c, j, p, o.probes)
 
 	j.stats.Eligible.Add(uint64(c.Eligible))

@@ -74,11 +74,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=45s; search n0 text=survey of=a0006 strict",
 			"refused, 1 eligible, 1 asked, n6 unreachable",
 		},
-		"snapshots of every member that knew of a dropped admission": {
-			"found size=3; trust; copy n0..n2; admit n0 count=1; ready n3; advance by=35s; write n3 id=a text=erosion; kill n3; rollback n0..n2 machine; " +
-				"set-stewards; handover n0..n2; start n0..n2; advance by=5s; vouch n0..n2; advance by=30s; readmit n3 / n0; advance by=60s; search n0 text=erosion",
-			"write n3: acknowledged\nsearch n0: complete, 0 eligible",
-		},
 		"a witness that is lost while the mirror leads, and is replaced only once the node is back": {
 			"found size=12 mirrors=1; kill n0; advance by=20s; kill n2; advance by=4m; write m0 id=a text=erosion; advance by=20s; pledge n0 / n0.x0 held; " +
 				"start n0; advance by=4m; pledge n0 / n0.x0 held",
