@@ -233,9 +233,20 @@ func TestAMirrorAnswersForItsNode(t *testing.T) {
 	l.write("bulk", 3000)
 	l.delete("bulk7")
 	l.write("small", 2)
-	l.node.URL = other.URL
+	// A write's reply can leave before the mirror hears that it is shown. So only the last may be in doubt, until the take-over.
+	last := newLedger(t, c.Nodes[0])
+	last.write("last", 1)
+	l.node.URL, last.node.URL = other.URL, other.URL
 	c.Pause(0)
+	paused := time.Now()
 	l.verify("pausing the node")
+	for status := 0; status != http.StatusOK; time.Sleep(10 * time.Millisecond) {
+		asked := time.Since(paused)
+		if status = last.item(http.MethodGet, "last0"); status != http.StatusOK && (status != http.StatusServiceUnavailable || asked > 2*time.Second) {
+			t.Fatalf("%v after pausing the node, its last write has status %d", asked, status)
+		}
+	}
+	l.live["last0"] = true
 	c.Kill(0)
 	l.verify("killing the node")
 

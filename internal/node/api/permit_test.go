@@ -40,10 +40,16 @@ func (f *fixture) slowly(request, body string) (rest func() (string, error)) {
 // secret is a record that is larger than such a client's room, and smaller than the room of the node's kernel. It is the last of any page.
 var secret = strings.Replace(padded(0, mib), "erosion", "secret", 1)
 
+// The deadline of a slow reply lets a busy core begin it. Each delete comes after that deadline.
+const (
+	slowDeadline = 3 * time.Second
+	slowQuery    = "?deadline_ms=3000"
+)
+
 func TestASlowReplyIsCutOffOnlyIfItsRecordIsDeleted(t *testing.T) {
 	t.Parallel()
 	for request, body := range map[string]string{
-		"GET /search?deadline_ms=300": "", "GET" + items + "/r0?deadline_ms=300": "",
+		"GET /search" + slowQuery: "", "GET" + items + "/r0" + slowQuery: "",
 		listingOf: `{"all":true,"whole":true}`, "PUT" + items + "/r0": secret, "PATCH" + items + "/r0": "{}",
 	} {
 		for _, deleted := range []string{"r0", "r99"} {
@@ -53,7 +59,7 @@ func TestASlowReplyIsCutOffOnlyIfItsRecordIsDeleted(t *testing.T) {
 				f.call(200, bulk, secret+padded(1, delivery.MaxGathered)+padded(2, delivery.MaxGathered))
 				rest := f.slowly(request, body)
 				f.call(200, bulk, feature(99))
-				time.Sleep(300*time.Millisecond + permit.LeaveWithin) // as the owner would hold the delete
+				time.Sleep(slowDeadline + permit.LeaveWithin) // as the owner would hold the delete
 				f.call(204, "DELETE"+items+"/"+deleted, "")
 				text, err := rest()
 				if whole := deleted != "r0"; strings.Contains(text, "secret") != whole || (err == nil) != whole || whole && !gjson.Valid(text) {
@@ -66,11 +72,11 @@ func TestASlowReplyIsCutOffOnlyIfItsRecordIsDeleted(t *testing.T) {
 
 func TestASlowReplyGoesOnIfARecordThatHasLeftIsDeleted(t *testing.T) {
 	t.Parallel()
-	for request, body := range map[string]string{"GET /search?deadline_ms=300": "", listingOf: `{"all":true,"whole":true}`} {
+	for request, body := range map[string]string{"GET /search" + slowQuery: "", listingOf: `{"all":true,"whole":true}`} {
 		f := start(t)
 		f.call(200, bulk, secret+feature(1))
 		rest := f.slowly(request, body)
-		time.Sleep(300*time.Millisecond + permit.LeaveWithin)
+		time.Sleep(slowDeadline + permit.LeaveWithin)
 		f.call(204, "DELETE"+items+"/r1", "")
 		if text, err := rest(); err != nil || !gjson.Valid(text) {
 			t.Errorf("%s: got %d bytes, and %v", request, len(text), err)
@@ -83,8 +89,8 @@ func TestASlowPageOutlivesAReplacementAndNotADeleteThatIsWrittenOver(t *testing.
 	for _, deleted := range []bool{false, true} {
 		f := start(t)
 		f.call(200, bulk, secret)
-		rest := f.slowly("GET /search?deadline_ms=300", "")
-		if time.Sleep(300*time.Millisecond + permit.LeaveWithin); deleted {
+		rest := f.slowly("GET /search"+slowQuery, "")
+		if time.Sleep(slowDeadline + permit.LeaveWithin); deleted {
 			f.call(204, "DELETE"+items+"/r0", "")
 		}
 		f.call(200, bulk, feature(0))
@@ -98,14 +104,14 @@ func TestASlowPageWaitsForAnOwnerThatIsAwayForAMoment(t *testing.T) {
 	t.Parallel()
 	f := start(t)
 	f.call(200, bulk, secret)
-	rest := f.slowly("GET /search?deadline_ms=300", "")
+	rest := f.slowly("GET /search"+slowQuery, "")
 	trouble := func(err error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.trouble = err
 	}
 	trouble(io.EOF)
-	time.Sleep(300*time.Millisecond + permit.LeaveWithin)
+	time.Sleep(slowDeadline + permit.LeaveWithin)
 	time.AfterFunc(permit.RenewPause, func() { trouble(nil) })
 	if text, err := rest(); err != nil || !gjson.Valid(text) {
 		t.Errorf("got %d bytes, and %v", len(text), err)
