@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/clustertest"
+	"tidewater/internal/testing/lossy"
 	"tidewater/internal/transport/ask"
 )
 
@@ -45,9 +46,7 @@ func (c farClient) deafen() (hear func()) {
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: longestHeader, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K}, {Code: unix.BPF_RET | unix.BPF_K, K: longestHeader},
 	}
-	c.control(func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
-	})
+	lossy.Filter(c.t, c.TCPConn, filter...)
 	return func() {
 		c.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
 	}

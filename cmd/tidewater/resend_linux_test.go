@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/clustertest"
+	"tidewater/internal/testing/lossy"
 	"tidewater/internal/transport/ask"
 )
 
@@ -31,10 +32,7 @@ func dialNarrow(t *testing.T, n cluster.Node) farClient {
 // trickle takes only the first few bytes of each packet, so the sender sees progress and goes on for long.
 func (c farClient) trickle() {
 	const longestHeader = 60
-	filter := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K, K: longestHeader + 1}}
-	c.control(func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &filter[0]})
-	})
+	lossy.Filter(c.t, c.TCPConn, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: longestHeader + 1})
 }
 
 func TestNoByteOfAReplyIsSentAgainAfterTheDeleteOfItsRecord(t *testing.T) {

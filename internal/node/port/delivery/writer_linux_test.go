@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/node/port/socket"
+	"tidewater/internal/testing/lossy"
 )
 
 // dueIn is a permit whose every write is due after so long.
@@ -49,9 +50,7 @@ func connect(t *testing.T) (*Writer, *net.TCPConn) {
 
 // deafen makes a client drop every packet.
 func deafen(t *testing.T, client *net.TCPConn) {
-	control(t, client, func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}})
-	})
+	lossy.Filter(t, client, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K})
 }
 
 func option(t *testing.T, w *Writer, level, name int) (value int) {
