@@ -68,7 +68,7 @@ func main() {
 	// An error from before this hook is about the command line, and so is a usageError.
 	root, understood := newRootCommand(), false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkCommonFlags(cmd))
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkRepeats(cmd, os.Args[1:]), checkCommonFlags(cmd))
 		if understood = err == nil; !understood {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/client"
+	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/config"
 )
@@ -27,6 +28,8 @@ func addNodeFlags(cmd *cobra.Command, node *client.Client) {
 type searchFlags struct {
 	node   client.Client
 	search client.Search
+
+	instruments, keywords tagsFlag
 
 	place, places, area string
 	near, radius        string
@@ -61,8 +64,9 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f.StringVar(&o.since, "since", "", "from the start of this `time`: 2022, 2022-03, 2022-03-15 or RFC 3339")
 	f.StringVar(&o.until, "until", "", "to the end of this `time`")
 	f.StringArrayVar(&o.where, "where", nil, "the properties meet this CQL2 `condition`, such as \"mag > 4\"; may be repeated")
-	f.StringSliceVar(&o.search.Instruments, "instrument", nil, "the record has any of these instruments")
-	f.StringSliceVar(&o.search.Keywords, "keyword", nil, "the record has any of these keywords")
+	o.instruments.tags, o.keywords.tags = &o.search.Instruments, &o.search.Keywords
+	f.Var(&o.instruments, "instrument", "the record has any of these instruments")
+	f.Var(&o.keywords, "keyword", `the record has any of these keywords: a,b is two, and '"a,b"' is one`)
 	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
 	f.StringSliceVar(&o.search.Exclude, "exclude-archive", nil, "leave these archives out")
 	f.StringArrayVar(&o.search.IDs, "id", nil, "the record has this id; may be repeated")
@@ -77,6 +81,9 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
 		return s, usageError{err}
 	}
+	if _, err := query.ParseText(s.Q); err != nil {
+		return s, usagef("q: %w", err)
+	}
 	if s.Filter, err = filterOf(ctx, o.where, o.node, os.Stderr); err != nil {
 		return s, err
 	}
@@ -89,6 +96,9 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 	}
 	if s.Datetime, err = o.interval(); err != nil {
 		return s, usageError{err}
+	}
+	if err := o.checkTagLists(ctx); err != nil {
+		return s, err
 	}
 	o.warnOfUnknownArchives(ctx)
 	region, err := o.region(ctx)
@@ -158,7 +168,7 @@ func (o *searchFlags) warnOfUnknownArchives(ctx context.Context) {
 		return // the search will say what is wrong
 	}
 	for _, name := range names {
-		if name != "all" && name != network.Archive && !network.Has(name) {
+		if name = strings.TrimSpace(name); name != "all" && name != network.Archive && !network.Has(name) {
 			fmt.Fprintf(os.Stderr, "No member is named %q; 'tidewater status' lists them.\n", name)
 		}
 	}

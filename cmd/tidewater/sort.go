@@ -16,14 +16,20 @@ func (o *searchFlags) addSort(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.search.SortBy, "sort", "newest", "the `order`: "+sortOrders)
 }
 
+// firstKey returns an order without the keys that break its ties.
+func firstKey(sortBy string) string {
+	key, _, _ := strings.Cut(sortBy, ",")
+	return key
+}
+
 func (o *searchFlags) byDistance() bool {
-	return strings.TrimPrefix(o.search.SortBy, "+") == "distance"
+	return strings.TrimPrefix(firstKey(o.search.SortBy), "+") == "distance"
 }
 
 // origin checks --sort, and returns the point that it measures from, if any. A property needs its sign, so that a
 // mistyped order is not taken for one.
 func (o *searchFlags) origin() ([]float64, error) {
-	if by := o.search.SortBy; !o.byDistance() {
+	if by := firstKey(o.search.SortBy); !o.byDistance() {
 		if slices.Contains([]string{"", "newest", "oldest", "relevance", "datetime", "properties.datetime"}, by) || strings.ContainsAny(by[:1], "+-") {
 			return nil, nil
 		}
@@ -42,7 +48,7 @@ func (o *searchFlags) origin() ([]float64, error) {
 
 // sortedProperty returns the property that an order goes by, or nothing.
 func sortedProperty(sortBy string) string {
-	key, _, _ := strings.Cut(sortBy, ",")
+	key := firstKey(sortBy)
 	if key == "" || !strings.ContainsAny(key[:1], "+-") || slices.Contains([]string{"datetime", "relevance", "distance"}, key[1:]) {
 		return ""
 	}

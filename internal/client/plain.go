@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	_ "embed"
 	"fmt"
 	"regexp"
@@ -22,8 +23,12 @@ var syntaxJSON string
 var (
 	// typedTerm is a quoted phrase, or all up to a space, a parenthesis or a comma that is not within a number.
 	typedTerm = pattern("term")
-	// foreignSyntax is a term that other search engines, or SQL, would not take as plain words.
+	minus     = pattern("minus")
+	// foreignSyntax is a term, without its minus, that other search engines, or SQL, would not take as plain words.
 	foreignSyntax = pattern("foreign")
+	// foreignAcross is such syntax that takes more than one term.
+	foreignAcross = pattern("across")
+	shapes        = gjson.Get(syntaxJSON, "shapes")
 	// address is a URL, which is plain words whatever it holds.
 	address = pattern("address")
 )
@@ -41,22 +46,46 @@ func pattern(name string) *regexp.Regexp {
 // where they would be a phrase. It quotes each plain word. It refuses syntax that q
 // lacks, which would be read as words, and so pass for a search with no matches.
 func PlainWords(text string) (q string, err error) {
-	text = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`).Replace(text) // as phones and word processors write them
-	q = typedTerm.ReplaceAllStringFunc(text, func(term string) string {
-		if err == nil && term[0] != '"' && foreignSyntax.MatchString(term) && !address.MatchString(term) {
-			err = fmt.Errorf(`%.40q is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. `+
-				`To test a property, use --where, as in --where "mag > 4". To find it as text, put it in double quotes that the shell keeps, as in '"%.40[1]s"'`, term)
+	text = strings.Map(plainShape, text)
+	outsidePhrases := typedTerm.ReplaceAllStringFunc(text, func(term string) string {
+		if term[0] == '"' {
+			return `""`
 		}
-		isSyntax := term == "AND" || term == "OR" || term == "NOT" || strings.ContainsAny(term, `"*`)
-		if isSyntax || len(words.Split(term)) == 0 {
-			return term
-		}
-		if word, negated := strings.CutPrefix(term, "-"); negated {
-			return `-"` + word + `"`
-		}
-		return `"` + term + `"`
+		return term
 	})
-	return q, err
+	foreign := foreignAcross.FindString(outsidePhrases)
+	q = typedTerm.ReplaceAllStringFunc(text, func(term string) string {
+		word, sign := minus.ReplaceAllString(term, ""), ""
+		if word != term {
+			sign = "-"
+		}
+		if term[0] != '"' && foreignSyntax.MatchString(word) && !address.MatchString(word) {
+			foreign = cmp.Or(foreign, term)
+		}
+		switch {
+		case term[0] == '"' || term == "AND" || term == "OR" || term == "NOT":
+			return term
+		case strings.Contains(word, "*") || len(words.Split(word)) == 0:
+			return sign + strings.ReplaceAll(word, ",", ".") // a number's comma is no OR
+		}
+		return sign + `"` + word + `"`
+	})
+	if foreign != "" {
+		return q, fmt.Errorf(`%.40q is not syntax that a search of words has: there are AND, OR, NOT, -word, parentheses, "phrases" and prefix*. `+
+			`To test a property, use --where, as in --where "mag > 4". To find it as text, put it in double quotes that the shell keeps, as in '"%.40s"'`,
+			strings.TrimSpace(foreign), strings.Trim(foreign, `"'( `))
+	}
+	return q, nil
+}
+
+// plainShape returns the ASCII sign for one that phones, word processors or other keyboards write in its place.
+func plainShape(r rune) rune {
+	for sign, others := range shapes.ForEach {
+		if strings.ContainsRune(others.Str, r) {
+			return rune(sign.Str[0])
+		}
+	}
+	return r
 }
 
 // Period reads a year, a month, a day (all in UTC) or an RFC 3339 instant.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -45,6 +46,9 @@ func (r *jsonReader) readObject(v gjson.Result, depth int) (node, error) {
 	if v.Get("type").Exists() { // a geometry may have a bbox too
 		return shapeNode([]byte(v.Raw))
 	}
+	if err := checkOneMeaning(v); err != nil {
+		return node{}, err
+	}
 	for key, value := range v.ForEach {
 		switch isString := value.Type == gjson.String; {
 		case key.Str == "op" && value.Str != "":
@@ -66,6 +70,18 @@ func (r *jsonReader) readObject(v gjson.Result, depth int) (node, error) {
 		}
 	}
 	return node{}, fmt.Errorf(`%.60s is none of {"op", "args"}, {"property"}, {"timestamp"}, {"date"}, {"bbox"} and a geometry`, v.Raw)
+}
+
+// checkOneMeaning refuses an object with more than an op and its args, or than one other member. The rest would be ignored.
+func checkOneMeaning(v gjson.Result) error {
+	var names []string
+	for key := range v.ForEach {
+		names = append(names, key.Str)
+		if len(names) > 2 || len(names) == 2 && (!slices.Contains(names, "op") || !slices.Contains(names, "args")) {
+			return fmt.Errorf("an object cannot have all of the members %.40q", names)
+		}
+	}
+	return nil
 }
 
 func (r *jsonReader) readCall(op string, args gjson.Result, depth int) (node, error) {

@@ -90,10 +90,14 @@ func (p *parser) accept(kind tokenKind) bool {
 	return true
 }
 
-// advance reads the next token. Punctuation that stands alone is skipped.
+// advance reads the next token, past any punctuation that stands alone.
 func (p *parser) advance() {
-	for p.scan(); p.token.kind == bare && len(p.token.words) == 0; {
-		p.scan()
+	before, from, skipped := p.token.kind, p.rest, 0
+	for p.scan(); p.token.kind == bare && len(p.token.words) == 0; p.scan() {
+		skipped = len(from) - len(p.rest)
+	}
+	if err := checkLoneSigns(strings.TrimSpace(from[:skipped]), before, p.token.kind); err != nil {
+		p.fail(err)
 	}
 	if p.words += len(p.token.words); p.words > MaxWords {
 		p.fail(fmt.Errorf("more than %d words", MaxWords))
@@ -107,27 +111,27 @@ func (p *parser) scan() {
 		return
 	}
 	p.rest = text[1:]
-	switch next, _ := utf8.DecodeRuneInString(p.rest); {
+	switch operand, negated := cutMinus(text); {
 	case text[0] == '(':
 		p.token = token{kind: open}
 	case text[0] == ')':
 		p.token = token{kind: shut}
 	case text[0] == ',':
 		p.token = token{kind: or}
-	case text[0] == '-' && (next == '(' || next == '"' || unicode.In(next, unicode.L, unicode.N)):
-		p.token = token{kind: not}
+	case negated:
+		p.rest, p.token = operand, token{kind: not}
 	case text[0] == '"':
 		inside, rest, closed := strings.Cut(p.rest, `"`)
 		if p.rest, p.token = rest, (token{quoted, words.Split(inside)}); !closed {
 			p.fail(errors.New("a quote is not closed"))
 		}
 	default:
-		n := strings.IndexFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`(),"`, r) })
-		if n < 0 {
-			n = len(text)
+		term, rest := cutTerm(text)
+		p.rest = rest
+		p.scanTerm(term)
+		if err := checkSigns(term, rest); err != nil {
+			p.fail(err)
 		}
-		p.rest = text[n:]
-		p.scanTerm(text[:n])
 	}
 }
 

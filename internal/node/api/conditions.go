@@ -74,9 +74,9 @@ func (p params) query() (*query.Query, error) {
 // archives reads which archives a search covers.
 func (p params) archives() (a query.Archives, err error) {
 	if !slices.Contains(p["collections"], everyArchive) {
-		a.Only = distinct(p["collections"])
+		a.Only = archiveNames(p["collections"])
 	}
-	if a.Except = distinct(p["exclude_collections"]); slices.Contains(a.Except, everyArchive) {
+	if a.Except = archiveNames(p["exclude_collections"]); slices.Contains(a.Except, everyArchive) {
 		return a, badRequest("exclude_collections: %q would leave nothing to search", everyArchive)
 	}
 	return a, nil

@@ -26,7 +26,8 @@ const (
 	geometry
 	expression // CQL2 text in a string, or CQL2 JSON
 	texts      // free text, or a list of phrases; commas are part of its own grammar
-	list
+	list       // of names
+	literals   // tags or ids
 	numbers
 	sortKeys
 	fieldSets
@@ -40,7 +41,7 @@ const cursorParam = "token"
 
 var forms = map[string]form{
 	"q": texts, "stem": boolean, "bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
-	"instruments": list, "keywords": list, "collections": list, "exclude_collections": list, "ids": list,
+	"instruments": literals, "keywords": literals, "collections": list, "exclude_collections": list, "ids": literals,
 	"filter": expression, "filter-lang": text, "filter-crs": text,
 	"limit": number, "sortby": sortKeys, "near": numbers, "fields": fieldSets, "count": boolean, cursorParam: text,
 	"deadline_ms": number, "max_fanout": number, "min_coverage": number,
@@ -72,6 +73,18 @@ func (p params) set(name string, values []string) error {
 	return nil
 }
 
+// add appends the entries of a list in a URL.
+func (p params) add(name string, kind form, joined string) error {
+	entries, err := kind.split(joined)
+	if err != nil {
+		return badRequest("%s: %v", name, err)
+	}
+	if len(entries) > 0 {
+		p[name] = append(p[name], entries...)
+	}
+	return nil
+}
+
 func urlParams(u *url.URL) (params, error) {
 	p := params{}
 	if u.RawQuery == "" {
@@ -91,10 +104,8 @@ func urlParams(u *url.URL) (params, error) {
 			case !utf8.ValidString(value):
 				return nil, badRequest("%s is not valid UTF-8", name)
 			case value == "":
-			case kind == list:
-				if entries := withoutBlanks(strings.Split(value, ",")); len(entries) > 0 {
-					p[name] = append(p[name], entries...)
-				}
+			case kind.addsUp():
+				err = p.add(name, kind, value)
 			case kind > list:
 				err = p.set(name, strings.Split(value, ","))
 			case kind == geometry && !json.Valid([]byte(value)):
@@ -129,6 +140,9 @@ func parseObject(body []byte) (gjson.Result, error) {
 }
 
 func (p params) addBody(object gjson.Result) error {
+	if object.Get("limit").Type == gjson.Number { // some clients always send one, beside the URL's
+		delete(p, "limit")
+	}
 	for key, value := range object.ForEach {
 		if value.Type == gjson.Null {
 			continue
@@ -143,9 +157,6 @@ func (p params) addBody(object gjson.Result) error {
 		values, err := kind.read(value)
 		if err != nil {
 			return badRequest("%s %v", key.Str, err)
-		}
-		if key.Str == "limit" { // some clients always send one, beside the URL's
-			delete(p, key.Str)
 		}
 		if err := p.set(key.Str, values); err != nil {
 			return err
@@ -176,17 +187,19 @@ func (f form) read(v gjson.Result) ([]string, error) {
 			return nil, err
 		}
 		return []string{query.AnyPhrase(entries)}, nil
-	case f == texts || f == list:
+	case f.addsUp():
+		return f.readEntries(v)
+	case f == texts:
 		entries, err := readStrings(v, "")
 		return withoutBlanks(entries), err
 	case f == numbers && v.IsArray():
 		return readList(v, func(n gjson.Result) (string, error) { return n.Raw, nil })
 	case f == sortKeys:
-		return readList(v, readSortKey)
+		return readSortKeys(v)
 	case f == fieldSets && v.IsObject():
 		include, errInclude := readStrings(v.Get("include"), "")
 		exclude, errExclude := readStrings(v.Get("exclude"), "-")
-		return append(include, exclude...), cmp.Or(errInclude, errExclude)
+		return append(include, exclude...), cmp.Or(errInclude, errExclude, checkMembers(v, "include", "exclude"))
 	}
 	return nil, errors.New("must be " + [...]string{
 		text: "a string", number: "a number", boolean: "true or false", geometry: "a GeoJSON geometry",
@@ -225,15 +238,4 @@ func readStrings(v gjson.Result, prefix string) ([]string, error) {
 		}
 		return prefix + s.Str, nil
 	})
-}
-
-func readSortKey(key gjson.Result) (string, error) {
-	sign, ok := map[string]string{"": "", "asc": "+", "desc": "-"}[key.Get("direction").String()]
-	switch {
-	case key.Type == gjson.String:
-		return key.Str, nil
-	case key.IsObject() && ok:
-		return sign + key.Get("field").Str, nil
-	}
-	return "", errors.New(`must be a list such as [{"field": "properties.datetime", "direction": "desc"}]`)
 }

@@ -122,7 +122,7 @@ func TestABlankValueSetsNoCondition(t *testing.T) {
 	want := ids(f.call(200, "GET /search?limit=2", ""))
 	for name, kind := range forms {
 		blanks := []string{`""`, `[]`, `null`}
-		if kind == list {
+		if kind.addsUp() {
 			blanks = append(blanks, `[""]`)
 			if got := ids(f.call(200, "GET /search?limit=2&"+name+"=,", "")); got != want {
 				t.Errorf("%s of blank entries in a URL finds %q", name, got)

@@ -29,10 +29,11 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 		}
 	}
 	another := func(archive string) bool { return archive != s.cfg.Archive && archive != everyArchive }
-	if _, err := p.archives(); err != nil {
+	archives, err := p.archives()
+	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(p["collections"], another) || slices.Contains(p["exclude_collections"], s.cfg.Archive) {
+	if slices.ContainsFunc(p["collections"], another) || slices.Contains(archives.Except, s.cfg.Archive) {
 		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
 	}
 	q, err := p.query()
@@ -54,7 +55,7 @@ func (p params) refuseBlanks(search gjson.Result) error {
 	for key, value := range search.ForEach {
 		kind, _ := formOf(key.Str)
 		hasEntries := value.Type == gjson.String || value.Get("0").Exists()
-		if kind == list && hasEntries && len(p[key.Str]) == 0 || (kind == geometry || kind == numbers) && isBlank(value) {
+		if kind.addsUp() && hasEntries && len(p[key.Str]) == 0 || (kind == geometry || kind == numbers) && isBlank(value) {
 			return badRequest("%s is blank; give it a value, or leave it out", key.Str)
 		}
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,9 +16,15 @@ import (
 var orders = map[string]query.Order{
 	"-datetime": query.Newest, "newest": query.Newest, "-properties.datetime": query.Newest,
 	"datetime": query.Oldest, "oldest": query.Oldest, "properties.datetime": query.Oldest,
-	"-relevance": query.Relevance, "relevance": query.Relevance, "-properties.relevance": query.Relevance,
+	"-relevance": query.Relevance, "relevance": query.Relevance,
 	"distance": query.Nearest,
 }
+
+// maxSortKeys are those of the order, and the two that break its ties.
+const maxSortKeys = 3
+
+// foreignOrder is a key that holds a direction or a second key, as other systems write those. After "properties." any name is taken.
+var foreignOrder = regexp.MustCompile(`(?i)^[+\p{Pd}−!]|[\s;][+-]\pL|[\s:.]+(asc|desc)(ending)?$|^(asc|desc)[(:]`)
 
 // order reads sortby and near. It takes further keys only if they say how ties are broken anyway.
 func (p params) order(oneArchive bool) (query.Order, *query.Basis, error) {
@@ -52,7 +59,8 @@ func parseSortKey(key string) (_ query.Order, _ *query.Basis, known bool) {
 	_, namesOrder := orders[field]
 	holdsText := record.IsCore(name) && !strings.HasSuffix(name, "_datetime")
 	isMember := slices.Contains([]string{"id", "collection", "geometry", "bbox"}, field)
-	return order, &query.Basis{Property: name}, name != "" && len(name) <= property.MaxName && !namesOrder && !holdsText && !isMember
+	isForeign := name == field && foreignOrder.MatchString(field)
+	return order, &query.Basis{Property: name}, name != "" && len(name) <= property.MaxName && !namesOrder && !holdsText && !isMember && !isForeign
 }
 
 func parseNear(texts []string) (near geo.Origin, err error) {

@@ -11,19 +11,32 @@ const anyOf = (alternatives: Record<string, string>): string => Object.values(al
 const typedTerm = new RegExp(anyOf(syntax.term), "gu");
 const foreignSyntax = new RegExp(anyOf(syntax.foreign), "u");
 const address = new RegExp(anyOf(syntax.address), "u");
+const minus = new RegExp(anyOf(syntax.minus), "u");
+const foreignAcross = new RegExp(anyOf(syntax.across), "u");
+
+function plainShape(character: string): string {
+  return Object.entries(syntax.shapes).find(([, others]) => others.includes(character))?.[0] ?? character;
+}
+
+function refuse(foreign: string): never {
+  throw new FieldError(
+    "q",
+    `“${foreign.trim()}” is not syntax that a search of words has: there are AND, OR, NOT, -word, parentheses, "phrases" and prefix*. ` +
+      "To test a property, use the Filter field. To find it as text, put it in double quotes.",
+  );
+}
 
 /** Quotes each plain word, since words side by side are a phrase to the API, and refuses syntax that the API lacks. */
-function plainWords(text: string): string {
-  return text.replace(/[“”„]/g, '"').replace(typedTerm, (term) => {
-    if (!term.startsWith('"') && foreignSyntax.test(term) && !address.test(term)) {
-      throw new FieldError(
-        "q",
-        `“${term}” is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. ` +
-          "To test a property, use the Filter field. To find it as text, put it in double quotes.",
-      );
-    }
-    if (/^(AND|OR|NOT)$|["*]/.test(term) || !/[\p{L}\p{N}]/u.test(term)) return term;
-    return term.startsWith("-") ? `-"${term.slice(1)}"` : `"${term}"`;
+function plainWords(typed: string): string {
+  const text = [...typed].map(plainShape).join("");
+  const across = foreignAcross.exec(text.replace(typedTerm, (term) => (term.startsWith('"') ? '""' : term)));
+  if (across) refuse(across[0]);
+  return text.replace(typedTerm, (term) => {
+    if (/^(AND|OR|NOT)$|^"/.test(term)) return term;
+    const word = term.replace(minus, "");
+    const sign = word === term ? "" : "-";
+    if (foreignSyntax.test(word) && !address.test(word)) refuse(term);
+    return sign + (word.includes("*") || !/[\p{L}\p{N}]/u.test(word) ? word.replaceAll(",", ".") : `"${word}"`);
   });
 }
 
@@ -44,10 +57,13 @@ function instant(text: string, field: "since" | "until"): string {
   return `${date.toJSON().slice(0, 10)}T23:59:59.999999Z`;
 }
 
-/** The entries of a field that is a list with commas. */
+/** The entries of a field that is a list with commas. One in double quotes may have commas of its own. */
 export function listOf(fields: URLSearchParams, name: string): string[] {
-  const entries = (fields.get(name) ?? "").split(",");
-  return entries.map((entry) => entry.trim()).filter(Boolean);
+  const entries = fields
+    .getAll(name)
+    .join(",")
+    .matchAll(/\s*["“]([^"”]*)["”]\s*(?=,|$)|[^,]+/g);
+  return [...entries].map(([whole, quoted]) => quoted ?? whole.trim()).filter(Boolean);
 }
 
 /** What a search and an aggregation share. */

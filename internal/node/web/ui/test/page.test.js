@@ -1,5 +1,6 @@
 // Uses the page as an analyst would. The tests share one cluster, and the last ones damage it.
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { chromium } from "playwright-core";
@@ -363,6 +364,25 @@ scenario("bad input is explained, and leaves no old answer", async (page) => {
     await page.goto(`/map/#${fields}`);
     await shows(page, "[data-status=failed] #verdict", message);
     assert.equal(await page.locator("#records li, #funnel li").count(), 0);
+  }
+});
+
+scenario("the map and the command read typed words alike", async (page) => {
+  const signs = [" ", ",", " -", " −", " - ", " !", " NOT ", " / "];
+  const operands = ["oil", "'oil", "#oi*", "«oil»", "(oil)", 'kind:"oil"'];
+  for (const q of signs.flatMap((sign) => operands.map((operand) => `erosion${sign}${operand}`))) {
+    const args = ["search", "--url", nodes[0].url, "--json", "--stem", "--limit", "25", "--", q];
+    const command = spawnSync(process.env.TIDEWATER ?? "", args, { encoding: "utf8" });
+    await page.goto("about:blank");
+    if (command.status === 2) {
+      await open(page, { q });
+      await shows(page, "[data-status=failed] #verdict", "is not syntax");
+      continue;
+    }
+    const [reply] = await Promise.all([page.waitForResponse("**/search"), open(page, { q })]);
+    /** @param {{features: {id: string}[]}} found */
+    const ids = (found) => found.features.map(({ id }) => id);
+    assert.deepEqual(ids(await reply.json()), ids(JSON.parse(command.stdout)), q);
   }
 });
 

@@ -1,0 +1,26 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// checkRepeats refuses a command line that gives two values to a flag which holds one. Only the last would count.
+func checkRepeats(cmd *cobra.Command, args []string) (repeated error) {
+	flags, given := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError), map[*pflag.Flag]string{}
+	flags.AddFlagSet(cmd.Flags())
+	err := flags.ParseAll(args, func(f *pflag.Flag, value string) error {
+		_, addsUp := f.Value.(pflag.SliceValue)
+		if earlier, ok := given[f]; ok && earlier != value && !addsUp {
+			repeated = fmt.Errorf("--%s is given twice, with different values, and takes only one", f.Name)
+		}
+		given[f] = value
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return repeated
+}
