@@ -45,7 +45,9 @@ func runAcceptLoss(dir string, out io.Writer) error {
 		return err
 	}
 	data := filepath.Join(dir, config.DataDir)
-	damage, err := salvage.AcceptLoss(vfs.OS(dir), vfs.OS(data), rand.Reader)
+	shelves, hangUp := accessFor(dir)
+	defer hangUp()
+	damage, err := salvage.AcceptLoss(vfs.OS(dir), vfs.OS(data), shelves, rand.Reader)
 	if errors.Is(err, vfs.ErrCorrupt) {
 		return fmt.Errorf("%w; restore a backup, or move %s away and run this again to start empty", err, data)
 	} else if err != nil {

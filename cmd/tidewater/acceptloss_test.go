@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/salvage"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/testing/clustertest"
 )
 
@@ -98,7 +99,7 @@ func TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently(t *testing.T) 
 			if now, _ := os.ReadFile(catalogue); !bytes.Equal(now, before) {
 				runtime.Goexit()
 			}
-		}}, rand.Reader)
+		}}, shelf.Access{}, rand.Reader)
 		t.Errorf("the command came to its end: %v", err)
 	})
 	command.Wait()

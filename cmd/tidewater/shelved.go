@@ -51,6 +51,12 @@ func wantedSetup(dir string, logged layout.Setup) (layout.Setup, error) {
 	return wanted, err
 }
 
+// accessFor is callerFor with wantedSetup.
+func accessFor(dir string) (_ shelf.Access, hangUp func()) {
+	host, hangUp := callerFor(dir)
+	return shelf.Access{Host: host, Wanted: func(logged layout.Setup) (layout.Setup, error) { return wantedSetup(dir, logged) }}, hangUp
+}
+
 func runShelfAcceptLoss(ctx context.Context, dir string, out io.Writer) error {
 	placed, err := placementIn(dir)
 	if err != nil {

@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/backup"
 	"tidewater/internal/replication/backup/s3"
-	"tidewater/internal/storage/shelf/layout"
 )
 
 func s3Flag(cmd *cobra.Command, file *string) {
@@ -84,9 +83,9 @@ func backUpInto(ctx context.Context, from backup.Source, o backupOptions, out io
 
 // fill restores a backup of either form into an empty data folder.
 func (o restoreOptions) fill(ctx context.Context, data vfs.FS, disk func(dir string) vfs.FS, archive string) (backup.Label, error) {
-	host, hangUp := callerFor(o.dir)
+	access, hangUp := accessFor(o.dir)
 	defer hangUp()
-	shelves := backup.Shelves{Host: host, Wanted: func(logged layout.Setup) (layout.Setup, error) { return wantedSetup(o.dir, logged) }}
+	shelves := backup.Shelves(access)
 	if !isBucket(o.from) && !isVault(o.from) && o.name+o.s3 == "" {
 		return backup.Restore(ctx, data, disk(o.from), archive, shelves)
 	}

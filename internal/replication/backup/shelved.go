@@ -82,11 +82,7 @@ func (s shelved) save(ctx context.Context, host shelf.Host, to *pool) error {
 }
 
 // Shelves says how a restore reaches an archive's shelves.
-type Shelves struct {
-	Host shelf.Host
-	// Wanted returns the shelves that the archive is to have, given those that it had.
-	Wanted func(layout.Setup) (layout.Setup, error)
-}
+type Shelves shelf.Access
 
 // restore puts each shelved segment of some restored data on one shelf, unless one has it, and replaces each copy that is damaged.
 // The node makes the other copies.
@@ -115,7 +111,7 @@ func (s Shelves) restore(ctx context.Context, data vfs.FS, from Place) error {
 		if usable != nil && !slices.Contains(usable, at) {
 			at = slices.MinFunc(usable, func(a, b int) int { return cmp.Compare(given[a], given[b]) })
 		}
-		listers := slices.Concat(census.Holders[seg.Digest], census.Damaged[seg.Digest])
+		listers := census.Listers(seg.Digest)
 		if len(listers) == 0 {
 			given[at] += seg.Size
 		}

@@ -2,6 +2,7 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"time"
@@ -10,13 +11,14 @@ import (
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/witness"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 )
 
 // AcceptLoss makes the data folder in home usable, and has the node's next start give up what that lacks. It returns
 // what was damaged. It may be cut short at any step, and repeated: no record is given up before the history tells the
 // mirror so, and the request in home tells the node.
-func AcceptLoss(home, data vfs.FS, entropy io.Reader) (damage []error, err error) {
+func AcceptLoss(home, data vfs.FS, shelves shelf.Access, entropy io.Reader) (damage []error, err error) {
 	var broken []string // small files that a node can go on without
 	if cause := mirror.FinishCopy(data); errors.Is(cause, vfs.ErrCorrupt) {
 		damage, broken = append(damage, cause), append(broken, datadir.SwapFile)
@@ -29,12 +31,12 @@ func AcceptLoss(home, data vfs.FS, entropy io.Reader) (damage []error, err error
 		}
 	}
 	announce := func(loses bool) error {
-		if err := mirror.AcceptLoss(data, entropy); err != nil {
+		if err := cmp.Or(store.NoteGoingBack(vfs.Sub(data, datadir.StoreDir)), mirror.AcceptLoss(data, entropy)); err != nil {
 			return err
 		}
 		return witness.AcceptLoss(home, loses || len(broken) > 0, time.Now())
 	}
-	inStore, err := store.Salvage(vfs.Sub(data, datadir.StoreDir), announce)
+	inStore, err := store.Salvage(vfs.Sub(data, datadir.StoreDir), shelves, announce)
 	if err == nil && len(inStore) == 0 {
 		err = announce(false)
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 )
 
@@ -55,7 +56,7 @@ func TestAcceptLossMayBeCutShortAtAnyStep(t *testing.T) {
 		cutShort = append(cutShort, home.Clone(), home.Crash(uint64(len(cutShort))))
 		return nil
 	})
-	must(AcceptLoss(home, vfs.Sub(home, "data"), rand.Reader))
+	must(AcceptLoss(home, vfs.Sub(home, "data"), shelf.Access{}, rand.Reader))
 
 	// start opens the store as a node does, and returns how many records it has.
 	start := func(step int, disk *vfs.Mem) int64 {
@@ -81,7 +82,7 @@ func TestAcceptLossMayBeCutShortAtAnyStep(t *testing.T) {
 	}
 	for step, disk := range cutShort {
 		start(step, disk.Clone())
-		must(AcceptLoss(disk, vfs.Sub(disk, "data"), rand.Reader))
+		must(AcceptLoss(disk, vfs.Sub(disk, "data"), shelf.Access{}, rand.Reader))
 		if left := start(step, disk); left != want {
 			t.Fatalf("step %d: %d records are left after a second attempt, and %d after one", step, left, want)
 		}
@@ -91,14 +92,14 @@ func TestAcceptLossMayBeCutShortAtAnyStep(t *testing.T) {
 func TestAcceptLossGivesUpADamagedSwap(t *testing.T) {
 	home, data := vfs.NewMem(), vfs.NewMem()
 	check(vfs.WriteFile(data, datadir.SwapFile, []byte("damaged")))
-	if damage := must(AcceptLoss(home, data, rand.Reader)); len(damage) != 1 || mirror.FinishCopy(data) != nil {
+	if damage := must(AcceptLoss(home, data, shelf.Access{}, rand.Reader)); len(damage) != 1 || mirror.FinishCopy(data) != nil {
 		t.Errorf("it found %v, and left %v", damage, data.Names())
 	}
 }
 
 func TestDamageThatCostsNoRecordLeavesEarlierTokensValid(t *testing.T) {
 	home, segment := damagedFolder(1)
-	damage := must(AcceptLoss(home, vfs.Sub(home, "data"), rand.Reader))
+	damage := must(AcceptLoss(home, vfs.Sub(home, "data"), shelf.Access{}, rand.Reader))
 	if request := must(vfs.ReadFile(home, "accept-loss")); len(damage) != 1 || strings.Contains(string(request), "gaps") {
 		t.Errorf("after %v in %s, the request is %q", damage, segment, request)
 	}

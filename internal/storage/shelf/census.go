@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/storage/shelf/layout"
@@ -8,6 +9,13 @@ import (
 
 // SurveyWithin is how long a shelf may take to say what it has, before it counts as down.
 const SurveyWithin = 5 * time.Second
+
+// Access says how a command reaches an archive's shelves.
+type Access struct {
+	Host Host
+	// Wanted returns the shelves that the archive is to have, given those that it had.
+	Wanted func(layout.Setup) (layout.Setup, error)
+}
 
 // Census is what some shelves have, for a command that runs beside the node.
 type Census struct {
@@ -34,4 +42,19 @@ func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
 		}
 	}
 	return census
+}
+
+// Listers returns the shelves that have a file, sound or not, or nil.
+func (c Census) Listers(file layout.Digest) []int {
+	return slices.Concat(c.Holders[file], c.Damaged[file])
+}
+
+// Silence returns the problem of the first of the shelves that is active and has not answered.
+func (c Census) Silence(shelves []layout.Shelf) error {
+	for at, err := range c.Problems {
+		if err != nil && shelves[at].Service == layout.Active {
+			return err
+		}
+	}
+	return nil
 }

@@ -36,8 +36,12 @@ const (
 	OpKeep    // Epoch, Digest, At (its size), Sources; a Description. The shelf copies the file unless it has a sound one
 	OpMerge   // Epoch, Parts, Written, Data (regions), At (the most docs in an output), Afresh; as in Merged.Append
 	OpDrop    // Epoch, Digest, At (its Held.Stamp); nothing
+	OpRemains // Digest, At; that piece as it lies, unchecked
+	// OpMend: Epoch, Digest, At (its size), Sources (with damaged copies), Data (its whole Part), Written, MayLose; as for
+	// OpMerge. If the copies together have the whole file, that is the output. If no record is left, there is none.
+	OpMend
 
-	lastOp = OpDrop
+	lastOp = OpMend
 )
 
 // Lane returns the connection that an operation uses.
@@ -76,6 +80,8 @@ type Request struct {
 	// Afresh has a merge take nothing from its inputs but their live records. It then has one output.
 	// A survey has the shelf give up all uploads, whoever began them.
 	Afresh bool
+	// MayLose lets a mending leave out the records that cannot be read.
+	MayLose bool
 }
 
 const (
@@ -98,6 +104,7 @@ const (
 	tagSource   = 14*wire.Field | blob // one for each
 	tagAfresh   = 15*wire.Field | number
 	tagWritten  = 16*wire.Field | number // one for each
+	tagMayLose  = 17*wire.Field | number
 )
 
 // Append appends r for ParseRequest.
@@ -111,6 +118,7 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagHits, r.Fetch.Hits), tagBytes, r.Fetch.Bytes)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagTransfer, r.Transfer), tagAt, r.At)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagEpoch, r.Epoch), tagAfresh, r.Afresh)
+	dst = wire.AppendFlag(dst, tagMayLose, r.MayLose)
 	unlessEmpty(tagParts, r.Parts)
 	unlessEmpty(tagData, r.Data)
 	unlessEmpty(tagPage, r.Page)
@@ -168,6 +176,8 @@ func ParseRequest(data []byte) (r Request, _ error) {
 			r.Sources = append(r.Sources, layout.ReadShelf(&f))
 		case tagWritten:
 			r.Written = append(r.Written, uint64(f.Int()))
+		case tagMayLose:
+			r.MayLose = f.Flag()
 		case tagAfresh:
 			r.Afresh = f.Flag()
 		default:
@@ -223,7 +233,7 @@ const (
 	Busy                             // nothing
 	LacksFiles                       // the index in Parts of each, as uvarints
 	LacksDeletions                   // likewise; the caller sends the whole of each list
-	Deposed                          // nothing
+	Deposed                          // the epoch that the shelf has seen, as a uvarint
 	Failed                           // the cause, as text
 )
 
@@ -242,11 +252,18 @@ func payloadOf(reply []byte) ([]byte, error) {
 	case LacksDeletions:
 		return nil, errLacksDeletions
 	case Deposed:
-		return nil, ErrDeposed
+		epoch, _ := binary.Uvarint(reply[1:])
+		return nil, DeposedBy(epoch)
 	default:
 		return nil, errors.New(string(reply[1:]))
 	}
 }
+
+// DeposedBy is ErrDeposed with the epoch that the shelf has seen, or zero if it does not say.
+type DeposedBy uint64
+
+func (DeposedBy) Error() string { return ErrDeposed.Error() }
+func (DeposedBy) Unwrap() error { return ErrDeposed }
 
 var errLacksDeletions = errors.New("it lacks some deletions")
 

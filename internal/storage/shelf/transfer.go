@@ -15,15 +15,15 @@ import (
 const (
 	// putBytes is how much of a file one OpPut carries.
 	putBytes = 1 << 20
-	// pieceWithin is how long a shelf may take to read or write one piece of a file.
-	pieceWithin = time.Minute
+	// PieceWithin is how long a shelf may take to read or write one piece of a file.
+	PieceWithin = time.Minute
 )
 
 // Download writes a shelf's copy of a segment to w. What it has written counts only if it returns no error.
 func Download(w io.Writer, host Host, from *layout.Shelf, digest layout.Digest, size int64, stop func() bool) error {
 	sum := sha256.New()
 	for piece, got := uint64(0), int64(0); got < size; piece++ {
-		data, err := Do(host, from, &Request{Op: OpRead, Within: pieceWithin, Digest: digest, At: piece}, stop)
+		data, err := Do(host, from, &Request{Op: OpRead, Within: PieceWithin, Digest: digest, At: piece}, stop)
 		if err == nil && len(data) == 0 {
 			err = blame(from, io.ErrUnexpectedEOF)
 		}
@@ -51,7 +51,7 @@ type Upload struct {
 
 // NewUpload starts an upload, which the caller seals or abandons.
 func (c *Client) NewUpload(to *layout.Shelf, stop func() bool) *Upload {
-	return &Upload{c.host, to, stop, Request{Op: OpPut, Within: pieceWithin, Transfer: c.transfers.Add(1)}, sha256.New()}
+	return &Upload{c.host, to, stop, Request{Op: OpPut, Within: PieceWithin, Transfer: c.transfers.Add(1)}, sha256.New()}
 }
 
 func (u *Upload) Write(data []byte) (n int, err error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/shelf"
 )
 
 // busyDisk lets a writer work before each file is read.
@@ -42,7 +43,7 @@ func TestCopyOfABusyStoreIsOneOfItsStates(t *testing.T) {
 
 func TestSalvageKeepsTheSoundFiles(t *testing.T) {
 	disk, want := filled(t, 4)
-	if damage, err := Salvage(disk, nil); damage != nil || err != nil {
+	if damage, err := Salvage(disk, shelf.Access{}, nil); damage != nil || err != nil {
 		t.Fatalf("a sound store: %v, %v", damage, err)
 	}
 	for _, name := range slices.DeleteFunc(disk.Names(), IsSpare) {
@@ -51,7 +52,7 @@ func TestSalvageKeepsTheSoundFiles(t *testing.T) {
 		if _, err := Verify(rotten); !errors.Is(err, vfs.ErrCorrupt) {
 			t.Fatalf("%s: %v", name, err)
 		}
-		damage, err := Salvage(rotten, nil)
+		damage, err := Salvage(rotten, shelf.Access{}, nil)
 		must(t, err)
 		_, err = Verify(rotten)
 		must(t, err)

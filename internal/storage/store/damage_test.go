@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/shelf"
 )
 
 // withLargeSegment returns a store whose one segment has many pages, and that file's name.
@@ -174,7 +175,7 @@ func TestSalvageGivesUpOnlyTheRecordsOfDamagedPages(t *testing.T) {
 				if !errors.Is(mendErr, vfs.ErrCorrupt) || !slices.Equal(before, disk.Names()) {
 					t.Fatalf("byte %d: %v left %v", at, mendErr, disk.Names())
 				}
-				_, err := Salvage(disk, nil)
+				_, err := Salvage(disk, shelf.Access{}, nil)
 				must(t, err)
 			}
 			got, err := contents(mustOpen(t, disk.Crash(at)))

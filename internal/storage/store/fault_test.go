@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/shelf"
 )
 
 // At every step of I/O a copy of the disk loses power and is reopened. With odd
@@ -176,7 +177,7 @@ func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
 	if reach, err := ReadReach(bad); reach.Last != m.seq || err != nil {
 		t.Errorf("the log reaches %+v, %v", reach, err)
 	}
-	_, err = Salvage(bad, nil)
+	_, err = Salvage(bad, shelf.Access{}, nil)
 	must(t, err)
 	for i := 15; i < 23; i++ { // those on the page
 		delete(m.bodies, fmt.Sprint(i, "-0"))

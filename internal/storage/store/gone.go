@@ -33,6 +33,7 @@ var ErrForgotten = errors.New("the archive no longer remembers the changes since
 // past is a snapshot's memory of changes. Later snapshots may append to its slices, and change no element.
 type past struct {
 	horizon uint64
+	loss    uint64     // the sequence at which records were last given up; see noteLoss
 	days    []day      // above the horizon
 	lists   []goneList // oldest first
 	recent  []byte     // the gone of the entries that are not flushed
@@ -218,6 +219,7 @@ const (
 	tagHorizon = 6*wire.Field | wire.Number | wire.Required
 	tagDays    = 7*wire.Field | wire.Blob | wire.Required
 	tagGone    = 8*wire.Field | wire.Blob | wire.Required
+	tagLoss    = 31*wire.Field | wire.Number
 )
 
 func (p *past) append(b []byte) []byte {
@@ -228,6 +230,7 @@ func (p *past) append(b []byte) []byte {
 	for _, l := range p.lists {
 		lists = appendNumbers(lists, l.file, l.size, l.last)
 	}
+	b = wire.AppendUint(b, tagLoss, p.loss)
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendUint(b, tagHorizon, p.horizon), tagDays, days), tagGone, lists)
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -100,7 +102,7 @@ func (image *Image) Close() (err error) {
 
 // IsMarker reports whether a file in a store's directory only says how a purge or a salvage stands there.
 func IsMarker(name string) bool {
-	return name == purgeAsked || name == purgeBegun || name == purgeDone || name == salvaging
+	return name == purgeAsked || name == purgeBegun || name == purgeDone || name == salvaging || slices.Contains(wishes, Wish(strings.TrimSuffix(name, vfs.DraftSuffix)))
 }
 
 // Digest identifies the content of a file that passes CheckFile.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/shelf"
 )
 
 // releasedStore returns the store in the backup that a release made, and its first segment.
@@ -60,7 +61,7 @@ func TestAReleasedSegmentBorrowsThePhraseBookThatItHasLost(t *testing.T) {
 	want, err := contents(mustOpen(t, disk.Clone()))
 	must(t, err)
 	spoil(t, disk, name, 0, 5*page, 0)
-	_, err = Salvage(disk, nil)
+	_, err = Salvage(disk, shelf.Access{}, nil)
 	must(t, err)
 	got, err := contents(mustOpen(t, disk))
 	must(t, err)

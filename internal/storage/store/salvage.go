@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
 )
 
 // Salvage makes a damaged store usable, at the price of records. It leaves out the records
@@ -19,12 +21,13 @@ import (
 // or has a file of a newer format, is refused.
 //
 // Before it changes what a damaged store holds it calls announce, unless that is nil, and goes on only if that succeeds.
-func Salvage(dir vfs.FS, announce func(loses bool) error) (damage []error, err error) {
-	return salvage(dir, true, announce)
+// It needs the archive's shelves only if commits are lost.
+func Salvage(dir vfs.FS, shelves shelf.Access, announce func(loses bool) error) (damage []error, err error) {
+	return salvage(dir, shelves, true, announce)
 }
 
 // Mend is Salvage for damage that costs no record. Any other is vfs.ErrCorrupt, and changes no record.
-func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, false, nil) }
+func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, shelf.Access{}, false, nil) }
 
 // salvager is a store that is being opened from what can be read of its files.
 type salvager struct {
@@ -34,9 +37,13 @@ type salvager struct {
 	damage  []error
 	listed  []listedSegment // the catalogue's, as they were found
 	made    []string        // new segments, which nothing names yet
+	access  shelf.Access
+	// gapped says that an entry is lost which the catalogue does not cover, and doubtful has the ids of those after it.
+	gapped   bool
+	doubtful []string
 }
 
-func salvage(dir vfs.FS, mayLose bool, announce func(loses bool) error) (damage []error, err error) {
+func salvage(dir vfs.FS, shelves shelf.Access, mayLose bool, announce func(loses bool) error) (damage []error, err error) {
 	if err := CheckFormats(dir); err != nil {
 		return nil, err
 	}
@@ -57,7 +64,7 @@ func salvage(dir vfs.FS, mayLose bool, announce func(loses bool) error) (damage 
 	if err != nil {
 		return nil, fmt.Errorf("nothing says which records were deleted: %w", err)
 	}
-	s := &salvager{Store: newStore(Config{FS: dir}, standardLimits), mayLose: mayLose, damage: damage, listed: c.segments}
+	s := &salvager{Store: newStore(Config{FS: dir}, standardLimits), access: shelves, mayLose: mayLose, damage: damage, listed: c.segments}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	names = append(names, c.files()...) // a lost file's number is not used again
 	s.numberAfter(names)
@@ -108,8 +115,12 @@ func (s *salvager) read(c *catalogue) error {
 	// The log is no longer one that a leader made, so it ends with what can be shown, and no earlier position is in it.
 	err = s.lose(r.show(math.MaxUint64))
 	next := s.revision()
+	if err == nil {
+		err = s.killDoubtful(next)
+	}
 	epoch := next.Position().Epoch
-	next.runs, next.past.horizon = s.newHistory(epoch), next.seq
+	next.runs = s.newHistory(epoch)
+	next.noteLoss()
 	s.publish(next)
 	s.tail.close()
 	s.tail.mark = entry.Mark{Epoch: epoch, Floor: next.seq, Shown: next.seq, Note: r.mark.Note}
@@ -157,6 +168,7 @@ func (s *salvager) redoRemains(l logged) error {
 		if err := s.redo(s.emptyEntryLocked().logged); err != nil {
 			return err
 		}
+		s.gapped = s.gapped || s.Seq() > s.catalogued
 	}
 	s.unloadReplayed()
 	e, err := decode(l)
@@ -175,6 +187,11 @@ func (s *salvager) redoRemains(l logged) error {
 	}
 	if err = s.reopen(e); err == nil {
 		err = s.showLocked(e.Seq)
+	}
+	for _, c := range slices.Concat(e.changes, e.replaced) {
+		if s.gapped {
+			s.doubtful = append(s.doubtful, c.id)
+		}
 	}
 	s.withdrawLocked()
 	return err

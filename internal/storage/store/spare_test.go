@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/shelf"
 )
 
 const page = 4096
@@ -168,7 +169,7 @@ func TestWideDamageToASegmentCostsOnlyTheRecordsOnIt(t *testing.T) {
 		harm(disk)
 		_, err := Mend(disk)
 		if what == "its start" { // which has records too
-			_, err = Salvage(disk, nil)
+			_, err = Salvage(disk, shelf.Access{}, nil)
 		}
 		must(t, err)
 		got, err := contents(mustOpen(t, disk))

@@ -20,6 +20,8 @@ func (c *Session) command(req *shelf.Request, parts []index.Part, stop func() bo
 		return c.survey(req)
 	case shelf.OpRead:
 		return c.readPiece(req)
+	case shelf.OpRemains:
+		return c.remains(req.Digest, req.At)
 	case shelf.OpEntries:
 		return c.nextEntries(req, stop)
 	case shelf.OpSketch:
@@ -47,6 +49,8 @@ func (c *Session) command(req *shelf.Request, parts []index.Part, stop func() bo
 	switch req.Op {
 	case shelf.OpKeep:
 		return encoded(c.fetch(req, stop))
+	case shelf.OpMend:
+		return c.mend(req, stop)
 	case shelf.OpMerge:
 		return c.merge(req, parts, stop)
 	default:

@@ -59,6 +59,9 @@ func (f *file) release() {
 func (s *Server) open(digest layout.Digest, load string) error {
 	f, name := &file{digest: digest, load: load, stamp: s.serial.Add(1)}, FileName(digest, load)
 	f.refs.Store(1)
+	s.mu.Lock()
+	tried := s.files[digest.Name()]
+	s.mu.Unlock()
 	alarm := func(cause error) {
 		if !f.damaged.Swap(true) {
 			s.cfg.Failed(fmt.Errorf("%s will be copied again if another shelf has it; check the disk: %w", name, cause))
@@ -70,7 +73,10 @@ func (s *Server) open(digest layout.Digest, load string) error {
 		f.Segment, err = index.Open(mapping)
 	}
 	if err != nil {
-		f.Segment = nil
+		if f.Segment = nil; tried != nil && tried.Segment == nil && tried.load == load {
+			f.release()
+			return nil
+		}
 		alarm(err)
 	} else {
 		f.OnDamage(func() { alarm(vfs.ErrCorrupt) })
@@ -102,7 +108,7 @@ func (s *Server) remove(f *file) error {
 	return s.cfg.Data.SyncDir(".")
 }
 
-// scan opens the files that have appeared in the folder, and forgets those that have gone from it.
+// scan opens the files that have appeared in the folder or have failed to open, and forgets those that have gone from it.
 func (s *Server) scan() error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
@@ -110,17 +116,18 @@ func (s *Server) scan() error {
 	if err != nil {
 		return err
 	}
-	known := map[layout.Name]bool{}
+	known, unopened := map[layout.Name]bool{}, map[string]bool{}
 	s.mu.Lock()
 	for name, f := range s.files {
 		if _, known[name] = slices.BinarySearch(names, FileName(f.digest, f.load)); !known[name] {
 			delete(s.files, name)
 			f.release()
 		}
+		unopened[FileName(f.digest, f.load)] = f.Segment == nil
 	}
 	s.mu.Unlock()
 	for _, name := range names {
-		if digest, load, ok := parseFileName(name); ok && !known[digest.Name()] {
+		if digest, load, ok := parseFileName(name); ok && (!known[digest.Name()] || unopened[name]) {
 			// Its writer may have died between renaming it and syncing that.
 			if err := errors.Join(s.cfg.Data.SyncDir("."), s.open(digest, load)); err != nil {
 				return err
@@ -149,7 +156,7 @@ func (s *Server) use(name layout.Name, now time.Duration) *file {
 		return nil
 	}
 	f.refs.Add(1)
-	f.heldUntil = now + shelf.HoldTime
+	f.heldUntil = max(f.heldUntil, now+shelf.HoldTime)
 	return f
 }
 

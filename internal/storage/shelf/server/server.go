@@ -173,7 +173,7 @@ func (s *Server) obey(epoch uint64, callers []layout.Key) error {
 	}
 	switch {
 	case epoch < s.orders.Epoch:
-		return shelf.ErrDeposed
+		return shelf.DeposedBy(s.orders.Epoch)
 	case epoch == s.orders.Epoch && slices.Equal(next.Callers, s.orders.Callers):
 		return nil
 	}

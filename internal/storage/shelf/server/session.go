@@ -182,12 +182,12 @@ func (s *Server) refusal(err error) []byte {
 		s.Stats.Lacking.Add(1)
 		return l
 	}
-	switch {
-	case errors.Is(err, index.ErrStopped):
+	if epoch, ok := errors.AsType[shelf.DeposedBy](err); ok {
+		return binary.AppendUvarint([]byte{byte(shelf.Deposed)}, uint64(epoch))
+	}
+	if errors.Is(err, index.ErrStopped) {
 		s.Stats.Shed.Add(1)
 		return []byte{byte(shelf.Busy)}
-	case errors.Is(err, shelf.ErrDeposed):
-		return []byte{byte(shelf.Deposed)}
 	}
 	s.Stats.Failed.Add(1)
 	s.cfg.Failed(err)
