@@ -25,7 +25,7 @@ FAULTS = [
     rule("A write does not seek what was shelved since", "store/shelvedids", "if t == b.shelved.seen {", "if b.shelved.seen != nil {"),
     rule("A replay kills shelved docs twice", "store/shelved", "e.Seq > s.catalogued && ", ""),
     rule("A purge passes over a shelf that is down", "shelf/shelver/purge", "\t\t\tswept = false\n", ""),
-    rule("An unpurged head lends its phrase book", "shelf/shelver/handover", "\t\tleaving.Like = nil\n", ""),
+    rule("An unpurged head lends its phrase book", "shelf/shelver/handover", "uploads, nil,", "uploads, leaving.Parts[0].Source.(*index.Segment),"),
     rule("Earlier settings are logged over later ones", "shelf/shelver/settings", "if s.Edition < logged.Edition {", "if false {"),
     rule("A mirror that is alone replaces no copy", "shelf/shelver/shelver", "} else if p.needsLeader() {", "} else if false {"),
     rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),

@@ -20,13 +20,6 @@ const (
 	SectionVersion = property.Version<<32 | PlaceVersion<<16 | WordVersion
 )
 
-// Reusable reports whether a merge may take on the summary of an input that has lost some records.
-// A union never narrows, so otherwise the merge reads the records that are left.
-func Reusable(docs, dropped int) bool {
-	const cheap = 1024
-	return dropped == 0 || docs > cheap && dropped < docs/8
-}
-
 // Write stores s. Numbers are varints, and times are in seconds. The segment around it has the version and the checksums.
 //
 //	length | gaps | cells | cells that are not used | steps | instruments | keywords | census

@@ -140,8 +140,8 @@ func (w *outlineWriter) finish() ([]byte, error) {
 }
 
 // censusServes reports whether a merge may take on the census of an input that has lost some docs. A census never
-// narrows, so otherwise it is taken anew. Tests replace it.
-var censusServes = summary.Reusable
+// narrows, so it would tell of those docs for good, though their ids may be hidden later. Tests replace it.
+var censusServes = func(_, dropped int) bool { return dropped == 0 }
 
 // reuseOutline reads what spares a merge the records of an input: which docs are restricted, and the census of the
 // public ones.

@@ -35,6 +35,7 @@ type catalogue struct {
 	past          past        // without its recent gone, which the logs have
 	clock         record.Time // as of seq
 	hidings       uint64
+	shelvesExpose uint64
 	released      bool // it was read from a file of ReleasedFormat
 }
 
@@ -54,6 +55,7 @@ const (
 	tagListed        = 5*wire.Field | wire.Blob | wire.Required
 	tagClock         = 9*wire.Field | wire.Number | wire.Required
 	tagHidings       = 24*wire.Field | wire.Number
+	tagShelvesExpose = 30*wire.Field | wire.Number
 	tagSenders       = 25*wire.Field | wire.Blob | wire.Required
 	tagShelved       = 11*wire.Field | wire.Number | wire.Required
 	tagShelvedRecent = 12*wire.Field | wire.Blob | wire.Required
@@ -87,6 +89,7 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 		b = wire.AppendBlob(wire.AppendUint(b, tagShelved, c.shelved.file), tagShelvedRecent, layout.AppendDocs(nil, c.shelvedRecent))
 	}
 	b = wire.AppendUint(wire.AppendUint(c.past.append(b), tagClock, c.clock), tagHidings, c.hidings)
+	b = wire.AppendUint(b, tagShelvesExpose, c.shelvesExpose)
 	if len(c.senders) > 0 {
 		b = wire.AppendNested(b, tagSenders, c.senders.append)
 	}
@@ -153,6 +156,8 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			c.removed = f.Uint()
 		case tagClock:
 			c.clock = record.Time(f.Bounded(math.MaxInt64))
+		case tagShelvesExpose:
+			c.shelvesExpose = f.Uint()
 		case tagHidings:
 			c.hidings = f.Uint()
 		case tagLog:

@@ -91,9 +91,12 @@ func (s *Store) Changes(snap *Snapshot, r *Result, req ChangeRequest) (c Changes
 	if c.End, c.Next.Point = open.End, open.End; from.Seq == open.End.Seq && from.Lapsed >= open.End.Lapsed {
 		return c, nil
 	}
-	gone, err := s.goneAfter(cmp.Or(from.Seq, snap.past.horizon), open, req.Reader)
-	if err != nil {
-		return c, err
+	// So others are not told those ids, which may be of records that are hidden now. The archive's own reader may forward them.
+	var gone []changes.Gone
+	if from.Seq != 0 || req.Reader == property.Own {
+		if gone, err = s.goneAfter(cmp.Or(from.Seq, snap.past.horizon), open, req.Reader); err != nil {
+			return c, err
+		}
 	}
 	view, looked := snap.For(req.Reader), gone[:min(len(gone), goneAtOnce)]
 	told, err := view.matchesAmong(r, looked, &req)

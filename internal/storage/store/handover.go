@@ -77,7 +77,6 @@ type Leaving struct {
 	// Parts are the segments that have some. Their other docs count as deleted.
 	Parts  []index.Part
 	Bounds []*index.Bounds
-	Like   *index.Segment // see index.Write
 	// Until is the last sort time, and Newest a sequence after which none was written.
 	Until  record.Time
 	Newest uint64
@@ -110,9 +109,6 @@ func (l *Leaving) choose(keep, most int64) (err error) {
 	snap := l.snap
 	if snap.Shelved().Fence != l.fence || snap.flushed < l.fence || snap.lineup.unpurged > 0 {
 		return ErrMovedOn
-	}
-	if like := snap.basis().like; like != nil {
-		l.Like = like.Segment
 	}
 	public := snap.For(property.Public)
 	if l.Clock = snap.clock; public.err != nil {

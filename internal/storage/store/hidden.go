@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/summary"
@@ -78,6 +79,14 @@ func (snap *Snapshot) For(reader property.Audience) View {
 // Records returns the number of live records.
 func (v View) Records() int64 { return liveIn(v.parts) + v.snap.Shelved().Records }
 
+// SearchHead is Search without the shelves, which have no hidden record.
+func (snap *Snapshot) SearchHead(r *Result, q *query.Query, p query.Page, f Fetch) error {
+	if snap.err != nil {
+		return snap.err
+	}
+	return r.Search(snap.parts, snap.archive, q, p, f, nil)
+}
+
 // HiddenRecords returns how many live records have each audience but Public.
 func (snap *Snapshot) HiddenRecords() (members, own int64) {
 	if !snap.Restricts() {
@@ -136,43 +145,6 @@ func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (source
 		}
 	}
 	return append(sources, snap.shelves.Lapsed(snap.Shelved(), from)...)
-}
-
-// A write hides a record if it replaces it by one with a narrower audience. The outline that the old record's segment stores
-// still tells its old audience of it, and a merge would hand that on. The segment is then exposing, and Maintain writes it anew
-// from its live records. An archive with shelved records needs a purge for that.
-
-// Hidings changes each time that Summaries has stopped covering a record that was hidden.
-func (snap *Snapshot) Hidings() uint64 { return snap.hidings }
-
-// hides reports whether a record with some audience has fewer readers than the one in a place of a draft.
-func (snap *Snapshot) hides(old place, audience property.Audience) bool {
-	return old.live && audience > snap.parts[old.part].AudienceOf(old.doc, snap.clock)
-}
-
-// noteHidden follows the removal from a draft of a record that was hidden.
-func (snap *Snapshot) noteHidden(part int) {
-	if snap.Shelved().Records > 0 {
-		return
-	}
-	snap.origins = slices.Clone(snap.origins)
-	if snap.origins[part].exposing = 1 + snap.parts[part].Deleted.Len(); snap.origins[part].segment == nil {
-		snap.hidings++ // a buffer is summarised from its live records
-	}
-}
-
-// hiddenByStaged returns the parts of a draft in which a staged write hides records.
-func (snap *Snapshot) hiddenByStaged(e *decoded) (parts map[int]bool, err error) {
-	if !e.seg.Restricts() {
-		return nil, nil
-	}
-	parts = map[int]bool{}
-	staged := e.parts()
-	return parts, index.FindIDs(staged, e.ids.keys, func(i, _ int, doc uint32) {
-		if old := e.ids.places[i]; snap.hides(old, staged[0].AudienceOf(doc, snap.clock)) {
-			parts[old.part] = true
-		}
-	})
 }
 
 // outlineAnew rewrites the smallest segment that is exposing, or in which many embargoes have lapsed, and reports whether it did.

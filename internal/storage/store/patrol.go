@@ -23,12 +23,13 @@ const (
 
 // patrol is the state of the work that no write calls for.
 type patrol struct {
-	mu          sync.Mutex
-	last        time.Duration // zero before the first round
-	resumed     bool          // it has looked for a purge that a restart cut short
-	purging     bool
-	lastOldFile uint64 // of the eras before that purge
-	weighed     int    // the part that was weighed last
+	mu            sync.Mutex
+	last          time.Duration // zero before the first round
+	resumed       bool          // it has looked for a purge that a restart cut short
+	purging       bool
+	lastOldFile   uint64 // of the eras before that purge
+	weighed       int    // the part that was weighed last
+	shelvesPurged uint64 // the table's PurgeDone, as it was last seen
 }
 
 // Patrol checks the next share of the store's files for damage, looks for a request to purge, and for a segment

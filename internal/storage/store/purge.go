@@ -90,6 +90,7 @@ func (s *Store) Purge(stop func() bool) error {
 
 // followPurge begins a purge that was asked for, or ends one that Maintain has carried out.
 func (s *Store) followPurge(p *patrol) error {
+	s.followPurgeOfShelves(p)
 	dir := s.cfg.FS
 	asked, err := exists(dir, purgeAsked)
 	switch {

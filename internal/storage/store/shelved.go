@@ -93,8 +93,15 @@ func (s *Store) showShelving(next *Snapshot, e entry.Entry) error {
 			return s.misfit(e.Seq, fmt.Errorf("%d records are handed over, and this machine has %d of them", c.Records(), left))
 		}
 		return err
-	case layout.EndPurge, layout.Outline:
+	case layout.EndPurge:
 		next.purges++
+	case layout.Outline:
+		if next.purges++; c.Fence >= next.shelvesExpose {
+			next.shelvesExpose = 0
+		}
+		if c.Fence != 0 {
+			next.hidings++
+		}
 	default:
 	}
 	return nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 )
 
@@ -92,14 +91,16 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 		found := e.ids.places
 		s.buffer.Begin(e.Seq)
 		for _, c := range e.changes {
+			var old place
 			if e.kills(c) {
-				old, changed := touched[c.id]
-				if !changed {
+				var changed bool
+				if old, changed = touched[c.id]; !changed {
 					old = found[0]
 				}
-				if killed, found = append(killed, old), found[1:]; c.record != nil && c.record.HasAccess {
-					narrowed = append(narrowed, replacement{old, c.record})
-				}
+				killed, found = append(killed, old), found[1:]
+			}
+			if c.record != nil && c.record.HasAccess {
+				narrowed = append(narrowed, replacement{old, c.record, len(e.shelved) > 0})
 			}
 			var now place
 			if c.record != nil {
@@ -117,10 +118,8 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 	if len(killed) > 0 {
 		next.remove(byPart(killed))
 	}
-	for _, r := range narrowed {
-		if next.hides(r.old, property.AccessOf(r.by).At(next.clock)) {
-			next.noteHidden(r.old.part)
-		}
+	for part := range next.hiddenByWrites(base.parts, narrowed) {
+		next.noteHidden(part)
 	}
 	s.publish(next)
 	return nil
@@ -130,6 +129,8 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 type replacement struct {
 	old place
 	by  *record.Record
+	// onShelves says that its entry kills shelved docs.
+	onShelves bool
 }
 
 func (s *Store) showStagedLocked(e *decoded) error {

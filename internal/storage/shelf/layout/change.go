@@ -41,7 +41,7 @@ const (
 	Adopt
 	// Lose gives up Removed and their records, on the operator's word.
 	Lose
-	// Outline replaces an Outline that this release cannot read.
+	// Outline replaces an Outline that this release cannot read, or that tells of records which were hidden up to the sequence Fence.
 	Outline
 
 	lastStep = Outline

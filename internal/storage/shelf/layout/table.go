@@ -54,7 +54,7 @@ type Service uint8
 const (
 	Active   Service = iota
 	Retiring         // it is given nothing, and its segments move to others
-	Retired          // it has no segment, and is never called
+	Retired          // it has no segment, and is called only to be emptied
 )
 
 // Shelf is a process that stores and searches segments for a head.

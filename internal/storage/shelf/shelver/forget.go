@@ -42,7 +42,7 @@ func (p *plan) forget() {
 		for _, name := range slices.Sorted(maps.Keys(w.surplus)) {
 			since := w.surplus[name]
 			settled := !p.running(func(j *job) bool { _, writes := j.writes[at]; return writes && j.began <= since })
-			if w.state == up && p.Shelves[at].Service != layout.Retired && settled && whole && p.now-since >= shelf.HoldTime && p.needless(at, w.files[name], since) {
+			if w.state == up && settled && whole && p.now-since >= shelf.HoldTime && p.needless(at, w.files[name], since) {
 				files = append(files, unused{at, w.files[name]})
 			}
 		}

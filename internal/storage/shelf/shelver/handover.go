@@ -118,10 +118,8 @@ func (j *job) deal(leaving *store.Leaving) (pieces []piece, moved [][]uint32, er
 		defer upload.Abandon()
 		pieces[i].copies, uploads[i], firsts[i] = []int{at}, upload, to
 	}
-	if j.base.PurgeBegun > 0 { // this machine may be one that has yet to be purged, with deleted words in its phrase books
-		leaving.Like = nil
-	}
-	if err := cut.Deal(0, uploads, leaving.Like, j.stopped); err != nil {
+	// The pieces borrow no phrase book, since the head's have the text of hidden and deleted records.
+	if err := cut.Deal(0, uploads, nil, j.stopped); err != nil {
 		return nil, nil, err
 	}
 	for i := range pieces {

@@ -42,7 +42,7 @@ func (p *plan) merge() {
 		case p.Live(segment) == 0:
 			empty = append(empty, segment)
 		case !placeable:
-		case p.Unpurged(segment) || p.onlyDamaged(seg):
+		case p.Unpurged(segment) || p.narrowing.exposing[seg.File] || p.onlyDamaged(seg):
 			p.startMerge(merging{alone, index.MaxDocs, true})
 		case len(p.confirmed(seg)) < p.Copies: // its repair comes first
 		case dead*wasteShare >= seg.Bounds.Docs || p.Dead > mostDead && dead == deadest || p.outdated(seg):

@@ -29,13 +29,13 @@ func (p *plan) purge() {
 		p.start(name, nil, func(j *job) error { return j.logAsIs(layout.Change{Step: layout.BeginPurge}) })
 	case p.PurgeDone == p.PurgeBegun:
 		if len(p.Segments) > 0 && !shelf.Readable(p.Outline) {
-			p.start("reading the outlines", nil, func(j *job) error { return j.outline(layout.Outline) })
+			p.start("reading the outlines", nil, func(j *job) error { return j.outline(layout.Change{Step: layout.Outline}) })
 		}
 	case slices.ContainsFunc(p.Segments, unpurged) || p.running(func(j *job) bool { return j.base.PurgeBegun < p.PurgeBegun || j.claimsAny(unpurged) }):
 	case p.sweptPurge != p.PurgeBegun:
 		p.sweptPurge, p.swept = p.PurgeBegun, p.now
 	case p.allSwept():
-		p.start(name, nil, func(j *job) error { return j.outline(layout.EndPurge) })
+		p.start(name, nil, func(j *job) error { return j.outline(layout.Change{Step: layout.EndPurge}) })
 	}
 }
 
@@ -47,7 +47,7 @@ func (j *job) claimsAny(match func(layout.Segment) bool) bool {
 func (p *plan) allSwept() bool {
 	swept := true
 	for at, w := range p.seen {
-		if p.Shelves[at].Service == layout.Retired {
+		if p.emptied(at) || p.Shelves[at].Service == layout.Retired && w.state == down && w.askedAt > p.swept {
 			continue
 		}
 		if w.heardAt <= p.swept {
@@ -68,8 +68,8 @@ func (p *plan) allSwept() bool {
 	return swept
 }
 
-// outline logs a step with the union of the outlines that the shelves give for the present segments.
-func (j *job) outline(step layout.Step) error {
+// outline logs a change with the union of the outlines that the shelves give for the present segments.
+func (j *job) outline(c layout.Change) error {
 	var union []byte
 	covered := map[*layout.File]bool{}
 	for {
@@ -88,12 +88,13 @@ func (j *job) outline(step layout.Step) error {
 		if union != nil && !shelf.Readable(union) {
 			return errors.New("the node and its shelves are of different releases")
 		}
-		_, err := j.log(step, func(snap *store.Snapshot) (*layout.Change, error) {
+		_, err := j.log(c.Step, func(snap *store.Snapshot) (*layout.Change, error) {
 			t := snap.Shelved()
 			if t.PurgeBegun != j.base.PurgeBegun || slices.ContainsFunc(t.Segments, func(seg layout.Segment) bool { return !covered[seg.File] }) {
 				return nil, store.ErrMovedOn
 			}
-			return &layout.Change{Outline: union}, nil
+			c.Outline = union
+			return &c, nil
 		})
 		if !errors.Is(err, store.ErrMovedOn) || j.table().PurgeBegun != j.base.PurgeBegun {
 			return err

@@ -69,6 +69,7 @@ type Shelver struct {
 	// swept is when the purge that began at sweptPurge was found to have replaced all segments.
 	swept      time.Duration
 	sweptPurge uint64
+	narrowing  narrowing
 	uncut      *layout.Placement // the last in which no cut was due
 	// balanced is the last in which no copy was worth moving, as of balancedAt.
 	balanced   *layout.Placement
@@ -129,6 +130,7 @@ func (s *Shelver) round() {
 		p.adopt()
 		p.handOver()
 		p.purge()
+		p.narrow()
 		if p.now >= p.loadingUntil {
 			p.merge()
 			p.balance()
@@ -344,7 +346,7 @@ func (p *plan) setUp() {
 		next, differs = p.settings.Over(p.Setup)
 	}
 	for at, known := range p.Shelves {
-		if w := p.seen[at]; known.Service == layout.Retiring && p.loads[at] == 0 && !p.busy(at) && (w.state == down || w.state == up && len(w.files) == 0) {
+		if w := p.seen[at]; known.Service == layout.Retiring && p.loads[at] == 0 && !p.busy(at) && (p.lost(at) || w.state == up && len(w.files) == 0) {
 			next.Shelves[at].Service, differs = layout.Retired, true
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	// second would take. So a restart moves nothing, and waiting at most doubles the time for which there is one copy.
 	leastAbsence = 10 * time.Second
 	copyRate     = 100 << 20
+	// retiredEvery is how often a shelf that was retired with files is looked for, so that it can be emptied.
+	retiredEvery = 5 * time.Second
 	// mostMade bounds Shelver.made.
 	mostMade = 4096
 )
@@ -31,6 +33,7 @@ type watch struct {
 	state   state
 	problem error         // why it is down
 	heardAt time.Duration // when the last survey that it answered began, or else when the watch did
+	askedAt time.Duration // when the last survey that has ended began
 	// surveyAt is when the next is due. None is while one is open.
 	surveyAt time.Duration
 	sketchAt time.Duration // likewise, for a sketch
@@ -56,6 +59,11 @@ func (p *plan) lost(at int) bool {
 	return w.state == down && p.now-w.heardAt > leastAbsence+time.Duration(p.loads[at]/copyRate)*time.Second
 }
 
+// emptied reports whether a shelf is retired, and has been seen to have no file.
+func (p *plan) emptied(at int) bool {
+	return p.Shelves[at].Service == layout.Retired && p.seen[at].state == up && len(p.seen[at].files) == 0
+}
+
 // survey asks each shelf that is due what it has. A leader also tells it who may call it, and what it is to have.
 func (p *plan) survey() {
 	callers := slices.Clone(p.cfg.Heads)
@@ -66,7 +74,7 @@ func (p *plan) survey() {
 	}
 	for at, w := range p.seen {
 		to := &p.Shelves[at]
-		if to.Service == layout.Retired || p.now < w.surveyAt {
+		if p.emptied(at) || p.now < w.surveyAt {
 			continue
 		}
 		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.epoch}
@@ -79,10 +87,13 @@ func (p *plan) survey() {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			before := w.state
+			w.askedAt = p.now
 			if w.surveyAt, w.state, w.problem = p.now+roundEvery/2, down, err; err == nil {
 				w.take(v, p.now, p.cfg.Host.Now(), placedOn(p.table(), at))
 			}
-			if w.state != before && !p.closed.Load() {
+			if to.Service == layout.Retired {
+				w.surveyAt = p.now + retiredEvery
+			} else if w.state != before && !p.closed.Load() {
 				p.announce(to, before, err)
 			}
 		})
