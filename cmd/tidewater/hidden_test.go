@@ -187,7 +187,7 @@ func TestVisibilitySticksToASource(t *testing.T) {
 		}
 	}
 	load(0, "2 added", 1)
-	load(0, "2 replaced", 0, "--visibility", "members")
+	load(0, "new setting to 2 records", 0, "--visibility", "members")
 	rows = "id,time,title\na,2020-01-01,plover nest\nb,2020-01-02,tern nest\nc,2020-01-03,gull nest\n"
 	load(0, "1 added, 0 replaced, 2 unchanged", 0)
 	o.holds("properties.tidewater:visibility", "members,members,own")

@@ -97,6 +97,10 @@ func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importe
 	l.Reject, l.Progress, l.Leaving = output.Reject, output.Progress, func(sources.Listed) {}
 	if l.DryRun {
 		l.Leaving = func(held sources.Listed) { printLeaving(out, held) }
+	} else if hidden, err := o.node.Restrict(ctx, l.Source); err != nil {
+		return importer.Report{}, fmt.Errorf("stopped with %s of the source hidden, and nothing loaded: %w", counted(hidden, "record"), err)
+	} else if hidden > 0 {
+		fmt.Fprintf(out, "Gave the new setting to %s that the source already had.\n", counted(hidden, "record"))
 	}
 	r, err := im.Load(ctx, &o.node.Uploader, l)
 	if err != nil && !l.DryRun {

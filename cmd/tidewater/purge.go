@@ -59,6 +59,10 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 			"A node also waits while its mirror lacks a write: start the mirror, or drop it. "+
 			"It waits for each shelf that is down, until that is back or retired.")
 	}).Stop()
+	saved, err := savedCopies(dir)
+	if err != nil {
+		return err
+	}
 	if err := purge(ctx, f); err != nil {
 		return err
 	}
@@ -66,8 +70,11 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 		if err := purgeShelves(ctx, dir); err != nil {
 			return fmt.Errorf("the node's own records are purged, but its shelves are not: %w", err)
 		}
+		if err := afterShelves(ctx, dir, out); err != nil {
+			return err
+		}
 	}
-	if err := dropSummaries(dir); err != nil {
+	if err := errors.Join(dropSummaries(dir), removeDurably(saved)); err != nil {
 		return err
 	}
 	others, err := leftByRestores(dir)

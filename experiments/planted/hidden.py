@@ -26,5 +26,5 @@ FAULTS = [
     Fault("Embargo: an archive that cannot end it answers", "search/answer/answerer.go", " || a.Overdue(a.readerOf(j))", "", READERS),
     Fault("Reader: any member's token shows own records", "search/answer/reader.go", "j.From.Member() == a.cfg.Admission.Self()", "true", READERS),
     Fault("Reader: an ask with no token is a member's", "search/answer/reader.go", "return property.Public", "return property.Members", READERS),
-    Fault("Source: new rows do not take its setting", "model/sources/access.go", "stored[r.mark], earlier, row", "stored[r.mark], row", COMMANDS),
+    Fault("Source: new rows do not take its setting", "model/sources/write.go", "if moves || w.Stored == nil {", "if moves {", COMMANDS),
 ]

@@ -48,7 +48,7 @@ func (c *converter) convert(r *row) (f feature) {
 	if f.err = c.item.read(r, c.format); f.err != nil {
 		return f
 	}
-	if c.isBackup {
+	if c.item.settleAccess(c.loadsInto); c.isBackup {
 		c.item.restore(&f)
 	} else if c.takesAsItIs(&c.item) {
 		c.item.restore(&f)

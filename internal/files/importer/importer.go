@@ -23,6 +23,8 @@ import (
 
 // Import is an open file, and the decisions about how to read it.
 type Import struct {
+	// loadsInto is the source of the Load that is under way, if any.
+	loadsInto string
 	// Choices are those decisions, for the user to check.
 	Choices []Choice
 

@@ -71,7 +71,7 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 			return err
 		}
 	}
-	l.hasAccess = slices.ContainsFunc(s.names, sources.IsAccess)
+	l.hasAccess = slices.ContainsFunc(s.names, bearsOnAccess)
 	s.names = slices.DeleteFunc(slices.Clone(s.names), sources.IsAccess) // an embargo is not the record's time
 	l.idNamed, l.textNamed = o.ID != "", len(o.Text) > 0
 	if l.id, err = im.chooseID(ctx, s); err != nil {

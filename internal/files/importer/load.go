@@ -131,6 +131,7 @@ func CheckSource(name string) error {
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
 	p := &plan{Import: im, to: to, load: &l, order: newRowOrder(to.Node.URL, l.Source)}
 	defer p.close()
+	im.loadsInto = l.Source
 	if l.Sync || !im.isBackup && (!l.Append || !im.layout.idNamed || im.layout.mayHaveCollections) {
 		if err := p.make(ctx); err != nil {
 			return report, err
@@ -142,6 +143,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		if err = p.checkLastRow(ctx); err == nil {
 			report.Refusal, err = p.possibleEdit(ctx)
 		}
+	}
+	if err == nil && report.Refusal == nil {
+		report.Refusal, err = p.exposure(ctx)
 	}
 	// A dry run goes on to list what a large delete would take.
 	if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {

@@ -32,7 +32,7 @@ type feature struct {
 	title, description, keywords, instruments           gjson.Result
 	marks, source                                       gjson.Result
 	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
-	hasExtras, hasAccess                                bool
+	hasExtras, hasAccess, hasMarks                      bool
 	hasNodesMember                                      bool // one that the node sets, and never stores
 }
 
@@ -51,6 +51,9 @@ func Parse(data []byte) (*Record, error) {
 		return nil, err
 	}
 	r, err := p.read(geo.WithHeights)
+	if err == nil {
+		err = p.checkAccessNames()
+	}
 	if err == nil {
 		err = p.writeBody(r)
 	}
@@ -101,7 +104,7 @@ func (p *parser) read(shapeOf func(gjson.Result) (geo.Shape, geo.Heights, error)
 	if err := p.split(wire.Lent(p.text)); err != nil {
 		return nil, err
 	}
-	r = &Record{HasExtras: p.hasExtras, HasAccess: p.hasAccess, Undated: p.datetime.Type == gjson.Null}
+	r = &Record{HasExtras: p.hasExtras, HasAccess: p.hasAccess, HasMarks: p.hasMarks, Undated: p.datetime.Type == gjson.Null}
 	if err := p.readID(r); err != nil {
 		return nil, err
 	}
@@ -178,6 +181,7 @@ func (p *parser) split(text string) error {
 			}
 		} else {
 			p.hasExtras, p.hasAccess = true, p.hasAccess || name == VisibilityProperty || name == EmbargoProperty
+			p.hasMarks = p.hasMarks || isMark(name)
 		}
 	}
 	return nil

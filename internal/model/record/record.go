@@ -50,6 +50,8 @@ type Record struct {
 	HasExtras, Undated bool
 	// HasAccess says that it has VisibilityProperty or EmbargoProperty.
 	HasAccess bool
+	// HasMarks says that it may have a property that tells where one of those came from.
+	HasMarks bool
 }
 
 // The properties that say who may see a record. Package property reads them.

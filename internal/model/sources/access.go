@@ -3,18 +3,29 @@ package sources
 import (
 	"cmp"
 	"encoding/json"
+	"math"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
 )
 
-// The properties in which each record remembers what was set for its source. So the setting is wherever the records are:
-// at both machines, and in every backup.
+// A record has two visibilities, its own and its source's, and the stricter holds. Only a write that names the record
+// changes the first, and only a setting of that source the second. Embargoes are alike.
+//
+// The value that holds is stored in the property that the archive enforces. The source's is stored in a mark beside it, and
+// so is wherever the records are: at both machines, and in every backup. The record's own has a mark only while the source's covers it.
 const (
-	VisibilityMark = "tidewater:source_visibility"
-	EmbargoMark    = "tidewater:source_embargo_until"
+	VisibilityMark    = "tidewater:source_visibility"
+	EmbargoMark       = "tidewater:source_embargo_until"
+	ownVisibilityMark = "tidewater:own_visibility"
+	ownEmbargoMark    = "tidewater:own_embargo_until"
 )
+
+// Marks are the properties that say where a record's visibility and embargo came from. They count only under the record's source.
+var Marks = []string{VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark}
 
 // NoEmbargo lifts a source's embargo, as the visibility public lifts its visibility.
 const NoEmbargo = "none"
@@ -24,7 +35,7 @@ type Access struct{ Visibility, Embargo string }
 
 // IsAccess reports whether a property only says who may see its record.
 func IsAccess(name string) bool {
-	return name == property.VisibilityName || name == property.EmbargoName || name == VisibilityMark || name == EmbargoMark
+	return name == property.VisibilityName || name == property.EmbargoName || slices.Contains(Marks, name)
 }
 
 // Check returns an error if a field means nothing. It takes the names that the user knows them by.
@@ -35,68 +46,119 @@ func (a Access) Check(visibility, embargo string) (err error) {
 	return cmp.Or(property.CheckVisibility(visibility, cmp.Or(a.Visibility, property.Public.String())), err)
 }
 
-// rule is how one of the two properties is set.
+// Parsed returns what the fields mean.
+func (a Access) Parsed() property.Access {
+	return property.Access{Visibility: audienceOf(a.Visibility), Embargo: record.Time(embargoRule.strictness(a.Embargo))}
+}
+
+func audienceOf(value string) property.Audience {
+	return property.AudienceNamed(cmp.Or(value, property.Public.String()))
+}
+
+// Stated returns the visibility and the embargo that a Feature says it has.
+func Stated(feature []byte) Access {
+	values := accessIn(feature)
+	return Access{values[property.VisibilityName], values[property.EmbargoName]}
+}
+
+// Own returns those that a stored record has whatever its source's are.
+func Own(stored []byte) Access {
+	values := accessIn(stored)
+	return Access{visibilityRule.read(values).own, embargoRule.read(values).own}
+}
+
+// rule is how one of the two properties is stored.
 type rule struct {
-	name, mark, lifted string
-	strictness         func(value string) int64
+	name, mark, ownMark string
+	lifted              string // the setting that ends a source's
+	of                  func(Access) string
+	strictness          func(value string) int64 // highest for a value that means nothing, which hides its record
 }
 
 var (
-	visibilityRule = rule{property.VisibilityName, VisibilityMark, property.Public.String(), func(value string) int64 {
-		return int64(property.AudienceNamed(cmp.Or(value, property.Public.String())))
-	}}
-	embargoRule = rule{property.EmbargoName, EmbargoMark, NoEmbargo, func(value string) int64 {
-		until, _ := property.ParseTime(value)
-		return int64(until)
-	}}
+	visibilityRule = rule{
+		property.VisibilityName, VisibilityMark, ownVisibilityMark, property.Public.String(),
+		func(a Access) string { return a.Visibility },
+		func(value string) int64 { return int64(audienceOf(value)) },
+	}
+	embargoRule = rule{
+		property.EmbargoName, EmbargoMark, ownEmbargoMark, NoEmbargo,
+		func(a Access) string { return a.Embargo },
+		func(value string) int64 {
+			until, typ := property.ParseTime(value)
+			if typ == 0 && value != "" && value != NoEmbargo {
+				return math.MaxInt64
+			}
+			return max(int64(until), 0)
+		},
+	}
+	rules = [...]rule{visibilityRule, embargoRule}
 )
 
-// Patch returns a JSON merge patch that gives an imported row its visibility and its embargo, or nil if it has those. The
-// row's id has a stored body, or nil. Earlier is what the source's other records remember.
-//
-// A row gets the stricter of its own value and its source's. One that has none keeps any that its record had of its own.
-func (a Access) Patch(row, stored []byte, earlier Access) []byte {
-	changes, is, was := map[string]any{}, accessIn(row), accessIn(stored)
-	visibilityRule.apply(changes, is, was, a.Visibility, earlier.Visibility)
-	if embargoRule.apply(changes, is, was, a.Embargo, earlier.Embargo); len(changes) == 0 {
-		return nil
+// stricter returns the first of two values that are equally strict, unless it is empty.
+func (r rule) stricter(a, b string) string {
+	if a == "" || r.strictness(b) > r.strictness(a) {
+		return b
 	}
-	patch, _ := json.Marshal(map[string]any{"properties": changes}) // strings always encode
-	return patch
+	return a
 }
 
-func accessIn(body []byte) map[string]string {
+// pair is a record's two values under one rule. Either may be empty.
+type pair struct{ own, source string }
+
+func (r rule) read(values map[string]string) pair {
+	p := pair{values[r.name], values[r.mark]}
+	if p.own == "" || p.source != "" && r.strictness(p.own) == r.strictness(p.source) {
+		p.own = values[r.ownMark]
+	}
+	return p
+}
+
+// carried is what a record takes to another source: the value that held, as its own.
+func (r rule) carried(p pair) pair { return pair{own: r.stricter(p.source, p.own)} }
+
+// accessIn returns the values of the properties that IsAccess names. Of a name that a record of 0.4.0 has twice, it takes the stricter.
+func accessIn(feature []byte) map[string]string {
 	values := map[string]string{}
-	for name, value := range gjson.GetBytes(body, "properties").ForEach {
-		if IsAccess(name.Str) {
-			values[name.Str] = value.Str
+	for name, value := range gjson.GetBytes(feature, "properties").ForEach {
+		for _, r := range rules {
+			if value.Type != gjson.Null && (name.Str == r.name || name.Str == r.mark || name.Str == r.ownMark) {
+				values[name.Str] = r.stricter(values[name.Str], cmp.Or(value.Str, value.Raw))
+			}
 		}
 	}
 	return values
 }
 
-func (r rule) apply(changes map[string]any, row, stored map[string]string, given, earlier string) {
-	value := row[r.name]
-	if given != "" && value == row[r.mark] { // an export has it only from its source
-		value = ""
-	}
-	if value == "" && stored[r.name] != stored[r.mark] {
-		value = stored[r.name]
-	}
-	set := cmp.Or(given, stored[r.mark], earlier, row[r.mark])
-	if set == r.lifted {
-		set = ""
-	}
-	if r.strictness(set) > r.strictness(value) {
-		value = set
-	}
-	for name, wanted := range map[string]string{r.name: value, r.mark: set} {
-		switch wanted {
-		case row[name]:
-		case "":
-			changes[name] = nil
-		default:
-			changes[name] = wanted
+// settle returns a JSON merge patch that stores a pair for each rule in a Feature, or nil if it has those. Choose is given the pair that it has.
+func settle(feature []byte, choose func(r rule, is pair) pair) []byte {
+	changes, is := map[string]any{}, accessIn(feature)
+	for _, r := range rules {
+		p := choose(r, r.read(is))
+		if p.source == r.lifted {
+			p.source = ""
+		}
+		holds := r.stricter(p.source, p.own)
+		if holds != p.source {
+			p.own = ""
+		}
+		for name, wanted := range map[string]string{r.name: holds, r.mark: p.source, r.ownMark: p.own} {
+			switch wanted {
+			case is[name]:
+			case "":
+				changes[name] = nil
+			default:
+				changes[name] = wanted
+			}
 		}
 	}
+	return patchOf(changes)
+}
+
+func patchOf[V any](properties map[string]V) []byte {
+	if len(properties) == 0 {
+		return nil
+	}
+	patch, _ := json.Marshal(map[string]any{"properties": properties}) // strings always encode
+	return patch
 }

@@ -45,7 +45,7 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 	own := source == rec.Source()
 	var marks []string // what an import adds to a row, which tells nothing of another's record
 	if !own {
-		marks = []string{record.SourceProperty, record.TextProperty}
+		marks = append([]string{record.SourceProperty, record.TextProperty}, Marks...)
 	}
 	// A stored body may leave out a box that a reader is given, and an export therefore has.
 	served := func(body []byte) gjson.Result { return gjson.ParseBytes(record.AppendItem(nil, body, "", "", "")) }

@@ -2,12 +2,14 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 	"tidewater/internal/storage/store"
 )
 
@@ -64,6 +66,14 @@ func (s *server) patched(snap *store.Snapshot, id string, patch gjson.Result, wa
 	}
 	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(record.Mended(old)), patch), id)
 	if err != nil {
+		return op, err
+	}
+	setting := &sourceSetting{snap: snap, source: op.Record.Source()}
+	access, err := sources.Write{Row: op.Record.JSON, Stored: old, Source: setting}.Patched(patch.Get("properties"))
+	if err != nil {
+		return op, badRequest("%v", err)
+	}
+	if err := cmp.Or(setting.err, patchRow(&op, access)); err != nil {
 		return op, err
 	}
 	op.If = func(stored []byte) bool { return bytes.Equal(stored, old) }

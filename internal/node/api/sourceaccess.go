@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/tidwall/gjson"
 
@@ -17,59 +18,126 @@ import (
 // The parameters by which an import sets who may see its source.
 const visibilityParam, embargoParam = "visibility", "embargo_until"
 
-// restrict gives the rows of an import the visibility and the embargo of their sources. Given is what the import itself sets.
+// restrict gives the rows of an import their visibility and their embargo. Given is what the import sets for their sources.
 func restrict(snap *store.Snapshot, rows []store.Op, given sources.Access) error {
-	if given == (sources.Access{}) && !snap.Restricts() && snap.Clock() == 0 {
+	if given == (sources.Access{}) && allPublic(snap, rows) {
 		return nil
 	}
-	earlier := map[string]sources.Access{}
-	for _, row := range rows {
-		if _, known := earlier[row.Record.Source()]; !known {
-			access, err := accessOf(snap, row.Record.Source())
-			if earlier[row.Record.Source()] = access; err != nil {
-				return err
-			}
-		}
+	return settleAccess(snap, rows, func(w sources.Write) []byte { return w.Imported(given) })
+}
+
+// restrictForwarded is restrict for another node's records.
+func restrictForwarded(snap *store.Snapshot, rows []store.Op) error {
+	if allPublic(snap, rows) {
+		return nil
 	}
-	patches, seen := make([][]byte, len(rows)), make([]bool, len(rows))
+	return settleAccess(snap, rows, sources.Write.Forwarded)
+}
+
+// wholeRecords returns a write of records that keep nothing of those that they replace, but for their sources' settings.
+func wholeRecords(ops []store.Op) batch {
+	if !slices.ContainsFunc(ops, func(op store.Op) bool { return op.Record.HasMarks || op.Record.Source() != "" }) {
+		return batch{ids: idsOf(ops), ops: ops}
+	}
+	return batch{ids: idsOf(ops), plan: func(snap *store.Snapshot) ([]store.Op, error) {
+		if allPublic(snap, ops) {
+			return ops, nil
+		}
+		return ops, settleAccess(snap, ops, sources.Write.Replaced)
+	}}
+}
+
+// allPublic reports whether neither an archive's records nor some rows have ever been restricted.
+func allPublic(snap *store.Snapshot, rows []store.Op) bool {
+	return !snap.Restricts() && snap.Clock() == 0 && !slices.ContainsFunc(rows, func(op store.Op) bool { return op.Record.HasAccess || op.Record.HasMarks })
+}
+
+// settleAccess applies to each row the patch that one of the methods of sources.Write gives for it.
+func settleAccess(snap *store.Snapshot, rows []store.Op, patchFor func(sources.Write) []byte) error {
+	settings, patches, seen := map[string]*sourceSetting{}, make([][]byte, len(rows)), make([]bool, len(rows))
+	var errSetting error
 	compare := func(i int, stored []byte) {
-		patches[i], seen[i] = given.Patch(rows[i].Record.JSON, stored, earlier[rows[i].Record.Source()]), true
+		source := rows[i].Record.Source()
+		if settings[source] == nil {
+			settings[source] = &sourceSetting{snap: snap, source: source}
+		}
+		patches[i], seen[i] = patchFor(sources.Write{Row: rows[i].Record.JSON, Stored: stored, Source: settings[source]}), true
+		errSetting = cmp.Or(errSetting, settings[source].err)
 	}
 	err := snap.GetAll(rows, compare)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if !seen[i] {
 			compare(i, nil)
 		}
-		if row := &rows[i]; patches[i] != nil {
-			if row.Record, err = parseRecord(appendPatched(nil, gjson.ParseBytes(row.Record.JSON), gjson.ParseBytes(patches[i]))); err != nil {
-				err = badRequest("%.200q: %v; nothing was written", row.ID, err)
-			}
-		}
+		err = patchRow(&rows[i], patches[i])
+	}
+	if errSetting != nil {
+		return notAcknowledged(errSetting)
 	}
 	return err
 }
 
-// accessOf returns the strictest settings that the records of a source remember. It passes over embargoes that have ended.
-func accessOf(snap *store.Snapshot, source string) (access sources.Access, err error) {
-	// find returns a mark of some record in which it passes a test, or "".
-	find := func(mark, test string) string {
-		var found store.Result
-		filter, failed := cql2.Text(`"` + mark + `" ` + test)
-		if err = cmp.Or(err, failed); err == nil {
-			err = snap.Search(&found, query.All(query.AnyTag(record.SourceTerm(source)), filter), query.Page{Limit: 1}, store.Fetch{Hits: 1, Bytes: record.MaxSize}, nil)
-		}
-		if err != nil || len(found.Hits) == 0 {
-			return ""
-		}
-		return gjson.GetBytes(found.Hits[0].Body, "properties."+gjson.Escape(mark)).Str
+func patchRow(row *store.Op, patch []byte) (err error) {
+	if patch == nil {
+		return nil
 	}
-	access.Visibility = cmp.Or(find(sources.VisibilityMark, "= 'own'"), find(sources.VisibilityMark, "= 'members'"))
-	for after := snap.Clock(); ; {
-		later := find(sources.EmbargoMark, fmt.Sprintf("> TIMESTAMP('%v')", after))
+	if row.Record, err = parseRecord(appendPatched(nil, gjson.ParseBytes(row.Record.JSON), gjson.ParseBytes(patch))); err != nil {
+		return badRequest("%.200q: %v; nothing was written", row.ID, err)
+	}
+	return nil
+}
+
+// sourceSetting is the sources.Setting of a source in a snapshot, or of none. It searches only when asked, and its answers count only while err is nil.
+type sourceSetting struct {
+	snap       *store.Snapshot
+	source     string
+	remembered *sources.Access
+	isNew      *bool
+	err        error
+}
+
+// Remembered passes over embargoes that have ended.
+func (s *sourceSetting) Remembered() sources.Access {
+	if s.remembered != nil {
+		return *s.remembered
+	}
+	s.remembered = &sources.Access{Visibility: cmp.Or(s.find(sources.VisibilityMark, "= 'own'"), s.find(sources.VisibilityMark, "= 'members'"))}
+	for after := s.snap.Clock(); ; {
+		later := s.find(sources.EmbargoMark, fmt.Sprintf("> TIMESTAMP('%v')", after))
 		until, _ := property.ParseTime(later)
 		if until <= after {
-			return access, err
+			return *s.remembered
 		}
-		access.Embargo, after = later, until
+		s.remembered.Embargo, after = later, until
 	}
 }
+
+// find returns a mark of some hidden record in which it passes a test, or "".
+func (s *sourceSetting) find(mark, test string) string {
+	if s.source == "" || !s.snap.Restricts() {
+		return ""
+	}
+	var found store.Result
+	filter, err := cql2.Text(`"` + mark + `" ` + test)
+	if s.err = cmp.Or(s.err, err); s.err == nil {
+		s.err = s.snap.SearchHead(&found, query.All(ofSource(s.source), filter), query.Page{Limit: 1}, store.Fetch{Hits: 1, Bytes: record.MaxSize})
+	}
+	if s.err != nil || len(found.Hits) == 0 {
+		return ""
+	}
+	return gjson.GetBytes(found.Hits[0].Body, "properties."+gjson.Escape(mark)).Str
+}
+
+func (s *sourceSetting) IsNew() bool {
+	if s.source == "" {
+		return false
+	}
+	if s.isNew == nil {
+		var found store.Result
+		s.err = cmp.Or(s.err, s.snap.Search(&found, ofSource(s.source), query.Page{Limit: 1}, store.Fetch{}, nil))
+		s.isNew = new(len(found.Hits) == 0)
+	}
+	return *s.isNew
+}
+
+func ofSource(source string) *query.Query { return query.AnyTag(record.SourceTerm(source)) }

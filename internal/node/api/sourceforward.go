@@ -45,11 +45,15 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 
 // readRows gives each record the sender's source, in place of any that it had there.
 func (f *forwarded) readRows() error {
-	patch := gjson.ParseBytes(append(appendString([]byte(`{"properties":{"`+sources.VisibilityMark+`":null,"`+sources.EmbargoMark+`":null,"`+record.SourceProperty+`":`), f.Source), "}}"...))
+	patch := gjson.ParseBytes(append(appendString([]byte(`{"properties":{"`+record.SourceProperty+`":`), f.Source), "}}"...))
 	f.reply.Invalid = map[string]string{}
 	for _, text := range f.Features {
 		feature := gjson.ParseBytes(text)
-		if rec, err := parseRecord(appendPatched(nil, feature, patch)); err != nil {
+		rec, err := parseRecord(text) // a patch would keep only the last of a name that is doubled
+		if err == nil {
+			rec, err = parseRecord(appendPatched(nil, feature, patch))
+		}
+		if err != nil {
 			f.reply.Invalid[feature.Get("id").String()] = err.Error()
 		} else {
 			f.rows = append(f.rows, store.Op{Kind: store.Upsert, ID: rec.ID, Record: rec})
@@ -92,7 +96,7 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 
 // planWrites returns the ops of an import, and the ids whose records those would change.
 func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing []string, _ error) {
-	if err := restrict(snap, f.rows, sources.Access{}); err != nil {
+	if err := restrictForwarded(snap, f.rows); err != nil {
 		return nil, nil, err
 	}
 	ops, result, err := planImport(snap, f.rows, sources.Intent{Forward: true})

@@ -30,6 +30,7 @@ const (
 	WriteTokenFile   = "write.token"
 	ReaderTokensFile = "reader.tokens"
 	DataDir          = "data"
+	SavedDir         = "saved" // what followed sources have deleted or replaced
 	PidFile          = "pid"
 	LogFile          = "log"
 )

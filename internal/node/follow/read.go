@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -53,6 +54,9 @@ func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes,
 	defer bug.Contain(&err)
 	to := &importer.Uploader{Node: node, Patience: time.Minute, Access: r.Access(), Waiting: func(error) {}}
 	if err := to.Connect(ctx); err != nil {
+		return done, err
+	}
+	if done.replaced, err = to.Restrict(ctx, r.Name); err != nil {
 		return done, err
 	}
 	if r.since != "" && time.Since(r.lastFull) < cmp.Or(r.FullEvery, defaultFullEvery) {
@@ -110,8 +114,10 @@ func (r *reader) read(ctx context.Context, to *importer.Uploader, since string, 
 	if !full && !slices.Equal(choices, r.choices) {
 		return extent, errUnlikeWhole
 	}
+	saved := filepath.Join(r.dir, config.SavedDir)
+	importer.ExpireSaved(saved)
 	report, err := im.Load(ctx, to, importer.Load{
-		Source: r.Name, Replace: r.Replace, Sync: full, Append: !full, DeleteMany: whole, NoBackup: r.NoBackup,
+		Source: r.Name, Replace: r.Replace, Sync: full, Append: !full, DeleteMany: whole, NoBackup: r.NoBackup, BackupDir: saved,
 		Reject:   func(row importer.BadRow) { bad = badRows{bad.count + 1, cmp.Or(bad.first, row.String())} },
 		Progress: func(int64) {}, Leaving: func(sources.Listed) {},
 	})

@@ -1,0 +1,19 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"tidewater/internal/model/sources"
+)
+
+// Restrict hides some of a source's stored records. It may be called again at any time.
+func (c Client) Restrict(ctx context.Context, archive string, r sources.Restriction) (result sources.Restricted, err error) {
+	err = c.exchange(ctx, "/collections/"+archive+"/restrict", r, &result)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
+		err = fmt.Errorf("the node runs a release that cannot hide all of a source, so upgrade it first: %w", err)
+	}
+	return result, err
+}

@@ -1,0 +1,169 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/client"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+)
+
+// A record keeps its own visibility and embargo under its id. An id that an import chose can change, with an edit of the row
+// or a new column. The row would then be added as a public record, so such an import is refused.
+
+// orphan is a record that the file lacks, and that is hidden by a value of its own.
+type orphan struct {
+	id, datetime string
+	derived      bool
+	own          property.Access
+	values       int
+	// Of the new rows that are most like it, covered is one that says who may see it, and bare one that does not.
+	covered, bare likeness
+}
+
+// likeness is how many of an orphan's values the row on some line has. The zero value stands for no row.
+type likeness struct{ line, shared int }
+
+// orphans finds them by their values, and by the spellings of their ids.
+type orphans struct {
+	all       []*orphan
+	byValue   map[uint64][]*orphan
+	byID      map[string][]*orphan
+	isPart    bool // the file is only a part of its source
+	prefix    string
+	firstBare map[bareRow]int // a line
+}
+
+// bareRow is a kind of new row, by whether its id is derived and by what it leaves unsaid.
+type bareRow struct{ derived, noVisibility, noEmbargo bool }
+
+func (b bareRow) exposes(o *orphan) bool {
+	return b.noVisibility && o.own.Visibility != property.Public || b.noEmbargo && o.own.Embargo != 0
+}
+
+// exposure says why a load might publish a hidden record under a new id, or returns nil.
+func (p *plan) exposure(ctx context.Context) (why, err error) {
+	if len(p.lacking) == 0 || p.shared >= p.rows.summary.Records || p.load.Append && p.strangers == 0 && !isDerived(p.lacking[0], p.options.IDPrefix) {
+		return nil, nil
+	}
+	found, err := p.findOrphans(ctx)
+	if err != nil || len(found.all) == 0 {
+		return nil, err
+	}
+	c, err := p.read(ctx, func(r *row, f *feature) {
+		if f.err == nil && !p.stored.has(f.id) && p.renamed[f.id] == "" {
+			found.compare(r.line, f)
+		}
+	})
+	for _, o := range found.all {
+		if line := found.exposedBy(o); line > 0 {
+			why = fmt.Errorf("the row on line %d is new, and would publish the hidden record %.60q if it is that one under another id. "+
+				"Say who may see each new row, in a column %s or %s, or else delete that record first", line, o.id, property.VisibilityName, property.EmbargoName)
+			break
+		}
+	}
+	return why, cmp.Or(err, c.ids.close())
+}
+
+func (p *plan) findOrphans(ctx context.Context) (*orphans, error) {
+	const clockError = 24 * time.Hour // by which this machine may be ahead of the archive
+	now := record.Time(time.Now().Add(-clockError).UnixMicro())
+	found := &orphans{byValue: map[uint64][]*orphan{}, byID: map[string][]*orphan{}, isPart: p.load.Append, prefix: p.options.IDPrefix, firstBare: map[bareRow]int{}}
+	hidden := client.Selection{Source: p.load.Source, Whole: true}
+	hidden.Search.Filter = fmt.Sprintf("%q IS NOT NULL OR %q IS NOT NULL", property.VisibilityName, property.EmbargoName)
+	return found, p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
+		for _, held := range part {
+			own := sources.Own(held.Record).Parsed()
+			if own.Embargo <= now {
+				own.Embargo = 0
+			}
+			if own != (property.Access{}) {
+				found.add(&orphan{id: held.ID, derived: isDerived(held.ID, found.prefix), own: own}, gjson.ParseBytes(held.Record))
+			}
+		}
+	})
+}
+
+func (s *orphans) add(o *orphan, rec gjson.Result) {
+	s.all, o.datetime = append(s.all, o), strings.Clone(rec.Get("properties.datetime").Str)
+	for value := range valuesOf(rec) {
+		s.byValue[value], o.values = append(s.byValue[value], o), o.values+1
+	}
+	for _, spelling := range oldSpellings(strings.TrimPrefix(o.id, s.prefix)) {
+		s.byID[spelling] = append(s.byID[spelling], o)
+	}
+}
+
+// valuesOf returns hashes of what a record says. A value that an import copies to another property counts once.
+func valuesOf(rec gjson.Result) map[uint64]bool {
+	values := map[uint64]bool{xxh3.HashString(rec.Get("geometry.coordinates").Raw): true}
+	for name, value := range rec.Get("properties").ForEach {
+		if !strings.HasPrefix(name.Str, "tidewater:") {
+			values[xxh3.HashString(value.String())] = true
+		}
+	}
+	return values
+}
+
+// compare notes a new row at each orphan that it is like.
+func (s *orphans) compare(line int, f *feature) {
+	const common = 200 // a value that more orphans have tells none of them apart, and counts as one that all have
+	rec := f.parsed()
+	stated := sources.Stated([]byte(rec.Raw))
+	kind := bareRow{f.derived, stated.Visibility == "", stated.Embargo == ""}
+	s.firstBare[kind] = cmp.Or(s.firstBare[kind], line)
+	shared, withAll := map[*orphan]int{}, 0
+	for value := range valuesOf(rec) {
+		if len(s.byValue[value]) > common {
+			withAll++
+			continue
+		}
+		for _, o := range s.byValue[value] {
+			if (o.derived || f.derived) && (!s.isPart || o.datetime == rec.Get("properties.datetime").Str) {
+				shared[o]++
+			}
+		}
+	}
+	if !f.derived && !s.isPart {
+		for _, spelling := range newSpellings(strings.TrimPrefix(f.id, s.prefix)) {
+			for _, o := range s.byID[spelling] {
+				shared[o] = o.values
+			}
+		}
+	}
+	for o, n := range shared {
+		best := &o.covered
+		if kind.exposes(o) {
+			best = &o.bare
+		}
+		if n+withAll > best.shared {
+			*best = likeness{line, n + withAll}
+		}
+	}
+}
+
+// exposedBy returns the line of a new row that may be an orphan and would be public, or 0. An edit can change every value, so
+// in a whole file any such row may be, unless the row that is most like the orphan says who may see it. A part holds no
+// edits of other parts, so there it takes a row that is nearly the same.
+func (s *orphans) exposedBy(o *orphan) (line int) {
+	switch {
+	case o.covered.shared > o.bare.shared, s.isPart && o.bare.shared < o.values-1:
+		return 0
+	case o.bare.line > 0:
+		return o.bare.line
+	}
+	for kind, first := range s.firstBare {
+		if (kind.derived || o.derived) && kind.exposes(o) && (line == 0 || first < line) {
+			line = first
+		}
+	}
+	return line
+}

@@ -1,0 +1,2 @@
+// Package hiddentest has the end-to-end tests of hidden and purged records.
+package hiddentest
