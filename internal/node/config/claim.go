@@ -47,6 +47,9 @@ func Claim(dir string) (release func(), err error) {
 	if err == nil {
 		err = os.Rename(pidFile+".new", pidFile)
 	}
+	if vfs.NoRoom(err) { // the lock names its holder too
+		_, err = os.Remove(pidFile), nil
+	}
 	if err != nil {
 		releaseData()
 		_ = lock.Close()

@@ -9,14 +9,14 @@ import (
 )
 
 // A log's spare is a second file with the same frames at the same places, from which Fill mends bad sectors. A frame
-// reaches it only once it is durable in the log, so it never has one that failed. It is not synced, so a loss of power
-// may take its newest sectors.
+// reaches it only once it is durable in the log, so it never has one that failed. It is synced in turn, so a loss
+// of power takes only a frame whose Append had not returned.
 
 // KeepSpare copies the log into an empty file, and each later frame too until the file fails to take one. It takes the file over.
 func (w *Writer) KeepSpare(file vfs.File) {
 	w.spare = file
 	_, err := io.Copy(file, io.NewSectionReader(w.file, 0, w.end))
-	w.dropSpareAfter(err)
+	w.syncSpareAfter(err)
 }
 
 // HasSpare reports whether a spare has been given every frame.
@@ -25,13 +25,13 @@ func (w *Writer) HasSpare() bool { return w.spare != nil }
 func (w *Writer) copyToSpare(frame []byte, at int64) {
 	if w.spare != nil {
 		_, err := w.spare.WriteAt(frame, at)
-		w.dropSpareAfter(err)
+		w.syncSpareAfter(err)
 	}
 }
 
-// dropSpareAfter ends the spare at an error, so that it takes none of the room that a full disk has left.
-func (w *Writer) dropSpareAfter(err error) {
-	if err != nil {
+// syncSpareAfter follows a write. It ends the spare at an error, so that it takes none of the room that a full disk has left.
+func (w *Writer) syncSpareAfter(err error) {
+	if err != nil || w.spare.Sync() != nil {
 		w.closeSpare()
 	}
 }

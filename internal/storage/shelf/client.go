@@ -97,6 +97,7 @@ type peer struct {
 	open     atomic.Int32 // calls that await a reply
 	waiting  atomic.Int64 // when the first call since its last reply was sent, plus one; or zero
 	pinged   atomic.Int64 // likewise for the first OpPing
+	calledAt atomic.Int64 // when its last call was sent
 	usual    [costs]atomic.Int64
 
 	mu sync.Mutex
@@ -114,9 +115,19 @@ func (p *peer) patience(class cost) time.Duration {
 	return leastPatience[class] + 4*time.Duration(p.usual[class].Load())
 }
 
+// lagsBehind reports whether a shelf's usual call would be a slow one for another, and for long enough to be noticed.
+func (p *peer) lagsBehind(other *peer) bool {
+	return time.Duration(p.usual[cheap].Load()) > Linger+other.patience(cheap)
+}
+
 // took moves the usual time of a class towards that of one call. One pause must not make the client patient for long.
 func (p *peer) took(class cost, d time.Duration) {
-	p.usual[class].Add((int64(min(d, p.patience(class))) - p.usual[class].Load()) / 16)
+	usual := p.usual[class].Load()
+	if class == cheap && d < time.Duration(usual)/4-Linger { // a slow spell has ended, and few calls come to show it
+		p.usual[class].Add(-usual / 2)
+		return
+	}
+	p.usual[class].Add((int64(min(d, p.patience(class))) - usual) / 16)
 }
 
 // silent reports whether a shelf seems to be down or paused. One that has owed a reply for a while may only be at a long

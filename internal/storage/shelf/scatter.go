@@ -78,9 +78,9 @@ type call struct {
 }
 
 // interval returns how soon to look whether a call is slow. It is the same for all of a wide wave, which then wakes its caller once.
-func (c *call) interval(p *peer) time.Duration {
+func (s *scatter) interval(c *call) time.Duration {
 	if c.class == cheap {
-		return p.patience(cheap)
+		return s.patience(c)
 	}
 	return pollEvery
 }
@@ -127,6 +127,8 @@ func (s *scatter) choose(segment int, now time.Duration) (best int) {
 		}
 		if s.silent(&s.table.Shelves[shelf], p, now) {
 			burden += silence
+		} else if s.avoids(p, segment, now) {
+			burden += silence / 2
 		}
 		if burden <= crowded {
 			return shelf
@@ -136,6 +138,25 @@ func (s *scatter) choose(segment int, now time.Duration) (best int) {
 		}
 	}
 	return best
+}
+
+// avoids reports whether another copy of a segment is much faster than a shelf. It is still tried now and then, to learn when that ends.
+func (s *scatter) avoids(p *peer, segment int, now time.Duration) bool {
+	const tryEvery = time.Second
+	return now < time.Duration(p.calledAt.Load())+tryEvery &&
+		slices.ContainsFunc(s.table.Segments[segment].Copies, func(other int) bool { return p.lagsBehind(s.peers[other]) })
+}
+
+// patience returns how long a call may take before it is slow. It goes by the fastest copy, since a shelf that is always slow is never
+// slower than usual, and leaves the others half of the time.
+func (s *scatter) patience(c *call) time.Duration {
+	least := min(s.peers[c.shelf].patience(c.class), (s.deadline-c.sentAt)/2)
+	for _, other := range s.table.Segments[c.segments[0]].Copies {
+		if s.peers[c.shelf].lagsBehind(s.peers[other]) {
+			least = min(least, s.peers[other].patience(c.class))
+		}
+	}
+	return max(least, leastPatience[cheap])
 }
 
 // begin starts on a question. No call of an earlier one may be open.
@@ -177,7 +198,9 @@ func (s *scatter) call(c *call, now time.Duration) {
 	for _, segment := range c.segments {
 		s.copies[segment].asked |= s.bit(segment, c.shelf)
 	}
-	c.sentAt, c.slowAt, s.calls = now, now+c.interval(p), append(s.calls, c)
+	c.sentAt = now
+	c.slowAt, s.calls = now+s.interval(c), append(s.calls, c)
+	p.calledAt.Store(int64(now))
 	s.Stats.Calls.Add(1)
 	if s.spare.Load() < hedgeEvery*hedgeBurst {
 		s.spare.Add(1)
@@ -317,9 +340,9 @@ func (s *scatter) hedge(now time.Duration) (next time.Duration) {
 	next = s.deadline
 	for _, c := range s.calls {
 		if p := s.peers[c.shelf]; now >= c.slowAt {
-			c.slowAt = now + c.interval(p)/2
+			c.slowAt = now + s.interval(c)/2
 			silent, before := s.silent(&s.table.Shelves[c.shelf], p, now), len(s.calls)
-			if (silent || now-c.sentAt >= p.patience(c.class) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
+			if (silent || now-c.sentAt >= s.patience(c) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
 				c.slowAt = s.deadline
 				if s.Stats.Hedges.Add(1); !silent {
 					s.spare.Add(-hedgeEvery * int64(len(s.calls)-before))

@@ -50,6 +50,7 @@ func readEssentials(dir vfs.FS, file uint64) []byte {
 func (s *Store) keepSpare(log *commitlog.Writer, name string) {
 	if file, err := s.cfg.FS.Create(spareOf(name)); err == nil {
 		log.KeepSpare(file)
+		_ = s.cfg.FS.SyncDir(".") // nothing depends on a spare
 	}
 }
 
@@ -66,6 +67,12 @@ func (s *Store) noteSpares(names []string) {
 	})
 	if !equalsSpare(s.cfg.FS, catalogueName) {
 		s.unsaved.Store(true)
+	}
+	for _, name := range s.shelved.names() {
+		if !equalsSpare(s.cfg.FS, name) { // the next save then writes both anew
+			s.shelved.table = nil
+			s.unsaved.Store(true)
+		}
 	}
 }
 

@@ -58,6 +58,7 @@ type machine struct {
 	server     *server.Server // nil while it is stopped
 	session    *server.Session
 	paused     bool
+	lag        time.Duration // of its replies
 }
 
 func inRig(t *testing.T, shelves int, headRecords int64, test func(*rig)) {
@@ -118,6 +119,11 @@ func (r *rig) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func(
 	r.mu.Unlock()
 	if m.server == nil {
 		done(nil, shelf.ErrUnreachable)
+	} else if m.lag > 0 {
+		return m.session.Handle(bytes.Clone(request), func(reply []byte) {
+			reply = bytes.Clone(reply)
+			time.AfterFunc(m.lag, func() { done(reply, nil) })
+		})
 	} else if !m.paused {
 		return m.session.Handle(bytes.Clone(request), func(reply []byte) { done(bytes.Clone(reply), nil) })
 	}

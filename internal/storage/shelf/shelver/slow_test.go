@@ -1,0 +1,35 @@
+package shelver
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/store"
+)
+
+func TestSearchesLeaveAShelfThatGetsSlowByDegreesAndReturnToIt(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(600)
+		snap := r.head.Snapshot()
+		defer snap.Release()
+		for _, lags := range [][2]time.Duration{{0, 0}, {10, 0}, {30, 0}, {100, 0}, {300, 0}, {1000, 0}, {0, 0}, {0, 30}, {0, 100}} {
+			for i, lag := range lags {
+				r.change(i, func(m *machine) { m.lag = lag * time.Millisecond })
+			}
+			const searches = 200
+			var took time.Duration
+			for i := range searches {
+				began := time.Now()
+				r.must(snap.For(property.Own).SearchWithin(new(store.Result), query.All(), query.Page{Limit: 600, Count: i%4 == 0}, store.Fetch{}, shelf.Patience{Within: 900 * time.Millisecond}))
+				took += time.Since(began)
+				time.Sleep(40 * time.Millisecond)
+			}
+			if took/searches > 25*time.Millisecond {
+				r.Errorf("with lags of %d ms a search takes %v", lags, took/searches)
+			}
+		}
+	})
+}
