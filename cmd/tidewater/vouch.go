@@ -27,7 +27,8 @@ records come back. It counts for this start alone, and overrules no loss that
 the node or a witness knows of.
 
 A running node that has lost touch with its witnesses stops answering too. This
-command lets it answer, and export, until it hears from them again.`,
+command lets it answer, and export, until it hears from them again. It does not
+if the node is paired, since its mirror may have taken writes meanwhile.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runVouch(dir, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &dir, "the node's folder")

@@ -185,7 +185,14 @@ func (n *Node) onceOpen(opened *atomic.Bool, links link.Node) link.Node {
 			n.member.LinkDown(id)
 		}
 	}
-	links.Defers = func() bool { return !opened.Load() || n.member.Witness.Status().State.MayBeACopy() }
+	links.Defers = func() bool { return !opened.Load() || n.member.Witness.Status().Defers }
+	links.Yields = func() bool { return !opened.Load() || n.member.Witness.Status().Yields }
+	var refusals twinRefusals
+	links.Declined = func(by wire.MachineID) {
+		if opened.Load() && refusals.prove(time.Now(), by.Member(), n.chain.Current(), n.member.Self.ID) {
+			n.stop(errOriginalRuns(n.member.Self.Archive))
+		}
+	}
 	return links
 }
 

@@ -71,7 +71,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Clock: cfg.Clock, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
+		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated,
 	})
 	m.stager = mirror.NewStager(&m.Errands, m.Store, background)
 	host{m}.Opened(nil)

@@ -126,6 +126,12 @@ func (m *Mirror) followRoster() {
 	}
 }
 
+// unseated is as in a mirror.FollowerConfig.
+func (m *Mirror) unseated() bool {
+	_, admitted := m.Self()
+	return m.Chain() != nil && !admitted && m.Register() == nil
+}
+
 // instruct gives the register what the roster says.
 func (m *Mirror) instruct() {
 	s := m.serving.Load()

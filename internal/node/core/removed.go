@@ -55,6 +55,11 @@ func noneReached(known *roster.Roster, self string, req *planner.Request) covera
 	return c
 }
 
+// mayLackMirrorsWrites reports whether a removed member's mirror may have acknowledged an entry after seq. No witness says so any more.
+func (m *Member) mayLackMirrorsWrites(seq uint64) bool {
+	return (m.paired() || m.Register.Status().Open) && (m.Leader == nil || !m.Leader.EndedBy(seq))
+}
+
 // searchDisk has no witnesses to confirm the disk, and goes by the node's own note of its last write.
 func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner.Result, error) {
 	deadline := m.cfg.Clock().Mono + req.Deadline
@@ -62,6 +67,9 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 	snap := m.Store.Snapshot()
 	defer snap.Release()
 	err := m.HoldsAcknowledged(snap.Seq())
+	if err == nil && m.mayLackMirrorsWrites(snap.Seq()) {
+		err = errors.New("its mirror may have taken writes that it lacks. Start the mirror, or stop both and run 'tidewater export --dir' on each folder, which says where that ends")
+	}
 	page, seen, patience := req.Page, snap.For(req.Reader()), shelf.Patience{Stop: stop}
 	if err == nil && page.Order == query.Relevance && page.After == nil {
 		page.Weights, err = weightsOf(seen, req.Query, patience)

@@ -37,7 +37,7 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 	}
 	r := new(restorer)
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Foreign: chain != nil && !acknowledged.Accepting() && hasForeignLog(cfg, chain.Current()), Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
+		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Foreign: chain != nil && !acknowledged.GivesUpMirror() && HasForeignLog(cfg.Data, cfg.Key, chain.Current()), Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
 		Witnessed: chain != nil && cfg.Pledge == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(cfg.Data),
 		Behind:    func(seq uint64) error { return witness.NoteBehind(cfg.Home, seq) },
 		Replacing: func() error {
@@ -60,9 +60,10 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 	return r, nil
 }
 
-func hasForeignLog(cfg *ProcessConfig, r *roster.Roster) bool {
-	mark, _ := store.LastMark(vfs.Sub(cfg.Data, datadir.StoreDir)) // the Restorer meets any damage too
-	return isForeign(mark, cfg.Key, r)
+// HasForeignLog reports whether a data folder has an open register from under another key or charter.
+func HasForeignLog(data vfs.FS, key ed25519.PrivateKey, r *roster.Roster) bool {
+	mark, _ := store.LastMark(vfs.Sub(data, datadir.StoreDir)) // the Restorer meets any damage too
+	return isForeign(mark, key, r)
 }
 
 func isForeign(mark entry.Mark, key ed25519.PrivateKey, r *roster.Roster) bool {
@@ -76,7 +77,7 @@ func (m *Member) checkForeignLog() error {
 		return nil
 	}
 	acknowledged, err := witness.ReadAcknowledged(m.cfg.Home)
-	if err == nil && !acknowledged.Accepting() {
+	if err == nil && !acknowledged.GivesUpMirror() {
 		return mirror.ErrForeign
 	}
 	return err

@@ -40,6 +40,8 @@ type FollowerConfig struct {
 	// Process tells this process from any other with the mirror's key.
 	Process uint64
 	Clock   clock.Clock // for the store
+	// Unseated, if set, reports that the stored roster does not admit this mirror, and that it has left its register.
+	Unseated func() bool
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
 	Mend func() bool
 	// Reserve, if set, is what Data draws on when the disk is full. The node is then told how much room there is beside it.
@@ -371,6 +373,9 @@ func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 			f.current.Store(true)
 			f.cfg.Log.Info("in step with the node", "write", reply.Seq)
 		}
+	}
+	if f.cfg.Unseated != nil && f.cfg.Unseated() {
+		reply.Ended = new(lastEntry(f.store, f.store.Last()))
 	}
 	if reserve := f.cfg.Reserve; reserve != nil {
 		forDeletes := datadir.ReserveSize(f.store.SegmentBytes())

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
 
@@ -80,8 +81,9 @@ type Leader struct {
 	status  Status
 	waiting []*Ticket // not yet part of a round
 
-	room atomic.Int64 // as the mirror last reported it
-	hold hold
+	room  atomic.Int64 // as the mirror last reported it
+	hold  hold
+	ended atomic.Pointer[register.Point] // as the mirror last reported it
 	// confirmed is the last batch that the mirror has said it stores, and named says that a Standing has been Named.
 	confirmed atomic.Uint64
 	named     atomic.Bool
@@ -163,7 +165,7 @@ func (l *Leader) Tick(now clock.Instant) time.Duration {
 	}
 	if s := l.session; s != nil && !s.greeted && !l.cfg.Standing().Second {
 		s.greeted = true
-		send(s.conn, message{Hello: &hello{l.history.last().ID}})
+		send(s.conn, message{Hello: &hello{Run: l.history.last().ID}})
 	}
 	if l.session != nil && l.session.shipping {
 		if err := l.ship(now); err != nil {

@@ -3,6 +3,7 @@ package mirror
 import (
 	"time"
 
+	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
 
@@ -81,6 +82,8 @@ type stored struct {
 	Room *int64 `cbor:"4,keyasint,omitempty"`
 	// Held is how much of the last Ship's Hold the mirror has. One of an earlier release sends none.
 	Held *int64 `cbor:"5,keyasint,omitempty"`
+	// Ended is the last entry of a mirror that its roster does not admit, and that therefore takes no write of its own.
+	Ended *register.Point `cbor:"6,keyasint,omitempty"`
 }
 
 // listing is the vital files of a data folder at one moment.

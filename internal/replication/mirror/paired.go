@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/entry"
+	"tidewater/internal/storage/store"
 )
 
 // While the two machines are paired, their register decides which entries each has. A session then only carries its messages,
@@ -83,6 +84,16 @@ func (l *Leader) followPairing() {
 // Unconfirmed reports whether a mirror that is level has yet to confirm some of the store's commits.
 func (l *Leader) Unconfirmed() bool {
 	return l.Status().Level && l.confirmed.Load() < l.cfg.Store.Seq()
+}
+
+func lastEntry(s *store.Store, seq uint64) register.Point {
+	return register.Point{Epoch: s.RunOf(seq).Epoch, Seq: seq}
+}
+
+// EndedBy reports whether the mirror has said that it takes no more writes of its own, and has no later entry than the node's at seq.
+func (l *Leader) EndedBy(seq uint64) bool {
+	ended := l.ended.Load()
+	return ended != nil && !ended.After(lastEntry(l.cfg.Store, seq))
 }
 
 // shipBare sends a round that has no commits.

@@ -147,7 +147,7 @@ func (r *Restorer) handle(now clock.Instant, e event) error {
 		if err := r.learnRoster(m.Welcome); err != nil {
 			return err
 		}
-		return r.compare(now, &m.Welcome.Survey, r.otherAlliance(m.Welcome))
+		return r.compare(now, &m.Welcome.Survey, m.Welcome.Roster, r.otherAlliance(m.Welcome))
 	case r.fetcher == nil:
 		return errOutOfTurn
 	}
@@ -195,8 +195,14 @@ func (r *Restorer) learnRoster(w *welcome) error {
 }
 
 // ErrForeign keeps a node from opening data whose register is of another charter, until it has met its mirror.
-var ErrForeign = errors.New("this data is from under another charter or key, where its mirror may have taken writes without it. Start that mirror, and name it in " +
-	"this node's settings. If its copy is gone, stop the node and run `tidewater accept-loss`")
+var ErrForeign = errors.New("this data is from under another charter or key, where its mirror may have taken writes without it. " +
+	"Under a new charter, start that mirror, and name it in this node's settings. Under a new key, put the data back and drop the mirror first; " +
+	"if the old key is already removed, take the data of the later machine, as `tidewater export --dir` shows it. " +
+	"If this is that data, or the mirror's is gone, stop the node and run `tidewater accept-loss --without-mirror`")
+
+// errOldRoster keeps a node with a foreign register waiting until its mirror has its roster.
+var errOldRoster = errors.New("the mirror could still take writes under its old roster. Stop it, copy this node's roster.pem into its folder, " +
+	"delete the file `roster` there if there is one, and start it")
 
 // errOtherAlliance stops a folder that is older than its mirror's from choosing between their charters.
 var errOtherAlliance = errors.New("the mirror has a later copy than this node, and its roster is of another alliance, or of other stewards. Copy the steward's current roster.pem " +
@@ -215,7 +221,7 @@ func (r *Restorer) otherAlliance(w *welcome) bool {
 	return len(ours.Members) <= pledge.MinWitnesses
 }
 
-func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool) error {
+func (r *Restorer) compare(now clock.Instant, theirs *survey, theirRoster uint64, otherAlliance bool) error {
 	if err := r.check(); err != nil {
 		return err
 	}
@@ -237,6 +243,10 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool
 	behind = behind || r.cfg.Refill && theirs.mayRefill(ours) || r.cfg.Foreign && theirs.outruns(ours)
 	if otherAlliance && (behind || overtaken) {
 		return errOtherAlliance
+	}
+	// The node forgets a foreign register when it opens. The mirror must have left that for good by then, or it could still lead it.
+	if r.cfg.Foreign && (theirRoster == 0 || !r.cfg.Chain.Current().Includes(theirRoster)) {
+		return errOldRoster
 	}
 	if !behind {
 		f.dropStaged()

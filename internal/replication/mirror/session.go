@@ -188,6 +188,7 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 	}
 	l.noteRoom(now, reply)
 	l.confirmed.Store(reply.Seq)
+	l.ended.Store(reply.Ended)
 	var last *round
 	for range reply.Ships {
 		f := s.flights[0]

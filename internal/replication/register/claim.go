@@ -47,7 +47,7 @@ func (m *Machine) wantsLead(now clock.Instant) bool {
 
 // givesUp reports whether the operator has given up whatever the best tail has beyond this log.
 func (m *Machine) givesUp() bool {
-	return m.best != &noTail && min(m.best.Epoch, m.best.Tick) <= m.mandate.GivesUp && m.mandate.GivesUp > 0 && m.mandate.Want.Final
+	return m.best != &noTail && !m.best.lastEntry().After(m.mandate.GivenUp) && m.mandate.GivesUp > 0 && m.mandate.Want.Final
 }
 
 // lossAccepted reports whether the operator has given up every epoch that this machine knows of, but for its own claims since.

@@ -146,23 +146,13 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 	return leased, led
 }
 
-// needsNoLease reports whether the machine may read on other grounds.
-func (m *Machine) needsNoLease(now clock.Instant) bool {
-	if !m.state.leases() || m.wentBack() || m.own().before(m.best.Position) {
-		return false
-	}
-	if !m.open() {
-		return m.mandate.Fresh
-	}
-	// The operator's word first gives the witnesses and the other machine a moment to say otherwise.
-	vouched := m.vouchedAt != never && m.reached(now, m.vouchedAt+renewEvery) && !m.own().before(m.other.holds)
-	if vouched && m.terms.ended(m.shown) && !m.state.Leads() {
-		m.reveal(m.synced.Seq) // any of it may have been acknowledged
-	}
-	return vouched
+// needsNoLease reports whether the machine may read since its register has yet to begin.
+func (m *Machine) needsNoLease() bool {
+	return m.state.leases() && !m.wentBack() && !m.own().before(m.best.Position) && !m.open() && m.mandate.Fresh
 }
 
 // Vouch gives the operator's word that this folder is the archive's newest, and that no other process acts for it.
+// No operator can know what a second machine has done that is out of reach, so that gives no lease. See whenIn for what it does.
 func (m *Machine) Vouch() {
 	m.update(func(now clock.Instant) { m.vouchedAt, m.regrant = now.Mono, true })
 }

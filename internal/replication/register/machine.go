@@ -72,8 +72,10 @@ type Mandate struct {
 	Fresh, Unasked bool
 	// SawEnd says that the process which last ran in this folder is known to have ended.
 	SawEnd bool
-	// GivesUp, unless it is zero, is the last epoch or tick whose entries the operator has given up.
+	// GivesUp, unless it is zero, says that the operator has accepted a loss, and is the last epoch that can have begun by then.
+	// GivenUp is the last entry that the machine had reported as lacking by then. No later one may be lost.
 	GivesUp uint64
+	GivenUp Point
 }
 
 // Machine is one machine's part in its archive's register. It is safe for concurrent use, but for two runs of one job.

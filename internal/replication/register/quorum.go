@@ -115,10 +115,11 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 	switch {
 	case why >= toRead:
 		return at
-	case m.vouchedAt != never || m.lossAccepted():
+	case m.vouchedAt != never && m.mandate.Want.Second == Key{} || m.lossAccepted(): // the operator has dropped the second machine, or its writes
 		return longAgo
 	}
-	if byOther, standing := of(&m.other); standing == Voting {
+	// A second machine that has had no lease may be an old copy, unless the operator vouches.
+	if byOther, standing := of(&m.other); standing == Voting || standing == Abstaining && m.vouchedAt != never {
 		return min(at, byOther)
 	}
 	return at

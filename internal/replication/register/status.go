@@ -42,6 +42,8 @@ type Stance struct {
 	Alone bool
 	// Unheard says that a machine is Stranded, and that its former witnesses could end that by answering.
 	Unheard bool
+	// Lacks is the last entry that a first machine knows of while it is Behind, and otherwise zero.
+	Lacks Point
 	// Holders counts the witnesses of a Sole machine for which Holder is not zero.
 	Holders int
 	// Answers says that the machine had a lease, or needed none.
@@ -58,7 +60,7 @@ func (m *Machine) publish(now clock.Instant) {
 	next := Status{Floor: min(m.floor, m.shown), Mirrored: min(m.shown, m.other.receipt.holds.Seq), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
 	next.Stance = Stance{
 		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
-		Paired: terms.Paired, InStep: m.inStep(now), Linked: m.cfg.Link.Up(), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(now),
+		Paired: terms.Paired, InStep: m.inStep(now), Linked: m.cfg.Link.Up(), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(),
 	}
 	if newest != &noSetup && m.shown > newest.Seq {
 		next.Settled = terms.Setups[0].Number
@@ -68,6 +70,9 @@ func (m *Machine) publish(now clock.Instant) {
 			runs := func(l Lease) bool { return !l.OfSecond && l.Age < leaseTime }
 			return p.heard.fresh(now) && !slices.ContainsFunc(p.heard.leases, runs), p.heard.standing
 		})
+	}
+	if m.first && m.state == Behind {
+		next.Lacks = m.best.lastEntry()
 	}
 	next.Backed = m.state.Leads() && !slices.ContainsFunc(m.witnesses, func(p *peer) bool { return p.heard.fresh(now) && p.heard.standing != Voting })
 	next.Unheard = m.state == Stranded && m.agree(m.judged(), toClaim, func(p *peer) (bool, Standing) {

@@ -28,6 +28,12 @@ func (p Position) older(o Position) bool {
 	return cmp.Or(cmp.Compare(p.Epoch, o.Epoch), cmp.Compare(p.Seq, o.Seq), cmp.Compare(p.Shown, o.Shown), cmp.Compare(p.Floor, o.Floor)) < 0
 }
 
+// Point names an entry by the epoch in which it was made, and its sequence. Unlike a Position, it is the same in every log that has the entry.
+type Point struct{ Epoch, Seq uint64 }
+
+// After reports whether p was made later than o.
+func (p Point) After(o Point) bool { return p.Epoch > o.Epoch || p.Epoch == o.Epoch && p.Seq > o.Seq }
+
 // The fields of a Position, within a tail or a message.
 const (
 	positionEpoch = 4*wire.Field | wire.Number | wire.Required
@@ -129,6 +135,8 @@ func parseTail(signed []byte) (*Tail, error) {
 	}
 	return t, f.Err()
 }
+
+func (t *Tail) lastEntry() Point { return Point{t.runOf(t.Seq).Epoch, t.Seq} }
 
 // runOf returns the run of an entry from the floor on.
 func (t *Tail) runOf(seq uint64) entry.Run {

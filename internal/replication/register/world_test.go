@@ -268,7 +268,7 @@ func (h *host) instruct() {
 		mandate.Pledged = []*Setup{new(h.world.before), new(h.world.want)}
 	}
 	if mandate.LeastNumber = h.world.leastNumber; h.givesUp {
-		mandate.GivesUp, mandate.Want.Final = MaxEpoch, true
+		mandate.GivesUp, mandate.GivenUp, mandate.Want.Final = MaxEpoch, Point{Epoch: MaxEpoch}, true
 	}
 	if h.Machine != nil {
 		h.SetMandate(mandate)

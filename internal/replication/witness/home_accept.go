@@ -14,7 +14,7 @@ import (
 
 // acceptFile is the request that accept-loss leaves beside the mark. Its first line is the Birth of acceptAnchor, an empty
 // file that goes when the request does, so that a copy shows. Its second has the fields of an acceptance, as "true 7884000",
-// and its third the tick.
+// its third the tick, and its fourth the rest, as "7884001 12 false".
 const acceptFile, acceptAnchor = "accept-loss", "accept-loss.0"
 
 // acceptance is the operator's word that the node may go on from whatever its disk holds.
@@ -28,7 +28,24 @@ type acceptance struct {
 	// tick is the clock's when the request was made, or 0 with upTo. Quick restarts take incarnations ahead of the clock, and a
 	// folder that has lost its mark cannot know how far. So upTo grows to cover each process that turns out to have started by then.
 	tick uint64
+	// entries is the last entry of a register that is given up: the last that the node had acknowledged, or had reported as
+	// lacking. The mirror may go on acknowledging others after the request, and no clock can say which those are.
+	entries register.Point
+	// withoutMirror also gives up whatever a mirror took under another key or charter, which nobody can report.
+	withoutMirror bool
 }
+
+// noteLack keeps the last entry that the node has been Behind, until it has caught up or gone on without.
+func (w *Witness) noteLack(n *notes) {
+	if w.logged.Lacks.After(n.Lacks) {
+		n.Lacks = w.logged.Lacks
+	} else if w.logged.State == register.Leading || w.logged.State == register.Serving {
+		n.Lacks = register.Point{}
+	}
+}
+
+// lacksMore reports whether the register has an entry that the data lacks, and that a pending request does not give up.
+func (w *Witness) lacksMore() bool { return w.accepting && w.logged.Lacks.After(w.entries) }
 
 // A process's nonce tells at which tick it started: the top leadBits say how far its incarnation is ahead of that. They
 // count only if the next tagBits are leadTag, since an earlier release draws all of a nonce at random.
@@ -94,10 +111,35 @@ func AcceptLoss(home vfs.FS, gaps bool, now time.Time) error {
 	}
 	tick := register.TickAt(now.UnixMicro())
 	upTo := max(v.incarnation, v.written.incarnation, v.missing.incarnation, tick)
+	n, err := readNotes(home)
+	if err != nil {
+		return err
+	}
+	a := acceptance{gaps: gaps || earlier.gaps, upTo: upTo, tick: tick, entries: n.Lacks}
+	for _, p := range []position{v.written, v.missing} {
+		if own := (register.Point{Epoch: p.incarnation, Seq: p.seq}); own.After(a.entries) {
+			a.entries = own
+		}
+	}
+	return a.leaveIn(home)
+}
+
+// AcceptLossOfMirror widens the request that AcceptLoss has just made. See acceptance.
+func AcceptLossOfMirror(home vfs.FS) error {
+	a, err := readAcceptance(home)
+	if err != nil {
+		return err
+	}
+	a.withoutMirror = true
+	return a.leaveIn(home)
+}
+
+func (a acceptance) leaveIn(home vfs.FS) error {
 	if err := makeEmpty(home, acceptAnchor); err != nil {
 		return err
 	}
-	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n%d\n", home.Stat(acceptAnchor).Birth(), gaps || earlier.gaps, upTo, tick))
+	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n%d\n%d %d %t\n",
+		home.Stat(acceptAnchor).Birth(), a.gaps, a.upTo, a.tick, a.entries.Epoch, a.entries.Seq, a.withoutMirror))
 }
 
 func readAcceptance(home vfs.FS) (acceptance, error) {
@@ -107,11 +149,11 @@ func readAcceptance(home vfs.FS) (acceptance, error) {
 	}
 	a := acceptance{accepting: err == nil}
 	birth, text, _ := strings.Cut(string(content), "\n")
-	if fields, _ := fmt.Sscan(text, &a.gaps, &a.upTo, &a.tick); fields < 2 {
+	if fields, _ := fmt.Sscan(text, &a.gaps, &a.upTo, &a.tick, &a.entries.Epoch, &a.entries.Seq, &a.withoutMirror); fields < 2 {
 		a.gaps = true // which is safe to assume
 	}
 	if birth == "" || birth != home.Stat(acceptAnchor).Birth() {
-		a.upTo, a.tick = 0, 0
+		a = acceptance{accepting: a.accepting, gaps: a.gaps}
 	}
 	return a, err
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/register"
 )
 
 // notesFile lies beside the mark, and exists only while there is something to note.
@@ -22,6 +23,8 @@ type notes struct {
 	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see ward_amnesia.go.
 	ForgotUpTo uint64
 	Behind     behind
+	// Lacks is the last entry of its register that the node has found its data to lack; see home_accept.go.
+	Lacks register.Point
 }
 
 // takeover says whether a process that was not seen to end may still be answering.
@@ -91,5 +94,6 @@ func (w *Witness) saveNotes() error {
 			n.Roster = w.roster.Version()
 		}
 		w.noteRemovals(n)
+		w.noteLack(n)
 	})
 }

@@ -35,6 +35,7 @@ func PledgesManifest(data vfs.FS) bool {
 type Acknowledged struct {
 	written, missing position
 	accepting        bool
+	withoutMirror    bool
 	known            bool
 	generation       uint64
 	mirrored         uint64 // see NoteBehind
@@ -52,7 +53,7 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 		return a, err
 	}
 	a.accepting, a.written, a.missing = request.accepting, v.written, v.missing
-	a.generation = v.generation
+	a.generation, a.withoutMirror = v.generation, request.withoutMirror
 	a.known = v.passed > 0 || v.written != position{}
 	n, err := readNotes(home)
 	a.mirrored = n.Behind.seq(v)
@@ -64,6 +65,9 @@ func (a Acknowledged) Known() bool { return a.known }
 
 // Accepting reports whether accept-loss takes effect at the next start.
 func (a Acknowledged) Accepting() bool { return a.accepting }
+
+// GivesUpMirror reports whether that also gives up what a mirror took under another key or charter.
+func (a Acknowledged) GivesUpMirror() bool { return a.withoutMirror }
 
 // Seq returns the sequence number of the last acknowledged write.
 func (a Acknowledged) Seq() uint64 { return a.written.seq }

@@ -64,6 +64,7 @@ type pairer struct {
 type terms struct {
 	roster                 *roster.Roster
 	own, pending, agreedTo *pledge.Pledge
+	givenUp                register.Point
 
 	incarnation, spent, givesUp, leastSeq, shown       uint64
 	governs, mayLead, mayBegin, final, isFresh, sawEnd bool
@@ -186,7 +187,7 @@ func (w *Witness) instruct(now clock.Instant, governs, announced bool) {
 		t.governs, t.mayLead = w.phase != fenced && w.origin() > 0, w.phase == checked && announced
 		t.final, t.isFresh, t.sawEnd = w.wantsClosing(), w.pairing == fresh, !w.takingOver
 		if t.mayBegin = w.newestPledge().Paired && (t.pending == nil || t.pending == t.agreedTo || t.final); w.waives(0) {
-			t.givesUp = w.upTo
+			t.givesUp, t.givenUp = w.upTo, w.entries
 		}
 		if w.phase == lost && w.missing.namesEntryOf(w.cfg.Store) {
 			t.shown = w.missing.seq
@@ -206,7 +207,7 @@ func (w *Witness) mandate(t *terms) register.Mandate {
 		return m
 	}
 	m.Governs, m.MayLead, m.MayBegin, m.LeastEpoch, m.LeastSeq = true, t.mayLead, t.mayBegin, t.incarnation+1, t.leastSeq
-	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp, m.Shown = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp, t.shown
+	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp, m.GivenUp, m.Shown = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp, t.givenUp, t.shown
 	for _, p := range []*pledge.Pledge{t.own, t.pending} {
 		if p != nil {
 			m.Pledged = append(m.Pledged, &register.Setup{Number: p.Number, Witnesses: keysOf(t.roster, p.Witnesses)})

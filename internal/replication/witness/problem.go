@@ -44,10 +44,10 @@ func (w *Witness) describe(state register.State) string {
 	case register.Stranded:
 		if w.logged.Unheard {
 			return "recovering: this node's witnesses were reset, and it goes on once enough of the former ones answer, or its mirror if that has not restarted. " +
-				"If they are gone for good, and the mirror took no writes while this node was away, run `tidewater vouch --dir NODE_DIR`"
+				"If they are gone for good, connect the mirror and run `tidewater vouch --dir NODE_DIR`. If that is gone too, drop it first: any writes that it took alone are then lost"
 		}
 		return "recovering: nobody can confirm that this node's disk is current, since " + register.ErrStranded.Error() +
-			". If the mirror is gone or has restarted, and took no writes while this node was away, run `tidewater vouch --dir NODE_DIR`"
+			". If the mirror has restarted, connect it and run `tidewater vouch --dir NODE_DIR`. If it is gone, drop it first: any writes that it took alone are then lost"
 	default:
 		return ""
 	}

@@ -32,6 +32,8 @@ func (w *Witness) standing() register.State {
 		return register.Lost
 	case !w.sole:
 		return register.Checking
+	case paired && w.lacksMore():
+		return register.Behind
 	case w.phase == checking || !w.begun() || !w.trusted() && !paired:
 		return register.Confirming
 	case !w.admitted():
@@ -53,6 +55,7 @@ func (w *Witness) judge() (Status, error) {
 	state := w.standing()
 	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
 	s.Writes = state.Writing() >= register.Holds || state.Writing() == register.TakesIfUnbound && w.writesUnchecked() && w.begun() && w.admitted() && !w.dropsMirror()
+	s.Defers, s.Yields = state.MayBeACopy() || w.copied && !w.sole, w.accepting && !w.sole
 	s.Second = w.rivalled() || w.phase == checking && !w.Claimed() && !w.writesUnchecked()
 	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +

@@ -31,9 +31,13 @@ type Node struct {
 	// and from that peer may be lost. It never runs inside a call of wire.Net.
 	LinkDown func(wire.MachineID)
 	// Defers, if set, reports that this process is to take no link from another with its key. It must not block.
-	// A copy of a machine that cannot be dialled does not find its original, and so runs beside it.
+	// A copy of a machine that cannot be dialled does not find its original at any address.
 	Defers func() bool
-	Log    *slog.Logger
+	// Yields is like Defers, and holds even beside a process that can be dialled.
+	Yields func() bool
+	// Declined, if set, is told each time that a peer keeps its link to another process in place of this one. It must not block.
+	Declined func(by wire.MachineID)
+	Log      *slog.Logger
 	Limits
 }
 

@@ -12,6 +12,7 @@ import (
 const crossedWait = 200 * time.Millisecond
 
 var (
+	errHasTwin   = errors.New("the peer is linked to another process with this key")
 	errDeclined  = errors.New("the peer prefers another connection")
 	errCancelled = errors.New("the dial is no longer needed")
 )
@@ -189,6 +190,11 @@ func (c *Conn) takeAnswer(b []byte) error {
 	switch {
 	case d.errand != nil: // the member dials back when this hangs up, and is then sent the steps
 		return errors.New("the member does not know of the removal")
+	case c.peer.hasTwin:
+		if declined := l.core.cfg.Declined; declined != nil {
+			declined(l.id)
+		}
+		return errHasTwin
 	case c.peer.ticket == 0:
 		d.greeted = false
 		return errDeclined

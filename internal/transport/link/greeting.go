@@ -30,6 +30,8 @@ type greeting struct {
 	seen            netip.Addr // where the receiver's connection comes from
 	uplink          uint32     // the sender's bytes a second, or zero
 	defers          bool       // see Node.Defers
+	yields          bool       // see Node.Yields
+	hasTwin         bool       // in a reply that declines: the sender is linked to another process with the receiver's key
 	standing
 }
 
@@ -90,6 +92,8 @@ const (
 	tagDefers       = 12*wire.Field | wire.Number
 	tagHalting      = 13*wire.Field | wire.Number
 	tagPoorRate     = 14*wire.Field | wire.Number
+	tagYields       = 15*wire.Field | wire.Number
+	tagHasTwin      = 16*wire.Field | wire.Number
 )
 
 func (c *Conn) nextGreetingLocked() greeting {
@@ -99,7 +103,7 @@ func (c *Conn) nextGreetingLocked() greeting {
 	rate, _ := m.pacer.load(m.now())
 	return greeting{
 		process: m.process, ticket: m.tickets.Add(1), offers: m.offers(), seen: seen.Unmap(), uplink: rate,
-		defers: m.cfg.Defers != nil && m.cfg.Defers(), standing: *c.said,
+		defers: m.cfg.Defers != nil && m.cfg.Defers(), yields: m.cfg.Yields != nil && m.cfg.Yields(), standing: *c.said,
 	}
 }
 
@@ -118,7 +122,8 @@ func (g greeting) encode(speaks versions) []byte {
 	b = wire.AppendUint(b, tagNewest, speaks.newest)
 	b = wire.AppendUint(b, tagRoster, g.roster)
 	b = wire.AppendUint(b, tagOffers, g.offers)
-	b = wire.AppendFlag(b, tagDefers, g.defers)
+	b = wire.AppendFlag(b, tagDefers, g.defers || g.yields)
+	b = wire.AppendFlag(wire.AppendFlag(b, tagYields, g.yields), tagHasTwin, g.hasTwin)
 	b = g.append(wire.AppendUint(b, tagUplink, g.uplink))
 	if g.seen.IsValid() {
 		b = wire.AppendBlob(b, tagSeen, g.seen.AsSlice())
@@ -155,6 +160,10 @@ func (c *Conn) readGreeting(b []byte) error {
 			c.peer.seen, _ = netip.AddrFromSlice(f.Blob())
 		case tagUplink:
 			c.peer.uplink = uint32(f.Bounded(math.MaxUint32))
+		case tagYields:
+			c.peer.yields = f.Flag()
+		case tagHasTwin:
+			c.peer.hasTwin = f.Flag()
 		case tagDefers:
 			c.peer.defers = f.Flag()
 		default:

@@ -142,10 +142,11 @@ func (c *Conn) takeGreeting(b []byte) error {
 		return err
 	case l.retired:
 		return errRetired
-	case c.peer.defers && l.sessionLocked() != nil && l.conn.peer.outboundOnly && l.conn.peer.process != c.peer.process:
+	case c.peer.defers && l.sessionLocked() != nil && (l.conn.peer.outboundOnly || c.peer.yields) && l.conn.peer.process != c.peer.process:
 		// A copy of a machine that can be dialled is let in, since it may need the roster to find its original and exit.
 		l.sessionLocked().nudgeLocked() // which ends that connection if its process has gone
-		return errDeclined
+		c.greetLocked(greeting{hasTwin: true})
+		c.hangUpLocked(errDeclined)
 	case l.declinesLocked(c.peer):
 		l.core.crossed.Add(1)
 		c.greetLocked(greeting{})

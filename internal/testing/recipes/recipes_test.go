@@ -1,0 +1,166 @@
+package recipes
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
+	"tidewater/internal/testing/clustertest"
+)
+
+const exitPartial = 3
+
+func TestDroppingAMirrorThatLeads(t *testing.T) {
+	a := start(t)
+	a.failOver()
+	a.dropMirror()
+	a.Launch(0)
+	a.awaitSaves(a.node.URL)
+	a.steward("remove-mirror", a.node.Archive)
+	a.awaitSaves(a.node.URL)
+	a.judge(a.Nodes[1].URL)
+}
+
+// remake puts a node with a new key in the place of a stopped one, and returns where the old folder now is.
+func (a *archive) remake() (old string) {
+	dir := a.Folder(0)
+	a.steward("remove", a.node.Archive)
+	check(a.t, os.Rename(dir, dir+"-old"))
+	a.run(0, "node", "init", "--dir", dir, "--archive", a.node.Archive, "--addr", a.node.PeerAddr, "--listen", strings.TrimPrefix(a.node.URL, "http://"))
+	a.copyFile(config.WriteTokenFile, dir+"-old", dir)
+	return dir + "-old"
+}
+
+func (a *archive) takeData(from string) {
+	data := filepath.Join(a.Folder(0), config.DataDir)
+	check(a.t, os.RemoveAll(data))
+	check(a.t, os.Rename(filepath.Join(from, config.DataDir), data))
+}
+
+func (a *archive) joinAgain() {
+	a.steward("admit", filepath.Join(a.Folder(0), steward.CardFile))
+	a.copyFile(config.RosterFile, a.Dir, a.Folder(0))
+	a.Launch(0)
+	a.awaitSaves(a.node.URL)
+}
+
+func TestANewKey(t *testing.T) {
+	a := start(t)
+	a.failOver()
+	a.dropMirror()
+	a.Launch(0)
+	a.awaitSaves(a.node.URL)
+	a.Stop(0)
+	a.takeData(a.remake())
+	a.run(0, "accept-loss", "--dir", a.Folder(0))
+	a.joinAgain()
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestANewKeyWhoseMirrorWasNotDropped(t *testing.T) {
+	a := start(t)
+	a.failOver()
+	a.takeData(a.remake())
+	a.run(1, "accept-loss", "--dir", a.Folder(0))
+	a.Stop(a.mirror)
+	a.takeData(a.Folder(a.mirror))
+	a.run(0, "accept-loss", "--dir", a.Folder(0), "--without-mirror")
+	a.joinAgain()
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestANewCharter(t *testing.T) {
+	a := start(t)
+	book := t.TempDir()
+	a.run(0, "steward", "init", "--dir", book)
+	found := []string{"steward", "found", "--dir", book, "--name", "Bay"}
+	for i := range a.Nodes {
+		a.run(0, "node", "card", "--dir", a.Folder(i), "--addr", a.Nodes[i].PeerAddr)
+		found = append(found, filepath.Join(a.Folder(i), steward.CardFile))
+	}
+	a.run(0, found...)
+	move := func(i int) {
+		a.Stop(i)
+		a.copyFile(config.RosterFile, book, a.Folder(i))
+		check(t, os.RemoveAll(filepath.Join(a.Folder(i), "roster")))
+		a.Launch(i)
+	}
+	a.quiet() // so that the mirror has nothing new when its node meets it
+	move(0)
+	a.awaitStatus("its old roster")
+	clustertest.Eventually(t, "a write under the old charter", func() bool { return a.save(a.node.MirrorURL, fmt.Sprint("late", time.Now().UnixNano())) })
+	for _, i := range []int{1, 2, a.mirror, a.MirrorOf(1), a.MirrorOf(2)} {
+		move(i)
+	}
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestLeavingAndExporting(t *testing.T) {
+	a := start(t)
+	a.quiet() // a write that the removal left in doubt could never be decided
+	a.steward("remove", a.node.Archive)
+	a.awaitStatus("removed")
+	a.judge(a.node.URL)
+}
+
+func TestLeavingWhileTheMirrorLeads(t *testing.T) {
+	a := start(t)
+	a.Pause(0)
+	a.awaitSaves(a.node.MirrorURL)
+	a.steward("remove", a.node.Archive)
+	a.Stop(a.mirror)
+	a.Resume(0)
+	a.awaitStatus("removed")
+	a.quiet()
+	a.run(1, "export", "--url", a.node.URL, "--archive", a.node.Archive, "--retry-for", "1s")
+	a.Stop(0)
+	a.run(exitPartial, "export", "--dir", a.Folder(0))
+	a.judgeExport(a.run(exitPartial, "export", "--dir", a.Folder(a.mirror), "--format", "ndjson").Stdout)
+}
+
+func (a *archive) failOverAndRestore() {
+	backup := filepath.Join(a.t.TempDir(), "backup")
+	clustertest.Eventually(a.t, "a backup", func() bool { return clustertest.Run(a.t, "backup", "--dir", a.Folder(0), "--to", backup).Code == 0 })
+	a.awaitSaves(a.node.URL)
+	a.awaitSaves(a.node.URL)
+	a.failOver()
+	a.run(0, "restore", "--dir", a.Folder(0), "--from", backup)
+	former, err := filepath.Glob(filepath.Join(a.Folder(0), config.DataDir+"?*"))
+	check(a.t, err)
+	for _, dir := range former {
+		check(a.t, os.RemoveAll(dir))
+	}
+}
+
+func TestRestoringAndPurging(t *testing.T) {
+	a := start(t)
+	a.failOverAndRestore()
+	a.Up()
+	for _, i := range []int{0, a.mirror} {
+		clustertest.Eventually(t, "a purge", func() bool { return clustertest.Run(t, "purge", "--dir", a.Folder(i)).Code == 0 })
+	}
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestAcceptingALossWhileTheMirrorGoesOn(t *testing.T) {
+	a := start(t)
+	a.failOverAndRestore()
+	a.run(0, "accept-loss", "--dir", a.Folder(0))
+	a.awaitSaves(a.node.MirrorURL)
+	a.Stop(a.mirror)
+	a.Launch(0)
+	a.awaitStatus("older copy")
+	if (client.Client{URL: a.node.URL}).Ready(t.Context()) == nil {
+		t.Error("the node goes on without what was written after accept-loss")
+	}
+	a.Stop(0)
+	check(t, os.RemoveAll(filepath.Join(a.Folder(0), config.DataDir)))
+	a.Up()
+	a.judge(a.Nodes[1].URL)
+}
