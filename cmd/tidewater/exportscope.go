@@ -123,6 +123,7 @@ type storePages struct {
 	archive, baseURL string
 	found            store.Result
 	last             *query.Position
+	given            int64
 }
 
 func (f *storePages) Search(ctx context.Context, s client.Search) (*client.Page, error) {
@@ -132,13 +133,16 @@ func (f *storePages) Search(ctx context.Context, s client.Search) (*client.Page,
 	}
 	page := &client.Page{Coverage: coverage.Report{Status: coverage.Complete}}
 	for _, hit := range f.found.Hits {
-		if hit.Body != nil {
-			page.Features = append(page.Features, record.AppendItem(nil, hit.Body, f.archive, hit.ID, f.baseURL))
-			f.last = &query.Position{Rank: hit.Rank, Archive: f.archive, ID: strings.Clone(hit.ID)}
+		if hit.Body == nil {
+			break
 		}
+		page.Features = append(page.Features, record.AppendItem(nil, hit.Body, f.archive, hit.ID, f.baseURL))
+		f.last = &query.Position{Rank: hit.Rank, Archive: f.archive, ID: strings.Clone(hit.ID)}
 	}
-	if f.found.More || len(page.Features) < len(f.found.Hits) {
+	if f.given += int64(len(page.Features)); f.found.More || len(page.Features) < len(f.found.Hits) {
 		page.Next = f.last.ID
+	} else if f.given != f.snap.Records() {
+		return nil, fmt.Errorf("the folder has %d records, but %d were read", f.snap.Records(), f.given)
 	}
 	return page, ctx.Err()
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,9 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/backup"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/witness"
+	"tidewater/internal/storage/store"
 )
 
 // A restore copies the backup into a folder of its own, renames that once it is whole and checked, and then exchanges it
@@ -100,6 +103,9 @@ func restoreData(ctx context.Context, disk func(dir string) vfs.FS, o restoreOpt
 		place = data
 	}
 	if label, err = o.fill(ctx, disk(filepath.Join(place, restoringDir)), disk, archive); err != nil {
+		return label, unchanged(err)
+	}
+	if err := cmp.Or(refuseBesideMirror(ctx, dir), store.NoteGoingBack(vfs.Sub(disk(filepath.Join(place, restoringDir)), datadir.StoreDir))); err != nil {
 		return label, unchanged(err)
 	}
 	// The loss that was accepted is that of the former data, and the backup may lack more.

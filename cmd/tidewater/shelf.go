@@ -17,11 +17,16 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/steward"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/storage/store"
 )
 
-type shelfOptions struct{ dir, card, addr, key, site, statusListen string }
+type shelfOptions struct {
+	dir, card, addr, key, site, statusListen string
+	despiteRestore                           bool
+}
 
 func newShelfCommand() *cobra.Command {
 	var o shelfOptions
@@ -51,12 +56,14 @@ two at least. The alliance still sees one member.`,
 	acceptLoss := &cobra.Command{
 		Use: "accept-loss", Short: "Give up the segments that no shelf has", Args: cobra.NoArgs,
 		Long: `While no shelf has some segment, the searches and writes that could concern it fail.
-This gives up its records for good. Every shelf must be running or retired. Try
-a restore first: it puts a backup's segments on the shelves.`,
+This gives up its records for good, but for any that a damaged copy still has.
+Every shelf must be running or retired. Try a restore first: it puts a backup's
+segments on the shelves.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return runShelfAcceptLoss(cmd.Context(), o.dir, cmd.OutOrStdout())
+			return runShelfAcceptLoss(cmd.Context(), o, cmd.OutOrStdout())
 		},
 	}
+	acceptLoss.Flags().BoolVar(&o.despiteRestore, "despite-restore", false, "go on though the shelves have a restored backup that the mirror's log does not use")
 	for _, cmd := range []*cobra.Command{add, retire, acceptLoss} {
 		dirFlag(cmd, &o.dir, "the node's folder")
 	}
@@ -166,6 +173,13 @@ func runShelfAdd(ctx context.Context, o shelfOptions, out io.Writer) error {
 	return err
 }
 
+// answers reports whether a shelf is running under its key.
+func answers(ctx context.Context, dir string, l shelver.Listed) bool {
+	host, hangUp := callerFor(dir)
+	defer hangUp()
+	return shelf.TakeCensus(host, []layout.Shelf{{Key: l.Key, Addr: l.Addr}}, func() bool { return ctx.Err() != nil }).Problems[0] == nil || ctx.Err() != nil
+}
+
 func runShelfRetire(ctx context.Context, o shelfOptions, out io.Writer) error {
 	err := changeSetup(ctx, o.dir, out, func(s *shelver.Settings) error {
 		active := slices.DeleteFunc(slices.Clone(s.Shelves), func(l shelver.Listed) bool { return l.Retired })
@@ -173,7 +187,7 @@ func runShelfRetire(ctx context.Context, o shelfOptions, out io.Writer) error {
 		switch {
 		case at < 0:
 			return fmt.Errorf("the archive has no shelf in use at %s: `tidewater status` lists them", o.addr)
-		case len(active) <= s.Copies:
+		case len(active) <= s.Copies && answers(ctx, o.dir, s.Shelves[at]): // one that is dead may have to make way for its successor
 			return fmt.Errorf("each segment is to be on %d shelves, and only %d would be left: add another first", s.Copies, len(active)-1)
 		}
 		s.Shelves[at].Retired = true

@@ -57,40 +57,6 @@ func accessFor(dir string) (_ shelf.Access, hangUp func()) {
 	return shelf.Access{Host: host, Wanted: func(logged layout.Setup) (layout.Setup, error) { return wantedSetup(dir, logged) }}, hangUp
 }
 
-func runShelfAcceptLoss(ctx context.Context, dir string, out io.Writer) error {
-	placed, err := placementIn(dir)
-	if err != nil {
-		return err
-	}
-	setup, err := wantedSetup(dir, placed.Setup)
-	if err != nil {
-		return err
-	}
-	host, hangUp := callerFor(dir)
-	defer hangUp()
-	census := shelf.TakeCensus(host, setup.Shelves, func() bool { return ctx.Err() != nil })
-	for at, err := range census.Problems {
-		if err != nil && setup.Shelves[at].Service == layout.Active {
-			return fmt.Errorf("nothing was given up: %w. Start it, or else retire it", err)
-		}
-	}
-	var lost []string
-	var docs int
-	for _, seg := range placed.Segments {
-		if len(census.Holders[seg.Digest]) == 0 {
-			lost, docs = append(lost, seg.Digest.String()), docs+seg.Bounds.Docs
-		}
-	}
-	if lost == nil {
-		return errors.New("each segment is on some shelf, so there is nothing to give up")
-	}
-	if err := changeShelves(dir, func(s *shelver.Settings) error { s.Lose = lost; return nil }); err != nil {
-		return err
-	}
-	_, err = fmt.Fprintf(out, "Once it is ready, the node gives up %d segments, with up to %d records.\n", len(lost), docs)
-	return err
-}
-
 // purgeShelves has the node in dir, whose own files are purged, purge its shelves if it has any.
 func purgeShelves(ctx context.Context, dir string) error {
 	placed, err := placementIn(dir)
@@ -99,13 +65,17 @@ func purgeShelves(ctx context.Context, dir string) error {
 	}
 	seq, err := store.LastWrite(storeOf(dir))
 	if err == nil {
-		err = changeShelves(dir, func(s *shelver.Settings) error { s.PurgeAfter = seq; return nil })
+		err = store.PurgeShelves.Ask(storeOf(dir))
 	}
 	if err != nil {
 		return err
 	}
 	return awaitRunning(ctx, dir, func() (bool, error) {
+		_, waits := store.PurgeShelves.In(storeOf(dir))
 		placed, err := placementIn(dir)
+		if err == nil && !waits && placed.PurgeBegun <= seq { // the request named an entry that has since been dropped
+			err = store.PurgeShelves.Ask(storeOf(dir))
+		}
 		return err == nil && placed.PurgeDone > seq, err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -249,6 +250,8 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs())
 		return s.payload, err
 	case !a.cfg.Current(&j.Work) || a.Overdue(a.readerOf(j)):
+		return nil, errNotCurrent
+	case slices.ContainsFunc(j.Work.After, func(w ask.Write) bool { return a.cfg.Store.LostSince(w.Seq) }):
 		return nil, errNotCurrent
 	case j.Work.Op == ask.OpSearch:
 		return a.search(j, now, s)

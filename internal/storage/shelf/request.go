@@ -271,5 +271,14 @@ func blame(shelf *layout.Shelf, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("the shelf at %s: %w", shelf.Addr, err)
+	return Blamed{*shelf, err}
 }
+
+// Blamed is the failure of one shelf.
+type Blamed struct {
+	layout.Shelf
+	cause error
+}
+
+func (b Blamed) Error() string { return fmt.Sprintf("the shelf at %s: %v", b.Addr, b.cause) }
+func (b Blamed) Unwrap() error { return b.cause }

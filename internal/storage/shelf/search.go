@@ -57,9 +57,9 @@ type prospect struct {
 
 var searches = sync.Pool{New: func() any { return new(search) }}
 
-// Search sets r to a page of all the archive's matches. Own must set it to that of the head's records alone. A hit from
-// a shelf has a negative Part.
-func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p query.Page, f index.Fetch, patience Patience, own func(query.Page) error) error {
+// Search sets r to a page of all the archive's matches. Own must set it to that of the head's records alone, which are in
+// parts. A hit from a shelf has a negative Part.
+func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p query.Page, f index.Fetch, patience Patience, parts []index.Part, own func(query.Page) error) error {
 	s := searches.Get().(*search)
 	defer s.release()
 	s.result, s.page, s.floor, s.left = r, p, math.MinInt64, s.left[:0]
@@ -93,7 +93,7 @@ func (c *Client) Search(r *index.Result, t *layout.Table, q *query.Query, p quer
 	if err != nil {
 		return err
 	}
-	return s.fetchBodies(f)
+	return s.fetchBodies(f, parts)
 }
 
 // screen fills left with the segments that their bounds and sketches do not rule out. It reports false if it was stopped.
@@ -276,20 +276,26 @@ func (s *search) take(segments []int, payload []byte) error {
 	return nil
 }
 
-// fetchBodies leaves the page with exactly the bodies that f asks for.
-func (s *search) fetchBodies(f index.Fetch) error {
+// fetchBodies leaves the page with exactly the bodies that f asks for, which are those of its first hits. The head's own
+// search has spent f on another page, so its hits may lack theirs too.
+func (s *search) fetchBodies(f index.Fetch, parts []index.Part) (err error) {
 	hits, bytes := s.result.Hits, 0
 	for _, hit := range hits {
 		bytes += len(hit.ID)
 	}
 	wanted := hits[:min(f.Hits, len(hits))]
 	for i := range hits {
-		if i >= len(wanted) || bytes >= f.Bytes {
-			hits[i].Body = nil
-		} else if hits[i].Body == nil {
-			if err := s.fetch(wanted[i:], f.Bytes-bytes); err != nil {
-				return err
-			}
+		switch hit := &hits[i]; {
+		case i >= len(wanted) || bytes >= f.Bytes:
+			hit.Body = nil
+		case hit.Body != nil:
+		case hit.Part >= 0:
+			hit.Body, err = parts[hit.Part].Source.AppendBody(nil, hit.Doc)
+		default:
+			err = s.fetch(wanted[i:], f.Bytes-bytes)
+		}
+		if err != nil {
+			return err
 		}
 		bytes += len(hits[i].Body)
 	}

@@ -55,9 +55,9 @@ func (snap *Snapshot) migratedAt(seq uint64) bool {
 	return seq == snap.past.horizon && run.Epoch == 0 && run.First <= 1
 }
 
-// passed reports whether the snapshot's history went through a point.
+// passed reports whether the snapshot's history went through a point, and has had no loss since.
 func (snap *Snapshot) passed(p changes.Point) bool {
-	return p.Seq == 0 || p.Seq <= snap.seq && (p.Maker == 0 || p.Maker == makerOf(snap.PositionOf(p.Seq)) || p.Maker == migratedMaker && snap.migratedAt(p.Seq))
+	return p.Seq == 0 || snap.past.loss <= p.Seq && p.Seq <= snap.seq && (p.Maker == 0 || p.Maker == makerOf(snap.PositionOf(p.Seq)) || p.Maker == migratedMaker && snap.migratedAt(p.Seq))
 }
 
 // Point returns the place of a reader who has had all the snapshot's changes.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf/layout"
 )
 
@@ -27,6 +29,11 @@ type Request struct {
 	// At is where the log ended. The request does nothing in a history that has not passed that.
 	At       Position
 	Segments []layout.Digest
+}
+
+// Equal reports whether two requests ask the same.
+func (r Request) Equal(other Request) bool {
+	return r.At == other.At && slices.Equal(r.Segments, other.Segments)
 }
 
 // Ask makes the wish of the store in dir, which another process may be writing.
@@ -94,8 +101,11 @@ func (s *Store) Dismiss(w Wish, r Request) error {
 		return err
 	}
 	defer s.working.RUnlock()
-	if now, waits := w.In(s.cfg.FS); waits && now.At != r.At {
+	if now, waits := w.In(s.cfg.FS); waits && !now.Equal(r) {
 		return nil
 	}
 	return errors.Join(unlessAbsent(s.cfg.FS.Remove(string(w))), s.cfg.FS.SyncDir("."))
 }
+
+// Wall returns the time of day, or zero for a store with no clock.
+func (s *Store) Wall() record.Time { return s.wall() }

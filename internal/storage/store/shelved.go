@@ -93,6 +93,10 @@ func (s *Store) showShelving(next *Snapshot, e entry.Entry) error {
 			return s.misfit(e.Seq, fmt.Errorf("%d records are handed over, and this machine has %d of them", c.Records(), left))
 		}
 		return err
+	case layout.Lose:
+		next.noteLoss()
+	case layout.Forget: // files go now, so damage to the log must not bring back a table that names them
+		s.unsaved.Store(true)
 	case layout.EndPurge:
 		next.purges++
 	case layout.Outline:

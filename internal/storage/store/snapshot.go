@@ -231,7 +231,7 @@ func (v View) SearchWithin(r *Result, q *query.Query, p query.Page, f Fetch, pat
 	if snap.Shelved().Records == 0 {
 		return own(p)
 	}
-	return snap.shelves.Search(r, snap.shelved, q, p, f, patience, own)
+	return snap.shelves.Search(r, snap.shelved, q, p, f, patience, v.parts, own)
 }
 
 // FirstBody returns the stored JSON of the first of some hits of the snapshot, which were found without their bodies.

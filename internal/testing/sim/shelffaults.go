@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/store"
 )
 
 // shelfDelay returns how long the next message to or from a shelf takes. Their connections lose none, and send it again instead.
@@ -105,8 +108,17 @@ func (f *faults) replaceShelf(s *Shelf) {
 
 func (f *faults) purgeShelves(s *Shelf) {
 	if s.head.Ready() {
-		s.settings.PurgeAfter = s.head.process.Store.Seq()
-		s.save()
+		s.purgeAfter = s.head.process.Store.Seq()
+		s.askForPurge()
+	}
+}
+
+// askForPurge asks a ready head for the purge that is wanted, unless that has begun. Like the command, its callers ask again
+// if the request has failed, or has gone with the data that it was about.
+func (g *shelving) askForPurge() {
+	dir := vfs.Sub(g.head.disk.data, datadir.StoreDir)
+	if _, waits := store.PurgeShelves.In(dir); !waits && g.purgeAfter != 0 && g.head.process.Store.Shelved().PurgeBegun <= g.purgeAfter {
+		_ = store.PurgeShelves.Ask(dir)
 	}
 }
 
@@ -130,8 +142,9 @@ func (w *World) checkShelves(g *shelving) {
 		if !g.sound() {
 			return "some copy is missing, or work goes on"
 		}
+		g.askForPurge()
 		status, t := g.head.process.Shelver.Status(), g.head.process.Store.Shelved()
-		if status.Short > 0 || status.HeadRecords > g.settings.HeadRecords*5/4 || t.PurgeDone < g.settings.PurgeAfter || t.Fence != 0 || len(t.Shelves) < len(g.shelves) {
+		if status.Short > 0 || status.HeadRecords > g.settings.HeadRecords*5/4 || t.PurgeDone < g.purgeAfter || t.Fence != 0 || len(t.Shelves) < len(g.shelves) {
 			return fmt.Sprintf("%+v", *status)
 		}
 		for at, listed := range g.settings.Shelves {

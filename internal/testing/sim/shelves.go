@@ -18,9 +18,10 @@ import (
 
 // shelving is the shelves of one archive.
 type shelving struct {
-	head     *Node
-	settings shelver.Settings
-	shelves  []*Shelf
+	head       *Node
+	settings   shelver.Settings
+	shelves    []*Shelf
+	purgeAfter uint64 // the head's last write when a purge was last asked for
 	// attic has every segment that any of them ever had. The judge reads the head's records through it, whatever is down.
 	attic   *Shelf
 	reading bool

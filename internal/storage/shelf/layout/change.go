@@ -33,13 +33,13 @@ const (
 	Move
 	// Forget changes nothing. Once it is final, so is every earlier entry, and the files that those left unused may go.
 	Forget
-	// BeginPurge has every segment written anew.
+	// BeginPurge has every segment written anew, and ends KeepUntil.
 	BeginPurge
 	// EndPurge says that no shelf has an earlier file. Outline is that of the new segments alone.
 	EndPurge
 	// Adopt adds one piece of a load. Load is the load's name, a dot, and the piece's. Outline is the new one.
 	Adopt
-	// Lose gives up Removed and their records, on the operator's word.
+	// Lose gives up Removed, and those of their records that Added lack, on the operator's word.
 	Lose
 	// Outline replaces an Outline that this release cannot read, or that tells of records which were hidden up to the sequence Fence.
 	Outline
@@ -65,6 +65,8 @@ type Change struct {
 	Clock   record.Time
 	Outline []byte
 	Load    string
+	// KeepUntil raises that of the table, at any step.
+	KeepUntil record.Time
 }
 
 // Added is a new segment, with the docs that were deleted while it was made.
@@ -112,7 +114,9 @@ func (t *Table) Rearrange(c *Change, seq uint64) (*Table, error) {
 	if len(p.Segments)+len(c.Removed) != len(t.Segments) {
 		return nil, misfit("it removes a segment that is not there")
 	}
-	p.Replaced = slices.Concat(p.Replaced[max(len(p.Replaced)-maxReplaced, 0):], c.Removed)
+	if p.KeepUntil = max(p.KeepUntil, c.KeepUntil); c.Step != Lose {
+		p.Replaced = slices.Concat(p.Replaced[max(len(p.Replaced)-maxReplaced, 0):], c.Removed)
+	}
 	next.add(c.Added)
 	if err := p.take(c, seq); err != nil {
 		return nil, err
@@ -155,7 +159,7 @@ func (p *Placement) take(c *Change, seq uint64) error {
 			p.Segments[at].Copies = m.Copies
 		}
 	case BeginPurge:
-		p.PurgeBegun = seq
+		p.PurgeBegun, p.KeepUntil = seq, 0
 	case EndPurge:
 		if slices.ContainsFunc(p.Segments, func(seg Segment) bool { return seg.Purge < p.PurgeBegun }) {
 			return misfit("a segment is not purged")

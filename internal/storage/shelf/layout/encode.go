@@ -36,6 +36,7 @@ const (
 	tagAdopted    = 14*wire.Field | blob // names
 	tagEdition    = 15*wire.Field | number
 	tagClock      = 24*wire.Field | number
+	tagKeepUntil  = 25*wire.Field | wire.Number
 )
 
 // The fields of a Shelf.
@@ -185,7 +186,7 @@ func (c *Change) Append(dst []byte) []byte {
 		dst = wire.AppendBlob(dst, tagMove, appendNumbers(AppendNames(nil, []Name{m.Segment}), m.Copies))
 	}
 	dst = wire.AppendUint(wire.AppendUint(dst, tagFence, c.Fence), tagEdition, c.Setup.Edition)
-	dst = wire.AppendUint(dst, tagClock, c.Clock)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagClock, c.Clock), tagKeepUntil, c.KeepUntil)
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendInt(dst, tagUntil, c.Until), tagOutline, c.Outline), tagLoad, c.Load)
 }
 
@@ -234,6 +235,8 @@ func (c *Change) read(f *wire.Fields) {
 		c.Fence = f.Uint()
 	case tagClock:
 		c.Clock = record.Time(f.Bounded(math.MaxInt64))
+	case tagKeepUntil:
+		c.KeepUntil = record.Time(f.Bounded(math.MaxInt64))
 	case tagUntil:
 		c.Until = record.Time(f.Int())
 	case tagOutline:
@@ -247,7 +250,7 @@ func (c *Change) read(f *wire.Fields) {
 
 // Append appends t for ParseTable.
 func (t *Table) Append(dst []byte) []byte {
-	c := Change{Setup: t.Setup, Removed: t.Replaced, Outline: t.Outline, Load: t.Load.Name, Fence: t.Fence}
+	c := Change{Setup: t.Setup, Removed: t.Replaced, Outline: t.Outline, Load: t.Load.Name, Fence: t.Fence, KeepUntil: t.KeepUntil}
 	for i, seg := range t.Segments {
 		c.Added = append(c.Added, Added{seg, t.Deleted[i].Docs})
 	}
@@ -274,6 +277,7 @@ func ParseTable(data []byte) (*Table, error) {
 		return nil, f.Err()
 	}
 	t.Setup, t.Replaced, t.Outline, t.Load.Name, t.Fence = c.Setup, c.Removed, c.Outline, c.Load, c.Fence
+	t.KeepUntil = c.KeepUntil
 	t.add(c.Added)
 	return t, t.index()
 }

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 )
 
@@ -173,6 +174,8 @@ type Placement struct {
 	Load                  Load
 	// Replaced lists the segments that merges replaced last. Their files may go at once, unlike those that nothing explains.
 	Replaced []Name
+	// KeepUntil is when shelves may again drop the last copy of a file, after the head may have gone back in its history.
+	KeepUntil record.Time
 
 	places map[Name]int
 	all    []int // the index of each segment

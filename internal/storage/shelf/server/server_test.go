@@ -134,7 +134,7 @@ func TestAShelfSearchesExactlyTheVersionThatIsNamed(t *testing.T) {
 		}
 		var found index.Result
 		deleted := tables[at].Deleted[0].Docs
-		must(t, clients[random.IntN(2)].Search(&found, tables[at], query.All(), query.Page{Limit: docs}, index.Fetch{}, shelf.Patience{}, func(query.Page) error { return nil }))
+		must(t, clients[random.IntN(2)].Search(&found, tables[at], query.All(), query.Page{Limit: docs}, index.Fetch{}, shelf.Patience{}, nil, func(query.Page) error { return nil }))
 		if len(found.Hits) != docs-len(deleted) || slices.ContainsFunc(found.Hits, func(hit index.Hit) bool { return slices.Contains(deleted, hit.Doc) }) {
 			t.Fatalf("step %d: with %d deleted docs, it found %d or a deleted one", step, len(deleted), len(found.Hits))
 		}

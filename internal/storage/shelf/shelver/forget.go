@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/store"
@@ -52,11 +53,32 @@ func (p *plan) forget() {
 	}
 }
 
+// keepFiles logs that the head may have gone back. The history that it has left may name any file, even one that this
+// history replaces. The log tells the other machine too, which may come to lead.
+func (p *plan) keepFiles() {
+	switch _, asked := p.requests[store.KeepFiles]; {
+	case !asked:
+	case len(p.Shelves) == 0 || p.KeepUntil > p.after(strayTime-time.Minute):
+		p.dismiss(store.KeepFiles)
+	default:
+		p.start("keeping earlier files", nil, func(j *job) error {
+			return j.logAsIs(layout.Change{Step: layout.Forget, KeepUntil: j.after(strayTime)})
+		})
+	}
+}
+
+func (s *Shelver) after(d time.Duration) record.Time {
+	return s.cfg.Store.Wall() + record.Time(d.Microseconds())
+}
+
 // needless reports whether nothing is lost with a file that has had no place on a shelf since some time.
 func (p *plan) needless(at int, held shelf.Held, since time.Duration) bool {
 	name := held.Digest.Name()
 	if segment, ok := p.Find(name); ok {
 		return len(p.confirmed(p.Segments[segment])) >= p.Copies
+	}
+	if _, asked := p.requests[store.KeepFiles]; asked || p.cfg.Store.Wall() < p.KeepUntil {
+		return false
 	}
 	return !p.offered(held) && (slices.Contains(p.Replaced, name) || slices.Contains(p.made, name) || p.now-since >= strayTime ||
 		p.PurgeDone < p.PurgeBegun || p.Shelves[at].Service == layout.Retiring)
@@ -79,7 +101,7 @@ func (j *job) forget(files []unused) (err error) {
 	}
 	for _, f := range files {
 		from := &j.base.Shelves[f.shelf]
-		_, failure := shelf.Do(j.cfg.Host, from, &shelf.Request{Op: shelf.OpDrop, Epoch: j.epoch, Digest: f.Digest, At: f.Stamp}, j.stopFor(from))
+		_, failure := shelf.Do(j.cfg.Host, from, &shelf.Request{Op: shelf.OpDrop, Epoch: j.rank, Digest: f.Digest, At: f.Stamp}, j.stopFor(from))
 		err = errors.Join(err, failure)
 	}
 	// A file that is held stays. This keeps the next entry for it some way off.

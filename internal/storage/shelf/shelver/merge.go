@@ -41,8 +41,8 @@ func (p *plan) merge() {
 		case p.claimed(segment):
 		case p.Live(segment) == 0:
 			empty = append(empty, segment)
-		case !placeable:
-		case p.Unpurged(segment) || p.narrowing.exposing[seg.File] || p.onlyDamaged(seg):
+		case !placeable || len(p.confirmed(seg)) == 0:
+		case p.Unpurged(segment) || p.narrowing.exposing[seg.File]:
 			p.startMerge(merging{alone, index.MaxDocs, true})
 		case len(p.confirmed(seg)) < p.Copies: // its repair comes first
 		case dead*wasteShare >= seg.Bounds.Docs || p.Dead > mostDead && dead == deadest || p.outdated(seg):
@@ -58,13 +58,6 @@ func (p *plan) merge() {
 	}
 	p.startMerge(merging{p.tier(small, most), index.MaxDocs, false})
 	p.cut(full, most)
-}
-
-// onlyDamaged reports whether all of a segment's shelves are up, and none has a sound copy.
-func (p *plan) onlyDamaged(seg layout.Segment) bool {
-	return !slices.ContainsFunc(seg.Copies, func(at int) bool {
-		return p.seen[at].state != up && !p.lost(at) || p.seen[at].hasSound(seg.Digest.Name())
-	})
 }
 
 // outdated reports whether all of a segment's shelves would write it otherwise. While they are of two releases, each would undo the other's work.
@@ -153,8 +146,12 @@ func (p *plan) startMerge(m merging) {
 	has := make([]int64, len(p.Shelves))
 	for _, segment := range m.segments {
 		seg := p.Segments[segment]
-		for _, at := range seg.Copies {
-			if held, ok := p.seen[at].files[seg.Digest.Name()]; ok && (!held.Damaged || p.onlyDamaged(seg)) && p.seen[at].state == up && !p.busy(at) {
+		able := p.confirmed(seg)
+		if willing := slices.DeleteFunc(slices.Clone(able), p.balks); len(willing) > 0 {
+			able = willing
+		}
+		for _, at := range able {
+			if !p.busy(at) {
 				has[at] += seg.Size
 			}
 		}
@@ -188,15 +185,21 @@ func (j *job) merge(m merging, builder int) error {
 		}
 		outputs = append(outputs, layout.Added{Segment: like})
 	}
-	_, err = j.log(layout.Merge, func(snap *store.Snapshot) (*layout.Change, error) {
+	return j.replace(layout.Merge, m.segments, outputs, merged.Moved)
+}
+
+// replace logs that new segments take the place of those that the job claims. Moved is as in shelf.Merged.
+func (j *job) replace(step layout.Step, segments []int, outputs []layout.Added, moved [][]uint32) error {
+	t := j.base
+	_, err := j.log(step, func(snap *store.Snapshot) (*layout.Change, error) {
 		now, c := snap.Shelved(), &layout.Change{Removed: j.claims, Added: outputs}
 		late := make([][]uint32, len(outputs))
-		for i, segment := range m.segments {
+		for i, segment := range segments {
 			at, ok := now.Find(j.claims[i])
 			if !ok || now.Segments[at].File != t.Segments[segment].File {
 				return nil, store.ErrMovedOn
 			}
-			index.Follow(late, merged.Moved[i], slices.Values(now.Deleted[at].Docs[len(t.Deleted[segment].Docs):]))
+			index.Follow(late, moved[i], slices.Values(now.Deleted[at].Docs[len(t.Deleted[segment].Docs):]))
 		}
 		for i := range late {
 			c.Added[i].Deleted = late[i]
@@ -209,10 +212,10 @@ func (j *job) merge(m merging, builder int) error {
 // build has a shelf fetch the inputs of a merge, and write its outputs.
 func (j *job) build(m merging, builder int) (shelf.Merged, error) {
 	t := j.base
-	req := &shelf.Request{Op: shelf.OpMerge, Epoch: j.epoch, Data: regions(t, m.most)[:], At: uint64(m.most), Afresh: m.afresh}
+	req := &shelf.Request{Op: shelf.OpMerge, Epoch: j.rank, Data: regions(t, m.most)[:], At: uint64(m.most), Afresh: m.afresh}
 	for _, segment := range m.segments {
 		seg, part := t.Segments[segment], shelf.PartOf(t, segment)
-		if !m.afresh { // otherwise the builder has it, though perhaps damaged
+		if !m.afresh { // otherwise the builder has it
 			if _, err := j.keep(builder, seg.Digest, seg.Size); err != nil {
 				return shelf.Merged{}, err
 			}

@@ -25,12 +25,19 @@ func (p *plan) nearness(at int, others []int) (n int) {
 }
 
 // suitable returns the shelves that may take another copy of a file which others have, the emptiest first. They are as far
-// from those as any can be, so there is none while the only such shelves are down but not lost.
-func (p *plan) suitable(others []int, size int64) (shelves []int) {
+// from those as any can be, so there is none while the only such shelves are down but not lost. One that balks is a last resort.
+func (p *plan) suitable(others []int, size int64) []int {
+	if willing := p.suitableBut(p.balks, others, size); len(willing) > 0 {
+		return willing
+	}
+	return p.suitableBut(func(int) bool { return false }, others, size)
+}
+
+func (p *plan) suitableBut(unwanted func(at int) bool, others []int, size int64) (shelves []int) {
 	least := 0
 	for at, w := range p.seen {
 		// A shelf keeps room to merge.
-		if p.Shelves[at].Service != layout.Active || slices.Contains(others, at) || p.lost(at) || w.state == up && w.room < 2*size {
+		if p.Shelves[at].Service != layout.Active || slices.Contains(others, at) || unwanted(at) || p.lost(at) || w.state == up && w.room < 2*size {
 			continue
 		}
 		if n := p.nearness(at, others); shelves == nil || n < least {
@@ -170,25 +177,6 @@ func (p *plan) repair() {
 			}
 		}
 		p.move(segment, to, copies)
-	}
-	p.lose()
-}
-
-// lose gives up the segments that the operator has, if they are still on no shelf.
-func (p *plan) lose() {
-	if p.settings == nil || len(p.settings.Lose) == 0 {
-		return
-	}
-	for segment, seg := range p.Segments {
-		unknown := slices.ContainsFunc(seg.Copies, func(at int) bool {
-			return p.seen[at].state == unheard || p.seen[at].state == down && p.Shelves[at].Service == layout.Active
-		})
-		if slices.Contains(p.settings.Lose, seg.Digest.String()) && !unknown && len(p.holders(seg.Digest.Name())) == 0 && !p.claimed(segment) {
-			p.start("giving up "+short(seg), []int{segment}, func(j *job) error {
-				j.cfg.Log.Warn("giving up a segment that no shelf has", "digest", seg.Digest, "records", j.base.Live(segment))
-				return j.logAsIs(layout.Change{Step: layout.Lose, Removed: j.claims})
-			})
-		}
 	}
 }
 

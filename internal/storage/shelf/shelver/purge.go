@@ -24,8 +24,11 @@ type sweep struct {
 func (p *plan) purge() {
 	const name = "purging"
 	unpurged := func(seg layout.Segment) bool { return seg.Purge < p.PurgeBegun }
-	switch s := p.settings; {
-	case s != nil && s.PurgeAfter != 0 && p.PurgeBegun <= s.PurgeAfter && s.PurgeAfter <= p.cfg.Store.Seq() && len(p.Shelves) > 0:
+	_, keeping := p.requests[store.KeepFiles] // which is the earlier wish, and so is logged first
+	switch request, asked := p.requests[store.PurgeShelves]; {
+	case asked && p.PurgeBegun > request.At.Seq:
+		p.dismiss(store.PurgeShelves)
+	case asked && !keeping && len(p.Shelves) > 0:
 		p.start(name, nil, func(j *job) error { return j.logAsIs(layout.Change{Step: layout.BeginPurge}) })
 	case p.PurgeDone == p.PurgeBegun:
 		if len(p.Segments) > 0 && !shelf.Readable(p.Outline) {

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
@@ -170,6 +171,7 @@ func (r *rig) swapDisk(i int, data *vfs.Mem) {
 
 func (r *rig) open(cfg store.Config) *store.Store {
 	cfg.Archive, cfg.Shelves = "a", r
+	cfg.Clock = func() clock.Instant { return clock.Instant{Mono: r.Now(), Wall: time.Now().UnixMicro()} }
 	s, err := store.Open(cfg)
 	r.must(err)
 	s.PeerReads(store.Format)

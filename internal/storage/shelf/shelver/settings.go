@@ -28,11 +28,7 @@ type Settings struct {
 	HeadRecords int64 `toml:"head_records"`
 	Copies      int   `toml:"copies"`
 	// Edition rises with each command that changes the shelves. An earlier one than the log has changes nothing.
-	Edition uint64 `toml:"edition,omitzero"`
-	// PurgeAfter asks for a purge that begins after the write with this sequence.
-	PurgeAfter uint64 `toml:"purge_after,omitzero"`
-	// Lose has the digests of segments that may be given up if no shelf has them.
-	Lose    []string `toml:"lose,omitempty"`
+	Edition uint64   `toml:"edition,omitzero"`
 	Shelves []Listed `toml:"shelf"`
 }
 
@@ -44,7 +40,7 @@ type Listed struct {
 	Retired bool       `toml:"retired,omitempty"`
 }
 
-const settingsHead = `# The shelves of this archive. The commands "tidewater shelf" and "tidewater purge" rewrite this file, and a running
+const settingsHead = `# The shelves of this archive. The command "tidewater shelf" rewrites this file, and a running
 # node follows it within seconds. The node keeps about head_records for itself. Each segment is on as many shelves as copies says.
 # A shelf that is merely left out stays in use: retire it instead.
 
@@ -58,7 +54,9 @@ func LoadSettings(home vfs.FS) (Settings, error) {
 		return s, err
 	}
 	meta, err := toml.Decode(string(text), &s)
-	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
+	// These two requests of 0.4.0 do not say which history they were for.
+	void := func(key toml.Key) bool { return key.String() == "lose" || key.String() == "purge_after" }
+	if unknown := slices.DeleteFunc(meta.Undecoded(), void); err == nil && len(unknown) > 0 {
 		err = fmt.Errorf("unknown setting %q", unknown[0].String())
 	}
 	if err = cmp.Or(err, s.Check()); err != nil {

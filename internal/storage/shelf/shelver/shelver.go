@@ -62,6 +62,9 @@ type Shelver struct {
 	mu          sync.Mutex
 	settings    *Settings // nil if there are none
 	settingsErr error
+	requests    map[store.Wish]store.Request
+	losingSince time.Duration // when the request to lose segments was first read
+	raised      raised
 	watches     map[layout.Key]*watch
 	jobs        []*job
 	setbacks    map[string]setback // by the name of the job
@@ -125,8 +128,11 @@ func (s *Shelver) round() {
 	p := s.newPlan()
 	if leads {
 		p.epoch = max(epoch, 1)
+		p.outrank()
+		p.keepFiles()
 		p.setUp()
 		p.repair()
+		p.rescue()
 		p.adopt()
 		p.handOver()
 		p.purge()
@@ -149,9 +155,13 @@ func (s *Shelver) round() {
 
 func (s *Shelver) readSettings() {
 	settings, err := LoadSettings(s.cfg.Home)
+	requests := s.cfg.Store.Requests()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if errors.Is(err, fs.ErrNotExist) {
+	if !requests[store.LoseSegments].Equal(s.requests[store.LoseSegments]) {
+		s.losingSince = s.cfg.Host.Now()
+	}
+	if s.requests = requests; errors.Is(err, fs.ErrNotExist) {
 		s.settings, err = nil, nil
 	} else if err == nil {
 		s.settings = &settings
@@ -167,6 +177,7 @@ type plan struct {
 	*layout.Table
 	now   time.Duration
 	epoch uint64   // zero unless this machine leads
+	rank  uint64   // the epoch that shelves are told; see outrank
 	seen  []*watch // by shelf
 	loads []int64  // by shelf: the bytes that it has or is being given
 	due   []func() // to run once the lock is released
@@ -196,7 +207,8 @@ func (s *Shelver) newPlan() *plan {
 
 // needsLeader reports whether a command or a missing copy is waiting.
 func (p *plan) needsLeader() bool {
-	return p.settings != nil && p.settings.Edition > p.Edition || slices.ContainsFunc(p.Segments, func(seg layout.Segment) bool {
+	_, losing := p.requests[store.LoseSegments]
+	return losing || p.settings != nil && p.settings.Edition > p.Edition || slices.ContainsFunc(p.Segments, func(seg layout.Segment) bool {
 		return slices.ContainsFunc(seg.Copies, func(at int) bool {
 			return p.lost(at) || p.seen[at].state == up && !p.seen[at].hasSound(seg.Digest.Name())
 		})
@@ -207,13 +219,13 @@ func (p *plan) needsLeader() bool {
 type job struct {
 	*Shelver
 	// name says what it does, for people. Two jobs of one name do not run at once.
-	name   string
-	base   *layout.Table // the table that it was planned on
-	epoch  uint64
-	began  time.Duration
-	claims []layout.Name // segments that no other job may take
-	writes map[int]int64 // the shelves that it puts files on, with about how many bytes
-	adopts bool          // a piece of a load
+	name        string
+	base        *layout.Table // the table that it was planned on
+	epoch, rank uint64
+	began       time.Duration
+	claims      []layout.Name // segments that no other job may take
+	writes      map[int]int64 // the shelves that it puts files on, with about how many bytes
+	adopts      bool          // a piece of a load
 }
 
 // setback is the last failure of a job.
@@ -242,7 +254,7 @@ func (p *plan) start(name string, segments []int, run func(*job) error) *job {
 	if !p.may(name) {
 		return nil
 	}
-	j := &job{Shelver: p.Shelver, name: name, base: p.Table, epoch: p.epoch, began: p.now, writes: map[int]int64{}}
+	j := &job{Shelver: p.Shelver, name: name, base: p.Table, epoch: p.epoch, rank: p.rank, began: p.now, writes: map[int]int64{}}
 	for _, segment := range segments {
 		j.claims = append(j.claims, p.Segments[segment].Digest.Name())
 	}
@@ -273,6 +285,9 @@ func (j *job) end(err error) {
 	case passing(err):
 		j.setbacks[j.name] = setback{err, 0, now + firstRetry}
 	default:
+		if blamed, ok := errors.AsType[shelf.Blamed](err); ok {
+			j.watches[blamed.Key].balksUntil = now + balkTime
+		}
 		wait := min(max(2*last.wait, firstRetry), lastRetry, 10*max(now-j.began, firstRetry))
 		j.setbacks[j.name] = setback{err, wait, now + wait}
 		j.cfg.Log.Warn("work on the shelves failed, and will be tried again", "work", j.name, "error", err)
@@ -353,4 +368,16 @@ func (p *plan) setUp() {
 	if differs && len(next.Shelves) > 0 {
 		p.start("logging the list of shelves", nil, func(j *job) error { return j.logAsIs(layout.Change{Step: layout.SetUp, Setup: next}) })
 	}
+}
+
+// dismiss removes a request that has been met.
+func (p *plan) dismiss(wish store.Wish) {
+	request := p.requests[wish]
+	p.start("removing "+string(wish), nil, func(j *job) error {
+		err := j.cfg.Store.Dismiss(wish, request)
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		delete(j.requests, wish)
+		return err
+	})
 }

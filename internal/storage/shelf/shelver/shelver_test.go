@@ -242,8 +242,7 @@ func TestWithNoCopyOnlyWhatNeedsTheSegmentFails(t *testing.T) {
 func TestSegmentsAreGivenUpOnlyOnTheOperatorsWord(t *testing.T) {
 	inRig(t, 2, 0, func(r *rig) {
 		r.fill(30)
-		r.settings.Lose = []string{r.head.Shelved().Segments[0].Digest.String()}
-		r.must(r.settings.Save(r.home))
+		r.must(store.LoseSegments.Ask(r.disks[0], r.head.Shelved().Segments[0].Digest))
 		r.swapDisk(0, vfs.NewMem())
 		r.stopShelf(1)
 		if time.Sleep(time.Minute); r.head.Shelved().Records != 30 {
@@ -356,9 +355,9 @@ func TestAPurgeReachesEveryCopyAndWaitsForAShelfThatIsDown(t *testing.T) {
 			r.apply(store.Op{Kind: store.Delete, ID: fmt.Sprint("r", i)})
 		}
 		r.stopShelf(0)
-		r.settings.PurgeAfter = r.head.Seq()
-		r.must(r.settings.Save(r.home))
-		done := func() bool { return r.head.Shelved().PurgeDone > r.settings.PurgeAfter }
+		asked := r.head.Seq()
+		r.must(store.PurgeShelves.Ask(r.disks[0]))
+		done := func() bool { return r.head.Shelved().PurgeDone > asked }
 		if time.Sleep(2 * time.Minute); done() {
 			r.Fatal("the purge has ended without a shelf")
 		}
@@ -396,9 +395,9 @@ func TestAnUnpurgedHeadHandsNoDeletedWordsToPurgedShelves(t *testing.T) {
 		r.apply(writes...)
 		r.settle()
 		r.apply(deletes...)
-		r.settings.PurgeAfter = r.head.Seq()
-		r.must(r.settings.Save(r.home))
-		r.eventually("the purge ends", func() bool { return r.head.Shelved().PurgeDone > r.settings.PurgeAfter })
+		asked := r.head.Seq()
+		r.must(store.PurgeShelves.Ask(r.disks[0]))
+		r.eventually("the purge ends", func() bool { return r.head.Shelved().PurgeDone > asked })
 		if !holdsSecret(r.disks[0]) {
 			r.Fatal("the head has nothing to leak")
 		}

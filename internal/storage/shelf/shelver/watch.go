@@ -1,6 +1,7 @@
 package shelver
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	copyRate     = 100 << 20
 	// retiredEvery is how often a shelf that was retired with files is looked for, so that it can be emptied.
 	retiredEvery = 5 * time.Second
+	// balkTime is how long a shelf gets no work that another can do, after it has failed at some.
+	balkTime = time.Minute
 	// mostMade bounds Shelver.made.
 	mostMade = 4096
 )
@@ -35,8 +38,9 @@ type watch struct {
 	heardAt time.Duration // when the last survey that it answered began, or else when the watch did
 	askedAt time.Duration // when the last survey that has ended began
 	// surveyAt is when the next is due. None is while one is open.
-	surveyAt time.Duration
-	sketchAt time.Duration // likewise, for a sketch
+	surveyAt   time.Duration
+	sketchAt   time.Duration // likewise, for a sketch
+	balksUntil time.Duration // see balkTime
 
 	files  map[layout.Name]shelf.Held
 	room   int64
@@ -59,6 +63,8 @@ func (p *plan) lost(at int) bool {
 	return w.state == down && p.now-w.heardAt > leastAbsence+time.Duration(p.loads[at]/copyRate)*time.Second
 }
 
+func (p *plan) balks(at int) bool { return p.now < p.seen[at].balksUntil }
+
 // emptied reports whether a shelf is retired, and has been seen to have no file.
 func (p *plan) emptied(at int) bool {
 	return p.Shelves[at].Service == layout.Retired && p.seen[at].state == up && len(p.seen[at].files) == 0
@@ -77,7 +83,7 @@ func (p *plan) survey() {
 		if p.emptied(at) || p.now < w.surveyAt {
 			continue
 		}
-		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.epoch}
+		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.rank}
 		if w.surveyAt = never; p.epoch != 0 {
 			req.Keys, req.Names = callers, placedOn(p.Table, at)
 			req.Afresh = w.sweep.drafted && p.PurgeDone < p.PurgeBegun && !p.busy(at)
@@ -167,7 +173,7 @@ func (j *job) noteKept(on *layout.Shelf, digest layout.Digest) {
 func (j *job) keep(at int, digest layout.Digest, size int64) (shelf.Description, error) {
 	j.mu.Lock()
 	p := j.newPlan()
-	req := &shelf.Request{Op: shelf.OpKeep, Epoch: j.epoch, Digest: digest, At: uint64(size)}
+	req := &shelf.Request{Op: shelf.OpKeep, Epoch: j.rank, Digest: digest, At: uint64(size)}
 	for _, source := range p.holders(digest.Name()) {
 		if source != at {
 			req.Sources = append(req.Sources, p.Shelves[source])
@@ -190,4 +196,28 @@ func (p *plan) holders(name layout.Name) (shelves []int) {
 		}
 	}
 	return shelves
+}
+
+// raised is the rank that this machine has taken in one of its epochs.
+type raised struct{ epoch, rank uint64 }
+
+// outrank sets the plan's rank. A restored node can have a lower epoch than its shelves have seen. A write that is
+// acknowledged after they have said so shows that this machine leads all the same, so it then goes above theirs.
+func (p *plan) outrank() {
+	if p.rank = p.epoch; p.raised.epoch == p.epoch {
+		p.rank = p.raised.rank
+	}
+	for _, w := range p.seen {
+		if later, _ := errors.AsType[shelf.DeposedBy](w.problem); uint64(later) > p.rank {
+			p.start("confirming the lead", nil, func(j *job) error {
+				if err := j.logAsIs(layout.Change{Step: layout.Forget}); err != nil {
+					return err
+				}
+				j.mu.Lock()
+				defer j.mu.Unlock()
+				j.raised = raised{j.epoch, uint64(later) + 1}
+				return nil
+			})
+		}
+	}
 }

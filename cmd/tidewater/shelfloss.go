@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/store"
+)
+
+// stocktaking compares the table in the folder of a node or mirror with what the shelves have.
+type stocktaking struct {
+	*layout.Placement
+	shelf.Census
+	silence error            // of a shelf that is in use
+	unsound []layout.Segment // of which no shelf has a sound copy
+}
+
+func takeStock(ctx context.Context, dir string) (s stocktaking, err error) {
+	if s.Placement, err = placementIn(dir); err != nil {
+		return s, err
+	}
+	setup, err := wantedSetup(dir, s.Setup)
+	if err != nil {
+		return s, err
+	}
+	host, hangUp := callerFor(dir)
+	defer hangUp()
+	s.Census = shelf.TakeCensus(host, setup.Shelves, func() bool { return ctx.Err() != nil })
+	s.silence = s.Silence(setup.Shelves)
+	s.unsound = slices.DeleteFunc(slices.Clone(s.Segments), func(seg layout.Segment) bool { return len(s.Holders[seg.Digest]) > 0 })
+	return s, nil
+}
+
+// hasRestored reports whether the shelves have segments that the table does not name, and that a restore may have put there.
+func (s stocktaking) hasRestored(dir string) bool {
+	if _, waits := store.KeepFiles.In(storeOf(dir)); waits || s.KeepUntil > record.TimeOf(time.Now()) {
+		for digest := range s.Holders {
+			if _, named := s.Find(digest.Name()); !named {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+const restoreWithoutMirror = "To go back to the backup, which loses every write since, stop both machines, move the data folder of each away, " +
+	"run restore and then accept-loss in the node's folder, and start both"
+
+func runShelfAcceptLoss(ctx context.Context, o shelfOptions, out io.Writer) error {
+	f, err := openFolder(o.dir, toRead)
+	if err != nil {
+		return err
+	}
+	s, err := takeStock(ctx, o.dir)
+	switch {
+	case err != nil:
+		return err
+	case s.silence != nil:
+		return fmt.Errorf("nothing was given up: %w. Start it, or else retire it", s.silence)
+	case len(s.unsound) == 0:
+		return errors.New("each segment is on some shelf, so there is nothing to give up")
+	case f.hasPartner && !o.despiteRestore && s.hasRestored(o.dir):
+		return errors.New("nothing was given up: the shelves have segments of a backup, which the mirror's later log does not use. " +
+			restoreWithoutMirror + ". To give the records up all the same, pass --despite-restore")
+	}
+	var digests []layout.Digest
+	var docs, damaged int
+	for _, seg := range s.unsound {
+		digests, docs, damaged = append(digests, seg.Digest), docs+seg.Bounds.Docs, damaged+min(len(s.Damaged[seg.Digest]), 1)
+	}
+	if err := store.LoseSegments.Ask(storeOf(o.dir), digests...); err != nil {
+		return err
+	}
+	if damaged > 0 {
+		fmt.Fprintf(out, "%d segments have damaged copies, and keep each record that can be read in any.\n", damaged)
+	}
+	_, err = fmt.Fprintf(out, "Once it is ready, the node gives up %d segments, with up to %d records.\n", len(digests), docs)
+	return err
+}
+
+// refuseBesideMirror returns an error if a node, whose shelves have been given a backup's segments, would take from its
+// mirror a log that names others, which are lost. Nothing tells which of the backup's records those had.
+func refuseBesideMirror(ctx context.Context, dir string) error {
+	if f, err := openFolder(dir, toRead); err != nil || !f.hasPartner {
+		return nil
+	}
+	s, err := takeStock(ctx, dir)
+	if err != nil || s.silence != nil || len(s.unsound) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the shelves now have the backup's segments, but the node would catch up with its mirror, whose log needs %d later ones that are lost. %s. "+
+		"To keep the later writes and lose those segments instead, start the node and run `tidewater shelf accept-loss`", len(s.unsound), restoreWithoutMirror)
+}
