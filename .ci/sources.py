@@ -1,21 +1,38 @@
 """Checks that an archive follows PostgreSQL. Run it through .ci/sources."""
 
 import json
+import os
+import random
+import signal
 import subprocess
 import sys
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 WORK, ROWS = sys.argv[1], int(sys.argv[2])
 with open(f"{WORK}/cluster/cluster.json") as file:
     NODES = json.load(file)["nodes"]
 OWNER, OTHER = NODES[0], NODES[1]
+PSQL = ["psql", "-h", WORK, "-U", "postgres", "-qAt", "-v", "ON_ERROR_STOP=1"]
 
 
-def sql(text: str) -> None:
-    subprocess.run(["psql", "-h", WORK, "-U", "postgres", "-q", "-v", "ON_ERROR_STOP=1", "-c", text], check=True, stdout=subprocess.DEVNULL)
+def sql(text: str) -> str:
+    return subprocess.run([*PSQL, "-c", text], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+
+
+@contextmanager
+def transaction(text: str) -> Iterator[None]:
+    """Runs some statements, and commits them at the end of the block."""
+    with subprocess.Popen(PSQL, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as session:
+        assert session.stdin and session.stdout
+        print(f"BEGIN; {text}; SELECT 'begun';", file=session.stdin, flush=True)
+        assert session.stdout.readline() == "begun\n"
+        yield
+        print("COMMIT;", file=session.stdin)
+    assert session.returncode == 0
 
 
 def tidewater(*args: str) -> str:
@@ -31,6 +48,14 @@ def records(source: str, node: dict[str, str] = OWNER) -> dict[str, Any]:
     """Any node but the owner may lack the newest, even after it has shown them."""
     page = get(node, f"/search?limit=1000&min_coverage=0&filter=%22tidewater:source%22='{source}'")
     return {feature["id"]: feature for feature in page["features"]}
+
+
+def stored(source: str) -> dict[str, Any]:
+    """All of a source's records at one moment."""
+    request = urllib.request.Request(f"{OWNER['url']}/collections/{OWNER['archive']}/list", json.dumps({"source": source, "whole": True}).encode(),
+                                     {"Authorization": "Bearer " + OWNER["token"]})
+    with urllib.request.urlopen(request) as reply:
+        return {held["id"].removeprefix(source): held["record"] for held in json.load(reply)["records"]}
 
 
 def state(source: str) -> Any:
@@ -67,13 +92,46 @@ SHAPES = {
 }
 
 
+# For each kind of changed column, its type and what a write sets it to.
+STAMPS = {
+    "zoned": ("timestamptz", "now()"),
+    "utc": ("timestamp", "now() AT TIME ZONE 'UTC'"),
+    "hour-long": ("timestamptz", "now() - interval '1 hour'"),
+    "day": ("date", "current_date"),
+    "serial": ("bigint", "nextval('versions')"),
+}
+RELOADS = {
+    "partition": "SELECT * FROM casts",
+    "function": "SELECT * FROM all_casts()",
+    "unlisted": "SELECT n AS id, date '2020-01-01' AS date FROM generate_series(1, 120) n WHERE n NOT IN (SELECT id FROM casts)",
+}
+
+
+def set_up_edits() -> None:
+    sql("CREATE SEQUENCE versions")
+    for name, (kind, now) in STAMPS.items():
+        sql(f'''CREATE TABLE "{name}" AS SELECT n AS id, 'first' AS title, date '2020-01-01' AS date, ({now})::{kind} AS changed FROM generate_series(1, 1500) n''')
+        follow(name, f'SELECT * FROM "{name}"', f"changed_column = 'changed'\nid_prefix = '{name}'")
+    sql("""CREATE TABLE odd AS SELECT n AS id, 'cast' AS title, 'granted' AS permit, -76.3 AS lon, 37 AS lat, NULL AS notes, now() AS changed,
+            CASE n WHEN 1 THEN NULL WHEN 2 THEN 1296000000 ELSE -300000000000 + n::bigint * 700000001 END AS timestamp FROM generate_series(1, 1500) n;
+        CREATE TABLE casts (id int, date date) PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF casts FOR VALUES FROM (1) TO (91);
+        CREATE TABLE late PARTITION OF casts DEFAULT;
+        INSERT INTO casts SELECT generate_series(1, 100), '2020-01-01';
+        CREATE FUNCTION all_casts() RETURNS TABLE (id int, date date) STABLE LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE casts; END'""")
+    follow("odd", "SELECT * FROM odd", "changed_column = 'changed'\nid_prefix = 'odd'")
+    follow("whole", "SELECT * FROM odd", "id = 'id'\nid_prefix = 'whole'")
+    for name, query in RELOADS.items():
+        follow(name, query, f"id_prefix = '{name}'")
+
+
 def set_up() -> None:
     values = ", ".join(f"('{name}', '{wkt}')" for name, (wkt, _) in SHAPES.items())
     sql(f"""CREATE EXTENSION postgis;
         CREATE TABLE shapes (id text, "the shape" geometry, seen timestamptz DEFAULT '1850-01-01Z', extra json DEFAULT '{{\n"a": "Tromsø"}}');
         INSERT INTO shapes VALUES {values}, ('none', NULL), ('utm', 'SRID=32618;POINT(500000 0)'), ('arc', 'CIRCULARSTRING(0 0,1 1,2 0)');
         CREATE TABLE log (id int, title text, time timestamptz, place geography, changed timestamptz);
-        INSERT INTO log SELECT n, 'first', timestamptz '2020-01-01Z' + n * interval '7 h', 'POINT(-76 37)', now() - interval '1 day' FROM generate_series(1, 100) n;
+        INSERT INTO log SELECT n, 'first', timestamptz '2020-01-01Z' + n * interval '7 h', 'POINT(-76 37)', now() - interval '1 day' FROM generate_series(1, 2000) n;
         CREATE TABLE frail AS SELECT 'f' || n AS id, date '2020-01-01' AS date, -76.5 AS lon, 37.5 AS lat, 1 AS divisor
             FROM generate_series(1, 900) n""")
     follow("shapes", "SELECT * FROM shapes; ", "time = 'seen'")
@@ -82,6 +140,7 @@ def set_up() -> None:
     follow("writer", "SELECT nextval('counter') AS id")
     sql("CREATE SEQUENCE counter; CREATE TABLE large (LIKE log); CREATE INDEX ON large (changed)")
     follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'\ntime = 'time'")
+    set_up_edits()
     tidewater("cluster", "up", "--dir", f"{WORK}/cluster")
 
 
@@ -95,18 +154,88 @@ def check_shapes() -> None:
     assert properties["datetime"] == "1850-01-01T00:00:00Z" and properties["extra"] == {"a": "Tromsø"}, properties
 
 
+def title(source: str, number: int) -> str:
+    return str(stored(source).get(str(number), {}).get("properties", {}).get("title"))
+
+
 def check_changes() -> None:
-    def title(number: int) -> str:
-        return str(records("log").get(str(number), {}).get("properties", {}).get("title"))
-    until("the log loads", lambda: len(records("log")) == 100)
+    until("the log loads", lambda: len(stored("log")) == 2000)
     sql("UPDATE log SET title = 'future', changed = '2200-01-01Z' WHERE id = 1")
     settle("log")
     sql("UPDATE log SET title = 'unstamped' WHERE id = 2; UPDATE log SET title = 'late', changed = now() - interval '30 s' WHERE id = 3")
-    until("a late commit shows, though another row is dated in the future", lambda: title(3) == "late")
-    assert title(2) == "first" and len(records("log")) == 100, "only what has changed is read, and that deletes nothing"
-    sql("DELETE FROM log WHERE id = 4; INSERT INTO log VALUES (101, 'new', now(), NULL, now())")
-    until("a delete beside an insert shows", lambda: title(101) == "new" and "4" not in records("log"))
-    assert title(2) == "unstamped" and len(records("log")) == 100
+    until("a late commit shows, though another row is dated in the future", lambda: title("log", 3) == "late")
+    assert title("log", 2) == "first" and len(stored("log")) == 2000, "only what has changed is read, and that deletes nothing"
+    sql("DELETE FROM log WHERE id = 4; INSERT INTO log VALUES (2001, 'new', now(), NULL, now())")
+    until("a delete beside an insert shows", lambda: title("log", 2001) == "new" and "4" not in stored("log"))
+    assert title("log", 2) == "unstamped" and len(stored("log")) == 2000
+
+
+def check_stamps() -> None:
+    def edit(number: int) -> str:
+        return ";".join(f'''UPDATE "{name}" SET title = 'edited', changed = {now} WHERE id = {number}''' for name, (_, now) in STAMPS.items())
+    settle("serial")
+    with transaction(edit(1)):
+        sql(edit(2))
+        until("each kind of changed column shows an edit", lambda: all(title(name, 2) == "edited" for name in STAMPS))
+        settle("serial")
+    until("and one that commits after it", lambda: all(title(name, 1) == "edited" for name in STAMPS))
+
+
+def odd_is_as_a_full_read() -> bool:
+    odd, whole = ({id: (r["geometry"], r["properties"] | {"tidewater:source": ""}) for id, r in stored(name).items()} for name in ("odd", "whole"))
+    return odd == whole
+
+
+def check_readings() -> None:
+    for change in ["UPDATE odd SET permit = 'N/A', changed = now() WHERE id = 2",
+                   "UPDATE odd SET lon = 276.3, changed = now() WHERE id = 3",
+                   "UPDATE odd SET notes = 'the first note', changed = now() WHERE id = 4",
+                   "DELETE FROM odd WHERE id = 5; INSERT INTO odd (id, changed) VALUES (0, now())"]:
+        sql(change)
+        settle("whole", reads=2)
+        until("changed rows are stored as by a full read", odd_is_as_a_full_read)
+    assert "5" not in stored("odd") and stored("odd")["2"]["properties"]["permit"] == "N/A"
+
+
+def changes_logged(source: str) -> int:
+    with open(f"{WORK}/cluster/{OWNER['dir']}/log") as log:
+        return sum(f"source={source} added=" in line and "added=0 replaced=0 deleted=0" not in line for line in log)
+
+
+def check_reloads() -> None:
+    until("the partitions load", lambda: all(changes_logged(name) == 1 for name in RELOADS))
+    with transaction("TRUNCATE late; INSERT INTO late SELECT generate_series(91, 100), '2020-01-01'"):
+        until("each read waits for the reload", lambda: sql("SELECT count(*) FROM pg_locks WHERE NOT granted") == str(len(RELOADS)))
+    for name in RELOADS:
+        settle(name, reads=2)
+        assert changes_logged(name) == 1, f"a reload of the same rows changed the records of {name}"
+
+
+def check_at_random(seed: int = 1, steps: int = 40) -> None:
+    """Changes a table while it is followed, with its sessions ended and the node killed. Only rows that it deletes may ever lack a record."""
+    draw, kept = random.Random(seed), set(stored("odd"))
+    for step in range(steps):
+        row = draw.randrange(10, 1500)
+        change = draw.choice([
+            f"UPDATE odd SET title = 'edit {step}', changed = now() - interval '{row} min' WHERE id = {row}",
+            f"INSERT INTO odd SELECT {2000 + step}, title, permit, lon, lat, notes, changed, timestamp FROM odd WHERE id = {row}",
+            f"DELETE FROM odd WHERE id = {row}",
+            "CREATE TEMP TABLE staged AS TABLE odd; TRUNCATE odd; INSERT INTO odd TABLE staged",
+        ])
+        if change.startswith("DELETE"):
+            kept.discard(str(row))
+        with transaction(change):
+            time.sleep(draw.random() / 2)
+        if step % 10 == 5:
+            sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()")
+        if step == steps // 2:
+            with open(f"{WORK}/cluster/{OWNER['dir']}/pid") as pid:
+                os.kill(int(pid.read().split()[0]), signal.SIGKILL)
+            tidewater("cluster", "down", "--dir", f"{WORK}/cluster")
+            tidewater("cluster", "up", "--dir", f"{WORK}/cluster")
+        assert kept <= set(stored("odd")) and kept <= set(stored("whole")), f"seed {seed}, step {step}: a row has lost its record"
+    rows = json.loads(sql("SELECT json_object_agg(id, title) FROM odd WHERE timestamp IS NOT NULL"))
+    until("both copies equal the table", lambda: {id: r["properties"]["title"] for id, r in stored("odd").items()} == rows and odd_is_as_a_full_read(), 60)
 
 
 def check_failures() -> None:
@@ -118,9 +247,12 @@ def check_failures() -> None:
         sql(fault)
         until(problem, lambda: problem in tidewater("status", "--url", OWNER["url"], "--token", OWNER["token"]))
         assert state("frail")["failing"] and len(records("frail")) == 900
-    sql("INSERT INTO frail SELECT * FROM away LIMIT 300")
-    until("it follows again", lambda: len(records("frail")) == 300 and not state("frail")["failing"])
-    until("another member finds them", lambda: len(records("frail", OTHER)) == 300)
+    sql("UPDATE away SET divisor = 1; INSERT INTO frail SELECT * FROM away ORDER BY id LIMIT 300")
+    until("a large delete waits for the operator", lambda: "delete_many" in state("frail")["problem"])
+    assert len(records("frail")) == 900
+    sql("INSERT INTO frail SELECT * FROM away ORDER BY id OFFSET 400")
+    until("it follows again", lambda: len(records("frail")) == 800 and not state("frail")["failing"])
+    until("another member finds them", lambda: len(records("frail", OTHER)) == 800)
     assert "read-only" in state("writer")["problem"]
     assert not state("large")["failing"], "a source may begin empty"
 
@@ -142,6 +274,10 @@ def time_large() -> None:
 set_up()
 check_shapes()
 check_changes()
+check_stamps()
+check_readings()
+check_reloads()
 check_failures()
+check_at_random()
 if ROWS:
     time_large()

@@ -34,7 +34,7 @@ And a row that has moved behind all the others, as PostgreSQL moves an updated o
 | --- | --- |
 | Replace the old record | A plain import may delete nothing, and [taking such rows for one](bugs/twins-by-respelled-ids.md) has overwritten records |
 | Ask whenever the file has a new row and lacks a record | It would stop everyone who loads files with distinct ids under one source |
-| Ask only if one of the two has a derived id, or the ids may be spellings of one | Kept (`edits.go`). `--sync` and `--append` are the answers |
+| Ask only if one of the two has a derived id, the ids may be spellings of one, or all else in the two is equal | Kept (`edits.go`). `--sync` and `--append` are the answers |
 
 The cost is a flag for a rolling log with no ids, and a comparison with the source for imports with `--id`, which had none.
 

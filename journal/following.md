@@ -10,9 +10,10 @@
 | --- | --- |
 | A full read on a long timer | Withdrawn records stay for a day. Kept as the backstop. |
 | List all ids at every read | Not built: it moves the whole table's ids from both sides each time. |
-| Compare `count(*)` with the last count plus the records added | Chosen. A quiet read is one scan inside the database, but any delete costs a full read. |
+| Compare `count(*)` with the last count plus the records added | [Failed](bugs/changed-rows-missed-or-misread.md): a new bad row and a lost one cancel. |
+| Compare the number of rows with that of the source's records | Chosen. A quiet read is one scan inside the database, but any delete costs a full read. |
 
-**What the real database showed.** The importer judges columns by their values. A read of one changed row raised a question that the whole table had not, so a partial read now names the columns that the full one chose,
-and any other difference leads to a full read.
+Changed rows are found by sums of hashes, since no mark in the column covers every late commit.
+The importer judges columns by their values, so they are read by the layout of the last full read.
 
-A clean end waives the guard against large deletes. With it, a table that really shrank would stop the source until somebody came.
+A source has [all the guards of `--sync`](bugs/web-reads-passed-for-whole.md). So a table that really shrinks by a large share stops its source until somebody comes.

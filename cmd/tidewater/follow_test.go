@@ -88,5 +88,8 @@ func TestANodeFollowsAnAddressAndACommand(t *testing.T) {
 	}
 	stac.items.Store(3)
 	script(`printf 'id,date\na,2020-01-02\n'`)
-	await(4, 0)
+	await(11, 1) // the catalogue has lost most of its items
+	stac.broken.Store(0)
+	stac.items.Store(7)
+	await(8, 0)
 }

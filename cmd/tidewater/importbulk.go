@@ -9,14 +9,18 @@ import (
 )
 
 // importEach imports several files in turn. One that fails does not keep the others out.
+// A row may have moved to one file from a later one, whose sync then deletes its record. So such a file gets a second turn.
 func (o *importOptions) importEach(cmd *cobra.Command, paths []string) error {
 	if cmd.Flags().Changed("source") && !o.load.Append {
 		return misuse(errors.New("each of several files is only a part of one --source: add --append, or leave --source out"))
 	}
 	var failures []error
-	for _, path := range paths {
+	for i, files := 0, len(paths); i < len(paths); i++ {
+		path := paths[i]
 		fmt.Fprintln(cmd.ErrOrStderr(), printable("Importing "+path))
-		if err := o.importFile(cmd, path); err != nil {
+		if err := o.importFile(cmd, path); o.load.Sync && i < files-1 && errors.Is(err, errOthersRecords) {
+			paths = append(paths, path)
+		} else if err != nil {
 			failures = append(failures, printableError{fmt.Errorf("%s: %w", path, err)})
 		}
 		if err := cmd.Context().Err(); err != nil {

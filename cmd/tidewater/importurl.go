@@ -14,18 +14,24 @@ func (o *importOptions) open(ctx context.Context, name string) (*importer.Import
 	if !remote.IsURL(name) {
 		return importer.Open(ctx, name, o.Options)
 	}
+	o.load.Again = func(ctx context.Context) (*importer.Import, error) { return o.download(ctx, name) }
+	return o.download(ctx, name)
+}
+
+func (o *importOptions) download(ctx context.Context, name string) (*importer.Import, error) {
 	file, err := vfs.ScratchFile()
 	if err != nil {
 		return nil, err
 	}
 	var im *importer.Import
-	framed, err := remote.Web(ctx, file, name)
-	if o.load.Whole = o.load.Whole || framed; err == nil {
+	fetched, err := remote.Web(ctx, file, name)
+	if err == nil {
 		im, err = importer.OpenCopy(ctx, file, o.Options)
 	}
 	if err != nil {
 		file.Close()
 		return nil, fmt.Errorf("%s: %w", remote.Shown(name), err)
 	}
+	im.Fetched = fetched
 	return im, nil
 }

@@ -30,17 +30,3 @@ func TestKnownPurgeThatWaitsForAPausedNode(t *testing.T) {
 		t.Log("fails as expected: it still waits after an hour")
 	})
 }
-
-// A spreadsheet takes an id for a time of day. This is expected to fail.
-func TestKnownRowThatIsStoredAgainUnderARespelledID(t *testing.T) {
-	t.Parallel()
-	o := ownerOf(t, clustertest.Start(t, 1), 0)
-	for _, id := range []string{"1:30", "01:30:00"} {
-		o.expect(0, "", "import", "--source", "log", o.file("log", "id,date\n"+id+",2024-03-01\n"))
-	}
-	held := o.versions("log")
-	if len(held) != 2 {
-		t.Fatalf("this known bug no longer shows, with the records %v: make it an ordinary test", held)
-	}
-	t.Logf("fails as expected: one row has the records %v", held)
-}

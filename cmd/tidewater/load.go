@@ -56,14 +56,14 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.StringVar(&o.load.Source, "source", "", "the `name` that each record remembers (default: one that stands for the file's full path)")
 	f.StringVar(&o.node.Access.Visibility, "visibility", "", "`who` may see the source's records: public, members or own (default as at its last import)")
 	f.StringVar(&o.node.Access.Embargo, "embargo-until", "", "show them only at the archive's own machines until this `time`, or none (default as at its last import)")
-	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source, or of none, and give them this one")
+	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source or of none, and give them this one; with --append, also those of other parts")
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
 	f.BoolVar(&o.load.Append, "append", false, "the file is only a part of its source, such as one page or one day, and holds no edits of other parts")
 	cmd.MarkFlagsMutuallyExclusive("sync", "append")
 	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync that the program which wrote the file has finished, so it was not cut short")
 	f.BoolVar(&o.load.DeleteMany, "delete-many", false, "let --sync delete a large share of the source's records")
-	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it deletes (default ~/.local/state/tidewater, for 30 days)")
-	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it deletes")
+	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it replaces or deletes (default ~/.local/state/tidewater, for 30 days)")
+	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it replaces or deletes")
 	cmd.MarkFlagsMutuallyExclusive("backup-dir", "no-backup")
 	f.BoolVar(&o.load.Bulk, "bulk", false, "load one or more very large files at full speed, which slows the node's searches meanwhile")
 	f.BoolVar(&o.load.DryRun, "dry-run", false, "change nothing; check every row and, with a token, say what would change")
@@ -81,7 +81,7 @@ func (o *loadFlags) checkAccess(cmd *cobra.Command) error {
 
 // nameSource is called before the file is opened, so that a pipe is not read in vain.
 func (o *loadFlags) nameSource(path, sheet string, given bool) (err error) {
-	if !given {
+	if o.load.Name = path; !given {
 		o.load.Source, err = importer.SourceOf(path, sheet)
 		return err
 	}
@@ -114,6 +114,9 @@ func printLeaving(out io.Writer, held sources.Listed) {
 	fmt.Fprintln(out, printable(fmt.Sprintf("would delete  %s  %s  %s", minute(held.Datetime), held.ID, held.Title)))
 }
 
+// errOthersRecords is within the error of a load that another source's records were in the way of.
+var errOthersRecords = errors.New("records of another source")
+
 // report prints what a load did, and returns an error if the archive does not now follow the file.
 func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Refusal != nil {
@@ -128,14 +131,20 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		done, counted(r.Saved(), "record"), printable(o.node.Archive), r.Added, r.Replaced, r.Unchanged, r.Deleted)
 	printNotes(out, []note{
 		{r.Adopted, "unchanged, and given this source"},
-		{r.Foreign, "unchanged, and left with another source; --replace gives them this one"},
 		{r.Changed, "not deleted, since they were written again meanwhile"},
 	})
 	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}
 	if r.Conflicts > 0 {
-		errs = append(errs, fmt.Errorf("left out %s that would change records of another source or of none. To keep both, "+
-			"add --id-prefix; to let the file win, add --replace", counted(r.Conflicts, "row")))
+		errs = append(errs, fmt.Errorf("left out %s that would change %w or of none. To keep both, "+
+			"add --id-prefix; to let the file win, add --replace", counted(r.Conflicts, "row"), errOthersRecords))
+	}
+	if r.Foreign > 0 {
+		errs = append(errs, fmt.Errorf("left out %s equal to %w, which may delete them. To give them this source, add --replace", counted(r.Foreign, "row"), errOthersRecords))
+	}
+	if r.Kept > 0 {
+		errs = append(errs, fmt.Errorf("left out %s that would change records which the source has already. To keep both, "+
+			"import this part with an --id-prefix of its own; if they are corrections, add --replace", counted(r.Kept, "row")))
 	}
 	if r.Spared > 0 {
 		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))
@@ -153,7 +162,7 @@ func (o *loadFlags) checkPart(s importer.Summary) error {
 
 func (o *loadFlags) printUndo(out io.Writer, r *importer.Report) {
 	if r.Backup != "" {
-		fmt.Fprintln(out, printable(fmt.Sprintf("  To bring the deleted records back, import with --source %q: %s", o.load.Source, r.Backup)))
+		fmt.Fprintln(out, printable(fmt.Sprintf("  To bring the replaced and deleted records back, import with --source %q: %s", o.load.Source, r.Backup)))
 	}
 }
 

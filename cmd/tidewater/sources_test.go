@@ -88,7 +88,7 @@ func TestAFileCannotDisplaceAnothersRecords(t *testing.T) {
 
 	exported := filepath.Join(o.dir, "out.geojson")
 	o.expect(0, "", "export", "--archive", o.archive, "-o", exported)
-	o.expect(0, "2 unchanged, and left with another source", "import", exported)
+	o.expect(exitFailure, "left out 2 rows equal to records of another source", "import", exported)
 	o.expect(0, "2 unchanged, and given this source", "import", "--replace", "--source", "copy", exported)
 	o.holds("properties.tidewater:source", "copy,copy")
 	o.expect(exitFailure, "give --source", "import", os.DevNull)
@@ -140,7 +140,7 @@ func TestSyncKeepsWhatItCouldNotRead(t *testing.T) {
 		if strings.HasPrefix(r.text, "{") {
 			whole = feature("a") + "\n" + feature("b") + "\n" + feature("c")
 		}
-		o.expect(0, "", "import", "--source", "s", o.file("whole", whole))
+		o.expect(0, "", "import", "--source", "s", "--replace", o.file("whole", whole))
 		o.expect(exitFailure, r.says, "import", "--source", "s", "--sync", "--delete-many", o.file("broken", r.text))
 		o.holds("id", r.left)
 	}

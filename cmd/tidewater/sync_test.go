@@ -179,7 +179,7 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		{"id,date\na,2023\n", "id,date\nb,2023\n", nil, 2},
 	} {
 		source := fmt.Sprint("s", i)
-		flags := []string{"import", "--append", "--source", source, "--id-prefix", source + ":"}
+		flags := []string{"import", "--append", "--replace", "--source", source, "--id-prefix", source + ":"}
 		o.expect(0, "", append(flags, o.file("log", c.first))...)
 		for range 2 {
 			o.expect(0, "", append(slices.Concat(flags, c.flags), o.file("log", c.second))...)

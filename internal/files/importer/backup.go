@@ -3,16 +3,20 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 )
 
 const (
@@ -21,22 +25,74 @@ const (
 	savedMember = "tidewater:saved"
 )
 
-// backup is a file of the records that one sync deletes, one a line. Importing it brings them back.
+// backup is a file of the records that one sync replaces or deletes, one a line. Importing it brings them back.
 type backup struct {
-	file  *os.File
+	mu    sync.Mutex
+	file  *os.File // nil until there is a record to save
 	lines *bufio.Writer
 }
 
-// newBackup makes a backup that only this user can read. If dir is empty, it goes in the state folder, and older ones there expire.
-func newBackup(dir, archive string) (*backup, error) {
+// save visits those of some records that are in a selection. If the load keeps a copy, it returns once they are in it.
+func (p *plan) save(ctx context.Context, s client.Selection, ids []string, visit func(sources.Listed)) error {
+	b := &p.saved
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if s.Whole = p.load.saves() && len(ids) > 0; s.Whole && b.file == nil {
+		if err := b.create(p.load.BackupDir, p.to.Archive); err != nil {
+			return notSaved(err)
+		}
+	}
+	err := p.to.fetch(ctx, s, ids, func(part []sources.Listed) {
+		for _, held := range part {
+			if visit(held); s.Whole {
+				b.add(held.Record)
+			}
+		}
+	})
+	if err != nil || !s.Whole {
+		return err
+	}
+	if err := b.finish(); err != nil {
+		return notSaved(err)
+	}
+	return nil
+}
+
+func notSaved(cause error) error {
+	return fmt.Errorf("the records to be replaced or deleted could not be saved first (see --backup-dir and --no-backup): %w", cause)
+}
+
+// path is empty if nothing is saved.
+func (b *backup) path() string {
+	if b.file == nil {
+		return ""
+	}
+	return b.file.Name()
+}
+
+func (b *backup) close() {
+	if b.file != nil {
+		b.file.Close()
+	}
+}
+
+func (b *backup) discard() {
+	b.close()
+	_ = os.Remove(b.path()) // one that stays expires
+	b.file = nil
+}
+
+// create makes a file that only this user can read. If dir is empty, it goes in the state folder, and older ones there expire.
+func (b *backup) create(dir, archive string) error {
 	if dir == "" {
 		dir = stateDir()
 		expire(dir, backupPrefix+"*.ndjson")
 	} else if err := vfs.MakeDir(dir); err != nil {
-		return nil, err
+		return err
 	}
 	file, err := os.CreateTemp(dir, fmt.Sprintf("%s%s-%s-*.ndjson", backupPrefix, archive, time.Now().Format("20060102-150405")))
-	return &backup{file, bufio.NewWriterSize(file, 1<<16)}, err
+	b.file, b.lines = file, bufio.NewWriterSize(file, 1<<16)
+	return err
 }
 
 func (b *backup) add(body []byte) {

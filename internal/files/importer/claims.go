@@ -32,12 +32,16 @@ const (
 	startNames = "offset startindex page"
 	// Each of these is false on any page but the last.
 	lastNames = "endofrecords islast islastpage last complete"
+	// plainNames are known to say nothing of another page.
+	plainNames = "type features collections id name title description crs bbox timestamp numberreturned returned limit stacversion stacextensions conformsto xycoordinateresolution zcoordinateresolution"
 )
 
 // paging is what one collection says of the answer that it belongs to.
 type paging struct {
 	total, pages   int64
 	next, previous bool
+	// strange is a member that has a value, and none of these names.
+	strange string
 }
 
 // read takes the members of an object, which lies at a depth and under a name, or is the collection.
@@ -66,6 +70,8 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 			p.previous = p.previous || value.Int() > 1
 		case isOneOf(k, lastNames):
 			p.next = p.next || value.Type == gjson.False
+		case isSet && !isOneOf(k, plainNames):
+			p.strange = member.Str
 		}
 	}
 }
@@ -95,7 +101,10 @@ type claims struct {
 func (c *claims) add(e *envelope) {
 	members := gjson.Parse(e.json)
 	c.collections, c.records, c.next = c.collections+1, c.records+int64(e.records), false
-	c.read(members, "", 0)
+	c.strange = ""
+	if c.read(members, "", 0); c.total > 0 || members.Get("coverage.status").Exists() { // either says whether it is whole
+		c.strange = ""
+	}
 	switch status := members.Get("coverage.status").Str; {
 	case status != "" && status != "complete":
 		c.lacking = fmt.Errorf("the file says that its coverage is %.20q", status)

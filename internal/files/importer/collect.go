@@ -48,7 +48,9 @@ func (im *Import) newCollector(out Output) *collector {
 func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- *batch) error {
 	b := new(batch)
 	for chunk := range chunks {
-		<-chunk.converted
+		if <-chunk.converted; chunk.err != nil {
+			return chunk.err
+		}
 		for i := range chunk.rows {
 			if len(b.lines) > 0 && len(b.lines)+len(chunk.features[i].rest) > c.batchBytes {
 				next := &batch{lines: make([]byte, 0, c.batchBytes+chunkBytes), rows: make([]BadRow, 0, len(b.rows))}

@@ -10,11 +10,16 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/client"
 	"tidewater/internal/files/dates"
+	"tidewater/internal/model/sources"
 )
 
 // possibleEdit refuses an import that may store a row twice: the file has a new row, and lacks a record that may be that row before an edit.
-// That is so if either has no id of its own, or if the two ids may be spellings of one. It returns nil if there is no such pair.
+// That is so if either has no id of its own, if the two ids may be spellings of one, or if all else in the two is equal. It returns nil if there is no such pair.
 func (p *plan) possibleEdit(ctx context.Context) (why, err error) {
 	if len(p.lacking) == 0 || p.shared >= p.rows.summary.Records {
 		return nil, nil
@@ -33,6 +38,12 @@ func (p *plan) possibleEdit(ctx context.Context) (why, err error) {
 			}
 		}
 	}
+	var alike map[xxh3.Uint128]string
+	if derived == "" {
+		if alike, err = p.lackingByContent(ctx); err != nil {
+			return nil, err
+		}
+	}
 	refuse := func(r *row, how, id string) {
 		why = fmt.Errorf("the row on line %d is new, and may be the record %.60q %s. The file lacks %d of the source's %d records. "+
 			"Add --sync to delete those, or --append to keep them beside the new rows", r.line, id, how, len(p.lacking), p.held)
@@ -43,14 +54,16 @@ func (p *plan) possibleEdit(ctx context.Context) (why, err error) {
 		case derived != "" || f.derived:
 			refuse(r, "after an edit, since no id tells them apart", cmp.Or(derived, p.lacking[0]))
 		default:
-			if f.guessed { // the column named id may have given the ids before
-				for name, value := range f.parsed().Get("properties").ForEach {
-					if key(name.Str) != "id" {
-						continue
-					}
-					if at := spellings.get(plainSpellings(value.String())[0]); at > 0 {
-						refuse(r, fmt.Sprintf("with its id from %s", p.layout.id), p.lacking[at-1])
-					}
+			rec := f.parsed()
+			if id := alike[p.contentOf(rec)]; id != "" {
+				refuse(r, fmt.Sprintf("with its id changed to %.60q, since all else is equal", f.id), id)
+			}
+			for name, value := range rec.Get("properties").ForEach { // another column may have given the ids before
+				if name.Str == p.layout.id || !isOneOf(key(name.Str), idNames) {
+					continue
+				}
+				if at := spellings.get(plainSpellings(value.String())[0]); at > 0 {
+					refuse(r, fmt.Sprintf("with its id from %s", cmp.Or(p.layout.id, "id")), p.lacking[at-1])
 				}
 			}
 			for _, spelling := range newSpellings(strings.TrimPrefix(f.id, p.options.IDPrefix)) {
@@ -61,6 +74,25 @@ func (p *plan) possibleEdit(ctx context.Context) (why, err error) {
 		}
 	})
 	return why, cmp.Or(err, c.ids.close())
+}
+
+// contentOf hashes what a record says beside any column of ids.
+func (p *plan) contentOf(rec gjson.Result) xxh3.Uint128 {
+	return p.layout.meaningWithout(rec, p.layout.order, func(name string) bool { return isOneOf(key(name), idNames) })
+}
+
+// lackingByContent returns the ids of the records that the file lacks. Content that several have tells no row apart, and gives "".
+func (p *plan) lackingByContent(ctx context.Context) (map[xxh3.Uint128]string, error) {
+	ids := map[xxh3.Uint128]string{}
+	return ids, p.to.fetch(ctx, client.Selection{Whole: true}, p.lacking, func(part []sources.Listed) {
+		for _, held := range part {
+			content := p.contentOf(gjson.ParseBytes(held.Record))
+			if _, taken := ids[content]; taken {
+				held.ID = ""
+			}
+			ids[content] = held.ID
+		}
+	})
 }
 
 // A spreadsheet loses most of some ids: it writes a long number as 1.23457E+17, and 3-1 or MARCH1 as 1-Mar.

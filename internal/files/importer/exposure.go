@@ -51,7 +51,7 @@ func (b bareRow) exposes(o *orphan) bool {
 
 // exposure says why a load might publish a hidden record under a new id, or returns nil.
 func (p *plan) exposure(ctx context.Context) (why, err error) {
-	if len(p.lacking) == 0 || p.shared >= p.rows.summary.Records || p.load.Append && p.strangers == 0 && !isDerived(p.lacking[0], p.options.IDPrefix) {
+	if len(p.lacking) == 0 || p.shared >= p.rows.summary.Records || p.load.isPart() && p.strangers == 0 && !isDerived(p.lacking[0], p.options.IDPrefix) {
 		return nil, nil
 	}
 	found, err := p.findOrphans(ctx)
@@ -76,7 +76,7 @@ func (p *plan) exposure(ctx context.Context) (why, err error) {
 func (p *plan) findOrphans(ctx context.Context) (*orphans, error) {
 	const clockError = 24 * time.Hour // by which this machine may be ahead of the archive
 	now := record.Time(time.Now().Add(-clockError).UnixMicro())
-	found := &orphans{byValue: map[uint64][]*orphan{}, byID: map[string][]*orphan{}, isPart: p.load.Append, prefix: p.options.IDPrefix, firstBare: map[bareRow]int{}}
+	found := &orphans{byValue: map[uint64][]*orphan{}, byID: map[string][]*orphan{}, isPart: p.load.isPart(), prefix: p.options.IDPrefix, firstBare: map[bareRow]int{}}
 	hidden := client.Selection{Source: p.load.Source, Whole: true}
 	hidden.Search.Filter = fmt.Sprintf("%q IS NOT NULL OR %q IS NOT NULL", property.VisibilityName, property.EmbargoName)
 	return found, p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/files/remote"
 	"tidewater/internal/files/spreadsheet"
 )
 
@@ -27,6 +28,8 @@ type Import struct {
 	loadsInto string
 	// Choices are those decisions, for the user to check.
 	Choices []Choice
+	// Fetched is set by whoever has had the file from a web server.
+	Fetched remote.Fetched
 
 	options  Options
 	file     *os.File
@@ -90,13 +93,6 @@ func newImport(o Options) (*Import, error) {
 		im.encoding, _ = htmlindex.Get(o.Encoding) // which Check has found
 	}
 	return im, nil
-}
-
-// ForPart returns the options for some rows of the same table. They name the columns that were chosen by their values.
-func (im *Import) ForPart() Options {
-	o := im.options
-	o.Time, o.Title = im.layout.times.start, im.layout.title
-	return o
 }
 
 // Size is that of the file once unpacked, in bytes.

@@ -28,15 +28,21 @@ const bulkBatchBytes, bulkUploaders = 11 << 20, 6
 type Load struct {
 	// Source is the name that each record remembers.
 	Source string
-	// Replace lets a row change a record of another source, or of none.
+	// Name is the file's path or address.
+	Name string
+	// Replace lets a row change a record of another source, or of none, and with Append one of another part.
 	Replace bool
 	// Sync deletes the source's records that the file lacks.
 	Sync bool
 	// Append says that the file is only a part of the source, so a new row is no edit of a record that it lacks.
 	Append bool
+	// Edits says that the file has only those of the source's rows that may have changed.
+	Edits bool
+	// Again, if set, reads the source anew. Sync then deletes only what that lacks too.
+	Again func(context.Context) (*Import, error)
 	// Whole says that the file was not cut between rows. DeleteMany says so too, and lets Sync delete a large share of the source.
 	Whole, DeleteMany bool
-	// Sync first saves those records in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
+	// Sync and Edits first save the records that they replace or delete in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
 	BackupDir string
 	NoBackup  bool
 	// Bulk takes more of the node's cores and memory, to load a very large file sooner.
@@ -55,6 +61,10 @@ type Load struct {
 	errSign error
 }
 
+func (l *Load) isPart() bool { return l.Append || l.Edits }
+
+func (l *Load) saves() bool { return (l.Sync || l.Edits) && !l.NoBackup && !l.DryRun }
+
 // mark returns the last property of each record, and the two braces that end it.
 func (l *Load) mark() []byte {
 	return append(appendString(appendKey(nil, record.SourceProperty), l.Source), "}}"...)
@@ -66,9 +76,11 @@ type Report struct {
 	// First is the file's first record.
 	First                      []byte
 	Added, Replaced, Unchanged int
-	// Of the unchanged records, Adopted took the source, and Foreign kept another.
-	Adopted, Foreign int
-	Conflicts        int
+	// Of the unchanged records, Adopted took the source.
+	Adopted int
+	// These count rows that were left out: those that equal a record of another source, that would change one
+	// of another source or of none, and that would change one of another part.
+	Foreign, Conflicts, Kept int
 	sources.Deletion
 	// Spared counts the records that Sync would have deleted but for Doubt, which says
 	// why the file may have rows that were not seen.
@@ -76,11 +88,11 @@ type Report struct {
 	Doubt  error
 	// Refusal says why the load changed nothing, or in a dry run why it would not.
 	Refusal error
-	// Backup is the path of the file that holds the deleted records, if there is one.
+	// Backup is the path of the file that holds the replaced and deleted records, if there is one.
 	Backup string
 }
 
-// Saved counts the rows that the archive holds.
+// Saved counts the rows that the source holds.
 func (r *Report) Saved() int { return r.Added + r.Replaced + r.Unchanged }
 
 // SourceOf returns the default source of a file: a hash of its web address, or of its full path with links resolved,
@@ -129,18 +141,26 @@ func CheckSource(name string) error {
 
 // Load compares the whole file with its source, then writes it to a node, and only then deletes. After an error, the report says how far it came.
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
-	p := &plan{Import: im, to: to, load: &l, order: newRowOrder(to.Node.URL, l.Source)}
+	p := im.newPlan(to, &l)
 	defer p.close()
-	im.loadsInto = l.Source
-	if l.Sync || !im.isBackup && (!l.Append || !im.layout.idNamed || im.layout.mayHaveCollections) {
+	if l.Sync || !im.isBackup && (!l.isPart() || !im.layout.idNamed || im.layout.mayHaveCollections) {
 		if err := p.make(ctx); err != nil {
 			return report, err
 		}
 	}
-	if l.Sync {
+	if err := p.notePart(); err != nil {
+		return report, err
+	}
+	switch {
+	case l.Sync:
 		report.Refusal, err = p.refusal(ctx)
-	} else if !l.Append {
+	case l.Append:
+		report.Refusal = p.swallowed()
+	case !l.Edits:
 		if err = p.checkLastRow(ctx); err == nil {
+			report.Refusal, err = p.otherTable(ctx)
+		}
+		if err == nil && report.Refusal == nil {
 			report.Refusal, err = p.possibleEdit(ctx)
 		}
 	}
@@ -156,8 +176,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 			return report, err
 		}
 	}
-	if !l.DryRun && !im.isBackup {
+	if !l.DryRun && !l.Edits && !im.isBackup {
 		p.order.record()
+		p.part.save()
 	}
 	var mu sync.Mutex // guards report and l.Reject while rows are read and written
 	reject := func(bad BadRow) {
@@ -175,45 +196,27 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		c.cutLine = p.last.line
 	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
-		result, err := to.Import(ctx, b.lines, sources.Intent{Replace: l.Replace, DryRun: l.DryRun})
+		result, err := p.write(ctx, b)
 		if err != nil {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		report.add(result)
-		b.rejectConflicts(result.Conflicts, l.Reject)
+		b.rejectLeftOut(&result, l.Reject)
 		return nil
 	})
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
 		err = p.sync(ctx, &report)
 	}
-	if err == nil && report.Spared == 0 {
+	if report.Backup = p.saved.path(); err == nil && report.Spared == 0 {
 		p.order.save()
 	}
 	return report, err
 }
 
 func (r *Report) add(batch sources.Imported) {
-	r.Added, r.Replaced, r.Unchanged = r.Added+batch.Added, r.Replaced+batch.Replaced, r.Unchanged+batch.Unchanged
+	r.Added, r.Replaced, r.Unchanged = r.Added+batch.Added, r.Replaced+batch.Replaced, r.Unchanged+batch.Unchanged-batch.Foreign
 	r.Adopted, r.Foreign, r.Conflicts = r.Adopted+batch.Adopted, r.Foreign+batch.Foreign, r.Conflicts+len(batch.Conflicts)
-}
-
-var errNoSource = errors.New("it would change a record that has no source, written through the API or by an earlier release")
-
-// rejectConflicts lists the rows of conflicts, which are in the batch's order.
-func (b *batch) rejectConflicts(conflicts []sources.Conflict, reject func(BadRow)) {
-	for _, row := range b.rows {
-		if len(conflicts) == 0 {
-			return
-		}
-		if row.Label != conflicts[0].ID {
-			continue
-		}
-		if row.Cause = errNoSource; conflicts[0].Source != "" {
-			row.Cause = fmt.Errorf("it would change a record of another source, %.80q", conflicts[0].Source)
-		}
-		reject(row)
-		conflicts = conflicts[1:]
-	}
+	r.Kept += len(batch.Kept)
 }

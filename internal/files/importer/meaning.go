@@ -24,6 +24,10 @@ const microsPerDay = 86400e6
 // meaningOf hashes what the row behind a record said, whatever its spelling, and whichever of its columns gave the id and
 // the time. Unlike a derived id it is never stored, so it may change. The order is that of the day and the month in the row's table.
 func (l *layout) meaningOf(rec gjson.Result, order dates.Order) xxh3.Uint128 {
+	return l.meaningWithout(rec, order, func(string) bool { return false })
+}
+
+func (l *layout) meaningWithout(rec gjson.Result, order dates.Order, ignored func(name string) bool) xxh3.Uint128 {
 	properties := rec.Get("properties")
 	var own orderProof
 	own.addRecord(rec)
@@ -41,7 +45,7 @@ func (l *layout) meaningOf(rec gjson.Result, order dates.Order) xxh3.Uint128 {
 	}
 	var said []string
 	for name, value := range values {
-		if text := l.plainly(value, reader); text != "" {
+		if text := l.plainly(value, reader); text != "" && !ignored(name) {
 			said = append(said, strings.ToLower(name)+"\x00"+text)
 		}
 	}

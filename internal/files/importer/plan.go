@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/client"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -22,8 +24,8 @@ type plan struct {
 	// stored has the ids that the source had before the file was read, and held is their number.
 	stored seen
 	held   int
-	// examples are ids from all over the source.
-	examples []string
+	// examples are ids from all over the source, and sharedExamples from all over those that the file has too.
+	examples, sharedExamples []string
 	// lacking are the ids of the source's records that no row stands for.
 	lacking []string
 	// renamed gives the stored id of each row that the archive holds under another.
@@ -32,6 +34,8 @@ type plan struct {
 	// namesakes is set if what the source holds decides between rows of one id.
 	namesakes *namesakes
 	order     *rowOrder
+	part      partNote
+	saved     backup
 	findings
 }
 
@@ -41,6 +45,10 @@ type findings struct {
 	rows *collector
 	// shared counts the rows whose id the source has. Of the others, strangers counts those whose id was not given to them.
 	shared, strangers int
+	// derived counts the rows with a derived id, and newDerived those of them that the source lacks.
+	derived, newDerived int
+	// idSum is that of the hashes of all the ids.
+	idSum uint64
 	// span holds the times of the strangers with a derived id, if there are any.
 	span   *record.Span
 	traits traits
@@ -53,7 +61,13 @@ type findings struct {
 	cut bool
 }
 
+func (im *Import) newPlan(to *Uploader, l *Load) *plan {
+	im.loadsInto = l.Source
+	return &plan{Import: im, to: to, load: l, order: newRowOrder(to.Node.URL, l.Source)}
+}
+
 func (p *plan) close() {
+	p.saved.close()
 	_ = p.stored.close() // nothing is left to lose
 	p.order.close()
 	if p.rows != nil {
@@ -82,7 +96,7 @@ func (p *plan) make(ctx context.Context) (err error) {
 		return err
 	}
 	if p.held > 0 {
-		listed := 0
+		listed, shared := 0, 0
 		err = p.to.List(ctx, own, func(held sources.Listed) {
 			if !p.stored.has(held.ID) {
 				return
@@ -92,6 +106,8 @@ func (p *plan) make(ctx context.Context) (err error) {
 			}
 			if !p.rows.standsFor(held.ID) {
 				p.lacking = append(p.lacking, held.ID)
+			} else if shared++; shared%(p.shared/idsPerSearch+1) == 0 {
+				p.sharedExamples = append(p.sharedExamples, held.ID)
 			}
 		})
 	}
@@ -133,19 +149,24 @@ func (p *plan) read(ctx context.Context, visit func(*row, *feature)) (*collector
 }
 
 func (p *plan) note(r *row, f *feature) {
+	p.idSum += xxh3.HashString(f.id)
 	if p.last, p.lastFeature = *r, *f; f.err != nil {
-		if f.guessed && !p.stored.has(f.id) && p.unmatched == 0 {
+		if !p.stored.has(f.id) && p.unmatched == 0 {
 			p.unmatched = r.line
 		}
 		return
 	}
-	if p.load.Sync && (r.cells == nil || r.line <= headerRows+sampleRows) { // a table's header shows the rest
-		p.traits.add(f.parsed(), p.options.IDPrefix)
+	if f.derived {
+		p.derived++
+	}
+	if p.held > 0 && (r.cells == nil || r.line <= headerRows+sampleRows) { // a table's header shows the rest
+		p.traits.add(f.parsed(), p.options.IDPrefix, true)
 	}
 	switch {
 	case p.stored.has(f.id):
 		p.shared++
 	case f.derived:
+		p.newDerived++
 		span := spanOf(f.parsed())
 		if p.strangers++; p.span != nil {
 			span = span.Union(*p.span)

@@ -1,11 +1,14 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/bug"
 )
 
 // A chunk of rows is converted by one goroutine, and a batch is one write.
@@ -58,12 +61,15 @@ type Summary struct {
 	Unplaced, Undated, Repeated, Renamed int
 	// Part is how the file says that it is only a part of its table, such as one page, or nil.
 	Part error
+	// strange is a member of its last collection that may say so in a way of its own, or "".
+	strange string
 }
 
 type chunk struct {
 	rows      []row
 	features  []feature
 	converted chan struct{}
+	err       error // of the conversion
 	bytesRead int64
 }
 
@@ -79,16 +85,19 @@ func (im *Import) run(ctx context.Context, c *collector, write func(context.Cont
 	// Reading stops if a write fails, and writing if a read fails.
 	group, ctx := errgroup.WithContext(ctx)
 	chunks, batches := make(chan *chunk, min(converters, runtime.GOMAXPROCS(0))), make(chan *batch)
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		defer close(chunks)
-		return im.readChunks(ctx, group, chunks, &c.summary.Part)
+		defer bug.Contain(&err)
+		return im.readChunks(ctx, group, chunks, &c.summary)
 	})
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		defer close(batches)
+		defer bug.Contain(&err)
 		return c.collect(ctx, chunks, batches)
 	})
 	for range c.out.Writers {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer bug.Contain(&err)
 			for batch := range batches {
 				if err := write(ctx, batch); err != nil {
 					return err
@@ -97,7 +106,9 @@ func (im *Import) run(ctx context.Context, c *collector, write func(context.Cont
 			return nil
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	c.summary.Part = cmp.Or(c.summary.Part, im.partByHeaders(c.summary.Records+c.summary.Bad))
+	return err
 }
 
 func send[T any](ctx context.Context, to chan<- T, value T) error {
@@ -109,7 +120,7 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 	}
 }
 
-func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, part *error) error {
+func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, summary *Summary) error {
 	p := im.newPass()
 	var rows []row
 	size := 0
@@ -118,6 +129,7 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 		rows, size = make([]row, 0, len(rows)), 0
 		group.Go(func() error {
 			defer close(c.converted)
+			defer bug.Contain(&c.err)
 			converter := converter{Import: im}
 			for i := range c.rows {
 				c.features[i] = converter.convert(&c.rows[i])
@@ -133,7 +145,7 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 			}
 		}
 	}
-	if *part = p.claims.partial(im.format); p.err != nil {
+	if summary.Part, summary.strange = p.claims.partial(im.format), p.claims.strange; p.err != nil {
 		return p.err
 	}
 	return flush()

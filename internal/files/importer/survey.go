@@ -41,7 +41,7 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	if err := im.readLaterRows(ctx, s); err != nil {
 		return err
 	}
-	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx) })
+	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx, new(evidence)) })
 	if err := im.chooseLayout(ctx, s); err != nil {
 		return err
 	}
@@ -61,9 +61,9 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	return nil
 }
 
-// gather reads the whole file. If that is cut short, it has no evidence to give.
-func (im *Import) gather(ctx context.Context) *evidence {
-	e, l, p := new(evidence), &im.layout, im.newPass()
+// gather adds the whole file to e. If that is cut short, it has no evidence to give.
+func (im *Import) gather(ctx context.Context, e *evidence) *evidence {
+	l, p := &im.layout, im.newPass()
 	var it item
 	for r := range p.rows(im.format) {
 		if ctx.Err() != nil {

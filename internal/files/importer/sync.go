@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
@@ -74,19 +73,34 @@ func (p *plan) refusal(ctx context.Context) (why, err error) {
 	if errors.Is(p.changed(), errReplaced) { // its rows would undo newer ones
 		return errReplaced, nil
 	}
-	if err := p.checkLastRow(ctx); err != nil || len(p.lacking) == 0 || p.rows.summary.Records == 0 {
+	if err := p.checkLastRow(ctx); err != nil || p.rows.summary.Records == 0 {
 		return nil, err
 	}
-	difference, err := p.otherLayout(ctx)
-	switch {
-	case err != nil:
-		return nil, err
-	case difference != "":
-		return fmt.Errorf("the file seems to be another table, since %s. If its layout was meant to change, import it once with --append in place of --sync", difference), nil
-	case !p.load.DeleteMany && isLargeShare(len(p.lacking), p.held) && p.doubt() == nil:
-		return &LargeDelete{len(p.lacking), p.held}, nil
+	if why, err = p.otherTable(ctx); why == nil && !p.load.DeleteMany && isLargeShare(len(p.lacking), p.held) && p.doubt() == nil {
+		why = &LargeDelete{len(p.lacking), p.held}
 	}
-	return nil, nil
+	return why, err
+}
+
+// otherTable refuses a file that would delete or replace the records of another. One or two that it replaces show no layout.
+func (p *plan) otherTable(ctx context.Context) (why, err error) {
+	var difference string
+	if p.load.Sync && len(p.lacking) > 0 {
+		difference, err = p.otherLayout(ctx, p.examples, true)
+	} else if len(p.sharedExamples) > 2 && (p.load.Sync || !p.load.Replace) {
+		difference, err = p.otherLayout(ctx, p.sharedExamples, false)
+	}
+	if difference != "" {
+		why = &OtherTable{difference}
+	}
+	return why, err
+}
+
+// OtherTable is the refusal of a file whose columns are not those of its source.
+type OtherTable struct{ Difference string }
+
+func (o *OtherTable) Error() string {
+	return fmt.Sprintf("the file seems to be another table, since %s. If its layout was meant to change, import it once with --append --replace, and without --sync", o.Difference)
 }
 
 // LargeDelete is the refusal of a sync that would delete a large share of its source.
@@ -99,27 +113,30 @@ func (d *LargeDelete) Error() string {
 // sync deletes the records that the file lacks, if nothing casts doubt on that. It looks at the file again after each
 // wait, since only a version of a record that was read while the file was still current is known to be out of date.
 func (p *plan) sync(ctx context.Context, report *Report) (err error) {
-	outdated := func() error { return cmp.Or(p.changed(), p.load.rivalled()) }
 	var leaving []sources.Version
-	if len(p.lacking) > 0 {
+	if lacking := len(p.lacking); lacking == 0 {
+		report.Doubt = cmp.Or(p.rows.roll.doubt, p.rows.summary.Part)
+	} else {
 		if report.Doubt = p.doubt(); report.Doubt == nil && report.Refusal == nil { // a dry run lists a large delete, whose flag answers this too
 			report.Doubt = p.mayBeCut()
 		}
 		if report.Doubt == nil {
-			report.Doubt = p.awaitRest(ctx)
+			report.Doubt = cmp.Or(p.awaitRest(ctx), p.confirm(ctx))
 		}
 		if report.Doubt == nil {
-			if leaving, report.Backup, err = p.load.prepareDelete(ctx, p.to, p.lacking); err != nil {
+			if leaving, err = p.prepareDelete(ctx); err != nil {
 				return err
 			}
-			report.Doubt = outdated()
+			report.Doubt = cmp.Or(p.changed(), p.load.rivalled())
 		}
 		if report.Doubt != nil {
-			if report.Backup != "" {
-				_ = os.Remove(report.Backup) // one that stays expires
+			if report.Spared = lacking; report.Replaced == 0 {
+				p.saved.discard()
 			}
-			report.Spared, report.Backup = len(p.lacking), ""
 			return ctx.Err()
+		}
+		if report.Spared = lacking - len(p.lacking); report.Spared > 0 {
+			report.Doubt = errUnsteady
 		}
 	}
 	if p.load.DryRun {
@@ -132,32 +149,11 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 	return err
 }
 
-// prepareDelete returns the current versions of some of the source's records, and the path of their backup if one is wanted.
-func (l *Load) prepareDelete(ctx context.Context, to *Uploader, ids []string) (versions []sources.Version, path string, err error) {
-	var saved *backup
-	if !l.DryRun && !l.NoBackup {
-		if saved, err = newBackup(l.BackupDir, to.Archive); err != nil {
-			return nil, "", notSaved(err)
-		}
-		defer saved.file.Close()
-	}
-	err = to.fetch(ctx, client.Selection{Source: l.Source, Whole: saved != nil}, ids, func(part []sources.Listed) {
-		for _, held := range part {
-			l.Leaving(held)
-			if versions = append(versions, held.Version); saved != nil {
-				saved.add(held.Record)
-			}
-		}
+// prepareDelete returns the current versions of the records that the file lacks, once any copy of them is saved.
+func (p *plan) prepareDelete(ctx context.Context) (versions []sources.Version, err error) {
+	err = p.save(ctx, client.Selection{Source: p.load.Source}, p.lacking, func(held sources.Listed) {
+		p.load.Leaving(held)
+		versions = append(versions, held.Version)
 	})
-	if err != nil || saved == nil {
-		return versions, "", err
-	}
-	if err := saved.finish(); err != nil {
-		return nil, "", notSaved(err)
-	}
-	return versions, saved.file.Name(), nil
-}
-
-func notSaved(cause error) error {
-	return fmt.Errorf("the records to be deleted could not be saved first (see --backup-dir and --no-backup): %w", cause)
+	return versions, err
 }

@@ -32,8 +32,8 @@ func traitOf(column string) string {
 	return cmp.Or(key(column), strconv.Quote(column))
 }
 
-// add counts a record. It leaves out what an import makes of other columns, which flags may change.
-func (t traits) add(rec gjson.Result, prefix string) {
+// add counts a record, and its nulls only if asked to. It leaves out what an import makes of other columns, which flags may change.
+func (t traits) add(rec gjson.Result, prefix string, nulls bool) {
 	if rec.Get("geometry").IsObject() {
 		t[hasPosition]++
 	}
@@ -48,19 +48,20 @@ func (t traits) add(rec gjson.Result, prefix string) {
 				made = made || other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, part.String())
 			}
 		}
-		if trait := traitOf(name.Str); !made && value.Type != gjson.Null && (len(t) < maxTraits || t[trait] > 0) {
+		if trait := traitOf(name.Str); !made && (nulls || value.Type != gjson.Null) && (len(t) < maxTraits || t[trait] > 0) {
 			t[trait]++
 		}
 	}
 }
 
-// otherLayout says how the file differs from the table that its source came from, or returns "". It must have all that
-// nearly every stored record has. If it also shares no record with the source, it must not be mostly new columns.
-func (p *plan) otherLayout(ctx context.Context) (string, error) {
-	stored, examples := traits{}, 0
-	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, p.examples, func(part []sources.Listed) {
+// otherLayout says how the file differs from the table that some records came from, or returns "". To delete, it must have all that nearly
+// every one of them has, and share a record with the source or else not be mostly new columns. Otherwise it may drop a few columns, if it adds none.
+func (p *plan) otherLayout(ctx context.Context, ids []string, deletes bool) (string, error) {
+	stored, named, examples := traits{}, traits{}, 0
+	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, ids, func(part []sources.Listed) {
 		for _, held := range part {
-			stored.add(gjson.ParseBytes(held.Record), p.options.IDPrefix)
+			stored.add(gjson.ParseBytes(held.Record), p.options.IDPrefix, false)
+			named.add(gjson.ParseBytes(held.Record), p.options.IDPrefix, true)
 		}
 		examples += len(part)
 	})
@@ -68,33 +69,42 @@ func (p *plan) otherLayout(ctx context.Context) (string, error) {
 		return "", err
 	}
 	offered := maps.Clone(p.traits)
-	if t, ok := p.format.(*table); ok { // its columns may be blank
+	t, isTable := p.format.(*table)
+	if isTable { // its columns may be blank
 		for _, name := range t.names {
 			offered[traitOf(name)]++
 		}
-		if p.layout.position.String() != "" {
-			offered[hasPosition]++
-		}
+	}
+	if p.layout.position.String() != "" {
+		offered[hasPosition]++
 	}
 	if p.layout.id != "" || p.shared > 0 {
 		offered[hasID]++
 	}
 	var lost, gained []string
+	usual := 0
 	for trait, n := range stored {
-		if n*10 >= examples*9 && offered[trait] == 0 {
+		if n*10 < examples*9 {
+			continue
+		}
+		if trait != hasID {
+			usual++
+		}
+		if offered[trait] == 0 {
 			lost = append(lost, trait)
 		}
 	}
 	for trait := range p.traits {
-		if stored[trait] == 0 {
+		if named[trait] == 0 {
 			gained = append(gained, trait)
 		}
 	}
 	list := func(traits []string) string { return strings.Join(slices.Sorted(slices.Values(traits)), ", ") }
 	switch {
-	case len(lost) > 0:
+	case !isTable && usual > 2 && len(gained) == 0 && slices.Equal(lost, []string{hasPosition}): // every geometry was set to null
+	case len(lost) > 0 && (deletes || len(gained) > 0 || len(lost)*2 > usual):
 		return fmt.Sprintf("it lacks what the source's records have (%.200s)", list(lost)), nil
-	case p.shared == 0 && len(gained)*2 > len(p.traits):
+	case deletes && p.shared == 0 && len(gained)*2 > len(p.traits):
 		return fmt.Sprintf("it has none of the source's records, and mostly other columns (%.200s)", list(gained)), nil
 	}
 	return "", nil

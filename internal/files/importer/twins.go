@@ -84,6 +84,9 @@ func (p *plan) findTwins(ctx context.Context) error {
 		alike := twins[sum]
 		if i := slices.IndexFunc(alike, func(t twin) bool { return t.fits(f) }); i >= 0 {
 			p.renamed[f.id], taken[alike[i].id] = alike[i].id, true
+			if f.derived && p.stored.has(alike[i].id) {
+				p.newDerived--
+			}
 			alike[i], twins[sum] = alike[0], alike[1:]
 		}
 	})

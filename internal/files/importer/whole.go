@@ -52,6 +52,8 @@ func (p *plan) doubt() error {
 		return fmt.Errorf("the bad row on line %d may be stored under a derived id", p.unmatched)
 	case c.summary.Part != nil:
 		return c.summary.Part
+	case p.Fetched.Anonymous && !p.load.Whole:
+		return errors.New("a redirect led to another server, which is not given the password and so may show fewer rows. If it shows all, add --whole")
 	case c.summary.Records+c.summary.Bad == 0:
 		return errors.New("the file has no rows; 'tidewater delete' empties a source")
 	case open && c.roll.lastInDoubt:
@@ -64,9 +66,12 @@ func (p *plan) doubt() error {
 	return nil
 }
 
-// showsItsEnd holds for a workbook, and for JSON whose records are all in one list. Neither is valid once it is cut.
+// showsItsEnd holds for a workbook, and for JSON whose records are all in one list, or in one for each page that was
+// fetched. Neither is valid once it is cut. It also holds for as many rows as their server has said that it has.
 func (p *plan) showsItsEnd() bool {
-	return p.worksheet != nil || p.last.ordinal == p.rows.summary.Records+p.rows.summary.Bad
+	s := p.rows.summary
+	closed := p.last.ordinal == s.Records+s.Bad || p.last.ordinal > 0 && p.Fetched.Pages > 1
+	return p.worksheet != nil || closed && s.strange == "" || p.Fetched.Total == s.Records+s.Bad
 }
 
 // mayBeCut says why the rows that the file lacks may have been lost with its end, or returns nil. It comes after the load, which notes their order.
@@ -74,7 +79,12 @@ func (p *plan) mayBeCut() error {
 	switch {
 	case p.load.Whole || p.load.DeleteMany || p.showsItsEnd():
 		return nil
-	case p.original == nil: // a pipe ends alike whether its writer has finished or died
+	case p.rows.summary.strange != "":
+		if err := p.order.doubt(p.lacking, 0); err != nil {
+			return fmt.Errorf("its member %.60q may lead to another page, so %w", p.rows.summary.strange, err)
+		}
+		return nil
+	case p.original == nil: // a pipe or a reply ends alike whether its writer has finished or died
 		return p.order.doubt(p.lacking, 0)
 	}
 	return p.order.doubt(p.lacking, fewRows)

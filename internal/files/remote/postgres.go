@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -24,15 +23,11 @@ const queryTime = 30 * time.Minute
 type Postgres struct {
 	Address string // a connection string, as libpq takes it
 	Query   string
-	// Changed names a column whose value rises whenever a row is written. If Since is set too, only rows above that are read.
-	Changed, Since string
-}
-
-// Extent is what a query with a Changed column had when it was read.
-type Extent struct {
-	Rows int // all of them, read or not
-	// Mark is a Since that leaves out the rows which have been read, but for those that changed only just now.
-	Mark string
+	// Changed, if set, names a column whose value changes whenever a row is written, and ID that of the rows' ids.
+	Changed, ID string
+	// Since, if set, leaves out rows that are as an earlier read had them. If over MostChanged are not, the error is ErrMuchChanged.
+	Since       *Sums
+	MostChanged int
 }
 
 // checkAddress returns an error unless an address is a connection string. The error does not repeat it.
@@ -43,42 +38,66 @@ func checkAddress(address string) error {
 	return nil
 }
 
+// rewritten ends a statement with a row of nulls for each table that it has read, and that was truncated, rewritten or
+// made after its snapshot. PostgreSQL shows such a table as empty.
+const rewritten = `
+UNION ALL SELECT NULL, NULL, NULL, NULL FROM pg_catalog.pg_locks l LEFT JOIN pg_catalog.pg_class c ON c.oid = l.relation
+WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND (c.oid IS NULL OR c.relfilenode <> 0 AND c.relfilenode <> pg_relation_filenode(c.oid))`
+
 // Read writes each row as a line of JSON, all from one snapshot. It changes nothing in the database.
-func (p Postgres) Read(ctx context.Context, w io.Writer) (extent Extent, _ error) {
+//
+// The rows come from one statement under READ COMMITTED, which takes its snapshot once it has its locks. Only a
+// table that a function reads is locked later.
+func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 	ctx, watch := stall.Watch(ctx, queryTime, 0)
 	defer watch.Stop()
 	connecting, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
 	conn, err := pgconn.Connect(connecting, p.Address)
 	if err != nil {
-		return extent, cmp.Or(checkAddress(p.Address), err)
+		return nil, cmp.Or(checkAddress(p.Address), err)
 	}
 	defer conn.Close(ctx)
-	if err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL client_encoding = 'UTF8'").Close(); err != nil {
-		return extent, err
+	if err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; SET LOCAL client_encoding = 'UTF8'").Close(); err != nil {
+		return nil, err
 	}
 	from := " FROM (\n" + strings.TrimRight(p.Query, "; \t\r\n") + "\n) q" // it may end in a comment
 	columns, err := describe(ctx, conn, from)
 	if err != nil {
-		return extent, err
+		return nil, err
 	}
-	var since [][]byte
+	sums, h := &Sums{columns: columns}, hashing{"0", "0"}
 	if p.Changed != "" {
-		if extent, err = p.measure(ctx, conn, from, columns); err != nil {
-			return extent, err
-		}
-		if p.Since != "" {
-			from, since = from+" WHERE "+quoted(p.Changed)+" > $1", [][]byte{[]byte(p.Since)}
+		if h, err = p.hashingOf(columns); err != nil {
+			return nil, err
 		}
 	}
-	out, rows := bufio.NewWriterSize(w, 1<<16), conn.ExecParams(ctx, selectJSON(columns, from), since, nil, nil, nil)
+	if p.Since != nil {
+		sums.groups = p.Since.groups
+		switch changed, err := sums.forgetChanged(ctx, conn, h, from); {
+		case err != nil:
+			return nil, err
+		case len(changed) > min(p.MostChanged, groups/2) || !slices.Equal(columns, p.Since.columns):
+			return nil, ErrMuchChanged
+		case len(changed) == 0:
+			return sums, nil
+		default:
+			from += fmt.Sprintf(" WHERE %s = ANY ('{%s}'::bigint[])", h.group, strings.Join(changed, ","))
+		}
+	}
+	out := bufio.NewWriterSize(w, 1<<16)
+	rows := conn.ExecParams(ctx, fmt.Sprintf("SELECT (%s)::text, %s, 1, %s%s%s", selectJSON(columns), h.group, h.hash, from, rewritten), nil, nil, nil, nil)
 	for rows.NextRow() {
-		if _, err := fmt.Fprintf(io.MultiWriter(out, watch), "%s\n", rows.Values()[0]); err != nil {
-			return extent, err
+		if rows.Values()[0] == nil {
+			return nil, errors.New("a table of the query was reloaded or altered while it was read")
+		}
+		_, err := fmt.Fprintf(io.MultiWriter(out, watch), "%s\n", rows.Values()[0])
+		if err = cmp.Or(err, sums.add(rows.Values()[1:])); err != nil {
+			return nil, err
 		}
 	}
 	_, err = rows.Close()
-	return extent, cmp.Or(err, out.Flush())
+	return sums, cmp.Or(err, out.Flush())
 }
 
 type column struct{ name, kind string }
@@ -113,30 +132,9 @@ func oneRow(ctx context.Context, conn *pgconn.PgConn, sql string) ([][]byte, err
 	return result.Rows[0], nil
 }
 
-// settled gives, for each type of time, the latest mark. It leaves room for a transaction that commits after it has
-// stamped its rows, and keeps one row that is dated in the future from hiding all later changes.
-var settled = map[string]string{
-	"timestamptz": "now() - interval '1 minute'",
-	"timestamp":   "localtimestamp - interval '1 minute'",
-	"date":        "current_date - 2",
-}
-
-func (p Postgres) measure(ctx context.Context, conn *pgconn.PgConn, from string, columns []column) (Extent, error) {
-	at := slices.IndexFunc(columns, func(c column) bool { return c.name == p.Changed })
-	if at < 0 {
-		return Extent{}, fmt.Errorf("changed_column = %q is not among the columns of the query", p.Changed)
-	}
-	row, err := oneRow(ctx, conn, fmt.Sprintf("SELECT count(*), least(max(%s), %s)%s", quoted(p.Changed), cmp.Or(settled[columns[at].kind], "NULL"), from))
-	if err != nil {
-		return Extent{}, err
-	}
-	rows, err := strconv.Atoi(string(row[0]))
-	return Extent{rows, string(row[1])}, err
-}
-
-// selectJSON returns a query for each row as a Feature, whose footprint is the first column of geometry. Without such a
+// selectJSON returns a subquery for a row as a Feature, whose footprint is the first column of geometry. Without such a
 // column, each row is a plain object.
-func selectJSON(columns []column, from string) string {
+func selectJSON(columns []column) string {
 	var values, properties []string
 	footprint := ""
 	for _, c := range columns {
@@ -157,7 +155,7 @@ func selectJSON(columns []column, from string) string {
 			properties = append(properties, "r."+name)
 		}
 	}
-	from = " FROM (SELECT " + strings.Join(values, ", ") + from + ") r"
+	from := " FROM (SELECT " + strings.Join(values, ", ") + ") r"
 	if footprint == "" {
 		return "SELECT row_to_json(r.*)" + from
 	}

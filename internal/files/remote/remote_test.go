@@ -17,7 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 )
 
-func fetched(t *testing.T, serve http.HandlerFunc) (text string, framed bool, _ error) {
+func fetched(t *testing.T, serve http.HandlerFunc) (text string, got Fetched, _ error) {
 	server := httptest.NewServer(serve)
 	defer server.Close()
 	file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
@@ -25,9 +25,9 @@ func fetched(t *testing.T, serve http.HandlerFunc) (text string, framed bool, _ 
 		t.Fatal(err)
 	}
 	defer file.Close()
-	framed, err = Web(t.Context(), file, server.URL+"/first?key=secret")
+	got, err = Web(t.Context(), file, server.URL+"/first?key=secret")
 	content, _ := os.ReadFile(file.Name())
-	return string(content), framed, err
+	return string(content), got, err
 }
 
 func page(id, link string) string {
@@ -36,7 +36,7 @@ func page(id, link string) string {
 
 func TestPagesAreFollowedAsTheirLinksSayAndTriedAgain(t *testing.T) {
 	var tries atomic.Int32
-	text, framed, err := fetched(t, func(w http.ResponseWriter, r *http.Request) {
+	text, all, err := fetched(t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		asked := r.Method + string(body) + r.Header.Get("Place")
 		switch r.URL.Path {
@@ -53,8 +53,8 @@ func TestPagesAreFollowedAsTheirLinksSayAndTriedAgain(t *testing.T) {
 		}
 	})
 	const want = `["GET","POST{\"a\":1,\"page\":2}","POST{\"a\":1,\"page\":3}x"]`
-	if got := gjson.Get(text, "..#.features.0.id").Raw; got != want || !framed || err != nil || strings.Contains(text, "cut") {
-		t.Errorf("got %s, %t, %v", text, framed, err)
+	if got := gjson.Get(text, "..#.features.0.id").Raw; got != want || all.Pages != 3 || err != nil || strings.Contains(text, "cut") {
+		t.Errorf("got %s, %v, %v", text, all, err)
 	}
 }
 
@@ -77,22 +77,15 @@ func TestAnAnswerThatDoesNotEndCleanlyIsAnError(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	text, framed, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Transfer-Encoding", "identity")
-		fmt.Fprint(w, "id\n1\n")
-	})
-	if text != "id\n1\n" || framed || err != nil {
-		t.Errorf("a reply that ends with its connection gave %q, %t, %v", text, framed, err)
-	}
 }
 
 // Neither of these sends anything.
 func TestAServerCannotLeadADownloadElsewhere(t *testing.T) {
 	r := request{url: &url.URL{Scheme: "https", Host: "one.invalid"}}
-	if _, err := r.next(gjson.Parse(page("a", `"href":"https://other.invalid/2"`))); err == nil {
+	if _, err := r.next(gjson.Parse(page("a", `"href":"https://other.invalid/2"`)), ""); err == nil {
 		t.Error("a link to another server was taken")
 	}
-	if next, err := r.next(gjson.Parse(page("a", `"href":"http://one.invalid/2"`))); err != nil || next.url.Scheme != "https" {
+	if next, err := r.next(gjson.Parse(page("a", `"href":"http://one.invalid/2"`)), ""); err != nil || next.url.Scheme != "https" {
 		t.Errorf("a link without TLS gave %v, %v", next, err)
 	}
 	for _, private := range []string{"127.0.0.1:1", "10.1.2.3:1", "[::ffff:192.168.0.1]:1", "[fe80::1]:1", "100.64.0.1:1"} {

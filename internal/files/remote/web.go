@@ -49,34 +49,50 @@ func Shown(address string) string {
 	return u.Scheme + "://" + u.Host + u.EscapedPath()
 }
 
-// Web writes the file at an address, or every page of a STAC or OGC API's answer. Framed says that the end of the last
-// reply was marked. Otherwise a lost connection would have looked the same.
-func Web(ctx context.Context, to *os.File, address string) (framed bool, _ error) {
+// Fetched is what the replies of a web server have shown, beyond their bodies.
+//
+// That a reply ends as HTTP requires shows nothing. A proxy ends it so after the program behind it has died, and a
+// server after the last byte of a file that is half written.
+type Fetched struct {
+	// Pages counts them. Several are no snapshot: a row may move from a later page to an earlier one between the two.
+	Pages int
+	// Total is how many rows their headers say that there are, or 0.
+	Total int
+	// Preceded is set if the headers of the first say that a page comes before it.
+	Preceded bool
+	// Anonymous is set if the address has a password, and a redirect led to a server that is not given it.
+	Anonymous bool
+}
+
+// Web writes the file at an address, or every page of an API's answer.
+func Web(ctx context.Context, to *os.File, address string) (Fetched, error) {
 	first, err := url.Parse(strings.ReplaceAll(address, " ", "%20"))
 	if err != nil {
-		return false, errors.Unwrap(err)
+		return Fetched{}, errors.Unwrap(err)
 	}
-	d := download{to: to, client: newClient()}
-	defer d.client.CloseIdleConnections()
+	plain, bare := newClient(), *first
+	defer plain.CloseIdleConnections()
+	bare.User = nil
+	d := download{to: to, first: first, client: &http.Client{Transport: signIn{plain.Transport, first}, CheckRedirect: checkRedirect}}
 	seen, empty := map[uint64]bool{}, 0
-	for r := (&request{method: http.MethodGet, url: first}); r != nil; {
+	for r := (&request{method: http.MethodGet, url: &bare}); r != nil; d.Pages++ {
 		key := xxh3.HashString(fmt.Sprint(r.url, r.body, r.headers))
 		if seen[key] || empty > mostEmptyPages {
-			return false, errors.New("its next links go on without end")
+			return Fetched{}, errors.New("its next links go on without end")
 		}
 		seen[key] = true
-		page, err := d.fetch(ctx, r)
+		got, err := d.fetch(ctx, r)
 		if err == nil {
-			r, err = r.next(page)
+			r, err = r.next(got.json, d.linked)
 		}
 		if err != nil {
-			return false, fmt.Errorf("page %d: %w", len(seen), err)
+			return Fetched{}, fmt.Errorf("page %d: %w", len(seen), err)
 		}
-		if empty++; page.Get("features.0").Exists() {
+		if empty++; got.hasRows {
 			empty = 0
 		}
 	}
-	return d.framed, nil
+	return d.Fetched, nil
 }
 
 // request asks for one page.
@@ -87,9 +103,13 @@ type request struct {
 	headers map[string]string
 }
 
-// next returns the request that a page's next link describes, or nil if it has none.
-func (r *request) next(page gjson.Result) (*request, error) {
+// next returns the request that a page's next link describes, or else for the address that its header links to, or else nil.
+func (r *request) next(page gjson.Result, linked string) (*request, error) {
 	link := page.Get(`links.#(rel=="next")`)
+	if link.Get("href").Str == "" {
+		plain, _ := json.Marshal(map[string]string{"href": linked}) // strings always encode
+		link = gjson.ParseBytes(plain)
+	}
 	if link.Get("href").Str == "" {
 		return nil, nil
 	}
@@ -97,11 +117,11 @@ func (r *request) next(page gjson.Result) (*request, error) {
 	if err != nil {
 		return nil, errors.New("its next link is no address")
 	}
-	if !strings.EqualFold(u.Host, r.url.Host) {
-		return nil, fmt.Errorf("its next link leads to another server, %.100q", u.Host)
-	}
-	if u.User = r.url.User; r.url.Scheme == "https" { // a server behind a proxy may not know that it is
+	if r.url.Scheme == "https" { // a server behind a proxy may not know that it is
 		u.Scheme = "https"
+	}
+	if u.User = nil; !sameServer(r.url, u) {
+		return nil, fmt.Errorf("its next link leads to another server, %.100q", u.Host)
 	}
 	var parts struct {
 		Body    map[string]json.RawMessage
@@ -122,7 +142,18 @@ type download struct {
 	client *http.Client
 	to     *os.File
 	size   int64 // of the pages so far
-	framed bool
+	first  *url.URL
+	// heading is the first line of the first page, unless that is JSON.
+	heading []byte
+	// linked is where the header of the last reply says that the next page is.
+	linked string
+	Fetched
+}
+
+// kept is a page that has been appended.
+type kept struct {
+	json    gjson.Result // if it is an object that may link to another
+	hasRows bool
 }
 
 // passing is a failure that another attempt may not meet.
@@ -131,8 +162,8 @@ type passing struct {
 	pause time.Duration // that the server asks for
 }
 
-// fetch appends one page, and returns it if it is a JSON object that may link to another.
-func (d *download) fetch(ctx context.Context, r *request) (gjson.Result, error) {
+// fetch appends one page.
+func (d *download) fetch(ctx context.Context, r *request) (kept, error) {
 	for attempt := 0; ; attempt++ {
 		size, err := d.try(ctx, r)
 		if err == nil {
@@ -140,7 +171,7 @@ func (d *download) fetch(ctx context.Context, r *request) (gjson.Result, error) 
 		}
 		fault, passes := errors.AsType[passing](err)
 		if !passes || attempt == attempts-1 || !clock.Sleep(ctx, min(max(firstPause<<attempt, fault.pause), longestPause)) {
-			return gjson.Result{}, err
+			return kept{}, err
 		}
 	}
 }
@@ -160,14 +191,11 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	if req.Header.Set("User-Agent", "Tidewater"); body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	if r.url.User != nil { // a public node would answer a wrong password without its hidden records, which a sync would then delete
-		req.Header.Set("Tidewater-Require-Token", "true")
-	}
 	for name, value := range r.headers {
 		req.Header.Set(name, value)
 	}
 	resp, err := d.client.Do(req)
-	if err = errors.Unwrap(err); errors.Is(err, errInward) || err != nil && d.size == 0 { // unwrapped, it does not repeat the address
+	if err = errors.Unwrap(err); errors.Is(err, errInward) || errors.Is(err, errMethodChanged) || err != nil && d.size == 0 { // unwrapped, it does not repeat the address
 		return 0, err
 	} else if err != nil {
 		return 0, passing{error: err}
@@ -176,14 +204,16 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	if err := checkReply(resp); err != nil {
 		return 0, err
 	}
-	if size, err = io.Copy(io.NewOffsetWriter(d.to, d.size), io.TeeReader(resp.Body, watch)); err != nil {
+	size, err = io.Copy(Bounded(d.to, d.size), io.TeeReader(resp.Body, watch))
+	if _, endless := errors.AsType[tooLarge](err); endless {
+		return 0, err
+	} else if err != nil {
 		return 0, passing{error: fmt.Errorf("the reply broke off: %w", err)}
 	}
-	if at := resp.Request.URL; at.Host == r.url.Host {
-		at.User = r.url.User
-	}
 	r.url = resp.Request.URL // links are relative to where any redirect has led
-	d.framed = resp.ContentLength >= 0 || resp.TransferEncoding != nil || resp.ProtoMajor > 1 || resp.Uncompressed
+	d.linked, d.Total = linkIn(resp.Header, "next"), max(d.Total, totalIn(resp.Header))
+	d.Preceded = d.Preceded || d.Pages == 0 && linkIn(resp.Header, "prev", "previous") != ""
+	d.Anonymous = d.Anonymous || d.first.User != nil && !sameServer(d.first, r.url)
 	return size, nil
 }
 
@@ -201,24 +231,41 @@ func checkReply(resp *http.Response) error {
 	return nil
 }
 
-// keep counts in the page that has just been written, and reads it back.
-func (d *download) keep(size int64) (gjson.Result, error) {
+// keep counts in the page that has just been written, and reads it back. A later page of a table loses its header.
+func (d *download) keep(size int64) (got kept, _ error) {
 	start := d.size
-	if d.size += size; size > largestPage {
-		return gjson.Result{}, nil
+	if d.size += size; size > largestPage && d.linked != "" {
+		return got, fmt.Errorf("it is over %d MiB; ask for fewer rows to a page", largestPage>>20)
+	} else if size > largestPage {
+		return got, nil
 	}
 	text := make([]byte, size)
 	if _, err := d.to.ReadAt(text, start); err != nil {
-		return gjson.Result{}, err
+		return got, err
 	}
-	page := gjson.ParseBytes(text)
+	page, isJSON := gjson.ParseBytes(text), gjson.ValidBytes(text)
+	line, rest, _ := bytes.Cut(text, []byte("\n"))
+	if line = bytes.TrimSpace(line); start == 0 && !isJSON {
+		d.heading = bytes.Clone(line)
+	}
 	switch {
-	case page.IsObject() && gjson.ValidBytes(text) && (page.Get("features").IsArray() || page.Get("collections").IsArray()):
-		n, err := d.to.WriteAt([]byte("\n"), d.size)
-		d.size, d.framed = d.size+int64(n), true
-		return page, err
+	case isJSON && (page.Get("features").IsArray() || page.Get("collections").IsArray()):
+		got = kept{page, page.Get("features.0").Exists() || page.Get("collections.0").Exists()}
+	case start == 0 && d.linked == "":
+		return got, nil
+	case isJSON && page.IsArray():
+		got.hasRows = page.Get("0").Exists()
+	case gjson.ValidBytes(d.heading) && (gjson.ValidBytes(line) || size == 0): // one record a line
+		got.hasRows = size > 0
+	case start > 0 && len(line) > 0 && bytes.Equal(line, d.heading):
+		text, got.hasRows = rest, len(bytes.TrimSpace(rest)) > 0
 	case start > 0:
-		return gjson.Result{}, errors.New("it is no whole list of features")
+		return got, errors.New("it is no whole list of features, nor a table with the header of the first page")
 	}
-	return gjson.Result{}, nil
+	if (got.json.Exists() || d.linked != "") && !bytes.HasSuffix(text, []byte("\n")) {
+		text = append(text, '\n')
+	}
+	_, err := d.to.WriteAt(text, start)
+	d.size = start + int64(len(text))
+	return got, cmp.Or(err, d.to.Truncate(d.size))
 }

@@ -23,6 +23,8 @@ type Source struct {
 	ChangedColumn string        `toml:"changed_column"`
 	FullEvery     time.Duration `toml:"full_every"`
 	NoBackup      bool          `toml:"no_backup"`
+	Whole         bool          `toml:"whole"`
+	DeleteMany    bool          `toml:"delete_many"`
 
 	// These are as the flags of an import.
 	ID             string   `toml:"id"`

@@ -56,6 +56,12 @@ func (s *Sources) Run(ctx context.Context) {
 func (s *Sources) follow(ctx context.Context, i int) {
 	r := reader{Source: s.cfg.Sources[i], dir: s.cfg.Dir}
 	log, node := s.log.With("source", r.Name), client.Own(s.cfg.Listen, s.cfg.Certificate != nil)
+	r.overdue = func(err error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.states[i].Failing, s.states[i].Problem = true, err.Error()
+		log.Warn("cannot follow all of a source", "error", err)
+	}
 	for retry := firstRetry; ; {
 		node.Token = s.cfg.Current().WriteToken
 		began, pause := time.Now(), r.Every
@@ -71,7 +77,7 @@ func (s *Sources) follow(ctx context.Context, i int) {
 			state.LastSuccess, state.Failing, state.Problem = before.LastSuccess, true, err.Error()
 			pause, retry = min(retry, r.Every), min(2*retry, r.Every)
 		}
-		if strings.Contains(state.Problem, " --") {
+		if strings.Contains(state.Problem, " --") && !strings.Contains(state.Problem, "'tidewater ") {
 			state.Problem += " (in a [[source]], such a flag is a setting, with _ for -)"
 		}
 		s.mu.Lock()

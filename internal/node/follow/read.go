@@ -6,50 +6,52 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/bug"
-	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/files/importer"
-	"tidewater/internal/files/remote"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/config"
 )
-
-// defaultFullEvery is how often a source with a changed column is read whole even so.
-const defaultFullEvery = 24 * time.Hour
-
-// errUnlikeWhole leads to a full read. An import judges columns by their values, and a few rows may mislead it.
-var errUnlikeWhole = errors.New("the changed rows are not read as the whole source was")
 
 // A reader is one source, and what its reads so far have shown.
 type reader struct {
 	config.Source
 	dir string
-	// These are of the last full read.
-	bad     badRows
-	choices []importer.Choice
-	forPart importer.Options
-
-	// The rest is for a changed column. Each read begins at the mark of the last but one, so that it overlaps the last.
-	since, mark string
-	// rows is how many the query has, unless it has lost one that the archive still holds, or gained one unseen.
-	rows     int
-	lastFull time.Time
+	// overdue is told of a fetch that is taking far longer than the longest so far.
+	overdue func(error)
+	// longestTried also counts those that have failed since the last success.
+	longest, longestTried time.Duration
+	// bad are those of the last full read.
+	bad    badRows
+	copies copies
+	// table is set while a read of the changed rows will do.
+	table *table
 }
 
 type badRows struct {
 	count int
 	first string
+	// known has the key of each.
+	known map[uint64]bool
+}
+
+func keyOf(row importer.BadRow) uint64 {
+	return xxh3.HashString(row.Label + "\x00" + row.Cause.Error())
+}
+
+func (b *badRows) add(row importer.BadRow) {
+	b.count, b.first, b.known[keyOf(row)] = b.count+1, cmp.Or(b.first, row.String()), true
 }
 
 // changes counts records.
 type changes struct{ added, replaced, deleted int }
 
-// catchUp reads what has changed, if that can be told and accounts for the number of rows, and otherwise everything.
+// catchUp reads what has changed, if that is enough, and otherwise everything.
 func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes, err error) {
 	defer bug.Contain(&err)
 	to := &importer.Uploader{Node: node, Patience: time.Minute, Access: r.Access(), Waiting: func(error) {}}
@@ -59,86 +61,78 @@ func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes,
 	if done.replaced, err = to.Restrict(ctx, r.Name); err != nil {
 		return done, err
 	}
-	if r.since != "" && time.Since(r.lastFull) < cmp.Or(r.FullEvery, defaultFullEvery) {
-		extent, err := r.read(ctx, to, r.since, &done)
-		if r.rows += done.added; err == nil && extent.Rows == r.rows {
-			r.since, r.mark = r.mark, extent.Mark
+	importer.ExpireSaved(filepath.Join(r.dir, config.SavedDir))
+	if t := r.table; t != nil {
+		if r.table = nil; r.readChanged(ctx, to, t, &done) == nil {
+			r.table = t
 			return done, nil
 		}
 	}
-	began := time.Now()
-	extent, err := r.read(ctx, to, "", &done)
-	if err != nil {
-		r.since = ""
-		return done, err
-	}
-	r.since, r.mark, r.rows, r.lastFull = r.mark, extent.Mark, extent.Rows, began
-	return done, nil
+	err = r.readAll(ctx, to, &done)
+	return done, err
 }
 
-// read loads the rows that have changed since a mark. With none it loads all, and only then does it delete.
-// Nothing is written unless the source has been read to a clean end.
-func (r *reader) read(ctx context.Context, to *importer.Uploader, since string, done *changes) (extent remote.Extent, err error) {
-	file, err := vfs.ScratchFileIn(r.dir)
-	if err != nil {
-		return extent, err
-	}
-	defer file.Close()
-	full, whole, bad := since == "", true, badRows{}
-	switch {
-	case r.URL != "":
-		whole, err = remote.Web(ctx, file, r.URL)
-	case r.Postgres != "":
-		extent, err = remote.Postgres{Address: r.Postgres, Query: r.Query, Changed: r.ChangedColumn, Since: since}.Read(ctx, file)
-	default:
-		err = remote.Command(ctx, file, r.dir, r.Command)
-	}
-	if err != nil {
-		return extent, err
-	}
-	options := r.forPart
-	if full {
-		options = r.options()
-	}
-	im, err := importer.OpenCopy(ctx, file, options)
-	switch {
-	case errors.Is(err, importer.ErrEmpty) && full:
-		return extent, r.checkEmpty(ctx, to)
-	case errors.Is(err, importer.ErrEmpty):
-		return extent, nil
-	case err != nil:
-		return extent, err
+// readAll loads every row, and deletes the records of those that are gone. Nothing is written unless the source has been read to a clean end.
+func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *changes) error {
+	began := time.Now()
+	im, sums, err := r.open(ctx)
+	if errors.Is(err, importer.ErrEmpty) {
+		return r.checkEmpty(ctx, to)
+	} else if err != nil {
+		return err
 	}
 	defer im.Close()
-	choices := slices.DeleteFunc(im.Choices, func(c importer.Choice) bool { return c.Part == "format" })
-	if !full && !slices.Equal(choices, r.choices) {
-		return extent, errUnlikeWhole
+	r.bad = badRows{known: map[uint64]bool{}}
+	l := importer.Load{Sync: true, Whole: r.Whole || r.URL == "", DeleteMany: r.DeleteMany, Reject: r.bad.add}
+	if r.Postgres == "" { // only that gives a snapshot
+		l.Again = func(ctx context.Context) (*importer.Import, error) {
+			again, _, err := r.open(ctx)
+			return again, err
+		}
 	}
-	saved := filepath.Join(r.dir, config.SavedDir)
-	importer.ExpireSaved(saved)
-	report, err := im.Load(ctx, to, importer.Load{
-		Source: r.Name, Replace: r.Replace, Sync: full, Append: !full, DeleteMany: whole, NoBackup: r.NoBackup, BackupDir: saved,
-		Reject:   func(row importer.BadRow) { bad = badRows{bad.count + 1, cmp.Or(bad.first, row.String())} },
-		Progress: func(int64) {}, Leaving: func(sources.Listed) {},
-	})
+	if err := r.load(ctx, im, to, l, done); err != nil {
+		return err
+	}
+	if r.ChangedColumn != "" {
+		r.table = r.tableOf(ctx, im, to, sums, began)
+	}
+	return nil
+}
+
+// load adds to l what all of the source's loads share.
+func (r *reader) load(ctx context.Context, im *importer.Import, to *importer.Uploader, l importer.Load, done *changes) error {
+	l.Source, l.Replace, l.NoBackup, l.BackupDir = r.Name, r.Replace, r.NoBackup, filepath.Join(r.dir, config.SavedDir)
+	l.Progress, l.Leaving = func(int64) {}, func(sources.Listed) {}
+	report, err := im.Load(ctx, to, l)
 	*done = changes{done.added + report.Added, done.replaced + report.Replaced, done.deleted + report.Deleted}
-	if full {
-		r.bad, r.choices, r.forPart = bad, choices, im.ForPart()
-	} else if bad.count > r.bad.count {
-		return extent, errUnlikeWhole
+	if err == nil && report.Deleted == 0 {
+		r.copies.add(report.Backup)
 	}
-	return extent, cmp.Or(err, shortfall(&report, bad))
+	return cmp.Or(err, shortfall(&report, r.bad))
 }
 
 // shortfall says why a load has not made the archive follow its source, or returns nil.
 func shortfall(report *importer.Report, bad badRows) error {
+	const anew = "run 'tidewater delete --source NAME', and the next read loads it anew"
+	large, isLarge := errors.AsType[*importer.LargeDelete](report.Refusal)
+	other, isOther := errors.AsType[*importer.OtherTable](report.Refusal)
 	switch {
+	case isLarge:
+		return fmt.Errorf("nothing is loaded or deleted: it lacks %d of its %d records. If that is meant, set delete_many = true and restart the node; or %s", large.Lacking, large.Held, anew)
+	case isOther:
+		return fmt.Errorf("nothing is loaded or deleted: it seems to be another table, since %s. If that is meant, %s", other.Difference, anew)
 	case report.Refusal != nil:
 		return fmt.Errorf("nothing is loaded or deleted: %w", report.Refusal)
 	case report.Spared > 0:
 		return fmt.Errorf("%d records that it may still have are kept: %w", report.Spared, report.Doubt)
-	case report.Saved() == 0 && bad.count > 0:
+	case report.Saved() == 0 && report.Bad > 0:
 		return fmt.Errorf("every row is bad, such as %s", bad.first)
+	case report.Doubt != nil:
+		return fmt.Errorf("it may have rows that are not loaded: %w", report.Doubt)
+	case report.Foreign+report.Conflicts > 0:
+		return fmt.Errorf("%d rows are left out, since records of another source or of none have their ids; set id_prefix, or replace", report.Foreign+report.Conflicts)
+	case report.Changed > 0:
+		return fmt.Errorf("%d records that it lacks were written meanwhile, and are kept until the next read", report.Changed)
 	}
 	return nil
 }

@@ -1,0 +1,62 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/client"
+	"tidewater/internal/model/sources"
+)
+
+var (
+	errNoSource  = errors.New("it would change a record that has no source, written through the API or by an earlier release")
+	errOtherPart = errors.New("it would change a record of this source, which may be from another part")
+)
+
+// write sends a batch. A part replaces nothing unasked, and a sync only what it has saved.
+func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
+	l := p.load
+	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || l.Append && !l.Replace}
+	result, err := p.to.Import(ctx, b.lines, intent)
+	if err != nil || !l.saves() || len(result.Kept) == 0 {
+		return result, err
+	}
+	if err := p.save(ctx, client.Selection{}, result.Kept, func(sources.Listed) {}); err != nil {
+		return result, err
+	}
+	var edits []byte
+	at := 0
+	for line := range bytes.Lines(b.lines) {
+		if len(result.Kept) > 0 && b.rows[at].Label == result.Kept[0] {
+			edits, result.Kept = append(edits, line...), result.Kept[1:]
+		}
+		at++
+	}
+	intent.Keep = false
+	edited, err := p.to.Import(ctx, edits, intent)
+	result.Add(edited)
+	return result, err
+}
+
+// rejectLeftOut lists the rows that their source does not hold.
+func (b *batch) rejectLeftOut(result *sources.Imported, reject func(BadRow)) {
+	causes := map[string]error{}
+	for _, c := range result.Conflicts {
+		if causes[c.ID] = errNoSource; c.Source != "" {
+			causes[c.ID] = fmt.Errorf("it would change a record of another source, %.80q", c.Source)
+		}
+	}
+	for _, c := range result.Left {
+		causes[c.ID] = fmt.Errorf("an equal record is left with another source, %.80q, which may delete it", c.Source)
+	}
+	for _, id := range result.Kept {
+		causes[id] = errOtherPart
+	}
+	for _, row := range b.rows {
+		if row.Cause = causes[row.Label]; row.Cause != nil {
+			reject(row)
+		}
+	}
+}

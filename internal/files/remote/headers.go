@@ -1,0 +1,47 @@
+package remote
+
+import (
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// A link of RFC 8288 is an address in angle brackets, and parameters whose values may be quoted.
+var linkForms = sync.OnceValue(func() (forms struct{ link, parameter *regexp.Regexp }) {
+	const quoted = `"(?:[^"\\]|\\.)*"`
+	forms.link = regexp.MustCompile(`<([^>]*)>((?:` + quoted + `|[^,"])*)`)
+	forms.parameter = regexp.MustCompile(`;\s*([^\s=;]+)\s*=\s*(` + quoted + `|[^;]*)`)
+	return forms
+})
+
+// linkIn returns the target of a reply's first Link with one of some relations, or "".
+func linkIn(header http.Header, relations ...string) string {
+	for _, link := range linkForms().link.FindAllStringSubmatch(strings.Join(header.Values("Link"), ","), -1) {
+		values := map[string]string{}
+		for _, p := range slices.Backward(linkForms().parameter.FindAllStringSubmatch(strings.ToLower(link[2]), -1)) { // the first of a name counts
+			values[p[1]] = strings.Trim(p[2], `"' `)
+		}
+		for relation := range strings.FieldsSeq(values["rel"]) {
+			if slices.Contains(relations, strings.TrimPrefix(relation, "http://www.iana.org/assignments/relation/")) && !strings.HasPrefix(values["anchor"], "#") {
+				return link[1]
+			}
+		}
+	}
+	return ""
+}
+
+// totalIn returns how many rows a reply's headers say that the whole answer has, or 0.
+func totalIn(header http.Header) (total int) {
+	counts := []string{header.Get("OGC-NumberMatched"), header.Get("X-Total-Count"), header.Get("X-Total")}
+	if span, all, _ := strings.Cut(header.Get("Content-Range"), "/"); !strings.HasPrefix(span, "bytes") {
+		counts = append(counts, all)
+	}
+	for _, count := range counts {
+		n, _ := strconv.Atoi(count) // it may be unknown
+		total = max(total, n)
+	}
+	return total
+}

@@ -1,0 +1,51 @@
+package remote
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+const mostRedirects = 10
+
+var errMethodChanged = errors.New("the server redirects a POST in a way that drops its conditions; it must answer 307 or 308, or link to the new address")
+
+func checkRedirect(next *http.Request, via []*http.Request) error {
+	switch {
+	case next.Method != via[0].Method:
+		return errMethodChanged
+	case len(via) >= mostRedirects:
+		return errors.New("its redirects go on without end")
+	}
+	return nil
+}
+
+// sameServer reports whether an address has the host and port of another, and no less protection. A move from the usual port of HTTP to that of HTTPS counts.
+func sameServer(from, to *url.URL) bool {
+	port := func(u *url.URL) string {
+		return cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
+	}
+	secure := to.Scheme == "https"
+	return strings.EqualFold(from.Hostname(), to.Hostname()) && (secure || from.Scheme == to.Scheme) &&
+		(port(from) == port(to) || secure && port(from) == "80" && port(to) == "443")
+}
+
+// signIn sends the user and password of the first address with each request to that server, and to no other.
+type signIn struct {
+	http.RoundTripper
+	first *url.URL
+}
+
+func (s signIn) RoundTrip(r *http.Request) (*http.Response, error) {
+	if s.first.User != nil && sameServer(s.first, r.URL) {
+		if r = r.Clone(r.Context()); r.Header.Get("Authorization") == "" {
+			password, _ := s.first.User.Password()
+			r.SetBasicAuth(s.first.User.Username(), password)
+		}
+		// A public node would answer a wrong password without its hidden records, which a sync would then delete.
+		r.Header.Set("Tidewater-Require-Token", "true")
+	}
+	return s.RoundTripper.RoundTrip(r)
+}

@@ -1,0 +1,119 @@
+package sourcetest
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// site is a web server that answers one request at a time, as it was last told to.
+type site struct {
+	url    string
+	mu     sync.Mutex
+	answer http.HandlerFunc
+}
+
+func newSite(t *testing.T, text string) *site {
+	s := new(site)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.answer(w, r)
+	}))
+	t.Cleanup(server.Close)
+	s.url = server.URL
+	s.serve(text)
+	return s
+}
+
+func (s *site) set(answer http.HandlerFunc) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answer = answer
+}
+
+// serve takes headers as pairs of a name and a value.
+func (s *site) serve(text string, headers ...string) {
+	s.set(func(w http.ResponseWriter, _ *http.Request) {
+		for pair := range slices.Chunk(headers, 2) {
+			w.Header().Set(pair[0], pair[1])
+		}
+		fmt.Fprint(w, text)
+	})
+}
+
+func table(from, to int) string { return "id,date\n" + numbered("r#,2024-03-01", from, to) }
+
+// writePage sends ten of some features, from the request's offset.
+func writePage(w http.ResponseWriter, r *http.Request, features []string) {
+	at, _ := strconv.Atoi(r.FormValue("offset"))
+	links, rest := "", features[min(at, len(features)):]
+	if len(rest) > 10 {
+		links, rest = fmt.Sprintf(`"links":[{"rel":"next","href":"?offset=%d"}],`, at+10), rest[:10]
+	}
+	fmt.Fprint(w, collection(links, strings.Join(rest, " ")))
+}
+
+func TestARowThatSlipsBetweenTwoPagesKeepsItsRecord(t *testing.T) {
+	t.Parallel()
+	a, s, rows := start(t), newSite(t, ""), strings.Fields(numbered(feature, 0, 30))
+	s.set(func(w http.ResponseWriter, r *http.Request) { writePage(w, r, rows) })
+	a.load(0, "30 added", "--sync", s.url)
+	s.set(func(w http.ResponseWriter, r *http.Request) {
+		if len(rows) == 30 && r.FormValue("offset") == "10" {
+			rows = rows[1:]
+		}
+		writePage(w, r, rows)
+	})
+	a.load(1, "changed while it was read", "--sync", s.url)
+	a.holds("", 30)
+	a.load(0, "29 unchanged, 1 deleted", "--sync", s.url)
+}
+
+func TestAReplyThatEndsWellMayStillBeCut(t *testing.T) {
+	t.Parallel()
+	a, s := start(t), newSite(t, table(0, 50))
+	a.load(0, "50 added", "--sync", s.url)
+	s.serve(table(0, 49))
+	a.load(1, "--whole", "--sync", s.url)
+	s.serve(table(2, 50), "OGC-NumberMatched", "50")
+	a.load(1, "only 48 of 50", "--sync", s.url)
+	a.load(3, "only 48 of 50", s.url)
+	s.serve(table(2, 50))
+	a.load(0, "2 deleted", "--sync", s.url)
+	s.serve(table(2, 45), "OGC-NumberMatched", "43")
+	a.load(0, "5 deleted", "--sync", s.url)
+	s.serve(table(2, 40))
+	a.load(0, "5 deleted", "--sync", "--whole", s.url)
+}
+
+func TestAVisitorsViewDeletesNothingAfterARedirect(t *testing.T) {
+	t.Parallel()
+	all, public := collection("", numbered(feature, 0, 20)), collection("", numbered(feature, 2, 20))
+	a, s, other := start(t), newSite(t, all), newSite(t, "")
+	address := strings.Replace(s.url, "//", "//harbor:secret@", 1) + "/old"
+	a.load(0, "20 added", "--sync", address)
+	movedTo := func(base string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			switch _, password, _ := r.BasicAuth(); {
+			case r.URL.Path == "/old":
+				http.Redirect(w, r, base+"/new", http.StatusMovedPermanently)
+			case password == "secret":
+				fmt.Fprint(w, all)
+			default:
+				fmt.Fprint(w, public)
+			}
+		}
+	}
+	s.set(movedTo(s.url))
+	a.load(0, "20 unchanged", "--sync", address)
+	s.set(movedTo(other.url))
+	other.set(movedTo(""))
+	a.load(1, "not given the password", "--sync", address)
+	a.holds("", 20)
+}

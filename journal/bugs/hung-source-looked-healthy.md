@@ -1,0 +1,13 @@
+# A source could hang unseen, fill the disk, or end the node
+
+**Found by** the independent tester of seeds and known bugs (seeds-13, K155), and by reading.
+
+**How it showed.** A command that hung stopped its source for good, which showed as healthy.
+
+**Cause.** A read had no limit of time or size. Panics were contained only in the goroutine that began the import.
+
+**Fix.** A read shows as failing after 2 minutes, and ends after an hour or at half of the disk's room. Each of an import's goroutines contains its panics.
+
+**Cost.** A first read of over an hour is ended once. The next gets four hours.
+
+**Test.** `follow.TestAFetchThatHangsShowsAsFailingAndIsEnded`, `remote.TestACopyTakesAtMostHalfOfTheDisk` and `importer.TestAPanicEndsOnlyItsImport`.
