@@ -30,7 +30,9 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | The first machine stands in at a merge | Not needed, since the machines never swap places |
 | Rule 7 stands in for `vouch` | A copy of the node takes over only once the witnesses list no lease of the original |
 | Rules 23 and 24 | [second-machine.md](second-machine.md) has staging and forwarding as built |
-| Rule 25 | After a reset, the mirror's word stands in for `vouch` only if its process has had a lease |
+| Rule 25 | After a reset, the mirror's word stands in for `vouch` only if its process has had a lease. `vouch` [gives no lease](bugs/vouch-revived-the-mirrors-delete.md) |
+| `accept-loss` covers a tick | It covers [an entry that the node has reported](bugs/accept-loss-gave-up-later-writes-of-the-mirror.md) |
+| A winner adopts the whole log | It [drops a pending entry that no link carries](bugs/long-delete-stopped-a-pair.md), and [refuses older requests](bugs/no-op-writes-were-not-ordered.md) |
 | Formats | Kinds 3 to 6 are one, `entry.Setup`. A ward's record shares `witness-addenda`. `notes` replaces five of the files beside the key. `register/message.go`, `tail.go` and `record.go` have the fields as built |
 
 ### What the tests found

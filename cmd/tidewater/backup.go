@@ -71,7 +71,8 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		s := f.standing(ctx)
 		if s.currency == isBehind { // which no flag helps
 			return s.why
-		} else if s.currency == mayLag {
+		}
+		if s.currency == mayLag {
 			return fmt.Errorf("%w. Back up a machine that is ready, or pass --allow-stale to save what this one has", s.why)
 		}
 		word = backup.Word{Given: s.inStep, LastWrite: s.confirmed}

@@ -42,6 +42,9 @@ func claimAtOnce(dir string) (release func(), err error) {
 	return release, nil
 }
 
+// isRoot is a variable so that an ordinary user can run the test of root.
+var isRoot = func() bool { return os.Geteuid() == 0 }
+
 // onlyReading has the commands that leave nothing in their --dir which its owner will have to open.
 var onlyReading = []string{"tidewater backup", "tidewater steward list", "tidewater cluster down"}
 
@@ -59,7 +62,7 @@ func refuseRoot(dir string) error { return refuseRootBy(dir, config.LockFile, ".
 
 // refuseRootBy takes the node's user to be the owner of the first of these files that exists.
 func refuseRootBy(dir string, files ...string) error {
-	if uid, known := config.Owner(dir, files...); known && uid != 0 && os.Geteuid() == 0 {
+	if uid, known := config.Owner(dir, files...); known && uid != 0 && isRoot() {
 		return fmt.Errorf("%s belongs to another user, who could not open what root writes: run this with sudo -u '#%d'", dir, uid)
 	}
 	return nil

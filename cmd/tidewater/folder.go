@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/backup"
@@ -108,7 +110,7 @@ type folderStanding struct {
 
 var (
 	errMayLag       = errors.New("this machine is stopped, cut off or behind, so it may lack writes that the archive's other machine has acknowledged")
-	errMirrorMayLag = errors.New("this mirror is stopped or not in step with a ready node, so it may lack acknowledged writes")
+	errMirrorMayLag = errors.New("this mirror is stopped or not in step with its node, so it may lack acknowledged writes")
 )
 
 // standing may wait a few seconds for a running machine. Where the other machine can acknowledge writes alone, the folder's own
@@ -129,6 +131,22 @@ func (f *folder) standing(ctx context.Context) folderStanding {
 		return folderStanding{why: errMirrorMayLag}
 	}
 	return folderStanding{why: errors.Join(own.why, errMayLag)}
+}
+
+// hasLeft reports whether the folder's roster has removed its member, so that neither machine will lead again.
+func (f *folder) hasLeft() bool {
+	home := vfs.OS(f.dir)
+	seed, _ := vfs.ReadFile(home, config.RosterFile) // Peek fails without it
+	members, err := roster.Peek(home, seed)
+	if err != nil {
+		return false
+	}
+	if f.isMirror {
+		m, err := config.LoadMirror(f.dir)
+		return err == nil && members.Removed(m.NodeKey.Key())
+	}
+	key, err := config.ReadKey(config.KeyPath(f.dir))
+	return err == nil && members.Removed(key.Public().(ed25519.PublicKey))
 }
 
 func (f *folder) hasOpenRegister() bool {

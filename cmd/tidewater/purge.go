@@ -16,6 +16,8 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/store"
 )
 
@@ -53,6 +55,10 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	} else if f.hasPartner {
 		reminder = "Now purge the mirror too. Backups"
 	}
+	hasLeft := (f.isMirror || f.hasOpenRegister()) && f.hasLeft()
+	if hasLeft {
+		purge = purgeAfterLeaving
+	}
 	const longWait = 30 * time.Second
 	defer time.AfterFunc(longWait, func() {
 		fmt.Fprintln(notes, "Still purging. If a full disk or damage holds it up, the log of the node or mirror says so. "+
@@ -83,6 +89,10 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	}
 	if len(others) > 0 {
 		return fmt.Errorf("the records in use are purged, but a restore left %s in %s, which may hold deleted ones: remove that, and run this again", strings.Join(others, ", "), dir)
+	}
+	if hasLeft {
+		return errors.New("every record that this folder has as deleted or replaced is purged. But its member has left the alliance, " +
+			"and the archive's other machine may have later deletes: `tidewater export --dir` says where each folder ends. Delete the earlier one")
 	}
 	_, err = fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
 	return err
@@ -151,6 +161,26 @@ func purgeStopped(ctx context.Context, f *folder) error {
 		return err
 	}
 	return errors.Join(s.Purge(func() bool { return ctx.Err() != nil }), s.Close(), f.standing(ctx).holdsDeletes())
+}
+
+// purgeAfterLeaving purges either machine of a pair that has left its alliance, and closes the folder. Only a leader lets
+// go of entries, and there will be none again, so the log is taken as it stands.
+func purgeAfterLeaving(ctx context.Context, f *folder) error {
+	defer f.close()
+	if !f.held() {
+		return errors.New("this machine's member has left the alliance: stop it, and run this again")
+	}
+	s, err := f.openStore(store.Config{})
+	if err != nil {
+		return err
+	}
+	if err = s.Show(s.Last()); err == nil {
+		err = errors.Join(s.Add(register.KeepAll, nil, entry.Mark{Floor: s.Last()}), s.Sync())
+	}
+	if err == nil {
+		err = s.Purge(func() bool { return ctx.Err() != nil })
+	}
+	return errors.Join(err, s.Close())
 }
 
 // awaitPurge asks the process in dir for a purge, and waits for its end for as long as going returns nil.

@@ -17,6 +17,6 @@ Beside a mirror's copy, every write took 3 s. No answer was wrong, and no write 
 
 The same check left these.
 
-- Such a copy still does not exit. A node's copy takes itself for an old disk, and its message suggests `accept-loss`.
+- A mirror's copy still does not exit. [A node's does](copy-behind-nat-took-over.md).
 - After a member behind NAT restarts, others behind NAT miss it for about 5 s, and once did for 10 s while a relay was paused. Probably each first dials straight, which the router swallows for 4 s.
 - Once, 3.8 s after a member that could be dialled was killed, a search for a word that it lacked was partial, though its manifest was fresh. It may be [the window after signing](../tiers.md#an-owner-that-dies-just-after-signing).

@@ -19,7 +19,7 @@ func (m *Member) openLeader() error {
 		return err
 	}
 	m.Leader, err = mirror.NewLeader(mirror.LeaderConfig{
-		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, Acknowledged: acknowledged.Seq(),
+		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, About: cfg.About, Acknowledged: acknowledged.Seq(),
 		Standing: m.standing, Met: m.Witness.MirrorMet, Roster: cfg.Chain.Current, Log: cfg.Log,
 		Mirrored: func() uint64 { return m.Register.Status().Mirrored },
 		Wake:     func() { cfg.Wake(Mirroring) },

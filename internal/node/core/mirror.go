@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/about"
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
@@ -43,6 +44,7 @@ type Mirror struct {
 	chain    atomic.Pointer[roster.Chain]
 	lineage  atomic.Pointer[witness.Replica]
 	serving  atomic.Pointer[serving]
+	about    atomic.Pointer[about.About] // as the node last sent it, or nil
 	upkeep   upkeep
 	stager   *mirror.Stager
 	seat     atomic.Pointer[seat]
@@ -71,8 +73,9 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Clock: cfg.Clock, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated,
+		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated, Described: m.takeAbout,
 	})
+	m.recallAbout()
 	m.stager = mirror.NewStager(&m.Errands, m.Store, background)
 	host{m}.Opened(nil)
 	file, err := vfs.ReadFile(cfg.Home, config.RosterFile)

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/tier"
-	"tidewater/internal/summary/view"
 )
 
 // seat is a mirror's Planning. It lasts while the roster keeps every machine's ID, however often the store is reopened.
@@ -102,15 +101,6 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 	hasView := func() bool { return s.rest.wake(m.cfg.Clock().Mono) && s.Gossip.Heard() }
 	s.deputy = planner.NewDeputy(s.Planner, hasView, func() { m.cfg.Wake(Gossiping) })
 	return s, nil
-}
-
-// describeAsNode has the mirror's manifests say of the archive what the node's last one did.
-func (m *Mirror) describeAsNode(s *seat) {
-	var last *manifest.Manifest
-	s.View.Read(func(v *view.State) { last = v.Entries[s.Machine.Member()].Manifest })
-	if p := m.Publisher(); p != nil && last != nil && last.About != nil {
-		p.SetAbout(*last.About)
-	}
 }
 
 // plansYet keeps a mirror that has just started from being ready until it has its view. Members of release 0.3.0 give it none.

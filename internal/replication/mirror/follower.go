@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/about"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
@@ -40,6 +41,8 @@ type FollowerConfig struct {
 	// Process tells this process from any other with the mirror's key.
 	Process uint64
 	Clock   clock.Clock // for the store
+	// Described, if set, stores the archive's description.
+	Described func(about.About)
 	// Unseated, if set, reports that the stored roster does not admit this mirror, and that it has left its register.
 	Unseated func() bool
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
@@ -362,6 +365,9 @@ func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 			if err := f.cfg.Host.TakeRoster(s.Roster); err != nil {
 				return err
 			}
+		}
+		if s.About != nil && f.cfg.Described != nil {
+			f.cfg.Described(*s.About)
 		}
 		if s.Unasked {
 			f.inherited = 0

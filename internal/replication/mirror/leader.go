@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/about"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
@@ -40,6 +41,7 @@ type LeaderConfig struct {
 	Store   *store.Store
 	Mirror  ed25519.PublicKey
 	Entropy io.Reader
+	About   about.About
 	// Acknowledged is as for a Restorer.
 	Acknowledged uint64
 	Standing     func() Standing

@@ -3,6 +3,7 @@ package mirror
 import (
 	"time"
 
+	"tidewater/internal/model/about"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
@@ -63,6 +64,8 @@ type ship struct {
 	Unasked bool `cbor:"7,keyasint,omitempty"`
 	// Hold is how many bytes the mirror should then hold back for later ships (hold.go).
 	Hold int64 `cbor:"8,keyasint,omitempty"`
+	// About is the archive's description, in the first round of a session. A node of release 0.4.0 sends none.
+	About *about.About `cbor:"9,keyasint,omitempty"`
 }
 
 // state is the witness file, with the rest of the history.

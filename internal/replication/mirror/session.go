@@ -120,6 +120,9 @@ func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 	if l.state != s.state && (!standing.Paired || standing.Checked) {
 		r.last.State = l.state
 	}
+	if !s.begun {
+		r.last.About = &l.cfg.About
+	}
 	if known := l.cfg.Roster(); known.Version() != s.roster {
 		r.last.Roster, s.roster = known.File(), known.Version()
 	}

@@ -19,7 +19,7 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-// archive is the first of three paired members, with a client that never stops.
+// archive is the first of a few paired members, with a client that never stops.
 type archive struct {
 	*clustertest.Cluster
 	t      *testing.T
@@ -49,9 +49,13 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func start(t *testing.T) *archive {
+const credit = "Harbor office"
+
+func start(t *testing.T) *archive { return startAmong(t, 3) }
+
+func startAmong(t *testing.T, members int) *archive {
 	t.Parallel()
-	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c := clustertest.New(t, cluster.Spec{Nodes: members, Mirrors: true, Adjust: func(_ int, s *config.Settings) { s.Credit = credit }})
 	c.Up()
 	a := &archive{Cluster: c, t: t, node: c.Nodes[0], mirror: c.MirrorOf(0), told: map[string]fate{}, saves: map[string]int{}}
 	a.awaitStatus("its mirror is in step")

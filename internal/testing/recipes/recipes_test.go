@@ -1,7 +1,10 @@
 package recipes
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -122,6 +125,45 @@ func TestLeavingWhileTheMirrorLeads(t *testing.T) {
 	a.Stop(0)
 	a.run(exitPartial, "export", "--dir", a.Folder(0))
 	a.judgeExport(a.run(exitPartial, "export", "--dir", a.Folder(a.mirror), "--format", "ndjson").Stdout)
+}
+
+func TestPurgingAfterLeaving(t *testing.T) {
+	a := start(t)
+	a.quiet()
+	a.Stop(a.mirror)
+	const id = "takedown-text"
+	clustertest.Eventually(t, "a write", func() bool {
+		return a.save(a.node.URL, id) || a.send(http.MethodGet, a.node.URL, "/"+id, "") == http.StatusOK
+	})
+	clustertest.Eventually(t, "its delete", func() bool { return a.send(http.MethodDelete, a.node.URL, "/"+id, "") == http.StatusNotFound })
+	a.told[id] = deleted
+	a.steward("remove", a.node.Archive)
+	a.awaitStatus("removed")
+	a.Stop(0)
+	a.run(1, "purge", "--dir", a.Folder(0)) // since the mirror may have later deletes
+	check(t, filepath.WalkDir(filepath.Join(a.Folder(0), config.DataDir), func(path string, _ fs.DirEntry, err error) error {
+		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(id)) {
+			t.Errorf("%s has the deleted record", path)
+		}
+		return err
+	}))
+	a.judgeExport(a.run(exitPartial, "export", "--dir", a.Folder(0), "--format", "ndjson").Stdout)
+}
+
+func TestAMirrorThatLeadsAfterARestartOfAllKeepsTheCredit(t *testing.T) {
+	a := startAmong(t, 5) // so that the witnesses can catch each other up
+	for i := range a.Processes() {
+		a.Kill(i)
+	}
+	for i := range a.Processes()[1:] {
+		a.Launch(i + 1)
+	}
+	a.awaitSaves(a.node.MirrorURL)
+	clustertest.Eventually(t, "the credit shows", func() bool {
+		network, err := client.Client{URL: a.Nodes[1].URL}.Network(t.Context())
+		return err == nil && network.Members[0].About.Credit == credit
+	})
+	a.judge(a.Nodes[1].URL)
 }
 
 func (a *archive) failOverAndRestore() {
