@@ -47,12 +47,14 @@ func TestAPairedNodeMovesToANewCharter(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
-	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
+	l, charter := newLedger(t, c.Nodes[0]), newCharter(t, c)
 	l.write("early", 2)
-	c.Stop(0)
-	copyRoster(t, newCharter(t, c), dir)
-	check(t, os.RemoveAll(filepath.Join(dir, "roster")))
-	c.Launch(0)
+	for _, i := range []int{0, c.MirrorOf(0)} {
+		c.Stop(i)
+		copyRoster(t, charter, c.Folder(i))
+		check(t, os.RemoveAll(filepath.Join(c.Folder(i), "roster")))
+		c.Launch(i)
+	}
 	l.write("late", 1)
 	l.verify("a new charter")
 }
