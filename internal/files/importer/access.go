@@ -2,7 +2,10 @@ package importer
 
 import (
 	"context"
+	"fmt"
 	"slices"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
@@ -28,6 +31,18 @@ func (u *Uploader) Restrict(ctx context.Context, source string) (restricted int,
 
 // bearsOnAccess holds for a column that says who may see its row, or seems meant to.
 func bearsOnAccess(name string) bool { return sources.IsAccess(name) || record.AccessMeant(name) != "" }
+
+// checkCollectionAccess refuses a collection, or the start of one, that says who may see all its records.
+func checkCollectionAccess(text string) error {
+	for _, members := range []gjson.Result{gjson.Parse(text), gjson.Get(text, "properties")} {
+		for name := range members.ForEach {
+			if record.AccessMeant(name.Str) != "" {
+				return fmt.Errorf("the collection's %.80q hides nothing: put it in each record's properties, or remove it and give --visibility or --embargo-until", name.Str)
+			}
+		}
+	}
+	return nil
+}
 
 // settleAccess prepares a row's visibility and embargo for a source. They are properties, even where a query or a Feature has
 // them beside the rest. An exported record that had them from another source keeps them as its own.

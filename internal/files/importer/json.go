@@ -103,11 +103,11 @@ func (d jsonDocuments) rows(text *bufio.Reader) iter.Seq[row] {
 
 type jsonScanner struct {
 	jsonDocuments
-	otherCRS error // of the FeatureCollection being read
-	text     *bufio.Reader
-	line     int
-	yield    func(row) bool
-	records  int // yielded so far
+	fault   error // of the FeatureCollection being read
+	text    *bufio.Reader
+	line    int
+	yield   func(row) bool
+	records int // yielded so far
 	// isCollection is set if the text is known to be one FeatureCollection.
 	isCollection bool
 	// adrift is set after a lost bracket, when an object that seems to be in the list may be inside a record.
@@ -148,7 +148,7 @@ func (s *jsonScanner) list() bool {
 
 // record yields one value or, outside a list, the features that it holds.
 func (s *jsonScanner) record(ordinal int) bool {
-	r := row{line: s.line, ordinal: ordinal, err: s.otherCRS}
+	r := row{line: s.line, ordinal: ordinal, err: s.fault}
 	var value []byte
 	var b brackets
 	collection, before := false, s.records
@@ -169,12 +169,13 @@ func (s *jsonScanner) record(ordinal int) bool {
 		switch {
 		case atList && s.endsWithListKey(value) && (s.isCollection || s.holdsRecords(string(value), s.peek())):
 			if !s.assumeWGS84 {
-				s.otherCRS = checkCRS(gjson.GetBytes(value, "crs"))
+				s.fault = checkCRS(gjson.GetBytes(value, "crs"))
 			}
+			s.fault = cmp.Or(checkCollectionAccess(string(value)), s.fault)
 			if collection, value = true, append(value, "[]"...); !s.list() {
 				return false
 			}
-			s.otherCRS = nil
+			s.fault = nil
 		case atList:
 			_, _ = s.text.Discard(1)
 			value = append(value, '[')
@@ -188,6 +189,9 @@ func (s *jsonScanner) record(ordinal int) bool {
 		r.json, r.err = "", cmp.Or(r.err, errors.New("it follows a lost bracket and is no Feature, so it may be a piece of another record"))
 	}
 	s.adrift = s.adrift || b.mismatched || strings.HasPrefix(r.json, `"`) && !gjson.Valid(r.json)
+	if collection && r.err == nil {
+		r.err = checkCollectionAccess(r.json)
+	}
 	switch {
 	case collection && r.err == nil && !isRecordItself(r.json):
 		return s.yield(row{line: r.line, lastLine: r.lastLine, envelope: &envelope{r.json, s.records - before}})

@@ -99,8 +99,8 @@ func (a archive) compare(other node) {
 			holds := a.records[id].holds()
 			return reader.level < 2 && (holds[0] > reader.level || holds[1] > 0)
 		})
-		clustertest.Eventually(a.t, fmt.Sprintf("a reader of level %d finds %v", reader.level, want), func() bool {
-			found := reader.at.sees(a.Archive, reader.token)
+		clustertest.Eventually(a.t, "a search is complete", func() bool {
+			found := reader.at.sees(a.node, reader.token)
 			for id, properties := range found {
 				var got levels
 				for i, name := range names {
@@ -110,7 +110,10 @@ func (a archive) compare(other node) {
 					a.t.Fatalf("a reader of level %d finds %s in %s as %s, and it should be %+v", reader.level, id, a.Archive, properties, a.records[id])
 				}
 			}
-			return found != nil && len(found) == len(want) // another member may not have the newest manifest
+			if found != nil && len(found) != len(want) {
+				a.t.Fatalf("a reader of level %d finds only %d of %v in %s", reader.level, len(found), want, a.Archive)
+			}
+			return found != nil
 		})
 	}
 }
@@ -222,7 +225,7 @@ func (p *play) follow() string {
 	p.followed[newest] = p.anyLevels()
 	p.table("followed.csv", p.followed)
 	p.boat.take("followed", levels{1, unsaid}, p.followed)
-	clustertest.Eventually(p.boat.t, "the source is read", func() bool { return p.boat.sees(p.boat.Archive, p.boat.Token)[newest].Exists() })
+	clustertest.Eventually(p.boat.t, "the source is read", func() bool { return p.boat.sees(p.boat.node, p.boat.Token)[newest].Exists() })
 	return fmt.Sprint("follow ", p.followed)
 }
 

@@ -34,6 +34,21 @@ func nodeOf(t *testing.T, c *clustertest.Cluster, i int) node {
 }
 
 func (n node) call(method, path, token, body string) (status int, reply string) {
+	status, reply, _ = n.exchange(method, path, token, body)
+	return status, reply
+}
+
+// lastWrite returns the value of after that makes a search wait for all that the archive has.
+func (n node) lastWrite() (after string) {
+	clustertest.Eventually(n.t, "the node lists its records", func() bool {
+		_, _, header := n.exchange(http.MethodPost, "/collections/"+n.Archive+"/list", n.Token, `{"all":true,"ids_only":true}`)
+		after = header.Get("Tidewater-Write")
+		return after != ""
+	})
+	return after
+}
+
+func (n node) exchange(method, path, token, body string) (status int, reply string, _ http.Header) {
 	req, err := http.NewRequestWithContext(n.t.Context(), method, n.URL+path, strings.NewReader(body))
 	check(n.t, err)
 	if token != "" {
@@ -44,7 +59,7 @@ func (n node) call(method, path, token, body string) (status int, reply string) 
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)
 	check(n.t, err)
-	return resp.StatusCode, string(text)
+	return resp.StatusCode, string(text), resp.Header
 }
 
 // write repeats a request to the node's archive while it is not acknowledged.
@@ -67,8 +82,8 @@ func (n node) patch(id, name, value string) {
 }
 
 // sees returns the properties of each record of an archive that a reader finds at the node, or nil if the answer is not complete.
-func (n node) sees(archive, token string) map[string]gjson.Result {
-	_, reply := n.call(http.MethodGet, "/search?limit=1000&collections="+archive, token, "")
+func (n node) sees(owner node, token string) map[string]gjson.Result {
+	_, reply := n.call(http.MethodGet, "/search?limit=1000&collections="+owner.Archive+"&after="+owner.lastWrite(), token, "")
 	if gjson.Get(reply, "coverage.status").Str != "complete" {
 		return nil
 	}

@@ -16,7 +16,7 @@ func (n node) shows(source string, want ...string) {
 	n.t.Helper()
 	var titles []string
 	clustertest.Eventually(n.t, "a search is complete", func() bool {
-		found := n.sees(n.Archive, "")
+		found := n.sees(n, "")
 		for properties := range maps.Values(found) {
 			if properties.Get("tidewater:source").Str == source {
 				titles = append(titles, properties.Get("title").Str)
@@ -50,12 +50,14 @@ func misnamed(n node) {
 	}
 	const start = `{"type":"Feature","id":"m2","geometry":null,"properties":{"datetime":"2024-05-01T00:00:00Z"`
 	const beside = start + `},"tidewater:visibility":"own"}`
+	const collection = `{"type":"FeatureCollection","tidewater:visibility":"own","features":[` + start + `}}]}`
 	for _, feature := range []string{
 		beside, start + `,"tidewater:visibility":"own","tidewater:visibility":null}}`, start + `,"properties":{"tidewater:visibility":"own"}}}`,
-		`{"type":"FeatureCollection","tidewater:visibility":"own","features":[` + start + `}}]}`,
+		collection,
 	} {
 		n.write(http.StatusBadRequest, http.MethodPost, "/items", feature)
 	}
+	n.load(1, "hides nothing", "--source", "names", n.file("t.json", collection))
 	n.load(0, "1 added", "--source", "names", n.file("t.ndjson", beside))
 	n.load(0, "1 added", "--source", "names", n.file("t.csv", "id,date,lat,lon,title,Tidewater visibility (m)\nm3,"+place+",dive,2.5\n"))
 	n.shows("names", "dive")
