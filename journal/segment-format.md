@@ -262,7 +262,7 @@ outline: | clock uvarint | (audience u8, length, outline as in format 4's first 
 ```
 
 There is an outline for each audience that has docs: 0 public, 1 members, 2 own. A doc whose embargo is after the clock counts as own. Cells and steps come from the rows as they are written, and tags from the terms.
-Only the census of properties needs records. A merge joins those of its inputs, and reads the records only in a purge, or for docs whose embargo has lapsed since.
+Only the census of properties needs records. A merge joins those of its inputs, and reads the records only in a purge, for an input that has lost docs, or for docs whose embargo has lapsed since.
 
 `Source.Load` derives the keys. It reads the rows, and the postings twice. The first pass puts a byte for each word back in its place, so the second has each term's exact neighbours.
 On the same records, all four kinds of key came out **identical** to today's stored ones, once a visit's weight was counted in words in both. It leaves out any set of docs, so deleted and hidden records are in no key.

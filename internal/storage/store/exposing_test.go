@@ -89,6 +89,19 @@ func TestNoEarlierVersionOfAHiddenRecordStaysInTheOutline(t *testing.T) {
 	}
 }
 
+// This is expected to fail, as docs/known-issues.md says.
+func TestKnownOutlineThatTellsOfARecordJustHidden(t *testing.T) {
+	n := newNesting(t)
+	n.write(0, ownNest)
+	snap := n.Snapshot()
+	defer snap.Release()
+	outline, err := summary.UnionOfOutlines(snap.Summaries())
+	if n.ok(err); !strings.Contains(fmt.Sprint(outline.Properties), "clutch_size") {
+		t.Fatal("this known bug no longer shows: make it an ordinary test")
+	}
+	t.Log("fails as expected")
+}
+
 func TestChangesNameAHiddenRecordOnlyToReadersWhoMayHaveIt(t *testing.T) {
 	n := newNesting(t)
 	read := func(reader property.Audience, from changes.Point) Changes {

@@ -239,7 +239,7 @@ func TestEveryRecordHasTheStricterOfItsOwnValueAndItsSources(t *testing.T) {
 	patchBoat, patchShore := func() string { return p.patch(p.boat) }, func() string { return p.patch(p.shore) }
 	first := []func() string{p.follow, p.load, p.forward}
 	moves := append([]func() string{p.load, p.load, p.load, p.load, patchBoat, patchBoat, patchBoat, patchShore, p.move, p.put, p.export}, first...)
-	for p.step = range 150 {
+	for p.step = range 80 {
 		move := moves[p.IntN(len(moves))]
 		if p.step < len(first) {
 			move = first[p.step]

@@ -82,8 +82,9 @@ func (n node) patch(id, name, value string) {
 }
 
 // sees returns the properties of each record of an archive that a reader finds at the node, or nil if the answer is not complete.
+// The deadline is short, since the next hiding waits for it.
 func (n node) sees(owner node, token string) map[string]gjson.Result {
-	_, reply := n.call(http.MethodGet, "/search?limit=1000&collections="+owner.Archive+"&after="+owner.lastWrite(), token, "")
+	_, reply := n.call(http.MethodGet, "/search?limit=1000&deadline_ms=250&collections="+owner.Archive+"&after="+owner.lastWrite(), token, "")
 	if gjson.Get(reply, "coverage.status").Str != "complete" {
 		return nil
 	}
