@@ -1,4 +1,4 @@
-"""Plays one scene with the pledges area and sealed of release 0.3.0, on real processes. .ci/old-pledges runs each in a network of its own.
+"""Plays one scene with the pledges area, sealed and anything of release 0.3.0, on real processes. .ci/old-pledges runs each in a network of its own.
 
 Usage: old-pledges.py SCENE ARGUMENT..., with the two programs in $OLD and $NEW.
 """
@@ -223,7 +223,7 @@ def upgraded_while_cut_off(root, pledge):
     lib.run("vouch", "--dir", node.dir)
     time.sleep(SILENT_AFTER)
     expect(others[0], [], [], bbox=around(FAR))
-    need("changing its pledge" in brief(node.put(record("far", "erosion", FAR))), "it does not wait for its witnesses")
+    need("witnesses" in brief(node.put(record("far", "erosion", FAR))), "it does not wait for its witnesses")
     heal()
     node.must_put(record("far", "erosion", FAR))
     for planner in others:
@@ -292,6 +292,27 @@ def clone(root, pledge, release):
     node.resume()
     acts = node.get(node.name, "first")[0] == 200, deletes(node, "second")
     need(acts == (release == "old",) * 2, "the original gives the deleted record: %s, and takes a delete: %s" % acts)
+
+
+def roamer(root):
+    """Upgraded, a node with the setting anything needs its witnesses. Its old copy still writes without them, so it is never ruled out."""
+    node, *others = found(root, [OLD, NEW, NEW, NEW], ["anything"])
+    time.sleep(5)
+    take_snapshot(node)
+    node.stop()
+    start(node, NEW)
+    need(until(lambda: "an earlier release" in node.why(), 20), node.why())
+    lib.run("vouch", "--dir", node.dir)
+    up([node])
+    expect(others[0], [], ["first"], q="survey", collections=node.name)
+    cut([node], others)
+    need(node.put(record("refused", "erosion", FAR))[0] == 503, "it takes a write while it is cut off")
+    node.kill()
+    roll_back(node)
+    start(node, OLD)
+    node.must_put(record("far", "erosion", FAR))
+    time.sleep(SILENT_AFTER)
+    expect(others[0], [node], [], bbox=around(FAR))
 
 
 def play(root):

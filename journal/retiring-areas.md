@@ -13,7 +13,7 @@ with 100 nodes on 6 cores, `manifest` passed 1,250, 1,100 and 1,250 searches a s
 
 ## The decision
 
-Both settings now pledge `manifest`, and `sealed` also refuses records. `anything` stays, for a crew that must write at sea, and keeps the fault.
+Both settings now pledge `manifest`, and `sealed` also refuses records. `anything` stayed in release 0.4.0, and was then [retired too](bugs/anything-lost-writes.md).
 This supersedes [pledges](pledges.md) and the parts of [nodes-down](nodes-down.md) about areas. Their code, and `experiments/pledges`, are in commit 551b8b8.
 
 **Another member's `area`.**

@@ -45,6 +45,9 @@ which keeps the settings that it was made with.`,
 			if j.code.Mirror && cmd.Flags().Changed("pledge") {
 				return usagef("the code is for a mirror, which has no --pledge")
 			}
+			if err := j.settings.CheckNewPledge(); err != nil {
+				return misuse(err)
+			}
 			if j.code.Mirror && !cmd.Flags().Changed("listen") {
 				j.settings.Listen = ""
 			}

@@ -50,7 +50,7 @@ func (o *nodeInitOptions) addrFlags(cmd *cobra.Command) {
 func (o *nodeInitOptions) settingsFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
 	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
-	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, sealed or anything, which cannot be undone")
+	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "manifest, or sealed for an archive that takes only deletes")
 }
 
 func (o *nodeInitOptions) checkAddr() error {
@@ -87,7 +87,7 @@ func runNodeCard(o nodeInitOptions, out io.Writer) error {
 
 func runNodeInit(o nodeInitOptions, out io.Writer) error {
 	o.settings.PeerListen = cmp.Or(o.settings.PeerListen, config.ListenFor(cmp.Or(o.addr, ":0"))) // any free port serves a node that is not dialled
-	if err := cmp.Or(o.checkAddr(), o.settings.Check()); err != nil {
+	if err := cmp.Or(o.checkAddr(), o.settings.Check(), o.settings.CheckNewPledge()); err != nil {
 		return misuse(err)
 	}
 	alliance, err := roster.ParseAllianceID(o.alliance)

@@ -7,10 +7,9 @@ BINDING = (Tests("replication/witness", "TestABindingRefuses"),)
 
 FAULTS = [
     Fault("A folder that missed a reset passes", "replication/witness/check_evidence.go", "case w.missedReset():", "case false:"),
-    Fault("Members can always stand in for the note", "replication/witness/check_evidence.go", "case w.missedStewards() && !w.membersCanTell():", "case false:"),
-    Fault("Not all members need to tell", "replication/witness/check_evidence.go", "case w.missedStewards() && !w.allHaveTold():", "case false:"),
-    Fault("Any stop counts as clean", "replication/witness/check_orphan.go", "return stoppedCleanly && ", "return (stoppedCleanly || true) && "),
-    Fault("Dropped steps part no nodes", "replication/witness/check_orphan.go", " && !chain.DroppedParting()", ""),
+    Fault("A folder that missed new stewards passes", "replication/witness/check_evidence.go", "case w.missedStewards():", "case false:"),
+    Fault("A folder of another charter passes", "replication/witness/check_evidence.go", "case w.leftCharter:", "case false:", (Tests("replication/witness"),)),
+    Fault("A folder that wrote unwitnessed passes", "replication/witness/check_evidence.go", "case w.roamed():", "case false:", (Tests("replication/witness"),)),
     Fault("An unchecked process leaves the note", "replication/witness/check_orphan.go", "return w.vetted && w.phase <= checked && ", "return w.phase <= checked && "),
     Fault("A reset is not noted", "replication/witness/check_orphan.go", "reset := w.justReset() && ", "reset := false && "),
     Fault("Any note covers any step", "replication/witness/check_orphan.go", "w.roster.Shared(w.notes.Roster) >= n", "w.notes.Roster != 0"),

@@ -8,7 +8,6 @@ def story(name: str) -> tuple[Tests]:
 
 FAULTS = [
     Fault("A late answer (12)", "search/planner/search.go", "min(next, s.calls.nextExpiry, s.job.nextLook(now.Mono))", "max(next, s.calls.nextExpiry)", story("late-answer")),
-    Fault("Wiped, and set to anything (263, 1295, 1598)", "replication/witness/write_era.go", " && w.unbound != 0 && ", " && ", story("wiped-and-set-to-anything")),
     Fault("Absent on an unchecked disk (1295)", "node/core/writestore.go", "refused && !m.Witness.Status().Answers", "false", story("absent-on-unchecked-disk")),
     Fault("A wiped founder (1200, 2897)", "testing/sim/process.go", "OpenChain(n.disk.home,", "OpenChain(n.disk.data,", story("wiped-founder")),
     Fault("A loss during a reset (1457)", "replication/witness/write_era.go", " && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil)", "", story("loss-during-reset")),
@@ -29,7 +28,6 @@ FAULTS = [
     Fault("A delete on an emptied disk (1155367)", "node/core/member.go", " || m.Witness.RanBefore()", "", story("delete-on-an-emptied-disk")),
     Fault("A lineage that ignores where an era starts (9104917)", "replication/witness/data_lineage.go", "e.Start <= seq", "e.Start >= 0", (Tests("replication/witness", "TestLineage"),)),
     Fault("A token used twice (9104917)", "replication/witness/data_lineage.go", "return w.reporter.era.fullName()", "return w.reporter.era.Incarnation", story("token-used-twice")),
-    Fault("No witnesses during a change of kind (309457688)", "replication/witness/write_sole.go", "sets = [][]wire.NodeID{t.own.Witnesses}", "sets = [][]wire.NodeID{}", story("write-during-change-of-kind")),
     Fault("Stale witnesses during a change of kind (600039284)", "replication/register/sole.go", "r.setups = sole.Setups", "_ = r", (Tests("replication/register", "TestAWriteThatWaitsNeeds"),)),
     Fault("A witness that cannot reply (600040131)", "replication/register/sole.go", "!p.wholeSent", "false", (Tests("replication/witness", "TestAWitnessOnAnOldFolderGetsAWhole"),)),
     Fault("A reset while a write waits (771300273)", "node/core/released_mirror.go", " && !m.Witness.Status().Writes", " && false", story("reset-while-a-write-waits")),

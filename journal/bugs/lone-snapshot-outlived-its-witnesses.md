@@ -11,7 +11,6 @@
 **Cost.** One small file at a node with no witnesses. Such a node needs `vouch` if a member was removed while it was down or starting, even one that never was its witness.
 The independent tester of this fix met that: a founder admits a node that never starts, restarts, and has it removed. Its folder is just that of a snapshot from before the newcomer became its witness.
 
-**What remains.** A folder with no such file counts the removals in its roster as seen, since otherwise each node that was left alone under an earlier release would need `vouch`.
-So a snapshot from an earlier release still passes if the operator copies the newer roster into it before its first start. Its files are then those of a node that was left alone before it could pledge to anyone.
+A folder with no such file at first counted the removals in its roster as seen. It [no longer does](old-disks-that-nobody-could-check.md).
 
 **Test.** The story `found-lone-snapshot-outlives-its-witnesses`.

@@ -16,7 +16,7 @@ Only a new or copied folder waited, and only after a change of stewards. An empt
 The third rests on this. After a clean stop, a later write takes a later start. The old witnesses know of that start, unless an operator vouched for it. If one did, the write's witnesses were members, and are asked, unless the dropped steps left the node none of today's members.
 Members tell each other of such steps by a reserved key in the list of dropped admissions, which a released member stores and passes on unread.
 
-**What remains.** A node is stopped and snapshotted. It is started by `vouch` under a roster that has removed all the others, and that none of them ever stores under this release. It writes, and goes back to the snapshot.
+**The third was wrong, and [is gone](old-disks-that-nobody-could-check.md).** A node is stopped and snapshotted. It is started by `vouch` under a roster that has removed all the others, and that none of them ever stores under this release. It writes, and goes back to the snapshot.
 It has then been a lone node, whose snapshot nobody can see, and it passes in the same way with no change of stewards at all.
 
 **Considered, and left out.**

@@ -25,6 +25,6 @@ Having later members doubt every newcomer would make each need `vouch`, for good
 
 Three cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
 A dropped admission is likewise unknown if every member that held it goes back to a snapshot from before, so [no newcomer now counts as empty](absence-by-an-unconfirmed-roster.md) after a change of stewards.
-And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
+And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. A node now [refuses such a file](old-disks-that-nobody-could-check.md).
 
 **Test.** The stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, `roster.TestADroppedAdmissionIsKnownWithoutTheStoredChain`, `witness.TestWordOfADroppedAdmissionEndsAListingAndOutlastsARestart`.

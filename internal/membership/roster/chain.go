@@ -70,6 +70,11 @@ func readBoth(disk vfs.FS, seed []byte) (_, _ *Roster, _ error) {
 		}
 		r = reconcile(r, stored)
 	}
+	for _, earlier := range []*Roster{stored, readHeld(disk, r)} {
+		if r, err = r.keepingParted(earlier); err != nil {
+			return nil, nil, err
+		}
+	}
 	return r, stored, nil
 }
 

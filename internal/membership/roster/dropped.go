@@ -22,7 +22,8 @@ const (
 	MaxDropped = 256
 )
 
-// partingKey is nobody's key. It is kept and told among the dropped ones, to say what DroppedParting reports.
+// partingKey is nobody's key. It is kept and told among the dropped ones, and tells members of release 0.4.0
+// that under the dropped steps a member may have had no witness that is a member now.
 var partingKey = ed25519.PublicKey("steps that part nodes were gone.")
 
 type dropped struct {
@@ -86,12 +87,6 @@ func (c *Chain) Dropped(key ed25519.PublicKey) bool {
 	c.dropped.mu.Lock()
 	defer c.dropped.mu.Unlock()
 	return hasKey(c.dropped.keys, key)
-}
-
-// DroppedParting reports whether this node knows of dropped steps under which a member may have had no witness that is
-// a member now: a removal, or a reset of witnesses along with an admission. A full list may have had no room to say so.
-func (c *Chain) DroppedParting() bool {
-	return c.Dropped(partingKey) || len(c.DroppedKeys()) == MaxDropped
 }
 
 // DroppedKeys returns the newest of those keys, for another member's NoteDropped.

@@ -2,21 +2,23 @@ package roster
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"tidewater/internal/base/vfs"
 )
 
 // The stored chain does not show every admission that a node has acted on: its operator may delete it to give up a side
-// of a fork, and it lacks steps that came only in a roster file. So the node keeps a copy that decides nothing but which were dropped.
+// of a fork, and it lacks steps that came only in a roster file. So the node keeps a copy, which shows which were dropped,
+// and keeps it from forgetting a step that parted a member from its witnesses.
 
 // HeldName is that copy, as a roster file.
 const HeldName = "roster-held"
 
-// NoteHeld keeps a copy of the current roster, if that admits or removes anyone. The calls must not overlap.
+// NoteHeld keeps a copy of the current roster, if that admits anyone or parts. The calls must not overlap.
 func (c *Chain) NoteHeld() error {
 	r := c.Current()
-	if !slices.ContainsFunc(r.entries, func(e *entry) bool { return e.step.Action == Admit || e.step.Action == Remove }) {
+	if !slices.ContainsFunc(r.entries, func(e *entry) bool { return e.step.Action == Admit || e.parts() }) {
 		return nil
 	}
 	file := r.File()
@@ -29,16 +31,44 @@ func (c *Chain) NoteHeld() error {
 	return vfs.WriteFile(c.fs, HeldName, file)
 }
 
-// givenUp returns the roster in that copy, if a change of stewards divides it from r. One that merely follows r will come back.
-func (c *Chain) givenUp(r *Roster) *Roster {
-	file, err := vfs.ReadFile(c.fs, HeldName)
+// parts reports whether a step lets members leave their witnesses without telling them.
+func (e *entry) parts() bool { return e.step.Action == Remove || e.step.Action == ResetWitnesses }
+
+// readHeld returns the roster in that copy, or nil unless it is another of r's alliance.
+func readHeld(disk vfs.FS, r *Roster) *Roster {
+	file, err := vfs.ReadFile(disk, HeldName)
 	if err != nil || bytes.Equal(file, r.File()) {
 		return nil
 	}
 	held, err := ParseFile(file)
-	if err != nil || held.Alliance() != r.Alliance() || held.handover == r.handover ||
-		!slices.ContainsFunc(r.heads, func(head Digest) bool { return !held.has(head) }) {
+	if err != nil || held.Alliance() != r.Alliance() {
 		return nil
 	}
 	return held
+}
+
+// givenUp returns the roster in that copy, if a change of stewards divides it from r. One that merely follows r will come back.
+func (c *Chain) givenUp(r *Roster) *Roster {
+	held := readHeld(c.fs, r)
+	if held == nil || held.handover == r.handover || !slices.ContainsFunc(r.heads, func(head Digest) bool { return !held.has(head) }) {
+		return nil
+	}
+	return held
+}
+
+// ErrDropsSteps refuses a roster under which witnesses would count again, with nothing to warn the members of that.
+var ErrDropsSteps = errors.New("the roster file lacks a removal or a reset of witnesses that this node has stored, and has no new change of stewards. " +
+	"To give up that step, have a steward run `tidewater steward set-stewards` on the file. Otherwise copy in the current one")
+
+// keepingParted returns r with the steps of an earlier roster, which may be nil, if one of them parts. Only a change of stewards
+// that is new to the node may drop such a step, since every member then stops trusting what witnesses said before.
+func (r *Roster) keepingParted(earlier *Roster) (*Roster, error) {
+	if earlier == nil || !earlier.has(r.handover) || !slices.ContainsFunc(earlier.entries, func(e *entry) bool { return e.parts() && !r.has(e.digest) }) {
+		return r, nil
+	}
+	merged, err := earlier.with(r.Entries(1), true)
+	if err != nil {
+		return nil, ErrDropsSteps
+	}
+	return merged, nil
 }

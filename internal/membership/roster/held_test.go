@@ -2,12 +2,40 @@ package roster_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 )
+
+func TestOnlyNewStewardsDropAStepThatPartsWitnesses(t *testing.T) {
+	a, successor := rostertest.New(4, 1), keyOf(9)
+	takeover := roster.Step{Action: roster.SetStewards, Stewards: []ed25519.PublicKey{rostertest.Public(a.Steward), rostertest.Public(successor)}}
+	other := after(a.Roster, a.Steward, admission("x", 1))
+	for _, action := range []roster.Action{roster.Remove, roster.ResetWitnesses} {
+		taken := after(a.Roster, successor, takeover)
+		parted := after(taken, successor, roster.Step{Action: action, Archive: "a0001"})
+		for _, stored := range []bool{false, true} {
+			disk := vfs.NewMem()
+			if stored {
+				must(must(roster.OpenChain(disk, taken.File())).Extend(parted.Entries(1)...))
+			} else if err := must(roster.OpenChain(disk, parted.File())).NoteHeld(); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := roster.OpenChain(disk, other.File()); !errors.Is(err, roster.ErrDropsSteps) {
+				t.Errorf("%v, stored %v: the other side's file gives %v", action, stored, err)
+			}
+			anew := after(other, a.Steward, takeover)
+			for file, want := range map[*roster.Roster]*roster.Roster{a.Roster: parted, anew: anew} {
+				if got := must(roster.Peek(disk, file.File())); got.Version() != want.Version() {
+					t.Errorf("%v, stored %v: file %d gives roster %d", action, stored, file.Number, got.Number)
+				}
+			}
+		}
+	}
+}
 
 func TestADroppedAdmissionIsKnownWithoutTheStoredChain(t *testing.T) {
 	a, successor := rostertest.New(3, 1), keyOf(9)

@@ -17,13 +17,17 @@ func TestEverySettingButAnythingPledgesTheManifest(t *testing.T) {
 		`pledge = "manifest"`: {kind: pledge.Manifest},
 		`pledge = "sealed"`:   {kind: pledge.Manifest, sealed: true},
 		`pledge = "area"`:     {kind: pledge.Manifest, notice: true},
-		`pledge = "anything"`: {kind: pledge.Anything},
+		`pledge = "anything"`: {kind: pledge.Anything, notice: true},
 	} {
 		dir := t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, SettingsFile), []byte("archive = 'harbor'\n"+line), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if s, err := LoadSettings(dir); err != nil || s.PledgeKind() != want.kind || s.Sealed() != want.sealed || (s.PledgeNotice() != "") != want.notice {
+		s, err := LoadSettings(dir)
+		if refused := s.CheckNewPledge() != nil; refused != (want.kind == pledge.Anything) {
+			t.Errorf("%s is refused for a new node: %v", line, refused)
+		}
+		if err != nil || s.PledgeKind() != want.kind || s.Sealed() != want.sealed || (s.PledgeNotice() != "") != want.notice {
 			t.Errorf("%s gives %v, sealed %v, and the notice %q: %v", line, s.PledgeKind(), s.Sealed(), s.PledgeNotice(), err)
 		}
 	}

@@ -34,9 +34,8 @@ type Duty uint8
 
 // The duties.
 const (
-	Unwitnessed Duty = iota
-	HandingOver      // they must store a manifest that shows the pledge
-	Witnessed        // they must also store each write
+	Unwitnessed Duty = iota // it has none
+	Witnessed               // they must store each write
 )
 
 // Presence says whether witnesses may be listing the node as silent. An Append ends a listing, so until the node's beats have

@@ -3,7 +3,7 @@ package register
 import "errors"
 
 // State is the one state of a machine. It alone says whether the machine may answer for its archive, take its writes, and
-// vote as a witness of others; see rights. Answering and voting also need a lease, unless writes are not witnessed.
+// vote as a witness of others; see rights. Answering and voting also need a lease, unless the node is alone.
 //
 // A node begins in Checking, and package witness takes it from there to Serving. If it is paired with its mirror, it
 // goes to Following instead, and a Machine takes it on. A mirror has only the states from Dormant on, and never votes.
@@ -69,9 +69,8 @@ type Writing uint8
 
 // The things that it can do.
 const (
-	Refuses        Writing = iota
-	TakesIfUnbound         // only once its witnesses know that it pledges anything for good
-	Holds                  // until it leads, or can forward the write to the machine that does
+	Refuses Writing = iota
+	Holds           // until it leads, or can forward the write to the machine that does
 	Takes
 )
 
@@ -98,9 +97,9 @@ var rights = [...]struct {
 	writing Writing
 	voice   Voice
 }{
-	Checking:   {"checking", false, TakesIfUnbound, Unsure},
+	Checking:   {"checking", false, Refuses, Unsure},
 	Rivalled:   {"rivalled", false, Refuses, Mute},
-	Confirming: {"confirming", false, TakesIfUnbound, Votes},
+	Confirming: {"confirming", false, Refuses, Votes},
 	Lost:       {"lost", false, Refuses, Stale},
 	Fenced:     {"fenced", false, Refuses, Mute},
 	Removed:    {"removed", false, Refuses, Mute},

@@ -95,7 +95,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 		w.check(now)
 	}
 	w.reportWithheld()
-	if !w.begun() && (w.phase == checked || w.writesUnchecked()) && (!w.accepting || !w.paired()) {
+	if !w.begun() && w.phase == checked && (!w.accepting || !w.paired()) {
 		w.begin(now)
 	}
 }
@@ -132,9 +132,6 @@ func (w *Witness) check(now clock.Instant) {
 			w.poll(now, w.showed, w.roster.Number, pollDials, pollDials)
 		}
 	case w.unproven() != "":
-		if w.missedStewards() && w.membersCanTell() {
-			w.poll(now, w.attested, w.roster.StewardsSet, pollDials, pollDials)
-		}
 	case !w.awaitStragglers(now):
 		w.forGood = w.forGood || !w.vetted && w.orphaned()
 		w.pass(now)
@@ -145,7 +142,7 @@ func (w *Witness) check(now clock.Instant) {
 func (w *Witness) pass(now clock.Instant) {
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
 	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.roster.Members) > 1, w.vouched
-	w.passed, w.place, w.rival, w.forgotNewest = w.incarnation, uint64(w.cfg.Place), false, false
+	w.passed, w.place, w.rival, w.forgotNewest, w.leftCharter = w.incarnation, uint64(w.cfg.Place), false, false, false
 }
 
 // awaitStragglers reports whether to keep waiting for witnesses that may be up and have not echoed the claim; see

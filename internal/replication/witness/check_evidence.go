@@ -17,8 +17,13 @@ func (w *Witness) unproven() string {
 	switch {
 	case w.vouched || w.waives(w.newest.Minor):
 		return ""
+	case w.leftCharter:
+		return "its witnesses are those of another charter. They go on vouching for what it held there, " +
+			"so first have that alliance remove it, or see that none of its members still runs under that charter"
 	case w.copied && !w.vetted && !w.writesKnownElsewhere():
 		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
+	case w.roamed():
+		return "it last ran under an earlier release and the pledge anything, whose writes its witnesses may not have heard of"
 	case w.forgotNewest && !w.pledgesManifest(w.newest):
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
@@ -27,10 +32,8 @@ func (w *Witness) unproven() string {
 		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
 	case w.mayBeWrongNamesake():
 		return "another node was admitted under this name across a fork, and may have the archive's records. If it does, a steward removes this one, and admits that node's card again"
-	case w.missedStewards() && !w.membersCanTell():
+	case w.missedStewards():
 		return "the stewards were changed while it was not answering, which may have dropped steps that gave it other witnesses"
-	case w.missedStewards() && !w.allHaveTold():
-		return "the stewards were changed while it was stopped. It goes on once every member is running with the new roster"
 	case w.missedReset():
 		return "its witnesses were reset while it was not answering, and the new ones have not heard of its writes"
 	case !w.vetted && w.rosterWentBack():
@@ -44,6 +47,11 @@ func (w *Witness) unproven() string {
 // neverRan reports whether no process is known to have passed its check in this folder.
 func (w *Witness) neverRan() bool { return w.passed == 0 && !w.marksData }
 
+// roamed reports whether the folder's last process had witnesses, and took writes without them. Its snapshot looks just the same.
+func (w *Witness) roamed() bool {
+	return !w.vetted && w.forGood && !w.neverRan() && !w.witnessed && !w.neverRoams && len(w.witnessing()) > 0
+}
+
 // writesKnownElsewhere reports whether others knew of each write before it was acknowledged, under the folder's pledge: its
 // witnesses, or a mirror that the node has met before it opened the folder. Witnesses are needed to tell of a rival too.
 func (w *Witness) writesKnownElsewhere() bool {
@@ -51,7 +59,7 @@ func (w *Witness) writesKnownElsewhere() bool {
 		return true
 	}
 	own, newest := w.state.Own.p, w.newestPledge().Kind // the process may have committed a pending pledge since
-	bySetting := w.witnessed && !w.forGood && (newest == pledge.Manifest || newest == pledge.Anything)
+	bySetting := w.witnessed && (w.neverRoams || !w.forGood) && (newest == pledge.Manifest || newest == pledge.Anything)
 	witnessed := own.Kind == pledge.Manifest && newest == pledge.Manifest || bySetting
 	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
 }

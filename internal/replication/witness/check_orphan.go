@@ -1,9 +1,6 @@
 package witness
 
 import (
-	"slices"
-	"strconv"
-
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
@@ -24,20 +21,6 @@ func (w *Witness) missedReset() bool {
 // missedStewards reports whether the folder has run, and not since the stewards were last changed.
 func (w *Witness) missedStewards() bool {
 	return !w.vetted && !w.neverRan() && w.stewardsUnsettled() && !w.noted(w.roster.StewardsSet)
-}
-
-// membersCanTell reports whether the members, all together, can stand in for the note of a change of stewards. The folder
-// must have stopped cleanly, so that any later write took a later start. Its witnesses would know of that, unless the
-// operator vouched for it. And then some member was a witness of the write, unless the dropped steps left it none of these.
-func (w *Witness) membersCanTell() bool {
-	chain := w.cfg.Chain
-	stoppedCleanly := w.passed > 0 && w.stopped == strconv.FormatUint(w.passed, 10)
-	return stoppedCleanly && !w.forgotNewest && w.self().Admitted < w.roster.StewardsSet && !chain.Dropped(w.publicKey()) && !chain.DroppedParting()
-}
-
-// allHaveTold reports whether every other member has had the change of stewards, and has then said what it holds of this node.
-func (w *Witness) allHaveTold() bool {
-	return !slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return m.ID != w.cfg.Self && w.attested(m.ID) < w.roster.StewardsSet })
 }
 
 func (w *Witness) stewardsUnsettled() bool {

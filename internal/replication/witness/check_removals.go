@@ -10,22 +10,11 @@ func (w *Witness) missedRemoval() bool {
 	return len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.removedMembers() > w.removals
 }
 
-// openRemovals takes those in the roster as seen by a folder that has run, and has not counted them.
-func (w *Witness) openRemovals() {
-	switch {
-	case w.neverRan():
-	case w.notes.Counted:
-		w.removals = w.notes.Removals
-	default:
-		w.removals = w.removedMembers()
-	}
-}
-
 func (w *Witness) noteRemovals(n *notes) {
 	if w.phase == checked {
 		w.removals = w.removedMembers()
 	}
 	if len(w.state.Own.p.Witnesses) == 0 {
-		n.Removals, n.Counted = w.removals, true
+		n.Removals = w.removals
 	}
 }

@@ -129,7 +129,7 @@ func (w *Witness) sendTells(now clock.Instant) {
 			}
 			if c.claimed && w.phase == checked && w.begun() {
 				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.signer), w.header, c.last.nonce
-				m.confirmed, m.joint = len(w.witnessing()) == 0, w.handsOver()
+				m.joint = w.handsOver()
 			}
 			w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, m.encode())
 			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)

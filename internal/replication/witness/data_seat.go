@@ -18,7 +18,9 @@ func (w *Witness) publicKey() ed25519.PublicKey { return w.cfg.Key.Public().(ed2
 func (w *Witness) takeSeat() {
 	s, alliance := &w.state, w.roster.Alliance()
 	seat := sha256.Sum256(slices.Concat(alliance[:], w.publicKey()))
+	w.leftCharter = w.notes.LeftCharter
 	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
+		w.leftCharter = w.leftCharter || w.publicKey().Equal(s.Writer) && len(w.witnessing()) > 0
 		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
 	}
 	if s.Seat = seat; s.Settled > 0 && roster.NumberOf(s.Settled) == 0 {

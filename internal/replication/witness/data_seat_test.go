@@ -182,6 +182,11 @@ func TestANewCharterKeepsKeysAndRecords(t *testing.T) {
 			n.id = wire.NodeID(id)
 			n.open()
 		}
+		for _, n := range net.nodes {
+			if !format1 { // which names no charter
+				n.wantsVouch("another charter")
+			}
+		}
 		net.wantWrites("a new charter")
 		for _, n := range net.nodes {
 			if n.insist("second", 50, 50); n.cfg.Store.Seq() != 2 {

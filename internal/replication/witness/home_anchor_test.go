@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/replication/register"
 )
 
 // birthless is a filesystem that keeps no times of birth.
@@ -91,28 +90,18 @@ func TestACopyShowsHoweverItIsPutBack(t *testing.T) {
 
 func TestACopyFromAnEarlierReleaseShows(t *testing.T) {
 	for kind, open := range filesystems {
-		now := register.TickAt(time.Now().UnixMicro())
-		earlier := func(incarnation uint64) (dir string) {
-			dir = t.TempDir()
-			m, err := openMark(open(dir), false)
-			must(t, err)
-			must(t, m.reserve(reservation{incarnation: incarnation}))
-			must(t, m.file.close())
-			return dir
-		}
-		dir, saved := earlier(now), t.TempDir()
-		if copyFiles(t, saved, dir, true); runIn(t, open(dir), now+1, 1) || runIn(t, open(dir), now+2, 1) {
-			t.Errorf("%s, an upgrade in place passes for a copy", kind)
-		}
-		if copyFiles(t, dir, saved, false); !runIn(t, open(dir), now+3, 0) {
-			t.Errorf("%s, a copy that is written over the upgraded folder passes", kind)
-		}
-		if !runIn(t, open(saved), now+3, 0) || !runIn(t, open(saved), now+4, 0) {
-			t.Errorf("%s, a copy that kept its times passes, at its first start or its second", kind)
-		}
-		if fresh := t.TempDir(); !open(fresh).Stat(".").Born.IsZero() {
-			if copyFiles(t, fresh, earlier(now-15), false); !runIn(t, open(fresh), now, 0) {
-				t.Errorf("%s, a copy that was made a minute after the last start passes", kind)
+		dir := t.TempDir()
+		m, err := openMark(open(dir), false)
+		must(t, err)
+		must(t, m.reserve(reservation{incarnation: 1, passed: 1}))
+		must(t, m.file.close())
+		for _, keepTimes := range []bool{false, true} {
+			fresh, upgraded := t.TempDir(), t.TempDir()
+			runIn(t, open(upgraded), 2, 1)
+			for _, to := range []string{fresh, upgraded} {
+				if copyFiles(t, to, dir, keepTimes); !runIn(t, open(to), 3, 0) || !runIn(t, open(to), 4, 0) {
+					t.Errorf("%s, a copy passes at its first start or its second. It kept its times: %v", kind, keepTimes)
+				}
 			}
 		}
 	}
@@ -150,17 +139,4 @@ func TestALossOfPowerAtAnyStepLeavesTheFolderAnOriginal(t *testing.T) {
 	})
 	runIn(t, home, 1, 3)
 	runIn(t, home, 2, 2)
-}
-
-// This is expected to fail, as docs/known-issues.md says.
-func TestACopyFromAnEarlierReleaseShowsWithNeitherItsTimesNorBirths(t *testing.T) {
-	dir, fresh := t.TempDir(), t.TempDir()
-	m, err := openMark(vfs.OS(dir), false)
-	must(t, err)
-	must(t, m.reserve(reservation{incarnation: 1}))
-	must(t, m.file.close())
-	if copyFiles(t, fresh, dir, false); runIn(t, birthless{vfs.OS(fresh)}, 2, 0) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
-	}
-	t.Log("fails as expected: the copy passes for the folder")
 }

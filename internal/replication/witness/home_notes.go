@@ -17,9 +17,10 @@ type notes struct {
 	Takeover takeover
 	// Roster is the version of one that a process knew of after its check; see check_orphan.go.
 	Roster uint64
-	// Removals is how many the folder has seen, if it has Counted them; see check_removals.go.
+	// Removals is how many the folder has seen; see check_removals.go.
 	Removals int
-	Counted  bool
+	// LeftCharter says that the data had witnesses under another charter, and has passed no check since.
+	LeftCharter bool
 	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see ward_amnesia.go.
 	ForgotUpTo uint64
 	Behind     behind
@@ -93,6 +94,7 @@ func (w *Witness) saveNotes() error {
 		if n.Takeover = w.takeover(); w.owesNote() {
 			n.Roster = w.roster.Version()
 		}
+		n.LeftCharter = w.leftCharter
 		w.noteRemovals(n)
 		w.noteLack(n)
 	})

@@ -7,21 +7,20 @@ import (
 	"strings"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 )
 
-// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed, system and stopped, a line each.
+// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed, system, a 0 and neverRoams, a line each.
 // Commit 3125d45 kept its own Birth and that of the mark in the first two.
 const originalFile = "original"
 
 // Origin is what a folder's files say of its past. One that has never run is taken at its word.
 type Origin struct {
-	copied    bool   // the folder or its mark is not the one that the node last ran in; see anchor
-	ranAt     string // its address in the roster then
-	witnessed bool   // all writes of that process were witnessed, which today's settings do not tell
-	system    string // the Config's System then
-	stopped   string // the incarnation of that process if it stopped cleanly, or else 0
+	copied     bool   // the folder or its mark is not the one that the node last ran in; see anchor
+	ranAt      string // its address in the roster then
+	witnessed  bool   // all writes of that process were witnessed, which today's settings do not tell
+	system     string // the Config's System then
+	neverRoams bool   // that process was of a release after 0.4.0, which does without its witnesses under no setting
 }
 
 // ReadOrigin reads a node's folder, and changes nothing. Alone says that its roster has no other member.
@@ -30,9 +29,9 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return o, err
 	}
-	var lines [6]string
+	var lines [7]string
 	copy(lines[:], strings.Split(string(content), "\n"))
-	o.ranAt, o.witnessed, o.system, o.stopped = lines[2], lines[3] == "true", lines[4], lines[5]
+	o.ranAt, o.witnessed, o.system, o.neverRoams = lines[2], lines[3] == "true", lines[4], lines[6] == "true"
 	v, err := readMark(home)
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -44,7 +43,8 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 	case lines[0] != "":
 		o.copied = lines[0] != home.Stat(originalFile).Birth() || lines[1] != home.Stat(markFile).Birth()
 	case v.incarnation != 0 && (alone || v.unbound != 0): // any other node first asks witnesses, which know if it has been upgraded
-		o.copied = handled(home.Stat(markFile), v.incarnation)
+		// Nothing tells a folder of an earlier release from its copy. A first start that was cut short leaves no anchor either.
+		o.copied = v.passed != 0 || v.written != position{} || v.keyed == 0
 	}
 	return o, nil
 }
@@ -60,9 +60,8 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 }
 
 // noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
-func (w *Witness) noteOriginal(stopped uint64) {
+func (w *Witness) noteOriginal() {
 	if w.mark.moveAnchor() == nil {
-		witnessed := w.cfg.Setting == pledge.Manifest && len(w.witnessing()) > 0 // under another setting that ends with the next pledge
-		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d\n%d", w.ranAt, witnessed, w.cfg.System, stopped))
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d\n0\ntrue", w.ranAt, len(w.witnessing()) > 0, w.cfg.System))
 	}
 }

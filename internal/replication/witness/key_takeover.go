@@ -14,8 +14,8 @@ import (
 	"tidewater/internal/summary/view"
 )
 
-// A process that is paused or cut off cannot be told that another has taken over its key. Unless its writes are
-// witnessed, it would go on answering from its disk, and acknowledging. Its witnesses cannot tell it from one that has
+// A process that is paused or cut off cannot be told that another has taken over its key. With no
+// lease, it would go on answering from its disk, and acknowledging. Its witnesses cannot tell it from one that has
 // ended. So a process takes over only from those that it knows to have ended, or on the operator's word. It knows that
 // if the mark records a clean stop, or by their Place, which each claim carries.
 
@@ -75,10 +75,10 @@ func SystemOf(id string) uint64 {
 
 // renamed reports whether the folder's last process may count as ended by a reboot, though the machine has another name
 // now. That takes the same machine id, and a folder which is no copy. A clone of the machine shows those too, so it also
-// takes the pledge manifest, under which the lease stops an original (key_lease.go).
+// takes witnessed writes, so that the lease stops an original (key_lease.go).
 func (w *Witness) renamed() bool {
 	return w.cfg.System != 0 && w.system == strconv.FormatUint(w.cfg.System, 10) && !w.copied && Place(w.place)&placeBoot != w.cfg.Place&placeBoot &&
-		w.witnessed && w.cfg.Setting == pledge.Manifest && w.state.Own.p.Kind == pledge.Manifest
+		w.witnessed && (w.neverRoams || w.state.Own.p.Kind == pledge.Manifest)
 }
 
 // machineField returns the Before of a claim. Earlier releases leave that empty, and store and echo it unread.

@@ -29,6 +29,7 @@ type owner struct {
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
 	wentBack       bool   // see Status.WentBack
+	leftCharter    bool   // see notes.LeftCharter
 	bound          bool   // the folder has a bindingFile
 	trustsUnbound  bool   // see vet
 	claim          stamp  // this process's
@@ -72,7 +73,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
-	w.openRemovals()
+	w.removals = w.notes.Removals
 	tickBegins := time.Duration((register.FirstTick+int64(w.incarnation)*register.TickSeconds)*1e6-now.Wall) * time.Microsecond
 	w.shownFrom = now.Mono + tickBegins
 	if w.place != 0 {

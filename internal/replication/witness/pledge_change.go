@@ -21,9 +21,8 @@ type pledger struct {
 	chosen     *pledge.Pledge // a pending pledge that both quorums have stored, and that the manifest therefore shows
 	successors *[]wire.NodeID // the witnesses to name next, if they are to change
 	proposedIn uint64         // Stats.Saves once the pending pledge is saved, if this process proposed it
-	// forGood keeps the pledge at anything for the life of the key. Under that setting a node writes without waiting
-	// for its check. An old copy of its folder could do so at any time, out of reach, and would never hear of a
-	// narrower pledge.
+	// forGood keeps the pledge at anything for the life of the key. Under that setting release 0.4.0 writes without
+	// its witnesses. An old copy of the folder could do so at any time, out of reach, and would never hear of a narrower pledge.
 	forGood  bool
 	wishedAt time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
 	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun

@@ -28,22 +28,19 @@ func (w *Witness) watch(now clock.Instant) {
 		return
 	}
 	w.boundAmnesia()
-	own, written := w.state.Own.p, w.reporter.position()
+	own := w.state.Own.p
 	w.successors, w.wishedAt = nil, 0
 	w.cfg.View.Read(func(v *view.State) { w.placer.FindSite(v, w.roster, w.question) })
 	w.callRoll(now)
 	w.cfg.View.Read(func(v *view.State) {
 		var kept []wire.NodeID
 		for _, c := range w.contacts {
-			e, heard := v.Entry(c.id), c.last.stamps[progress]
+			e := v.Entry(c.id)
 			if e.Fresh(now) {
 				c.silentSince = now.Mono
 				if _, vouches := e.Manifest.Standing.Holds(w.cfg.Self); !vouches {
 					c.poke()
 				}
-			}
-			if len(w.witnessing()) == 0 && written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
-				c.poke()
 			}
 			if w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down {
 				c.apartSince = now.Mono

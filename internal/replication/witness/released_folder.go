@@ -4,11 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"strconv"
-	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/replication/register"
 )
 
 // releasedNotes has the files in which release 0.3.0 keeps one note each. They go once the notes are next saved.
@@ -28,7 +26,6 @@ func (n *notes) readReleased(home vfs.FS) error {
 			err = vfs.LoadCBOR(home, name, 1, &n.Roster)
 		case name == "removals":
 			err = vfs.LoadCBOR(home, name, 1, &n.Removals)
-			n.Counted = err == nil
 		case name == "amnesia":
 			n.ForgotUpTo, _ = strconv.ParseUint(string(text), 10, 64) // damage gives 0, which is no bound
 		default:
@@ -64,12 +61,4 @@ func readState(data vfs.FS) (s state, err error) {
 	}
 	err = vfs.LoadCBOR(data, StateFile, stateFormat, &s)
 	return s, err
-}
-
-// handled reports whether the times of a mark that names no anchor show that something other than its node has made or
-// changed it. A copy that keeps the time of writing is changed after that, and one that does not is born after the node's
-// last start, with which the incarnation keeps up.
-func handled(mark vfs.Stat, incarnation uint64) bool {
-	const slack = 2 * register.TickSeconds // a start reads the clock before it makes the mark
-	return mark.Changed.After(mark.Written) || mark.Born.After(time.Unix(register.FirstTick+int64(incarnation)*register.TickSeconds+slack, 0))
 }

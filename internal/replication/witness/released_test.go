@@ -60,7 +60,7 @@ func TestTheNotesOfTheReleaseMoveIntoOneFile(t *testing.T) {
 		vfs.SaveCBOR(home, "witness-reset", 1, uint64(77)), vfs.SaveCBOR(home, "behind", 1, map[string]uint64{"Passed": 5, "Seq": 6}),
 	))
 	must(t, updateNotes(home, func(n *notes) { n.Removals++ }))
-	want := notes{Takeover: leaseOwed, Roster: 77, Removals: 4, Counted: true, ForgotUpTo: 12, Behind: behind{5, 6}}
+	want := notes{Takeover: leaseOwed, Roster: 77, Removals: 4, ForgotUpTo: 12, Behind: behind{5, 6}}
 	if got, err := readNotes(home); got != want || err != nil || !slices.Equal(home.Names(), []string{notesFile}) {
 		t.Errorf("the files %v give %+v, %v", home.Names(), got, err)
 	}

@@ -96,27 +96,18 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 		changed = changed || w.shown.own != w.state.Own.p
 		w.shown.own = w.state.Own.p
 	}
-	var told []*contact
-	if w.phase == checked && status.Answers {
-		told = w.contacts
-	}
-	w.reporter.address(w.claim, told, len(w.roster.Members))
 	if changed && old != nil {
 		w.cfg.Changed()
 	}
 }
 
 // witnessing returns the sets of witnesses that must each store an addendum before a write is acknowledged.
-// The setting counts even where it is not pledged, so that the first writes too outlast a rollback, as do those of
-// an alliance of two.
-func (w *Witness) witnessing() [][]wire.NodeID {
-	own, pending := w.state.Own.p, w.state.Pending.p
-	var sets [][]wire.NodeID
-	if own.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(own.Witnesses) > 0 {
-		sets = append(sets, own.Witnesses)
-	}
-	if pending != nil && (pending.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(pending.Witnesses) > 0) {
-		sets = append(sets, pending.Witnesses)
+// That holds whatever is pledged, so that every write outlasts a rollback.
+func (w *Witness) witnessing() (sets [][]wire.NodeID) {
+	for _, p := range [...]*pledge.Pledge{w.state.Own.p, w.state.Pending.p} {
+		if p != nil && len(p.Witnesses) > 0 {
+			sets = append(sets, p.Witnesses)
+		}
 	}
 	return sets
 }

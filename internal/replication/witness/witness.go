@@ -40,7 +40,7 @@ type Config struct {
 	Machine wire.NodeID
 	// System stands for that name less the host name, or is 0; see SystemOf.
 	System uint64
-	// Setting is the kind of pledge that the operator asks for. Sealed refuses every write but deletes.
+	// Setting is the kind of pledge that the operator asks for. Writes are witnessed under each. Sealed refuses every write but deletes.
 	Setting pledge.Kind
 	Sealed  bool
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
@@ -74,7 +74,7 @@ type Config struct {
 // Receive queues messages. Each Tick handles them, saves what has changed, updates the status and the manifest, and
 // only then sends. Writes do not wait for a Tick: they call Admit, then Committed, then Ticket.Step.
 //
-// It is safe for concurrent use. Only Tick and Close wait for a disk sync, and Committed if writes are not witnessed.
+// It is safe for concurrent use. Only Tick and Close wait for a disk sync, and Committed if the node is alone.
 type Witness struct {
 	cfg          Config
 	signer       signer
@@ -177,9 +177,6 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	if watching && w.shown.started != 0 {
 		w.cfg.Register.Refresh()
 	}
-	if at, waiting := w.sendReport(now); waiting {
-		w.dueBy(at)
-	}
 	return max(min(w.due, w.nextWatch)-now.Mono, 0)
 }
 
@@ -259,7 +256,7 @@ func (w *Witness) Close() error {
 	defer w.mu.Unlock()
 	w.gate.refuse(ErrRecovering)
 	if w.begun() {
-		w.noteOriginal(w.incarnation)
+		w.noteOriginal()
 	}
 	return errors.Join(w.noteRosterFile(), w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
 }
@@ -268,7 +265,6 @@ func (w *Witness) Close() error {
 type Stats struct {
 	Pledges  uint64 // committed as owner
 	Replaced uint64 // witnesses replaced, for silence, removal or a better spread
-	Reports  uint64 // reports of the write position, each sent to all witnesses
 	Saves    uint64 // of the state file
 	Forged   uint64 // messages that held a stamp which its owner never signed
 	Rounds   uint64 // addenda that a write quorum has stored
@@ -277,13 +273,13 @@ type Stats struct {
 	Merges   uint64 // wards brought up to date from their other witnesses
 }
 
-type counters struct{ pledges, replaced, reports, saves, forged, syncs, merges atomic.Uint64 }
+type counters struct{ pledges, replaced, saves, forged, syncs, merges atomic.Uint64 }
 
 // Stats returns the counters.
 func (w *Witness) Stats() Stats {
 	c, r := &w.counts, w.cfg.Register.Stats()
 	return Stats{
-		c.pledges.Load(), c.replaced.Load(), c.reports.Load(), c.saves.Load(), c.forged.Load(),
+		c.pledges.Load(), c.replaced.Load(), c.saves.Load(), c.forged.Load(),
 		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(),
 	}
 }

@@ -206,16 +206,18 @@ func (n *testNode) insist(id string, lon, lat float64) {
 	n.net.t.Fatalf("the pledge never came to allow %s", id)
 }
 
-func TestBusyNodeCoalescesReports(t *testing.T) {
+// Release 0.4.0 sends these under the pledge anything.
+func TestAWitnessKeepsReportsOfUnwitnessedWritesWithoutASave(t *testing.T) {
 	net := newNetUnder(t, 2, pledge.Anything)
 	owner, witness := net.nodes[0], net.nodes[1]
 	saves := witness.Stats().Saves
-	for i := range 100 {
-		owner.insist(fmt.Sprint(i), 0, 0)
+	for seq := range uint64(100) {
+		written := owner.signer.sign(progress, stamp{Major: owner.incarnation, Minor: seq + 1, Tag: owner.claim.Tag})
+		owner.Carry(1, wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: owner.claim, progress: written}}).encode())
+		net.run(20 * time.Millisecond)
 	}
-	net.run(time.Second)
-	if reports, more := owner.Stats().Reports, witness.Stats().Saves-saves; reports != 2 || more != 0 {
-		t.Errorf("%d reports caused %d saves; want the first and the trailing one, and no save", reports, more)
+	if more := witness.Stats().Saves - saves; more != 0 {
+		t.Errorf("the reports caused %d saves", more)
 	}
 	witness.open()
 	if heard := witness.state.Wards[0].Stamps[progress].Minor; heard != 100 {
@@ -454,7 +456,8 @@ func TestAPledgeFromAResetThatWasDroppedIsTakenUp(t *testing.T) {
 }
 
 func TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower(t *testing.T) {
-	n := newNetUnder(t, 3, pledge.Anything).nodes[0]
+	n := newNet(t, 1).nodes[0]
+	n.net.run(loneWait)
 	n.insist("first", 0, 0)
 	n.net.run(time.Second)
 	n.insist("second", 0, 0)

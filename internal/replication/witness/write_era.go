@@ -7,12 +7,6 @@ import (
 	"tidewater/internal/membership/pledge"
 )
 
-// writesUnchecked reports whether the node may take writes although no quorum has answered yet.
-// The setting alone is not enough: an old or empty disk does not know what was pledged under another.
-func (w *Witness) writesUnchecked() bool {
-	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && !w.rival && !w.copied && w.trusted()
-}
-
 // begun reports whether the lineage has an era for this incarnation.
 func (w *Witness) begun() bool {
 	l := w.state.Lineage
@@ -27,7 +21,7 @@ func (w *Witness) begin(now clock.Instant) {
 		return
 	}
 	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr()}
-	w.noteOriginal(0)
+	w.noteOriginal()
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || w.justClosed()}
 	if w.accepting {
@@ -59,5 +53,8 @@ func (w *Witness) reportWithheld() {
 	if w.withheld != 0 && w.mirrorLevel() {
 		w.reporter.advance(w.reportable(w.withheld))
 		w.withheld = 0
+		for _, c := range w.contacts {
+			c.poke()
+		}
 	}
 }

@@ -49,17 +49,11 @@ func (w *Witness) instructSole(now clock.Instant, epoch uint64) {
 func (w *Witness) soleOf(t *soleTerms) register.Sole {
 	claim, sets := w.claim, w.witnessing()
 	s := register.Sole{Epoch: t.epoch, Pledge: t.shown, Presence: t.presence, Stamps: func() []byte { return appendStamps(claim, w.reporter.stamp(w.signer)) }}
-	switch {
-	case len(sets) > 0:
+	if len(sets) > 0 {
 		s.Duty = register.Witnessed
-	case t.pending != nil && t.pending == w.chosen:
-		s.Duty = register.HandingOver
 	}
 	if t.epoch == 0 {
 		return s
-	}
-	if len(sets) == 0 && len(t.own.Witnesses) > 0 { // for the writes that still wait
-		sets = [][]wire.NodeID{t.own.Witnesses}
 	}
 	for _, set := range sets {
 		s.Setups = append(s.Setups, &register.Setup{Witnesses: keysOf(t.roster, set)})

@@ -14,7 +14,7 @@ import (
 // a read quorum of others that have no trace of the write, and no cause to doubt themselves.
 func (write *Write) buried(planner *Node, asOf time.Duration) bool {
 	n, t := write.Node, &write.traces
-	if t.promised == 0 || len(t.old) == 0 || planner == n || n.world.inTouch(n, planner, asOf-servesWithin) {
+	if t.promised == 0 || t.needed || len(t.old) == 0 || planner == n || n.world.inTouch(n, planner, asOf-servesWithin) {
 		return false
 	}
 	var missed, old, unaware int

@@ -26,7 +26,7 @@ func TestASearchMayMissAWriteOnlyBeyondTheQuorumsBound(t *testing.T) {
 		"only their data":                {"found size=4; " + missed + "kill n0; heal; rollback n1 n2; start n1 n2", false},
 		"wiped":                          {"found size=4; " + missed + "kill n0; heal; wipe n1 n2 machine; start n1 n2", false},
 		"two of six":                     {"found size=7; cut n0 / n4; " + missed + "kill n0; heal; " + together, false},
-		"cut off, under anything":        {"found size=7 pledge=anything; cut n0 / others; " + missed + "kill n0; heal; " + together, false},
+		"two of six, under anything":     {"found size=7 pledge=anything; cut n0 / n4; " + missed + "kill n0; heal; " + together, false},
 		"under anything":                 {"found size=4 pledge=anything; " + missed + "kill n0; heal; " + together, false},
 	} {
 		s := tell(t, c.story+"; advance by=50s")

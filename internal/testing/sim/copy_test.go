@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/membership/pledge"
 )
 
-// The folder is copied at each moment of a change from the pledge manifest. The node then takes a delete while it is cut off, and the copy is put back.
-func TestACopyFromAChangeOfPledgeIsNotTakenForWitnessed(t *testing.T) {
+// The folder is copied at each moment of a change from the pledge manifest. The node takes a delete only once it is no longer cut off, and the copy is put back.
+func TestACopyFromAChangeOfPledgeUndoesNoDelete(t *testing.T) {
 	for _, setting := range []pledge.Kind{pledge.RetiredSealed, pledge.RetiredArea, pledge.Anything} {
 		for wait := time.Duration(0); wait < 30*time.Millisecond; wait += 3 * time.Millisecond {
 			s := tell(t, "found size=4; kill n0")
@@ -17,10 +17,14 @@ func TestACopyFromAChangeOfPledgeIsNotTakenForWitnessed(t *testing.T) {
 			n.Start()
 			s.Await(time.Minute, func() bool { return n.process.answered })
 			s.Advance(wait)
-			for _, line := range []string{"copy-files n0", "advance by=5s", "cut n0 / others", "delete n0 id=first", "rollback n0 machine", "heal", "start n0", "advance by=5s"} {
-				s.do(s.parse(line))
+			for _, line := range []string{
+				"copy-files n0", "advance by=5s", "cut n0 / others", "delete n0 id=first", "heal", "advance by=5s", "delete n0 id=first", "rollback n0 machine", "start n0", "advance by=5s",
+			} {
+				if s.do(s.parse(line)); line == "heal" && s.unheard.acked != never {
+					t.Errorf("under %v it takes a delete while it is cut off", setting)
+				}
 			}
-			if s.unheard.acked == never || s.Err() != nil {
+			if s.unheard.acked == never || n.Ready() || s.Err() != nil {
 				t.Errorf("under %v, with a copy from %v after the check: %s%v", setting, wait, &s.out, s.Err())
 			}
 		}

@@ -20,10 +20,6 @@ func TestKnownIssues(t *testing.T) {
 				"rollback n0 machine; start n0; ready n0; search n0 text=erosion",
 			"complete, 0 eligible",
 		},
-		"a clone under the pledge anything": {
-			"found size=3 pledge=anything; copy n0; twin n0 image / n1 n2; await n0.twin; delete n0 id=first",
-			"delete n0: acknowledged",
-		},
 		"a liar behind a write that a witness missed": {
 			"found size=5; lie n1 / n0; advance by=3s; mute n0; cut n0 / n3 n4; write n0 id=a text=erosion; kill n0 n2; advance by=50s; search n3 text=erosion",
 			"complete, 0 eligible",
@@ -78,10 +74,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=12 mirrors=1; kill n0; advance by=20s; kill n2; advance by=4m; write m0 id=a text=erosion; advance by=20s; pledge n0 / n0.x0 held; " +
 				"start n0; advance by=4m; pledge n0 / n0.x0 held",
 			"acknowledged\npledge n0: manifest, witnesses [2 3 4 6 8 9]\npledge n0: manifest, witnesses [1 3 4 6 8 9]",
-		},
-		"another host name after a crash, under the pledge anything": {
-			"found size=3 pledge=anything; crash n0; rename n0; start n0; advance by=30s; status n0",
-			"answers=false",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

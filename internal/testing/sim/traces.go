@@ -26,6 +26,9 @@ const (
 
 // traces is where a write or a start of a node is known, beside its own machine.
 type traces struct {
+	// needed says that the node had a retired setting, under which no old witness excuses a search that misses the write.
+	needed bool
+
 	madeAt time.Duration
 	// witnesses are the node's at the time, and reset the roster that had last reset them.
 	witnesses []*Node

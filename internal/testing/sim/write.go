@@ -129,7 +129,7 @@ func (r *request) noteStoring(before uint64) {
 		return
 	}
 	write.Node, write.Token, write.began = archive, ack.Token, w.now
-	write.witnessed = p.setting == pledge.Manifest && len(p.witnesses()) > 0
+	write.witnessed, write.traces.needed = len(p.witnesses()) > 0, p.setting != pledge.Manifest
 	write.traces.madeAt, write.pairing = w.now, n.pairing()
 	// "Not found" tells a client that the record is gone, as much as a delete's acknowledgement does.
 	if archive.add(write); !errors.Is(err, store.ErrNotFound) {
