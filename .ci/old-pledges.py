@@ -304,7 +304,7 @@ def roamer(root):
     need(until(lambda: "an earlier release" in node.why(), 20), node.why())
     lib.run("vouch", "--dir", node.dir)
     up([node])
-    expect(others[0], [], ["first"], q="survey", collections=node.name)
+    expect(others[0], [], ["first", "second"], q="survey", collections=node.name)
     cut([node], others)
     need(node.put(record("refused", "erosion", FAR))[0] == 503, "it takes a write while it is cut off")
     node.kill()

@@ -55,6 +55,7 @@ func TestAPairedNodeMovesToANewCharter(t *testing.T) {
 		check(t, os.RemoveAll(filepath.Join(c.Folder(i), "roster")))
 		c.Launch(i)
 	}
+	c.VouchOnceAsked(0, "those of another charter")
 	l.write("late", 1)
 	l.verify("a new charter")
 }
@@ -92,6 +93,7 @@ func TestANewCharterLosesNoWriteThatOnlyTheMirrorHas(t *testing.T) {
 	l.waitsFor("Copy the steward's current roster.pem")
 	c.Stop(mirror)
 	launchUnderSecond(mirror)
+	c.VouchOnceAsked(0, "those of another charter")
 	l.write("late", 1)
 	l.verify("a new charter")
 }

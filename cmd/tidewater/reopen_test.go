@@ -82,6 +82,7 @@ func TestAMirroredNodeStartsAfterASecondTakeover(t *testing.T) {
 		c.Stop(0)
 		copyRoster(t, successor, c.Folder(0))
 		c.Launch(0)
+		c.VouchOnceAsked(0, "stewards were changed")
 		l.write(name, 1)
 	}
 	l.verify("two takeovers")

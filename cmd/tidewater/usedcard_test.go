@@ -103,6 +103,9 @@ func TestABoundNodeGetsNoRecordsBeforeItStartsInItsAlliance(t *testing.T) {
 		copyRoster(t, stewardDir, bound.dir)
 		check(t, os.RemoveAll(filepath.Join(bound.dir, "roster")))
 		stop := serveFolder(t, bound.dir)
+		if stewardDir == elsewhere {
+			bound.vouchForNewCharter(t)
+		}
 		clustertest.Eventually(t, "it is ready", func() bool { return bound.node.Ready(t.Context()) == nil })
 		stop()
 	}

@@ -36,6 +36,12 @@ func newOutsider(t *testing.T, archive string, flags ...string) outsider {
 
 func (o outsider) card() string { return filepath.Join(o.dir, "card.json") }
 
+func (o outsider) vouchForNewCharter(t *testing.T) {
+	t.Helper()
+	clustertest.Eventually(t, "it waits for its operator", func() bool { return strings.Contains(textAt(o.node.URL+"/readyz"), "another charter") })
+	clustertest.MustRun(t, "vouch", "--dir", o.dir)
+}
+
 // serveFolder runs a node until stop is called or the test ends.
 func serveFolder(t *testing.T, dir string) (stop func()) {
 	var log strings.Builder
@@ -179,6 +185,8 @@ func TestNodesMoveToANewCharterWithTheirKeysAndRecords(t *testing.T) {
 		check(t, os.Remove(filepath.Join(o.dir, "roster")))
 		serveFolder(t, o.dir)
 	}
+	x.vouchForNewCharter(t)
+	y.vouchForNewCharter(t)
 	for _, o := range []outsider{x, y} {
 		o.write("t", 1)
 		wantComplete(t, o.node.URL, "x", "y")

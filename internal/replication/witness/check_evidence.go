@@ -15,7 +15,7 @@ import (
 // operator has given their word.
 func (w *Witness) unproven() string {
 	switch {
-	case w.vouched || w.waives(w.newest.Minor):
+	case w.vouched || w.waives(w.newest.Minor) && !w.leftCharter: // accept-loss says nothing of the old alliance
 		return ""
 	case w.leftCharter:
 		return "its witnesses are those of another charter. They go on vouching for what it held there, " +

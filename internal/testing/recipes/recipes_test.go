@@ -101,6 +101,9 @@ func TestANewCharter(t *testing.T) {
 	for _, i := range []int{1, 2, a.mirror, a.MirrorOf(1), a.MirrorOf(2)} {
 		move(i)
 	}
+	for i := range a.Nodes {
+		a.VouchOnceAsked(i, "those of another charter")
+	}
 	a.judge(a.Nodes[1].URL)
 }
 
