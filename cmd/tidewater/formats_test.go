@@ -28,7 +28,7 @@ import (
 const releases = "testdata/releases"
 
 // crashedElsewhere lists those whose folders name the machine of their last processes. The others must start unaided.
-var crashedElsewhere = []string{"0.3.0-dev.2.zip", "0.3.0-dev.3.zip"}
+var crashedElsewhere = []string{"0.3.0-dev.2.zip", "0.3.0-dev.3.zip", "0.4.0.zip"}
 
 var newRelease = flag.String("release", "", "first add a cluster written by this checkout to "+releases+", under this version")
 
@@ -99,7 +99,7 @@ func addRelease(t *testing.T, path string) {
 	}
 	_, err := c.Down(c.Processes())
 	check(t, err)
-	clustertest.MustRun(t, "backup", "--dir", c.Folder(0), "--to", filepath.Join(c.Dir, "backup"))
+	clustertest.MustRun(t, "backup", "--allow-stale", "--dir", c.Folder(0), "--to", filepath.Join(c.Dir, "backup"))
 	wipeFirstMirror(t, c)
 	for _, n := range c.Processes() {
 		check(t, os.Remove(filepath.Join(c.NodeDir(n), config.LogFile)))

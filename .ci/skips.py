@@ -1,0 +1,42 @@
+"""Prints the output of `go test -json` as `go test` would, and fails on a skip that skips.tsv does not allow.
+
+Usage: skips.py [short]. A line of skips.tsv has a condition, and the start of the reason that a test may then give.
+"""
+import json
+import os
+import re
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+
+def allowed_reasons() -> tuple[str, ...]:
+    holds = {"always": True, "short": "short" in sys.argv, "user": os.geteuid() != 0, "no samples": "TIDEWATER_SAMPLES" not in os.environ}
+    rows = (line.split("\t") for line in Path(__file__).with_name("skips.tsv").read_text().splitlines())
+    return tuple(reason for condition, reason in rows if holds[condition])
+
+
+def main() -> int:
+    allowed, unlisted = allowed_reasons(), 0
+    pending: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))  # output, by package and test
+    for line in sys.stdin:
+        event = json.loads(line)
+        action, package, test = event["Action"], event.get("Package"), event.get("Test")
+        if "Output" in event and test:
+            pending[package][test].append(event["Output"])
+        elif "Output" in event and event["Output"] != "PASS\n":
+            print(event["Output"], end="", flush=True)
+        elif action == "fail":  # a package's failure leaves its running tests unfinished
+            for name in [test] if test else list(pending[package]):
+                print(*pending[package].pop(name, []), sep="", end="", flush=True)
+        elif action == "pass":
+            pending[package].pop(test, None)
+        elif action == "skip" and test:
+            *_, reason = "", *re.findall(r"\.go:\d+: (.*)", "".join(pending[package].pop(test)))
+            listed = reason.startswith(allowed)
+            unlisted += not listed
+            print("skip" if listed else "FAIL: .ci/skips.tsv does not allow the skip of", package, test, reason, sep="\t")
+    return int(unlisted > 0)
+
+
+sys.exit(main())
