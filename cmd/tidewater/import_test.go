@@ -33,7 +33,7 @@ func TestImportAndExport(t *testing.T) {
 	load := []string{"import", "--id", "k", "--time", "day", "--lon", "x", "--lat", "y", "--title", "what", "--text", "a,b", path("log.csv")}
 	expect(exitFailure, "is not a longitude", 0, load...)
 	expect(exitFailure, "Loaded 1500 records into a0000", 0, load...)
-	expect(exitFailure, "HTTP 401", 0, append(load, "--token", "wrong")...)
+	wantFailure(t, exitFailure, "HTTP 401", append(load, "--url", c.Nodes[0].URL, "--token", "wrong")...)
 
 	shown := "features.#.[id,geometry,properties.datetime,properties.title,properties.description,properties.keywords,properties.b]"
 	want := gjson.Get(expect(0, "Exported 1500 records", 0, "export", "--archive", "a0000"), shown).Raw
