@@ -8,7 +8,7 @@ A full copy each night is too much for a large archive, and segments never chang
 | --- | --- | --- |
 | Whole files | Chunks, as restic has | A merge changes every byte of a segment, so chunks would share nothing more |
 | Every backup is whole | A chain of increments | Any can be removed, and a restore reads one list |
-| A node's own segment is known by its checksums | Its SHA-256 | One that is there already need not be read. The price is that only `--verify` finds damage to it |
+| A node's own segment is known by its checksums | Its SHA-256 | The node's disk need not give one that is there already. The stored one is [read each time](bugs/a-backup-trusted-the-names-of-files.md) |
 | `--into` beside `--to` | Changing `--to` | Scripts rely on a folder that stands alone |
 | A lock of files that each command writes and then lists | Conditional writes | Not every S3 server has those |
 | minio-go | The AWS SDK | One client for any endpoint, with uploads in parts, and no search for credentials unless it is asked for |

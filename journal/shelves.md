@@ -24,6 +24,8 @@ The price is that all writes and all asks pass through the head.
 | The mirror reports which segments it still reads | A file stays for 15 s after its last read | That covers backups too, and needs no message |
 | A file goes by an entry that names it | By a stamp that any later job changes (`shelver/forget.go`) | Content gives the name, so a later job can make the very file that an earlier drop is on its way to |
 
+An operator's [request](bugs/a-request-to-lose-or-purge-outlived-a-restore.md) is a file in the store, tied to a position of its log. A head that [may have gone back](bugs/a-head-with-the-wrong-disk-destroyed-segments.md) logs that no file goes for a day.
+
 The shelver is blocking code over a small `Host`, and the simulation runs it as coroutines. As steps, each job would have been several times as long.
 
 ## Wrong guesses

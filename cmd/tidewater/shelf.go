@@ -113,6 +113,9 @@ func changeShelves(dir string, change func(*shelver.Settings) error) error {
 	}
 	if placed, _ := placementIn(dir); placed != nil && (missing || settings.Edition < placed.Edition) {
 		settings.Adopt(placed.Setup) // they were last changed at the other machine
+	} else if placed != nil {
+		all, _ := settings.Over(placed.Setup) // a restored log may have shelves that the settings lack
+		settings.Adopt(all)
 	}
 	if err := change(&settings); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,10 +23,8 @@ type stocktaking struct {
 	unsound []layout.Segment // of which no shelf has a sound copy
 }
 
-func takeStock(ctx context.Context, dir string) (s stocktaking, err error) {
-	if s.Placement, err = placementIn(dir); err != nil {
-		return s, err
-	}
+func takeStock(ctx context.Context, dir string, placed *layout.Placement) (stocktaking, error) {
+	s := stocktaking{Placement: placed}
 	setup, err := wantedSetup(dir, s.Setup)
 	if err != nil {
 		return s, err
@@ -58,7 +57,11 @@ func runShelfAcceptLoss(ctx context.Context, o shelfOptions, out io.Writer) erro
 	if err != nil {
 		return err
 	}
-	s, err := takeStock(ctx, o.dir)
+	placed, err := placementIn(o.dir)
+	if err != nil {
+		return err
+	}
+	s, err := takeStock(ctx, o.dir, placed)
 	switch {
 	case err != nil:
 		return err
@@ -89,12 +92,18 @@ func runShelfAcceptLoss(ctx context.Context, o shelfOptions, out io.Writer) erro
 // mirror a log that names others, which are lost. Nothing tells which of the backup's records those had.
 func refuseBesideMirror(ctx context.Context, dir string) error {
 	if f, err := openFolder(dir, toRead); err != nil || !f.hasPartner {
-		return nil
+		return err
 	}
-	s, err := takeStock(ctx, dir)
-	if err != nil || s.silence != nil || len(s.unsound) == 0 {
-		return nil
+	placed, _ := placementIn(dir) // without the node's log, the shelves know what a mirror that leads needs
+	s, err := takeStock(ctx, dir, cmp.Or(placed, layout.None.Placement))
+	lost := len(s.unsound)
+	if s.Led { // which knows better, but for shelves that are down
+		answered := func(at int) bool { return s.Problems[at] == nil }
+		lost = len(s.Lacking) + len(slices.DeleteFunc(s.unsound, func(seg layout.Segment) bool { return slices.ContainsFunc(seg.Copies, answered) }))
 	}
-	return fmt.Errorf("the shelves now have the backup's segments, but the node would catch up with its mirror, whose log needs %d later ones that are lost. %s. "+
-		"To keep the later writes and lose those segments instead, start the node and run `tidewater shelf accept-loss`", len(s.unsound), restoreWithoutMirror)
+	if err != nil || lost == 0 {
+		return err
+	}
+	return fmt.Errorf("the shelves now have the backup's segments, but the node would catch up with its mirror, whose log needs %d later ones that no running shelf has. %s. "+
+		"To keep the later writes and lose those segments instead, start the node and run `tidewater shelf accept-loss`", lost, restoreWithoutMirror)
 }

@@ -23,15 +23,21 @@ type Census struct {
 	Holders, Damaged map[layout.Digest][]int
 	// Problems has, by shelf, why it has not answered.
 	Problems []error
+	// Lacking is the segments that a running leader needs, and of which no shelf has a sound copy.
+	Lacking map[layout.Name]bool
+	Led     bool // some shelf has told of such a leader
 }
 
 // TakeCensus asks each shelf in turn, but for those that are retired.
 func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
-	census, client := Census{map[layout.Digest][]int{}, map[layout.Digest][]int{}, make([]error, len(shelves))}, NewClient(host)
+	census, client := Census{map[layout.Digest][]int{}, map[layout.Digest][]int{}, make([]error, len(shelves)), map[layout.Name]bool{}, false}, NewClient(host)
 	for at := range shelves {
 		var v Inventory
 		if census.Problems[at] = ErrUnreachable; shelves[at].Service != layout.Retired {
 			v, census.Problems[at] = client.Survey(&shelves[at], &Request{Op: OpSurvey, Within: SurveyWithin}, stop)
+		}
+		for _, name := range v.Wanted {
+			census.Lacking[name], census.Led = true, true
 		}
 		for _, held := range v.Files {
 			if !held.Damaged {
@@ -40,6 +46,9 @@ func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
 				census.Damaged[held.Digest] = append(census.Damaged[held.Digest], at)
 			}
 		}
+	}
+	for digest := range census.Holders {
+		delete(census.Lacking, digest.Name())
 	}
 	return census
 }

@@ -75,6 +75,8 @@ type Inventory struct {
 	// Room is the free bytes of the disk, and Drafts counts the files that are being written.
 	Room   int64
 	Drafts int
+	// Wanted is the segments that a leader which is still connected wants the shelf to have. Only a survey with no epoch is told.
+	Wanted []layout.Name
 }
 
 // The fields of an Inventory. A digest begins a file, and the fields up to the next belong to that.
@@ -86,11 +88,15 @@ const (
 	tagDamaged  = 5*wire.Field | number
 	tagOutdated = 6*wire.Field | number
 	tagLoad     = 7*wire.Field | blob
+	tagWanted   = 8*wire.Field | wire.Blob
 )
 
 // Append appends v for ParseInventory.
 func (v *Inventory) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagRoom, v.Room), tagDrafts, v.Drafts)
+	if len(v.Wanted) > 0 {
+		dst = wire.AppendBlob(dst, tagWanted, layout.AppendNames(nil, v.Wanted))
+	}
 	for _, h := range v.Files {
 		dst = wire.AppendBlob(wire.AppendUint(wire.AppendBlob(dst, tagHeld, h.Digest[:]), tagStamp, h.Stamp), tagLoad, h.Load)
 		dst = wire.AppendFlag(wire.AppendFlag(dst, tagDamaged, h.Damaged), tagOutdated, h.Outdated)
@@ -107,6 +113,8 @@ func ParseInventory(payload []byte) (v Inventory, _ error) {
 			v.Room = int64(f.Bounded(math.MaxInt))
 		case tagDrafts:
 			v.Drafts = f.Bounded(math.MaxInt32)
+		case tagWanted:
+			v.Wanted = layout.ReadNames(&f)
 		case tagHeld:
 			v.Files = append(v.Files, Held{})
 			last = &v.Files[len(v.Files)-1]

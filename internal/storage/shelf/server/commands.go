@@ -17,7 +17,7 @@ var errNoTransfer = errors.New("the transfer was cut off")
 func (c *Session) command(req *shelf.Request, parts []index.Part, stop func() bool) ([]byte, error) {
 	switch req.Op {
 	case shelf.OpSurvey:
-		return c.survey(req)
+		return c.survey(c, req)
 	case shelf.OpRead:
 		return c.readPiece(req)
 	case shelf.OpRemains:

@@ -62,9 +62,9 @@ type Server struct {
 	files    map[layout.Name]*file
 	orders   orders
 	sessions []*Session
-	// wanted is the segments that the leader last said this shelf is to have, once told is set.
+	// wanted is the segments that the leader last said this shelf is to have, on the session told.
 	wanted []layout.Name
-	told   bool
+	told   *Session
 }
 
 // orders is what a shelf remembers of its leaders. It is stored beside the key, so that it outlasts the data.
@@ -126,7 +126,7 @@ func (s *Server) Allows(key layout.Key) bool {
 func (s *Server) Ready() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.told {
+	if s.told == nil {
 		return errors.New("waiting to hear from the archive's node, which must be ready and have this shelf added")
 	}
 	lacking := 0
@@ -187,13 +187,13 @@ func (s *Server) obey(epoch uint64, callers []layout.Key) error {
 	return nil
 }
 
-func (s *Server) survey(req *shelf.Request) ([]byte, error) {
+func (s *Server) survey(from *Session, req *shelf.Request) ([]byte, error) {
 	if req.Epoch != 0 {
 		if err := s.obey(req.Epoch, req.Keys); err != nil {
 			return nil, err
 		}
 		s.mu.Lock()
-		s.wanted, s.told = req.Names, true
+		s.wanted, s.told = req.Names, from
 		s.mu.Unlock()
 	}
 	const idleTime = time.Hour
@@ -204,6 +204,9 @@ func (s *Server) survey(req *shelf.Request) ([]byte, error) {
 	v := shelf.Inventory{Room: s.cfg.Data.Room(), Drafts: int(s.drafts.Load())}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if req.Epoch == 0 && slices.Contains(s.sessions, s.told) {
+		v.Wanted = s.wanted
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.files)) {
 		f := s.files[name]
 		v.Files = append(v.Files, shelf.Held{Digest: f.digest, Stamp: f.stamp, Damaged: f.damaged.Load(), Outdated: f.Segment != nil && f.Outdated(index.Version), Load: f.load})

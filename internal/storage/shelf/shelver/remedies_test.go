@@ -97,11 +97,12 @@ func (r *rig) fillLarge() {
 }
 
 func TestAnAcceptedLossCoversNoLaterOne(t *testing.T) {
-	for _, pending := range []bool{false, true} {
+	for _, back := range []string{"after the loss", "before it", "with the shelves' disks"} {
 		inRig(t, 2, 0, func(r *rig) {
 			r.fill(100)
 			saved, err := r.backUp()
 			r.must(err)
+			pending, disk := back != "after the loss", r.shelves[0].data
 			if r.wipeShelves(); pending {
 				r.stop()
 			}
@@ -109,7 +110,12 @@ func TestAnAcceptedLossCoversNoLaterOne(t *testing.T) {
 				r.eventually("they are given up", func() bool { return r.head.Shelved().Records == 0 })
 				r.stop()
 			}
-			r.restore(saved)
+			if back == "with the shelves' disks" {
+				r.swapDisk(0, disk)
+				r.start()
+			} else {
+				r.restore(saved)
+			}
 			r.settle()
 			r.compare(10)
 			r.wipeShelves()
@@ -206,20 +212,22 @@ func TestOnlyRecordsThatNoCopyHasAreGivenUp(t *testing.T) {
 	})
 }
 
+func readOnly(op vfs.Op, _ string) error {
+	if op == vfs.OpCreate {
+		return syscall.EROFS
+	}
+	return nil
+}
+
 func TestAFileThatFailedToOpenIsTriedAgain(t *testing.T) {
 	inRig(t, 2, 0, func(r *rig) {
 		r.fill(100)
 		r.stopShelf(1)
-		r.stopShelf(0)
-		r.shelves[0].data.SetHook(func(_ vfs.Op, name string) error {
-			if strings.HasSuffix(name, ".seg") {
-				return syscall.EIO
-			}
-			return nil
-		})
-		r.startShelf(0)
+		sound := r.shelves[0].data
+		r.damage(0, 0, 999)
 		time.Sleep(2 * time.Second)
-		r.shelves[0].data.SetHook(nil)
+		r.copyFiles(r.shelves[0].data, sound)
+		r.shelves[0].data.SetHook(readOnly) // so that no mending helps
 		time.Sleep(2 * time.Second)
 		r.compare(20)
 	})
@@ -227,12 +235,7 @@ func TestAFileThatFailedToOpenIsTriedAgain(t *testing.T) {
 
 func TestAReadOnlyShelfStopsNoHandOverOrRepair(t *testing.T) {
 	inRig(t, 4, 0, func(r *rig) {
-		r.shelves[0].data.SetHook(func(op vfs.Op, _ string) error {
-			if op == vfs.OpCreate {
-				return syscall.EROFS
-			}
-			return nil
-		})
+		r.shelves[0].data.SetHook(readOnly)
 		r.fill(500)
 		r.stopShelf(1)
 		time.Sleep(2 * time.Second)
