@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 )
@@ -25,6 +26,13 @@ func (o *importOptions) importEach(cmd *cobra.Command, paths []string) error {
 		}
 		if err := cmd.Context().Err(); err != nil {
 			return errors.Join(append(failures, err)...)
+		}
+	}
+	if slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, errPartial) }) {
+		for i, err := range failures { // so that a page among them does not choose the exit code
+			if errors.Is(err, errPartial) {
+				failures[i] = errors.New(err.Error())
+			}
 		}
 	}
 	return errors.Join(failures...)

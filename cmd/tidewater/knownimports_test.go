@@ -18,15 +18,12 @@ func TestKnownLimitsOfImports(t *testing.T) {
 	load(o, "cut", "log", table(rows))
 	load(o, "cut", "log", table(rows-1), "--sync")
 
-	// The later import reaches the node at another address, so like one on another machine it does not know of the sync.
-	load(o.meddled("/list", func(*owner) { load(o, "overtaken", "newer", table(rows)) }), "overtaken", "log", table(rows-1), "--sync")
-
 	// The cut takes just the rows that stand last and have the lowest ids, and no note of their order is kept.
 	const long = 4 * rows
 	load(o, "moved", "log", table(long))
 	load(o, "moved", "log", "id,date\n"+numbered("r#,2024-03-01", rows/2, long), "--sync")
 
-	for source, rows := range map[string]int{"cut": rows, "overtaken": rows, "moved": long} {
+	for source, rows := range map[string]int{"cut": rows, "moved": long} {
 		held := len(o.versions(source))
 		t.Run(source, func(t *testing.T) {
 			if held == rows || held == 0 {

@@ -131,7 +131,6 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		done, counted(r.Saved(), "record"), printable(o.node.Archive), r.Added, r.Replaced, r.Unchanged, r.Deleted)
 	printNotes(out, []note{
 		{r.Adopted, "unchanged, and given this source"},
-		{r.Changed, "not deleted, since they were written again meanwhile"},
 	})
 	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}
@@ -145,6 +144,9 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Kept > 0 {
 		errs = append(errs, fmt.Errorf("left out %s that would change records which the source has already. To keep both, "+
 			"import this part with an --id-prefix of its own; if they are corrections, add --replace", counted(r.Kept, "row")))
+	}
+	if r.Changed > 0 {
+		errs = append(errs, fmt.Errorf("--sync kept %s that the file lacks, since they were written meanwhile or the node restarted; sync it again", counted(r.Changed, "record")))
 	}
 	if r.Spared > 0 {
 		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))

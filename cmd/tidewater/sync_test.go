@@ -140,6 +140,8 @@ func TestSyncOfAFileThatIsOutdatedMeanwhile(t *testing.T) {
 		{table(5), "/import", "was replaced", replace},
 		{packed(table(5)), "/import", "still being written", func(*owner) { o.file("log", packed(table(5))+packed("r5,2024-03-01\n")) }},
 		{table(5), "/list", "another import", func(through *owner) { through.run("import", "--source", "s", o.file("newer", table(6))) }},
+		// This one reaches the node at another address, so like one on another machine it does not know of the sync.
+		{table(5), "/list", "another import", func(*owner) { o.run("import", "--source", "s", o.file("newer", table(6))) }},
 	} {
 		o.expect(0, "", "import", "--source", "s", o.file("whole", table(6)))
 		before := o.versions("s")

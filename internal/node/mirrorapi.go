@@ -82,7 +82,7 @@ func (m *Mirror) takeTokens(body []byte) error {
 	var tokens config.Tokens
 	err := cbor.Unmarshal(body, &tokens)
 	if err == nil {
-		err = m.clients.TakeTokens(tokens)
+		err = errors.Join(m.clients.TakeTokens(tokens), m.clients.TakeNodeSources(tokens.Sources))
 	}
 	if err != nil {
 		m.failed(fmt.Errorf("storing the node's tokens: %w", err))

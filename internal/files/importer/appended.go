@@ -32,7 +32,7 @@ func (p *plan) notePart() (err error) {
 	if errName != nil {
 		name = p.part.text
 	}
-	folder := fmt.Sprintf("tidewater-parts-%d-%s", os.Getuid(), sourceKey(p.to.Node.URL, p.load.Source))
+	folder := fmt.Sprintf("tidewater-parts-%d-%s", os.Getuid(), sourceKey(p.to.Archive, p.load.Source))
 	p.part.path = filepath.Join(stateDir(), folder, sourceKey(name, p.options.IDPrefix))
 	return err
 }

@@ -33,13 +33,16 @@ const (
 	// Each of these is false on any page but the last.
 	lastNames = "endofrecords islast islastpage last complete"
 	// plainNames are known to say nothing of another page.
-	plainNames = "type features collections id name title description crs bbox timestamp numberreturned returned limit stacversion stacextensions conformsto xycoordinateresolution zcoordinateresolution"
+	plainNames = "type features collections id name title description crs bbox timestamp numberreturned returned limit stacversion stacextensions conformsto xycoordinateresolution zcoordinateresolution " +
+		"generated generatedat generator created createdat updated updatedat lastupdated modified lastmodified version api status url source license licence attribution copyright author publisher note notes comment disclaimer"
 )
 
 // paging is what one collection says of the answer that it belongs to.
 type paging struct {
 	total, pages   int64
 	next, previous bool
+	// counted is set if a total has a name that leaves no doubt.
+	counted bool
 	// strange is a member that has a value, and none of these names.
 	strange string
 }
@@ -58,7 +61,7 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 		case isOneOf(k, pagingNames) && value.IsObject() && depth < 3:
 			p.read(value, k, depth+1)
 		case isOneOf(k, totalNames) || isOneOf(k, vagueTotalNames) && name != "properties":
-			p.total = max(p.total, value.Int())
+			p.total, p.counted = max(p.total, value.Int()), p.counted || isOneOf(k, totalNames) && value.Int() > 0
 		case name == "properties" && k != "exceededtransferlimit":
 		case isOneOf(k, pageCountNames):
 			p.pages = max(p.pages, value.Int())
@@ -102,7 +105,7 @@ func (c *claims) add(e *envelope) {
 	members := gjson.Parse(e.json)
 	c.collections, c.records, c.next = c.collections+1, c.records+int64(e.records), false
 	c.strange = ""
-	if c.read(members, "", 0); c.total > 0 || members.Get("coverage.status").Exists() { // either says whether it is whole
+	if c.read(members, "", 0); c.counted || members.Get("coverage.status").Exists() { // either says whether it is whole
 		c.strange = ""
 	}
 	switch status := members.Get("coverage.status").Str; {
@@ -110,6 +113,8 @@ func (c *claims) add(e *envelope) {
 		c.lacking = fmt.Errorf("the file says that its coverage is %.20q", status)
 	case members.Get("missing_archives.0").Exists(): // the map page writes it
 		c.lacking = errors.New("the file says that archives are missing from it")
+	case members.Get("error").Str != "" || members.Get("error").IsObject() || members.Get("errors.0").Exists():
+		c.lacking = errors.New("the file has an error beside its records")
 	case members.Get("numberReturned").Int() > int64(e.records):
 		c.lacking = fmt.Errorf("the file says that it has %d records where it has %d", members.Get("numberReturned").Int(), e.records)
 	case c.collections == 1 && c.previous:

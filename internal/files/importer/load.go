@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"tidewater/internal/files/remote"
@@ -59,6 +61,9 @@ type Load struct {
 	// sign is the file that Begin made for a sync, or else errSign says why there is none.
 	sign    *os.File
 	errSign error
+	// began is the time of Begin, and overtaken is set if the node has taken an import of the source since.
+	began     time.Time
+	overtaken bool
 }
 
 func (l *Load) isPart() bool { return l.Append || l.Edits }
@@ -172,7 +177,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		return report, err
 	}
 	if l.Sync && len(p.lacking) > 0 {
-		if err := p.order.readEarlier(); err != nil {
+		if err := cmp.Or(p.order.readEarlier(), p.askForRivals(ctx)); err != nil {
 			return report, err
 		}
 	}

@@ -1,13 +1,17 @@
 package importer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"tidewater/internal/model/sources"
 )
 
-var errRival = errors.New("another import of this source began after this one, perhaps with newer rows")
+var errRival = errors.New("another import of this source has run since this one began, perhaps with newer rows")
 
 // Begin is called before the file is opened, and end once the load is over. A sync that has been held up may know
 // older rows than an import that began later, and must not take that one's records for rows that are gone. So a sync keeps an empty
@@ -16,6 +20,7 @@ func (l *Load) Begin(url string) (end func()) {
 	if l.DryRun {
 		return func() {}
 	}
+	l.began = time.Now()
 	path := filepath.Join(os.TempDir(), fmt.Sprintf("tidewater-sync-%d-%s", os.Getuid(), sourceKey(url, l.Source)))
 	_ = os.Remove(path) // there is seldom one
 	if !l.Sync {
@@ -32,9 +37,20 @@ func (l *Load) Begin(url string) (end func()) {
 	}
 }
 
+// askForRivals learns from the node of any import of the source since Begin, such as one from another machine. It comes before this one's own writes.
+func (p *plan) askForRivals(ctx context.Context) error {
+	if p.load.began.IsZero() || p.rows.first == nil {
+		return nil
+	}
+	running := time.Since(p.load.began)
+	reply, err := p.to.Import(ctx, p.rows.first, sources.Intent{DryRun: true})
+	p.load.overtaken = reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds()
+	return err
+}
+
 // rivalled returns an error if an import may have begun since Begin. A temporary folder that cannot be written shows nothing.
 func (l *Load) rivalled() error {
-	if errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
+	if l.overtaken || errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
 		return errRival
 	}
 	return nil

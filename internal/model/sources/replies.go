@@ -17,13 +17,15 @@ type Imported struct {
 	Left []Conflict `json:"left,omitempty"`
 	// Kept has the ids of the records that only Intent.Keep saved from being replaced. It is nil from a node that does not know that.
 	Kept []string `json:"kept"`
+	// IdleMS is how long before a dry run its first record's source was last imported, if the node knows.
+	IdleMS *int64 `json:"idle_ms,omitzero"`
 }
 
 // Add counts the reply to a later request too.
 func (i *Imported) Add(later Imported) {
 	i.Added, i.Replaced, i.Unchanged = i.Added+later.Added, i.Replaced+later.Replaced, i.Unchanged+later.Unchanged
 	i.Adopted, i.Foreign, i.Conflicts = i.Adopted+later.Adopted, i.Foreign+later.Foreign, append(i.Conflicts, later.Conflicts...)
-	i.Left, i.Kept = append(i.Left, later.Left...), append(i.Kept, later.Kept...)
+	i.Left, i.Kept, i.IdleMS = append(i.Left, later.Left...), append(i.Kept, later.Kept...), later.IdleMS
 }
 
 // Conflict is a record that was not written, since its id is that of one of another source or of none.

@@ -67,6 +67,7 @@ type server struct {
 	listings line
 	order    *writeorder.Order
 	rewrites rewrites
+	imported importTimes
 	shares   *shares.Gate
 
 	sources      func() []schema.Source

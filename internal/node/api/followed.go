@@ -9,9 +9,20 @@ import (
 	"tidewater/internal/model/schema"
 )
 
+// sourceStates returns none at a mirror, unless it has lost its node. Nobody is then known to follow them.
+func (s *server) sourceStates() []schema.Source {
+	states := s.sources()
+	if s.cfg.OfMirror && !s.node.Forwarder().Linked() {
+		for _, name := range s.cfg.NodeSources() {
+			states = append(states, schema.Source{Name: name, Failing: true, Problem: "only the node follows it, and this mirror has no link to the node"})
+		}
+	}
+	return states
+}
+
 // sourcesFor returns the state of the node's sources. Their problems may name hosts and quote rows, so only the operator gets those.
 func (s *server) sourcesFor(r *http.Request) []schema.Source {
-	states, current := s.sources(), s.cfg.Current()
+	states, current := s.sourceStates(), s.cfg.Current()
 	if (s.cfg.Public || current.ReaderTokens != nil) && !sameToken(bearer(r), current.WriteToken) {
 		for i := range states {
 			states[i].Problem = ""
@@ -21,7 +32,7 @@ func (s *server) sourcesFor(r *http.Request) []schema.Source {
 }
 
 func (s *server) writeSources(w io.Writer) {
-	states := s.sources()
+	states := s.sourceStates()
 	family := func(name string, value func(schema.Source) int64) {
 		for _, state := range states {
 			metrics.WriteGaugeUint64(w, metricPrefix+name+`{source="`+state.Name+`"}`, uint64(max(value(state), 0)))

@@ -34,6 +34,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	}
 	var result sources.Imported
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
+		if !dryRun && len(rows) > 0 {
+			s.imported.note(rows[0].Record.Source())
+		}
 		if err = restrict(snap, rows, access); err == nil {
 			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep})
 		}
@@ -46,6 +49,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err != nil {
 		return err
+	}
+	if dryRun && len(rows) > 0 {
+		result.IdleMS = s.imported.idle(rows[0].Record.Source())
 	}
 	return s.sendLargeJSON(w, r, result)
 }

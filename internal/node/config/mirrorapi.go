@@ -30,10 +30,14 @@ func (m *Mirror) ForClients(dir string) (_ *Config, err error) {
 type Tokens struct {
 	Write   string
 	Readers []string // as in Credentials
+	// Sources names those that the node follows.
+	Sources []string `cbor:",omitempty"`
 }
 
 // Tokens returns the current ones.
-func (c *Config) Tokens() Tokens { return Tokens{c.Current().WriteToken, c.Current().ReaderTokens} }
+func (c *Config) Tokens() Tokens {
+	return Tokens{Write: c.Current().WriteToken, Readers: c.Current().ReaderTokens, Sources: c.sourceNames()}
+}
 
 // Equal reports whether the same clients are let in.
 func (t Tokens) Equal(o Tokens) bool {
@@ -51,7 +55,7 @@ func (c *Config) withTokens(t Tokens) *Credentials {
 // TakeTokens puts a node's tokens into effect at its mirror, even if they cannot be stored.
 // It stores them first, so that no crash brings back a token that has been refused.
 func (c *Config) TakeTokens(t Tokens) error {
-	if next := c.withTokens(t); c.Tokens().Equal(Tokens{next.WriteToken, next.ReaderTokens}) && !c.tokensUnsaved.Load() {
+	if next := c.withTokens(t); c.Tokens().Equal(Tokens{Write: next.WriteToken, Readers: next.ReaderTokens}) && !c.tokensUnsaved.Load() {
 		return nil
 	}
 	home := vfs.OS(c.Dir)

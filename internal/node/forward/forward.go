@@ -73,6 +73,9 @@ func New(errands *mirror.Errands) *Forwarder {
 // Heard says that the other machine has shown that it runs.
 func (f *Forwarder) Heard() { f.heard.Store(int64(time.Since(f.began))) }
 
+// Linked reports whether there is a connection to the other machine.
+func (f *Forwarder) Linked() bool { return f.errands.Link() != 0 }
+
 // Send has the other machine serve a request. After an error it may have been written.
 func (f *Forwarder) Send(req *Request, arrived arrival.Window) (*Reply, error) {
 	theirs, err := f.readClock()

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/client"
+	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/clustertest"
@@ -46,6 +48,26 @@ func (a *archive) await(records int, problem string) {
 		s := a.state(0)
 		return s.Failing == (problem != "") && strings.Contains(s.Problem, problem) && len(a.records(s.Name)) == records
 	})
+}
+
+func TestAMirrorThatIsAloneShowsTheSourcesAsFailing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
+	a := &archive{t, c, client.Client{URL: c.Nodes[0].MirrorURL, Token: c.Nodes[0].Token}, t.TempDir()}
+	a.set("[[source]]\nname = 'log'\nevery = '1s'\nurl = %q", newSite(t, table(0, 3)).url)
+	c.Up()
+	clustertest.Eventually(t, "the mirror knows the source", func() bool {
+		_, err := os.Stat(filepath.Join(c.Folder(c.MirrorOf(0)), "node-sources"))
+		return err == nil
+	})
+	failing := func() bool {
+		_, status := a.run("status")
+		return strings.Contains(status, "FAILING: only the node follows")
+	}
+	c.Kill(0)
+	clustertest.Eventually(t, "the source fails", failing)
+	c.Launch(0)
+	clustertest.Eventually(t, "the source is followed again", func() bool { return !failing() })
 }
 
 func TestAFollowedSourceThatMayLackRowsFailsAndDeletesNothing(t *testing.T) {
