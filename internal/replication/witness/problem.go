@@ -104,7 +104,7 @@ func (w *Witness) describeWait() string {
 	switch checks := w.phase == checking; {
 	case checks && len(w.roster.Members) == 1 && w.unproven() == "":
 		return "starting: waiting a moment for members that this node's folder may not know of"
-	case checks && short == 0 && w.unproven() != "":
+	case checks && (short == 0 || w.leftCharter) && w.unproven() != "":
 		return "recovering: nobody can confirm that this node's disk is current, since " + w.unproven() + vouch
 	case checks && w.canvassing():
 		for i := range w.roster.Members {
