@@ -60,6 +60,7 @@ type countExchange struct {
 	asks    int  // so far
 	pending bool // the last of them has had neither a reply nor a failure
 	count   int64
+	seq     uint64 // the write after which the last reply was read
 	tables  []bucket.Table
 	bytes   int // of memory that the reply holds
 }
@@ -174,7 +175,7 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 	if e == nil {
 		return nil
 	}
-	count, tables, err := ask.ParseCounts(reply.Payload, e.sent.groupings)
+	count, seq, tables, err := ask.ParseCounts(reply.Payload, e.sent.groupings)
 	if err != nil {
 		e.rejected = !errors.Is(err, wire.ErrUnsupported)
 		return err
@@ -195,7 +196,8 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 	e.count, e.tables, e.bytes, e.sameRoster = count, tables, bytes, e.sameRoster || c.roster.Includes(reply.Roster)
 	e.answered = !e.cut()
 	c.sum(e, 1)
-	c.allowFor(e)
+	c.allowFor(e, seq)
+	e.seq = seq
 	c.askAgainIfCut(subject % len(c.members))
 	return nil
 }

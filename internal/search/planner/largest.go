@@ -98,13 +98,17 @@ func (c *counter) fix() {
 	}
 }
 
-// allowFor raises the bounds by a first reply that has come after the keys were fixed.
-func (c *counter) allowFor(e *countExchange) {
-	if c.fixed == nil || e.sent == c.fixed {
+// allowFor raises the bounds by a reply from a moment that they do not cover: a first one that has come after the keys were
+// fixed, or one for those keys that was read after another write. Any one key may then hold all that the reply leaves out.
+func (c *counter) allowFor(e *countExchange, seq uint64) {
+	if c.fixed == nil || e.sent == c.fixed && seq == e.seq && seq != 0 {
 		return
 	}
 	for g, t := range e.tables {
 		most := t.Beyond
+		if e.sent == c.fixed {
+			most = min(t.Overflow, e.count)
+		}
 		for _, b := range t.Buckets {
 			if !c.fixed.groupings[g].Wants(b.Key) {
 				most = max(most, b.Count+t.Short)

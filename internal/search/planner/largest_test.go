@@ -94,3 +94,20 @@ func TestNoBucketThatIsLeftOutPassesTheBound(t *testing.T) {
 		t.Errorf("%d of %d answers were proved", proved, seeds)
 	}
 }
+
+func TestAWriteBetweenTwoAsksHidesNoBucketUnsaid(t *testing.T) {
+	w, req := hiddenKeyword(t)
+	o := w.owners[0]
+	o.delay = 250 * time.Millisecond // too long for a deeper ask
+	o.alter = func(ask.Op, *ask.Reply) {
+		if o.asks == 1 {
+			for _, r := range o.records[:500] {
+				r.Tags = append(r.Tags, record.KeywordTerm("new"))
+			}
+			o.seq++
+		}
+	}
+	if got := w.aggregate(req).Counts.Tables[0]; got.Buckets[0].Key.Text != "new" && got.Beyond < 500 {
+		t.Errorf("a keyword got 500 records, and the answer is %+v", got)
+	}
+}

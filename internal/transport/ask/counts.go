@@ -14,17 +14,20 @@ func AppendTable(dst []byte, t bucket.Table) []byte {
 }
 
 // ParseCounts decodes the reply to a Search that wants a count and no hits, and checks that its tables agree with that count.
-func ParseCounts(payload []byte, groupings []bucket.Grouping) (count int64, tables []bucket.Table, err error) {
+// Seq is the write after which the archive was read, or zero if the reply does not say.
+func ParseCounts(payload []byte, groupings []bucket.Grouping) (count int64, seq uint64, tables []bucket.Table, err error) {
 	f := wire.NewFields(payload)
 	for f.Next() {
 		switch {
 		case f.Tag == tagMore:
+		case f.Tag == tagSeq:
+			seq = f.Uint()
 		case f.Tag == tagCount && tables == nil:
 			count = int64(f.Bounded(maxCount))
 		case f.Tag == tagTable && len(tables) < len(groupings):
 			t, err := groupings[len(tables)].ParseTable(f.Blob(), count)
 			if err != nil {
-				return 0, nil, err
+				return 0, 0, nil, err
 			}
 			tables = append(tables, t)
 		case f.Tag == tagCount, f.Tag == tagTable, f.Tag == tagRank, f.Tag == tagHitID, f.Tag == tagBody:
@@ -36,5 +39,5 @@ func ParseCounts(payload []byte, groupings []bucket.Grouping) (count int64, tabl
 	if f.Err() == nil && len(tables) < len(groupings) {
 		f.Fail()
 	}
-	return count, tables, f.Err()
+	return count, seq, tables, f.Err()
 }
