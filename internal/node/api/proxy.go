@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"tidewater/internal/node/forward"
@@ -31,10 +32,10 @@ func baseURL(r *http.Request) string {
 func underBase(setting string, mux *http.ServeMux) http.Handler {
 	base, err := url.Parse(strings.TrimRight(setting, "/"))
 	if setting == "" || err != nil { // loading has checked it
-		return mux
+		return keepingIDs(mux.ServeHTTP)
 	}
 	text, depth := base.String(), strings.Count(base.EscapedPath(), "/")
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return keepingIDs(func(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(context.WithValue(r.Context(), baseKey{}, text))
 		given, asked := cleaned(r.URL), r.URL
 		if r.URL = below(given, base.Path, depth); r.URL != given {
@@ -47,6 +48,21 @@ func underBase(setting string, mux *http.ServeMux) http.Handler {
 			return
 		}
 		mux.ServeHTTP(w, r)
+	})
+}
+
+// itemPath parts a record's path before its id.
+var itemPath = regexp.MustCompile(`^(.*?/collections/+[^/]+/+items/)(.+)$`)
+
+// keepingIDs escapes the slashes of an id that has empty or dot segments. Cleaning its path would lead to another record.
+func keepingIDs(next http.HandlerFunc) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if cleaned(r.URL) != r.URL {
+			if parts := itemPath.FindStringSubmatch(r.URL.EscapedPath()); parts != nil {
+				r.URL.RawPath = parts[1] + strings.NewReplacer("/", "%2F", ".", "%2E").Replace(parts[2])
+			}
+		}
+		next(w, r)
 	})
 }
 

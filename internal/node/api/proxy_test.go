@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/memory"
 )
 
 func TestAForwardedRequestIsNotLocal(t *testing.T) {
@@ -83,5 +85,22 @@ func TestNoOptionPassesForAFilterOnAProperty(t *testing.T) {
 	// GDAL reads filter-lang there as the languages that it may send, and never as a property.
 	if listed := path.Get("get.parameters|@ugly").Raw; listed != `[{"$ref":"#/components/parameters/filter-lang"}]` || len(path.Get("parameters").Array()) < len(forms)-1 {
 		t.Errorf("the options belong to the path, but the operation has %s", listed)
+	}
+}
+
+func TestNoIDIsCleanedIntoAnother(t *testing.T) {
+	for _, base := range []string{"", "https://example.org/coast"} {
+		f := start(t)
+		f.cfg.BaseURL = base
+		srv := unstarted(t, f.handler(), memory.NewBudget(transitBudget))
+		srv.Start()
+		f.url = srv.URL
+		for _, id := range []string{"2023//17", "2023/./17", "x/../2023/17", "/2023/17", "https://museum.example/collections/a/items//17"} {
+			f.call(200, bulk, strings.Replace(feature(0), "r0", "2023/17", 1)+"\n"+strings.Replace(feature(1), "r1", id, 1))
+			f.call(204, "DELETE"+items+"/"+id, "")
+			if left := ids(f.call(200, "GET /search", "")); left != "2023/17" {
+				t.Errorf("under %q, deleting %s leaves %s", base, id, left)
+			}
+		}
 	}
 }
