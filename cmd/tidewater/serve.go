@@ -125,10 +125,15 @@ func loadNode(dir string, limits memory.Limits, hangUps <-chan os.Signal, logTo 
 		ctx, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		go reloadOn(ctx, hangUps, cfg, log, func() {
-			if cfg.MirrorChanged() {
-				log.Info("restarting, since " + errOtherMirror.Error())
-				stop(errOtherMirror)
+			if !cfg.MirrorChanged() {
+				return
 			}
+			if _, err := config.Load(dir); err != nil {
+				log.Error("not restarting, so the mirror stays as it was", "error", err)
+				return
+			}
+			log.Info("restarting, since " + errOtherMirror.Error())
+			stop(errOtherMirror)
 		})
 		if err := serveNode(ctx, dir, cfg, log); err != nil || !errors.Is(context.Cause(ctx), errOtherMirror) {
 			return err
