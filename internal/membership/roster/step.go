@@ -116,6 +116,18 @@ func ActionOf(signed []byte) Action {
 	return 0
 }
 
+// Describe names what a signed entry does, and to whom. It checks no signature.
+func Describe(signed []byte) string {
+	e, err := readStep(signed, nil)
+	if err != nil {
+		return "a step that cannot be read"
+	}
+	return map[Action]string{
+		Admit: "the admission of ", Move: "the move of ", Remove: "the removal of ", ResetWitnesses: "the reset of the witnesses of ",
+		SetStewards: "the change of stewards", SetMirror: "the change of the mirror of ",
+	}[e.step.Action] + e.step.Archive
+}
+
 // isTakeover reports whether the entry's signer is among the stewards that it sets.
 func (e *entry) isTakeover() bool { return hasKey(e.step.Stewards, e.steward) }
 

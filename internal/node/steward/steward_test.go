@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/vfs"
@@ -133,5 +134,21 @@ func TestAnotherStepUnderTheSameNumberSettlesNothing(t *testing.T) {
 		if r := open(t, folder).Roster; r.Number != 3 || r.Members[0].Addr() != "h:1" || r.Members[0].WitnessReset == 0 {
 			t.Errorf("after the merge a steward has roster %d, with %+v", r.Number, r.Members[0])
 		}
+	}
+}
+
+func TestEveryStepThatIsDroppedIsNamed(t *testing.T) {
+	dir, node := found(t, 3)
+	forked := t.TempDir()
+	must(t, os.CopyFS(forked, os.DirFS(dir)))
+	node.numbers = map[string]uint64{"a0000": 2, "a0001": 2, "a0002": 2}
+	must(t, open(t, dir).Sign(reset))
+	must(t, open(t, dir).Submit(t.Context(), node, 0))
+	for _, archive := range []string{"a0001", "a0002"} {
+		must(t, open(t, forked).Sign(roster.Step{Action: roster.Remove, Archive: archive}))
+	}
+	err := open(t, forked).Submit(t.Context(), node, 0)
+	if !errors.Is(err, roster.ErrFork) || !strings.Contains(err.Error(), "the removal of a0001, the removal of a0002") {
+		t.Errorf("a fork gave %v", err)
 	}
 }

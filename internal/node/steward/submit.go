@@ -109,6 +109,10 @@ func (b *Book) follow(theirs, unsent [][]byte) error {
 	if err := b.save(); err != nil || len(unsent) == 0 {
 		return err
 	}
-	return fmt.Errorf("this folder's last step %w, since another steward signed first. The step was dropped, and %s now has the node's roster %d: "+
-		"run its command again", roster.ErrFork, b.Path(), newest.Number)
+	var dropped []string
+	for _, entry := range unsent {
+		dropped = append(dropped, roster.Describe(entry))
+	}
+	return fmt.Errorf("what this folder has signed %w, since another steward signed first. %s now has the node's roster %d. "+
+		"Run the command of each step that was dropped again: %s", roster.ErrFork, b.Path(), newest.Number, strings.Join(dropped, ", "))
 }
