@@ -123,7 +123,7 @@ func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := request(attempt)
 		cancel()
-		if err == nil || !client.MayPass(err, evenUnanswered) || maxBytes(err) > 0 || ctx.Err() != nil {
+		if err == nil || !client.MayPass(err, evenUnanswered) || maxBytes(err) > 0 || errors.Is(err, errCannotKeep) || ctx.Err() != nil {
 			return err
 		}
 		if giveUp.IsZero() {
