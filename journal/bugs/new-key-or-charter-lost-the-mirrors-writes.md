@@ -6,10 +6,10 @@
 
 **Cause.** `accept-loss`, which a new key needs, also waived the guard for a register of another key. Under a new charter the node met its mirror once, and that could still lead afterwards.
 
-**Fix.** `accept-loss` and a start refuse such data unless `--without-mirror` is given, and the steps begin by dropping the mirror. Under a new charter the node waits until its mirror has the new roster.
+**Fix.** `accept-loss` and a start refuse such data unless `--without-mirror` is given, and the steps begin by dropping the mirror. Under a new charter the node hands its roster to the mirror, which leaves the old register, and only then compares their logs for the last time.
 
-**Cost.** One more step in each recipe.
+**Cost.** One more step for a new key. Under a new charter the archive is missing for the members that have yet to move, as one with no mirror is.
 
 **Test.** `TestANewKey`, `TestANewKeyWhoseMirrorWasNotDropped` and `TestANewCharter` in `testing/recipes`.
 
-**What failed.** We first had the node hand its roster to the mirror at that meeting. That worked, but needed a new field, and took the archive from the members that had not yet moved.
+**What failed.** For a while the node only waited for the operator to give the mirror the new roster. That broke the documented steps, and an earlier tester's script with them.

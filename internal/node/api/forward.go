@@ -12,7 +12,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/memory"
+	"tidewater/internal/model/record"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
@@ -42,7 +44,7 @@ func (s *server) atLeader(next handler, there func(w http.ResponseWriter, r *htt
 		case here:
 			return next(w, s.inThisReign(r))
 		case forward.Of(r) != nil:
-			return problemf(http.StatusMisdirectedRequest, "the lead has just passed to the archive's other machine")
+			return misdirected()
 		}
 		body, err := readBody(w, r, new(bytes.Buffer), maxUploadSize)
 		if err != nil {
@@ -68,6 +70,34 @@ func (s *server) inThisReign(r *http.Request) *http.Request {
 func (s *server) checkReign(r *http.Request) error {
 	if began, _ := r.Context().Value(reignKey{}).(uint64); began != 0 && began != s.epoch() {
 		return register.ErrDeposed
+	}
+	return nil
+}
+
+func misdirected() error {
+	return problemf(http.StatusMisdirectedRequest, "the lead has just passed to the archive's other machine")
+}
+
+// awaitLine waits for a write's share of a line. One that was forwarded holds a share at its sender meanwhile, so it is sent
+// back once this machine has lost the lead. The two machines would otherwise wait for each other.
+func (s *server) awaitLine(r *http.Request, l line, cost int64) error {
+	const poll = 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(r.Context(), uploadTime)
+	defer cancel()
+	if forward.Of(r) != nil {
+		go func() {
+			for clock.Sleep(ctx, poll) {
+				if here, _ := s.node.AwaitLeader(); !here {
+					cancel()
+				}
+			}
+		}()
+	}
+	switch err := l.Acquire(ctx, cost); {
+	case errors.Is(err, context.Canceled):
+		return misdirected()
+	case err != nil:
+		return notAcknowledged(errNoRoom)
 	}
 	return nil
 }
@@ -166,7 +196,7 @@ func (s *server) sendForwarded(w http.ResponseWriter, r *http.Request, reply *fo
 	hit, err := s.find(req, s.cfg.Archive, gjson.GetBytes(reply.Body, "id").Str, func(req planner.Request) planner.Result {
 		return held.Search(context.WithoutCancel(r.Context()), req)
 	})
-	if err != nil {
+	if err != nil || record.ETag(hit.Body) != reply.Header.Get("ETag") { // another record may have taken its id
 		w.Header().Del("Content-Type")
 		w.Header().Del("Content-Length")
 		w.WriteHeader(reply.Status)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -164,13 +163,13 @@ func (s *server) storedBytesRead(r *http.Request) int64 {
 	if r.Method != http.MethodPatch {
 		return 0
 	}
-	s.parsers <- struct{}{}
-	defer func() { <-s.parsers }()
 	snap, err := s.node.Snapshot()
 	if err != nil {
 		return 0 // the patch will meet the error too
 	}
 	defer snap.Release()
+	s.parsers <- struct{}{}
+	defer func() { <-s.parsers }()
 	old, _, _ := snap.Get(r.PathValue("id"))
 	return 2 * int64(len(old)) // the old record is kept beside the new
 }
@@ -204,10 +203,8 @@ func (s *server) inLine(w http.ResponseWriter, r *http.Request, most, stored int
 		if u.spill(); u.failed != nil {
 			return notAcknowledged(fmt.Errorf("keeping the upload on disk: %w", u.failed))
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), uploadTime)
-		defer cancel()
-		if l.Acquire(ctx, cost) != nil {
-			return notAcknowledged(errNoRoom)
+		if err := s.awaitLine(r, l, cost); err != nil {
+			return err
 		}
 	}
 	done := port.Working(r)

@@ -37,7 +37,8 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 	}
 	r := new(restorer)
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Foreign: chain != nil && !acknowledged.GivesUpMirror() && HasForeignLog(cfg.Data, cfg.Key, chain.Current()), Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
+		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Accepting: acknowledged.Accepting(),
+		Foreign: chain != nil && !acknowledged.GivesUpMirror() && isMember(cfg.Key, chain.Current()) && HasForeignLog(cfg.Data, cfg.Key, chain.Current()), Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
 		Witnessed: chain != nil && cfg.Pledge == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(cfg.Data),
 		Behind:    func(seq uint64) error { return witness.NoteBehind(cfg.Home, seq) },
 		Replacing: func() error {
@@ -58,6 +59,12 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 		},
 	})
 	return r, nil
+}
+
+// isMember is false for a node that will not open, and whose roster is therefore not for its mirror to take.
+func isMember(key ed25519.PrivateKey, r *roster.Roster) bool {
+	_, err := r.Own(key)
+	return err == nil
 }
 
 // HasForeignLog reports whether a data folder has an open register from under another key or charter.

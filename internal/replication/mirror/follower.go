@@ -239,7 +239,7 @@ func (f *Follower) greet(now clock.Instant, conn Conn, m *message) error {
 			return nil
 		}
 	}
-	if f.conn != nil {
+	if f.conn != nil && f.conn != conn {
 		if f.run != run && f.run != "" {
 			hangUp(conn, errTaken)
 			return nil
@@ -248,6 +248,12 @@ func (f *Follower) greet(now clock.Instant, conn Conn, m *message) error {
 		f.end()
 	}
 	f.conn, f.run, f.format, f.pairs = conn, run, m.Format, m.Pairs
+	if m.Hello.Roster != nil {
+		if err := f.cfg.Host.TakeRoster(m.Hello.Roster); err != nil {
+			return err
+		}
+		f.cfg.Host.Opened(f.store) // which ends its part in the former roster's register, so that the Welcome is final
+	}
 	return f.welcome(now)
 }
 

@@ -36,6 +36,8 @@ type message struct {
 
 type hello struct {
 	Run string // empty from a Restorer
+	// Roster is a roster file for the mirror to take before it replies. A mirror of release 0.4.0 ignores it.
+	Roster []byte `cbor:",omitempty"`
 }
 
 type welcome struct {

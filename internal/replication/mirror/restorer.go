@@ -15,7 +15,8 @@ import (
 )
 
 // mirrorWait is how long a node that can do without it waits for its mirror at a start.
-const mirrorWait = 2 * time.Second
+// One that is known to lack writes waits for neededWait, in which a mirror that cannot be dialled gets through too.
+const mirrorWait, neededWait = 2 * time.Second, 15 * time.Second
 
 // RestorerConfig is what a Restorer works with.
 type RestorerConfig struct {
@@ -27,6 +28,8 @@ type RestorerConfig struct {
 	Witnessed bool
 	// Refill says that the register has found the node to be Behind.
 	Refill bool
+	// Accepting says that the node is about to give up whatever its data lacks.
+	Accepting bool
 	// Foreign says that the data has a register whose witnesses cannot be asked. Only the mirror can then show it to be current.
 	Foreign bool
 	// Chain holds the node's rosters, or is nil if they cannot be read, which then keeps the node from opening.
@@ -59,6 +62,7 @@ type Restorer struct {
 	fetcher  *fetcher
 	theirs   uint64 // the mirror's last batch
 	copied   bool
+	handed   bool // the mirror has been sent the node's roster on this connection
 }
 
 // NewRestorer returns a Restorer whose first Tick is due.
@@ -98,7 +102,9 @@ func (r *Restorer) Tick(now clock.Instant) time.Duration {
 		return idle
 	}
 	if r.goOnAt == 0 {
-		r.goOnAt = now.Mono + mirrorWait
+		if r.goOnAt = now.Mono + mirrorWait; r.cfg.Refill || r.cfg.Accepting {
+			r.goOnAt = now.Mono + neededWait
+		}
 	}
 	if now.Mono < r.goOnAt {
 		return r.goOnAt - now.Mono
@@ -134,7 +140,7 @@ func (r *Restorer) handle(now clock.Instant, e event) error {
 	switch m := e.message; {
 	case m == nil && e.err == nil:
 		r.end(r.Problem())
-		r.conn = e.conn
+		r.conn, r.handed = e.conn, false
 		send(r.conn, message{Hello: &hello{}})
 		return nil
 	case e.conn != r.conn:
@@ -196,11 +202,12 @@ func (r *Restorer) learnRoster(w *welcome) error {
 
 // ErrForeign keeps a node from opening data whose register is of another charter, until it has met its mirror.
 var ErrForeign = errors.New("this data is from under another charter or key, where its mirror may have taken writes without it. " +
-	"Under a new charter, start that mirror, and name it in this node's settings. Under a new key, put the data back and drop the mirror first; " +
+	"Under a new charter, start that mirror, and name it in this node's settings; if neither can be dialled, both need a roster that admits it. " +
+	"Under a new key, put the data back and drop the mirror first; " +
 	"if the old key is already removed, take the data of the later machine, as `tidewater export --dir` shows it. " +
 	"If this is that data, or the mirror's is gone, stop the node and run `tidewater accept-loss --without-mirror`")
 
-// errOldRoster keeps a node with a foreign register waiting until its mirror has its roster.
+// errOldRoster keeps a node with a foreign register waiting for a mirror that does not take its roster, as one of release 0.4.0 does not.
 var errOldRoster = errors.New("the mirror could still take writes under its old roster. Stop it, copy this node's roster.pem into its folder, " +
 	"delete the file `roster` there if there is one, and start it")
 
@@ -246,7 +253,12 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, theirRoster uint64
 	}
 	// The node forgets a foreign register when it opens. The mirror must have left that for good by then, or it could still lead it.
 	if r.cfg.Foreign && (theirRoster == 0 || !r.cfg.Chain.Current().Includes(theirRoster)) {
-		return errOldRoster
+		if r.handed {
+			return errOldRoster
+		}
+		r.handed = true
+		send(r.conn, message{Hello: &hello{Roster: r.cfg.Chain.Current().File()}})
+		return nil
 	}
 	if !behind {
 		f.dropStaged()

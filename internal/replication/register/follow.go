@@ -82,7 +82,8 @@ func (m *Machine) follow(now clock.Instant) {
 		m.fetch(now)
 	}
 	source := m.hearsLeader(now) || m.other.heard.fresh(now) && m.other.holds.Seq >= max(m.best.Floor, m.shown, 1)
-	if m.state == Behind && source && m.reached(now, m.refillAfter) {
+	same := !m.hearsLeader(now) && m.other.holds.Epoch == m.epoch && m.other.holds.Seq == m.last // a copy of this very log would not help
+	if m.state == Behind && source && !same && m.reached(now, m.refillAfter) {
 		m.refillAfter = now.Mono + refreshEvery
 		m.cfg.Link.Refill()
 	}

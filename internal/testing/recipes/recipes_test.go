@@ -2,8 +2,8 @@ package recipes
 
 import (
 	"bytes"
-	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -96,13 +96,21 @@ func TestANewCharter(t *testing.T) {
 	}
 	a.quiet() // so that the mirror has nothing new when its node meets it
 	move(0)
-	a.awaitStatus("its old roster")
-	clustertest.Eventually(t, "a write under the old charter", func() bool { return a.save(a.node.MirrorURL, fmt.Sprint("late", time.Now().UnixNano())) })
-	for _, i := range []int{1, 2, a.mirror, a.MirrorOf(1), a.MirrorOf(2)} {
+	a.awaitStatus("vouch")
+	for began := time.Now(); time.Since(began) < 8*time.Second && !a.save(a.node.MirrorURL, "late"); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	a.Stop(a.mirror)
+	a.Stop(0)
+	a.dropMirror()
+	for i := range a.Nodes {
 		move(i)
 	}
-	for i := range a.Nodes {
-		a.VouchOnceAsked(i, "those of another charter")
+	for i, n := range a.Nodes {
+		clustertest.Eventually(t, n.Archive+" is ready", func() bool {
+			clustertest.Run(t, "vouch", "--dir", a.Folder(i))
+			return client.Client{URL: n.URL}.Ready(t.Context()) == nil
+		})
 	}
 	a.judge(a.Nodes[1].URL)
 }
@@ -190,6 +198,69 @@ func TestRestoringAndPurging(t *testing.T) {
 	for _, i := range []int{0, a.mirror} {
 		clustertest.Eventually(t, "a purge", func() bool { return clustertest.Run(t, "purge", "--dir", a.Folder(i)).Code == 0 })
 	}
+	a.judge(a.Nodes[1].URL)
+}
+
+// hideMirror leaves the mirror to dial its node, as from behind NAT.
+func (a *archive) hideMirror() {
+	deaf, err := net.Listen("tcp", "127.0.0.1:0")
+	check(a.t, err)
+	a.t.Cleanup(func() { _ = deaf.Close() })
+	settings, err := config.LoadSettings(a.Folder(0))
+	check(a.t, err)
+	settings.Mirror = deaf.Addr().String()
+	check(a.t, config.SaveSettings(a.Folder(0), settings))
+}
+
+func TestRestoringBesideAMirrorThatCannotBeDialled(t *testing.T) {
+	a := start(t)
+	a.failOverAndRestore()
+	a.hideMirror()
+	a.Up()
+	a.judge(a.node.URL)
+}
+
+func TestAcceptingALossBesideAMirrorThatCannotBeDialled(t *testing.T) {
+	a := start(t)
+	a.failOverAndRestore()
+	a.hideMirror()
+	a.run(0, "accept-loss", "--dir", a.Folder(0))
+	a.Launch(0)
+	a.awaitStatus("different histories")
+	if !config.Opening(a.Folder(0)) {
+		t.Error("the node opened its data before it had met its mirror")
+	}
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestKeepingTheMirrorsSideAfterALoss(t *testing.T) {
+	a := start(t)
+	a.failOverAndRestore()
+	a.quiet()
+	a.Stop(a.mirror)
+	acceptLoss := func() {
+		a.awaitStatus("older copy")
+		a.Stop(0)
+		a.run(0, "accept-loss", "--dir", a.Folder(0))
+	}
+	a.Launch(0)
+	acceptLoss()
+	a.Launch(0)
+	clustertest.Eventually(t, "the node goes on", func() bool { return client.Client{URL: a.node.URL}.Ready(t.Context()) == nil })
+	a.Stop(0)
+	check(t, os.RemoveAll(filepath.Join(a.Folder(0), config.DataDir)))
+	a.Launch(a.mirror)
+	a.Launch(0)
+	a.awaitStatus("older copy")
+	time.Sleep(3 * time.Second)
+	acceptLoss()
+	log, err := os.ReadFile(filepath.Join(a.Folder(0), config.LogFile))
+	if copies := bytes.Count(log, []byte("caught up from the mirror")); err != nil || copies > 2 {
+		t.Errorf("the node copied its mirror's data %d times: %v", copies, err)
+	}
+	a.Stop(a.mirror)
+	check(t, os.RemoveAll(filepath.Join(a.Folder(a.mirror), config.DataDir)))
+	a.Up()
 	a.judge(a.Nodes[1].URL)
 }
 
