@@ -52,7 +52,8 @@ func (w *Write) admit() time.Duration {
 		if w.inFlight = w.bytes; w.bytes > 0 {
 			together = m.inFlight.Add(w.bytes)
 		}
-		if err = m.Leader.Admit(together); err == nil && w.restricts && m.Store.PeerFormat() < store.Format {
+		// An archive that has a clock has taken such a record before, and ships nothing to a mirror that could not enforce it.
+		if err = m.Leader.Admit(together); err == nil && w.restricts && m.Store.Clock() == 0 && m.Store.PeerFormat() < store.Format {
 			err = ErrOldMirror
 		}
 		if err != nil {
