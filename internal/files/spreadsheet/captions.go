@@ -82,7 +82,7 @@ func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
 	for _, token := range forms.token.FindAllStringSubmatch(section, -1) {
 		if literal := token[1] + token[2] + token[3]; literal != "" {
 			shown += literal
-		} else if !strings.ContainsAny(token[0][:1], "_*[") {
+		} else if !strings.ContainsAny(token[0][:1], "_*[") || strings.Trim(token[0], "[hmsHMS]") == "" {
 			shown += "\x00" // in place of a part of the value
 		}
 	}
@@ -100,7 +100,7 @@ func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
 	case k != number && k != duration:
 	case k == number && strings.Trim(shown, "\x00") == ":\x00\x00:":
 		return digitsOfClock, ""
-	case strings.TrimSpace(before) == "-":
+	case slices.Contains([]string{"-", "\u2212", "\u2013"}, strings.TrimSpace(before)):
 		return "shown negated", ""
 	default:
 		for _, text := range []string{before, after} {
@@ -139,11 +139,11 @@ func (s *Worksheet) Caption(column, headerLine int) string {
 			captions = append(captions, caption)
 		}
 	}
-	implied := plainNegative
+	implied := func(caption string) bool { return caption == plainNegative }
 	if slices.Contains(captions, negativeNorth) || slices.Contains(captions, negativeEast) {
-		implied = "°" // south or west, of a positive value
+		implied = func(caption string) bool { return strings.HasPrefix(caption, "°") } // south or west, of a positive value
 	}
-	captions = slices.DeleteFunc(captions, func(caption string) bool { return strings.HasPrefix(caption, implied) })
+	captions = slices.DeleteFunc(captions, implied)
 	if len(captions) > 1 { // a cell that lacks this one does not contradict it
 		captions = slices.DeleteFunc(captions, func(caption string) bool { return caption == digitsOfClock })
 	}

@@ -19,3 +19,20 @@ func TestAFormatTellsItsHemisphereSignAndZone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMinusInAFormatReachesTheCaption(t *testing.T) {
+	for k, captions := range map[kind]map[string]string{
+		number:   {`"−"0.00`: "shown negated"},
+		duration: {`\-[h]"°"mm"'"ss`: "shown negated", `[Red]"–"[hh]"°"mm`: "shown negated"},
+		moment:   {`yyyy-mm-dd"T"hh:mm:ss"-05:00"`: "-05:00"},
+	} {
+		for code, want := range captions {
+			caption, _ := captionOf(sectionsOf(code, k), 1)
+			var sheet Worksheet
+			sheet.captions = map[int]map[string]int{0: {caption: 2}}
+			if got := sheet.Caption(0, 1); got != want {
+				t.Errorf("%s says %q, not %q", code, got, want)
+			}
+		}
+	}
+}

@@ -14,12 +14,14 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// readPart gives read the XML of one part of a workbook, as UTF-8.
+// readPart gives read the XML of one part of a workbook, as UTF-8. It then reads the part to its end, where its checksum is tested.
 func readPart(part *zip.File, read func(io.Reader) error) error {
 	r, err := part.Open()
 	if err == nil {
 		defer r.Close()
-		err = read(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+		if err = read(transform.NewReader(r, unicode.BOMOverride(transform.Nop))); err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
 	}
 	if err != nil && !errors.Is(err, errTooLarge) {
 		return damaged(fmt.Errorf("%s: %w", part.Name, err))
@@ -44,7 +46,7 @@ type visitor interface {
 	end(name []byte, text *[]byte) error
 }
 
-// streamPart reads a large part to its end, where its checksum is tested.
+// streamPart reads a large part, an element at a time.
 func streamPart(ctx context.Context, part *zip.File, v visitor) error {
 	return readPart(part, func(r io.Reader) error { return stream(ctx, r, v) })
 }
