@@ -14,11 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/testing/clustertest"
 )
 
@@ -176,6 +179,10 @@ func (a *archive) restore() {
 	if a.mirrored {
 		if r := clustertest.Run(a.t, "restore", "--dir", a.Folder(0), "--from", a.vault); r.Code == 0 || !strings.Contains(r.Stderr, "move the data folder of each away") {
 			a.t.Fatalf("beside a mirror, restore gave %+v", r)
+		}
+		a.must(store.NoteGoingBack(vfs.OS(filepath.Join(a.Folder(0), config.DataDir, datadir.StoreDir)))) // as if it had succeeded
+		if r := clustertest.Run(a.t, "shelf", "accept-loss", "--dir", a.Folder(0)); r.Code == 0 || !strings.Contains(r.Stderr, "--despite-restore") {
+			a.t.Fatalf("beside restored segments, shelf accept-loss gave %+v", r)
 		}
 		a.Stop(a.MirrorOf(0))
 		a.must(errors.Join(os.RemoveAll(filepath.Join(a.Folder(0), config.DataDir)), os.RemoveAll(filepath.Join(a.Folder(a.MirrorOf(0)), config.DataDir))))
