@@ -28,6 +28,8 @@ type RestorerConfig struct {
 	Witnessed bool
 	// Refill says that the register has found the node to be Behind.
 	Refill bool
+	// Mirrored is what Behind was told by an earlier process, or zero. Data that ends before it would open only as lost.
+	Mirrored uint64
 	// Accepting says that the node is about to give up whatever its data lacks.
 	Accepting bool
 	// Foreign says that the data has a register whose witnesses cannot be asked. Only the mirror can then show it to be current.
@@ -99,6 +101,9 @@ func (r *Restorer) Tick(now clock.Instant) time.Duration {
 	}
 	if r.Problem() == nil || r.answered || r.cfg.Foreign || r.check() != nil || r.found.Damage != "" || r.found.blank() ||
 		!r.found.Log.Open && (!r.cfg.Witnessed || r.found.Seq < r.cfg.Acknowledged) {
+		return idle
+	}
+	if r.found.Seq < r.cfg.Mirrored && !r.cfg.Accepting {
 		return idle
 	}
 	if r.goOnAt == 0 {

@@ -69,6 +69,9 @@ func (a Acknowledged) Accepting() bool { return a.accepting }
 // GivesUpMirror reports whether that also gives up what a mirror took under another key or charter.
 func (a Acknowledged) GivesUpMirror() bool { return a.withoutMirror }
 
+// Mirrored returns the last write that the mirror had when a copy from it began, or zero. See NoteBehind.
+func (a Acknowledged) Mirrored() uint64 { return a.mirrored }
+
 // Seq returns the sequence number of the last acknowledged write.
 func (a Acknowledged) Seq() uint64 { return a.written.seq }
 
