@@ -47,7 +47,7 @@ version compared stored bodies, and a re-imported export conflicted with itself:
 compares them as served. Six files loaded by 0.2.0 (4,027 records, four of the files public data) were all adopted unchanged by the new importer.
 
 An equal row does not take a record from another source without `--replace`. If it did, two files that share a row would pass it back and forth,
-and the later one's sync could delete it.
+and the later one's sync could delete it. Nor does it [count as saved](bugs/parts-displaced-each-other.md), since the other source may delete it too.
 
 ## When a sync may delete
 
