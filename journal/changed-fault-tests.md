@@ -12,7 +12,7 @@ A reviewer who wrote none of the changes read them from `186fbc32` to `2d70072f`
 | `mirror-dropped`, paired | Pins a status that says writes are taken while they fail, a dropped mirror that counts as current, and no 40 s wait for a folder that forgot its mirror | Was weaker. The first two are [cured](bugs/paired-seeds.md), and a story shows the last to be safe |
 | `unproven-forgotten-setting`, paired | Pinned a known regression | Was weaker. Cured |
 | Unpaired seeds | A fifth of those with mirrors | Was weaker. CI has 500 of each kind again |
-| Judge, a node's own version | Excused after any fault | Narrowed to partitions and its archive's faults. It now also needs `may_lag` in that reply. Still **weaker** there: a node that is cut off cannot know what its mirror has signed, and refusing `/network` would blind `status` |
+| Judge, a node's own version | Excused after any fault | The excuse is gone, but for an earlier release during an upgrade: a node now [leaves the number out](bugs/versions-went-back-with-the-disk.md) |
 | Judge, seals | A mirror is bound once a poll shows the seal | **Weaker**, as a mirror needs. The node is again held to an unseal at once |
 | Judge, writes without the mirror | Allowed in pairs; the only disk is then destroyed | As strict, though only `.ci/take-over` aims at that disk |
 | Judge, linearizability; recorder | New, exempting writes under 0.3.0; mirrors are called and audited | Stricter |

@@ -157,7 +157,7 @@ func TestAMirrorThatForgotItsVersionsShowsNoLowerOneOfItsArchive(t *testing.T) {
 	c, l := startPairs(t, func(*config.Settings) {})
 	firstShown := func() uint64 {
 		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
-			if network, err := l.node.Network(t.Context()); err == nil && len(network.Members) > 0 {
+			if network, err := l.node.Network(t.Context()); err == nil && network.Members[0].ManifestVersion > 0 {
 				return network.Members[0].ManifestVersion
 			}
 		}
@@ -193,7 +193,7 @@ func TestANodeSaysWhenItsMirrorMayHaveALaterVersion(t *testing.T) {
 		}
 		clustertest.Eventually(t, fmt.Sprint("may_lag is ", step.mayLag), func() bool {
 			network, err := client.Client{URL: c.Nodes[0].URL}.Network(t.Context())
-			return err == nil && network.Members[0].MayLag == step.mayLag
+			return err == nil && network.Members[0].MayLag == step.mayLag && (network.Members[0].ManifestVersion == 0) == step.mayLag
 		})
 	}
 }

@@ -43,7 +43,7 @@ func checkRoom(r *roster.Roster, network schema.Network) error {
 			if running++; isDrawn {
 				witnesses++
 			}
-		} else if silent = append(silent, seen.Archive); isDrawn && seen.ManifestVersion == 0 {
+		} else if silent = append(silent, seen.Archive); isDrawn && seen.ManifestVersion == 0 && seen.AgeMS == nil {
 			need = witness.NeededToList(len(drawn))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/testing/clustertest"
 )
 
@@ -68,12 +69,17 @@ func TestTheVersionOfAnArchiveDoesNotFallWithItsNewKey(t *testing.T) {
 		check(t, err)
 		return gjson.GetBytes(body, `members.#(archive=="a0002").manifest_version`).Uint()
 	}
+	clustertest.Eventually(t, "it has a version", func() bool { return version() > 0 })
 	c.Stop(2)
 	before, folder := version(), filepath.Join(t.TempDir(), "anew")
 	clustertest.MustRun(t, "steward", "remove", "--dir", c.Dir, "a0002", "--url", c.Nodes[0].URL)
-	clustertest.MustRun(t, "node", "init", "--dir", folder, "--archive", "a0002", "--addr", c.Nodes[2].PeerAddr)
+	clustertest.MustRun(t, "node", "init", "--dir", folder, "--archive", "a0002", "--addr", c.Nodes[2].PeerAddr,
+		"--peer-listen", c.Nodes[2].PeerAddr, "--listen", strings.TrimPrefix(c.Nodes[2].URL, "http://"))
 	clustertest.MustRun(t, "steward", "admit", "--dir", c.Dir, filepath.Join(folder, "card.json"), "--url", c.Nodes[0].URL)
-	if after := version(); before == 0 || after < before {
+	copyRoster(t, c.Dir, folder)
+	serveFolder(t, folder)
+	clustertest.Eventually(t, "the new key has a version", func() bool { return version() > 0 })
+	if after := version(); after>>manifest.VersionBits != 1 || after < before {
 		t.Errorf("the version went from %d to %d", before, after)
 	}
 }

@@ -62,7 +62,7 @@ func (m *Mirror) ShowMembers(ctx context.Context) ([]Member, error) {
 		case plans == nil || m.front.Load() == nil:
 			return nil, ErrUnadmitted
 		case plans.Gossip.HeardPartner(), late && plans.Gossip.Heard():
-			return m.settled(m.Members(), ""), nil
+			return m.settled(m.Members, "", false), nil
 		case late:
 			return nil, errors.New("recovering: this mirror has heard from no member since its start. Check its peer port")
 		}

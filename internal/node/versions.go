@@ -22,11 +22,14 @@ type shownVersions struct {
 
 	mu    sync.Mutex        // held over each save
 	saved map[string]uint64 // by Member.key
+	// confirmed has the keys whose versions are known to be no lower than any that was shown before loadedAt.
+	confirmed map[string]bool
+	loadedAt  time.Time
 }
 
 // load reads what an earlier process saved. After an error it knows of no version.
 func (s *shownVersions) load() error {
-	s.saved = map[string]uint64{}
+	s.saved, s.confirmed, s.loadedAt = map[string]uint64{}, map[string]bool{}, time.Now()
 	if err := vfs.LoadCBOR(s.home, datadir.ShownFile, datadir.ShownFormat, &s.saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		clear(s.saved)
 		return fmt.Errorf("reading the versions that /network has shown, so some may fall: %w", err)
@@ -57,18 +60,37 @@ func (s *shownVersions) settle(members []Member, self string) (err error) {
 	return err
 }
 
-// ShowMembers is Members for a client, with versions that never decrease. For up to 4 s after a start it waits, unless ctx
-// ends: the node's own version could otherwise fall, if its machine went back to a snapshot.
+// withhold clears each version that may be lower than one which was shown before, since the saved ones can go back with the disk.
+// Another member's is confirmed by a beat from after this start, and the node's own by its check.
+func (s *shownVersions) withhold(members []Member, self string, checked bool, asOf time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range members {
+		m := &members[i]
+		if m.Archive == self && checked || m.Archive != self && m.Known && m.Age < asOf.Sub(s.loadedAt) {
+			s.confirmed[m.key] = true
+		}
+		if !s.confirmed[m.key] || m.MayLag {
+			m.Version = 0
+		}
+	}
+}
+
+// ShowMembers is Members for a client, with versions that never decrease, or are zero. For up to 4 s after a start it waits for the node's own.
 func (n *Node) ShowMembers(ctx context.Context) ([]Member, error) {
 	const poll = 20 * time.Millisecond
 	for !n.member.Witness.ShowsVersion(n.clock()) && clock.Sleep(ctx, poll) {
 	}
-	return n.settled(n.Members(), n.member.Self.Archive), nil
+	return n.settled(n.Members, n.member.Self.Archive, n.member.Witness.ShowsVersion(n.clock()) && n.member.Witness.Status().Answers), nil
 }
 
-func (n *host) settled(members []Member, self string) []Member {
+func (n *host) settled(list func() []Member, self string, checked bool) []Member {
+	asOf := time.Now()
+	members := list()
 	if err := n.shown.settle(members, self); err != nil {
-		n.failed(fmt.Errorf("saving the members' versions, so /network shows earlier ones: %w", err))
+		n.failed(fmt.Errorf("saving the members' versions, so /network shows earlier ones or none: %w", err))
+		asOf = n.shown.loadedAt // a beat does not confirm the earlier version that is saved
 	}
+	n.shown.withhold(members, self, checked, asOf)
 	return members
 }

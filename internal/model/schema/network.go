@@ -39,7 +39,7 @@ func (n Network) Has(archive string) bool {
 // left out until the node holds one.
 type Member struct {
 	Archive         string `json:"archive"`
-	ManifestVersion uint64 `json:"manifest_version"`
+	ManifestVersion uint64 `json:"manifest_version,omitzero"`
 	MayLag          bool   `json:"may_lag,omitzero"`
 	Fresh           bool   `json:"fresh"`
 	Synced          bool   `json:"synced"`

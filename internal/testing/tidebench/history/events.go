@@ -127,13 +127,16 @@ type Search struct {
 	Coverage *Coverage `json:",omitzero"`
 }
 
+// Withheld stands for a version that /network has left out.
+const Withheld = -2
+
 // Poll is a reading of /readyz or, with Network, of /network and in the audit of /metrics too.
 type Poll struct {
 	Call
 	Network bool `json:",omitzero"`
 	// Connection numbers a node's connections. Polls that share one were answered by the same process.
 	Connection int
-	Versions   []int64        `json:",omitzero"` // by archive; -1 for one that is not listed
+	Versions   []int64        `json:",omitzero"` // by archive; -1 for one that is not listed, or Withheld
 	MayLag     bool           `json:",omitzero"` // the node said that its mirror may have signed a later version
 	Sealed     []int          `json:",omitzero"` // archives whose manifests have that pledge
 	Current    int            `json:",omitzero"` // members that are fresh and synced

@@ -24,9 +24,9 @@ func (j *judge) polls() {
 		if len(p.Versions) != len(j.Archives) {
 			continue
 		}
-		if before := previous[m]; before != nil && (before.Connection == p.Connection || j.keptFolder(before, p)) {
+		if before := previous[m]; before != nil && (before.Connection == p.Connection || j.keptVersions(before, p)) {
 			for a, version := range p.Versions {
-				if version >= 0 || !j.rekeyed(a, before.Sent-admissionUnheard, p.Done) {
+				if version >= 0 || version != history.Withheld && !j.rekeyed(a, before.Sent-admissionUnheard, p.Done) {
 					j.expect(ForwardOnly, &p.Call, version >= reached[m][a], "the version of %s fell from %d to %d", j.Archives[a], reached[m][a], version)
 					reached[m][a] = version
 				}
@@ -35,43 +35,24 @@ func (j *judge) polls() {
 			reached[m] = slices.Clone(p.Versions)
 		}
 		previous[m] = p
-		// A version that any node has shown was the owner's, so the owner may never show less. But once a fault
-		// may have let its mirror sign, a node that says that it may lag is held to that only in the audit.
+		// A version that any node has shown was the owner's, so the owner may never show less. Release 0.4.0 does while it says that it may lag.
 		var highest int64
-		disturbed := j.firstDisturbed(p.Node)
 		for _, earlier := range shown {
-			known := !j.TakesOver(p.Node) || !p.MayLag || machineOf(&earlier.Call) == m || earlier.Done < disturbed ||
-				p.Final && p.Current == len(j.Archives) && !earlier.Final
+			known := !p.MayLag || p.Sent > j.faults.upgraded || machineOf(&earlier.Call) == m
 			if known && earlier.Done <= p.Sent {
 				highest = max(highest, earlier.Versions[p.Node])
 			}
 		}
-		if own := p.Versions[p.Node]; !p.Mirror && (own >= 0 || !j.rekeyed(p.Node, p.Sent, p.Done)) {
+		if own := p.Versions[p.Node]; !p.Mirror && (own >= 0 || own != history.Withheld && !j.rekeyed(p.Node, p.Sent, p.Done)) {
 			j.expect(OwnVersion, &p.Call, own >= highest, "its own version fell from %d to %d", highest, own)
 		}
 		shown = append(shown, p)
 	}
 }
 
-// firstDisturbed returns the time of the first partition, or other fault of either machine of an archive.
-func (j *judge) firstDisturbed(archive int) history.Time {
-	name := j.Archives[archive]
-	for _, f := range j.Faults {
-		names := slices.Contains(f.Archives, name) || slices.Contains(f.Archives, name+history.MirrorSuffix)
-		if f.Kind == history.Partition || names && f.Kind != history.Killed {
-			return f.At
-		}
-	}
-	return never
-}
-
-// keptFolder reports whether a node had the same folder at two polls, and ran a release that saves the versions which it shows.
-func (j *judge) keptFolder(before, after *history.Poll) bool {
-	swapped := slices.ContainsFunc(j.Faults, func(f *history.Fault) bool {
-		return (f.Kind == history.OldDisk || f.Kind == history.Restore) && f.Detail != "data" &&
-			before.Sent <= f.At && f.At <= after.Done && slices.Contains(f.Archives, j.Machine(&after.Call))
-	})
-	return !swapped && !j.rekeyed(after.Node, before.Sent, after.Done) && before.Sent > j.faults.upgraded
+// keptVersions reports whether a node had the same key at two polls, and ran a release that shows no lower version after a restart.
+func (j *judge) keptVersions(before, after *history.Poll) bool {
+	return !j.rekeyed(after.Node, before.Sent, after.Done) && before.Sent > j.faults.upgraded
 }
 
 // healing judges the audit: every node must have passed each of its steps.

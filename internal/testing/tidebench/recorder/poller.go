@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -38,8 +39,8 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 	var state struct {
 		Members []struct {
 			Archive, Pledge string
-			Version         int64 `json:"manifest_version"`
-			MayLag          bool  `json:"may_lag"`
+			Version         *int64 `json:"manifest_version"`
+			MayLag          bool   `json:"may_lag"`
 			Fresh, Synced   bool
 		}
 	}
@@ -50,7 +51,7 @@ func (p *poller) poll(ctx context.Context, network, final bool) *history.Poll {
 		poll.Versions = slices.Repeat([]int64{-1}, len(p.nodes))
 		for _, m := range state.Members {
 			if archive := slices.Index(p.archives, m.Archive); archive >= 0 {
-				poll.Versions[archive], poll.MayLag = m.Version, poll.MayLag || m.MayLag
+				poll.Versions[archive], poll.MayLag = *cmp.Or(m.Version, new(int64(history.Withheld))), poll.MayLag || m.MayLag
 				if m.Pledge == "sealed" {
 					poll.Sealed = append(poll.Sealed, archive)
 				}
