@@ -19,5 +19,5 @@ That is 2.2 times, against an aim of 3. The output is the same, byte for byte. T
 
 **Not built:** slicing by `datetime`, which matches a record's span where the order goes by its instant. Stretches are cut by cursors, which every release takes.
 
-Each frame of the spool says what remains of its stretch, so any prefix of the file is a checkpoint, and nothing is synced. Resuming needs a flag, since old pages may hold records that were deleted since.
+Each frame of the spool says what remains of its stretch, so any prefix of the file is a checkpoint, and nothing is synced. What changed between pages is [applied last](bugs/export-missed-edited-records.md).
 The receipt is a file of its own, so that it can hold the hash, and two exports of the same records stay equal.

@@ -120,7 +120,7 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 		return err
 	}
 	memory.AllowGarbage(exportGarbage)
-	job := exporter.Job{Node: o.node, Search: search, HasToken: o.node.Token != "", FirstPatience: min(o.deadline, o.retryFor), Patience: o.retryFor}
+	job := exporter.Job{Node: o.node, Search: search, Changes: o.node.Changes, FirstPatience: min(o.deadline, o.retryFor), Patience: o.retryFor}
 	if o.patientAtOnce {
 		job.FirstPatience = o.retryFor
 	}
@@ -171,6 +171,9 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 		return err
 	}
 	fmt.Fprintf(errOut, "Exported %s.\n", counted(result.Records, "record"))
+	if len(result.Unchecked) > 0 {
+		fmt.Fprintf(errOut, "A node of 0.3.0 cannot tell what changed meanwhile, so an edited record may be absent or doubled in: %s.\n", printable(strings.Join(result.Unchecked, ", ")))
+	}
 	if err := saveReceipt(o.receipt, receipt); err != nil {
 		return fmt.Errorf("the records are saved, but not their receipt: %w", err)
 	}

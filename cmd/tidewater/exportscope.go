@@ -32,9 +32,15 @@ func (o *exportOptions) fetch(ctx context.Context, job exporter.Job) (_ *exporte
 	for _, archive := range named {
 		job.Search.After = append(job.Search.After, planner.Token{Archive: archive}.String())
 	}
-	described, err := o.describeMembers(ctx, job.FirstPatience, false)
+	described, own, err := o.describeMembers(ctx, job.FirstPatience, false)
 	if err != nil {
 		return nil, receipt, err
+	}
+	if o.node.Token != "" {
+		if err := o.node.CheckAllOf(ctx, own); err != nil {
+			return nil, receipt, err
+		}
+		job.Reader = own
 	}
 	job.Members, job.Count = slices.Sorted(maps.Keys(described)), o.countMatches
 	result, err := exporter.Fetch(ctx, job)
@@ -64,8 +70,8 @@ func (o *exportOptions) countMatches(ctx context.Context, search client.Search) 
 	return matches
 }
 
-// describeMembers returns what each member says of itself. It waits for a node that is busy, and once begun for one that is away.
-func (o *exportOptions) describeMembers(ctx context.Context, patience time.Duration, begun bool) (map[string]about.About, error) {
+// describeMembers returns what each member says of itself, and the node's own archive. It waits for a node that is busy, and once begun for one that is away.
+func (o *exportOptions) describeMembers(ctx context.Context, patience time.Duration, begun bool) (_ map[string]about.About, own string, _ error) {
 	network, err := o.node.Network(ctx)
 	for end := time.Now().Add(patience); err != nil && client.MayPass(err, begun) && time.Now().Before(end) && clock.Sleep(ctx, time.Second/2); {
 		network, err = o.node.Network(ctx)
@@ -74,11 +80,11 @@ func (o *exportOptions) describeMembers(ctx context.Context, patience time.Durat
 	for _, m := range network.Members {
 		described[m.Archive] = m.About
 	}
-	return described, err
+	return described, network.Archive, err
 }
 
 func (o *exportOptions) checkNoneLeft(ctx context.Context, before, excluded []string) error {
-	now, err := o.describeMembers(ctx, o.retryFor, true)
+	now, _, err := o.describeMembers(ctx, o.retryFor, true)
 	for _, archive := range before {
 		if _, stays := now[archive]; err == nil && !stays && !slices.Contains(excluded, archive) {
 			return fmt.Errorf("%s left the alliance during the export, and nothing was written; start it over", archive)

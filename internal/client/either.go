@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -12,11 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/base/clock"
 )
 
 // A Client's URL may list several machines, such as an archive's node and its mirror. A request goes to the one that last
-// served, and on to the next if that gives no answer or a 503. Every request of this package may be made twice.
+// served, and on to the next if that gives no answer or a 503, or seems cut off. Every request of this package may be made twice.
 
 // probeAfter is how long a request waits before the client looks whether its machine still answers at all, and how long that may take.
 const probeAfter = 1500 * time.Millisecond
@@ -42,6 +45,19 @@ func (c Client) Address() string {
 	return u.String()
 }
 
+// CheckAllOf returns an error if one of several machines says that it is not of an archive.
+func (c Client) CheckAllOf(ctx context.Context, archive string) error {
+	urls := splitURLs(c.URL)
+	for i := 0; i < len(urls) && len(urls) > 1; i++ {
+		brief, done := context.WithTimeout(ctx, probeAfter)
+		network, err := Client{urls[i], c.Token, c.transport}.Network(brief)
+		if done(); err == nil && network.Archive != archive {
+			return fmt.Errorf("a token shows other records at %s than at %s, so give only the addresses of one archive's machines", network.Archive, archive)
+		}
+	}
+	return nil
+}
+
 // do returns the header and body of a 2xx reply, and an *Error for any other. The path may have a query.
 func (c Client) do(ctx context.Context, patience time.Duration, method, path string, body []byte) (http.Header, []byte, error) {
 	if err := CheckURL(c.URL); err != nil {
@@ -54,6 +70,11 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 	stored, _ := serving.LoadOrStore(c.URL, new(atomic.Int64))
 	first := stored.(*atomic.Int64)
 	var refusal, unanswered error
+	var best struct { // of the replies from machines that seem cut off
+		header http.Header
+		reply  []byte
+		lacks  int64
+	}
 	for i, start := 0, int(first.Load()); i < len(urls) && ctx.Err() == nil; i++ {
 		at := (start + i) % len(urls)
 		one, next := Client{urls[at], c.Token, c.transport}, Client{urls[(at+1)%len(urls)], c.Token, c.transport}
@@ -61,7 +82,14 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 		go one.watch(watched, next, end)
 		header, reply, err := one.doOnce(watched, patience, method, path, body)
 		end(nil)
+		lacks := lackedIfCutOff(reply)
 		switch refused, answered := errors.AsType[*Error](err); {
+		case err != nil && best.reply != nil:
+		case err == nil && lacks > 0:
+			if best.reply == nil || lacks < best.lacks {
+				best.header, best.reply, best.lacks = header, reply, lacks
+				first.Store(int64(at))
+			}
 		case err != nil && !answered:
 			unanswered = errors.Join(unanswered, err)
 		case answered && refused.Status >= http.StatusBadGateway && refused.Status <= http.StatusGatewayTimeout:
@@ -73,7 +101,19 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 			return header, reply, err
 		}
 	}
+	if best.reply != nil {
+		return best.header, best.reply, nil
+	}
 	return nil, nil, cmp.Or(refusal, unanswered, ctx.Err())
+}
+
+// lackedIfCutOff returns how many archives a reply lacks, if its machine reached none or may not answer for its own.
+func lackedIfCutOff(reply []byte) int64 {
+	c := gjson.GetBytes(reply, "coverage")
+	if c.Get("answered").Int() > 0 && !c.Get(`missing.#(reason=="recovering")`).Exists() {
+		return 0
+	}
+	return c.Get("missing.#").Int()
 }
 
 // watch ends a request if its machine stands still while another answers.

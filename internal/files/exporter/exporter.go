@@ -26,6 +26,8 @@ type Result struct {
 	// Partial is set if any page was, and Missing lists the archives that any page lacked.
 	Partial bool
 	Missing []coverage.Missing
+	// Unchecked lists the archives whose release, or the node's, cannot tell what changed between pages.
+	Unchecked []string
 
 	plan   *plan
 	counts map[string]int // by archive

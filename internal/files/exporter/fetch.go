@@ -35,8 +35,10 @@ type Searcher interface {
 type Job struct {
 	Node   Searcher
 	Search client.Search
-	// HasToken says that the node is given one, and so shows hidden records.
-	HasToken bool
+	// Changes is as in client.Client. Without it, the records must not change between pages.
+	Changes func(_ context.Context, _ client.Search, cursor string) (*client.Changes, error)
+	// Reader is the node's archive if it is given a token, and so shows hidden records.
+	Reader string
 	// Count returns how many matches each archive has, as far as it can soon tell. That only makes the export faster.
 	Count func(context.Context, client.Search) map[string]int64
 	// Members are the alliance's archives as the job begins.
@@ -52,9 +54,11 @@ type Job struct {
 
 // A plan is what an export settles with its first page.
 type plan struct {
-	Search   string // as conditions gives it
-	Members  []string
-	HasToken bool
+	Search  string // as conditions gives it
+	Members []string
+	Reader  string
+	// Since is a cursor of the changes from before the first page. It is empty if there is one page, or the node gives none.
+	Since string
 	// Weights is the first page's next cursor if the records are to be ranked by relevance here, and otherwise empty.
 	Weights string
 	// Apart lists the archives that have a lane each, and Order is that of all lanes.
@@ -63,7 +67,7 @@ type plan struct {
 }
 
 // ErrOtherSearch refuses to resume from the pages of another search.
-var ErrOtherSearch = errors.New("the unfinished export was of another search, or differed in having a token")
+var ErrOtherSearch = errors.New("the unfinished export was of another search, or differed in having a token, or had one at another member")
 
 // conditions returns, as JSON, what decides a search's records and their order.
 func conditions(s client.Search) string {
@@ -79,6 +83,7 @@ type fetcher struct {
 	running atomic.Int32 // stretches that are being fetched, or wait for one of the
 	streams chan struct{}
 	pages   atomic.Int32
+	resumed bool
 
 	mu sync.Mutex // guards the Result, and the calls of Progress and Waiting
 	*Result
@@ -102,10 +107,17 @@ func (f *fetcher) fetch(ctx context.Context) error {
 	pages := newPager(f.Node, f.Search, f.tellWaiting)
 	err := f.replay()
 	switch {
-	case err == nil && f.plan == nil:
-		err = f.begin(ctx, &pages)
-	case err == nil && (f.plan.Search != conditions(f.Search) || f.plan.HasToken != f.HasToken):
+	case err != nil:
+	case f.plan != nil && f.plan.Search != conditions(f.Search):
 		err = ErrOtherSearch
+	case f.plan == nil || f.Changes != nil && f.plan.Since == "": // nothing could tell what has become of those records
+		if err = f.empty(); err == nil {
+			err = f.begin(ctx, &pages)
+		}
+	case f.plan.Reader != f.Reader:
+		err = ErrOtherSearch
+	default:
+		f.resumed = true
 	}
 	if err != nil {
 		return err
@@ -125,32 +137,52 @@ func (f *fetcher) fetch(ctx context.Context) error {
 		return err
 	}
 	slices.SortStableFunc(f.frames, func(a, b place) int { return cmp.Or(cmp.Compare(a.Archive, b.Archive), cmp.Compare(b.Top, a.Top)) })
-	if ranks == nil {
-		return nil
+	if f.plan.Since != "" {
+		err = f.catchUp(ctx, pages)
+	} else if f.Changes != nil && len(f.frames) > 1 {
+		f.Unchecked = slices.Sorted(maps.Keys(f.counts))
+	}
+	if err != nil || ranks == nil {
+		return err
 	}
 	return ranks.sort(f.Result)
+}
+
+// empty gives up all that has been fetched.
+func (f *fetcher) empty() error {
+	f.Result = newResult(f.Spool)
+	return f.Spool.Truncate(0)
 }
 
 // begin fetches the first page, and settles the plan.
 func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 	pages.patience = f.FirstPatience
 	page, err := pages.fetch(ctx)
+	var since string
+	if err == nil && page.Next != "" && f.Changes != nil { // one page is a snapshot, and needs no cursor
+		if since, err = f.present(ctx); err == nil {
+			page, err = pages.fetch(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	n, rest := noteOf(everything, page), everything
-	n.Plan = &plan{Search: conditions(f.Search), HasToken: f.HasToken, Members: f.Members}
+	n.Plan = &plan{Search: conditions(f.Search), Reader: f.Reader, Since: since, Members: f.Members}
 	if rankingFor(f.Search.Q, f.Search.Stem, page.Next) == nil {
 		rest.Cursor = page.Next
 	} else {
 		n.Plan.Weights, page.Features = page.Next, nil
 	}
 	from, _ := query.ParseCursor(rest.Cursor)
+	n.Plan.Order = from.Order
 	// A share of all archives that must answer cannot be asked of each lane.
 	if page.Next != "" && f.Count != nil && f.Search.MinCoverage == 1 && !f.namesOneArchive() && from.Order.ByTime() {
-		n.Plan.Order, n.Plan.Apart = from.Order, largest(f.Count(ctx, f.Search))
+		n.Plan.Apart = largest(f.Count(ctx, f.Search))
 	}
-	if page.Next != "" {
+	if page.Next == "" {
+		n.Plan.Since = ""
+	} else {
 		for _, rest.Archive = range append([]string{""}, n.Plan.Apart...) {
 			n.Rest = append(n.Rest, rest)
 		}
@@ -210,13 +242,18 @@ func noteOf(s stretch, page *client.Page) *note {
 // buffers are one stream's.
 type buffers struct{ lines, frame []byte }
 
+func onOneLine(feature []byte) []byte {
+	if bytes.IndexByte(feature, '\n') >= 0 || bytes.IndexByte(feature, '\r') >= 0 {
+		return pretty.Ugly(feature)
+	}
+	return feature
+}
+
 // keep adds a page's records to the result.
 func (f *fetcher) keep(room *buffers, n *note, features []json.RawMessage) error {
 	room.lines = room.lines[:0]
 	for _, feature := range features {
-		if bytes.IndexByte(feature, '\n') >= 0 || bytes.IndexByte(feature, '\r') >= 0 {
-			feature = pretty.Ugly(feature)
-		}
+		feature = onOneLine(feature)
 		room.lines = append(append(room.lines, feature...), '\n')
 		n.Counts[archiveOf(wire.Lent(feature))]++
 	}

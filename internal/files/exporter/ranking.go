@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 )
@@ -47,6 +48,7 @@ func rankingFor(text string, stem bool, next string) *ranking {
 
 func (k *ranking) positionOf(feature string) (query.Position, error) {
 	var archive, id, properties string
+	geometry := "null"
 	for key, value := range gjson.Parse(feature).ForEach {
 		switch key.Str {
 		case "collection":
@@ -55,9 +57,13 @@ func (k *ranking) positionOf(feature string) (query.Position, error) {
 			id = strings.Clone(value.Str)
 		case "properties":
 			properties = value.Raw
+		case "geometry":
+			if k.page.Order == query.Nearest {
+				geometry = value.Raw
+			}
 		}
 	}
-	k.buffer = append(append(append(k.buffer[:0], `{"type":"Feature","id":"0","geometry":null,"properties":`...), properties...), '}')
+	k.buffer = fmt.Appendf(k.buffer[:0], `{"type":"Feature","id":"0","geometry":%s,"properties":%s}`, geometry, properties)
 	r, err := record.ParseStored(k.buffer)
 	if err != nil {
 		return query.Position{}, fmt.Errorf("ranking the record %.200q: %w", id, err)
@@ -77,30 +83,52 @@ func (k *ranking) sort(r *Result) error {
 		return err
 	}
 	slices.SortFunc(lines, func(a, b line) int { return a.Compare(b.Position) })
-	sorted, err := vfs.ScratchFile()
+	return r.rewrite(func(add func(feature string) error) error {
+		for _, l := range lines {
+			if err := l.copy(plain, add); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// copy reads the line's record, and passes it on.
+func (l line) copy(from io.ReaderAt, to func(feature string) error) error {
+	text := make([]byte, l.size-1) // without its end
+	if _, err := from.ReadAt(text, l.start); err != nil {
+		return err
+	}
+	return to(wire.Lent(text))
+}
+
+// rewrite gives a result another spool, with the records that fill adds. Until that returns, the result has its old ones.
+func (r *Result) rewrite(fill func(add func(feature string) error) error) error {
+	file, err := vfs.ScratchFile()
 	if err != nil {
 		return err
 	}
-	defer r.spool.file.Close()
-	r.spool, r.frames = spool{file: sorted}, nil
 	const frameBytes = 1 << 20
-	var room buffers
-	for i, l := range lines {
-		start := len(room.lines)
-		room.lines = slices.Grow(room.lines, int(l.size))[:start+int(l.size)]
-		if _, err := plain.ReadAt(room.lines[start:], l.start); err != nil {
-			return err
-		}
-		if len(room.lines) < frameBytes && i < len(lines)-1 {
-			continue
-		}
+	next, room := newResult(file), new(buffers)
+	flush := func() error {
 		room.frame, room.lines = appendFrame(room.frame, new(note), room.lines), room.lines[:0]
-		at, err := r.spool.add(room.frame)
-		if err != nil {
-			return err
-		}
-		r.frames = append(r.frames, place{at: at})
+		at, err := next.spool.add(room.frame)
+		next.frames = append(next.frames, place{at: at})
+		return err
 	}
+	err = fill(func(feature string) error {
+		next.Records++
+		next.counts[unique.Make(archiveOf(feature)).Value()]++
+		if room.lines = append(append(room.lines, feature...), '\n'); len(room.lines) < frameBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err = cmp.Or(err, flush()); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	defer r.spool.file.Close()
+	r.spool, r.frames, r.counts, r.Records = next.spool, next.frames, next.counts, next.Records
 	return nil
 }
 
