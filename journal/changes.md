@@ -32,6 +32,8 @@ A purge raised the horizon to its own sequence, which would have ended even a cu
 
 A search takes a wrong token for none. Here that lost data: after a change of the boat's token, `forward` skipped hidden records, and deleted on shore those that became hidden. It is now a 401.
 
+A cursor also [names its reader](bugs/cursor-served-another-reader.md), and records that a falling clock hides are [among the gone](bugs/slow-clock-hid-a-delete.md).
+
 ## Forwarding
 
 | Way to make a resend harmless | Verdict |
@@ -42,6 +44,7 @@ A search takes a wrong token for none. Here that lost data: after a change of th
 | **Log the beginning of each batch, and skip ids that changed after it** | Built. It is right for each id, so a batch may come in any pieces, late or twice. The entry also chains the batches, which is the only way to notice a boat whose whole folder went back |
 
 That costs the shore one small write for each batch. The boat saves ids and ETags, and no records, so a record that it has since hidden or deleted is not resent.
+The chain does not show a loss within a batch, so the boat also keeps the shore's position at its last acknowledgement, and the shore checks it.
 
 ## Cost
 
@@ -61,4 +64,3 @@ One lone node on two busy cores, with small records. One run each, so difference
 
 - Not measured: 1,000 members, real links, or a head with billions. Each page makes a bitmap for every segment with a write in its window, so `cursor=start` reads them all.
 - While a mirror runs 0.3.0, merges keep no sequences, so old records may come again.
-- A boat remembers no longer than any archive. A setting for that would spare long voyages `--from start`.

@@ -98,6 +98,11 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 		return fmt.Errorf("another 'tidewater forward' is running for %s: %w", o.dir, err)
 	}
 	o.Note = func(text string) { fmt.Fprintln(notes, printable(text)) }
+	if o.From == sender.FromNow {
+		if err := o.FixNow(ctx); err != nil {
+			return printableError{err}
+		}
+	}
 	progressed := time.Now()
 	err = repeat(ctx, time.Second, notes, func(ctx context.Context) error {
 		before := o.Written + o.Deleted
@@ -119,8 +124,8 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 	switch {
 	case !errors.Is(err, errCaughtUp):
 		return printableError{err}
-	case o.Refused > 0:
-		return fmt.Errorf("the other archive did not take %s, which will be sent again only if written again", counted(o.Refused, "record"))
+	case o.Refused() > 0:
+		return fmt.Errorf("the other archive did not take %s, which each later run offers again", counted(o.Refused(), "record"))
 	}
 	return nil
 }

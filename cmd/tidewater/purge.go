@@ -23,6 +23,7 @@ import (
 
 func newPurgeCommand() *cobra.Command {
 	var dir string
+	var giveUpDeletes bool
 	cmd := &cobra.Command{
 		Use: "purge", Short: "Remove every trace of deleted and replaced records from a node's files", Args: cobra.NoArgs,
 		Long: `A deleted record is never served again, but its bytes can stay on the disk. This
@@ -35,10 +36,16 @@ A node also purges its shelves, for which it must be running.
 Purge the node first and then its mirror. Backups keep what they held.`,
 		Example: "  tidewater purge --dir harbor",
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !giveUpDeletes {
+				if err := checkDeletesForwarded(cmd.Context(), dir); err != nil {
+					return err
+				}
+			}
 			return runPurge(cmd.Context(), dir, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	dirFlag(cmd, &dir, "the folder of the node or its mirror")
+	cmd.Flags().BoolVar(&giveUpDeletes, "give-up-deletes", false, "also erase the deletes that 'tidewater forward' has yet to send, so that those records stay in the other archive")
 	return cmd
 }
 

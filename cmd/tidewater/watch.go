@@ -144,6 +144,11 @@ func (w *watcher) catchUp(ctx context.Context) error {
 		case forgotten != nil:
 			fmt.Fprintf(w.notes, "Changes were skipped: %s.\n", printable(forgotten.Description))
 			page = &client.Changes{Page: &client.Page{Next: forgotten.Cursor}, More: true}
+		case w.cursor == "" && (err != nil || page.Coverage.Status == coverage.Refused): // waiting would skip what other archives write meanwhile
+			if err == nil {
+				err = outcome(page.Page)
+			}
+			return fmt.Errorf("watching has not begun: %w", err)
 		case err != nil:
 			return passing(err)
 		case page.Coverage.Status == coverage.Refused:

@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/sender"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/storage/shelf/shelflink"
@@ -137,6 +138,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 		StopReading: n.mesh.StopReading, Background: background, Shelves: n.shelves, Replies: &n.permits,
+		Forwarded: func() uint64 { return sender.Forwarded(home) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Discard())

@@ -19,7 +19,20 @@ type Cursor struct {
 	First wire.NodeID
 	// Backlog says that the last page had no room for all changes.
 	Backlog bool
+	Reader  Reader
 }
+
+// Reader says which records the reader of a cursor sees. Zero is unknown, as in a cursor of 0.4.0.
+type Reader uint32
+
+// The readers who see no archive's own records.
+const (
+	PublicReader Reader = iota + 1
+	MembersReader
+)
+
+// OwnReader returns the reader who also sees the own records of one archive.
+func OwnReader(archive string) Reader { return max(Reader(xxh3.HashString(archive)), MembersReader+1) }
 
 // Of returns the place in a member's archive.
 func (c *Cursor) Of(id wire.NodeID) Place {
@@ -39,16 +52,23 @@ func (c *Cursor) OpenWindows() (n int) {
 	return n
 }
 
+func (p Place) isShort() bool { return p.Open == nil && p.Lapsed == 0 }
+
 // Encode returns c as clients see it. The checksum also covers the name of the alliance. Most archives take five bytes.
 //
 //	base64url of | checksum u64 | version u8 | first uvarint | backlog u8 | count uvarint | short ... | (member uvarint | place) ... |
 //	short:       | sequence uvarint | and unless that is 0: maker u16 |      it is 0 for a place that follows in full
+//
+// The reader is the sequence of a first full place that could have been short. Its member's true place follows, so 0.4.0 passes over it.
 func (c *Cursor) Encode(alliance []byte) string {
 	b := append(make([]byte, 8, 64+6*len(c.Places)), cursorVersion)
 	b = binary.AppendUvarint(wire.AppendBool(binary.AppendUvarint(b, uint64(c.First)), c.Backlog), uint64(len(c.Places)))
 	var full []byte
+	if c.Reader != 0 && len(c.Places) > 0 {
+		full = Place{Point: Point{Seq: uint64(c.Reader)}}.Append([]byte{0})
+	}
 	for id, p := range c.Places {
-		if p.Open != nil || p.Lapsed != 0 {
+		if !p.isShort() || id == 0 && c.Reader != 0 {
 			b, full = append(b, 0), p.Append(binary.AppendUvarint(full, uint64(id)))
 		} else if b = binary.AppendUvarint(b, p.Seq); p.Seq != 0 {
 			b = binary.LittleEndian.AppendUint16(b, uint16(p.Maker))
@@ -62,8 +82,27 @@ func (c *Cursor) Encode(alliance []byte) string {
 // ParseCursor reads what Encode wrote for the same alliance, and reports whether text is that.
 func ParseCursor(text string, alliance []byte) (c Cursor, ok bool) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
+	if c, ok = decodeCursor(b); err != nil || !ok || binary.LittleEndian.Uint64(b) != xxh3.HashSeed(b[8:], xxh3.Hash(alliance)) {
+		return Cursor{}, false
+	}
+	return c, true
+}
+
+// Furthest returns the highest sequence that a cursor of any alliance has passed in any archive, or zero if text is no cursor.
+func Furthest(text string) (seq uint64) {
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	if c, ok := decodeCursor(b); err == nil && ok {
+		for _, p := range c.Places {
+			seq = max(seq, p.Seq)
+		}
+	}
+	return seq
+}
+
+// decodeCursor passes over the checksum.
+func decodeCursor(b []byte) (c Cursor, ok bool) {
 	r := wire.NewReader(b)
-	if checksum := r.Uint64(); err != nil || r.Byte() != cursorVersion || checksum != xxh3.HashSeed(b[8:], xxh3.Hash(alliance)) {
+	if r.Uint64(); r.Byte() != cursorVersion {
 		return c, false
 	}
 	c = Cursor{First: r.NodeID(), Backlog: r.Bool()}
@@ -74,9 +113,11 @@ func ParseCursor(text string, alliance []byte) (c Cursor, ok bool) {
 			p.Maker = Maker(r.Byte()) | Maker(r.Byte())<<8
 		}
 	}
-	for r.Len() > 0 && len(c.Places) > 0 {
+	for first := true; r.Len() > 0 && len(c.Places) > 0; first = false {
 		id := r.Int(len(c.Places) - 1)
-		c.Places[id] = ReadPlace(&r)
+		if c.Places[id] = ReadPlace(&r); first && c.Places[id].isShort() {
+			c.Reader = Reader(c.Places[id].Seq)
+		}
 	}
 	return c, r.Done() == nil
 }

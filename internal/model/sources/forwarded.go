@@ -13,6 +13,13 @@ type Batch struct {
 	Name uint64 `json:"name,string"`
 }
 
+// Position names an entry in the history of the receiving archive.
+type Position struct {
+	Epoch   uint64 `json:"epoch,string"`
+	Process uint64 `json:"process,string"`
+	Seq     uint64 `json:"sequence,string"`
+}
+
 // Forward is a request of a sender. With no Batch it only asks for the last. With no changes it begins the batch.
 // Otherwise it has some of that batch's changes: either Features or Deleted.
 type Forward struct {
@@ -21,11 +28,17 @@ type Forward struct {
 	After    Batch             `json:"after,omitzero"` // which must be the last, for Batch to begin
 	Features []json.RawMessage `json:"features,omitempty"`
 	Deleted  []string          `json:"deleted,omitempty"`
+	// Reached is the At of the last reply that acknowledged changes.
+	Reached Position `json:"reached,omitzero"`
 }
 
 // Forwarded is the reply. If Last is not the request's Batch, nothing was done.
 type Forwarded struct {
 	Last Batch `json:"last"`
+	// At is a position by which the request's changes were written. 0.4.0 gives none, and refuses a request with Reached.
+	At *Position `json:"at,omitzero"`
+	// Lost says that the archive no longer has all that it had at Reached. Nothing was done.
+	Lost bool `json:"lost,omitzero"`
 	// Overtaken lists the records that were left as they are, since they have been written or deleted after the batch began.
 	Overtaken []string   `json:"overtaken,omitempty"`
 	Conflicts []Conflict `json:"conflicts,omitempty"`

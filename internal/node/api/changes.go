@@ -39,6 +39,22 @@ func (s *search) parseSince(p params, chain *roster.Chain) error {
 	return nil
 }
 
+// bindReader ties a cursor to what its reader sees at an archive's machine. One who saw otherwise would pass hidden changes for good.
+func (s *search) bindReader(archive string) error {
+	reader := changes.PublicReader
+	if s.HasToken && s.Archives.Has(archive) {
+		reader = changes.OwnReader(archive)
+	} else if s.HasToken {
+		reader = changes.MembersReader
+	}
+	if was := s.Since.Cursor.Reader; was != 0 && was != reader {
+		return badRequest("%s is of a reader who sees other hidden records. If it was taken with a token, give one at a machine of the same archive, "+
+			"and otherwise give none; or begin again", changesParam)
+	}
+	s.Since.Cursor.Reader = reader
+	return nil
+}
+
 // appendChanges appends the members that a page of changes has beside those of a search. One that is refused or withheld keeps its cursor.
 func (s *search) appendChanges(b []byte, result *planner.Result) []byte {
 	cursor, more := s.cursor, result.Coverage.Status != coverage.Refused
@@ -63,7 +79,7 @@ func (s *search) appendChanges(b []byte, result *planner.Result) []byte {
 func (s *search) replyForgotten(w http.ResponseWriter, c *planner.Changes) error {
 	return sendJSON(w, http.StatusGone, schema.Forgotten{
 		Code: "Gone", Archives: c.Forgotten, Cursor: c.Cursor.Encode(s.alliance[:]),
-		Description: fmt.Sprintf("%.400s cannot tell what has changed since this cursor, which is too old, or from before a purge or a loss of data",
+		Description: fmt.Sprintf("%.400s cannot tell what has changed since this cursor, which is too old, or from before a purge, a loss of data or a removal from the alliance",
 			strings.Join(c.Forgotten, ", ")),
 	})
 }

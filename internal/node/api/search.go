@@ -88,6 +88,11 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	if asked.Since != nil && !asked.HasToken && r.Header.Get("Authorization") != "" { // its cursor would pass hidden records for good
 		return askForToken(w)
 	}
+	if asked.Since != nil {
+		if err := asked.bindReader(s.cfg.Archive); err != nil {
+			return err
+		}
+	}
 	result, err := run(asked)
 	if err != nil {
 		return err

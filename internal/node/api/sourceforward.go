@@ -40,6 +40,13 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 	if err := s.commitChosen(w, r, idsOf(f.rows), f.plan); err != nil {
 		return err
 	}
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return notAcknowledged(err)
+	}
+	at := snap.Position()
+	snap.Release()
+	f.reply.At = &sources.Position{Epoch: at.Epoch, Process: at.Process, Seq: at.Seq}
 	return s.sendLargeJSON(w, r, f.reply)
 }
 
@@ -68,7 +75,10 @@ func (f *forwarded) readRows() error {
 
 func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	last, begunAt := snap.LastBatch(f.Source)
+	f.reply.Lost = !snap.Keeps(store.Position{Epoch: f.Reached.Epoch, Process: f.Reached.Process, Seq: f.Reached.Seq})
 	switch f.reply.Last = last; {
+	case f.reply.Lost:
+		return nil, nil
 	case last == f.After && f.Batch.Number > last.Number && len(f.Features)+len(f.Deleted) == 0:
 		f.reply.Last = f.Batch
 		return []store.Op{store.BatchOp(f.Source, f.Batch, last)}, nil

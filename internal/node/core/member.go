@@ -98,6 +98,8 @@ type Config struct {
 	Failed func(error)
 	// BadReply is told of each reply to a search that no sound member would have sent.
 	BadReply func(archive string, fault error)
+	// Forwarded is that of store.Config.
+	Forwarded func() uint64
 }
 
 // Member is one node's state and logic. It is safe for concurrent use.
@@ -140,7 +142,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock,
+		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, Forwarded: cfg.Forwarded,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/changes"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -77,6 +78,9 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 	if err != nil {
 		return planner.Result{}, err
 	}
+	if req.Since != nil {
+		return m.changesOnDisk(snap, req, patience)
+	}
 	var found store.Result
 	if err := seen.SearchWithin(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, patience); err != nil {
 		return planner.Result{}, err
@@ -95,14 +99,46 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 	if result.Counts.Tables = found.Tables; req.Aggregate && found.Count > 0 {
 		result.Counts.AddArchive(m.Self.Archive, found.Count, page.Groupings, found.Tables)
 	}
-	for _, hit := range found.Hits {
-		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {
-			return planner.Result{}, errors.New("the records of this page are too large to send together; lower limit")
-		}
-		at := query.Position{Rank: hit.Rank, Archive: m.Self.Archive, ID: hit.ID}
-		result.Hits = append(result.Hits, planner.Hit{Position: at, Body: hit.Body})
+	result.Hits, err = m.ownHits(&req, found.Hits)
+	return result, err
+}
+
+// changesOnDisk is searchDisk for a page of changes.
+func (m *Member) changesOnDisk(snap *store.Snapshot, req planner.Request, patience shelf.Patience) (result planner.Result, err error) {
+	id, _ := m.cfg.Chain.Current().RemovedID(m.Self.Key)
+	c := &planner.Changes{Cursor: req.Since.Cursor}
+	var page store.Changes
+	if !req.Since.Now {
+		page, err = m.Store.Changes(snap, new(store.Result), store.ChangeRequest{
+			From: c.Cursor.Of(id), Reader: req.Reader(), Query: req.Query, Limit: req.Page.Limit,
+			Fetch: store.Fetch{Hits: req.Page.Limit, Bytes: wire.MaxBody}, Patience: patience,
+		})
 	}
-	return result, nil
+	if errors.Is(err, store.ErrForgotten) {
+		c.Forgotten = []string{m.Self.Archive}
+	}
+	if req.Since.Now || c.Forgotten != nil {
+		page.Next.Point, err = snap.Point(req.Reader())
+	}
+	c.Cursor.Places = slices.Concat(c.Cursor.Places, make([]changes.Place, max(int(id)+1-len(c.Cursor.Places), 0)))
+	c.Cursor.Places[id], result.Changes, result.More = page.Next, c, page.Next.Open != nil
+	for _, gone := range page.Deleted {
+		c.Deleted = append(c.Deleted, planner.Deleted{Archive: m.Self.Archive, ID: gone})
+	}
+	if err == nil {
+		result.Hits, err = m.ownHits(&req, page.Matches)
+	}
+	return result, err
+}
+
+func (m *Member) ownHits(req *planner.Request, found []store.Hit) (hits []planner.Hit, _ error) {
+	for _, hit := range found {
+		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {
+			return nil, errors.New("the records of this page are too large to send together; lower limit")
+		}
+		hits = append(hits, planner.Hit{Position: query.Position{Rank: hit.Rank, Archive: m.Self.Archive, ID: hit.ID}, Body: hit.Body})
+	}
+	return hits, nil
 }
 
 func weightsOf(seen store.View, q *query.Query, patience shelf.Patience) (query.Weights, error) {

@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -26,6 +25,9 @@ import (
 // A request has about mostBytes of records. Each failure halves that, so that a line which keeps dropping still carries some.
 const leastBytes, mostBytes = 8 << 10, 512 << 10
 
+// The time between reviews doubles within these bounds, since a link may be paid for by the byte.
+const soonestReview, latestReview = 5 * time.Second, 10 * time.Minute
+
 // FromNow is the value of Sender.From that skips all changes so far.
 const FromNow = "now"
 
@@ -35,6 +37,8 @@ var ErrLost = errors.New("forwarding has stopped")
 func lost(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrLost, fmt.Sprintf(format, args...))
 }
+
+var errReceiverLost = lost("the receiving archive lacks changes that it has acknowledged, so it has lost data or was restored, or is another of the same name")
 
 // Sender forwards one node's changes. No two may use the same Dir and receiver at once.
 type Sender struct {
@@ -47,15 +51,22 @@ type Sender struct {
 	// Note is told of each record that the receiver has left as it was.
 	Note func(text string)
 
-	// Written and Deleted count the changes that were acknowledged, and Refused the records that were not taken.
-	Written, Deleted, Refused int
+	// Written and Deleted count the changes that were acknowledged.
+	Written, Deleted int
 
-	receiver string // its archive, once the two have agreed on the last batch
-	state    state
-	bytes    int // for the next request
+	receiver      string // its archive, once the two have agreed on the last batch
+	tellsPosition bool   // its last reply had one
+	state         state
+	bytes         int // for the next request
+
+	reviewed    time.Time
+	reviewAfter time.Duration
 }
 
-// CatchUp returns once all the changes so far are acknowledged. After an error it may be called again.
+// Refused counts the changes that the receiver has not taken so far.
+func (s *Sender) Refused() int { return len(s.state.Refused) }
+
+// CatchUp returns once all the changes so far are acknowledged or refused. After an error it may be called again.
 func (s *Sender) CatchUp(ctx context.Context) (err error) {
 	if s.receiver == "" {
 		err = s.connect(ctx)
@@ -63,54 +74,35 @@ func (s *Sender) CatchUp(ctx context.Context) (err error) {
 	if err == nil && len(s.state.Unsent) > 0 {
 		err = s.resume(ctx)
 	}
+	if err == nil && time.Since(s.reviewed) >= s.reviewAfter {
+		err = s.review(ctx)
+	}
 	for more := true; more && err == nil; {
 		more, err = s.next(ctx)
 	}
 	return err
 }
 
-// connect loads the state, and compares it with what the receiver remembers.
-func (s *Sender) connect(ctx context.Context) error {
-	if archive, err := s.Own.Archive(ctx); err != nil {
-		return fmt.Errorf("the node of this folder must be running and ready: %w", err)
-	} else if archive != s.Archive {
-		return fmt.Errorf("the node of this folder must be running, but its address is that of %s", archive)
-	}
-	receiver, err := s.Receiver.Archive(ctx)
-	if err != nil {
+// review checks that the receiver still has what it acknowledged, and offers it again what it refused.
+func (s *Sender) review(ctx context.Context) error {
+	if _, err := s.request(ctx, sources.Forward{After: s.state.Batch}); err != nil {
 		return err
 	}
-	receiver = url.PathEscape(receiver)
-	told, err := s.Receiver.Forward(ctx, receiver, sources.Forward{Source: s.Source})
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
-		return fmt.Errorf("%s runs a release that takes no forwarded records, and must be upgraded: %w", receiver, err)
-	}
-	switch s.state = (state{Cursor: s.From, Batch: told.Last}); {
-	case err != nil:
-		return err
-	case s.From == "":
-		if s.state, err = loadState(s.Dir, receiver); err == nil && told.Last != s.state.Batch && (told.Last != s.state.After || len(s.state.Unsent) == 0) {
-			err = s.disagreement(told.Last)
-		}
-	case s.From == FromNow:
-		var now *client.Changes
-		if now, err = s.read(ctx, ""); err != nil {
+	for batch := range slices.Chunk(s.state.Refused, query.MaxLimit) {
+		if err := s.keep(s.state.withBatch(batch)); err != nil {
 			return err
 		}
-		s.state.Cursor = now.Next
-		fallthrough
-	default:
-		err = s.state.save(s.Dir, receiver)
+		if err := s.resume(ctx); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		s.receiver, s.bytes = receiver, mostBytes
-	}
-	return err
+	s.reviewed, s.reviewAfter = time.Now(), min(max(2*s.reviewAfter, soonestReview), latestReview)
+	return nil
 }
 
 func (s *Sender) disagreement(theirs sources.Batch) error {
 	if theirs.Number < s.state.Batch.Number && (len(s.state.Unsent) == 0 || theirs.Number < s.state.After.Number || theirs == s.state.After) {
-		return lost("the receiving archive lacks batches that it has acknowledged, so it was restored, or is another of the same name")
+		return errReceiverLost
 	}
 	return lost("the receiving archive has batches from this node that its folder does not know of, so that was restored or copied")
 }
@@ -130,7 +122,7 @@ func whole(page *client.Page) error {
 func (s *Sender) read(ctx context.Context, cursor string) (*client.Changes, error) {
 	page, err := s.Own.Changes(ctx, s.own(), cursor)
 	if _, forgotten := errors.AsType[*schema.Forgotten](err); forgotten {
-		return nil, lost("this node cannot tell what has changed since it last forwarded: it was restored or purged, or has had writes on over 31 days since")
+		return nil, lost("this node cannot tell what has changed since it last forwarded: it was restored or purged, or has lost data")
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusBadRequest {
 		return nil, lost("this node has joined another alliance since it last forwarded")
@@ -159,14 +151,11 @@ func (s *Sender) next(ctx context.Context) (more bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	next := s.state
-	next.Unsent = writesOf(page.Page)
+	changes := writesOf(page.Page)
 	for _, d := range page.Deleted {
-		next.Unsent = append(next.Unsent, change{ID: d.ID})
+		changes = append(changes, change{ID: d.ID})
 	}
-	if len(next.Unsent) > 0 {
-		next.After, next.Batch = next.Batch, sources.Batch{Number: next.Batch.Number + 1, Name: rand.Uint64()} //nolint:gosec // not a secret
-	}
+	next := s.state.withBatch(changes)
 	if next.Cursor = page.Next; next.Cursor != s.state.Cursor {
 		err = s.keep(next)
 	}
@@ -217,14 +206,22 @@ func (s *Sender) resume(ctx context.Context) error {
 // send begins the state's batch, unless it has begun, and sends what is left of it.
 func (s *Sender) send(ctx context.Context, unsent []change) error {
 	for req := (sources.Forward{After: s.state.After}); ; req = s.piece(unsent) {
-		if err := s.request(ctx, req); err != nil {
+		reply, err := s.request(ctx, req)
+		if err != nil {
 			return err
 		}
-		next, sent := s.state, len(req.Features)+len(req.Deleted)
-		if unsent = unsent[sent:]; sent == 0 && len(unsent) > 0 {
-			continue
+		next, sent := s.state, unsent[:len(req.Features)+len(req.Deleted)]
+		refused := s.report(req, reply)
+		for _, c := range sent {
+			if slices.Contains(refused, c.ID) {
+				next.Refused = append(next.Refused, change{ID: c.ID, ETag: c.ETag})
+			}
 		}
-		next.Unsent = unsent
+		if len(sent) > 0 && reply.At != nil {
+			next.Reached = *reply.At
+		}
+		unsent = unsent[len(sent):]
+		next.Unsent, next.After = unsent, next.Batch
 		if err := s.keep(next); err != nil || len(unsent) == 0 {
 			return err
 		}
@@ -247,33 +244,50 @@ func (s *Sender) piece(unsent []change) (req sources.Forward) {
 	return req
 }
 
-func (s *Sender) request(ctx context.Context, req sources.Forward) error {
-	req.Source, req.Batch = s.Source, s.state.Batch
+// request returns a reply only if the receiver is at the state's batch, and has lost nothing.
+func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forwarded, error) {
+	if req.Source, req.Batch = s.Source, s.state.Batch; s.tellsPosition {
+		req.Reached = s.state.Reached
+	}
 	reply, err := s.Receiver.Forward(ctx, s.receiver, req)
 	switch refusal, _ := errors.AsType[*client.Error](err); {
+	case refusal != nil && refusal.Status == http.StatusBadRequest && req.Reached.Seq != 0: // a machine of 0.4.0 may have taken over
+		s.tellsPosition, req.Reached = false, sources.Position{}
+		return s.request(ctx, req)
 	case refusal != nil && refusal.Status == http.StatusGone:
-		return lost("a batch was cut short, and the receiving archive no longer knows which of its records it has changed since")
+		return reply, lost("a batch was cut short, and the receiving archive no longer knows which of its records it has changed since")
 	case err != nil:
 		s.bytes = max(s.bytes/2, leastBytes)
-		return err
+		return reply, err
+	case reply.Lost:
+		return reply, errReceiverLost
 	case reply.Last != req.Batch:
-		return s.disagreement(reply.Last)
+		return reply, s.disagreement(reply.Last)
 	case len(req.Features) > 0:
 		s.bytes = min(s.bytes+s.bytes/4, mostBytes)
+	}
+	s.tellsPosition = reply.At != nil
+	return reply, nil
+}
+
+// report counts what the receiver has taken, tells of the rest, and returns the ids that were refused.
+func (s *Sender) report(req sources.Forward, reply sources.Forwarded) (refused []string) {
+	if len(req.Features) > 0 {
 		s.Written += len(req.Features) - len(reply.Conflicts) - len(reply.Invalid) - len(reply.Overtaken) - len(reply.Left)
-	default:
+	} else {
 		s.Deleted += len(req.Deleted) - len(reply.Overtaken) - len(reply.Left)
 	}
-	s.noteLeft(reply.Left, len(req.Deleted) > 0)
-	s.Refused += len(reply.Conflicts) + len(reply.Invalid)
+	refused = s.noteLeft(reply.Left, len(req.Deleted) > 0)
 	for _, c := range reply.Conflicts {
+		refused = append(refused, c.ID)
 		s.Note(fmt.Sprintf("%q was not taken: %s has a different record with that id, which is not from this node", c.ID, s.receiver))
 	}
 	for _, id := range slices.Sorted(maps.Keys(reply.Invalid)) {
+		refused = append(refused, id)
 		s.Note(fmt.Sprintf("%q was not taken: %s", id, reply.Invalid[id]))
 	}
 	for _, id := range reply.Overtaken {
 		s.Note(fmt.Sprintf("%q has since been written or deleted at %s, and stays so", id, s.receiver))
 	}
-	return nil
+	return refused
 }

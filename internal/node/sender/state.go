@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
+	"slices"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/schema"
@@ -17,10 +19,15 @@ const stateFormat = 1
 type state struct {
 	// Cursor is the place in the node's own changes that follows Batch.
 	Cursor string
-	// Batch is the last that was made. It is saved before the receiver hears of it, and follows After.
+	// Batch is the last that was made. It is saved before the receiver hears of it, and follows After until it is known to have begun.
+	// From then on the two are equal.
 	Batch, After sources.Batch
 	// Unsent is those of its changes that have not been acknowledged. It holds no record, so that none outlives its delete here.
 	Unsent []change
+	// Refused is the changes of earlier batches that the receiver has not taken, oldest refusal first.
+	Refused []change `json:",omitempty"`
+	// Reached is the receiver's position when it last acknowledged changes.
+	Reached sources.Position `json:",omitzero"`
 }
 
 type change struct {
@@ -30,7 +37,25 @@ type change struct {
 	feature json.RawMessage // if it is at hand
 }
 
-func stateName(receiver string) string { return "forwarded-to-" + receiver }
+func (c change) isWrite() bool { return c.ETag != "" }
+
+// withBatch returns the state in which some changes are the next batch. They take the place of any refused ones of their ids.
+func (s state) withBatch(changes []change) state {
+	if s.Unsent = changes; len(changes) == 0 {
+		return s
+	}
+	ids := map[string]bool{}
+	for _, c := range changes {
+		ids[c.ID] = true
+	}
+	s.Refused = slices.DeleteFunc(slices.Clone(s.Refused), func(c change) bool { return ids[c.ID] })
+	s.After, s.Batch = s.Batch, sources.Batch{Number: s.Batch.Number + 1, Name: rand.Uint64()} //nolint:gosec // not a secret
+	return s
+}
+
+const statePrefix = "forwarded-to-"
+
+func stateName(receiver string) string { return statePrefix + receiver }
 
 func loadState(dir vfs.FS, receiver string) (s state, _ error) {
 	body, err := vfs.Load(dir, stateName(receiver), stateFormat)

@@ -51,5 +51,12 @@ func firstChanges(j *job, p *plan) *Changes {
 			c.Forgotten = append(c.Forgotten, m.Archive)
 		}
 	}
+	for id, archive := range j.roster.Former { // nobody can list a removed member's records as deleted
+		if place := given.Of(id); (place.Seq != 0 || place.Open != nil) && j.Archives.Has(archive) {
+			if c.Cursor.Places[id] = (changes.Place{}); !slices.Contains(c.Forgotten, archive) {
+				c.Forgotten = append(c.Forgotten, archive)
+			}
+		}
+	}
 	return c
 }

@@ -173,6 +173,8 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			f.Check(err)
 		case tagHorizon, tagDays, tagGone:
 			c.past.read(&f)
+		case tagRehidden:
+			c.past.rehidden = slices.Clone(f.Blob())
 		case tagLoss:
 			c.past.loss = f.Uint()
 		case tagSenders:

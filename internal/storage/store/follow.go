@@ -88,7 +88,8 @@ func (f *follower) followLocked(entries ...*decoded) error {
 			return err
 		}
 	}
-	if entries[0].unsought { // a released node names no runs
+	// A released node names no runs. Once upgraded it has one for all its entries, so this machine keeps to one too.
+	if snap := f.current.Load(); entries[0].unsought && (snap.Position().Process == 0 || !snap.migratedAt(snap.seq)) {
 		f.beginRunLocked(entries[0])
 	}
 	f.coverLocked(entries)

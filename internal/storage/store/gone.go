@@ -37,6 +37,8 @@ type past struct {
 	days    []day      // above the horizon
 	lists   []goneList // oldest first
 	recent  []byte     // the gone of the entries that are not flushed
+	// rehidden is the part of recent that a replay cannot find again; see noteRehiddenLocked.
+	rehidden []byte
 }
 
 // day is the first write of a date.
@@ -58,7 +60,7 @@ func goneNames(lists []goneList) (names []string) {
 func (snap *Snapshot) Horizon() uint64 { return snap.past.horizon }
 
 // note takes the next entry. A write with no time, from an earlier release or a tool, ends what is remembered.
-func (p *past) note(e *decoded) {
+func (p *past) note(e *decoded, forwarded func() uint64) {
 	switch {
 	case e.Seq <= p.horizon || len(e.changes) == 0 && e.seg == nil:
 		return
@@ -68,12 +70,12 @@ func (p *past) note(e *decoded) {
 	}
 	if n := len(p.days); n == 0 || p.days[n-1].seq < e.Seq && p.days[n-1].time/daySeconds != e.time/daySeconds {
 		p.days = append(slices.Clip(p.days), day{e.Seq, e.time})
-		for len(p.days) > keptDays+1 && e.time-p.days[1].time >= keptDays*daySeconds {
+		for len(p.days) > keptDays+1 && e.time-p.days[1].time >= keptDays*daySeconds && (forwarded == nil || p.days[1].seq-1 <= forwarded()) {
 			p.horizon, p.days = max(p.horizon, p.days[1].seq-1), p.days[1:]
 		}
 	}
 	add := func(id string, had holder) {
-		p.recent = wire.AppendBytes(append(binary.AppendUvarint(p.recent, e.Seq), byte(had-publicRecord)), id)
+		p.recent = appendGone(p.recent, e.Seq, property.Audience(had-publicRecord), id)
 	}
 	for _, c := range e.changes {
 		if c.had != nothing {
@@ -83,6 +85,10 @@ func (p *past) note(e *decoded) {
 	for _, c := range e.replaced {
 		add(c.id, c.had)
 	}
+}
+
+func appendGone(list []byte, seq uint64, audience property.Audience, id string) []byte {
+	return wire.AppendBytes(append(binary.AppendUvarint(list, seq), byte(audience)), id)
 }
 
 // lastGone returns the sequence of the last of the gone, or zero.
@@ -166,6 +172,7 @@ type flushedGone struct {
 	replaced []string
 	made     []string
 	taken    int // bytes of recent
+	until    uint64
 }
 
 // flushGone writes the recent gone up to a sequence, together with the last lists if those are not much larger. The caller holds flushing.
@@ -177,7 +184,7 @@ func (s *Store) flushGone(p past, until uint64) (f flushedGone, err error) {
 		}
 		return seq <= until
 	})
-	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest)}
+	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest), until: until}
 	if last <= p.horizon {
 		return f, nil
 	}
@@ -211,15 +218,17 @@ func (f flushedGone) applyTo(p *past) (unneeded []string) {
 		passed++
 	}
 	p.lists, p.recent = f.lists[passed:], slices.Clone(p.recent[f.taken:])
+	p.rehidden = slices.Clone(eachGone(p.rehidden, func(seq uint64, _ property.Audience, _ []byte) bool { return seq <= f.until }))
 	return append(f.replaced, goneNames(f.lists[:passed])...)
 }
 
 // The catalogue's fields for the past. Days and lists are runs of uvarints.
 const (
-	tagHorizon = 6*wire.Field | wire.Number | wire.Required
-	tagDays    = 7*wire.Field | wire.Blob | wire.Required
-	tagGone    = 8*wire.Field | wire.Blob | wire.Required
-	tagLoss    = 31*wire.Field | wire.Number
+	tagHorizon  = 6*wire.Field | wire.Number | wire.Required
+	tagDays     = 7*wire.Field | wire.Blob | wire.Required
+	tagGone     = 8*wire.Field | wire.Blob | wire.Required
+	tagLoss     = 31*wire.Field | wire.Number
+	tagRehidden = 40*wire.Field | wire.Blob
 )
 
 func (p *past) append(b []byte) []byte {
@@ -231,6 +240,9 @@ func (p *past) append(b []byte) []byte {
 		lists = appendNumbers(lists, l.file, l.size, l.last)
 	}
 	b = wire.AppendUint(b, tagLoss, p.loss)
+	if len(p.rehidden) > 0 {
+		b = wire.AppendBlob(b, tagRehidden, p.rehidden)
+	}
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendUint(b, tagHorizon, p.horizon), tagDays, days), tagGone, lists)
 }
 

@@ -35,6 +35,11 @@ func (snap *Snapshot) LastBatch(source string) (_ sources.Batch, seq uint64) {
 	return snap.senders[source].Batch, snap.senders[source].seq
 }
 
+// Keeps reports whether the snapshot's history went through a position, and has had no loss since.
+func (snap *Snapshot) Keeps(p Position) bool {
+	return p.Seq == 0 || snap.Has(p) && snap.past.loss <= p.Seq
+}
+
 // BatchOp returns an EntryOp that begins a batch, if another is still its source's last.
 func BatchOp(source string, batch, after sources.Batch) Op {
 	return EntryOp(kindBatch, func(snap *Snapshot) ([]byte, error) {

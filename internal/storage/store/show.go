@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"tidewater/internal/model/record"
 )
 
@@ -29,7 +31,7 @@ func (s *Store) showLocked(seq uint64) (err error) {
 			err = s.showStagedLocked(e)
 		case effects[e.Kind] != nil:
 			next := s.draft()
-			next.pass(e)
+			s.passLocked(next, e)
 			if err = effects[e.Kind](s, next, e.Entry); err == nil {
 				s.publish(next)
 			}
@@ -50,6 +52,13 @@ func (s *Store) showLocked(seq uint64) (err error) {
 	return nil
 }
 
+// passLocked moves a draft on to the next entry, and remembers what that takes from readers.
+func (s *Store) passLocked(next *Snapshot, e *decoded) {
+	next.past.note(e, s.cfg.Forwarded)
+	s.noteRehiddenLocked(next, e)
+	next.pass(e)
+}
+
 // fitInBufferLocked returns how many of some entries are to be shown in one step. A buffer becomes one segment, so
 // it begins another if the first entry would not fit in that.
 func (s *Store) fitInBufferLocked(due []*decoded) (n int) {
@@ -58,10 +67,12 @@ func (s *Store) fitInBufferLocked(due []*decoded) (n int) {
 		s.freezeBufferLocked()
 		held = 0
 	}
+	clock := s.current.Load().clock
 	for _, e := range due {
-		if held += len(e.changes); n > 0 && (e.seg != nil || effects[e.Kind] != nil || held > s.limits.segment) {
+		if held += len(e.changes); n > 0 && (e.seg != nil || effects[e.Kind] != nil || held > s.limits.segment || e.setsBack(clock)) {
 			break
 		}
+		clock = cmp.Or(e.clock, clock)
 		n++
 	}
 	return n
@@ -110,7 +121,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 				touched[c.id] = now
 			}
 		}
-		next.pass(e)
+		s.passLocked(next, e)
 	}
 	if added {
 		next.parts[buffer].Source = s.buffer.View()
@@ -142,7 +153,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 	if err := s.killShelved(next, e); err != nil {
 		return err
 	}
-	next.pass(e)
+	s.passLocked(next, e)
 	hiddenIn, err := next.hiddenByStaged(e)
 	if err != nil {
 		return err

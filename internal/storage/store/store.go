@@ -55,6 +55,9 @@ type Config struct {
 	Clock clock.Clock
 	// Shelves reaches the shelves. If it is nil, whatever needs a shelved record fails.
 	Shelves shelf.Host
+	// Forwarded, which may be nil, returns the sequence up to which other archives have been sent this one's changes.
+	// No later change is forgotten for its age.
+	Forwarded func() uint64
 }
 
 // limits are the sizes that shape the files. Tests shrink them.

@@ -7,9 +7,9 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-func (a *archive) forward(shore *archive, code int, says string) (source string) {
+func (a *archive) forward(shore *archive, code int, says string, flags ...string) (source string) {
 	a.t.Helper()
-	r := clustertest.Run(a.t, "forward", "--dir", a.Folder(0), "--to", shore.node.URL, "--token", shore.node.Token)
+	r := clustertest.Run(a.t, append([]string{"forward", "--dir", a.Folder(0), "--to", shore.node.URL, "--token", shore.node.Token}, flags...)...)
 	if r.Code != code || !strings.Contains(r.Stdout+r.Stderr, says) {
 		a.t.Fatalf("want %q and exit code %d, got %+v", says, code, r)
 	}

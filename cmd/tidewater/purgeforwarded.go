@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
+	"tidewater/internal/model/changes"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/sender"
+	"tidewater/internal/storage/store"
+)
+
+// checkDeletesForwarded refuses a purge that would erase a delete which forward has yet to send.
+func checkDeletesForwarded(ctx context.Context, dir string) error {
+	f, err := openFolder(dir, toHoldIfStopped)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	cursors, err := sender.Cursors(vfs.OS(dir))
+	if err != nil {
+		return err
+	}
+	for name, cursor := range cursors {
+		id, err := f.deleteSince(ctx, cursor)
+		if err != nil {
+			return fmt.Errorf("nothing was purged, since it is not known whether every delete has been forwarded: %w. To purge all the same, add --give-up-deletes", err)
+		}
+		if id != "" {
+			return printableError{fmt.Errorf("nothing was purged: by %s, the delete of %q has not been forwarded, and a purge would erase it. "+
+				"Run 'tidewater forward' first, or add --give-up-deletes to leave such records in the other archive", filepath.Join(dir, name), id)}
+		}
+	}
+	return nil
+}
+
+// deleteSince returns the id of a record that the node remembers to have deleted since a cursor, if there is one.
+func (f *folder) deleteSince(ctx context.Context, cursor string) (id string, _ error) {
+	if !f.held() {
+		cfg, err := config.Load(f.dir)
+		if err != nil {
+			return "", err
+		}
+		s := sender.Sender{Own: client.Own(cfg.Listen, cfg.Certificate != nil), Archive: cfg.Archive}
+		s.Own.Token = cfg.WriteToken
+		return s.DeleteSince(ctx, cursor)
+	}
+	host, hangUp := callerFor(f.dir)
+	defer hangUp()
+	st, err := f.openStore(store.Config{ShowsPending: true, Shelves: host, Forwarded: func() uint64 { return 0 }})
+	if err != nil {
+		return "", err
+	}
+	defer st.Close()
+	snap := st.Snapshot()
+	defer snap.Release()
+	req := store.ChangeRequest{Reader: property.Own, Query: query.All(), Limit: query.MaxLimit}
+	for req.From.Seq = min(max(changes.Furthest(cursor), snap.Horizon()), snap.Seq()); ctx.Err() == nil; {
+		page, err := st.Changes(snap, new(store.Result), req)
+		if len(page.Deleted) > 0 {
+			return page.Deleted[0], nil
+		}
+		if req.From = page.Next; err != nil || page.Next.Open == nil {
+			return "", err
+		}
+	}
+	return "", ctx.Err()
+}

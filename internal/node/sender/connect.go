@@ -1,0 +1,96 @@
+package sender
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"tidewater/internal/client"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/model/sources"
+)
+
+// unmet stands for the receiver's name, which is not known until it answers. The state under it holds only a place that FixNow took.
+func (s *Sender) unmet() string { return fmt.Sprintf("@%.6x", sha256.Sum256([]byte(s.Receiver.Token))) }
+
+// FixNow saves the place that FromNow stands for, which needs no link. It must come before CatchUp.
+// A place that still awaits its link stays, since the command may only have been restarted.
+func (s *Sender) FixNow(ctx context.Context) error {
+	if err := s.checkOwn(ctx); err != nil {
+		return err
+	}
+	if earlier, err := loadState(s.Dir, s.unmet()); err == nil && earlier.Cursor != schema.FromStart {
+		if _, err := s.read(ctx, earlier.Cursor); !errors.Is(err, ErrLost) {
+			s.Note("An earlier --from now has had no link yet, so only the changes before that one are skipped")
+			return err
+		}
+	}
+	now, err := s.read(ctx, "")
+	if err != nil {
+		return err
+	}
+	return state{Cursor: now.Next}.save(s.Dir, s.unmet())
+}
+
+func (s *Sender) checkOwn(ctx context.Context) error {
+	if archive, err := s.Own.Archive(ctx); err != nil {
+		return fmt.Errorf("the node of this folder must be running and ready: %w", err)
+	} else if archive != s.Archive {
+		return fmt.Errorf("the node of this folder must be running, but its address is that of %s", archive)
+	}
+	return nil
+}
+
+// connect learns the receiver's name and last batch, and settles the state.
+func (s *Sender) connect(ctx context.Context) error {
+	if err := s.checkOwn(ctx); err != nil {
+		return err
+	}
+	receiver, err := s.Receiver.Archive(ctx)
+	if err != nil {
+		return err
+	}
+	receiver = url.PathEscape(receiver)
+	told, err := s.Receiver.Forward(ctx, receiver, sources.Forward{Source: s.Source})
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
+		return fmt.Errorf("%s runs a release that takes no forwarded records, and must be upgraded: %w", receiver, err)
+	}
+	if err == nil {
+		s.state, err = s.firstState(receiver, told.Last)
+	}
+	if err == nil {
+		s.receiver, s.bytes, s.tellsPosition = receiver, mostBytes, told.At != nil
+	}
+	return err
+}
+
+// firstState returns the saved state if that agrees with the receiver's last batch, or a new one if the operator has chosen a place.
+func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) {
+	saved, unread := loadState(s.Dir, receiver)
+	chosen, err := loadState(s.Dir, s.unmet())
+	switch {
+	case s.From == schema.FromStart: // the node may have forgotten the deletes that are noted here
+		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Unsent), change.isWrite)}
+	case err != nil:
+		return chosen, err
+	case chosen.Cursor != schema.FromStart:
+	case unread == nil && last != saved.Batch && (last != saved.After || len(saved.Unsent) == 0):
+		s.state = saved
+		return saved, s.disagreement(last)
+	default:
+		return saved, unread
+	}
+	chosen.Batch = last
+	if err := chosen.save(s.Dir, receiver); err != nil {
+		return chosen, err
+	}
+	if err := s.Dir.Remove(stateName(s.unmet())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return chosen, err
+	}
+	return chosen, s.Dir.SyncDir(".")
+}

@@ -1,0 +1,66 @@
+package sourcetest
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+const dated = `{"type":"Feature","id":"r#","geometry":{"type":"Point","coordinates":[1.#,2]},"properties":{"datetime":"#-03-01T10:00:00Z","title":"Tern","depth":#}}`
+
+// moved returns one of the dated records with the time, place and depth of another.
+func moved(id, to string) string {
+	return strings.ReplaceAll(strings.Replace(dated, "#", id, 1), "#", to) + "\n"
+}
+
+func isLaterPage(body string) bool { return strings.Contains(body, `"token"`) }
+
+// wantSameExport compares a file with a new export, but for the links, which name the node's address.
+func (a *archive) wantSameExport(name string, export ...string) {
+	a.t.Helper()
+	a.expect(0, "", append(export, "-o", "quiet.geojson")...)
+	read := func(name string) string {
+		records, _ := os.ReadFile(filepath.Join(a.dir, name))
+		receipt, _ := os.ReadFile(filepath.Join(a.dir, name+".receipt"))
+		return gjson.GetBytes(records, "features.#.[id,collection,properties]").Raw + gjson.GetBytes(receipt, "[records,archives,coverage]").Raw
+	}
+	if read(name) != read("quiet.geojson") {
+		a.t.Errorf("%v differs from one that nothing disturbed", export)
+	}
+}
+
+func TestAnExportHasEachRecordOnceAndInOrderWhileTheyAreEdited(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.put(numbered(dated, 1000, 2200))
+	for _, order := range [][]string{{"newest"}, {"oldest"}, {"relevance", "tern"}, {"-depth"}, {"distance", "--near=1,2"}} {
+		a.put(moved("1000", "1000") + moved("2199", "2199"))
+		edit := sync.OnceFunc(func() { a.put(moved("1000", "2190") + moved("2199", "1010")) })
+		export := slices.Concat([]string{"export", "--sort"}, order)
+		a.behind(func(body string) bool {
+			if isLaterPage(body) {
+				edit()
+			}
+			return true
+		}).expect(0, "1200 records", append(export, "-o", "all.geojson")...)
+		a.wantSameExport("all.geojson", export...)
+	}
+}
+
+func TestAResumedExportIsOfOneReaderAndOfThePresent(t *testing.T) {
+	t.Parallel()
+	members := startMembers(t, 3)
+	a, other := members[0], members[1]
+	a.put(numbered(dated, 1000, 2200))
+	a.behind(func(body string) bool { return !isLaterPage(body) }).expect(1, "--resume", "export", "-o", "all.geojson", "--retry-for", "2s")
+	a.expect(0, "", "delete", "--id", "r2199")
+	other.put(numbered(dated, 1150, 1250))
+	other.expect(1, "another member", "export", "-o", "all.geojson", "--resume")
+	a.expect(0, "1299 records", "export", "-o", "all.geojson", "--resume")
+	a.wantSameExport("all.geojson", "export", "--archive", "a0000,a0001")
+}
