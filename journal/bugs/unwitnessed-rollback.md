@@ -18,6 +18,6 @@ What remains has two runs that no node can tell apart. In one, a machine reboots
 The node reads the same bytes, inodes and times in both, and must start in the first. So does a lone node that is set up again from its key, which looks like a first start.
 A node that reaches its witnesses tells them of each write within a second, and any one write since the snapshot exposes it. Waiting for them would close only that second, since these pledges promise writes while cut off.
 
-The settings `area` and `sealed` have since been [made witnessed](../retiring-areas.md), which leaves `anything` and lone nodes.
+The settings `area` and `sealed` have since been [made witnessed](../retiring-areas.md), and so has [`anything`](anything-lost-writes.md), which leaves lone nodes.
 
 **Test.** The stories `witnessed-two-members` and `unproven-copied-folder`, and `witness.TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower`.

@@ -20,6 +20,10 @@ func TestKnownIssues(t *testing.T) {
 				"rollback n0 machine; start n0; ready n0; search n0 text=erosion",
 			"complete, 0 eligible",
 		},
+		"members that are removed while cut off": {
+			"found size=4; cut n0..n2 / n3; remove n0..n2 / n3; advance by=60s; write n3 id=a text=erosion; advance by=40s; search n0 text=erosion",
+			"write n3: acknowledged\nsearch n0: complete, 0 eligible",
+		},
 		"a liar behind a write that a witness missed": {
 			"found size=5; lie n1 / n0; advance by=3s; mute n0; cut n0 / n3 n4; write n0 id=a text=erosion; kill n0 n2; advance by=50s; search n3 text=erosion",
 			"complete, 0 eligible",
