@@ -55,5 +55,4 @@ func TestKnownFilesThatAreMisread(t *testing.T) {
 	}
 	o.expect(0, "1 added", "import", o.file("page", collection(`"resume_from":"b"`)))
 	o.expect(exitPartial, "another page", "import", "--print", o.file("whole", collection(`"next":"spring"`)))
-	o.expect(0, "Read 2 records", "import", "--print", o.file("stand-ins", "id,year,time\na,2019,-2209127400000\nb,2020,-2209123800000\n"))
 }

@@ -13,7 +13,8 @@ import (
 
 // at is Reader.at, but refuses a time of day whose offset may be the end of a range.
 func (c Column) at(d date, clock, text string) (record.Span, error) {
-	span, err := c.Reader.at(d, clock, text)
+	clock = WithoutPOSIXOffset(clock)
+	span, err := c.atLocal(d, clock, text)
 	if err != nil || !strings.Contains(clock, "-") || offsetForm().MatchString(clock) || strings.HasSuffix(text, "T"+clock) {
 		return span, err
 	}
@@ -47,6 +48,11 @@ func (c Column) atEither(d date, ownClock, clock, text string) (record.Span, err
 // midnight, so that gives way. Any other time must be the same in both. The moment is in the zone that it was written in.
 func (c Column) withClock(moment time.Time, zoned bool, clock, text string) (record.Span, error) {
 	own := record.TimeOf(moment)
+	if first, _ := turnsOf(moment.In(c.zone())); zoned && first.Before(moment) {
+		c.Turn = SecondTurn
+	} else if zoned {
+		c.Turn = FirstTurn
+	}
 	inOwnZone := c
 	if zoned {
 		inOwnZone.Zone, inOwnZone.Unzoned = moment.Location(), nil

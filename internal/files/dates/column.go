@@ -23,6 +23,8 @@ type Column struct {
 	// Epoch and Format are what the user or the header has said about numbers and dates.
 	Epoch  Epoch
 	Format Format
+	// Turn is that of a local time which clocks showed twice.
+	Turn Turn
 	// YearLast is set if the user has said that the day or the month is first.
 	YearLast bool
 	// Uncounted is the error for a number, if the header names an epoch that is not understood.

@@ -9,11 +9,12 @@ import (
 	"unicode"
 )
 
-var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, word, named, noPlace, epoch *regexp.Regexp }) {
+var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, word, named, noPlace, epoch, capitals *regexp.Regexp }) {
 	forms.offset = regexp.MustCompile(`(?i)(?:utc|gmt)[ ._]*(?:[+-] ?|minus.?|plus.?)?\d[\d:.]*|[ (\[,][+-]\d\d:?\d\d`)
 	forms.place = regexp.MustCompile(`[A-Z][A-Za-z]+(?:/[A-Z][\w+-]+)+`)
 	forms.joined = regexp.MustCompile(`(?i)(date|time|stamp)(utc|gmt|local|[ecmp][sd]t)\b`)
 	forms.named = regexp.MustCompile(`\(((?:[A-Z][a-z]+ )+[Tt]ime)\)`)
+	forms.capitals = regexp.MustCompile(`(?:(?i:time|stamp)[ _.,-]+|[Tt]ime|stamp|[Dd]ate[ _]?)([A-Z]{3,4})(?: *[(\[]|$)`)
 	forms.noPlace = regexp.MustCompile(`Date|Universal|Start|Begin|End|Sampl|Event|Observ|Collect`)
 	forms.word = regexp.MustCompile(`[A-Z]+[a-z]*|[a-z]+`)
 	forms.epoch = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:since|elapsed|julian|jd|mjd|gps ?(?:time|sec)|j2000|tai\b|datenum|matlab|ntp|(?:epoch|base|origin|ref\w*|from)\W+(?:1[6-8]\d\d|19[0-68-9]\d|197[1-9]|20\d\d))`)
@@ -84,8 +85,11 @@ const plainTimeWords = " date time datetime timestamp stamp day days hour hours 
 	"nanoseconds year yr month mo dy am pm clock military iso rfc format unix posix epoch excel serial since of in the and or as start end begin approx approximate est estimated " +
 	"optional required text string ts decimal observed sampled sampling sample collected collection recorded measured gps universal coordinated standard event "
 
-// UnknownIn returns the words in the brackets of a header that are not understood, or "". They may name a zone, as Ortszeit and heure locale do.
+// UnknownIn returns the words of a header that are not understood, in its brackets or in capitals at its end, or "". They may name a zone, as Ortszeit and WIB do.
 func UnknownIn(header string) string {
+	if last := headerForms().capitals.FindStringSubmatch(header); last != nil && strings.Trim(last[1], "YMDHS") != "" && !strings.Contains(plainTimeWords, " "+strings.ToLower(last[1])) {
+		return last[1]
+	}
 	at := strings.IndexAny(header, "([")
 	if _, isEpoch := ParseEpoch(header); at < 0 || isEpoch {
 		return ""

@@ -2,12 +2,14 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/files/dates"
 	"tidewater/internal/files/spreadsheet"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
@@ -42,6 +44,7 @@ type converter struct {
 	// written is the title and the description of the row, and marked the names of its other text.
 	written [2]string
 	marked  []string
+	doubt   error // about the first of the row's numbers that has two readings
 }
 
 func (c *converter) convert(r *row) (f feature) {
@@ -55,7 +58,7 @@ func (c *converter) convert(r *row) (f feature) {
 		f.collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
 	} else if f.err = c.readID(&f); f.err == nil {
 		c.dropNaN()
-		f.err = c.writeRest(&f, r.size)
+		f.err = c.writeRest(&f, r)
 	}
 	if f.err != nil || c.surelyValid(r, &f) {
 		return f
@@ -77,9 +80,12 @@ func (c *converter) surelyValid(r *row, f *feature) bool {
 		len(f.id) <= record.MaxIDSize && !strings.ContainsRune(f.id, utf8.RuneError)
 }
 
-func (c *converter) writeRest(f *feature, size int) error {
+func (c *converter) writeRest(f *feature, r *row) error {
 	it, l := &c.item, &c.layout
 	times, err := l.times.read(it.columns)
+	if errors.Is(err, dates.ErrRepeated) {
+		times, err = l.times.readIn(c.turns()[r.line], it.columns)
+	}
 	if err != nil {
 		return err
 	}
@@ -94,13 +100,13 @@ func (c *converter) writeRest(f *feature, size int) error {
 	if l.exported {
 		it.restoreExported()
 	}
-	b := append(make([]byte, 0, size+size/2+256), `,"type":"Feature","geometry":`...)
+	b := append(make([]byte, 0, r.size+r.size/2+256), `,"type":"Feature","geometry":`...)
 	if f.unplaced {
 		geometry = "null"
 	}
 	b = appendJSON(b, geometry)
 	for _, m := range it.members {
-		if m.name == "assets" {
+		if m.name == "assets" || m.name == "links" {
 			m.json = withoutNulls(m.json)
 		}
 		if !isOneOf(m.name, "id type geometry properties") && (m.name != "bbox" || geometryFrom[0] == "") {
@@ -120,11 +126,11 @@ func (c *converter) writeRest(f *feature, size int) error {
 	}
 	c.parts = l.partsOf(it, &c.options)
 	b = c.appendText(b)
-	c.marked = c.marked[:0]
+	c.marked, c.doubt = c.marked[:0], nil
 	b = c.appendTags(b, "keywords", c.parts.keywords)
 	b = c.appendTags(b, "instruments", c.parts.instruments)
 	f.rest = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
-	return nil
+	return c.doubt
 }
 
 func (c *converter) appendText(b []byte) []byte {
@@ -224,14 +230,8 @@ func (c *converter) appendValue(b []byte, f field) []byte {
 	if f.json != "" {
 		return appendJSON(b, f.json)
 	}
-	number := f.text
-	if c.layout.decimalComma && len(number) <= maxDigits+2 {
-		if strings.Contains(number, ".") { // 1.234 may be a thousand or so
-			return appendString(b, f.text)
-		}
-		number = strings.Replace(number, ",", ".", 1)
-	}
-	if number = withPlainStart(number); (isPlainNumber(number) || isScientific(number)) && f.name != c.layout.id {
+	number, err := c.layout.numberIn(f)
+	if c.doubt = cmp.Or(c.doubt, err); number != "" {
 		return append(b, number...)
 	}
 	return appendString(b, f.text)

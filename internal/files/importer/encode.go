@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -27,13 +28,23 @@ func withPlainStart(number string) string {
 	return number
 }
 
-// isScientific holds for 1e-05 and 2.5E+16, as programs write quantities, but not for a code such as 3E-4.
-func isScientific(text string) bool {
+// hasExponent holds for a number with any exponent, if a float can hold it.
+func hasExponent(text string) bool {
 	at := strings.IndexAny(text, "eE")
-	if at < 1 || len(text) < at+3 || len(text) > at+4 || text[at+1] != '-' && text[at+1] != '+' {
+	if at < 1 || !isPlainNumber(text[:at]) || !allDigits(strings.TrimLeft(text[at+1:], "+-")) {
 		return false
 	}
-	return isPlainNumber(text[:at]) && allDigits(text[at+2:]) && (text[at] == 'e' || len(text) == at+4)
+	_, err := strconv.ParseFloat(text, 64)
+	return err == nil
+}
+
+// isScientific holds for 1e-05 and 2.5E7, as programs write quantities, but not for a code such as 3E-4 or 1E5.
+func isScientific(text string) bool {
+	if !hasExponent(text) {
+		return false
+	}
+	exponent := text[strings.IndexAny(text, "eE"):]
+	return strings.Contains(text, ".") || !allDigits(exponent[1:]) && len(exponent) <= len("e-005") && (exponent[0] == 'e' || len(exponent) == len("E-05") || exponent[2] == '0')
 }
 
 func allDigits(text string) bool {
@@ -63,18 +74,30 @@ func appendString(b []byte, text string) []byte {
 	return append(append(b, text[from:]...), '"')
 }
 
-// withoutNulls leaves out the null members of an object. A table of Items, such as stac-geoparquet, has one for each asset that only other Items have.
+// withoutNulls leaves out the assets or the links that are null, or hold only nulls. A table of Items, such as stac-geoparquet, has one for each that only other Items have.
 func withoutNulls(value string) string {
-	if !strings.HasPrefix(value, "{") || !strings.Contains(value, "null") {
+	if strings.IndexAny(value, "{[") != 0 || !strings.Contains(value, "null") {
 		return value
 	}
 	var members []string
 	for name, member := range gjson.Parse(value).ForEach {
-		if member.Type != gjson.Null {
-			members = append(members, name.Raw+":"+member.Raw)
+		if !isAllNull(member) {
+			members = append(members, join(":", name.Raw, member.Raw))
 		}
 	}
-	return "{" + strings.Join(members, ",") + "}"
+	return value[:1] + strings.Join(members, ",") + value[len(value)-1:]
+}
+
+func isAllNull(value gjson.Result) bool {
+	all := value.Type == gjson.Null
+	if value.IsObject() {
+		for _, member := range value.ForEach {
+			if all = isAllNull(member); !all {
+				break
+			}
+		}
+	}
+	return all
 }
 
 // appendJSON keeps a valid value on one line.

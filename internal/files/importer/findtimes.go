@@ -180,9 +180,11 @@ func (t *timeLayout) findHours(s *sample) {
 		// A repeated name has gained its column's number, as in YY,mm,dd,hh,mm_5.
 		if isOneOf(strings.TrimRight(key(next), "0123456789"), minuteNames) && below(60)(next) {
 			t.minute = next
-			t.second = s.find("second sec ss", below(61))
 		} else {
 			t.minute = s.find("minute", below(60))
 		}
+		t.second = s.find("second sec ss", func(name string) bool {
+			return t.minute != "" && s.share(name, func(v string) bool { n, err := strconv.ParseFloat(v, 64); return err == nil && n >= 0 && n < 61 }) > 0.9
+		})
 	}
 }

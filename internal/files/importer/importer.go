@@ -18,6 +18,7 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/files/dates"
 	"tidewater/internal/files/remote"
 	"tidewater/internal/files/spreadsheet"
 )
@@ -48,6 +49,8 @@ type Import struct {
 	worksheet *spreadsheet.Worksheet
 	// survey reads the whole file once, the first time that a value has two readings.
 	survey func() *evidence
+	// turns says, by line, which moment a local time means that clocks showed twice.
+	turns func() map[int]dates.Turn
 }
 
 // Open prepares the import of a file. It fails if an option does not suit the

@@ -102,6 +102,7 @@ func (it *item) readObject(object gjson.Result) error {
 		it.columns, it.members = it.members, it.columns
 	case properties.IsObject():
 		it.columns = appendFields(it.columns, properties)
+		it.readOuterMembers(kind == "Feature")
 	case properties.Type != gjson.Null:
 		return errors.New("properties must be a JSON object")
 	}

@@ -232,12 +232,17 @@ func isRecordItself(object string) bool {
 	}
 	for name, value := range gjson.Parse(object).ForEach {
 		k := key(name.Str)
-		stamps := isOneOf(strings.TrimSuffix(strings.TrimPrefix(k, "last"), "at"), "timestamp start time generated created updated modified exported")
+		stamps := isBookkeeping(k) || isOneOf(strings.TrimSuffix(strings.TrimPrefix(k, "last"), "at"), "timestamp start time")
 		if !stamps && (isOneOf(k, idNames+" "+timeNames+" "+latNames+" "+shapeNames) || isDate(value.Str)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isBookkeeping holds for the key of a time at which data was written, and not observed.
+func isBookkeeping(k string) bool {
+	return isOneOf(strings.TrimSuffix(strings.TrimPrefix(k, "last"), "at"), "generated created updated modified exported")
 }
 
 func (d jsonDocuments) endsWithListKey(value []byte) bool {

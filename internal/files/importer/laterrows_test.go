@@ -27,7 +27,7 @@ func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
 		{"date,lat,lon,hemisphere\n", "2021,41,-70,\n", "2021,41,-70,N\n", 0, where, "[-70,41]"},
 		{"year,modified\n", "1900,\n", "1900,2021-03-14\n", 0, when, "1900-01-01T00:00:00Z"},
 		{"date,time,timezone\n", "2021-03-14,10:30,\n", "2021-03-14,10:30,EST\n", 0, when, "2021-03-14T10:30:00Z"},
-		{"date;count;gear\n", "2021;1,250;\n", "2021;1,250;3,4\n", 0, "properties.count", "1,250"},
+		{"date;count;gear\n", "2021;1.250;\n", "2021;1.250;3,4\n", 0, "properties.count", "1.25"},
 	} {
 		r := load(t, c.header+strings.Repeat(c.early, sampleRows+100)+c.late, Options{})
 		if len(r.records) <= sampleRows {

@@ -20,6 +20,7 @@ type layout struct {
 	idNamed  bool // by a flag: it beats a Feature's own, and every row needs one
 	times    timeLayout
 	position positionLayout
+	numbers  numberLayout
 	textParts
 	textNamed bool // by a flag: no other column is marked as text
 	// zoneColumns are no text, or "new york" would find every row in that zone.
@@ -77,6 +78,9 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	if l.id, err = im.chooseID(ctx, s); err != nil {
 		return err
 	}
+	if err := l.checkWrapper(s, o); err != nil {
+		return err
+	}
 	if err := l.times.choose(s, o, func() *dates.Evidence { return &im.survey().times }); err != nil {
 		return err
 	}
@@ -101,18 +105,13 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 		l.zoneColumns[name] = true
 	}
 	l.commaIsFree = isTable && t.delimiter != ','
-	l.decimalComma = l.commaIsFree && (s.share(l.position.lat.degrees, hasComma) > 0 ||
-		slices.ContainsFunc(s.names, func(name string) bool { return s.share(name, provesDecimalComma) > 0.5 }))
+	if isTable {
+		im.chooseNumbers(s, t)
+	}
 	return nil
 }
 
 func hasComma(text string) bool { return strings.Contains(text, ",") }
-
-// provesDecimalComma holds for 3,5 but not for 3,500.
-func provesDecimalComma(text string) bool {
-	whole, fraction, ok := strings.Cut(text, ",")
-	return ok && len(fraction) != 3 && isPlainNumber(whole+"."+fraction)
-}
 
 func (l *layout) chooseText(s *sample, o *Options, isTable bool) {
 	l.title, l.text = cmp.Or(o.Title, s.find(titleNames, nil)), o.Text

@@ -128,7 +128,7 @@ func (l *layout) plainValue(text string) (plain string, ok bool) {
 	if !l.commaIsFree && forms.grouped.MatchString(text) {
 		text = strings.ReplaceAll(text, ",", "")
 	}
-	if !forms.any.MatchString(text) {
+	if !forms.any.MatchString(text) && !isScientific(text) {
 		return "", false
 	}
 	number, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)

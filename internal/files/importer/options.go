@@ -30,11 +30,16 @@ type Options struct {
 	Lon360      bool // longitudes over 180 are west of Greenwich
 	AssumeWGS84 bool // whatever system the file names
 
+	DecimalMark string // point or comma; if empty, each column shows its own
+
 	Sheet          string // of a workbook; its first visible one if empty
 	Encoding       string // of a file without a byte order mark; UTF-8 if empty
 	LooseQuotes    bool
 	MultilineCells bool // a quoted cell is one even if each of its lines could be a row of text
 }
+
+// noColumn is given for a time of day or an end to say that no column holds it.
+const noColumn = "none"
 
 type namedColumn struct {
 	flag string
@@ -54,6 +59,9 @@ func (o *Options) columns() []namedColumn {
 
 // Check returns an error for an option that fits no file.
 func (o *Options) Check() error {
+	if o.DecimalMark != "" && o.DecimalMark != markPoint && o.DecimalMark != markComma {
+		return fmt.Errorf("--decimal-mark: %q is neither point nor comma", o.DecimalMark)
+	}
 	_, _, err := o.timeColumn()
 	if _, unknown := htmlindex.Get(o.Encoding); err == nil && unknown != nil && o.Encoding != "" {
 		return fmt.Errorf("--encoding: %q is not an encoding such as windows-1252, shift_jis or utf-16le", o.Encoding)

@@ -33,8 +33,12 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	}
 	lon, lat := o.Lon, o.Lat
 	if !p.pointNamed {
+		var doubt error
 		lon, lat = findPoint(s)
-		p.shape = s.find(shapeNames, nil)
+		lon, lat, doubt = preferNamedAxes(s, lon, lat)
+		if p.shape = s.find(shapeNames, nil); doubt != nil && p.shape == "" && !s.hasMember("geometry") {
+			return doubt
+		}
 		if box := findBox(s); lon != "" && (lon == box[0].degrees || lon == box[2].degrees) { // that is only a corner
 			lon, lat = "", ""
 		}
@@ -178,6 +182,29 @@ func findPoint(s *sample) (lon, lat string) {
 		return onlyLon, onlyLat
 	}
 	return lon, lat
+}
+
+// preferNamedAxes checks x, y and long, which may be a row's number, a place in a plot or a length, against the unused columns of degrees.
+func preferNamedAxes(s *sample, lon, lat string) (_, _ string, doubt error) {
+	box := findBox(s)
+	named := func(k axisKind) []string {
+		return s.filter(func(name string) bool {
+			h := k.heading(name)
+			return h.ofAxis && !h.isFraction() && k.holdsDegrees(s, name) && s.share(name, hasDigit) > 0.5 && !holdsLengths(s, name) &&
+				!slices.ContainsFunc(box[:], func(a axis) bool { return a.degrees == name })
+		})
+	}
+	lons, lats := named(longitude), named(latitude)
+	isX, isY := key(lon) == "x", key(lat) == "y"
+	isRival := func(name string) bool { return name != lon && longitude.heading(name).stem == "" }
+	switch {
+	case lon == "" || lat == "":
+	case (isX || isY) && len(lons) == 1 && len(lats) == 1 && lons[0] != lats[0] && !longitude.heading(lons[0]).stemIsLast && !latitude.heading(lats[0]).stemIsLast:
+		return lons[0], lats[0], nil
+	case isX != isY, isX && len(lons) > 0 && len(lats) > 0, key(lon) == "long" && len(lons) > len(lats) && slices.ContainsFunc(lons, isRival):
+		doubt = fmt.Errorf("are %s and %s the position of a record? Name its columns with --lon and --lat; %s", lon, lat, s.listNames())
+	}
+	return lon, lat, doubt
 }
 
 // seemSwapped holds if most latitudes could only be longitudes, and every longitude could be a latitude.

@@ -14,6 +14,9 @@ import (
 
 var stacTimeNames = [...]string{"datetime", "start_datetime", "end_datetime"}
 
+// endless is how PostgreSQL writes an end that never comes.
+const endless = "infinity"
+
 // rowTimes is the time of one row.
 type rowTimes struct {
 	values  [3]string // of stacTimeNames
@@ -113,13 +116,17 @@ func (t *timeLayout) orUndated(cause error) (rowTimes, error) {
 }
 
 func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, err error) {
+	start := columns.value(name)
 	readDate := func(c dates.Column, clock string) (record.Span, error) {
+		if day := columns.value(t.dayAndMonth); hasDigit(day) {
+			return c.Read(withYear(day, start), clock)
+		}
 		if t.inParts {
 			return c.ReadParts(dates.Parts{
 				Year: columns.value(name), Month: columns.value(t.month), Day: columns.value(t.day), DayOfYear: columns.value(t.dayOfYear),
 			}, clock)
 		}
-		return c.Read(columns.value(name), clock)
+		return c.Read(start, clock)
 	}
 	if unit := columns.value(t.starts.units); unit != "" && unit != t.starts.unit {
 		if _, isEpoch := dates.ParseEpoch(unit); isEpoch || t.starts.unit != "" {
@@ -135,13 +142,14 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 	if err != nil {
 		return span, err
 	}
-	clock = t.starts.withZeros(clock)
+	if clock = t.starts.withZeros(clock); t.clockMayBeWords && !hasDigit(clock) {
+		clock = ""
+	}
 	if t.startsInHours && clock != "" {
-		clock = fmt.Sprintf("%s:%02s:%02s", withoutPoint(clock), withoutPoint(columns.value(t.minute)), withoutPoint(columns.value(t.second)))
+		second, fraction, _ := strings.Cut(withoutPoint(columns.value(t.second)), ".")
+		clock = join(".", fmt.Sprintf("%s:%02s:%02s", withoutPoint(clock), withoutPoint(columns.value(t.minute)), second), fraction)
 	}
-	if half := columns.value(t.half); clock != "" && half != "" && !strings.HasSuffix(strings.ToUpper(clock), "M") {
-		clock += " " + half
-	}
+	start, clock = t.starts.withHalf(columns, start, clock)
 	if span, err = readDate(starts, clock); err != nil {
 		return span, fmt.Errorf("%s: %w", name, err)
 	}
@@ -153,11 +161,19 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		return span, err
 	}
 	var end record.Span
-	switch clock = t.ends.withZeros(clock); {
+	switch date, clock = t.ends.withHalf(columns, date, t.ends.withZeros(clock)); {
+	case date == endless:
+		end.End = record.MaxTime
+	case date != "" && t.endMonth != "":
+		end, err = t.zoned(&t.ends, columns).ReadParts(dates.Parts{Year: date, Month: columns.value(t.endMonth), Day: columns.value(t.endDay)}, clock)
 	case date != "":
 		end, err = t.zoned(&t.ends, columns).Read(date, clock)
 	case clock != "":
-		end, err = readDate(t.zoned(&t.ends, columns), clock)
+		ends := t.zoned(&t.ends, columns)
+		// A watch may pass midnight. If it would then last 12 hours, its end may as well be a slip, or lack its PM.
+		if end, err = readDate(ends, clock); err == nil && span.Start-end.End > microsPerDay/2 {
+			end, err = ends.NextDay(end.End, clock)
+		}
 	default:
 		return span, nil
 	}

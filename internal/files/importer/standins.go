@@ -72,6 +72,11 @@ func (p standInPolicy) asks(text string) bool {
 	if p == askOfNone {
 		return false
 	}
+	if strings.HasPrefix(text, "-") && len(text) >= len("-315619200") && isPlainNumber(text) { // a count that leads to a day before 1970
+		if span, err := (dates.Column{}).Read(text, ""); err == nil {
+			text = span.Start.String()
+		}
+	}
 	stamp, ok := dates.CutStamp(text)
 	return ok && (p == askOfAll || stamp.MayStandIn() && (p == askOfStandIns || !stamp.IsMidnight()))
 }
@@ -84,13 +89,7 @@ func (t *timeLayout) checkStandIns(columns fields, start string) error {
 	}
 	switch {
 	case t.starts.standIns.asks(columns.value(start)):
-		flags := fmt.Sprintf("--time %q", start)
-		for _, other := range [][2]string{{"--time-of-day", t.startClock}, {"--end", t.end}, {"--end-time-of-day", t.endClock}} {
-			if other[1] != "" { // beside --time, only a flag finds it
-				flags += fmt.Sprintf(" %s %q", other[0], other[1])
-			}
-		}
-		return ask(start, flags, t.starts.clockFlag)
+		return ask(start, t.flags(start), t.starts.clockFlag)
 	case t.ends.standIns.asks(columns.value(t.end)):
 		return ask(t.end, fmt.Sprintf("--end %q", t.end), t.ends.clockFlag)
 	}
@@ -122,4 +121,15 @@ func (c *timeColumn) bareClock(zoned dates.Column, name, text, rowDate string, r
 		return "", dates.Question(fmt.Sprintf("%s: the zone of %.60q may be as made up as its date. Remove it from the cells, or give no other zone", name, text))
 	}
 	return stamp.Clock, nil
+}
+
+// flags returns those that name the columns which have been found. Beside --time, only a flag finds any.
+func (t *timeLayout) flags(start string) string {
+	flags := fmt.Sprintf("--time %q", start)
+	for _, other := range [][2]string{{"--time-of-day", t.startClock}, {"--end", t.end}, {"--end-time-of-day", t.endClock}} {
+		if other[1] != "" {
+			flags += fmt.Sprintf(" %s %q", other[0], other[1])
+		}
+	}
+	return flags
 }

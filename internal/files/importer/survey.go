@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +16,7 @@ import (
 type evidence struct {
 	times    dates.Evidence
 	lon, lat signs
+	numbers  tableSpellings
 }
 
 // prepare decides how the file is read.
@@ -41,7 +43,8 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	if err := im.readLaterRows(ctx, s); err != nil {
 		return err
 	}
-	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx, new(evidence)) })
+	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx, &evidence{numbers: tableSpellings{}}) })
+	im.turns = sync.OnceValue(func() map[int]dates.Turn { return im.findTurns(ctx) })
 	if err := im.chooseLayout(ctx, s); err != nil {
 		return err
 	}
@@ -72,6 +75,9 @@ func (im *Import) gather(ctx context.Context, e *evidence) *evidence {
 		if it.read(&r, im.format) == nil {
 			e.times.Add(it.columns.value(l.times.start))
 			e.times.Add(it.columns.value(l.times.end))
+			if r.cells != nil && e.numbers != nil {
+				e.numbers.add(it.columns)
+			}
 			lon, lat := l.position.splitPair(it.columns)
 			e.lon.add(lon)
 			e.lat.add(lat)
@@ -91,8 +97,14 @@ func (im *Import) firstQuestion(s *sample) (first error) {
 	questions := 0
 	for i := range s.items {
 		_, err := im.layout.times.read(s.items[i].columns)
-		if !isQuestion(err) {
-			_, _, err = im.layout.position.geometry(&s.items[i])
+		var placedBy [2]string
+		if !isQuestion(err) || errors.Is(err, dates.ErrRepeated) { // the order of the rows may answer that
+			_, placedBy, err = im.layout.position.geometry(&s.items[i])
+		}
+		for _, f := range s.items[i].columns {
+			if err == nil && !slices.Contains(placedBy[:], f.name) {
+				_, err = im.layout.numberIn(f)
+			}
 		}
 		if isQuestion(err) {
 			if questions++; first == nil {

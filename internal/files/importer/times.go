@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
@@ -16,6 +15,8 @@ type timeLayout struct {
 	start, startClock string
 	month, day        string // with start as the year
 	dayOfYear         string
+	dayAndMonth       string // such as 3-Apr
+	endMonth, endDay  string // with end as the year
 	minute, second    string // with startClock as the hour
 	startsInHours     bool
 	end, endClock     string
@@ -29,9 +30,10 @@ type timeLayout struct {
 	instantNamed bool
 	exported     bool // the table is one that export wrote
 	inParts      bool // start is a column of years
-	// endUnseen and zoneUnseen are set for a column that is blank in the first rows.
+	// endUnseen and zoneUnseen are set for a column that is blank in the first rows. The first is also set for an end that only its values showed, and keeps it out of ids.
 	endUnseen, zoneUnseen bool
-	half                  string // the column that says AM or PM
+	// clockMayBeWords lets a word such as "unknown" in startClock stand for the whole day.
+	clockMayBeWords bool
 	// starts and ends read the two dates. Each may get its zone from the zone column.
 	starts, ends timeColumn
 	// forIDs reads times for the hash of a row, by the flags and the order of day and month alone.
@@ -52,6 +54,7 @@ type timeColumn struct {
 	bareHours    bool   // 14 is 14:00, since the other times of day have colons
 	lacksSeconds bool   // by the first rows alone, in which 130 was therefore taken for 01:30
 	zoneName     string // if a flag or the header gives it
+	half         string // the column that says AM or PM
 	flagged      bool   // --timezone is given
 	standIns     standInPolicy
 	// clockFlag is the flag for the column of times of day, and clockNamed is set if it is given.
@@ -80,12 +83,22 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 			return err
 		}
 	}
+	for _, name := range []*string{&t.startClock, &t.end, &t.endClock} {
+		if *name == noColumn && !slices.Contains(s.names, noColumn) {
+			*name = ""
+		}
+	}
+	if o.Time == "" {
+		if err := t.findUnused(s, o); err != nil {
+			return err
+		}
+	}
 	t.inParts = isOneOf(key(t.start), yearNames)
 	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
 		t.startClock, t.minute, t.second = "", "", ""
 	}
 	t.instantNamed = o.Time == "datetime"
-	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" || t.end == "end_datetime") && !slices.Contains(stacTimeNames[:], o.TimeOfDay)
+	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" && (t.endClock == "" || t.startClock != "") || t.end == "end_datetime") && !slices.Contains(stacTimeNames[:], o.TimeOfDay)
 	if o.Zone == "" && (o.Time == "" || t.startClock != "" || s.share(t.start, hasColon) > 0) {
 		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
 			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
@@ -97,8 +110,13 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 				})), true
 		}
 	}
+	var unzoned error
+	if o.Zone == "" && t.zone == "" && !t.exported {
+		t.zone, unzoned = t.findUnusedZone(s)
+		t.zoneUnseen = false
+	}
 	t.zoneInHours = countsHours(t.zone)
-	if err := t.readClockColumn(s); err != nil {
+	if err := t.checkCount(s); err != nil {
 		return err
 	}
 
@@ -115,7 +133,11 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 	t.forIDs = dates.Reader{Order: column.Order, FirstYear: column.FirstYear, Unit: column.Unit}
 	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.start, t.startClock)
 	if t.starts.zoneName == "" && t.starts.Unzoned == nil && (t.zone == "" || t.zoneUnseen) {
+		t.starts.Unzoned = unzoned
 		t.starts = t.starts.zonedBy(s.notes.zone())
+		if t.starts.zoneName == "" && t.starts.Unzoned == nil {
+			t.starts = t.starts.zonedByMention(s.notes)
+		}
 	}
 	if t.starts.Uncounted == nil && t.starts.Format == "" && !t.inParts {
 		t.starts.Epoch = t.starts.WithHeader(s.notes.epoch()).Epoch
@@ -130,22 +152,19 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 	t.ends = t.ends.under(s, t.start, t.end, t.endClock)
 	t.starts.standIns, t.starts.clockFlag, t.starts.clockNamed = t.standInPolicyOf(s, t.start, o.Time != ""), "--time-of-day", o.TimeOfDay != ""
 	t.ends.standIns, t.ends.clockFlag, t.ends.clockNamed = t.standInPolicyOf(s, t.end, o.End != ""), "--end-time-of-day", o.EndTimeOfDay != ""
-	return nil
+	return t.findHalves(s)
 }
 
-// readClockColumn finds the column that says AM or PM, and refuses a count of seconds or minutes, in which 130 is not 01:30.
-func (t *timeLayout) readClockColumn(s *sample) error {
-	t.half = s.find("ampm meridiem", nil)
-	if t.startClock == "" {
-		return nil
-	}
-	if next := slices.Index(s.names, cmp.Or(t.second, t.minute, t.startClock)) + 1; t.half == "" && next < len(s.names) && strings.HasPrefix(s.names[next], "column_") &&
-		s.share(s.names[next], func(v string) bool { return isOneOf(key(v), "am pm") }) > 0.5 {
-		t.half = s.names[next]
-	}
-	words := wordsOf(s.header(t.startClock))
-	if len(words) > 1 && !t.startsInHours && s.share(t.startClock, hasColon) == 0 && !slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "h hh hr hrs hour hours") }) &&
-		isOneOf(words[1], "s sec secs seconds min mins minutes ms milliseconds") {
+// isCount holds for a header such as "time (s)".
+func isCount(header string) bool {
+	words := wordsOf(header)
+	return len(words) > 1 && !hasWord(header, "h hh hr hrs hour hours") &&
+		isOneOf(words[min(max(slices.Index(words, "time"), 0)+1, len(words)-1)], "s sec secs seconds min mins minutes ms milliseconds")
+}
+
+// checkCount refuses a count of seconds or minutes, in which 130 is not 01:30.
+func (t *timeLayout) checkCount(s *sample) error {
+	if !t.startsInHours && s.share(t.startClock, hasColon) == 0 && isCount(s.header(t.startClock)) {
 		return fmt.Errorf("%.80q is a count, and no time of day: write it as hh:mm:ss, or give --time %s to read that column alone", s.header(t.startClock), t.start)
 	}
 	return nil
@@ -183,7 +202,8 @@ func isQuestion(err error) bool {
 }
 
 func (t *timeLayout) String() string {
-	text := join(" to ", join(" + ", t.start, t.month, t.day, t.dayOfYear, t.startClock, t.minute, t.second), join(" + ", t.end, t.endClock))
+	text := join(" to ", join(" + ", t.start, t.month, t.day, t.dayOfYear, t.dayAndMonth, t.startClock, t.minute, t.second, t.starts.half),
+		join(" + ", t.end, t.endMonth, t.endDay, t.endClock, t.ends.half))
 	if text != "" {
 		zone := "in " + cmp.Or(t.starts.zoneName, "UTC") + " unless a zone is written"
 		if t.zone != "" && !t.zoneUnseen && t.starts.zoneName == "" {

@@ -74,34 +74,85 @@ func (t *timeLayout) zoned(c *timeColumn, columns fields) dates.Column {
 	if t.zoneInHours {
 		read = readZone
 	}
-	if column.Zone, err = read(columns.value(t.zone)); err != nil {
+	if column.Zone, err = read(dates.WithoutPOSIXOffset(columns.value(t.zone))); err != nil {
 		err = dates.Question(fmt.Sprintf("%s: %v; mend it, or give one --timezone for all rows", t.zone, err))
 	}
 	column.Unzoned = err
 	return column
 }
 
-// rivalZones are the boxes in which a North American abbreviation has another meaning.
-var rivalZones = []struct {
-	name, rival              string
-	west, south, east, north float64
-}{
-	{"CST", "Asia/Shanghai", 73, 3, 135, 54}, {"CST", "Australia/Adelaide", 129, -40, 142, -9}, {"EST", "Australia/Sydney", 137, -45, 160, -9},
-	{"AST", "Asia/Riyadh", 34, 12, 60, 38}, {"PST", "Asia/Manila", 116, 4, 127, 22}, {"PST", "Asia/Karachi", 60, 22, 78, 37},
+// isSurelyZone leaves out what is as likely something else, such as WEST, Z, -5 and A-1.
+func isSurelyZone(text string) bool {
+	if _, err := dates.Zone(text); err != nil || strings.Contains(text, "/") {
+		return err == nil
+	}
+	name := strings.TrimRight(text, "+-:0123456789")
+	if name == "" {
+		return len(text) == len("+07:00") && isOneOf(text[3:], ":00 :30 :45")
+	}
+	return len(name) > 2 && name == strings.ToUpper(name) && isZone(name) && dates.ZoneIn(name) != ""
 }
 
-// checkZone refuses an abbreviation in a header or a zone column if the row's point lies where it means another zone.
-func (t *timeLayout) checkZone(columns fields, geometry string) error {
-	name := cmp.Or(t.starts.zoneName, columns.value(t.zone))
-	if len(name) != 3 || t.starts.flagged {
-		return nil
+// findUnusedZone looks for a column of zones by its values. Unless that follows the time or is named for it, a time without a zone gets the question.
+func (t *timeLayout) findUnusedZone(s *sample) (zone string, question error) {
+	isCapitals := func(v string) bool {
+		return len(v) > 2 && len(v) < 5 && strings.Trim(v, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == "" && strings.Trim(v, "IVX") != ""
 	}
-	for _, z := range rivalZones {
-		if !strings.EqualFold(z.name, name) {
+	for _, name := range t.unused(s, func(name string) bool { return len(s.values(name)) > 0 }) {
+		at := slices.Index(s.names, name)
+		beside := at > 0 && slices.Contains(t.columns(), s.names[at-1])
+		// Looking up a place is slow, so a few values stand for the column.
+		few := sample{items: slices.DeleteFunc(slices.Clone(s.items), func(it item) bool { return it.columns.value(name) == "" })}
+		few.items = few.items[:min(len(few.items), 20)]
+		switch known := few.share(name, isSurelyZone) > 0.5; {
+		case known && (hasWord(name, "zone time") && saysOnly(name, "zone datum", t.start) || beside && hasWord(name, "zone time column")):
+			return name, nil
+		case question == nil && (known || beside && hasWord(name, "zone time") && s.share(name, isCapitals) > 0.9):
+			question = dates.Question(fmt.Sprintf("does %.80q hold the zone of each time? Rename it to timezone if so, or give one --timezone for all rows, such as UTC", name))
+		}
+	}
+	return "", question
+}
+
+// zonedByMention takes a zone that a line above the header mentions beside a word for time, or asks if the line leaves doubt.
+func (c timeColumn) zonedByMention(n notes) timeColumn {
+	forms := noteForms()
+	for _, line := range slices.Backward(n) {
+		line = strings.Trim(forms.offset.ReplaceAllString(line, "time UTC$1"), "#\",; \t\r\n")
+		if !forms.time.MatchString(line) || forms.stamp.MatchString(line) { // the zone of one moment, such as that of the download
 			continue
 		}
-		if x, y := gjson.Get(geometry, "coordinates.0").Num, gjson.Get(geometry, "coordinates.1").Num; z.west <= x && x <= z.east && z.south <= y && y <= z.north {
-			return fmt.Errorf("is %s the North American zone, or that of this place? Give it, as in --timezone %s", name, z.rival)
+		name := dates.ZoneIn(line)
+		switch known := isZone(name) && (isCertainZone(name) || strings.Contains(line, name)); {
+		case known && (name != "UTC" || !forms.local.MatchString(strings.ToLower(line))):
+			return c.zonedBy(line)
+		case forms.local.MatchString(line):
+			c.Unzoned = dates.Question(fmt.Sprintf("which zone is meant by the line %.80q? Give it, as in --timezone America/New_York", line))
+			return c
+		}
+	}
+	return c
+}
+
+// checkZone refuses an abbreviation, wherever it stands, if the row's footprint begins where it means another zone.
+func (t *timeLayout) checkZone(columns fields, geometry string) error {
+	for _, column := range [...]string{"", t.start, t.startClock, t.end, t.endClock} {
+		name := dates.FinalLetters(columns.value(column))
+		if column == "" && !t.starts.flagged {
+			name = cmp.Or(t.starts.zoneName, columns.value(t.zone))
+		}
+		if len(name) != 3 || dates.IsRival(name, t.zoned(&t.starts, columns).Zone) {
+			continue
+		}
+		if _, offset := time.Unix(0, 0).In(cmp.Or(t.starts.Zone, time.UTC)).Zone(); t.starts.flagged && offset < 0 {
+			continue
+		}
+		place := gjson.Get(geometry, `[coordinates,geometries.0.coordinates]|@flatten:{"deep":true}`)
+		x, y := place.Get("0").Num, place.Get("1").Num
+		for _, z := range dates.Rivals {
+			if strings.EqualFold(z.Abbreviation, name) && z.West <= x && x <= z.East && z.South <= y && y <= z.North {
+				return fmt.Errorf("is %s the North American zone, or that of this place? Give it, as in --timezone %s", name, z.Zone)
+			}
 		}
 	}
 	return nil

@@ -46,6 +46,7 @@ type Source struct {
 	FirstYear      int      `toml:"first_year"`
 	Epoch          string   `toml:"epoch"`
 	DateFormat     string   `toml:"date_format"`
+	DecimalMark    string   `toml:"decimal_mark"`
 	Lon360         bool     `toml:"lon_360"`
 	AssumeWGS84    bool     `toml:"assume_wgs84"`
 	Sheet          string   `toml:"sheet"`

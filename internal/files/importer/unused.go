@@ -1,0 +1,224 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"tidewater/internal/files/dates"
+)
+
+// Names find the usual columns. The rest are then judged by their values, so that none which bears on a record's time is passed over.
+
+func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
+
+func hasWord(name, words string) bool {
+	return slices.ContainsFunc(wordsOf(name), func(word string) bool { return isOneOf(word, words) })
+}
+
+func saysStart(name string) bool {
+	return strings.Contains(key(name), "start") || strings.Contains(key(name), "begin")
+}
+
+// endWords only tell which of the columns that hold times is an end.
+const endWords = "end ended ending stop stopped finish finished until to"
+
+// saysOnly holds if a name has no words but these, those of another name, and those that any time may have.
+func saysOnly(name, words, other string) bool {
+	return !slices.ContainsFunc(wordsOf(name), func(word string) bool {
+		return !isOneOf(word, words) && !slices.Contains(wordsOf(other), word) && dates.UnknownIn("("+word) != "" && dates.ZoneIn(word) == ""
+	})
+}
+
+// unused returns the columns that give no part of the time, and that suit.
+func (t *timeLayout) unused(s *sample, suits func(name string) bool) []string {
+	used := append(t.columns(), t.dayOfYear, t.dayAndMonth, t.minute, t.second, t.endMonth, t.endDay)
+	return s.filter(func(name string) bool { return !slices.Contains(used, name) && suits(name) })
+}
+
+// mostly holds if over half of a column's values pass a test, leaving out words such as "unknown".
+func (s *sample) mostly(name string, test func(string) bool) bool {
+	return s.share(name, test)*2 > s.share(name, hasDigit)
+}
+
+func hasOwnClock(text string) bool {
+	stamp, _ := dates.CutStamp(text)
+	return dates.LooksStamped(text) && !stamp.IsMidnight() || isPlainNumber(text) && len(withoutPoint(text)) > len("20060102")
+}
+
+// settle returns the only candidate whose name leaves no doubt. If there is none among some, it asks.
+func (t *timeLayout) settle(candidates []string, part, flag string, sure func(name string) bool) (string, error) {
+	if len(candidates) == 0 {
+		return "", nil
+	}
+	if named := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !sure(name) }); len(named) == 1 {
+		return named[0], nil
+	}
+	return "", dates.Question(fmt.Sprintf("is %.80q the %s of a record? Give %s %[1]q if it is, or else %[3]s %s", candidates[0], part, flag, noColumn))
+}
+
+// findUnused looks for a day, a time of day and an end among the columns that their names did not give away.
+func (t *timeLayout) findUnused(s *sample, o *Options) (err error) {
+	if t.start == "" || t.exported || slices.Contains(stacTimeNames[:], t.start) && s.hasMember("properties") {
+		return nil
+	}
+	inYears := isOneOf(key(t.start), yearNames)
+	if inYears && t.month+t.dayOfYear == "" {
+		t.dayAndMonth = s.first(func(name string) bool {
+			return s.mostly(name, func(v string) bool {
+				return hasDigit(v) && !isPlainNumber(v) && !isTime(v) && isDate(withYear(v, "2000")) && (hasWord(name, dayNames) || strings.ContainsFunc(v, unicode.IsLetter))
+			})
+		})
+	}
+	if t.end == "" && o.End != noColumn {
+		if err := t.findUnusedEnd(s); err != nil {
+			return err
+		}
+	}
+	if inYears && t.day+t.dayOfYear+t.dayAndMonth == "" {
+		return nil
+	}
+	holdsClocks := func(name string) bool {
+		return s.mostly(name, func(v string) bool {
+			return isClock(v) && (hasColon(v) || isHalf(dates.FinalLetters(v)) || len(v) > 2 && hasWord(name, "time") && saysOnly(name, endWords, t.start) && !isCount(s.header(name)))
+		})
+	}
+	timed := s.share(t.start, hasOwnClock) > 0
+	if t.startClock == "" && !timed && o.TimeOfDay != noColumn {
+		clocks := t.unused(s, func(name string) bool {
+			return holdsClocks(name) && !hasWord(name, endWords) && !t.isOfOtherDate(s, name)
+		})
+		t.startClock, err = t.settle(clocks, "time of day", "--time-of-day", func(name string) bool {
+			return strings.Contains(key(name), "time") && saysOnly(name, "", t.start)
+		})
+		t.clockMayBeWords = true
+	}
+	if err == nil && t.endClock == "" && (timed || t.startClock != "") && s.share(t.end, hasOwnClock) == 0 && o.EndTimeOfDay != noColumn {
+		clocks := t.unused(s, func(name string) bool {
+			return (hasWord(name, endWords) || saysStart(t.startClock) && follows(s, t.startClock, name, "2000-01-01 ")) && holdsClocks(name) && !t.isOfOtherDate(s, name)
+		})
+		t.endClock, err = t.settle(clocks, "last time of day", "--end-time-of-day", func(name string) bool {
+			return hasWord(name, endWords) && saysOnly(name, endWords, t.start+" "+t.startClock)
+		})
+	}
+	return err
+}
+
+// isOfOtherDate holds for analysis_time beside analysis_date.
+func (t *timeLayout) isOfOtherDate(s *sample, clock string) bool {
+	date := s.find(strings.Replace(key(clock), "time", "date", 1), nil)
+	return !slices.Contains([]string{"", clock, t.start, t.end, t.day, t.dayAndMonth}, date)
+}
+
+// findUnusedEnd takes or asks about a column of later times, if its name or that of the start suggests a span.
+func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
+	ends := t.unused(s, func(name string) bool {
+		if !hasWord(name, endWords) && !isOneOf(key(name), endNames) {
+			return saysStart(t.start) && !saysStart(name) && !slices.ContainsFunc(wordsOf(name), isBookkeeping) && s.mostly(name, isDate) && follows(s, t.start, name, "")
+		}
+		return s.mostly(name, func(v string) bool { return isDate(v) || v == endless || isTime(v) && hasWord(name, "date "+yearNames) })
+	})
+	t.end, err = t.settle(ends, "end", "--end", func(name string) bool {
+		return isOneOf(key(name), endNames) || hasWord(name, endWords) && saysOnly(name, endWords, t.start)
+	})
+	t.endUnseen = t.end != ""
+	if hasWord(t.end, yearNames) {
+		part := func(names string) string {
+			return s.first(func(name string) bool { return name != t.end && hasWord(name, endWords) && hasWord(name, names) })
+		}
+		t.endMonth, t.endDay = part(monthNames), part(dayNames)
+	}
+	return err
+}
+
+// follows holds if a column's times are later than another's in some rows, and earlier in hardly any. Each is read after a prefix.
+func follows(s *sample, start, end, prefix string) bool {
+	return slices.ContainsFunc([]dates.Order{dates.DayFirst, dates.MonthFirst}, func(order dates.Order) bool {
+		reader := dates.Reader{FirstYear: 1950, Order: func() dates.Order { return order }}
+		var rows [3]int // earlier, equal and later
+		for _, it := range s.items {
+			from, err := reader.Read(prefix+it.columns.value(start), "")
+			if to, endErr := reader.Read(prefix+it.columns.value(end), ""); err == nil && endErr == nil {
+				rows[cmp.Compare(to.Start, from.Start)+1]++
+			}
+		}
+		return rows[2] > rows[0]*4
+	})
+}
+
+// withYear completes a date such as 3-Apr.
+func withYear(dayAndMonth, year string) string {
+	separator := " "
+	if at := strings.IndexAny(dayAndMonth, "-/."); at >= 0 && !strings.Contains(dayAndMonth, " ") {
+		separator = dayAndMonth[at : at+1]
+	}
+	return strings.TrimSuffix(dayAndMonth, separator) + separator + withoutPoint(year)
+}
+
+func isHalf(text string) bool { return len(text) <= len("a.m.") && isOneOf(key(text), "am pm") }
+
+// findHalves gives each column of AM and PM to the time that it names, or else follows. One such as shift, beside a clock of 24 hours, is left alone.
+func (t *timeLayout) findHalves(s *sample) error {
+	start, end := cmp.Or(t.startClock, t.start), cmp.Or(t.endClock, t.end)
+	isNamed := func(name string) bool {
+		return strings.Contains(key(name), "ampm") || strings.Contains(key(name), "meridiem") || strings.HasPrefix(name, "column_")
+	}
+	halves := t.unused(s, func(name string) bool {
+		return isOneOf(key(name), "ampm meridiem") || !t.exported && s.share(name, isHalf) > 0.5
+	})
+	for _, name := range halves {
+		c, clock := &t.starts, start
+		if at, endAt := slices.Index(s.names, name), slices.Index(s.names, end); end != "" && !saysStart(name) &&
+			(hasWord(name, endWords) || at > endAt && (c.half != "" || len(halves) == 1)) {
+			c, clock = &t.ends, end
+		}
+		switch {
+		case !isNamed(name) && (!countsToTwelve(s, clock) || isNamed(c.half)):
+		case c.half != "" && isNamed(name) == isNamed(c.half) && !slices.Equal(s.values(name), s.values(c.half)):
+			if slices.Index(s.names, c.half) != slices.Index(s.names, clock)+1 {
+				return fmt.Errorf("which of %s and %s is the AM or PM of %s? Move it next after that column", c.half, name, clock)
+			}
+		default:
+			c.half = name
+		}
+	}
+	if len(halves) == 1 && !hasWord(t.ends.half, endWords) { // it follows both
+		t.starts.half = cmp.Or(t.starts.half, t.ends.half)
+	}
+	return nil
+}
+
+// countsToTwelve holds if a column has hours from 1 to 11, and hardly any that only a clock of 24 hours shows.
+func countsToTwelve(s *sample, name string) bool {
+	within := func(least, most int) float64 {
+		return s.share(name, func(v string) bool {
+			if stamp, ok := dates.CutStamp(v); ok {
+				v = stamp.Clock
+			}
+			v, _, _ = strings.Cut(wholeClock(v), ":")
+			hour, err := strconv.Atoi(v)
+			for hour >= 100 {
+				hour /= 100
+			}
+			return err == nil && least <= hour && hour <= most
+		})
+	}
+	return within(1, 11) > 20*(within(0, 0)+within(13, 24))
+}
+
+// withHalf adds a row's AM or PM to its time of day, which stands alone or after its date.
+func (c *timeColumn) withHalf(columns fields, date, clock string) (string, string) {
+	switch half := columns.value(c.half); {
+	case half == "" || strings.HasSuffix(strings.ToUpper(cmp.Or(clock, date)), "M"):
+	case clock != "":
+		clock += " " + half
+	case hasColon(date) && dates.FinalLetters(date) == "":
+		if stamp, ok := dates.CutStamp(date); ok && !stamp.IsMidnight() && !stamp.HasZone() && dates.IsClock(stamp.Clock+" "+half) {
+			date += " " + half
+		}
+	}
+	return date, clock
+}

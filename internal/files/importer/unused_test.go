@@ -1,0 +1,112 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func TestNoColumnOfTheTimeIsPassedOver(t *testing.T) {
+	checkReadings(t, showTime, []reading{
+		{"date,time,period\n2023-04-02,9:30,AM\n2023-04-02,2:30,p.m.\n", Options{}, "2023-04-02T09:30|2023-04-02T14:30", ""},
+		{"date,time,shift\n2023-04-02,11:30,PM\n2023-04-02,14:30,PM\n", Options{}, "2023-04-02T11:30|2023-04-02T14:30", ""},
+		{"date,half\n2023-04-02 2:30,PM\n", Options{}, "2023-04-02T14:30", ""},
+		{"date,start time,AM/PM,end time,AM/PM\n2023-04-02,6:00,AM,7:00,PM\n", Options{}, "2023-04-02T06:00..2023-04-02T19:00", ""},
+		{"date,start time,end time,AM/PM\n2023-04-02,6:00,7:00,PM\n", Options{}, "2023-04-02T18:00..2023-04-02T19:00", ""},
+		{"start_date,end_date\n2015-03-01,2019-06-30\n2020-01-01,ongoing\n2021-01-01,ongoing\n", Options{}, "2015-03-01..2019-06-30", "ongoing|ongoing"},
+		{"start_date,end_date\n2015-03-01,infinity\n", Options{}, "2015-03-01..9999-12-31", ""},
+		{"start_date,stop_date\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01..2019-06-30", ""},
+		{"start_date,recovered\n2015-03-01,2019-06-30\n", Options{}, "", `--end "recovered" if it is, or else --end none`},
+		{"start_date,recovered\n2015-03-01,2019-06-30\n", Options{End: "none"}, "2015-03-01", ""},
+		{"start_date,updated_at\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01", ""},
+		{"year,month,day,end_year,end_month,end_day\n2015,3,1,2019,6,30\n", Options{}, "2015-03-01..2019-06-30", ""},
+		{"date,time\n2023-04-02,21:30\n2023-04-03,unknown\n2023-04-04,unknown\n", Options{}, "2023-04-02T21:30|2023-04-03|2023-04-04", ""},
+		{"Date,Sample Time\n2023-04-02,21:30\n", Options{}, "2023-04-02T21:30", ""},
+		{"Date,Uhrzeit\n2023-04-02,21:30\n", Options{}, "", `--time-of-day "Uhrzeit"`},
+		{"Date,sunset\n2023-04-02,21:30\n", Options{TimeOfDay: "none"}, "2023-04-02", ""},
+		{"Year,Date\n2021,3-Apr\n2021,May 17\n", Options{}, "2021-04-03|2021-05-17", ""},
+		{"year,month,day,hour,minute,second\n2021,4,3,9,5,7.5\n", Options{}, "2021-04-03T09:05:07.5Z", ""},
+		{"date,start_time,stop_time\n2023-04-30,22:00,01:30\n2023-04-30,13:00,2:30\n", Options{}, "2023-04-30T22:00..2023-05-01T01:30", "before the start"},
+		{"year,time\n2019,-2209127400000\n2020,-2209123800000\n", Options{}, "", "only a time of day"},
+	})
+}
+
+func TestNoStatedZoneIsPassedOver(t *testing.T) {
+	const row = "id,datetime\na,2023-01-02 09:30\n"
+	checkReadings(t, showTime, []reading{
+		{"id,Date Time WIB\na,2023-01-02 09:30\n", Options{}, "", "--timezone"},
+		{"date,time,zone\n2023-01-02,09:30,PST\n", Options{}, "2023-01-02T17:30", ""},
+		{"date,time,fuseau\n2023-01-02,09:30,Europe/Paris\n", Options{}, "", "--timezone"},
+		{"date,time,shore,plot\n2023-01-02,09:30,WEST,A-1\n", Options{}, "2023-01-02T09:30", ""},
+		{"UTC offset: +07:00\n" + row, Options{}, "2023-01-02T02:30", ""},
+		{"UTC offset (hours): -5\n" + row, Options{}, "2023-01-02T14:30", ""},
+		{"# Timestamps are in PST\n" + row, Options{}, "2023-01-02T17:30", ""},
+		{"# Timestamps are in UTC\n" + row, Options{}, "2023-01-02T09:30", ""},
+		{"# timestamps are local standard time\n" + row, Options{}, "", "--timezone"},
+		{"# Tide times for Atlantic City\n# Download time 2024-01-01 10:00 EST\n" + row, Options{}, "2023-01-02T09:30", ""},
+		{"datetime,lat,lon\n2023-04-02 09:30:00 CST,31.2,121.5\n", Options{}, "", "Asia/Shanghai"},
+		{"datetime,lat,lon\n2023-04-02 09:30:00 CST,31.2,121.5\n", Options{Zone: "Asia/Shanghai"}, "2023-04-02T01:30", ""},
+		{"datetime (CST),wkt\n2023-04-02 09:30,\"LINESTRING(121.5 31.2,121.6 31.3)\"\n", Options{}, "", "Asia/Shanghai"},
+		{"datetime\n2023-04-02 19:30:00 AEST-10\n", Options{}, "2023-04-02T09:30", ""},
+	})
+}
+
+func TestTheRepeatedHourIsReadByTheOrderOfRows(t *testing.T) {
+	table := func(clocks ...string) (text string) {
+		for _, clock := range clocks {
+			text += "2023-11-05 " + clock + "\n"
+		}
+		return "datetime\n" + text
+	}
+	newYork := Options{Zone: "America/New_York"}
+	checkReadings(t, func(r gjson.Result) string { return showTime(r)[len("2023-11-05T"):] }, []reading{
+		{table("00:30", "01:00", "01:30", "01:00", "01:30", "02:00"), newYork, "04:30|05:00|05:30|06:00|06:30|07:00", ""},
+		{table("03:00", "02:00", "01:00", "01:00", "00:00"), newYork, "08:00|07:00|06:00|05:00|04:00", ""},
+		{table("00:30", "01:30", "02:30"), newYork, "04:30|07:30", "twice"},
+		{table("01:30 EST"), newYork, "06:30", ""},
+		{"datetime,time\n2023-11-05T05:30:00Z,01:30\n2023-11-05T06:30:00Z,01:30\n", newYork, "05:30|06:30", ""},
+	})
+}
+
+func TestColumnsNamedForAnAxisBeatXAndY(t *testing.T) {
+	checkReadings(t, func(r gjson.Result) string { return r.Get("geometry.coordinates").Raw }, []reading{
+		{"X,date,Lat,Lon_W\n1,2023-04-02,41.5,70.6\n", Options{}, "[-70.6,41.5]", ""},
+		{"date,x,y,site_lat,site_lon\n2023-04-02,3,4,41.5,-70.6\n", Options{}, "[-70.6,41.5]", ""},
+		{"X,date,Lat,Laenge\n1,2023-04-02,41.5,70.6\n", Options{}, "", "--lon and --lat"},
+		{"date,Long,Lat,Lon_dec\n2023-04-02,12,41.5,-70.6\n", Options{}, "", "--lon and --lat"},
+		{"date,x,y\n2023-04-02,3,4\n", Options{}, "[3,4]", ""},
+	})
+}
+
+func TestWhatStandsBesidePropertiesIsRead(t *testing.T) {
+	feature := func(member string) string {
+		return `{"type":"Feature","geometry":null,` + member + `,"properties":{"created":"2024-05-05"}}` + "\n"
+	}
+	checkReadings(t, func(r gjson.Result) string {
+		return showTime(r) + r.Get("geometry.coordinates").Raw + r.Get("assets").Raw + r.Get("links").Raw
+	}, []reading{
+		{`{"lat":37,"lon":-76,"date":"1999-06-01","properties":{"updated":"2024-05-05"}}` + "\n", Options{}, "1999-06-01[-76,37]", ""},
+		{feature(`"time":{"date":"1999-06-01"}`) + feature(`"time":{"interval":["1999-06-01",".."]}`), Options{}, "1999-06-01|1999-06-01..9999-12-31", ""},
+		{feature(`"assets":{"a":{"href":null,"title":null}},"links":[{"href":null},{"rel":"a","href":"b"}]`), Options{}, `2024-05-05{}[{"rel":"a","href":"b"}]`, ""},
+		{`{"last_updated":"2024-01-01","results":[{"id":"a","date":"2020-01-01"}]}` + "\n", Options{}, "", `"results" seems to hold the records`},
+	})
+}
+
+func TestNumbersAreReadByTheirColumn(t *testing.T) {
+	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.n").Raw }, []reading{
+		{"date;n\n2023;1.250\n2023;980\n2023;1.250.000\n", Options{}, "1250|980|1250000", ""},
+		{"date;lat;lon;n\n2023;54,3;10,1;1.250\n2023;54,3;10,1;980\n", Options{}, "1250|980", ""},
+		{"date\tnets\tn\n2023\t1,2\t1,250\n2023\t2,5\t980\n", Options{}, "980", "--decimal-mark"},
+		{"date;n\n2023;2,5\n2023;1\n2023;1 250,5\n", Options{}, "2.5|1|1250.5", ""},
+		{"date,lat,lon,n\n2023,\"54,3\",\"10,1\",\"3,5\"\n", Options{}, "3.5", ""},
+		{"date,lat,lon,n\n2023,54.3,10.1,\"3,5\"\n", Options{}, `"3,5"`, ""},
+		{"date,n\n2023,\"5,250\"\n2023,980\n", Options{}, "5250|980", ""},
+		{"date;n\n2023;1.250\n2023;2.375\n", Options{}, "1.250|2.375", ""},
+		{"date;n\n2023;1,2\n2023;1,2,3\n", Options{}, `"1,2"|"1,2,3"`, ""},
+		{"date,n\n2023,192.168.100.200\n", Options{}, `"192.168.100.200"`, ""},
+		{"date,n\n2023,5.0E-4\n2023,1.2E7\n2023,1.5e-005\n2023,3E-4\n2023,1.0e999\n", Options{}, `5.0E-4|1.2E7|1.5e-005|3E-4|"1.0e999"`, ""},
+		{"date,n\n2023,1E5\n2023,3E-4\n", Options{}, `"1E5"|"3E-4"`, ""},
+		{"date;n\n2023;1,250\n", Options{DecimalMark: "point"}, "1250", ""},
+		{"date;n\n2023;1,250\n", Options{DecimalMark: "comma"}, "1.250", ""},
+	})
+}
