@@ -91,6 +91,17 @@ SHAPES = {
     "empty": ("SRID=4326;POLYGON EMPTY", None),
 }
 
+# Shapes whose edges are not straight in degrees, each with a place that it covers and one that it does not.
+SEAMLESS = {
+    "fiji": ("'POLYGON((179 -17,-179 -17,-179 -16,179 -16,179 -17))'::geography", "-179.5 -16.5", "0 -16.5"),
+    "split": ("'MULTIPOLYGON(((179 1,180 1,180 2,179 1)),((-179 1,-180 1,-180 2,-179 1)))'::geography", "-179.9 1.2", "0 1.2"),
+    "ocean": ("'POLYGON((-60 45,-10 45,-35 30,-60 45))'::geography", "-35 47", "-35 48"),
+    "mixed": ("'GEOMETRYCOLLECTION(POINT(1 2),POLYGON((0 80,120 80,-120 80,0 80)))'::geography", "179 88", "60 82"),
+    "pole": ("ST_MakeEnvelope(-500000, -500000, 500000, 500000, 3031)", "63 -88", "0 -85"),
+    "sector": ("ST_MakeEnvelope(0, -500000, 500000, 0, 3031)", "135 -89.9", "-45 -89.9"),
+    "mercator": ("ST_Transform(ST_MakeEnvelope(-180, -80, 180, 80, 4326), 3857)", "0 0", "0 81"),
+    "nad83": ("ST_MakeEnvelope(-170, 10, 170, 20, 4269)", "0 15", "179 15"),
+}
 
 # For each kind of changed column, its type and what a write sets it to.
 STAMPS = {
@@ -134,6 +145,10 @@ def set_up() -> None:
         INSERT INTO log SELECT n, 'first', timestamptz '2020-01-01Z' + n * interval '7 h', 'POINT(-76 37)', now() - interval '1 day' FROM generate_series(1, 2000) n;
         CREATE TABLE frail AS SELECT 'f' || n AS id, date '2020-01-01' AS date, -76.5 AS lon, 37.5 AS lat, 1 AS divisor
             FROM generate_series(1, 900) n""")
+    for kind in ("geometry", "geography"):
+        rows = ", ".join(f"('{name}', {shape})" for name, (shape, _, _) in SEAMLESS.items() if shape.endswith("geography") == (kind == "geography"))
+        sql(f"CREATE TABLE {kind}_seams AS SELECT id, g, date '2020-01-01' AS date, timestamptz 'infinity' AS end_date FROM (VALUES {rows}) v (id, g)")
+        follow(f"{kind}-seams", f"SELECT * FROM {kind}_seams")
     follow("shapes", "SELECT * FROM shapes; ", "time = 'seen'")
     follow("log", "SELECT * FROM log -- all of it", "changed_column = 'changed'")
     follow("frail", "SELECT id, date, lon, lat, 1 / divisor AS depth FROM frail")
@@ -145,6 +160,14 @@ def set_up() -> None:
 
 
 def check_shapes() -> None:
+    until("seamless shapes load", lambda: len(records("geometry-seams") | records("geography-seams")) == len(SEAMLESS))
+    for name, record in (records("geometry-seams") | records("geography-seams")).items():
+        polygons = [p for g in record["geometry"].get("geometries", [record["geometry"]]) for p in {"Polygon": [g["coordinates"]], "MultiPolygon": g["coordinates"]}.get(g["type"], [])]
+        for place, want in zip(SEAMLESS[name][1:], (1, 0)):
+            x, y = map(float, place.split())
+            edges = [edge for polygon in polygons for ring in polygon for edge in zip(ring, ring[1:])]
+            assert sum((a[1] > y) != (b[1] > y) and x < a[0] + (y - a[1]) / (b[1] - a[1]) * (b[0] - a[0]) for a, b in edges) % 2 == want, (name, place)
+        assert record["properties"]["end_datetime"].startswith("9999-"), record["properties"]
     until("shapes load", lambda: len(records("shapes")) == len(SHAPES) + 3)
     found = records("shapes")
     assert all(found[name]["geometry"] == want for name, (_, want) in SHAPES.items()), found

@@ -63,7 +63,7 @@ page of more.`,
 	o.add(cmd)
 	f.BoolVar(&o.print, "print", false, "print every record as a line of JSON, and load nothing")
 	f.StringVar(&o.Sheet, "sheet", "", "the `name` of a workbook's sheet (default the first that is visible)")
-	f.StringVar(&o.ID, "id", "", "the `column` of ids")
+	f.StringVar(&o.ID, "id", "", "the `column` of ids, or none")
 	f.StringVar(&o.IDPrefix, "id-prefix", "", "begin every id with this `text`, to keep it apart from those of other files")
 	f.StringVar(&o.Time, "time", "", "the `column` of dates or times")
 	f.StringVar(&o.TimeOfDay, "time-of-day", "", "the `column` of times of day that go with those dates, or none")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -25,7 +26,7 @@ func (o *importOptions) download(ctx context.Context, name string) (*importer.Im
 	}
 	var im *importer.Import
 	fetched, err := remote.Web(ctx, file, name)
-	if err == nil {
+	if err = cmp.Or(err, fetched.CheckSystem(o.AssumeWGS84)); err == nil {
 		im, err = importer.OpenCopy(ctx, file, o.Options)
 	}
 	if err != nil {

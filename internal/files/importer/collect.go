@@ -156,7 +156,7 @@ func (c *collector) assignID(f *feature, line int) error {
 		}
 	}
 	if first > 0 {
-		f.err = fmt.Errorf("%w: the row on line %d has it too, and is the one loaded", errDuplicate, first)
+		f.err = fmt.Errorf("%w: the row on line %d has it too, and is the one loaded; --id names another column, or none", errDuplicate, first)
 	}
 	return err
 }

@@ -58,6 +58,7 @@ func (c *converter) convert(r *row) (f feature) {
 		f.collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
 	} else if f.err = c.readID(&f); f.err == nil {
 		c.dropNaN()
+		c.item.resolveLinks(c.Fetched.PageAt(r.line))
 		f.err = c.writeRest(&f, r)
 	}
 	if f.err != nil || c.surelyValid(r, &f) {

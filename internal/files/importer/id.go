@@ -90,6 +90,9 @@ func plainNumber(text string) (number string, ok bool) {
 // In an extension of a Darwin Core archive, id is the event's: so it yields if it repeats and occurrenceID does not.
 // It judges by the whole file, so that the order of the rows does not matter.
 func (im *Import) chooseID(ctx context.Context, s *sample) (string, error) {
+	if im.options.ID == noColumn && !slices.Contains(s.names, noColumn) {
+		return "", nil
+	}
 	named, occurrence := s.find("id", nil), s.find("occurrenceid", nil)
 	mayYield := named != "" && occurrence != "" && im.options.ID == "" && !s.isExported()
 	if name := cmp.Or(im.options.ID, named); name != "" && !mayYield || s.isTable && s.find(idNames, nil) == "" {

@@ -74,14 +74,14 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	}
 	l.hasAccess = slices.ContainsFunc(s.names, bearsOnAccess)
 	s.names = slices.DeleteFunc(slices.Clone(s.names), sources.IsAccess) // an embargo is not the record's time
-	l.idNamed, l.textNamed = o.ID != "", len(o.Text) > 0
 	if l.id, err = im.chooseID(ctx, s); err != nil {
 		return err
 	}
+	l.idNamed, l.textNamed = o.ID != "" && l.id != "", len(o.Text) > 0
 	if err := l.checkWrapper(s, o); err != nil {
 		return err
 	}
-	if err := l.times.choose(s, o, func() *dates.Evidence { return &im.survey().times }); err != nil {
+	if err := l.times.choose(s, o, l.id, func() *dates.Evidence { return &im.survey().times }); err != nil {
 		return err
 	}
 	if err := l.position.choose(s, o, im.survey); err != nil {

@@ -92,7 +92,7 @@ func (s *sample) resolve(o *Options) error {
 		switch {
 		case at >= 0:
 			*c.name = s.names[at]
-		case *c.name == noColumn && isOneOf(c.flag, "time-of-day end end-time-of-day"):
+		case *c.name == noColumn && (isOneOf(c.flag, "time-of-day end end-time-of-day") || c.flag == "id" && !s.hasMember("id")):
 		case c.flag == "id" && *c.name == "id" && s.hasMember("id"):
 			*c.name = ""
 		default:

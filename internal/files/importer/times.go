@@ -40,6 +40,7 @@ type timeLayout struct {
 	forIDs  dates.Reader
 	undated *record.Span
 
+	id        string // the column of ids, which says nothing of the time unless its name does
 	orderNote string
 }
 
@@ -65,12 +66,12 @@ type timeColumn struct {
 }
 
 // choose looks for a time of day and an end only if no flag names the time.
-func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence) error {
+func (t *timeLayout) choose(s *sample, o *Options, id string, survey func() *dates.Evidence) error {
 	column, undated, err := o.timeColumn()
 	if err != nil {
 		return err
 	}
-	*t = timeLayout{start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, undated: undated, exported: s.isExported()}
+	*t = timeLayout{id: id, start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, undated: undated, exported: s.isExported()}
 	if t.start == "" {
 		if err := t.findStart(s); err != nil {
 			return err

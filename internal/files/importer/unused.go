@@ -35,7 +35,7 @@ func saysOnly(name, words, other string) bool {
 
 // unused returns the columns that give no part of the time, and that suit.
 func (t *timeLayout) unused(s *sample, suits func(name string) bool) []string {
-	used := append(t.columns(), t.dayOfYear, t.dayAndMonth, t.minute, t.second, t.endMonth, t.endDay)
+	used := append(t.columns(), t.id, t.dayOfYear, t.dayAndMonth, t.minute, t.second, t.endMonth, t.endDay)
 	return s.filter(func(name string) bool { return !slices.Contains(used, name) && suits(name) })
 }
 

@@ -110,3 +110,11 @@ func TestNumbersAreReadByTheirColumn(t *testing.T) {
 		{"date;n\n2023;1,250\n", Options{DecimalMark: "comma"}, "1.250", ""},
 	})
 }
+
+func TestAColumnNamedIDNeedNotGiveIDs(t *testing.T) {
+	const track = "id,date\nseal,2020-01-01\nseal,2020-01-02\n"
+	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.id").Str }, []reading{
+		{track, Options{}, "", "--id names another column, or none"},
+		{track, Options{ID: "none"}, "seal|seal", ""},
+	})
+}

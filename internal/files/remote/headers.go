@@ -45,3 +45,12 @@ func totalIn(header http.Header) (total int) {
 	}
 	return total
 }
+
+// otherSystemIn returns the coordinate system that a reply's headers name, unless it is CRS84 or the like.
+func otherSystemIn(header http.Header) string {
+	system := strings.Trim(header.Get("Content-Crs"), "<> ")
+	if upper := strings.ToUpper(system); strings.Contains(upper, "CRS84") || strings.Contains(upper, "CRS83") {
+		return ""
+	}
+	return system
+}

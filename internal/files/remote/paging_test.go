@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ func TestPagesOfAnyFormAreFollowedByTheirHeaders(t *testing.T) {
 			}
 			fmt.Fprint(w, strings.ReplaceAll(form, "#", strconv.Itoa(n)))
 		})
-		if err != nil || got != (Fetched{Pages: pages, Total: pages}) || strings.Count(text, "row") != pages || strings.Count(text, "\n") < pages-1 || strings.Count(text, "id,n") > 1 {
+		if err != nil || !reflect.DeepEqual(got, Fetched{Pages: pages, Total: pages, places: got.places}) || strings.Count(text, "row") != pages || strings.Count(text, "\n") < pages-1 || strings.Count(text, "id,n") > 1 {
 			t.Errorf("%q gave %+v, %v and %.100q", form, got, err, text)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/stall"
 )
@@ -85,13 +86,16 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 			from += fmt.Sprintf(" WHERE %s = ANY ('{%s}'::bigint[])", h.group, strings.Join(changed, ","))
 		}
 	}
-	out := bufio.NewWriterSize(w, 1<<16)
+	out, shapes := bufio.NewWriterSize(w, 1<<16), shapePaths(columns)
 	rows := conn.ExecParams(ctx, fmt.Sprintf("SELECT (%s)::text, %s, 1, %s%s%s", selectJSON(columns), h.group, h.hash, from, rewritten), nil, nil, nil, nil)
 	for rows.NextRow() {
 		if rows.Values()[0] == nil {
 			return nil, errors.New("a table of the query was reloaded or altered while it was read")
 		}
-		_, err := fmt.Fprintf(io.MultiWriter(out, watch), "%s\n", rows.Values()[0])
+		row, err := withSeams(rows.Values()[0], shapes)
+		if err == nil {
+			_, err = fmt.Fprintf(io.MultiWriter(out, watch), "%s\n", row)
+		}
 		if err = cmp.Or(err, sums.add(rows.Values()[1:])); err != nil {
 			return nil, err
 		}
@@ -101,6 +105,21 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 }
 
 type column struct{ name, kind string }
+
+func (c column) isShape() bool { return c.kind == "geometry" || c.kind == "geography" }
+
+// shapePaths returns where a row's JSON may have shapes.
+func shapePaths(columns []column) []string {
+	var paths []string
+	for _, c := range columns {
+		if c.isShape() && paths == nil {
+			paths = []string{"geometry"}
+		} else if c.isShape() {
+			paths = append(paths, "properties."+gjson.Escape(c.name))
+		}
+	}
+	return paths
+}
 
 func quoted(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
@@ -138,14 +157,13 @@ func selectJSON(columns []column) string {
 	var values, properties []string
 	footprint := ""
 	for _, c := range columns {
-		name, isShape := quoted(c.name), c.kind == "geometry" || c.kind == "geography"
+		name, isShape := quoted(c.name), c.isShape()
 		value := name
 		switch {
-		case isShape: // one that names no system is taken as WGS 84
-			value = fmt.Sprintf(`CASE WHEN NOT ST_IsEmpty(%[1]s) THEN ST_AsGeoJSON(ST_ForceSFS(
-				CASE ST_SRID(%[1]s) WHEN 0 THEN %[1]s ELSE ST_Transform(%[1]s, 4326) END), 15)::jsonb END`, name+"::geometry")
+		case isShape:
+			value = shapeJSON(name, c.kind == "geography")
 		case c.kind == "timestamptz": // the session's own zone had offsets with seconds, long ago
-			value = fmt.Sprintf(`(to_json(%s AT TIME ZONE 'UTC') #>> '{}') || 'Z'`, name)
+			value = fmt.Sprintf(`(to_json(%s AT TIME ZONE 'UTC') #>> '{}') || CASE WHEN isfinite(%[1]s) THEN 'Z' ELSE '' END`, name)
 		case c.kind == "json": // which may span lines
 			value = name + "::jsonb"
 		}
@@ -161,4 +179,21 @@ func selectJSON(columns []column) string {
 	}
 	return fmt.Sprintf(`SELECT json_build_object('type', 'Feature', 'geometry', r.%s, 'properties', (SELECT row_to_json(p.*) FROM (SELECT %s) p))%s`,
 		footprint, strings.Join(properties, ", "), from)
+}
+
+// shapeJSON returns an expression for a shape in WGS 84. One that names no system is taken as that.
+//
+// An edge that is straight on a globe or a grid is curved in degrees. Pieces of 2 km follow it to about a metre, up to
+// 500 km from a pole. A shape of over 10,000 km gets longer ones, so that it still fits in a record.
+func shapeJSON(name string, onGlobe bool) string {
+	const piece = "greatest(2000, (ST_Length(%[1]s) + ST_Perimeter(%[1]s)) / 5000)"
+	isCurved := "ST_SRID(s.g) NOT IN (0, 4326) AND NOT EXISTS (SELECT FROM spatial_ref_sys WHERE srid = ST_SRID(s.g) AND proj4text LIKE '%=longlat%')"
+	pieces := fmt.Sprintf("ST_Segmentize(%s, "+piece+")", "s.g")
+	if onGlobe {
+		isCurved, pieces = "true", fmt.Sprintf("ST_Segmentize(%s, "+piece+")::geometry", "s.g::geography")
+	}
+	return fmt.Sprintf(`(SELECT CASE WHEN ST_IsEmpty(s.g) THEN NULL
+		WHEN ST_Dimension(s.g) > 0 AND %s THEN ST_AsGeoJSON(ST_Transform(%s, 4326), 11)::jsonb || '{"%s": true}'
+		ELSE ST_AsGeoJSON(CASE ST_SRID(s.g) WHEN 0 THEN s.g ELSE ST_Transform(s.g, 4326) END, 15)::jsonb END
+		FROM (SELECT ST_ForceSFS(q.%s::geometry) AS g OFFSET 0) s)`, isCurved, pieces, seamless, name)
 }

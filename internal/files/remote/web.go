@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,6 +63,33 @@ type Fetched struct {
 	Preceded bool
 	// Anonymous is set if the address has a password, and a redirect led to a server that is not given it.
 	Anonymous bool
+
+	system string // the first that a header names, other than longitude and latitude of WGS 84
+	places []place
+}
+
+// place is where a page came from, and the number of lines before it in the file.
+type place struct {
+	url    *url.URL
+	before int
+}
+
+// PageAt returns the address, without its query, of the page that holds a line of the file, or nil.
+func (f *Fetched) PageAt(line int) *url.URL {
+	after, _ := slices.BinarySearchFunc(f.places, line, func(p place, line int) int { return cmp.Compare(p.before, line) })
+	if after == 0 {
+		return nil
+	}
+	return f.places[after-1].url
+}
+
+// CheckSystem refuses replies whose Content-Crs header says that their coordinates are not GeoJSON's. In EPSG:4326, the latitude comes first.
+func (f *Fetched) CheckSystem(assumeWGS84 bool) error {
+	if f.system == "" || assumeWGS84 {
+		return nil
+	}
+	return fmt.Errorf("the server says that its coordinates are in %.100q, and not longitude and then latitude, as in CRS84. "+
+		"Take crs out of the address, or give --assume-wgs84 to take the numbers as they are", f.system)
 }
 
 // Web writes the file at an address, or every page of an API's answer.
@@ -142,6 +170,7 @@ type download struct {
 	client *http.Client
 	to     *os.File
 	size   int64 // of the pages so far
+	lines  int   // in those pages
 	first  *url.URL
 	// heading is the first line of the first page, unless that is JSON.
 	heading []byte
@@ -204,7 +233,7 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	if err := checkReply(resp); err != nil {
 		return 0, err
 	}
-	size, err = io.Copy(Bounded(d.to, d.size), io.TeeReader(resp.Body, watch))
+	size, err = copyBody(Bounded(d.to, d.size), io.TeeReader(resp.Body, watch), resp)
 	if _, endless := errors.AsType[tooLarge](err); endless {
 		return 0, err
 	} else if err != nil {
@@ -213,6 +242,8 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	r.url = resp.Request.URL // links are relative to where any redirect has led
 	d.linked, d.Total = linkIn(resp.Header, "next"), max(d.Total, totalIn(resp.Header))
 	d.Preceded = d.Preceded || d.Pages == 0 && linkIn(resp.Header, "prev", "previous") != ""
+	d.system = cmp.Or(d.system, otherSystemIn(resp.Header))
+	d.places = append(d.places, place{&url.URL{Scheme: r.url.Scheme, Host: r.url.Host, Path: r.url.Path, RawPath: r.url.RawPath}, d.lines})
 	d.Anonymous = d.Anonymous || d.first.User != nil && !sameServer(d.first, r.url)
 	return size, nil
 }
@@ -266,6 +297,6 @@ func (d *download) keep(size int64) (got kept, _ error) {
 		text = append(text, '\n')
 	}
 	_, err := d.to.WriteAt(text, start)
-	d.size = start + int64(len(text))
+	d.size, d.lines = start+int64(len(text)), d.lines+bytes.Count(text, []byte("\n"))
 	return got, cmp.Or(err, d.to.Truncate(d.size))
 }

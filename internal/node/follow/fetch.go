@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -32,7 +33,7 @@ func (r *reader) open(ctx context.Context) (im *importer.Import, sums *remote.Su
 		}
 		return err
 	})
-	if err == nil {
+	if err = cmp.Or(err, fetched.CheckSystem(r.AssumeWGS84)); err == nil {
 		im, err = importer.OpenCopy(ctx, file, r.options())
 	}
 	if err != nil {
