@@ -17,5 +17,7 @@ FAULTS = [
     Fault("A delete waits only for the lease", "replication/witness/released_lease.go", "return l.at + leaseReach, true", "return l.at + leaseTime, true"),
     Fault("A witness forgets its leases at a start", "replication/witness/released_lease.go", ", {anyProcess, k.openedAt}", ""),
     Fault("A new process needs no new pledge", "replication/witness/released_lease.go", "p.unpledged || p.named && process != p.process", "false"),
+    Fault("A node shows what its absent mirror lacks", "replication/witness/released_outdate.go", "if !s.MirrorNamed ||", "if true ||"),
+    Fault("An outdated mirror's lease is not waited out", "replication/witness/released_outdate.go", "now.Mono + leaseTime", "now.Mono"),
     Fault("A lease is renewed under an old pledge", "replication/witness/released_inquirer.go", "!inForce && !pending || ", "!inForce && !pending && false || "),
 ]

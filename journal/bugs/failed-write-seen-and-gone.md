@@ -7,7 +7,7 @@ The same of a write that is in flight, with no fault, [is cured](reads-went-back
 
 **Cause.** The node applies a write before it ships it, and each machine answers from its own store.
 
-**Fix.** [The register](../register.md): both machines hide a write until the witnesses have it. A mirror that is not paired [still has the bug](#a-mirror-that-is-not-paired), since no cure is possible between the two machines, while either answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
+**Fix.** [The register](../register.md): both machines hide a write until the witnesses have it. A mirror that is not paired needs [another cure](#a-mirror-that-is-not-paired), since none is possible between the two machines, while either answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
 
 - If only the receipt was lost, the mirror may have served the record. So the node must serve it too.
 - If the write was lost, the node sees exactly the same, and so serves it. When the node is down and the mirror is back, the mirror sees what it would have if no write had been tried. It must answer, and has no such record.
@@ -27,7 +27,7 @@ Or both machines could hide a write until the witnesses have it, which needs a s
 
 A pair stays so for as long as one witness runs 0.3.0, which is up to other organisations.
 
-**Tried, and taken out.** The third party after all, but by a pledge and not by the write's position. When a read waits for a write that an absent mirror lacks, the node makes a new pledge, and shows the write 3 s after that is committed.
+**Fix.** The third party after all, but by a pledge and not by the write's position. When a read waits for a write that an absent mirror lacks, the node makes a new pledge, and shows the write 3 s after that is committed.
 Witnesses give no lease under an older pledge, and a mirror gets a pledge only after all earlier writes. Witnesses and mirrors of 0.3.0 do both already, so only the node needs this release.
 
 That meets both objections. The witnesses never hear of the write, so a refill needs no `accept-loss`. And a write that no read has waited for silences nothing.
@@ -39,8 +39,9 @@ That meets both objections. The witnesses never hear of the write, so a refill n
 | No search asks a mirror that is not paired | It would delete about 600 lines. But mirrors would stop answering for the whole upgrade, and each node would take no writes for 40 s |
 | Choose upgraded witnesses, and so pair early | It needs six, and bunches them in the site that upgrades first |
 
-**What it left.** A write that only the node had goes with the node's disk, though a read has shown it. So does one that no witness had, if the mirror's folder goes back. A node of 0.3.0 has the whole bug.
+**What failed.** At first the node did this under every pledge. In seed 289 of `TestUnpaired`, among two members, a clone then found a later pledge that was not `manifest`, and waited for `vouch`.
+So under such a pledge the node makes no new one, and its reads wait until the mirror is back or dropped. The independent tester of clients' records had meanwhile shown the bug on real processes (record-7).
 
-**Why it was taken out.** Seed 289 of `TestUnpaired`. Among two members, a node was cloned, and the original then outdated its mirror by a new pledge. Once the original was killed, the clone found a pledge that its folder lacked.
-That pledge was not `manifest`, so the clone waited for `vouch`, although no machine had been rolled back. Overlooking such a pledge would weaken the check for old copies.
-The story `mirror-lacks-a-write-that-was-shown` went with the cure, and so did the judge's rule that reads go forward at every unpaired archive that has kept its disks.
+**What remains.** A write that only the node had goes with the node's disk, though a read has shown it. So does one that no witness had, if the mirror's folder goes back. A node of 0.3.0 has the whole bug.
+
+**Test.** The story `mirror-lacks-a-write-that-was-shown`. The simulation's judge now holds every archive to reads that go forward, paired or not, unless one of its folders was replaced or copied, or its witnesses were reset.

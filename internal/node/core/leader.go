@@ -43,6 +43,9 @@ func (m *Member) lead() time.Duration {
 	}
 	wait := m.Leader.Tick(m.cfg.Clock())
 	if deadline, pending := m.Answerer.Release(m.cfg.Clock().Mono); pending {
+		if s := m.Leader.Status(); s.Problem != nil && !s.Connecting() {
+			m.Witness.OutdateMirror(m.Store.Seq())
+		}
 		return min(wait, deadline)
 	}
 	return wait
@@ -51,7 +54,10 @@ func (m *Member) lead() time.Duration {
 func (m *Member) standing() mirror.Standing {
 	status := m.Witness.Status()
 	checked := status.Answers && (!status.Paired || m.Register.Status().State.Leads())
-	return mirror.Standing{Checked: checked, Paired: status.Paired, Second: status.Second, Named: status.MirrorNamed, WentBack: status.WentBack, Saves: m.Witness.Stats().Saves}
+	return mirror.Standing{
+		Checked: checked, Paired: status.Paired, Second: status.Second, Named: status.MirrorNamed, ShowsAlone: status.ShowsAlone,
+		WentBack: status.WentBack, Saves: m.Witness.Stats().Saves,
+	}
 }
 
 func (m *Member) mirrorLevel() (level bool, saves uint64) {

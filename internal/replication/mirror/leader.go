@@ -27,6 +27,8 @@ type Standing struct {
 	Second bool
 	// Named says that the pledge names the mirror, or is about to.
 	Named bool
+	// ShowsAlone is the last write that reads may show although the mirror has not confirmed it.
+	ShowsAlone uint64
 	// Paired says that the register brings the mirror its entries. Checked then also says that the node leads.
 	Paired bool
 	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
@@ -86,9 +88,8 @@ type Leader struct {
 	room  atomic.Int64 // as the mirror last reported it
 	hold  hold
 	ended atomic.Pointer[register.Point] // as the mirror last reported it
-	// confirmed is the last batch that the mirror has said it stores, and named says that a Standing has been Named.
+	// confirmed is the last batch that the mirror has said it stores.
 	confirmed atomic.Uint64
-	named     atomic.Bool
 	paired    atomic.Bool // as the last Standing was
 
 	history History // as saved
@@ -153,9 +154,6 @@ func (l *Leader) update(change func(*Status)) {
 
 // Tick handles what was received, and ships what is new. It is also due whenever the Standing or the roster has changed.
 func (l *Leader) Tick(now clock.Instant) time.Duration {
-	if l.cfg.Standing().Named {
-		l.named.Store(true)
-	}
 	l.followPairing()
 	if err := l.recallMirror(); err != nil {
 		l.end(err)

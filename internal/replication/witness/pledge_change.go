@@ -174,13 +174,14 @@ func (w *Witness) propose(now clock.Instant) {
 	pairs := mirror != 0 && w.mayPair()
 	switch {
 	case !w.trusted() || own.Paired || kind == pledge.Manifest && own.Kind != kind || w.mirrorLeases.wantsPledge(own):
-	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && !pairs:
+	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && !pairs && !w.outdatesMirror():
 		w.wishedAt = 0
 		return
 	case !w.reachable(now):
 		return
 	}
 	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror, Paired: pairs}
+	w.outdating.propose(next.Number)
 	if w.mirrorLeases.propose(own, next.Number); pairs {
 		w.pairing, w.unasked = proposed, w.mirrorsInUse() == [3]pledge.MirrorName{} && !w.cfg.Register.Status().Closed
 	}

@@ -29,6 +29,8 @@ type Status struct {
 	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it
 	// once it has every write.
 	MirrorNamed, MirrorDue bool
+	// ShowsAlone is the last write that reads may show although the mirror has not confirmed it.
+	ShowsAlone uint64
 	// Second says that this process has yet to learn that no other runs with its key.
 	Second bool
 	// Defers and Yields are as for a link.Node. A copy of a folder defers from its start, and one that is to accept a loss yields.

@@ -84,6 +84,7 @@ type Witness struct {
 	gate         gate
 	reporter     reporter
 	mirrorLeases mirrorLeases
+	outdating    outdating // mu guards all but its atomic
 	mark         *mark
 	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
 	shownFrom    time.Duration                 // set only by Open
@@ -158,6 +159,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	}
 	w.stepPledge(now)
 	w.stepDrop(now)
+	w.stepOutdating(now)
 	w.stepLease(now)
 	if w.lookAtWards(now); w.phase == checked {
 		w.dueBy(w.wardship.nextLook)

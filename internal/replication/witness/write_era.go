@@ -46,6 +46,7 @@ func (w *Witness) begin(now clock.Instant) {
 		reported, w.withheld = w.told, e.Start
 	}
 	w.reporter.begin(e, w.reportable(reported))
+	w.outdating.done = reported
 }
 
 // reportWithheld lets the witnesses be told of all that the process found on its disk, once the mirror has that.

@@ -1,13 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/model/record"
 )
 
 // Once a search has shown a write, no later one that its archive answers may lack it, even before the acknowledgement.
-// Outside a register, that is promised only while the archive's machines are undisturbed.
+// Outside a register, that is promised only while the archive's machines are undisturbed, or have always had their own disks.
 
 // pairing is the processes that served an archive when a write began.
 type pairing struct{ node, mirror *process }
@@ -25,7 +26,7 @@ func (write *Write) undisturbed() bool {
 	if write.registered {
 		return n.acceptedAt < write.began && n.forgaveAt < write.began
 	}
-	return write.durable && write.Err == nil && n.process != nil && write.pairing == n.pairing() && n.process.mirrorAwayAt < write.began &&
+	return write.durable && n.keptDisks() || write.durable && write.Err == nil && n.process != nil && write.pairing == n.pairing() && n.process.mirrorAwayAt < write.began &&
 		!n.doubled && (n.Mirror == nil || n.Mirror.twin == nil)
 }
 
@@ -55,4 +56,11 @@ func (l *ledger) readForward(id string, since, now time.Duration, fits func(*rec
 		}
 	}
 	return false
+}
+
+// keptDisks reports whether no folder of the archive was ever replaced or copied, and its witnesses were never reset.
+func (n *Node) keptDisks() bool {
+	member, stays := n.world.alliance.Roster.ByArchive(n.Archive)
+	return stays && member.WitnessReset == 0 && !n.restored && !n.doubled && n.acceptedAt == 0 &&
+		!slices.ContainsFunc(n.mirrors, func(m *Node) bool { return m.restored || m.twin != nil })
 }

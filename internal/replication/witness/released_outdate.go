@@ -1,0 +1,68 @@
+package witness
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+)
+
+// A node that is not paired stores a write before its mirror does. If the mirror then goes away, it could come back without that
+// write, and answer. So before a read shows the write, the node outdates the mirror: it makes a new pledge, and waits out the
+// leases under the old one. A mirror gets a pledge only after all earlier writes, and has no lease until then.
+
+// outdating is the owner's state of that.
+type outdating struct {
+	wanted atomic.Uint64 // the last write that a read has waited for
+	// The pledge with this number was proposed after the write proposed. leasesEnd is zero until that pledge is committed.
+	pledge, proposed uint64
+	leasesEnd        time.Duration
+	done             uint64 // the last write that no mirror lacks which can answer
+}
+
+// OutdateMirror says that a read is waiting for the write at seq, and that the mirror is away. Status.ShowsAlone then rises to it.
+func (w *Witness) OutdateMirror(seq uint64) {
+	if w.outdating.wanted.Swap(seq) != seq {
+		w.cfg.Wake()
+	}
+}
+
+func (o *outdating) wantsPledge() bool { return o.wanted.Load() > max(o.proposed, o.done) }
+
+// outdatesMirror reports whether a new pledge is due for that. A copy of the node that found a later pledge of another kind
+// than manifest would wait for its operator. So under such a pledge, as among two members, the reads wait for the mirror.
+func (w *Witness) outdatesMirror() bool {
+	return w.outdating.wantsPledge() && w.state.Own.p.Kind == pledge.Manifest
+}
+
+// propose is called before the pledge with this number is saved.
+func (o *outdating) propose(number uint64) {
+	if o.wantsPledge() {
+		o.pledge, o.proposed, o.leasesEnd = number, o.wanted.Load(), 0
+	}
+}
+
+func (w *Witness) stepOutdating(now clock.Instant) {
+	o := &w.outdating
+	if o.proposed <= o.done || w.state.Own.p.Number < o.pledge {
+		return
+	}
+	if o.leasesEnd == 0 {
+		o.leasesEnd = now.Mono + leaseTime
+	}
+	if now.Mono < o.leasesEnd {
+		w.dueBy(o.leasesEnd)
+	} else {
+		o.done = o.proposed
+	}
+}
+
+// showsAlone returns Status.ShowsAlone. With no witnesses a mirror gets no lease.
+func (w *Witness) showsAlone(s *Status) uint64 {
+	if !s.MirrorNamed || s.Paired || len(w.state.Own.p.Witnesses) == 0 {
+		return math.MaxUint64
+	}
+	return w.outdating.done
+}
