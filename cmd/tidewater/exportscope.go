@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/model/about"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -32,15 +33,21 @@ func (o *exportOptions) fetch(ctx context.Context, job exporter.Job) (_ *exporte
 	for _, archive := range named {
 		job.Search.After = append(job.Search.After, planner.Token{Archive: archive}.String())
 	}
-	described, own, err := o.describeMembers(ctx, job.FirstPatience, false)
+	network, err := o.members(ctx, job.FirstPatience, false)
 	if err != nil {
 		return nil, receipt, err
 	}
 	if o.node.Token != "" {
-		if err := o.node.CheckAllOf(ctx, own); err != nil {
+		if err := o.node.CheckAllOf(ctx, network.Archive); err != nil {
 			return nil, receipt, err
 		}
-		job.Reader = own
+		job.Reader = network.Archive
+	}
+	described := map[string]about.About{}
+	for _, m := range network.Members {
+		if described[m.Archive] = m.About; m.Records > 0 {
+			job.Filled = append(job.Filled, m.Archive)
+		}
 	}
 	job.Members, job.Count = slices.Sorted(maps.Keys(described)), o.countMatches
 	result, err := exporter.Fetch(ctx, job)
@@ -70,23 +77,20 @@ func (o *exportOptions) countMatches(ctx context.Context, search client.Search) 
 	return matches
 }
 
-// describeMembers returns what each member says of itself, and the node's own archive. It waits for a node that is busy, and once begun for one that is away.
-func (o *exportOptions) describeMembers(ctx context.Context, patience time.Duration, begun bool) (_ map[string]about.About, own string, _ error) {
+// members returns what the node knows of each member. It waits for a node that is busy, and once begun for one that is away.
+func (o *exportOptions) members(ctx context.Context, patience time.Duration, begun bool) (schema.Network, error) {
 	network, err := o.node.Network(ctx)
 	for end := time.Now().Add(patience); err != nil && client.MayPass(err, begun) && time.Now().Before(end) && clock.Sleep(ctx, time.Second/2); {
 		network, err = o.node.Network(ctx)
 	}
-	described := map[string]about.About{}
-	for _, m := range network.Members {
-		described[m.Archive] = m.About
-	}
-	return described, network.Archive, err
+	return network, err
 }
 
 func (o *exportOptions) checkNoneLeft(ctx context.Context, before, excluded []string) error {
-	now, _, err := o.describeMembers(ctx, o.retryFor, true)
+	now, err := o.members(ctx, o.retryFor, true)
 	for _, archive := range before {
-		if _, stays := now[archive]; err == nil && !stays && !slices.Contains(excluded, archive) {
+		stays := slices.ContainsFunc(now.Members, func(m schema.Member) bool { return m.Archive == archive })
+		if err == nil && !stays && !slices.Contains(excluded, archive) {
 			return fmt.Errorf("%s left the alliance during the export, and nothing was written; start it over", archive)
 		}
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Each page is of another moment, and nothing looked back.
 
-**Fix.** An export of several pages takes a cursor of `/changes` first. After the last page it takes out every record that changed, and merges in those that still match. An archive that cannot tell its changes counts as missing, unless a search shows that it has no match.
+**Fix.** An export of several pages takes a cursor of `/changes` first. After the last page it takes out every record that changed, and merges in those that still match. An archive that began empty is read anew, since a reader at the start is told of no delete. An archive that cannot tell its changes counts as missing, unless a search shows that it has no match.
 
 **Cost.** The first page is fetched twice, and every member is asked at the end. If anything changed, the spool is written once more. A purge during an export makes it start over. A node of 0.3.0 has no changes, so the receipt lists its archive as `unchecked`.
 

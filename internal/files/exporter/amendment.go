@@ -21,6 +21,7 @@ type amendment struct {
 	size    int64
 	changed map[schema.Deleted]line // zero for a record that is gone
 	dropped map[string]bool         // archives of which no record is to stay
+	reread  []string                // archives of which changed has every match
 }
 
 // rankingBy returns the ranking of a search in an order that is not by relevance.
@@ -58,7 +59,7 @@ func (a *amendment) take(page *client.Changes) error {
 
 // applyTo takes every changed record out of a result, and merges in those that still match.
 func (a *amendment) applyTo(r *Result) error {
-	if len(a.changed)+len(a.dropped) == 0 {
+	if len(a.changed)+len(a.dropped)+len(a.reread) == 0 {
 		return nil
 	}
 	var fresh []line
@@ -71,7 +72,7 @@ func (a *amendment) applyTo(r *Result) error {
 	return r.rewrite(func(add func(string) error) error {
 		err := r.each(func(feature string) (err error) {
 			name := schema.Deleted{Collection: archiveOf(feature), ID: gjson.Get(feature, "id").Str}
-			if _, changed := a.changed[name]; changed || a.dropped[name.Collection] {
+			if _, changed := a.changed[name]; changed || a.dropped[name.Collection] || slices.Contains(a.reread, name.Collection) {
 				return nil
 			}
 			var at query.Position

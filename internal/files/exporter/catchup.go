@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -67,19 +68,22 @@ func (f *fetcher) catchUp(ctx context.Context, pages pager) error {
 	}
 	defer file.Close()
 	a := &amendment{ranking: rankingBy(f.plan.Order, f.Search), file: file, changed: map[schema.Deleted]line{}, dropped: map[string]bool{}}
-	missing, err := f.gather(ctx, pages, a)
+	missing, err := f.gather(ctx, pages, a, f.changesSearch(), f.plan.Since)
+	if err == nil {
+		missing, err = f.rereadNew(ctx, pages, a, missing)
+	}
 	if err != nil {
 		return err
 	}
 	for _, m := range missing {
-		switch known := len(without([]coverage.Missing{m}, f.Missing)) == 0; {
+		switch {
 		case m.Reason == coverage.Unsupported && f.resumed:
 			return f.startOver(m.Archive + " runs a release that cannot tell what has changed since the export began")
 		case m.Reason == coverage.Unsupported:
 			f.Unchecked = append(f.Unchecked, m.Archive)
 		case f.Search.MinCoverage == 1:
 			return fmt.Errorf("not every archive has told what changed during the export, and nothing was written%s", ListMissing(missing))
-		case !known:
+		case !lacks(f.Missing, m.Archive):
 			f.Partial, f.Missing = true, append(f.Missing, m)
 		}
 		if f.resumed { // its records may have been deleted long ago
@@ -89,14 +93,38 @@ func (f *fetcher) catchUp(ctx context.Context, pages pager) error {
 	return a.applyTo(f.Result)
 }
 
+// rereadNew reads anew the archives that may have had no write when the export began. A reader at an archive's start is
+// taken to have none of its records, and so is told of no delete. It adds to the archives that are missing.
+func (f *fetcher) rereadNew(ctx context.Context, pages pager, a *amendment, missing []coverage.Missing) ([]coverage.Missing, error) {
+	for archive := range f.counts {
+		if !slices.Contains(f.plan.Filled, archive) && !lacks(missing, archive) {
+			a.reread = append(a.reread, archive)
+		}
+	}
+	if a.reread == nil {
+		return missing, nil
+	}
+	maps.DeleteFunc(a.changed, func(name schema.Deleted, _ line) bool { return slices.Contains(a.reread, name.Collection) })
+	s := f.changesSearch()
+	s.Collections, s.After = a.reread, nil
+	for _, archive := range a.reread {
+		s.After = append(s.After, planner.Token{Archive: archive}.String())
+	}
+	more, err := f.gather(ctx, pages, a, s, schema.FromStart)
+	return append(missing, more...), err
+}
+
+func lacks(missing []coverage.Missing, archive string) bool {
+	return slices.ContainsFunc(missing, func(m coverage.Missing) bool { return m.Archive == archive })
+}
+
 // startOver fails an export that could not be resumed either.
 func (f *fetcher) startOver(why string) error {
 	return errors.Join(fmt.Errorf("%s, and nothing was written; start it over", why), f.empty())
 }
 
 // gather reads the changes into an amendment. It returns the archives that matter to the export, and have not told theirs.
-func (f *fetcher) gather(ctx context.Context, pages pager, a *amendment) ([]coverage.Missing, error) {
-	s, cursor := f.changesSearch(), f.plan.Since
+func (f *fetcher) gather(ctx context.Context, pages pager, a *amendment, s client.Search, cursor string) ([]coverage.Missing, error) {
 	// A page may have seen a write that the archive's manifest has yet to show. An archive in after is asked all the same.
 	if len(s.Collections) == 0 || slices.Contains(s.Collections, "all") {
 		s.After = nil

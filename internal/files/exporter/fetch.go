@@ -41,8 +41,8 @@ type Job struct {
 	Reader string
 	// Count returns how many matches each archive has, as far as it can soon tell. That only makes the export faster.
 	Count func(context.Context, client.Search) map[string]int64
-	// Members are the alliance's archives as the job begins.
-	Members []string
+	// Members are the alliance's archives as the job begins, and Filled those of them that are known to have records.
+	Members, Filled []string
 	// Spool is the file that gathers the pages, and that Fetch or its Result closes. If it holds some already, the export goes on from those.
 	Spool *os.File
 	// FirstPatience is how long the first page is tried for while the node or an archive that it needs is away, and Patience any other.
@@ -56,6 +56,7 @@ type Job struct {
 type plan struct {
 	Search  string // as conditions gives it
 	Members []string
+	Filled  []string
 	Reader  string
 	// Since is a cursor of the changes from before the first page. It is empty if there is one page, or the node gives none.
 	Since string
@@ -168,7 +169,7 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 		return err
 	}
 	n, rest := noteOf(everything, page), everything
-	n.Plan = &plan{Search: conditions(f.Search), Reader: f.Reader, Since: since, Members: f.Members}
+	n.Plan = &plan{Search: conditions(f.Search), Reader: f.Reader, Since: since, Members: f.Members, Filled: f.Filled}
 	if rankingFor(f.Search.Q, f.Search.Stem, page.Next) == nil {
 		rest.Cursor = page.Next
 	} else {

@@ -15,6 +15,7 @@ func TestAMirrorOfAReleasedNodeAgreesOnItsLastPointAfterRestarts(t *testing.T) {
 	r, written, mirror := rand.New(rand.NewPCG(1, 1)), new(model), new(diary)
 	mirror.open(t, vfs.NewMem())
 	for range 3 {
+		mirror.cfg.Process = r.Uint64() | 1
 		written.apply(t, node, randomBatch(r))
 		commits, _, err := node.AppendCommits(nil, mirror.Seq(), node.Seq(), 1<<20)
 		must(t, err)

@@ -64,3 +64,22 @@ func TestAResumedExportIsOfOneReaderAndOfThePresent(t *testing.T) {
 	a.expect(0, "1299 records", "export", "-o", "all.geojson", "--resume")
 	a.wantSameExport("all.geojson", "export", "--archive", "a0000,a0001")
 }
+
+func TestAnExportLacksADeletedRecordOfAnArchiveThatBeganEmpty(t *testing.T) {
+	t.Parallel()
+	members := startMembers(t, 3)
+	a, empty := members[1], members[0]
+	a.put(numbered(dated, 1000, 2200))
+	hasCursor := false
+	write := sync.OnceFunc(func() { empty.put(numbered(dated, 2200, 2202)) })
+	export := []string{"export", "--archive", "a0000,a0001", "-o", "all.geojson"}
+	a.behind(func(body string) bool {
+		if hasCursor {
+			write()
+		}
+		hasCursor = hasCursor || strings.Contains(body, `"min_coverage":0`) && !strings.Contains(body, "sortby")
+		return !isLaterPage(body)
+	}).expect(1, "--resume", append(export, "--retry-for", "2s")...)
+	empty.expect(0, "", "delete", "--id", "r2200")
+	a.expect(0, "1201 records", append(export, "--resume")...)
+}
