@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"io"
 	"log/slog"
 	"os"
@@ -40,6 +41,8 @@ func runHosted(ctx context.Context, dir string, logTo io.Writer) {
 			if _, runs := kept.LoadOrStore(folder, nil); !runs {
 				running.Go(func() {
 					defer kept.Delete(folder)
+					ctx, stop := whileMember(ctx, dir, log.With("dir", folder))
+					defer stop()
 					keepHosted(ctx, folder, logTo, log)
 				})
 			}
@@ -49,6 +52,33 @@ func runHosted(ctx context.Context, dir string, logTo io.Writer) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// whileMember returns a context that ends once the node in dir knows that a steward has removed it. Its operator could
+// otherwise go on searching through a mirror that it hosts.
+func whileMember(ctx context.Context, dir string, log *slog.Logger) (context.Context, context.CancelFunc) {
+	const poll = 3 * time.Second
+	ctx, stop := context.WithCancel(ctx)
+	look := func() {
+		key, unread := config.ReadKey(filepath.Join(dir, config.KeyFile))
+		if members, err := rosterIn(dir); unread == nil && err == nil && members.Removed(key.Public().(ed25519.PublicKey)) {
+			log.Error("a removed member hosts no mirror: its archive must drop this one, and a steward must run remove-mirror")
+			stop()
+		}
+	}
+	look()
+	go func() {
+		for clock.Sleep(ctx, poll) {
+			look()
+		}
+	}()
+	return ctx, stop
+}
+
+// rosterIn returns the roster of the node in dir, which may be running.
+func rosterIn(dir string) (*roster.Roster, error) {
+	seed, _ := vfs.ReadFile(vfs.OS(dir), config.RosterFile) // Peek fails without it
+	return roster.Peek(vfs.OS(dir), seed)
 }
 
 // keepHosted starts a mirror whenever it has ended, until ctx does or its folder is gone.
@@ -100,9 +130,8 @@ func whileHosted(ctx context.Context, dir string, input io.Reader) context.Conte
 // it has no link to any member, and may have none to its node.
 func learnFromHost(ctx context.Context, dir string, m *node.Mirror) {
 	hosted := filepath.Dir(filepath.Clean(dir))
-	for host := vfs.OS(filepath.Dir(hosted)); filepath.Base(hosted) == config.HostedDir && !m.Admitted() && clock.Sleep(ctx, hostedPoll); {
-		seed, _ := vfs.ReadFile(host, config.RosterFile) // Peek fails without it
-		if members, err := roster.Peek(host, seed); err == nil {
+	for filepath.Base(hosted) == config.HostedDir && !m.Admitted() && clock.Sleep(ctx, hostedPoll) {
+		if members, err := rosterIn(filepath.Dir(hosted)); err == nil {
 			m.CatchUp(members)
 		}
 	}

@@ -42,6 +42,7 @@ type Mirror struct {
 	// twinUnchecked is as in peer.Config.
 	twinUnchecked bool
 	opened        time.Time
+	tokens        tokenNews
 
 	rosterChanged chan struct{}
 	stop          context.CancelCauseFunc // ends Run
@@ -74,8 +75,8 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 		m.twinUnchecked = !checked
 	}
 	m.archive, m.core.NoClients = m.core, cfg.Clients() == ""
-	m.partner = newPartner(mirror.Keys{Own: cfg.Key, Other: cfg.NodeKey.Key()}, &m.core.Follower.Port, &m.core.Errands, func() {})
-	m.core.Errands.Handle(mirror.ShareTokens, func(body []byte, reply func([]byte, error)) { reply(nil, m.takeTokens(body)) })
+	m.partner = newPartner(mirror.Keys{Own: cfg.Key, Other: cfg.NodeKey.Key()}, &m.core.Follower.Port, &m.core.Errands, m.hearNode)
+	m.core.Errands.Handle(mirror.ShareTokens, m.receiveTokens)
 	m.metrics.RegisterMetricsWriter(m.writeMetrics)
 	if m.line, err = cpu.NewLine(); err != nil {
 		return nil, err
@@ -219,7 +220,7 @@ func (m *Mirror) Ready() error {
 		return err
 	case f == nil || !f.mesh.Introduced():
 		return errors.New("connecting to the members")
-	case m.clients.Current().WriteToken == "" && m.partner.errands.Up():
+	case !m.nodeSharesTokens() && m.partner.errands.Up():
 		return errors.New("waiting for the node's tokens")
 	}
 	return nil

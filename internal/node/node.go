@@ -234,6 +234,10 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	if n.member.Leader != nil {
 		group.Go(func() error {
+			n.logTokens(ctx)
+			return nil
+		})
+		group.Go(func() error {
 			n.partner.keep(ctx, (*mirror.Link).Dial, mirrorDialer(n.cfg))
 			return nil
 		})

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
@@ -77,25 +74,6 @@ func dialFrom(listen string, addr func() string) mirror.Dialer {
 			return nearby.Dial(ctx, to)
 		default:
 			return anywhere.Dial(ctx, to)
-		}
-	}
-}
-
-// tokenSharer returns a function that sends the node's tokens to its mirror, unless that has them.
-func tokenSharer(cfg *config.Config, errands *mirror.Errands) func() {
-	type sharing struct {
-		link   uint64
-		tokens *config.Credentials
-	}
-	var shared atomic.Value
-	return func() {
-		if next := (sharing{errands.Link(), cfg.Current()}); shared.Load() != next {
-			body, _ := cbor.Marshal(cfg.Tokens()) // strings always encode
-			errands.Call(mirror.ShareTokens, func(_ []byte, err error) {
-				if err == nil {
-					shared.Store(next)
-				}
-			}, body)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/subtle"
 	"net"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/node"
 	"tidewater/internal/node/port"
 )
 
@@ -20,6 +22,9 @@ const requireTokenHeader = "Tidewater-Require-Token"
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		port.NoWrite(r)
+		if err := s.confirmToken(r); err != nil {
+			return err
+		}
 		switch {
 		case len(r.Header[requireTokenHeader]) > 0 && !s.hasToken(r):
 			return unauthorized(w, "this node does not know that token: give a reader token or the write token of this node, or none if it needs none")
@@ -57,7 +62,28 @@ func (s *server) validToken(r *http.Request) string {
 	if given == "" || !matches(current.WriteToken) && !slices.ContainsFunc(current.ReaderTokens, matches) {
 		return ""
 	}
+	if mirror, is := s.node.(tokenBorrower); is && mirror.Revoked(given) {
+		return ""
+	}
 	return given
+}
+
+// tokenBorrower is a Node whose tokens are another machine's, and can be revoked there.
+type tokenBorrower interface {
+	ConfirmTokens(context.Context) error
+	Revoked(token string) bool
+}
+
+var _ tokenBorrower = (*node.Mirror)(nil)
+
+// confirmToken refuses a request whose token may have been revoked without this machine's knowledge.
+func (s *server) confirmToken(r *http.Request) error {
+	if mirror, is := s.node.(tokenBorrower); is && s.hasToken(r) {
+		if err := mirror.ConfirmTokens(r.Context()); err != nil {
+			return problemf(http.StatusServiceUnavailable, "%v", err)
+		}
+	}
+	return nil
 }
 
 // forMonitors is forReaders at a node. A mirror's metrics have never needed a token.
@@ -92,7 +118,10 @@ func (s *server) forOwnArchive(next handler, flags ...string) handler {
 // forOperator admits only the holder of the write token.
 func (s *server) forOperator(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if !sameToken(bearer(r), s.cfg.Current().WriteToken) {
+		if err := s.confirmToken(r); err != nil {
+			return err
+		}
+		if !sameToken(bearer(r), s.cfg.Current().WriteToken) || !s.hasToken(r) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return problemf(http.StatusUnauthorized, "this needs the node's write token, as Authorization: Bearer TOKEN")
 		}

@@ -9,6 +9,7 @@ import (
 )
 
 // An embargo ends by an entry of the log, which moves the archive's clock past it. Whichever machine leads writes that.
+// Such an entry also takes back a clock that is ahead.
 
 const (
 	// lapseGap is the least time between two such entries, so that many embargoes share one.
@@ -20,7 +21,7 @@ const (
 // ErrOldMirror refuses a record with a visibility or an embargo, since a mirror of an earlier release would show it to anyone.
 var ErrOldMirror = errors.New("a record can have a visibility or an embargo, or be forwarded, only once the archive's mirror runs this release, and has connected")
 
-var errOverdue = errors.New("an embargo has ended, and the archive answers for its records again once it can take a write")
+var errOverdue = errors.New("an embargo has ended, or a clock is wrong. The archive answers for its records again once other members confirm the time, and it can take a write")
 
 // lapser is the state of the Lapsing task.
 type lapser struct {
@@ -32,15 +33,20 @@ type lapser struct {
 func (r *replica) lapse(archive Archive) time.Duration {
 	l, now := &r.lapser, r.cfg.Clock()
 	if l.write == nil {
-		until := r.Publisher.Until()
-		switch left := min(int64(until)-now.Wall, lapsePoll.Microseconds()); {
+		until, set := r.Publisher.Until(), r.Store.Clock()
+		switch next := r.nextClock(set); {
+		case next < set:
 		case until == 0:
-			return Idle
-		case until <= r.Store.Clock():
+			return lapsePoll
+		case until <= set:
 			r.cfg.Wake(Summarising)
 			return lapseGap
-		case left > 0:
-			return time.Duration(left) * time.Microsecond
+		case next < until && int64(until) <= now.Wall: // for the neighbours to confirm
+			return lapseGap / 10
+		case next < until:
+			return time.Duration(min(int64(until-next), lapsePoll.Microseconds())) * time.Microsecond
+		}
+		switch {
 		case now.Mono < l.nextAt:
 			return l.nextAt - now.Mono
 		case archive.Route() == There:

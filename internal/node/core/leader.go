@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/witness"
 )
@@ -34,6 +35,18 @@ func (m *Member) openLeader() error {
 	})
 	m.Leader.Serve(m.Register)
 	return err
+}
+
+// disowned reports whether a machine of this archive is neither the node nor the mirror in its settings. A steward's word alone gives it no rights.
+func (m *Member) disowned(id wire.MachineID) bool {
+	if id.Member() != m.Self.ID || id == m.Machine {
+		return false
+	}
+	if m.cfg.Mirror == nil {
+		return true
+	}
+	named, admitted := m.cfg.Chain.Current().MachineOf(m.cfg.Mirror)
+	return !admitted || id != named
 }
 
 // lead is the Mirroring task: it ships to the mirror, and sends the replies that waited for its receipts.

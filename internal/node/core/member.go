@@ -120,6 +120,8 @@ type Member struct {
 	told       told
 	answeredAt atomic.Int64 // see pairReady
 	wasReady   atomic.Bool
+
+	toldOfOldMirror atomic.Bool
 }
 
 // Open reads a member's disk. Nothing happens until its tasks are run.
@@ -137,12 +139,13 @@ func Open(cfg Config) (_ *Member, err error) {
 
 	m := &Member{Self: *self, Planning: newPlanning(self.ID.FirstMachine(), cfg.Chain), replica: replica{cfg: cfg, archive: self.Archive}, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.errands, m.stager = &m.Errands, mirror.NewStager(&m.Errands, func() *store.Store { return m.Store }, cfg.Background)
+	m.today = func() gossip.Today { return todayAt(&m.Planning, cfg.Chain, cfg.Clock()) }
 	if err := mirror.FinishCopy(cfg.Data); err != nil {
 		return nil, fmt.Errorf("finishing a copy from the mirror: %w", err)
 	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, Forwarded: cfg.Forwarded,
+		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, NextClock: m.nextClock, Forwarded: cfg.Forwarded,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
@@ -165,7 +168,7 @@ func Open(cfg Config) (_ *Member, err error) {
 			return m.Witness.Leased(now) && (!m.paired() || m.Register.Status().Leased(now))
 		},
 		FirstEra: func() manifest.Era { return m.Witness.FirstEra() },
-		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising), WakeLapse: waker(Lapsing), Clock: cfg.Clock,
+		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising), WakeLapse: waker(Lapsing), Clock: m.archiveClock,
 	}, cfg.Clock())
 	err = m.openGossip(&m.cfg, gossip.Config{Chain: cfg.Chain, Publisher: m.Publisher, Rand: newRand(), RosterChanged: m.rosterChanged, Restarts: m.restarts})
 	if err != nil {
@@ -178,7 +181,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
-		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
+		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorExposes: m.mirrorExposes,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
@@ -199,12 +202,13 @@ func Open(cfg Config) (_ *Member, err error) {
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
+		Disowned: m.disowned, Today: m.latestToday,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
-	m.openPlanner(&m.cfg, net, m.judgeSelf, newRand())
+	m.openPlanner(&m.cfg, net, m.judgeSelf, m.disowned, newRand())
 	m.openShelver(cfg.Mirror, m.authority, m.NewWrite)
 	return m, nil
 }

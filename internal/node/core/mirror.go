@@ -234,7 +234,7 @@ func (m *Mirror) holdsWrite(s *serving, era, seq uint64) bool {
 type host struct{ *Mirror }
 
 func (h host) Opened(opened *store.Store) {
-	cfg, s := &h.cfg, &serving{replica: replica{cfg: h.cfg, archive: h.archive, Store: opened, catchUp: h.CatchUp, errands: &h.Errands, stager: h.stager}}
+	cfg, s := &h.cfg, &serving{replica: replica{cfg: h.cfg, archive: h.archive, Store: opened, catchUp: h.CatchUp, errands: &h.Errands, stager: h.stager, today: h.today}}
 	net, admit := cfg.Net, admission.New(admission.Nobody, h.members)
 	if seat := h.seat.Load(); seat != nil {
 		net, admit = seat.net, seat.Admission
@@ -245,7 +245,7 @@ func (h host) Opened(opened *store.Store) {
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
-		Admission: admit,
+		Admission: admit, Today: s.latestToday,
 	})
 	s.gate = answer.NewGate(s.Answerer, s.pendingAtMirror, func() { cfg.Wake(Showing) })
 	old := h.serving.Load()

@@ -97,7 +97,7 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 		return nil, err
 	}
 	s.net = s.withLoopback(m.cfg.Net, m.Receive)
-	s.openPlanner(&m.cfg, s.net, m.judgeOwn, random(2))
+	s.openPlanner(&m.cfg, s.net, m.judgeOwn, nil, random(2))
 	hasView := func() bool { return s.rest.wake(m.cfg.Clock().Mono) && s.Gossip.Heard() }
 	s.deputy = planner.NewDeputy(s.Planner, hasView, func() { m.cfg.Wake(Gossiping) })
 	return s, nil

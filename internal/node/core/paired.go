@@ -94,7 +94,7 @@ func (m *Mirror) pair(s *serving) error {
 		MayVouch: func(now clock.Instant) bool { return s.Register.Status().Leased(now) },
 		FirstEra: func() manifest.Era { return m.lineage.Load().FirstEra() },
 		Wake:     func() { cfg.Wake(Gossiping) }, WakeMaintain: func() { cfg.Wake(Summarising) },
-		WakeLapse: func() { cfg.Wake(Lapsing) }, Clock: cfg.Clock,
+		WakeLapse: func() { cfg.Wake(Lapsing) }, Clock: s.archiveClock,
 	}, cfg.Clock())
 	current := func() *roster.Roster { return m.Chain().Current() }
 	err := s.openRegister(owner, m.seeds.Uint64()|1, m.Follower, current, func(era, seq uint64) bool { return m.holdsWrite(s, era, seq) })

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/record"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/gossip"
@@ -41,10 +42,11 @@ func (p *Planning) openGossip(cfg *Config, g gossip.Config) (err error) {
 	return nil
 }
 
-func (p *Planning) openPlanner(cfg *Config, net wire.Net, judgeSelf func(*manifest.Pruner) (manifest.Judgement, bool), random *rand.Rand) {
+func (p *Planning) openPlanner(cfg *Config, net wire.Net, judgeSelf func(*manifest.Pruner) (manifest.Judgement, bool), disowned func(wire.MachineID) bool, random *rand.Rand) {
 	p.Planner = planner.New(planner.Config{
 		Self: p.Machine, View: p.View, Layers: p.Gossip.Layers(), Net: net, JudgeSelf: judgeSelf, Lag: cfg.Lag, Rand: random,
 		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: p.Admission, Clock: cfg.Clock, Within: cfg.Within,
+		Disowned: disowned, Today: func() record.Time { return p.Gossip.Today(cfg.Clock()).Latest },
 	})
 }
 

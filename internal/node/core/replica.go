@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary"
+	"tidewater/internal/summary/gossip"
 	"tidewater/internal/summary/manifest"
 )
 
@@ -39,6 +40,7 @@ type replica struct {
 	stager  *mirror.Stager
 	// catchUp, if not nil, takes the roster's steps that witnesses send.
 	catchUp func(steps ...[]byte) error
+	today   func() gossip.Today
 
 	lapser     lapser
 	unshown    unshown

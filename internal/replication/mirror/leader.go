@@ -69,6 +69,8 @@ type Status struct {
 	Saves uint64
 	// Pairs says that the mirror can keep a register.
 	Pairs bool
+	// Released says that the mirror ran release 0.3.0 when it last connected.
+	Released bool
 	// Problem says why the mirror is not storing writes as they come, or is nil.
 	Problem error
 }
@@ -196,7 +198,7 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 		return e.err
 	case m.Welcome != nil && !s.shipping:
 		l.cfg.Store.PeerReads(m.Format)
-		l.update(func(s *Status) { s.Pairs = m.Pairs })
+		l.update(func(s *Status) { s.Pairs, s.Released = m.Pairs, m.Format <= store.ReleasedFormat })
 		return l.compare(m.Welcome)
 	case m.Stored != nil:
 		return l.confirm(now, m.Stored)

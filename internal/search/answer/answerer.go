@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
@@ -37,6 +38,10 @@ type Config struct {
 	// Current reports whether the store is known to hold every acknowledged
 	// write, and those that a request names in particular.
 	Current func(*ask.Request) bool
+	// Disowned, if not nil, reports whether the roster has a machine under this archive, though its node does not name it.
+	Disowned func(wire.MachineID) bool
+	// Today, if not nil, returns the latest time of day that it can be. Otherwise that is the Clock's.
+	Today func() record.Time
 	// Showable, if not nil, returns the last write that a reply may show. The archive's other machine could answer a later
 	// ask without any after it. A reply that shows more is parked, and WakeRelease then asks for a call of Release. Neither may block.
 	Showable    func() uint64
@@ -249,6 +254,8 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
 		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs())
 		return s.payload, err
+	case j.Work.Token && a.cfg.Disowned != nil && a.cfg.Disowned(j.From): // an answer without the own records would pass for complete
+		return nil, errNotCurrent
 	case !a.cfg.Current(&j.Work) || a.Overdue(a.readerOf(j)):
 		return nil, errNotCurrent
 	case slices.ContainsFunc(j.Work.After, func(w ask.Write) bool { return a.cfg.Store.LostSince(w.Seq) }):

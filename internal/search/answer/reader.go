@@ -21,8 +21,16 @@ func (a *Answerer) readerOf(j *job) property.Audience {
 	return property.Members
 }
 
-// Overdue reports whether the store hides a record that a reader should have seen for some time.
+// Overdue reports whether the store hides a record that a reader should have seen for some time, or has a clock so far
+// ahead that it may show one too soon.
 func (a *Answerer) Overdue(reader property.Audience) bool {
-	first := a.cfg.Store.Embargoes().For(reader)
-	return first != 0 && first <= record.Time(a.cfg.Clock().Add(-OverdueAfter).Wall)
+	first, set := a.cfg.Store.Embargoes().For(reader), a.cfg.Store.Clock()
+	if first == 0 && (set == 0 || reader == property.Own) {
+		return false
+	}
+	today, patience := record.Time(a.cfg.Clock().Wall), record.Time(OverdueAfter.Microseconds())
+	if a.cfg.Today != nil {
+		today = a.cfg.Today()
+	}
+	return first != 0 && first <= today-patience || set > today+patience
 }

@@ -47,7 +47,7 @@ func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path
 		return id, path, false
 	}
 	self, stays := j.roster.ByID(j.self)
-	if !stays || len(self.Machines) == 1 {
+	if !stays || len(self.Machines) == 1 || cfg.Disowned != nil && cfg.Disowned(self.Machines[1].ID) {
 		return id, path, false
 	}
 	id = self.Machines[1].ID

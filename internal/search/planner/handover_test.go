@@ -113,7 +113,10 @@ func TestASearchStaysAtTheNodeUnlessTheMirrorDoesBetter(t *testing.T) {
 		"the mirror is paused":     func(p *pair, _ *Request) { p.mirror.paused = true },
 		"the mirror has no view":   func(p *pair, _ *Request) { p.unready = true },
 		"the mirror is of 0.3.0":   func(p *pair, _ *Request) { p.mirror.link.Offers = 0 },
-		"the search is narrow":     func(_ *pair, r *Request) { r.Archives.Only = []string{"a0001", "a0002"} },
+		"the mirror was dropped": func(p *pair, _ *Request) {
+			p.planner.cfg.Disowned = func(id wire.MachineID) bool { return id == deputyID }
+		},
+		"the search is narrow": func(_ *pair, r *Request) { r.Archives.Only = []string{"a0001", "a0002"} },
 	} {
 		p := newPair(t)
 		req := p.request("kelp", 5)

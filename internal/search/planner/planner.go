@@ -47,6 +47,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/admission"
@@ -64,6 +65,9 @@ type Config struct {
 	// node does not know that its disk is current.
 	// A second machine judges only the records that are in no manifest, since they are the archive's own.
 	JudgeSelf func(*manifest.Pruner) (manifest.Judgement, bool)
+	// Disowned and Today, which may be nil, are as for an answerer.
+	Disowned func(wire.MachineID) bool
+	Today    func() record.Time
 	// Clock is read while records are checked, which can make one step long. All else uses the time that a step is given.
 	Clock clock.Clock
 	// Within is work.Within, by which large records are checked. If it is nil, the planner starts no goroutine.

@@ -62,7 +62,11 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
-	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page).For(req.Reader(), record.Time(now.Wall)), scratch: scratches.Get().(*scratch), due: never}
+	today := record.Time(now.Wall)
+	if p.cfg.Today != nil {
+		today = max(today, p.cfg.Today())
+	}
+	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page).For(req.Reader(), today), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
 		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self.Member(), net: &s.calls, line: p.cfg.Net.Path(p.cfg.Self), prober: &s.scratch.prober,

@@ -22,6 +22,7 @@ const (
 	tagReplacing   = 14*wire.Field | wire.Blob | wire.Required
 	tagUnsought    = 15*wire.Field | wire.Number | wire.Required
 	tagSetsClock   = 16*wire.Field | wire.Number | wire.Required
+	tagSetsTokens  = 20*wire.Field | wire.Blob
 
 	tagJSON = 1*wire.Field | wire.Blob | wire.Required
 	tagID   = 2*wire.Field | wire.Blob | wire.Required
@@ -66,6 +67,7 @@ type replacing struct {
 type write struct {
 	time      int64       // the leader's, in seconds, or zero
 	clock     record.Time // the archive's from now on, or zero if that stays; see hidden.go
+	tokens    string      // as in TokensOp, or "" if they stay
 	changes   []change
 	staged    Staged
 	replacing []replacing
@@ -77,6 +79,9 @@ type write struct {
 func (w *write) appendBody(b []byte) []byte {
 	b = wire.AppendFlag(wire.AppendUint(b, tagTime, w.time), tagUnsought, w.unsought)
 	b = wire.AppendUint(b, tagSetsClock, w.clock)
+	if w.tokens != "" {
+		b = wire.AppendBlob(b, tagSetsTokens, w.tokens)
+	}
 	for _, c := range w.changes {
 		if c.record != nil {
 			b = appendChange(b, tagJSON, c.record.JSON, c.had)
@@ -131,6 +136,8 @@ func scanWrite(body []byte, yield func(data []byte, deletes bool, had holder) er
 			w.time = int64(f.Uint())
 		case tagSetsClock:
 			w.clock = record.Time(f.Bounded(math.MaxInt64))
+		case tagSetsTokens:
+			w.tokens = string(f.Blob())
 		case tagUnsought:
 			w.unsought = f.Flag()
 		case tagChange:

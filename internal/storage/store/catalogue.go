@@ -34,6 +34,7 @@ type catalogue struct {
 	senders       senders
 	past          past        // without its recent gone, which the logs have
 	clock         record.Time // as of seq
+	tokens        string      // the same
 	hidings       uint64
 	shelvesExpose uint64
 	released      bool // it was read from a file of ReleasedFormat
@@ -56,6 +57,7 @@ const (
 	tagClock         = 9*wire.Field | wire.Number | wire.Required
 	tagHidings       = 24*wire.Field | wire.Number
 	tagShelvesExpose = 30*wire.Field | wire.Number
+	tagTokens        = 47*wire.Field | wire.Blob
 	tagSenders       = 25*wire.Field | wire.Blob | wire.Required
 	tagShelved       = 11*wire.Field | wire.Number | wire.Required
 	tagShelvedRecent = 12*wire.Field | wire.Blob | wire.Required
@@ -90,6 +92,9 @@ func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 	}
 	b = wire.AppendUint(wire.AppendUint(c.past.append(b), tagClock, c.clock), tagHidings, c.hidings)
 	b = wire.AppendUint(b, tagShelvesExpose, c.shelvesExpose)
+	if c.tokens != "" {
+		b = wire.AppendBlob(b, tagTokens, c.tokens)
+	}
 	if len(c.senders) > 0 {
 		b = wire.AppendNested(b, tagSenders, c.senders.append)
 	}
@@ -156,6 +161,8 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			c.removed = f.Uint()
 		case tagClock:
 			c.clock = record.Time(f.Bounded(math.MaxInt64))
+		case tagTokens:
+			c.tokens = string(f.Blob())
 		case tagShelvesExpose:
 			c.shelvesExpose = f.Uint()
 		case tagHidings:

@@ -56,8 +56,10 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	if s.mustWaitLocked(b) {
 		return nil, ErrWait
 	}
-	if b.own != nil && b.own.kind == kindWrite { // a LapseOp
-		e.clock = s.wall()
+	if b.own != nil && b.own.kind == kindWrite { // a LapseOp or a TokensOp
+		if e.tokens = b.own.tokens; e.tokens == "" {
+			e.clock = s.nextClockLocked()
+		}
 		e.Body = e.appendBody(nil)
 		return e, nil
 	}
@@ -71,7 +73,7 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	}
 	d := decision{Batch: b, entry: e, ahead: &s.ahead, clock: cmp.Or(s.ahead.clock, s.current.Load().clock)}
 	if slices.ContainsFunc(b.ops, Op.Restricts) {
-		e.clock = s.wall()
+		e.clock = s.nextClockLocked()
 	}
 	if err := errors.Join(b.ids.moveTo(s.current.Load()), d.lookInStaged()); err != nil {
 		return nil, err

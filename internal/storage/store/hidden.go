@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/summary"
 )
 
-// A record's audience depends on the archive's clock, which is the leader's time in the last entry that has one. An entry has
+// A record's audience depends on the archive's clock, which is the time in the last entry that has one. An entry has
 // one if it writes a record with a visibility or an embargo, or is a LapseOp. So both machines agree on every audience at each
 // sequence. Only public records are handed over to shelves, which therefore know nothing of readers.
 
@@ -30,6 +30,14 @@ func (s *Store) wall() record.Time {
 		return 0
 	}
 	return max(record.Time(s.cfg.Clock().Wall), 0)
+}
+
+// nextClockLocked returns the archive's clock for the next entry that has one.
+func (s *Store) nextClockLocked() record.Time {
+	if s.cfg.NextClock == nil {
+		return s.wall()
+	}
+	return max(s.cfg.NextClock(cmp.Or(s.ahead.clock, s.current.Load().clock)), 1)
 }
 
 // readers is what a snapshot that has restricted docs knows of them.

@@ -20,6 +20,7 @@ type Position = summary.Position
 // pass moves a draft on to the next entry.
 func (snap *Snapshot) pass(e *decoded) {
 	snap.seq, snap.clock = e.Seq, cmp.Or(e.clock, snap.clock)
+	snap.tokens = cmp.Or(e.tokens, snap.tokens)
 	if e.Seq == 1 && e.Epoch != 0 && snap.runOf(1).Epoch == 0 { // a released store that was empty has a run with no entry
 		snap.runs = nil
 	}

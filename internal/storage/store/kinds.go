@@ -29,6 +29,7 @@ type ownEntry struct {
 	body func(*Snapshot) ([]byte, error)
 	// beside says that the entry has nothing to do with writes, which may then be pending before and after it.
 	beside bool
+	tokens string // of a TokensOp
 }
 
 // EntryOp returns an op that appends an entry of one of the store's other kinds. It is written alone. Body is called

@@ -118,6 +118,7 @@ func (s *Store) load(c *catalogue) (err error) {
 	s.shelved = c.shelved
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
 	next.clock, next.hidings, next.shelvesExpose = c.clock, c.hidings, c.shelvesExpose
+	next.tokens = c.tokens
 	next.senders = c.senders
 	next.origins[0].after, next.runs, next.past = c.flushed, c.runs, c.past
 	s.tail.mark, s.tail.durable, s.catalogued = c.beginReplay(nil).mark, c.mark, c.seq

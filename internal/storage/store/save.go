@@ -45,7 +45,7 @@ func (s *Store) catalogueLocked() *catalogue {
 	snap := s.current.Load()
 	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs), runs: snap.runs, past: snap.past, mark: s.tail.durable, shelved: s.shelved}
 	c.clock, c.hidings, c.senders = snap.clock, snap.hidings, snap.senders
-	c.shelvesExpose = snap.shelvesExpose
+	c.shelvesExpose, c.tokens = snap.shelvesExpose, snap.tokens
 	c.mark.Floor, c.mark.Shown = s.tail.mark.Floor, 0
 	for i, o := range snap.origins {
 		if seg := o.segment; snap.listed(i) {

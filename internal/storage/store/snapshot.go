@@ -44,6 +44,7 @@ type Snapshot struct {
 	hidings   uint64
 	// shelvesExpose is as in Store.ShelvesExpose.
 	shelvesExpose uint64
+	tokens        string   // as in Store.Tokens
 	readers       *readers // nil in a draft, or if no doc is restricted
 	// parts hold each live id once. The last is the buffer that takes writes.
 	parts    []index.Part
@@ -103,7 +104,7 @@ func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era, purges: cur.purges,
-		clock: cur.clock, hidings: cur.hidings, shelvesExpose: cur.shelvesExpose, senders: cur.senders,
+		clock: cur.clock, hidings: cur.hidings, shelvesExpose: cur.shelvesExpose, senders: cur.senders, tokens: cur.tokens,
 		runs: cur.runs, past: cur.past, parts: slices.Clone(cur.parts), origins: cur.origins, lineup: cur.lineup, wasteful: cur.wasteful, shelved: cur.shelved, shelves: cur.shelves,
 	}
 }

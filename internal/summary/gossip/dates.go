@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -28,6 +29,9 @@ type dates struct {
 	// floor is the least of the clocks that agree, or zero. No entry of the view rests on a lower one than shownFloor.
 	floor, shownFloor time.Duration
 	ahead             time.Duration // how much earlier than its own clock this node dates its beats
+
+	clocksMu sync.Mutex
+	clocks   neighbourClocks
 }
 
 // agreedClock returns the highest value that enough neighbours' clocks reach.
@@ -53,6 +57,7 @@ func (g *Gossip) noteDate(l *link, h *header) {
 	}
 	l.wall = wallClock{h.date - g.now.Mono, h.date + time.Millisecond - h.echo, true}
 	g.floor, _ = g.agreedClock(func(c wallClock) time.Duration { return c.least })
+	g.noteClocks(l.wall)
 	if g.shownFloor = min(g.shownFloor, g.floor); g.floor < g.shownFloor+dateSlack {
 		return
 	}

@@ -96,6 +96,9 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 		h.Cap = top.Cap
 	}
 	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps|keyGaps, s.lull
+	if h.ReleasedCanCheck() && p.until[property.Public] != 0 { // a planner of 0.3.0 would not see the embargo end
+		h.signedGaps = summary.Anything
+	}
 	return []content{
 		{partPledge, p.standing.Own.Part()},
 		{partHeld, pledge.Standing{Held: p.standing.Held, Site: p.standing.Site}.Append(nil)},

@@ -26,7 +26,7 @@ type Config struct {
 	// Home is the shelf's folder, and Data a folder that holds only its segments.
 	Home, Data vfs.FS
 	Archive    string
-	// Heads may call the shelf from the start. They tell it who else may.
+	// Heads may call the shelf from the start, and tell it who may from then on. The first, which is the node, always may.
 	Heads []layout.Key
 	Host  shelf.Host
 	Cores int
@@ -118,7 +118,8 @@ func (s *Server) Close() {
 func (s *Server) Allows(key layout.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Contains(s.cfg.Heads, key) || slices.Contains(s.orders.Callers, key)
+	head := slices.Index(s.cfg.Heads, key)
+	return head == 0 || head > 0 && len(s.orders.Callers) == 0 || slices.Contains(s.orders.Callers, key)
 }
 
 // Ready returns nil once the shelf has a sound copy of every segment that its head wants it to have. Until then it

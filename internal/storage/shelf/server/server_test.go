@@ -80,7 +80,7 @@ func (r *running) open(t testing.TB) {
 	listener, err := shelflink.Listen(ctx, r.at.Addr)
 	must(t, err)
 	r.Host, r.at = shelflink.NewHost(key), layout.Shelf{Key: public, Addr: listener.Addr().String()}
-	r.server, err = server.Open(server.Config{Home: r.home, Data: r.data, Heads: []layout.Key{head}, Host: r, Cores: 2, Nonce: rand.Uint64(), Failed: func(error) {}})
+	r.server, err = server.Open(server.Config{Home: r.home, Data: r.data, Heads: []layout.Key{head, firstMirror}, Host: r, Cores: 2, Nonce: rand.Uint64(), Failed: func(error) {}})
 	must(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = shelflink.Serve(ctx, listener, key, r.server, func(error) {}) })
@@ -228,4 +228,17 @@ func FuzzMessages(f *testing.F) {
 			_, _ = layout.None.Apply(c, 1)
 		}
 	})
+}
+
+// firstMirror is the key of the mirror in the shelf's settings.
+var firstMirror = layout.Key{7}
+
+func TestAShelfShutsOutAMirrorThatItsNodeHasDropped(t *testing.T) {
+	r := start(t)
+	_, head := keyOf(1)
+	before := r.server.Allows(firstMirror)
+	must(t, r.do(shelf.Request{Op: shelf.OpSurvey, Epoch: 7, Keys: []layout.Key{head}}))
+	if r.crash(t); !before || r.server.Allows(firstMirror) {
+		t.Errorf("allowed before: %t, and after: %t", before, r.server.Allows(firstMirror))
+	}
 }

@@ -1,0 +1,52 @@
+package core
+
+import (
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary/gossip"
+)
+
+// The archive's clock decides embargoes. It goes forward only to a time that other members confirm, and back only if they
+// confirm that it is ahead. So one wrong clock neither ends an embargo nor brings one back.
+
+// aheadSlack is how far ahead the archive's clock may stay, since its other machine may have set it.
+const aheadSlack = record.Time(10 * time.Second / time.Microsecond)
+
+// todayAt returns the time of day at a machine, which may have no Planning yet. A lone member confirms its own.
+func todayAt(p *Planning, chain *roster.Chain, now clock.Instant) gossip.Today {
+	today := gossip.Unconfirmed(now)
+	if p != nil && p.Gossip != nil {
+		today = p.Gossip.Today(now)
+	}
+	today.Confirmed = today.Confirmed || chain != nil && len(chain.Current().Members) == 1
+	return today
+}
+
+func (m *Mirror) today() gossip.Today {
+	p, chain := m.Planning()
+	return todayAt(p, chain, m.cfg.Clock())
+}
+
+func (r *replica) latestToday() record.Time { return r.today().Latest }
+
+// nextClock is as in a store.Config.
+func (r *replica) nextClock(from record.Time) record.Time {
+	switch today := r.today(); {
+	case !today.Confirmed:
+		return from
+	case from > today.Latest+aheadSlack:
+		return today.Latest
+	default:
+		return max(from, today.Earliest)
+	}
+}
+
+// archiveClock gives the time by which a write would now be decided.
+func (r *replica) archiveClock() clock.Instant {
+	now := r.cfg.Clock()
+	now.Wall = int64(r.nextClock(r.Store.Clock()))
+	return now
+}

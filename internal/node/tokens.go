@@ -1,0 +1,163 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/node/config"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/storage/store"
+)
+
+// A node sends its tokens to its mirror. Once they have changed it also keeps their digests in the archive's log, so that
+// the witnesses tell a mirror which it cannot reach. A mirror takes a token only while it hears from one or the other.
+
+const (
+	// firstTokensFile has the digests of the tokens that a node had when it first ran with a mirror. The log need not list those.
+	firstTokensFile = "first-tokens"
+	// tokenLease is how long a mirror goes on taking tokens after it last could have heard of a change.
+	tokenLease = 45 * time.Second
+)
+
+var errTokensUnconfirmed = errors.New("this mirror takes no token until it has heard from its node or the archive's witnesses, since the token may have been revoked")
+
+func digestOf(token string) string {
+	sum := sha256.Sum256([]byte("tidewater token " + token))
+	return fmt.Sprintf("%x\n", sum[:8])
+}
+
+func digestsOf(c *config.Credentials) string {
+	var all strings.Builder
+	for _, token := range append([]string{c.WriteToken}, c.ReaderTokens...) {
+		all.WriteString(digestOf(token))
+	}
+	return all.String()
+}
+
+// tokenSharer returns a function that sends the node's tokens to its mirror, unless that has them. After a reload,
+// a mirror that the settings may no longer name gets an empty body instead.
+func tokenSharer(cfg *config.Config, errands *mirror.Errands) func() {
+	type sharing struct {
+		link   uint64
+		tokens *config.Credentials
+	}
+	var shared atomic.Value
+	return func() {
+		next, tokens := sharing{errands.Link(), cfg.Current()}, cfg.Tokens() // before the settings, which are then no older
+		if shared.Load() == next {
+			return
+		}
+		var body []byte
+		if now, err := config.LoadSettings(cfg.Dir); cfg.Current() == &cfg.Credentials || err == nil && now.MirrorKey == cfg.MirrorKey {
+			body, _ = cbor.Marshal(tokens) // strings always encode
+		}
+		errands.Call(mirror.ShareTokens, func(_ []byte, err error) {
+			if err == nil {
+				shared.Store(next)
+			}
+		}, body)
+	}
+}
+
+// logTokens keeps the digests in the log of a paired node current, until ctx ends.
+func (n *Node) logTokens(ctx context.Context) {
+	const poll = 100 * time.Millisecond
+	home, tokens := vfs.OS(n.cfg.Dir), &n.cfg.Credentials
+	digests := digestsOf(tokens)
+	first, err := vfs.ReadFile(home, firstTokensFile)
+	if errors.Is(err, fs.ErrNotExist) && vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
+		first = []byte(digests)
+	}
+	for clock.Sleep(ctx, poll) {
+		if now := n.cfg.Current(); now != tokens {
+			tokens, digests = now, digestsOf(now)
+		}
+		logged, pair := n.member.Store.Tokens(), n.Pairing()
+		if logged == digests || logged == "" && digests == string(first) || pair == nil || pair.State != register.Leading {
+			continue
+		}
+		if _, err := n.Write(ctx, []store.Op{store.TokensOp(digests)}); err == nil {
+			n.log.Info("the witnesses have stored the change of tokens")
+		} else if ctx.Err() == nil {
+			n.noisy.Warn("the witnesses have not stored the change of tokens, so a mirror that is out of reach may still take the old ones", "error", err)
+			clock.Sleep(ctx, time.Second)
+		}
+	}
+}
+
+// tokenNews is what a mirror has heard of its tokens since it started.
+type tokenNews struct {
+	link  atomic.Uint64             // on which the node last sent them
+	heard atomic.Pointer[time.Time] // when a change would last have been known
+}
+
+func (t *tokenNews) fresh() bool {
+	heard := t.heard.Load()
+	return heard != nil && time.Since(*heard) < tokenLease
+}
+
+func (m *Mirror) receiveTokens(body []byte, reply func([]byte, error)) {
+	if len(body) == 0 {
+		m.tokens.link.Store(0)
+		m.tokens.heard.Store(nil)
+		reply(nil, nil)
+		return
+	}
+	link := m.core.Errands.Link()
+	err := m.takeTokens(body)
+	m.tokens.heard.Store(new(time.Now()))
+	m.tokens.link.Store(link)
+	reply(nil, err)
+}
+
+// nodeSharesTokens reports whether the link on which the node sent its tokens is still up.
+func (m *Mirror) nodeSharesTokens() bool {
+	link := m.core.Errands.Link()
+	return link != 0 && link == m.tokens.link.Load()
+}
+
+// hearNode renews no lease that has run out, since a mirror that was paused reads old news first.
+func (m *Mirror) hearNode() {
+	if m.nodeSharesTokens() && m.tokens.fresh() {
+		m.tokens.heard.Store(new(time.Now()))
+	}
+}
+
+// ConfirmTokens returns nil if Revoked knows of every change but the very latest. Just after a start it waits for that.
+func (m *Mirror) ConfirmTokens(ctx context.Context) error {
+	const patience, poll = 4 * time.Second, 20 * time.Millisecond
+	for {
+		if m.tokens.fresh() {
+			return nil
+		}
+		asked := time.Now()
+		if _, err := m.awaitShown(); err == nil {
+			m.tokens.heard.Store(&asked)
+			return nil
+		}
+		if time.Since(m.opened) > patience || !clock.Sleep(ctx, poll) {
+			return errTokensUnconfirmed
+		}
+	}
+}
+
+// Revoked reports whether the log says that a token which the mirror has is no longer the node's.
+func (m *Mirror) Revoked(token string) bool {
+	records := m.core.Store()
+	if records == nil || m.nodeSharesTokens() && m.tokens.fresh() {
+		return false
+	}
+	logged := records.Tokens()
+	return logged != "" && !strings.Contains(logged, digestOf(token))
+}
