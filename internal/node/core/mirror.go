@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
+	"tidewater/internal/model/record"
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
@@ -74,6 +75,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Clock: cfg.Clock, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated, Described: m.takeAbout,
+		NextClock: func(from record.Time) record.Time { return m.serving.Load().nextClock(from) },
 	})
 	m.recallAbout()
 	m.stager = mirror.NewStager(&m.Errands, m.Store, background)

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
+	"tidewater/internal/model/record"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
@@ -41,6 +42,8 @@ type FollowerConfig struct {
 	// Process tells this process from any other with the mirror's key.
 	Process uint64
 	Clock   clock.Clock // for the store
+	// NextClock is as in a store.Config.
+	NextClock func(record.Time) record.Time
 	// Described, if set, stores the archive's description.
 	Described func(about.About)
 	// Unseated, if set, reports that the stored roster does not admit this mirror, and that it has left its register.
@@ -178,7 +181,7 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if f.store != nil {
 		return nil
 	}
-	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Clock: f.cfg.Clock, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
+	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Clock: f.cfg.Clock, NextClock: f.cfg.NextClock, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
 	if err != nil {
 		return err
 	}

@@ -71,3 +71,26 @@ func TestASlowPlannerKnowsThatAnEmbargoHasEnded(t *testing.T) {
 		t.Error(s)
 	}
 }
+
+func TestTheFastClockOfAMirrorThatLeadsEndsNoEmbargo(t *testing.T) {
+	w := NewMirrored(1, 7, func(i int) bool { return i == 0 })
+	for _, n := range w.Machines() {
+		n.Start()
+	}
+	w.AwaitReady(time.Minute)
+	owner := w.Nodes[0]
+	embargoFor(owner, aYear)
+	owner.Kill()
+	owner.Mirror.Skew = 2 * aYear
+	w.Advance(20 * time.Second)
+	owner.Mirror.Write(putWith("memo", record.VisibilityProperty, property.Members))
+	for range 5 {
+		if s := findNests(w.Nodes[1], false); len(s.Hits) > 0 || s.lacks(owner.Archive) {
+			t.Fatal(s)
+		}
+	}
+	w.Advance(time.Minute)
+	if s := findNests(w.Nodes[1], true); len(s.Hits) != 1 {
+		t.Error(s)
+	}
+}
