@@ -25,10 +25,13 @@ func misuse(err error) error {
 	return usageError{err}
 }
 
-// checkCommonFlags refuses a path that is not one of this machine, and a URL that can lead to no node.
+// checkCommonFlags refuses a path that is not one of this machine, an empty token, and a URL that can lead to no node.
 func checkCommonFlags(cmd *cobra.Command) error {
 	if err := checkPaths(cmd); err != nil {
 		return err
+	}
+	if f := cmd.Flag("token"); f != nil && f.Changed && f.Value.String() == "" {
+		return errors.New("--token is empty")
 	}
 	if f := cmd.Flag("url"); f != nil && f.Value.String() != "" {
 		return client.CheckURL(f.Value.String())

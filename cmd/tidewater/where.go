@@ -26,7 +26,7 @@ func filterOf(ctx context.Context, conditions []string, node client.Client, warn
 	}
 	if len(names) > 0 {
 		if listed, err := node.Queryables(ctx); err == nil { // otherwise the search will say what is wrong
-			warnOfUnlisted(warnings, names, listed, node.URL)
+			warnOfUnlisted(warnings, names, listed, client.Shown(node.URL))
 		}
 	}
 	if len(conditions) <= 1 {

@@ -39,7 +39,7 @@ func MayPass(err error, unanswered bool) bool {
 
 func (c Client) decode(reply []byte, into any) error {
 	if err := json.Unmarshal(reply, into); err != nil {
-		return fmt.Errorf("%s did not answer like a Tidewater node: %w", c.URL, err)
+		return fmt.Errorf("%s did not answer like a Tidewater node: %w", Shown(c.URL), err)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ func (c Client) Network(ctx context.Context) (network schema.Network, err error)
 		return network, err
 	}
 	if err = c.decode(reply, &network); err == nil && network.Archive == "" {
-		err = fmt.Errorf("%s did not answer like a Tidewater node: it names no archive", c.URL)
+		err = fmt.Errorf("%s did not answer like a Tidewater node: it names no archive", Shown(c.URL))
 	}
 	return network, err
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +32,18 @@ const maxRedirects = 10
 // replies holds buffers that have grown to the size of a reply, which a large one does not announce.
 var replies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+// userPart matches a URL up to the end of its user and password, even if those are not escaped.
+var userPart = regexp.MustCompile(`(?s)^(\w+://)?.*@`)
+
+// Shown returns a list of URLs as a message may have it: without users and passwords.
+func Shown(list string) string {
+	urls := splitURLs(list)
+	for i, url := range urls {
+		urls[i] = userPart.ReplaceAllString(url, "$1")
+	}
+	return strings.Join(urls, ",")
+}
+
 // CheckURL returns an error unless a node can be at each URL of a list.
 func CheckURL(list string) error {
 	for _, url := range splitURLs(list) {
@@ -47,7 +60,7 @@ func checkURL(url string) error {
 		rest = url
 	}
 	if !found || !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
-		return fmt.Errorf("the node's URL must start with http:// or https://, as in http://%s", rest)
+		return fmt.Errorf("the node's URL must start with http:// or https://, as in http://%s", Shown(rest))
 	}
 	if strings.ContainsAny(url, "?#") {
 		return errors.New("the node's URL must have no ? or #: give the address at which its API begins")
@@ -62,10 +75,17 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, fmt.Errorf("the node's URL is not valid: %w", err)
+		return nil, nil, fmt.Errorf("the node's URL is not valid: %q", Shown(c.URL)) // err may quote a password
+	}
+	if user := req.URL.User; user != nil { // which is a token too, and must be in no error of net/http
+		password, _ := user.Password()
+		req.URL.User = nil
+		req.SetBasicAuth(user.Username(), password)
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if req.Header.Get("Authorization") != "" {
 		req.Header.Set("Tidewater-Require-Token", "true")
 	}
 	if dial.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
@@ -79,7 +99,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 		return nil, nil, context.Canceled
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("no node answered; check that one is running at %s, or give another --url: %w", c.URL, err)
+		return nil, nil, fmt.Errorf("no node answered; check that one is running at %s, or give another --url: %w", Shown(c.URL), err)
 	}
 	defer resp.Body.Close()
 	buffer := replies.Get().(*bytes.Buffer)
@@ -88,7 +108,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 	_, err = buffer.ReadFrom(io.TeeReader(resp.Body, watch))
 	reply := bytes.Clone(buffer.Bytes())
 	if err != nil {
-		return nil, nil, fmt.Errorf("reading the reply of %s: %w", c.URL, err)
+		return nil, nil, fmt.Errorf("reading the reply of %s: %w", Shown(c.URL), err)
 	}
 	if resp.StatusCode/100 != 2 {
 		var problem struct {
@@ -96,7 +116,7 @@ func (c Client) doOnce(ctx context.Context, patience time.Duration, method, path
 			MaxBytes    int `json:"max_bytes"`
 		}
 		if json.Unmarshal(reply, &problem) != nil || problem.Description == "" {
-			problem.Description = c.URL + " did not answer like a Tidewater node"
+			problem.Description = Shown(c.URL) + " did not answer like a Tidewater node"
 		}
 		return nil, nil, &Error{resp.StatusCode, problem.Description, problem.MaxBytes, reply}
 	}

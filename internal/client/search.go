@@ -108,7 +108,7 @@ func (c Client) readPage(reply []byte) (*Page, error) {
 		}
 	}
 	if page.Coverage.Status == "" {
-		return nil, fmt.Errorf("%s did not answer like a Tidewater node: the reply has no coverage", c.URL)
+		return nil, fmt.Errorf("%s did not answer like a Tidewater node: the reply has no coverage", Shown(c.URL))
 	}
 	return page, nil
 }
