@@ -169,7 +169,7 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		{numbers + numbered("2020-01-03,#,X", 0, 5), numbers, nil, 8},
 		{numbers, numbers + numbered("2020-01-03,#,X", 0, 5), nil, 8},
 		{"date,a,b,c,d,e,f\n2023,1e-05,.5,\"1,250\",+3,07.5,0.30000000000000004\n", "date,a,b,c,d,e,f\n2023,1.00E-05,0.5,1250,3,7.5,0.3\n", nil, 1},
-		{"date;a;ok\n2023;1,250;true\n", "date;a;ok\n2023;1,25;TRUE\n", nil, 1},
+		{"date;a;b;ok\n2023;1,250;0,5;true\n", "date;a;b;ok\n2023;1,25;0,5;TRUE\n", nil, 1},
 		// Rows that differ are no twins.
 		{"date,at\n2023,1700000000.123451\n", "date,at\n2023,1700000000.123454\n", nil, 2},
 		{"date,plot\n2023,2E1\n", "date,plot\n2023,20\n", nil, 2},

@@ -12,4 +12,4 @@
 
 **Test.** `unused_test.go` in `files/importer`.
 
-**What failed.** The first pass took an id such as `1:30` for a time of day. Later dates are a question only beside a column that is named as a start, or if they are named as an end: `date_identified` is later in most ordinary files.
+**What failed.** The first pass took an id such as `1:30` for a time of day, the state AM for mornings, and the STOP of `TIME_STOP` for a zone. Later dates are a question only beside a column that is named as a start, or if they are named as an end: `date_identified` is later in most ordinary files.

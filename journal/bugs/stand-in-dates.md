@@ -12,6 +12,6 @@ Both name the column, the value and the flags, and `--time-of-day` alone now let
 
 **What failed.** Asking about every value of those days refused STAC Collections whose span starts in 1970. A Feature's own times now stand, unless most of its file's instants are of such a day.
 
-**What remains.** An unlisted stand-in in the only column of dates is a date. A datum in a bare column name is known only from a list, now of about fifty.
+**What remains.** An unlisted stand-in in the only column of dates is a date, unless it is a 1 January up to 2001. A datum in a bare column name is known only from a list, now of about fifty.
 
 **Test.** `importer.TestAStandInDateIsAQuestionThatAFlagAnswers`, `TestNaNAmongNumbersIsMissing`.

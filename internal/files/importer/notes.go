@@ -16,9 +16,9 @@ var noteForms = sync.OnceValue(func() (forms struct{ zone, time, offset, stamp, 
 	forms.zone = regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
 	forms.time = regexp.MustCompile(`(?i)\b(?:(?:date)?time|dates?\b|clock|hours\b|tz\b|zone\b|utc|gmt)`)
 	forms.offset = regexp.MustCompile(`(?i)(?:(?:utc|gmt)[ _]offset|offset (?:from|to) (?:utc|gmt))[^\d+-]*([+-]\d|0+(?::00)?\W*$)`)
-	forms.stamp = regexp.MustCompile(`\d{4}.*[ T]\d\d?:\d\d| \d\d?:\d\d.*\d{4}`)
+	forms.stamp = regexp.MustCompile(`\d{4}.*[ T]\d\d?:\d\d| \d\d?:\d\d(?:.*\d{4}|[:\dAPMapm ]* [A-Z]{3})`)
 	forms.local = regexp.MustCompile(`(?i:\b(?:local|standard|daylight|summer|solar|eastern|central|mountain|pacific) time\b|\b(?:are|is|in) local\W*$|(?:utc|gmt)[ _]offset|` +
-		`(?:offset from|ahead of|behind|not) (?:utc|gmt))|(?i:time(?:stamp)?s?(?: are| is)?(?: \w+)? in) [A-Z]{3,4}\W*$`)
+		`(?:offset from|ahead of|behind|not) (?:utc|gmt))|(?i:time(?:stamp)?s?(?: are| is)?(?: \w+)? in|(?:\Bzone|\btz) ?[:=]) [A-Z]{3,4}\W*$`)
 	forms.breaks = regexp.MustCompile(`[;,\t|]|\. | and `)
 	forms.epoch = regexp.MustCompile(`(?i)(?:time|date|epoch|unit)[^\d]* (?:since|from|after) `)
 	forms.hemisphere = regexp.MustCompile(`(?i)^\D*(?:(?:deg(?:rees?)?[ _.]+|°)(?:west|south|w|s)\b|positive)\D*$`)

@@ -31,6 +31,9 @@ func (it *item) readOuterMembers(isFeature bool) {
 		}
 		k := key(m.name)
 		ofTime := isOneOf(k, timeNames+" "+endNames+" year month day") || namesZones(m.name) || isDate(m.text) && !isBookkeeping(k)
+		if isFeature && k == "timestamp" { // servers stamp what they send
+			ofTime = !slices.ContainsFunc(it.columns, func(f field) bool { return isDate(f.text) && !isBookkeeping(key(f.name)) })
+		}
 		ofPlace := longitude.heading(m.name).ofAxis || latitude.heading(m.name).ofAxis || isOneOf(k, lonNames+" "+latNames+" "+shapeNames)
 		if (!ofTime || timed) && (!ofPlace || placed) {
 			return false
@@ -69,6 +72,19 @@ func (it *item) readTimeObject(own gjson.Result) {
 	} else {
 		set("datetime", cmp.Or(own.Get("timestamp").Str, own.Get("date").Str))
 	}
+}
+
+// zoneNotes returns the zone that a collection in JSON gives beside its records, as a table would above its header.
+func (im *Import) zoneNotes() (said notes) {
+	head, _ := im.newPass().text.Peek(headSize) // a failure to read shows in the next pass
+	if collection := gjson.ParseBytes(head); collection.IsObject() && collection.Get("features").IsArray() {
+		for name, value := range collection.ForEach {
+			if namesZones(name.Str) && value.Str != "" {
+				said = append(said, "timezone ("+value.Str+")")
+			}
+		}
+	}
+	return said
 }
 
 // checkWrapper asks about a file of one object, with no id or position, that holds a list of what look like records.

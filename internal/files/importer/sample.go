@@ -35,6 +35,8 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	t, isTable := im.format.(*table)
 	if s.isTable = isTable; isTable {
 		s.names, s.units, s.notes = t.names, t.units, t.notes
+	} else if _, isDocument := im.format.(jsonDocuments); isDocument {
+		s.notes = im.zoneNotes()
 	}
 	seen := map[string]bool{}
 	for r := range p.rows(im.format) {

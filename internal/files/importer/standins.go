@@ -40,6 +40,7 @@ func (t *timeLayout) standInPolicyOf(s *sample, name string, named bool) standIn
 
 // isOneDayUnlikeOthers holds if the starts all have one date, and another column that is named for a record's date has other years.
 // Programs count from a 1 January, or from a day no later than the epoch of GPS. For such a date, any column of dates or years counts.
+// A 1 January up to 2001, the latest that programs count from, needs no other column.
 func (t *timeLayout) isOneDayUnlikeOthers(s *sample) bool {
 	var days []string
 	for _, v := range s.values(t.start) {
@@ -60,6 +61,9 @@ func (t *timeLayout) isOneDayUnlikeOthers(s *sample) bool {
 		return false
 	}
 	year, rest := startOf(days[0])
+	if strings.HasPrefix(rest, "01-01") && year <= "2001" {
+		return true
+	}
 	mayBeEpoch := strings.HasPrefix(rest, "01-01") || year <= "1980"
 	return year != "" && s.first(func(other string) bool {
 		mayDate := isOneOf(key(other), timeNames+" "+yearNames) || mayBeEpoch && (holdsDates(s, other) || slices.Contains(wordsOf(other), "year"))

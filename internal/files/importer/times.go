@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
@@ -56,6 +57,7 @@ type timeColumn struct {
 	lacksSeconds bool   // by the first rows alone, in which 130 was therefore taken for 01:30
 	zoneName     string // if a flag or the header gives it
 	half         string // the column that says AM or PM
+	amMayBeCode  bool   // it has no PM in the first rows, so AM may be a country or a state
 	flagged      bool   // --timezone is given
 	standIns     standInPolicy
 	// clockFlag is the flag for the column of times of day, and clockNamed is set if it is given.
@@ -190,7 +192,7 @@ func (c timeColumn) under(s *sample, start, date, clock string) timeColumn {
 	c.readForm(s, cmp.Or(date, start), clock)
 	c = c.zonedBy(s.header(date)).zonedBy(s.header(clock))
 	for _, header := range []string{s.header(date), s.header(clock)} {
-		if said := dates.UnknownIn(header); said != "" && c.zoneName == "" && c.Unzoned == nil {
+		if said := dates.UnknownIn(header); said != "" && !isOneOf(strings.ToLower(said), endWords) && c.zoneName == "" && c.Unzoned == nil {
 			c.Unzoned = dates.Question(fmt.Sprintf("does %q in the header %.80q name a time zone? Give the zone, as in --timezone UTC", said, header))
 		}
 	}

@@ -98,7 +98,7 @@ func (t *timeLayout) findUnused(s *sample, o *Options) (err error) {
 	}
 	if err == nil && t.endClock == "" && (timed || t.startClock != "") && s.share(t.end, hasOwnClock) == 0 && o.EndTimeOfDay != noColumn {
 		clocks := t.unused(s, func(name string) bool {
-			return (hasWord(name, endWords) || saysStart(t.startClock) && follows(s, t.startClock, name, "2000-01-01 ")) && holdsClocks(name) && !t.isOfOtherDate(s, name)
+			return (hasWord(name, endWords) || (saysStart(t.startClock) || t.clockMayBeWords) && follows(s, t.startClock, name, "2000-01-01 ")) && holdsClocks(name) && !t.isOfOtherDate(s, name)
 		})
 		t.endClock, err = t.settle(clocks, "last time of day", "--end-time-of-day", func(name string) bool {
 			return hasWord(name, endWords) && saysOnly(name, endWords, t.start+" "+t.startClock)
@@ -160,6 +160,8 @@ func withYear(dayAndMonth, year string) string {
 
 func isHalf(text string) bool { return len(text) <= len("a.m.") && isOneOf(key(text), "am pm") }
 
+func isPM(text string) bool { return key(text) == "pm" }
+
 // findHalves gives each column of AM and PM to the time that it names, or else follows. One such as shift, beside a clock of 24 hours, is left alone.
 func (t *timeLayout) findHalves(s *sample) error {
 	start, end := cmp.Or(t.startClock, t.start), cmp.Or(t.endClock, t.end)
@@ -167,7 +169,7 @@ func (t *timeLayout) findHalves(s *sample) error {
 		return strings.Contains(key(name), "ampm") || strings.Contains(key(name), "meridiem") || strings.HasPrefix(name, "column_")
 	}
 	halves := t.unused(s, func(name string) bool {
-		return isOneOf(key(name), "ampm meridiem") || !t.exported && s.share(name, isHalf) > 0.5
+		return isOneOf(key(name), "ampm meridiem") || !t.exported && (s.share(name, isHalf) > 0.9 || isNamed(name) && s.share(name, isHalf) > 0)
 	})
 	for _, name := range halves {
 		c, clock := &t.starts, start
@@ -182,7 +184,7 @@ func (t *timeLayout) findHalves(s *sample) error {
 				return fmt.Errorf("which of %s and %s is the AM or PM of %s? Move it next after that column", c.half, name, clock)
 			}
 		default:
-			c.half = name
+			c.half, c.amMayBeCode = name, !isNamed(name) && s.share(name, isPM) == 0
 		}
 	}
 	if len(halves) == 1 && !hasWord(t.ends.half, endWords) { // it follows both
@@ -212,7 +214,7 @@ func countsToTwelve(s *sample, name string) bool {
 // withHalf adds a row's AM or PM to its time of day, which stands alone or after its date.
 func (c *timeColumn) withHalf(columns fields, date, clock string) (string, string) {
 	switch half := columns.value(c.half); {
-	case half == "" || strings.HasSuffix(strings.ToUpper(cmp.Or(clock, date)), "M"):
+	case half == "" || c.amMayBeCode && !isPM(half) || strings.HasSuffix(strings.ToUpper(cmp.Or(clock, date)), "M"):
 	case clock != "":
 		clock += " " + half
 	case hasColon(date) && dates.FinalLetters(date) == "":

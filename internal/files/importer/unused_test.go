@@ -10,6 +10,11 @@ func TestNoColumnOfTheTimeIsPassedOver(t *testing.T) {
 	checkReadings(t, showTime, []reading{
 		{"date,time,period\n2023-04-02,9:30,AM\n2023-04-02,2:30,p.m.\n", Options{}, "2023-04-02T09:30|2023-04-02T14:30", ""},
 		{"date,time,shift\n2023-04-02,11:30,PM\n2023-04-02,14:30,PM\n", Options{}, "2023-04-02T11:30|2023-04-02T14:30", ""},
+		{"date,state\n2023-04-02 9:30,AM\n2023-04-02 12:30,AM\n", Options{}, "2023-04-02T09:30|2023-04-02T12:30", ""},
+		{"date,time,marea\n2023-04-02,3:30,PM\n2023-04-03,4:30,PM\n2023-04-03,10:30,BM\n", Options{}, "2023-04-02T03:30|2023-04-03T04:30|2023-04-03T10:30", ""},
+		{"date,TIME_START,TIME_STOP\n2023-04-02,9:30,10:30\n", Options{}, "2023-04-02T09:30..2023-04-02T10:30", ""},
+		{"date,Time In,Time Out\n2023-04-02,9:30,10:30\n", Options{}, "", `--end-time-of-day "Time Out"`},
+		{"time\n2000-01-01 09:30\n2000-01-01 10:30\n", Options{}, "", "only a time of day"},
 		{"date,half\n2023-04-02 2:30,PM\n", Options{}, "2023-04-02T14:30", ""},
 		{"date,start time,AM/PM,end time,AM/PM\n2023-04-02,6:00,AM,7:00,PM\n", Options{}, "2023-04-02T06:00..2023-04-02T19:00", ""},
 		{"date,start time,end time,AM/PM\n2023-04-02,6:00,7:00,PM\n", Options{}, "2023-04-02T18:00..2023-04-02T19:00", ""},
@@ -38,6 +43,9 @@ func TestNoStatedZoneIsPassedOver(t *testing.T) {
 		{"date,time,zone\n2023-01-02,09:30,PST\n", Options{}, "2023-01-02T17:30", ""},
 		{"date,time,fuseau\n2023-01-02,09:30,Europe/Paris\n", Options{}, "", "--timezone"},
 		{"date,time,shore,plot\n2023-01-02,09:30,WEST,A-1\n", Options{}, "2023-01-02T09:30", ""},
+		{"# Station 4 (PST)\n" + row, Options{}, "", "--timezone"},
+		{"# Zeitzone: MEZ\n" + row, Options{}, "", "--timezone"},
+		{`{"type":"FeatureCollection","timezone":"Asia/Tokyo","features":[{"type":"Feature","properties":{"date":"2023-01-02 09:30"}}]}` + "\n", Options{}, "2023-01-02T00:30", ""},
 		{"UTC offset: +07:00\n" + row, Options{}, "2023-01-02T02:30", ""},
 		{"UTC offset (hours): -5\n" + row, Options{}, "2023-01-02T14:30", ""},
 		{"# Timestamps are in PST\n" + row, Options{}, "2023-01-02T17:30", ""},
@@ -116,5 +124,13 @@ func TestAColumnNamedIDNeedNotGiveIDs(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.id").Str }, []reading{
 		{track, Options{}, "", "--id names another column, or none"},
 		{track, Options{ID: "none"}, "seal|seal", ""},
+	})
+}
+
+// Each of these names a datum or a zone that is not known, in a way that any other word could stand. They are expected to fail.
+func TestKnownWordsInAColumnsNameThatArePassedOver(t *testing.T) {
+	checkReadings(t, func(r gjson.Result) string { return showTime(r) + r.Get("geometry.coordinates").Raw }, []reading{
+		{"date,Bogota_lat,Bogota_lon\n2023-01-02,4,-74\n", Options{}, "2023-01-02[-74,4]", ""},
+		{"id,date_time_wib\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
 	})
 }

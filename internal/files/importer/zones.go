@@ -119,14 +119,14 @@ func (c timeColumn) zonedByMention(n notes) timeColumn {
 	forms := noteForms()
 	for _, line := range slices.Backward(n) {
 		line = strings.Trim(forms.offset.ReplaceAllString(line, "time UTC$1"), "#\",; \t\r\n")
-		if !forms.time.MatchString(line) || forms.stamp.MatchString(line) { // the zone of one moment, such as that of the download
+		if forms.stamp.MatchString(line) { // the zone of one moment, such as that of the download
 			continue
 		}
 		name := dates.ZoneIn(line)
 		switch known := isZone(name) && (isCertainZone(name) || strings.Contains(line, name)); {
-		case known && (name != "UTC" || !forms.local.MatchString(strings.ToLower(line))):
+		case known && forms.time.MatchString(line) && (name != "UTC" || !forms.local.MatchString(strings.ToLower(line))):
 			return c.zonedBy(line)
-		case forms.local.MatchString(line):
+		case forms.local.MatchString(line), known && isSurelyZone(name):
 			c.Unzoned = dates.Question(fmt.Sprintf("which zone is meant by the line %.80q? Give it, as in --timezone America/New_York", line))
 			return c
 		}
