@@ -17,6 +17,9 @@ import (
 // that needs no token ignores a wrong one, which may be another member's, or the password of a proxy.
 const requireTokenHeader = "Tidewater-Require-Token"
 
+// hasTokenHeader marks the reply to a read whose token was valid.
+const hasTokenHeader = "Tidewater-Has-Token"
+
 // forReaders lets in anyone on a public node, the holders of a token where
 // there is a file of reader tokens, and otherwise only programs on this machine.
 func (s *server) forReaders(next handler) handler {
@@ -25,12 +28,16 @@ func (s *server) forReaders(next handler) handler {
 		if err := s.confirmToken(r); err != nil {
 			return err
 		}
+		hasToken := s.hasToken(r)
+		if hasToken {
+			w.Header().Set(hasTokenHeader, "true")
+		}
 		switch {
-		case len(r.Header[requireTokenHeader]) > 0 && !s.hasToken(r):
+		case len(r.Header[requireTokenHeader]) > 0 && !hasToken:
 			return unauthorized(w, "this node does not know that token: give a reader token or the write token of this node, or none if it needs none")
 		case s.cfg.Public:
 		case s.cfg.Current().ReaderTokens != nil:
-			if s.validToken(r) == "" {
+			if !hasToken {
 				return askForToken(w)
 			}
 		case !namesLoopback(r.Host):

@@ -1,5 +1,6 @@
 // The node's HTTP API, as docs/api.md describes it.
 import type { Feature, FeatureCollection, Geometry } from "geojson";
+import { byId } from "./dom";
 import { needExactNumbers, parseExactly, rounded } from "./exact";
 
 export type Box = [west: number, south: number, east: number, north: number];
@@ -93,11 +94,18 @@ export function urlOf(path: string): string {
   return new URL(path, location.origin + location.pathname).href;
 }
 
-let signedIn = false;
+let signedIn: boolean | undefined;
 
-/** Has the node refuse later requests once the reader's token is withdrawn, so that hidden records never just vanish. */
-export function requireToken(): void {
-  signedIn = true;
+/** Whether the page shows hidden records. The first reply that tells decides that until the page is loaded again. */
+export const isSignedIn = (): boolean => signedIn === true;
+
+/** Refuses a reply for another reader than the page's. A browser sends the password that was given in any tab. */
+export function noteReader(hasToken: boolean): void {
+  signedIn ??= hasToken;
+  byId("sign-in").hidden = signedIn && hasToken;
+  if (hasToken !== signedIn) {
+    throw new Error(`You have been signed ${hasToken ? "in" : "out"} since this page was opened. Reload it.`);
+  }
 }
 
 export async function request<T>(path: string, init: RequestInit = {}, parse = JSON.parse): Promise<T> {
@@ -107,6 +115,8 @@ export async function request<T>(path: string, init: RequestInit = {}, parse = J
   const response = await fetch(urlOf(path), { ...init, headers, signal }).catch(() => {
     throw new Error("This node does not answer. Try again, or open the map of another node.");
   });
+  if (response.status === 401) byId("sign-in").hidden = false;
+  if (response.ok && init.method === "POST") noteReader(response.headers.has("Tidewater-Has-Token")); // a GET may be cached
   const body = await response
     .text()
     .then(parse)

@@ -1,6 +1,6 @@
 // Routes the address to a view. All state is in the fragment, which no server logs.
 import "./style.css";
-import { request, requireToken, urlOf } from "./api";
+import { isSignedIn, noteReader, request, urlOf } from "./api";
 import { byId } from "./dom";
 import { NetworkView } from "./network";
 import { SearchView, type Trail } from "./search";
@@ -47,11 +47,12 @@ byId("share").onclick = share;
 addEventListener("popstate", route);
 route();
 byId("sign-in").onclick = () => byId("sign-in").setAttribute("href", `../sign-in${location.hash}`);
-request<{ archive: string; has_token?: boolean }>("../readyz").then(
-  ({ archive, has_token }) => {
+request<{ archive: string; has_token?: boolean }>("../readyz")
+  .then(({ archive, has_token }) => {
     byId("node").textContent = `Asking through ${archive}`;
-    byId("sign-in").hidden = has_token === true;
-    if (has_token) requireToken();
-  },
-  () => (byId("node").textContent = "This node is not ready"),
-);
+    noteReader(has_token === true);
+  })
+  .catch(() => {
+    byId("node").textContent ||= "This node is not ready";
+    if (!isSignedIn()) byId("sign-in").hidden = false;
+  });

@@ -21,8 +21,11 @@ const deadlineMs = 2000;
 /** More outlines of missing archives than this would hide the records. */
 const mostOutlines = 20;
 
-/** The fields of a link that say which page it is. "gap" means that a page on the way to it was partial. */
-const pagingFields = ["from", "gap", "token"];
+/**
+ * The fields of a link that say which page it is. "gap" means that a page on the way to it was partial,
+ * and "signed" that those pages had hidden records.
+ */
+const pagingFields = ["from", "gap", "signed", "token"];
 const firstPageOf = (fields: URLSearchParams) => [...fields].filter(([name]) => !pagingFields.includes(name));
 
 /** The fields of the pages that led to this one. It is kept in the browser's history, since a cursor only goes forward. */
@@ -186,6 +189,10 @@ export class SearchView {
         ...named,
       ]);
       signal.throwIfAborted();
+      if (fields.has("token") && page.coverage.status !== "refused" && fields.has("signed") !== api.isSignedIn()) {
+        // The place is in another reader's list.
+        return location.replace(new URL(`#${new URLSearchParams(firstPageOf(fields))}`, document.URL));
+      }
       const retry = () => {
         this.counted = ""; // the overview may be partial too
         void this.run(fields, trail, api.longestDeadlineMs);
@@ -242,8 +249,9 @@ export class SearchView {
     const first = firstPageOf(fields);
     // The token is last, so a link that is cut short cannot lose the gap and keep its place.
     const gap = partial || fields.has("gap") ? [["gap", "1"]] : [];
+    const signed = api.isSignedIn() ? [["signed", "1"]] : [];
     const next = token
-      ? new URLSearchParams([...first, ["from", `${before + features.length}`], ...gap, ["token", token]])
+      ? new URLSearchParams([...first, ["from", `${before + features.length}`], ...gap, ...signed, ["token", token]])
       : undefined;
     const previous = fields.has("token") ? new URLSearchParams(trail.at(-1) ?? first) : undefined;
     turn(byId("next"), next, [...trail, `${fields}`]);

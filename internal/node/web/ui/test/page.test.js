@@ -432,6 +432,55 @@ scenario(
   { httpCredentials: { username: "", password: nodes[0].token } },
 );
 
+const withToken = { httpCredentials: { username: "", password: nodes[0].token } };
+
+scenario(
+  "a page that was opened while its node was not ready knows whose view it has",
+  async (page) => {
+    await page.route("**/readyz", (route) => route.fulfill({ status: 503, json: { description: "recovering" } }));
+    await open(page, { q: "erosion" });
+    await shows(page, "#tally", "of 60 records");
+    await page.getByRole("link", { name: "Sign in" }).waitFor();
+    await page.setExtraHTTPHeaders({ Authorization: `Bearer ${nodes[0].token}` });
+    await page.reload();
+    await shows(page, "#tally", "of 60 records");
+    assert(await page.locator("#sign-in").isHidden());
+    await page.setExtraHTTPHeaders({ Authorization: "Bearer one-that-has-been-replaced" });
+    await page.evaluate(() => (location.hash = "q=bluff"));
+    await shows(page, "#verdict", "does not know that token");
+    await page.getByRole("link", { name: "Sign in" }).waitFor();
+  },
+  { httpCredentials: { username: "", password: "a-wrong-answer-to-the-prompt" } },
+);
+
+scenario("a tab that looks signed out saves nothing once the browser sends a token", async (page) => {
+  await open(page, { q: "erosion" });
+  await shows(page, "#tally", "of 60 records");
+  await page.setExtraHTTPHeaders({ Authorization: `Bearer ${nodes[0].token}` });
+  await page.getByRole("button", { name: "CSV", exact: true }).click();
+  await shows(page, "#saving", "Not saved. You have been signed in");
+});
+
+scenario(
+  "a later page of another reader's list leads to the first",
+  async (page) => {
+    await open(page, { q: "erosion" });
+    const turn = async () => {
+      await shows(page, "#tally", /^1–25 of 60/);
+      await page.locator("#next").click();
+      await shows(page, "#tally", "26–50 of 60");
+    };
+    await turn();
+    await page.getByRole("link", { name: "Sign in" }).click();
+    await turn();
+    const stranger = await browser.newPage();
+    await stranger.goto(page.url());
+    await shows(stranger, "#tally", /^1–25 of 60/);
+    await stranger.close();
+  },
+  withToken,
+);
+
 scenario("tiles and a timeline that are partial say so, even if they are empty", async (page) => {
   await page.route("**/aggregate", async (route) => {
     const json = await (await route.fetch()).json();
