@@ -10,7 +10,12 @@ import (
 
 const aYear = 365 * 24 * time.Hour
 
-func embargoFor(n *Node, d time.Duration) {
+func embargoFor(t *testing.T, n *Node, d time.Duration) {
+	t.Cleanup(func() { // a world stands still after a broken promise, and its searches then find nothing
+		if err := n.world.Err(); err != nil {
+			t.Error(err)
+		}
+	})
 	n.Write(putWith("r", record.EmbargoProperty, record.Time(epoch+(n.world.now+d).Microseconds())))
 	n.world.Advance(20 * time.Second)
 }
@@ -19,7 +24,7 @@ func TestOneFastClockEndsNoEmbargo(t *testing.T) {
 	for _, members := range []int{2, 3, 7} {
 		w := startedWorld(members, false)
 		owner, other := w.Nodes[0], w.Nodes[1]
-		embargoFor(owner, aYear)
+		embargoFor(t, owner, aYear)
 		owner.Skew = 2 * aYear
 		for _, when := range []string{"while it runs", "after a start"} {
 			owner.Write(putWith("memo", record.VisibilityProperty, property.Members))
@@ -37,7 +42,7 @@ func TestOneSlowClockBringsNoEmbargoBack(t *testing.T) {
 	for _, members := range []int{2, 3, 7} {
 		w := startedWorld(members, false)
 		owner := w.Nodes[0]
-		embargoFor(owner, -aYear)
+		embargoFor(t, owner, -aYear)
 		owner.Skew = -2 * aYear
 		owner.Write(putWith("memo", record.VisibilityProperty, property.Members))
 		w.Advance(time.Minute)
@@ -50,7 +55,8 @@ func TestOneSlowClockBringsNoEmbargoBack(t *testing.T) {
 func TestALoneNodesEmbargoHoldsAgainOnceItsClockIsRight(t *testing.T) {
 	w := startedWorld(1, false)
 	n := w.Nodes[0]
-	embargoFor(n, aYear)
+	w.mostSkew = 2 * aYear // a lone node goes by its own clock, so the judge must know of that
+	embargoFor(t, n, aYear)
 	for want, skew := range []time.Duration{0, 2 * aYear, 0} {
 		n.Skew = skew
 		w.Advance(20 * time.Second)
@@ -64,7 +70,7 @@ func TestASlowPlannerKnowsThatAnEmbargoHasEnded(t *testing.T) {
 	w := startedWorld(7, false)
 	owner, slow := w.Nodes[0], w.Nodes[1]
 	slow.Skew = -10 * time.Minute
-	embargoFor(owner, time.Minute)
+	embargoFor(t, owner, time.Minute)
 	owner.Stop()
 	w.Advance(2 * time.Minute)
 	if s := findNests(slow, false); !s.lacks(owner.Archive) {
@@ -79,7 +85,7 @@ func TestTheFastClockOfAMirrorThatLeadsEndsNoEmbargo(t *testing.T) {
 	}
 	w.AwaitReady(time.Minute)
 	owner := w.Nodes[0]
-	embargoFor(owner, aYear)
+	embargoFor(t, owner, aYear)
 	owner.Kill()
 	owner.Mirror.Skew = 2 * aYear
 	w.Advance(20 * time.Second)

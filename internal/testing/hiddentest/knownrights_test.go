@@ -1,0 +1,61 @@
+package hiddentest
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/clustertest"
+)
+
+// These are expected to fail, as docs/known-issues.md says. Each ends in an error once its bug no longer shows.
+
+func TestKnownReadsThatNeedNoTokenThroughAProxy(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 2, Adjust: func(i int, s *config.Settings) { s.Public = i == 0 }})
+	c.Up()
+	for i, paths := range [][]string{{"/metrics", "/roster"}, {"/collections"}} {
+		n := nodeOf(t, c, i)
+		target, err := url.Parse(n.URL)
+		check(t, err)
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+			if r.SetURL(target); i == 0 { // the private node's proxy adds no header
+				r.SetXForwarded()
+			}
+		}})
+		t.Cleanup(proxy.Close)
+		n.URL = proxy.URL
+		for _, path := range paths {
+			if status, _ := n.call(http.MethodGet, path, "", ""); status != http.StatusOK {
+				t.Errorf("%s gives %d, and docs/known-issues.md should say so", path, status)
+			}
+		}
+	}
+}
+
+func TestKnownHostedMirrorStaysAdmittedAfterItsHostsRemoval(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3)
+	guest, host := nodeOf(t, c, 0), nodeOf(t, c, 1)
+	clustertest.MustRun(t, "mirror", "host", guest.Archive, "--dir", host.folder)
+	clustertest.MustRun(t, "steward", "admit-mirror", filepath.Join(host.folder, config.HostedDir, guest.Archive, "card.json"), "--dir", c.Dir, "--url", guest.URL)
+	clustertest.MustRun(t, "steward", "remove", host.Archive, "--dir", c.Dir, "--url", guest.URL)
+	var file string
+	clustertest.Eventually(t, "the node serves its roster", func() bool {
+		var status int
+		status, file = guest.call(http.MethodGet, "/roster", guest.Token, "")
+		return status == http.StatusOK
+	})
+	chain, err := roster.OpenChain(vfs.NewMem(), []byte(file))
+	check(t, err)
+	if member, _ := chain.Current().ByArchive(guest.Archive); member.Mirror().Key == nil {
+		t.Error("the mirror goes with its host, and docs/known-issues.md should say so")
+	}
+}
