@@ -25,7 +25,7 @@ A run that kept records does not save its order, or a second run of the same cut
 
 Without `--sync`, half a last row used to replace the whole one. That is now refused in a pipe, and at a multiple of 4,096 bytes, where a writer that buffers dies; elsewhere a missing line break is an editor's habit.
 
-**What remains.** A saved file may lose two rows that nothing proves gone, or removing the last entry by hand would need a flag. A pipe gets no such allowance.
+**What remains.** Removing the last entry by hand [needs `--whole`](bugs/sync-followed-a-lost-last-row.md).
 And a row that has moved behind all the others, as PostgreSQL moves an updated one, is deleted if the cut falls exactly between the old last row and the first moved one. Any other cut shows.
 
 ## An edited row

@@ -6,31 +6,15 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-// Each of these leaves a source with fewer records than its table has rows. They are expected to fail.
+// A cut takes just the rows that had moved to the end, and so looks like their removal. This is expected to fail.
 func TestKnownLimitsOfImports(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
-	const rows = 10
-	table := func(rows int) string { return "id,date\n" + numbered("r#,2024-03-01", 0, rows) }
-	load := func(o *owner, source, name, text string, flags ...string) {
-		o.run(append([]string{"import", "--source", source, "--id-prefix", source, o.file(name, text)}, flags...)...)
-	}
-	load(o, "cut", "log", table(rows))
-	load(o, "cut", "log", table(rows-1), "--sync")
-
-	// The cut takes just the rows that stand last and have the lowest ids, and no note of their order is kept.
-	const long = 4 * rows
-	load(o, "moved", "log", table(long))
-	load(o, "moved", "log", "id,date\n"+numbered("r#,2024-03-01", rows/2, long), "--sync")
-
-	for source, rows := range map[string]int{"cut": rows, "moved": long} {
-		held := len(o.versions(source))
-		t.Run(source, func(t *testing.T) {
-			if held == rows || held == 0 {
-				t.Fatalf("this known bug no longer shows, with %d records: make it an ordinary test", held)
-			}
-			t.Logf("fails as expected: %d rows have %d records", rows, held)
-		})
+	const rows = 40
+	o.run("import", "--source", "log", o.file("log", "id,date\n"+numbered("r#,2024-03-01", 0, rows)))
+	o.run("import", "--source", "log", "--sync", o.file("log", "id,date\n"+numbered("r#,2024-03-01", 5, rows)))
+	if held := len(o.versions("log")); held == rows || held == 0 {
+		t.Fatalf("this known bug no longer shows, with %d records: make it an ordinary test", held)
 	}
 }
 

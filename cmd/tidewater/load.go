@@ -57,7 +57,7 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.StringVar(&o.node.Access.Visibility, "visibility", "", "`who` may see the source's records: public, members or own (default as at its last import)")
 	f.StringVar(&o.node.Access.Embargo, "embargo-until", "", "show them only at the archive's own machines until this `time`, or none (default as at its last import)")
 	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source or of none, and give them this one; with --append, also those of other parts")
-	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
+	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has; for a table's last rows, add --whole")
 	f.BoolVar(&o.load.Append, "append", false, "the file is only a part of its source, such as one page or one day, and holds no edits of other parts")
 	cmd.MarkFlagsMutuallyExclusive("sync", "append")
 	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync that the program which wrote the file has finished, so it was not cut short")

@@ -45,7 +45,7 @@ func (a *shelvedArchive) sync() {
 		csv += fmt.Sprintf("%s,2%03s-01-01,%s\n", id, id[1:], title)
 	}
 	check(a.t, os.WriteFile(a.file, []byte(csv), 0o600))
-	clustertest.MustRun(a.t, "import", "--url", a.node.URL, "--token", a.node.Token, "--id", "id", "--time", "time", "--title", "title", "--sync", a.file)
+	clustertest.MustRun(a.t, "import", "--url", a.node.URL, "--token", a.node.Token, "--id", "id", "--time", "time", "--title", "title", "--sync", "--whole", a.file)
 }
 
 func (a *shelvedArchive) await(what string, holds func(*schema.Shelves) bool) {

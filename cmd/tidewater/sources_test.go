@@ -81,7 +81,7 @@ func TestAFileCannotDisplaceAnothersRecords(t *testing.T) {
 	o.expect(0, "0 added, 2 replaced", "import", "--replace", "--dry-run", other)
 	o.holds("properties.title", "Bluff survey,Dune,Ramp,Wrong entry")
 	o.expect(0, "2 added", "import", "--id-prefix", "2025-", other)
-	o.expect(0, "0 added, 2 replaced, 0 unchanged, 2 deleted", "import", "--replace", "--sync", other)
+	o.expect(0, "0 added, 2 replaced, 0 unchanged, 2 deleted", "import", "--replace", "--sync", "--whole", other)
 	o.holds("properties.title", "Buoy check,Fuel dock,Ramp,Wrong entry")
 	o.expect(0, "Deleting 2 records", "delete", "--file", first)
 	o.holds("id", "1,2")
@@ -104,11 +104,12 @@ func TestSyncLeavesExactlyTheFilesRows(t *testing.T) {
 	} {
 		o := ownerOf(t, c, i)
 		o.expect(0, "4 added", "import", "--source", "log", "--sync", sourcesCase(r[0]))
-		if out := o.expect(0, r[2], "import", "--source", "log", "--sync", "--dry-run", sourcesCase(r[1])); !strings.Contains(out, "would delete  2024-06-01") {
+		o.expect(exitFailure, "add --whole", "import", "--source", "log", "--sync", "--dry-run", sourcesCase(r[1])) // it lacks the last row
+		if out := o.expect(0, r[2], "import", "--source", "log", "--sync", "--whole", "--dry-run", sourcesCase(r[1])); !strings.Contains(out, "would delete  2024-06-01") {
 			t.Error(out)
 		}
 		o.holds("properties.title", "Bluff survey,Dune,Ramp,Wrong entry")
-		o.expect(0, r[2], "import", "--source", "log", "--sync", sourcesCase(r[1]))
+		o.expect(0, r[2], "import", "--source", "log", "--sync", "--whole", sourcesCase(r[1]))
 		o.holds("properties.title", "Bluff survey,Dune,Ramp")
 		o.expect(0, "Records: 1.", "search", "severe", "--archive", o.archive)
 	}
@@ -158,7 +159,7 @@ func TestSyncOfAFileThatWasCutInALastCell(t *testing.T) {
 		o.expect(0, "", "import", "--source", "s", "--sync", o.file("whole", strings.TrimSpace(cut+rest)))
 		o.expect(exitFailure, "cut short", "import", "--source", "s", "--sync", o.file("cut", cut))
 		o.expect(0, "3 unchanged", "import", "--source", "s", o.file("whole", cut+rest))
-		o.expect(0, "1 replaced, 1 unchanged, 1 deleted", "import", "--source", "s", "--sync", o.file("edited", cut+"\n"))
+		o.expect(0, "1 replaced, 1 unchanged, 1 deleted", "import", "--source", "s", "--sync", "--whole", o.file("edited", cut+"\n"))
 	}
 }
 
@@ -197,7 +198,7 @@ func TestSyncOfAFileThatItsWriterHasNotFinished(t *testing.T) {
 	check(t, err)
 	defer log.Close()
 	done := make(chan clustertest.Result, 1)
-	go func() { done <- o.run("import", "--source", "s", "--sync", log.Name()) }()
+	go func() { done <- o.run("import", "--source", "s", "--sync", "--whole", log.Name()) }()
 	for len(done) == 0 { // until the sync has read the file
 		if stored, _ := o.node.Get(t.Context(), o.archive, "d"); stored != nil {
 			break

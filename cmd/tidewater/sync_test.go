@@ -88,8 +88,8 @@ func TestSyncDeletesOnlyOnProofOfTheSameWholeTable(t *testing.T) {
 	}
 
 	for name, texts := range map[string][2]string{
-		"all pages":    {page("", 0, 20), page(`,"numberMatched":19,"links":[{"rel":"next"}]`, 0, 10) + page(`,"coverage":{"status":"complete"},"next":null`, 10, 19)},
-		"column added": {log, "id,date,lat,lon,vessel,notes\n" + numbered(row+",calm", 0, 19)},
+		"all pages":    {page("", 0, 20), page(`,"numberMatched":19,"links":[{"rel":"next"}]`, 1, 10) + page(`,"coverage":{"status":"complete"},"next":null`, 10, 20)},
+		"column added": {log, "id,date,lat,lon,vessel,notes\n" + numbered(row+",calm", 1, 20)},
 		"open end":     {log, header + strings.TrimSpace(numbered(row, 1, 20))},
 	} {
 		o.expect(0, "20 added", "import", "--source", name, "--id-prefix", name, o.file("whole", texts[0]))
@@ -188,6 +188,17 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		}
 		if held := len(o.versions(source)); held != c.records {
 			t.Errorf("%q and %q gave %d records, not %d", c.first, c.second, held, c.records)
+		}
+		// Without --replace, the same rows may be refused as another part's. Rows that are the same are stored once either way.
+		source = fmt.Sprint("p", i)
+		flags = []string{"import", "--append", "--source", source, "--id-prefix", source + ":"}
+		o.expect(0, "", append(flags, o.file("log", c.first))...)
+		for range 2 {
+			r := o.run(append(slices.Concat(flags, c.flags), o.file("log", c.second))...)
+			refused := r.Code == exitFailure && strings.Contains(r.Stderr, "add --replace")
+			if held := len(o.versions(source)); held > c.records || !refused && (r.Code != 0 || held != c.records) {
+				t.Errorf("%q and %q gave %d records, not %d: %+v", c.first, c.second, held, c.records, r)
+			}
 		}
 	}
 	o.expect(exitFailure, "lacks 1 of the source's 2 records", "import", "--source", "s0", "--id-prefix", "s0:",

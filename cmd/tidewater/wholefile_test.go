@@ -73,9 +73,7 @@ func TestSyncFollowsNoTableThatMayBeCutBetweenRows(t *testing.T) {
 				sync(other, exitFailure, "another order", 100)
 			}
 			sync(nil, exitFailure, "", 100)
-			if form.piped {
-				sync(rows[:99], exitFailure, "--whole", 100)
-			}
+			sync(rows[:99], exitFailure, "--whole", 100)
 			sync(slices.Concat(rows[5:40], rows[45:]), 0, "10 deleted", 90)
 			sync(slices.Concat(rows[5:40], rows[45:95]), 0, "5 deleted", 85, "--whole")
 			sync(rows[5:40], exitFailure, "--delete-many", 85, "--whole")
@@ -130,7 +128,7 @@ func TestARowThatMayHaveBeenEditedIsNotStoredTwice(t *testing.T) {
 	}
 	o.feed("named", "n,date\n007,2024\n", false, 0, "1 added", 1, "--id", "n")
 	o.feed("named", "n,date\n7,2024\n", false, exitFailure, `respelled as "named7"`, 1, "--id", "n")
-	o.feed("named", "n,date\n7,2024\n", false, 0, "1 deleted", 1, "--id", "n", "--sync")
+	o.feed("named", "n,date\n7,2024\n", false, 0, "1 deleted", 1, "--id", "n", "--sync", "--whole")
 	const occurrences = "id,occurrenceID,date\ne1,o1,2024\n"
 	o.feed("events", occurrences, false, 0, "1 added", 1)
 	o.feed("events", occurrences+"e1,o2,2024\n", false, exitFailure, "with its id from occurrenceID", 1)
@@ -161,7 +159,7 @@ func TestOnePageDoesNotPassForAWholeFile(t *testing.T) {
 	}
 	o.feed("s", parts[2], false, exitPartial, "another page", 1, "--sync")
 	o.feed("s", parts[2], false, exitPartial, "another page", 1, "--print")
-	o.feed("s", `{"timestamp":"2024-01-01T00:00:00Z","data":[{"id":"b"}],"hasMore":true}`, false, exitPartial, "another page", 1, "--print")
+	o.feed("s", `{"timestamp":"2024-01-01T00:00:00Z","data":[{"id":"b"}],"hasMore":true}`, false, exitPartial, "another page", 1, "--print", "--time", "timestamp")
 	o.feed("s", parts[2], false, 0, "1 unchanged", 1, "--append")
 	for _, members := range []string{
 		`"numberMatched":1,"next":null,"offset":0,"hasMore":false`, `"numberMatched":"unknown"`, `"properties":{"total":500,"next":"spring"}`,

@@ -23,7 +23,7 @@ A cut between rows that loses a small share is still followed: it is a valid sho
 
 | run | its twin |
 | --- | --- |
-| A file lost its last row in a copy. | Its owner deleted that row. |
+| A file lost its last row in a copy. | Its owner deleted that row. Both [now need `--whole`](sync-followed-a-lost-last-row.md). |
 | A sync is held up before its first request, and another machine imports a newer table meanwhile. | The sync was begun after that import, to take its rows out again. The two overlap in the first run, so either order is a serial one. |
 | A row with no id was edited, or a spreadsheet turned its id `007` into `7`. | The file is a further one of the same source, with a like row of its own. A plain import may delete nothing. [Taking such rows for one](twins-by-respelled-ids.md) overwrote records. |
 | `lat_Kertau` names a datum. | It names a ship, as `lat_Tern` does. The column is used only if a flag names it. |

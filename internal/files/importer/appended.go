@@ -1,66 +1,122 @@
 package importer
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
 
-// partNote remembers that a file with derived ids was loaded into a source. Such a row has the id of any equal row in
+// partNote remembers which derived ids a file has given to a source. Such a row has the id of any equal row in
 // another part, so only this tells a part that is loaded again from one that would be swallowed by another.
 //
-// It is a file in the state folder, in a folder for the source. Its name stands for the part's, and it has the part's
-// size and hash. A failure to read or write it costs only a question.
-type partNote struct{ path, text string }
-
-func (p *plan) fingerprint(size int64) (string, error) {
-	hash := xxh3.New()
-	_, err := io.Copy(hash, io.NewSectionReader(p.file, 0, size))
-	return fmt.Sprintf("%d %x", size, hash.Sum128().Bytes()), err
+// It names two files in the state folder, in a folder for the source, with 8 bytes of hash for each id.
+type partNote struct {
+	own string // the ids that the part last had, in order
+	all string // those that any part has had
 }
 
+// grownRun is how many stored rows must stand together at one end of a file before that is no chance.
+const grownRun = 10
+
 // notePart sets p.part. A pipe has no name, so it is known by its content.
-func (p *plan) notePart() (err error) {
-	if p.derived == 0 {
+func (p *plan) notePart() error {
+	if len(p.derived) == 0 {
 		return nil
 	}
-	p.part.text, err = p.fingerprint(p.size)
-	name, errName := SourceOf(p.load.Name, p.options.Sheet)
-	if errName != nil {
-		name = p.part.text
+	name, err := SourceOf(p.load.Name, p.options.Sheet)
+	if err != nil {
+		hash := xxh3.New()
+		_, err = io.Copy(hash, io.NewSectionReader(p.file, 0, p.size))
+		name = fmt.Sprint(hash.Sum128())
 	}
-	folder := fmt.Sprintf("tidewater-parts-%d-%s", os.Getuid(), sourceKey(p.to.Archive, p.load.Source))
-	p.part.path = filepath.Join(stateDir(), folder, sourceKey(name, p.options.IDPrefix))
+	dir := filepath.Join(stateDir(), fmt.Sprintf("tidewater-parts-%d-%s", os.Getuid(), sourceKey(p.to.Archive, p.load.Source)))
+	p.part = partNote{filepath.Join(dir, sourceKey(name, p.options.IDPrefix)), filepath.Join(dir, "all")}
 	return err
 }
 
-func (n partNote) save() {
-	if n.path != "" && os.MkdirAll(filepath.Dir(n.path), 0o700) == nil {
-		_ = os.WriteFile(n.path, []byte(n.text), 0o600)
+func (p *plan) savePart() {
+	if len(p.derived) == 0 || os.MkdirAll(filepath.Dir(p.part.own), 0o700) != nil {
+		return
+	}
+	if p.load.Sync { // it is the only part
+		writeHashes(p.part.all, os.O_TRUNC, p.derived)
+	} else {
+		writeHashes(p.part.all, os.O_APPEND, slices.DeleteFunc(slices.Clone(p.derived), among(readHashes(p.part.own))))
+	}
+	writeHashes(p.part.own, os.O_TRUNC, p.derived)
+}
+
+// writeHashes ignores a failure, which leaves a part as one that was never noted.
+func writeHashes(path string, flag int, hashes []uint64) {
+	if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, 0o600); err == nil {
+		_ = binary.Write(file, binary.LittleEndian, hashes)
+		file.Close()
+	}
+}
+
+func readHashes(path string) []uint64 {
+	data, _ := os.ReadFile(path) // there may be none
+	hashes := make([]uint64, len(data)/8)
+	_, _ = binary.Decode(data, binary.LittleEndian, hashes) // they fit
+	return hashes
+}
+
+// among returns a test for being one of some hashes.
+func among(hashes []uint64) func(uint64) bool {
+	sorted := slices.Clone(hashes)
+	slices.Sort(sorted)
+	return func(hash uint64) bool {
+		_, found := slices.BinarySearch(sorted, hash)
+		return found
 	}
 }
 
 // swallowed refuses a part that has rows with no id which the source holds already, unless they must be the same rows.
 func (p *plan) swallowed() error {
-	stored := p.derived - p.newDerived
-	if stored == 0 || p.load.Replace {
+	if len(p.storedDerived) == 0 || p.load.Replace || p.repeatsItsOwnRows() {
 		return nil
 	}
-	_, errNotes := os.Stat(filepath.Dir(p.part.path))
-	if errNotes != nil && p.shared == p.rows.summary.Records {
-		return nil
-	}
-	if earlier, err := os.ReadFile(p.part.path); err == nil {
-		var size int64
-		_, _ = fmt.Sscan(string(earlier), &size) // a damaged note matches nothing
-		// A log that rolls on keeps some rows. Only in a table that has equal rows could those be others.
-		if start, _ := p.fingerprint(size); start == string(earlier) || p.rows.summary.Repeated == 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("%d rows have no id, and equal records that the source has, perhaps from another part. If they are further rows, "+
-		"add an --id-prefix of this part's own. If they are the same rows, add --replace", stored)
+	return fmt.Errorf("%d rows have no id, and equal records that the source has, perhaps from another part. If they are the same rows, add --replace. "+
+		"If they are further rows, import those that were never loaded with an --id-prefix of their own", len(p.storedDerived))
 }
+
+func (p *plan) repeatsItsOwnRows() bool {
+	if earlier := readHashes(p.part.own); len(earlier) > 0 {
+		return p.continues(earlier)
+	}
+	isStored := among(p.storedDerived)
+	if slices.ContainsFunc(readHashes(p.part.all), isStored) {
+		return false
+	}
+	// No note says where these rows came from, so the file must look like one that is loaded again or has grown.
+	stored := slices.DeleteFunc(slices.Clone(p.derived), func(hash uint64) bool { return !isStored(hash) })
+	last := readHashes(p.order.path)
+	isLong := len(p.lacking) == 0 || len(last) > 0 && len(stored) >= grownRun
+	return p.shared == p.rows.summary.Records || p.continues(last) || isLong && (startsWith(p.derived, stored) || endsWith(p.derived, stored))
+}
+
+// continues reports whether the file is an earlier one that was sorted, has grown or has rolled on, and has no other stored row.
+func (p *plan) continues(earlier []uint64) bool {
+	had := among(earlier)
+	isNew := func(hash uint64) bool { return !had(hash) }
+	kept := slices.DeleteFunc(slices.Clone(p.derived), isNew)
+	switch {
+	case slices.ContainsFunc(p.storedDerived, isNew):
+		return false
+	case slices.Equal(kept, earlier):
+		return true
+	case p.rows.summary.Repeated > 0: // in a table that has equal rows, those that seem kept could be others
+		return false
+	}
+	return len(kept) == len(earlier) && len(kept) == len(p.derived) ||
+		endsWith(earlier, kept) && startsWith(p.derived, kept) || startsWith(earlier, kept) && endsWith(p.derived, kept)
+}
+
+func startsWith(all, part []uint64) bool { return slices.Equal(all[:min(len(part), len(all))], part) }
+
+func endsWith(all, part []uint64) bool { return slices.Equal(all[max(len(all)-len(part), 0):], part) }

@@ -21,24 +21,26 @@ import (
 
 const (
 	backupPrefix = "tidewater-deleted-"
+	// replacedPrefix begins the name of a copy of what a followed source has replaced.
+	replacedPrefix = "tidewater-replaced-"
 	// savedMember marks the records of a backup. An import takes them as they are, and chooses no columns.
 	savedMember = "tidewater:saved"
 )
 
 // backup is a file of the records that one sync replaces or deletes, one a line. Importing it brings them back.
 type backup struct {
-	mu    sync.Mutex
-	file  *os.File // nil until there is a record to save
-	lines *bufio.Writer
+	prefix string // of its name
+	mu     sync.Mutex
+	file   *os.File // nil until there is a record to save
+	lines  *bufio.Writer
 }
 
 // save visits those of some records that are in a selection. If the load keeps a copy, it returns once they are in it.
-func (p *plan) save(ctx context.Context, s client.Selection, ids []string, visit func(sources.Listed)) error {
-	b := &p.saved
+func (p *plan) save(ctx context.Context, b *backup, s client.Selection, ids []string, visit func(sources.Listed)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if s.Whole = p.load.saves() && len(ids) > 0; s.Whole && b.file == nil {
-		if err := b.create(p.load.BackupDir, p.to.Archive); err != nil {
+		if err := b.create(p.load); err != nil {
 			return notSaved(err)
 		}
 	}
@@ -82,15 +84,21 @@ func (b *backup) discard() {
 	b.file = nil
 }
 
-// create makes a file that only this user can read. If dir is empty, it goes in the state folder, and older ones there expire.
-func (b *backup) create(dir, archive string) error {
+// create makes a file that only this user can read. If the load names no folder, it goes in the state folder, and older ones there expire.
+func (b *backup) create(l *Load) error {
+	dir := l.BackupDir
 	if dir == "" {
 		dir = stateDir()
-		expire(dir, backupPrefix+"*.ndjson")
+		ExpireSaved(dir)
 	} else if err := vfs.MakeDir(dir); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, fmt.Sprintf("%s%s-%s-*.ndjson", backupPrefix, archive, time.Now().Format("20060102-150405")))
+	if l.Followed {
+		if err := checkRoom(dir, vfs.OS(dir).Room()); err != nil {
+			return err
+		}
+	}
+	file, err := os.CreateTemp(dir, fmt.Sprintf("%s-%s-*.ndjson", b.prefix, time.Now().Format("20060102-150405")))
 	b.file, b.lines = file, bufio.NewWriterSize(file, 1<<16)
 	return err
 }

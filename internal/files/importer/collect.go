@@ -31,8 +31,8 @@ type collector struct {
 	renamed map[string]string
 	// namesakes, if not nil, knows which rows the source has as COLLECTION:ID.
 	namesakes *namesakes
-	// cutLine, if not 0, is that of a last row to refuse.
-	cutLine int
+	// cutLines has the lines of last rows to refuse, and why.
+	cutLines map[int]error
 	// visit, if not nil, is shown every row.
 	visit   func(*row, *feature)
 	ids     seen
@@ -83,8 +83,8 @@ func (c *collector) take(b *batch, r *row, f *feature) error {
 			return err
 		}
 	}
-	if f.err == nil && r.line == c.cutLine {
-		f.err = errCutRow
+	if f.err == nil && c.cutLines[r.line] != nil {
+		f.err = c.cutLines[r.line]
 	} else if f.err == nil {
 		f.id = cmp.Or(c.renamed[f.id], f.id)
 		f.err = c.appendTo(b, r, f)

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -14,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/files/remote"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -47,6 +47,8 @@ type Load struct {
 	// Sync and Edits first save the records that they replace or delete in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
 	BackupDir string
 	NoBackup  bool
+	// Followed says that the source is loaded again and again. What it replaces is saved apart, and only the newest of those copies are kept.
+	Followed bool
 	// Bulk takes more of the node's cores and memory, to load a very large file sooner.
 	Bulk bool
 	// DryRun changes nothing, and reports what would change.
@@ -162,7 +164,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	case l.Append:
 		report.Refusal = p.swallowed()
 	case !l.Edits:
-		if err = p.checkLastRow(ctx); err == nil {
+		if err = p.checkLastRows(ctx); err == nil {
 			report.Refusal, err = p.otherTable(ctx)
 		}
 		if err == nil && report.Refusal == nil {
@@ -177,13 +179,16 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		return report, err
 	}
 	if l.Sync && len(p.lacking) > 0 {
-		if err := cmp.Or(p.order.readEarlier(), p.askForRivals(ctx)); err != nil {
+		if err := p.order.readEarlier(); err != nil {
 			return report, err
 		}
 	}
+	if err := p.askForRivals(ctx); err != nil {
+		return report, err
+	}
 	if !l.DryRun && !l.Edits && !im.isBackup {
 		p.order.record()
-		p.part.save()
+		p.savePart()
 	}
 	var mu sync.Mutex // guards report and l.Reject while rows are read and written
 	reject := func(bad BadRow) {
@@ -197,9 +202,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		c.batchBytes, c.out.Writers = bulkBatchBytes, bulkUploaders
 	}
 	c.mark, c.renamed, c.namesakes, c.visit = l.mark(), p.renamed, p.namesakes, p.order.note
-	if p.cut {
-		c.cutLine = p.last.line
-	}
+	c.cutLines = p.cutLines
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
 		result, err := p.write(ctx, b)
 		if err != nil {
@@ -213,6 +216,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	})
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
 		err = p.sync(ctx, &report)
+	}
+	if p.replaced.path() != "" {
+		p.replaced.dropOlder(vfs.OS(l.BackupDir).Room())
 	}
 	if report.Backup = p.saved.path(); err == nil && report.Spared == 0 {
 		p.order.save()

@@ -10,13 +10,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 )
-
-// fewRows is how many records a saved file may lose with no sign that it reaches past their rows. Removing the last entry is an ordinary edit.
-const fewRows = 2
 
 // rowOrder compares the order of a file's rows with that at its source's last import, and saves it for the next.
 //
@@ -33,13 +31,17 @@ type rowOrder struct {
 
 	// sorted is about the ids of this file alone.
 	sorted sortedIDs
+	// A page may be cut as a file may. These are what lies between two pages, by earlier places and by ids.
+	placeGaps gaps[uint64]
+	idGaps    gaps[string]
+	pageOf    func(line int) int
 
 	next   *os.File // nil if nothing is to be saved
 	hashes *bufio.Writer
 }
 
-func newRowOrder(url, source string) *rowOrder {
-	return &rowOrder{path: filepath.Join(stateDir(), fmt.Sprintf("tidewater-order-%d-%s", os.Getuid(), sourceKey(url, source)))}
+func newRowOrder(url, source string, pageOf func(line int) int) *rowOrder {
+	return &rowOrder{pageOf: pageOf, path: filepath.Join(stateDir(), fmt.Sprintf("tidewater-order-%d-%s", os.Getuid(), sourceKey(url, source)))}
 }
 
 // sourceKey stands for a source at a node, in the name of a file.
@@ -77,13 +79,19 @@ func (o *rowOrder) record() {
 }
 
 // note takes the file's next row.
-func (o *rowOrder) note(_ *row, f *feature) {
+func (o *rowOrder) note(r *row, f *feature) {
 	if f.id == "" || errors.Is(f.err, errDuplicate) {
 		return
 	}
+	page := 0
+	if r.ordinal == 0 { // a list shows its own end
+		page = o.pageOf(r.line)
+	}
+	o.idGaps.note(page, o.sorted.last, f.id)
 	o.sorted.note(f.id)
 	key := orderKey(f.id)
 	if place := o.earlier.get(key); place > 0 {
+		o.placeGaps.note(page, o.reached, place)
 		o.changed, o.reached = o.changed || place < o.reached, place
 	}
 	if o.next != nil {
@@ -91,13 +99,16 @@ func (o *rowOrder) note(_ *row, f *feature) {
 	}
 }
 
-// doubt says why over a number of the records that the file lacks may have been lost to a cut, or returns nil.
-func (o *rowOrder) doubt(lacking []string, allowed int) error {
-	last, unknown, unproven := 0, 0, 0
+// doubt says why any of the records that the file lacks may have been lost to a cut, or returns nil.
+func (o *rowOrder) doubt(lacking []string) error {
+	last, unknown, between, unproven := 0, 0, 0, 0
 	for _, id := range lacking {
 		switch place := o.earlier.get(orderKey(id)); {
 		case place == 0 && o.sorted.passed(id) || place > 0 && place < o.reached && !o.changed:
-			continue
+			if !o.betweenPages(id, place) {
+				continue
+			}
+			between++
 		case place == 0:
 			unknown++
 		case !o.changed:
@@ -107,8 +118,10 @@ func (o *rowOrder) doubt(lacking []string, allowed int) error {
 	}
 	var why string
 	switch {
-	case unproven <= allowed:
+	case unproven == 0:
 		return nil
+	case between > 0:
+		why = "it lacks rows that would stand at the end of a page"
 	case unproven > unknown+last:
 		why = "its rows are in another order than at the last import"
 	case last > 0:
@@ -117,6 +130,31 @@ func (o *rowOrder) doubt(lacking []string, allowed int) error {
 		why = "no import by this user on this machine has noted where the missing rows stood"
 	}
 	return fmt.Errorf("it may have been cut short, since %s. If the program that wrote it has finished without an error, add --whole", why)
+}
+
+// betweenPages reports whether a row that the file has gone past would stand after the last row of a page.
+func (o *rowOrder) betweenPages(id string, place uint64) bool {
+	if place > 0 {
+		return o.placeGaps.hold(place, cmp.Compare)
+	}
+	return !o.sorted.fellAsText && o.idGaps.hold(id, strings.Compare) || !o.sorted.fellAsNumbers && o.idGaps.hold(id, compareAsNumbers)
+}
+
+// gaps has, for each turn of a page, the rising values before and after it.
+type gaps[T any] struct {
+	page          int
+	before, after []T
+}
+
+func (g *gaps[T]) note(page int, previous, value T) {
+	if page > max(g.page, 1) {
+		g.page, g.before, g.after = page, append(g.before, previous), append(g.after, value)
+	}
+}
+
+func (g *gaps[T]) hold(value T, compare func(a, b T) int) bool {
+	at, _ := slices.BinarySearchFunc(g.after, value, compare)
+	return at < len(g.after) && compare(g.before[at], value) < 0
 }
 
 // sortedIDs follows whether a file's ids rise, as text or as numbers do. If so, it shows its order by itself.

@@ -35,7 +35,8 @@ type plan struct {
 	namesakes *namesakes
 	order     *rowOrder
 	part      partNote
-	saved     backup
+	// saved has what the load deletes and replaces, but for what a followed source replaces.
+	saved, replaced backup
 	findings
 }
 
@@ -45,8 +46,10 @@ type findings struct {
 	rows *collector
 	// shared counts the rows whose id the source has. Of the others, strangers counts those whose id was not given to them.
 	shared, strangers int
-	// derived counts the rows with a derived id, and newDerived those of them that the source lacks.
-	derived, newDerived int
+	// derived has the hashes of the derived ids in order, and storedDerived those of them that the source has.
+	derived, storedDerived []uint64
+	// starts has the times of the first rows whose id the source has.
+	starts map[string]string
 	// idSum is that of the hashes of all the ids.
 	idSum uint64
 	// span holds the times of the strangers with a derived id, if there are any.
@@ -54,20 +57,26 @@ type findings struct {
 	traits traits
 	// unmatched is the line of the first bad row that may have a twin, or 0.
 	unmatched int
-	// last is the last row, and lastFeature what became of it.
-	last        row
-	lastFeature feature
-	// cut is set if that row is not to be loaded, since it may be only the start of one.
-	cut bool
+	// last is the file's last row, and unended are those of pages that may be cut within them.
+	last    lastRow
+	unended []lastRow
+	// cutLines says why some of these are not to be loaded, since each may be only the start of a row. Cut is one such reason.
+	cutLines map[int]error
+	cut      error
 }
+
+func newFindings() findings { return findings{traits: traits{}, starts: map[string]string{}} }
 
 func (im *Import) newPlan(to *Uploader, l *Load) *plan {
 	im.loadsInto = l.Source
-	return &plan{Import: im, to: to, load: l, order: newRowOrder(to.Node.URL, l.Source)}
+	p := &plan{Import: im, to: to, load: l, order: newRowOrder(to.Node.URL, l.Source, im.Fetched.PageOf)}
+	p.saved.prefix, p.replaced.prefix = backupPrefix+to.Archive, replacedPrefix+sourceKey(to.Archive, l.Source)
+	return p
 }
 
 func (p *plan) close() {
 	p.saved.close()
+	p.replaced.close()
 	_ = p.stored.close() // nothing is left to lose
 	p.order.close()
 	if p.rows != nil {
@@ -123,7 +132,7 @@ func (p *plan) readRows(ctx context.Context) (err error) {
 	if t, isTable := p.format.(*table); isTable {
 		n.idAt = max(slices.Index(t.names, p.layout.id), 0)
 	}
-	p.findings = findings{traits: traits{}}
+	p.findings = newFindings()
 	p.rows, err = p.read(ctx, func(r *row, f *feature) {
 		if p.note(r, f); p.held > 0 && p.layout.mayHaveCollections {
 			n.note(r, f)
@@ -136,7 +145,7 @@ func (p *plan) readRows(ctx context.Context) (err error) {
 		return cmp.Or(err, n.keys.close())
 	}
 	_ = p.rows.ids.close() // it is read no more
-	p.namesakes, p.findings = n, findings{traits: traits{}}
+	p.namesakes, p.findings = n, newFindings()
 	p.rows, err = p.read(ctx, p.note)
 	return err
 }
@@ -150,23 +159,30 @@ func (p *plan) read(ctx context.Context, visit func(*row, *feature)) (*collector
 
 func (p *plan) note(r *row, f *feature) {
 	p.idSum += xxh3.HashString(f.id)
-	if p.last, p.lastFeature = *r, *f; f.err != nil {
+	if p.last = (lastRow{*r, *f}); r.cells != nil && !p.load.Whole && p.Fetched.Unended(max(r.line, r.lastLine)) {
+		p.unended = append(p.unended, p.last)
+	}
+	if f.err != nil {
 		if !p.stored.has(f.id) && p.unmatched == 0 {
 			p.unmatched = r.line
 		}
 		return
 	}
 	if f.derived {
-		p.derived++
+		hash := xxh3.HashString(f.id)
+		if p.derived = append(p.derived, hash); p.load.Append && p.stored.has(f.id) {
+			p.storedDerived = append(p.storedDerived, hash)
+		}
 	}
 	if p.held > 0 && (r.cells == nil || r.line <= headerRows+sampleRows) { // a table's header shows the rest
 		p.traits.add(f.parsed(), p.options.IDPrefix, true)
 	}
 	switch {
 	case p.stored.has(f.id):
-		p.shared++
+		if p.shared++; len(p.starts) < comparedRows {
+			p.starts[f.id] = f.parsed().Get("properties.datetime").Str
+		}
 	case f.derived:
-		p.newDerived++
 		span := spanOf(f.parsed())
 		if p.strangers++; p.span != nil {
 			span = span.Union(*p.span)

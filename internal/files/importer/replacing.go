@@ -15,15 +15,22 @@ var (
 	errOtherPart = errors.New("it would change a record of this source, which may be from another part")
 )
 
-// write sends a batch. A part replaces nothing unasked, and a sync only what it has saved.
+// write sends a batch. A part replaces nothing unasked, and a sync only what it has saved, while no newer import has run.
 func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
 	l := p.load
-	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || l.Append && !l.Replace}
+	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || l.rivalled() != nil || l.Append && !l.Replace}
 	result, err := p.to.Import(ctx, b.lines, intent)
-	if err != nil || !l.saves() || len(result.Kept) == 0 {
+	if err != nil || len(result.Kept) == 0 {
 		return result, err
 	}
-	if err := p.save(ctx, client.Selection{}, result.Kept, func(sources.Listed) {}); err != nil {
+	if err := l.rivalled(); err != nil || !l.saves() {
+		return result, err
+	}
+	copies := &p.saved
+	if l.Followed {
+		copies = &p.replaced
+	}
+	if err := p.save(ctx, copies, client.Selection{}, result.Kept, func(sources.Listed) {}); err != nil {
 		return result, err
 	}
 	var edits []byte

@@ -15,7 +15,7 @@ var errRival = errors.New("another import of this source has run since this one 
 
 // Begin is called before the file is opened, and end once the load is over. A sync that has been held up may know
 // older rows than an import that began later, and must not take that one's records for rows that are gone. So a sync keeps an empty
-// file in the temporary folder, each later import of that source to that node removes it, and the sync deletes only while it is there.
+// file in the temporary folder, each later import of that source to that node removes it, and the sync deletes or replaces only while it is there.
 func (l *Load) Begin(url string) (end func()) {
 	if l.DryRun {
 		return func() {}
@@ -39,7 +39,7 @@ func (l *Load) Begin(url string) (end func()) {
 
 // askForRivals learns from the node of any import of the source since Begin, such as one from another machine. It comes before this one's own writes.
 func (p *plan) askForRivals(ctx context.Context) error {
-	if p.load.began.IsZero() || p.rows.first == nil {
+	if !p.load.Sync || p.load.began.IsZero() || p.rows.first == nil {
 		return nil
 	}
 	running := time.Since(p.load.began)

@@ -73,7 +73,7 @@ func (p *plan) refusal(ctx context.Context) (why, err error) {
 	if errors.Is(p.changed(), errReplaced) { // its rows would undo newer ones
 		return errReplaced, nil
 	}
-	if err := p.checkLastRow(ctx); err != nil || p.rows.summary.Records == 0 {
+	if err := p.checkLastRows(ctx); err != nil || p.rows.summary.Records == 0 {
 		return nil, err
 	}
 	if why, err = p.otherTable(ctx); why == nil && !p.load.DeleteMany && isLargeShare(len(p.lacking), p.held) && p.doubt() == nil {
@@ -86,9 +86,9 @@ func (p *plan) refusal(ctx context.Context) (why, err error) {
 func (p *plan) otherTable(ctx context.Context) (why, err error) {
 	var difference string
 	if p.load.Sync && len(p.lacking) > 0 {
-		difference, err = p.otherLayout(ctx, p.examples, true)
+		difference, err = p.otherLayout(ctx, p.examples)
 	} else if len(p.sharedExamples) > 2 && (p.load.Sync || !p.load.Replace) {
-		difference, err = p.otherLayout(ctx, p.sharedExamples, false)
+		difference, err = p.otherLayout(ctx, p.sharedExamples)
 	}
 	if difference != "" {
 		why = &OtherTable{difference}
@@ -130,7 +130,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 			report.Doubt = cmp.Or(p.changed(), p.load.rivalled())
 		}
 		if report.Doubt != nil {
-			if report.Spared = lacking; report.Replaced == 0 {
+			if report.Spared = lacking; report.Replaced == 0 || p.load.Followed {
 				p.saved.discard()
 			}
 			return ctx.Err()
@@ -151,7 +151,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 
 // prepareDelete returns the current versions of the records that the file lacks, once any copy of them is saved.
 func (p *plan) prepareDelete(ctx context.Context) (versions []sources.Version, err error) {
-	err = p.save(ctx, client.Selection{Source: p.load.Source}, p.lacking, func(held sources.Listed) {
+	err = p.save(ctx, &p.saved, client.Selection{Source: p.load.Source}, p.lacking, func(held sources.Listed) {
 		p.load.Leaving(held)
 		versions = append(versions, held.Version)
 	})

@@ -54,9 +54,10 @@ func (t traits) add(rec gjson.Result, prefix string, nulls bool) {
 	}
 }
 
-// otherLayout says how the file differs from the table that some records came from, or returns "". To delete, it must have all that nearly
-// every one of them has, and share a record with the source or else not be mostly new columns. Otherwise it may drop a few columns, if it adds none.
-func (p *plan) otherLayout(ctx context.Context, ids []string, deletes bool) (string, error) {
+// otherLayout says how the file differs from the table that some records came from, or returns "". If it lacks a record, it must have all that nearly
+// every one of them has, and share a record with the source or else not be mostly new columns. Otherwise it may drop a few columns, if it adds none and keeps the times.
+func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
+	lacks := len(p.lacking) > 0
 	stored, named, examples := traits{}, traits{}, 0
 	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, ids, func(part []sources.Listed) {
 		for _, held := range part {
@@ -102,10 +103,31 @@ func (p *plan) otherLayout(ctx context.Context, ids []string, deletes bool) (str
 	list := func(traits []string) string { return strings.Join(slices.Sorted(slices.Values(traits)), ", ") }
 	switch {
 	case !isTable && usual > 2 && len(gained) == 0 && slices.Equal(lost, []string{hasPosition}): // every geometry was set to null
-	case len(lost) > 0 && (deletes || len(gained) > 0 || len(lost)*2 > usual):
+	case len(lost) > 0 && (lacks || len(gained) > 0 || len(lost)*2 > usual):
 		return fmt.Sprintf("it lacks what the source's records have (%.200s)", list(lost)), nil
-	case deletes && p.shared == 0 && len(gained)*2 > len(p.traits):
+	case lacks && p.shared == 0 && len(gained)*2 > len(p.traits):
 		return fmt.Sprintf("it has none of the source's records, and mostly other columns (%.200s)", list(gained)), nil
+	case len(lost) > 0:
+		if same, err := p.keepsTimes(ctx); err != nil || same {
+			return "", err
+		}
+		return fmt.Sprintf("it lacks what the source's records have (%.200s), and gives most of them other times", list(lost)), nil
 	}
 	return "", nil
+}
+
+// comparedRows is how many rows keepsTimes looks at.
+const comparedRows = 200
+
+// keepsTimes reports whether at least half of the rows have the time of the record with their id.
+func (p *plan) keepsTimes(ctx context.Context) (bool, error) {
+	other := 0
+	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, slices.Collect(maps.Keys(p.starts)), func(part []sources.Listed) {
+		for _, held := range part {
+			if gjson.GetBytes(held.Record, "properties.datetime").Str != p.starts[held.ID] {
+				other++
+			}
+		}
+	})
+	return other*2 <= len(p.starts), err
 }

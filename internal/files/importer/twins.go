@@ -75,7 +75,7 @@ func (p *plan) findTwins(ctx context.Context) error {
 		return err
 	}
 	p.renamed = map[string]string{}
-	taken := map[string]bool{}
+	taken, storedAs := map[string]bool{}, map[uint64]uint64{}
 	c, err := p.read(ctx, func(_ *row, f *feature) {
 		if f.err != nil || !f.derived && !f.guessed || p.stored.has(f.id) {
 			return
@@ -85,13 +85,18 @@ func (p *plan) findTwins(ctx context.Context) error {
 		if i := slices.IndexFunc(alike, func(t twin) bool { return t.fits(f) }); i >= 0 {
 			p.renamed[f.id], taken[alike[i].id] = alike[i].id, true
 			if f.derived && p.stored.has(alike[i].id) {
-				p.newDerived--
+				storedAs[xxh3.HashString(f.id)] = xxh3.HashString(alike[i].id)
 			}
 			alike[i], twins[sum] = alike[0], alike[1:]
 		}
 	})
 	p.lacking = slices.DeleteFunc(p.lacking, func(id string) bool { return taken[id] })
 	p.shared += len(taken)
+	for i, hash := range p.derived {
+		if stored, has := storedAs[hash]; has {
+			p.derived[i], p.storedDerived = stored, append(p.storedDerived, stored)
+		}
+	}
 	return cmp.Or(err, c.ids.close())
 }
 

@@ -22,19 +22,45 @@ const (
 
 var (
 	errCutRow   = errors.New("the file seems cut short, since it ends without a line break in a row that the archive does not hold; add a line break if it is whole")
+	errCutPage  = errors.New("a page seems cut short, since it ends without a line break in a row that the archive does not hold; sync it with --whole if it is whole")
 	errReplaced = errors.New("the file was replaced or removed after it was opened; sync it again")
 )
 
-// checkLastRow sets cut if a table ends without a line break, in a row that may be the start of a longer one. Only
-// an equal stored record shows that such a row is whole. It is taken without that if it displaces nothing. An import that is no sync
-// suspects only a pipe, which a lost connection cuts anywhere, and a file of whole disk blocks, which a writer that was killed leaves.
-func (p *plan) checkLastRow(ctx context.Context) error {
-	if p.last.cells == nil || p.lastFeature.err != nil || p.held == 0 || p.endsInLineBreak() || !p.load.Sync && p.original != nil && p.size%blockSize != 0 {
+// lastRow is the last of a file or a page, and what became of it.
+type lastRow struct {
+	row     row
+	feature feature
+}
+
+// checkLastRows sets cut if a table or one of its pages ends without a line break, in a row that may be the start of a longer one. An import
+// that is no sync suspects only a pipe, which a lost connection cuts anywhere, and a file of whole disk blocks, which a writer that was killed leaves.
+func (p *plan) checkLastRows(ctx context.Context) error {
+	if p.held == 0 {
 		return nil
 	}
-	line := p.rows.appendLine(nil, cmp.Or(p.renamed[p.lastFeature.id], p.lastFeature.id), p.lastFeature.rest)
+	p.cutLines = map[int]error{}
+	for i := range p.unended {
+		if err := p.suspect(ctx, &p.unended[i], errCutPage); err != nil {
+			return err
+		}
+	}
+	if p.endsInLineBreak() || !p.load.Sync && p.original != nil && p.size%blockSize != 0 {
+		return nil
+	}
+	return p.suspect(ctx, &p.last, errCutRow)
+}
+
+// suspect takes a row for cut unless an equal stored record shows that it is whole, or it displaces nothing.
+func (p *plan) suspect(ctx context.Context, last *lastRow, why error) error {
+	f := &last.feature
+	if last.row.cells == nil || f.err != nil {
+		return nil
+	}
+	line := p.rows.appendLine(nil, cmp.Or(p.renamed[f.id], f.id), f.rest)
 	would, err := p.to.Import(ctx, line, sources.Intent{Replace: p.load.Replace, DryRun: true})
-	p.cut = would.Unchanged == 0 && (would.Replaced > 0 || p.load.Sync && len(p.lacking) > 0)
+	if would.Unchanged == 0 && (would.Replaced > 0 || p.load.Sync && len(p.lacking) > 0) {
+		p.cut, p.cutLines[last.row.line] = why, why
+	}
 	return err
 }
 
@@ -44,8 +70,8 @@ func (p *plan) doubt() error {
 	_, isTable := p.format.(*table)
 	open := !p.endsInLineBreak()
 	switch {
-	case p.cut:
-		return errCutRow
+	case p.cut != nil:
+		return p.cut
 	case c.roll.doubt != nil:
 		return c.roll.doubt
 	case p.unmatched > 0 && slices.ContainsFunc(p.lacking, func(id string) bool { return isDerived(id, p.options.IDPrefix) }):
@@ -53,7 +79,7 @@ func (p *plan) doubt() error {
 	case c.summary.Part != nil:
 		return c.summary.Part
 	case p.Fetched.Anonymous && !p.load.Whole:
-		return errors.New("a redirect led to another server, which is not given the password and so may show fewer rows. If it shows all, add --whole")
+		return errors.New("a redirect led to an address that is not given the password or the whole query, and so may show fewer rows. If it shows all, add --whole")
 	case c.summary.Records+c.summary.Bad == 0:
 		return errors.New("the file has no rows; 'tidewater delete' empties a source")
 	case open && c.roll.lastInDoubt:
@@ -70,7 +96,7 @@ func (p *plan) doubt() error {
 // fetched. Neither is valid once it is cut. It also holds for as many rows as their server has said that it has.
 func (p *plan) showsItsEnd() bool {
 	s := p.rows.summary
-	closed := p.last.ordinal == s.Records+s.Bad || p.last.ordinal > 0 && p.Fetched.Pages > 1
+	closed := p.last.row.ordinal == s.Records+s.Bad || p.last.row.ordinal > 0 && p.Fetched.Pages > 1
 	return p.worksheet != nil || closed && s.strange == "" || p.Fetched.Total == s.Records+s.Bad
 }
 
@@ -80,14 +106,12 @@ func (p *plan) mayBeCut() error {
 	case p.load.Whole || p.load.DeleteMany || p.showsItsEnd():
 		return nil
 	case p.rows.summary.strange != "":
-		if err := p.order.doubt(p.lacking, 0); err != nil {
+		if err := p.order.doubt(p.lacking); err != nil {
 			return fmt.Errorf("its member %.60q may lead to another page, so %w", p.rows.summary.strange, err)
 		}
 		return nil
-	case p.original == nil: // a pipe or a reply ends alike whether its writer has finished or died
-		return p.order.doubt(p.lacking, 0)
 	}
-	return p.order.doubt(p.lacking, fewRows)
+	return p.order.doubt(p.lacking)
 }
 
 // changed returns an error if the file at the path is no longer what was opened. A pipe cannot change.

@@ -17,12 +17,15 @@ var linkForms = sync.OnceValue(func() (forms struct{ link, parameter *regexp.Reg
 	return forms
 })
 
-// linkIn returns the target of a reply's first Link with one of some relations, or "".
+// linkIn returns the target of a reply's first Link with one of some relations, or "". It passes over links to other versions of the file.
 func linkIn(header http.Header, relations ...string) string {
 	for _, link := range linkForms().link.FindAllStringSubmatch(strings.Join(header.Values("Link"), ","), -1) {
 		values := map[string]string{}
 		for _, p := range slices.Backward(linkForms().parameter.FindAllStringSubmatch(strings.ToLower(link[2]), -1)) { // the first of a name counts
 			values[p[1]] = strings.Trim(p[2], `"' `)
+		}
+		if slices.ContainsFunc(strings.Fields(values["rel"]), isVersion) {
+			continue
 		}
 		for relation := range strings.FieldsSeq(values["rel"]) {
 			if slices.Contains(relations, strings.TrimPrefix(relation, "http://www.iana.org/assignments/relation/")) && !strings.HasPrefix(values["anchor"], "#") {
@@ -31,6 +34,11 @@ func linkIn(header http.Header, relations ...string) string {
 		}
 	}
 	return ""
+}
+
+// isVersion holds for the relations of RFC 7089 and RFC 5829 that lead to the same file at another time.
+func isVersion(relation string) bool {
+	return relation == "memento" || strings.HasSuffix(relation, "-version")
 }
 
 // totalIn returns how many rows a reply's headers say that the whole answer has, or 0.

@@ -45,6 +45,9 @@ const rewritten = `
 UNION ALL SELECT NULL, NULL, NULL, NULL FROM pg_catalog.pg_locks l LEFT JOIN pg_catalog.pg_class c ON c.oid = l.relation
 WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND (c.oid IS NULL OR c.relfilenode <> 0 AND c.relfilenode <> pg_relation_filenode(c.oid))`
 
+// readForeign asks whether the transaction has read a foreign table.
+const readForeign = `SELECT EXISTS (SELECT FROM pg_catalog.pg_locks l JOIN pg_catalog.pg_class c ON c.oid = l.relation WHERE l.pid = pg_backend_pid() AND c.relkind = 'f')`
+
 // Read writes each row as a line of JSON, all from one snapshot. It changes nothing in the database.
 //
 // The rows come from one statement under READ COMMITTED, which takes its snapshot once it has its locks. Only a
@@ -100,7 +103,11 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 			return nil, err
 		}
 	}
-	_, err = rows.Close()
+	if _, err = rows.Close(); err != nil {
+		return nil, err
+	}
+	foreign, err := oneRow(ctx, conn, readForeign)
+	sums.Foreign = err == nil && string(foreign[0]) == "t"
 	return sums, cmp.Or(err, out.Flush())
 }
 

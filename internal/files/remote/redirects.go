@@ -32,6 +32,17 @@ func sameServer(from, to *url.URL) bool {
 		(port(from) == port(to) || secure && port(from) == "80" && port(to) == "443")
 }
 
+// dropsQuery reports whether a redirect has lost a parameter of the first address. Any may be a key.
+func dropsQuery(first, from, to *url.URL) bool {
+	asked, reached := from.Query(), to.Query()
+	for name := range first.Query() {
+		if asked.Get(name) != "" && reached.Get(name) == "" {
+			return true
+		}
+	}
+	return false
+}
+
 // signIn sends the user and password of the first address with each request to that server, and to no other.
 type signIn struct {
 	http.RoundTripper

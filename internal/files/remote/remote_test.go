@@ -77,6 +77,13 @@ func TestAnAnswerThatDoesNotEndCleanlyIsAnError(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+	text, _, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Transfer-Encoding", "identity")
+		fmt.Fprint(w, "id\n1\n")
+	})
+	if text != "id\n1\n" || err != nil {
+		t.Errorf("a reply that ends with its connection gave %q, %v", text, err)
+	}
 }
 
 // Neither of these sends anything.

@@ -61,7 +61,7 @@ type Fetched struct {
 	Total int
 	// Preceded is set if the headers of the first say that a page comes before it.
 	Preceded bool
-	// Anonymous is set if the address has a password, and a redirect led to a server that is not given it.
+	// Anonymous is set if a redirect has lost the address's password, or a part of its query.
 	Anonymous bool
 
 	system string // the first that a header names, other than longitude and latitude of WGS 84
@@ -72,15 +72,28 @@ type Fetched struct {
 type place struct {
 	url    *url.URL
 	before int
+	// unended is the number of its last line, if that was given its line break here.
+	unended int
+}
+
+// PageOf returns the number of the page that holds a line of the file, from 1, or 0.
+func (f *Fetched) PageOf(line int) int {
+	page, _ := slices.BinarySearchFunc(f.places, line, func(p place, line int) int { return cmp.Compare(p.before, line) })
+	return page
+}
+
+// Unended reports whether a line of the file is the last of a page that came without a final line break, and has another after it.
+func (f *Fetched) Unended(line int) bool {
+	page := f.PageOf(line)
+	return page > 0 && f.places[page-1].unended == line
 }
 
 // PageAt returns the address, without its query, of the page that holds a line of the file, or nil.
 func (f *Fetched) PageAt(line int) *url.URL {
-	after, _ := slices.BinarySearchFunc(f.places, line, func(p place, line int) int { return cmp.Compare(p.before, line) })
-	if after == 0 {
-		return nil
+	if page := f.PageOf(line); page > 0 {
+		return f.places[page-1].url
 	}
-	return f.places[after-1].url
+	return nil
 }
 
 // CheckSystem refuses replies whose Content-Crs header says that their coordinates are not GeoJSON's. In EPSG:4326, the latitude comes first.
@@ -239,12 +252,12 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	} else if err != nil {
 		return 0, passing{error: fmt.Errorf("the reply broke off: %w", err)}
 	}
+	d.Anonymous = d.Anonymous || d.first.User != nil && !sameServer(d.first, resp.Request.URL) || dropsQuery(d.first, r.url, resp.Request.URL)
 	r.url = resp.Request.URL // links are relative to where any redirect has led
 	d.linked, d.Total = linkIn(resp.Header, "next"), max(d.Total, totalIn(resp.Header))
 	d.Preceded = d.Preceded || d.Pages == 0 && linkIn(resp.Header, "prev", "previous") != ""
 	d.system = cmp.Or(d.system, otherSystemIn(resp.Header))
-	d.places = append(d.places, place{&url.URL{Scheme: r.url.Scheme, Host: r.url.Host, Path: r.url.Path, RawPath: r.url.RawPath}, d.lines})
-	d.Anonymous = d.Anonymous || d.first.User != nil && !sameServer(d.first, r.url)
+	d.places = append(d.places, place{url: &url.URL{Scheme: r.url.Scheme, Host: r.url.Host, Path: r.url.Path, RawPath: r.url.RawPath}, before: d.lines})
 	return size, nil
 }
 
@@ -295,6 +308,7 @@ func (d *download) keep(size int64) (got kept, _ error) {
 	}
 	if (got.json.Exists() || d.linked != "") && !bytes.HasSuffix(text, []byte("\n")) {
 		text = append(text, '\n')
+		d.places[len(d.places)-1].unended = d.lines + bytes.Count(text, []byte("\n"))
 	}
 	_, err := d.to.WriteAt(text, start)
 	d.size, d.lines = start+int64(len(text)), d.lines+bytes.Count(text, []byte("\n"))

@@ -2,9 +2,6 @@ package follow
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,19 +24,4 @@ func TestAFetchThatHangsShowsAsFailingAndIsEnded(t *testing.T) {
 			t.Errorf("a source that is only slow never gets through: %v", err)
 		}
 	})
-}
-
-func TestOnlyTheNewestCopiesOfReplacedRecordsAreKept(t *testing.T) {
-	var c copies
-	dir := t.TempDir()
-	for i := range mostCopies + 2 {
-		path := filepath.Join(dir, fmt.Sprintf("%04d", i))
-		if err := os.WriteFile(path, nil, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		c.add(path)
-	}
-	if left, _ := os.ReadDir(dir); len(left) != mostCopies || left[0].Name() != "0002" {
-		t.Errorf("%d are left", len(left))
-	}
 }

@@ -27,8 +27,7 @@ type reader struct {
 	// longestTried also counts those that have failed since the last success.
 	longest, longestTried time.Duration
 	// bad are those of the last full read.
-	bad    badRows
-	copies copies
+	bad badRows
 	// table is set while a read of the changed rows will do.
 	table *table
 }
@@ -84,7 +83,7 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	defer im.Close()
 	r.bad = badRows{known: map[uint64]bool{}}
 	l := importer.Load{Sync: true, Whole: r.Whole || r.URL == "", DeleteMany: r.DeleteMany, Reject: r.bad.add}
-	if r.Postgres == "" { // only that gives a snapshot
+	if r.Postgres == "" || sums.Foreign { // only a database's own tables give a snapshot
 		l.Again = func(ctx context.Context) (*importer.Import, error) {
 			again, _, err := r.open(ctx)
 			return again, err
@@ -102,12 +101,9 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 // load adds to l what all of the source's loads share.
 func (r *reader) load(ctx context.Context, im *importer.Import, to *importer.Uploader, l importer.Load, done *changes) error {
 	l.Source, l.Replace, l.NoBackup, l.BackupDir = r.Name, r.Replace, r.NoBackup, filepath.Join(r.dir, config.SavedDir)
-	l.Progress, l.Leaving = func(int64) {}, func(sources.Listed) {}
+	l.Followed, l.Progress, l.Leaving = true, func(int64) {}, func(sources.Listed) {}
 	report, err := im.Load(ctx, to, l)
 	*done = changes{done.added + report.Added, done.replaced + report.Replaced, done.deleted + report.Deleted}
-	if err == nil && report.Deleted == 0 {
-		r.copies.add(report.Backup)
-	}
 	return cmp.Or(err, shortfall(&report, r.bad))
 }
 

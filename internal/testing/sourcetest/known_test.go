@@ -23,12 +23,15 @@ func TestKnownRowsThatAreMiscounted(t *testing.T) {
 	})
 	load("slipped", s.url)
 
+	load("rolled", "--append", a.file("haul", "date,length\n2024,20\n2024,21\n"))
+	load("rolled", "--append", a.file("haul", "date,length\n2024,21\n2024,22\n"))
+
 	for range 2 {
 		a.dir = t.TempDir()
 		load("swallowed", "--append", a.file("part", "date,length\n2024,20\n"))
 	}
 
-	for source, rows := range map[string]int{"respelled": 1, "slipped": 20, "swallowed": 2} {
+	for source, rows := range map[string]int{"respelled": 1, "slipped": 20, "rolled": 4, "swallowed": 2} {
 		if held := len(a.records(source)); held == rows {
 			t.Errorf("%s: this known bug no longer shows: make it an ordinary test", source)
 		} else {

@@ -3,6 +3,7 @@ package sourcetest
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -17,6 +18,7 @@ type ledger struct {
 	random  *rand.Rand
 	titles  map[string]string // by id; none comes back once it is deleted
 	changes int               // that are still to come
+	deletes int               // that may still come
 }
 
 func (l *ledger) ids() []string { return slices.Sorted(maps.Keys(l.titles)) }
@@ -27,7 +29,9 @@ func (l *ledger) answer(w http.ResponseWriter, r *http.Request) {
 		l.changes--
 		switch id := l.ids()[l.random.IntN(len(l.titles)-1)]; l.random.IntN(4) { // the last row stays, since a cut would explain its loss
 		case 0:
-			delete(l.titles, id)
+			if l.deletes--; l.deletes >= 0 {
+				delete(l.titles, id)
+			}
 		case 1:
 			l.titles[fmt.Sprint("a", l.changes)] = "new"
 		case 2:
@@ -56,15 +60,22 @@ func (l *ledger) answer(w http.ResponseWriter, r *http.Request) {
 
 func TestSourcesThatChangeAtRandomLoseNoRow(t *testing.T) {
 	t.Parallel()
+	t.Run("with delete_many", func(t *testing.T) { followAtRandom(t, true, math.MaxInt) })
+	// That setting implies whole. Without it, only up to ten deletes are sure to be no large share.
+	t.Run("with every guard", func(t *testing.T) { followAtRandom(t, false, 10) })
+}
+
+func followAtRandom(t *testing.T, deleteMany bool, deletes int) {
+	t.Parallel()
 	const changes = 60
-	l := &ledger{random: rand.New(rand.NewPCG(1, 2)), titles: map[string]string{}}
+	l := &ledger{random: rand.New(rand.NewPCG(1, 2)), titles: map[string]string{}, deletes: deletes}
 	for i := range 45 {
 		l.titles[fmt.Sprint("r", 10+i)] = "first"
 	}
 	a, s, names := newArchive(t), newSite(t, ""), []string{"pages", "table"}
 	s.set(l.answer)
 	for _, name := range names {
-		a.set("[[source]]\nname = %q\nid_prefix = %[1]q\nevery = '1s'\ndelete_many = true\nurl = '%s/%[1]s'", name, s.url)
+		a.set("[[source]]\nname = %q\nid_prefix = %[1]q\nevery = '1s'\ndelete_many = %t\nurl = '%s/%[1]s'", name, deleteMany, s.url)
 	}
 	// now returns the source's rows, and how many changes are left once more are added.
 	now := func(more int) (map[string]string, int) {
