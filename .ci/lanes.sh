@@ -4,9 +4,9 @@ logs=$(mktemp -d)
 cores_in_all=$(nproc)
 
 # What more than one lane needs is installed first, since only one apt-get can run at a time.
-if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy jq 2>/dev/null; then
+if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy jq ogr2ogr 2>/dev/null; then
 	apt-get update -qq
-	DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends iproute2 nftables strace flake8 mypy jq >/dev/null
+	DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends iproute2 nftables strace flake8 mypy jq gdal-bin >/dev/null
 fi
 
 # Some tests need fixed ports, and two lanes run them. So each test binary gets a network of its own, or no lanes run side by side.

@@ -9,15 +9,12 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 
 | Can lose a record or give a wrong answer | Entry |
 | --- | --- |
-| A lone node, or one set to `anything`, can miss that its disk went back | [unwitnessed-rollback](unwitnessed-rollback.md) |
+| A lone node can miss that its disk went back | [unwitnessed-rollback](unwitnessed-rollback.md) |
 | A clone of such a node runs beside its original | [clone-and-original](clone-and-original.md) |
 | A founder that goes back to being alone, and is cut off, calls its answers complete | [founder-once-alone](founder-once-alone.md) |
-| One kind of copy from an earlier release passes for the folder | [copy-put-back-in-place](copy-put-back-in-place.md) |
 | Too many old or lying witnesses can hide a write. Three of six down stop writes | [what-the-quorums-cannot-bear](what-the-quorums-cannot-bear.md) |
-| A snapshot can pass after `vouch` under a roster that no other member stored | [snapshot-across-a-stewards-step](snapshot-across-a-stewards-step.md) |
-| A dropped admission is unknown if all who held it go back | [takeover-revives-witnesses](takeover-revives-witnesses.md) |
 | Damage from before the upgrade can cost a segment | [segment-lost-whole](segment-lost-whole.md) |
-| `--sync` can follow a file that has lost its last rows | [sync-trusted-guesses](sync-trusted-guesses.md) |
+| `--sync` can follow a cut that takes only rows which had moved to the end | [sync-trusted-guesses](sync-trusted-guesses.md) |
 | Some cut or paged JSON files pass for whole | [other-inputs-of-the-same-kinds](other-inputs-of-the-same-kinds.md) |
 | An unlisted stand-in date is stored as a date | [stand-in-dates](stand-in-dates.md) |
 | A row whose id a spreadsheet has respelled is stored again | [twins-by-respelled-ids](twins-by-respelled-ids.md) |
@@ -45,7 +42,6 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
 | After a reset, a node with a mirror takes no writes for 40 s | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
-| Under `anything`, a new host name makes a start wait | [needless-vouch](needless-vouch.md) |
 | A refused write can stop a clone | [refused-write-stops-a-clone](refused-write-stops-a-clone.md) |
 | A paired node can wait for `vouch`, or for one witness | [paired-seeds](paired-seeds.md) |
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
@@ -69,6 +65,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [`stem` missed some regular forms](stem-misses.md)
 - [Whole numbers from 2^63 up were compared as doubles](unsigned-numbers.md)
 - [`within` a small area timed out over many footprints](within-over-many-footprints.md)
+- [Beside a write, a complete count lacked its largest bucket](count-lost-its-largest-bucket.md)
+- [Keys of an order were dropped](keys-of-an-order-dropped.md)
+- [A tag with a comma was cut in two, and a space spoiled a list](lists-cut-at-commas.md)
+- [Signs of a search were dropped, and so reversed it](signs-of-a-search-dropped.md)
 
 ## Planning and coverage
 
@@ -112,6 +112,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [After a restart of all, one machine never got its links back](storm-of-dials.md)
 - [Writes resumed late after a cut that dropped packets](writes-resumed-late.md)
 - [A long letter from a member of 0.3.0 could cause a panic](old-links-parity-groups.md)
+- [A paired node crashed at each start beside a witness behind NAT](link-called-a-member-that-was-not-open.md)
 
 ## Witnesses and pledges
 
@@ -129,6 +130,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A node that stopped while it changed its pledge spoiled every search](stop-in-a-change-of-pledge.md)
 - [Settings that named no pledge gave `area`](unnamed-pledge-was-area.md)
 - [A witness that had to wait was asked without pause](waiting-witness-asked-without-pause.md)
+- [After a removal, one witness with an old disk made a node drop its mirror's writes](all-who-remain-lost-a-write.md)
+- [Under the setting `anything` a node lost writes unseen, and ran beside its clone](anything-lost-writes.md)
 
 ## Old disks, copies and clones
 
@@ -148,6 +151,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A founder that had lost its stored roster ran alone](lost-roster-left-a-founder-alone.md)
 - [A lack of evidence passed for proof](silence-passed-for-proof.md)
 - [A wiped founder passed its check once its only witness was removed](wiped-founder-passed.md)
+- [A copy of a node behind NAT advised `accept-loss`, and then took over](copy-behind-nat-took-over.md)
+- [Old disks passed for current where nobody could check them](old-disks-that-nobody-could-check.md)
+- [`/network` showed versions that had gone back with the disk](versions-went-back-with-the-disk.md)
 
 ## Rosters, stewards and newcomers
 
@@ -165,6 +171,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A second takeover left a mirrored node unable to start](second-takeover.md)
 - [A step passed for settled because a dropped one had its number](settled-by-number.md)
 - [A third member that had never started spoiled every search](third-member-never-started.md)
+- [A machine proved an absence by a roster that nobody had confirmed to it](absence-by-an-unconfirmed-roster.md)
+- [A steward was told of only one of the steps that were dropped](dropped-steps-unnamed.md)
 
 ## Mirrors and fail-over
 
@@ -187,6 +195,19 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A long write to a mirror behind a slow link could never be acknowledged](slow-mirror-timed-out.md)
 - [One bulk on a thin line cost a node the lead](long-entry-sent-thrice.md)
 - [A copy that had to wait took the mirror all the same](waiting-copy-took-the-mirror.md)
+- [`accept-loss` gave up what the mirror acknowledged after it](accept-loss-gave-up-later-writes-of-the-mirror.md)
+- [A node whose refill was cut short stayed lost](copy-cut-short-left-a-node-lost.md)
+- [A change of the lead stopped all large writes](forwarded-bulks-deadlocked.md)
+- [A mirror sent a record after its delete](forwarded-reply-had-a-deleted-record.md)
+- [A paired node took records that its mirror had no room for](full-paired-mirror.md)
+- [A mirror that led after a restart of all dropped the archive's licence](leading-mirror-dropped-the-licence.md)
+- [One long delete stopped a paired archive for good](long-delete-stopped-a-pair.md)
+- [The map mistook whose view it showed](map-mistook-its-reader.md)
+- [A new key or charter lost what the mirror had acknowledged](new-key-or-charter-lost-the-mirrors-writes.md)
+- [Commands took one machine's folder for the archive](one-folder-taken-for-the-archive.md)
+- [After a divergence, a node copied its mirror's data without end](refilled-from-the-same-copy.md)
+- [A start never met a mirror that only dials out](start-did-not-wait-for-a-mirror-that-dials-out.md)
+- [`vouch` at a paired node brought a deleted record back](vouch-revived-the-mirrors-delete.md)
 
 ## Refilling a node from its mirror
 
@@ -240,6 +261,63 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A purge or a restore ran on the data of a running node](repair-under-a-running-node.md)
 - [`restore` could not fill a `data` that was on another disk](restore-onto-another-disk.md)
 - [After a restore, a node's only folder took itself for the one left behind](restore-taken-for-left-behind.md)
+- [A backup trusted the names of files](a-backup-trusted-the-names-of-files.md)
+- [A purge left the copies that a followed source had saved](a-purge-left-saved-copies.md)
+- [A request to lose or purge outlived a restore](a-request-to-lose-or-purge-outlived-a-restore.md)
+- [A restore beside a mirror brought nothing back](a-restore-beside-a-mirror-brought-nothing-back.md)
+- [A restore waited for good for a silent bucket](a-restore-waited-for-a-silent-bucket.md)
+- [A stale backup pushed out a later one](a-stale-backup-pushed-out-a-later-one.md)
+- [Spares were missing after a restore, and after a power cut](spares-were-missing-or-unsynced.md)
+- [Two backups both succeeded in one place](two-backups-succeeded-in-one-place.md)
+
+## Shelves
+
+- [One of two shelves could not be replaced at its address](a-dead-shelf-could-not-be-replaced.md)
+- [A full shelf could not start](a-full-shelf-could-not-start.md)
+- [A head with the wrong disk destroyed shelved segments](a-head-with-the-wrong-disk-destroyed-segments.md)
+- [A page over shelves lacked some of the head's bodies](a-page-over-shelves-lacked-bodies.md)
+- [A purge left ids and names in the table of the shelves](a-purge-left-the-table-of-shelves.md)
+- [One read-only shelf stopped all moves](a-read-only-shelf-stopped-all-moves.md)
+- [A shelf that restarted as it retired kept its files](a-retired-shelf-kept-its-files.md)
+- [A salvage revived shelved records](a-salvage-revived-shelved-records.md)
+- [A shelf that got slow by degrees had searches refused](a-slow-shelf-had-searches-refused.md)
+- [Readers were not told of lost shelves](readers-were-not-told-of-lost-shelves.md)
+- [Shelves gave up records that could be read](shelves-gave-up-readable-records.md)
+- [Shelves refused a restored node as deposed](shelves-refused-a-restored-node.md)
+
+## Hidden records
+
+- [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
+- [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
+- [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)
+- [A mirror that had yet to connect held up every hiding](a-new-mirror-held-up-hidings.md)
+- [A hidden row with no id was published by an edit](an-edited-hidden-row-was-published.md)
+- [`/changes` named hidden records to a new reader](changes-named-hidden-records.md)
+- [Commands ignored an empty or wrong token, and printed one](commands-ignored-a-token.md)
+- [A dropped mirror kept its rights](dropped-mirror-kept-its-rights.md)
+- [Hiding a source missed the records of its bad rows](hiding-a-source-missed-stored-records.md)
+- [An import's exit code hid what it had not done](import-exit-codes-hid-failures.md)
+- [A mirror took revoked tokens](mirror-took-revoked-tokens.md)
+- [A mirror of 0.3.0 served hidden records](old-mirror-served-hidden-records.md)
+- [One field held a record's own visibility and its source's](one-field-held-two-visibilities.md)
+- [A removed member searched through the mirror that it hosted](removed-host-kept-searching.md)
+- [Shelves got the text of hidden records](shelves-got-hidden-text.md)
+- [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
+- [One wrong clock ended an embargo, or brought one back](wrong-clock-moved-embargoes.md)
+
+## Followed sources, forwards and `/changes`
+
+- [A boat forgot its deletes and its refused records](boat-forgot-deletes-and-refusals.md)
+- [With `changed_column`, edits were missed or misread](changed-rows-missed-or-misread.md)
+- [A cursor of `/changes` served a reader who saw less](cursor-served-another-reader.md)
+- [Followers of `/changes` missed a member's removal](followers-missed-a-removal.md)
+- [`forward` missed a loss on shore](forward-missed-a-loss-on-shore.md)
+- [A forward took over records that were not its own, or counted them as sent](forward-took-the-shores-records.md)
+- [A source could hang unseen, fill the disk, or end the node](hung-source-looked-healthy.md)
+- [`forward --from now` and `watch` began when the link came](now-was-when-the-link-came.md)
+- [A table that was reloaded in PostgreSQL was read as empty](reloaded-table-read-as-empty.md)
+- [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
+- [A read from the web passed for a whole snapshot](web-reads-passed-for-whole.md)
 
 ## The order of writes
 
@@ -249,6 +327,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A write that waited for its mirror's room undid later ones](retry-undid-later-writes.md)
 - [Over HTTPS a write that was given up undid a later one](write-dated-by-its-tls-record.md)
 - [Writes to one record waited for their 503 in turn](writes-queued-for-503.md)
+- [A failed write undid a later one that had changed nothing](no-op-writes-were-not-ordered.md)
 
 ## Deletes and the replies that they wait for
 
@@ -307,6 +386,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A panic in a request could end the node, or leave it running in doubt](panic-in-a-request.md)
 - [A PATCH got round the check of its times, or kept an old box](patch-slips.md)
 - [SIGTERM cut off requests in progress](stop-cut-requests.md)
+- [Two slashes in an id led to another record](id-cleaned-into-another.md)
 
 ## Reading files
 
@@ -325,6 +405,13 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Some cells of workbooks were misread](workbook-cells-misread.md)
 - [Wrong places were stored in silence](wrong-places-stored.md)
 - [Wrong times were stored in silence](wrong-times-stored.md)
+- [A damaged workbook loaded](a-damaged-workbook-loaded.md)
+- [A minus in a workbook's format was dropped](a-formats-minus-was-dropped.md)
+- [Columns that bear on time and place were passed over](columns-of-time-and-place-passed-over.md)
+- [Local times with two meanings were guessed](local-times-with-two-meanings.md)
+- [PostGIS shapes lost their area](postgis-shapes-lost-their-area.md)
+- [Numbers with separators or exponents were misread](separators-and-exponents.md)
+- [What a server said of its values was lost](what-a-server-said-was-lost.md)
 
 ## Ids of rows, and `--sync`
 
@@ -334,6 +421,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Rows without ids were stored twice](rows-stored-twice.md)
 - [Ids that two collections share went by the order of the rows](shared-ids-went-by-order.md)
 - [A sync deleted records that the map's partial file lacked](sync-of-a-partial-map-save.md)
+- [Another table overwrote a source, and a column of nulls passed for one](another-table-overwrote-a-source.md)
+- [A row whose id changed was stored twice, or lost its record](changed-ids-doubled-rows.md)
+- [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
+- [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 
 ## Exports
 
@@ -345,6 +436,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A record of nearly 4 MiB could be exported and not imported again](largest-record-not-reimported.md)
 - [Parquet exports dropped heights](parquet-dropped-heights.md)
 - [Parquet exports read records otherwise than the node](parquet-stricter-than-the-node.md)
+- [A complete export lacked edited records, and had others twice](export-missed-edited-records.md)
+- [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
+- [An export that was killed in a container never ran again](killed-export-blocked-its-container.md)
 
 ## Commands and settings
 
@@ -359,6 +453,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [`--token-file` failed on a file that the node accepts](token-file-with-a-comment.md)
 - [Files of tokens were misread](token-files-misread.md)
 - [Wrong values of flags exited with 1](wrong-values-exited-1.md)
+- [Commands with two addresses stayed with a node that was cut off](commands-stayed-with-a-cut-off-node.md)
+- [Of a flag that was given twice, only the last counted](repeated-flag-dropped.md)
+- [Commands that root ran spoilt another user's folder](root-spoilt-other-users-folders.md)
+- [SIGHUP ended a node whose new settings were unfit](sighup-ended-a-node.md)
 
 ## The map
 

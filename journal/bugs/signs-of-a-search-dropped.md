@@ -14,6 +14,7 @@ The commands run that rule themselves, so it holds at a node of 0.4.0 too.
 **Cost.** A pasted title with a lone dash needs quotes on the command line and the map. Over HTTP a term that begins with `!` or `|` is a 400.
 
 **What failed.** The first pattern for doubled signs needed a letter after them, and the generated searches found `+-#ewa*`.
+The node at first read `--oil` as NOT NOT, as the independent tester of these fixes found (audience-9). It is now refused.
 Refusing over HTTP all that the commands refuse was rejected: STAC clients send `doi:10.5066` as a phrase, as the manual allows.
 
 **Tests.** `client.TestEverySignIsObeyedOrRefused`, `client.TestSignsWithinAndAcrossTerms`, `api.TestNoSignOfFreeTextIsDropped`, and the map's "the map and the command read typed words alike".

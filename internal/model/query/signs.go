@@ -41,7 +41,13 @@ func cutMinus(text string) (rest string, found bool) {
 		return text, false
 	}
 	term, _ := cutTerm(text[size:])
-	return text[size:], opensGroup(text[size:]) || len(words.Split(term)) > 0
+	return text[size:], opensGroup(text[size:]) || len(words.Split(term)) > 0 && !hidesMinus(term)
+}
+
+// hidesMinus reports whether a dash is among the signs before a term's first word. That of +/-5 is not counted.
+func hidesMinus(term string) bool {
+	at := strings.IndexFunc(term, func(r rune) bool { return unicode.In(r, unicode.L, unicode.N) })
+	return at > 0 && term[:at] != "+/-" && strings.ContainsFunc(term[:at], isMinus)
 }
 
 // checkSigns refuses a term that begins with an operator of other search engines, or whose last sign bears on the group after it.
@@ -49,7 +55,7 @@ func checkSigns(term, rest string) error {
 	first, _ := utf8.DecodeRuneInString(term)
 	last, _ := utf8.DecodeLastRuneInString(term)
 	bearsOnGroup := opensGroup(rest) && !unicode.In(last, unicode.L, unicode.N, unicode.M) && !strings.ContainsRune(wordEnds, last)
-	if bearsOnGroup || strings.ContainsRune(foreignOperators, first) {
+	if bearsOnGroup || hidesMinus(term) || strings.ContainsRune(foreignOperators, first) {
 		return notSyntax(term)
 	}
 	return nil

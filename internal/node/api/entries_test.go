@@ -39,7 +39,7 @@ func TestNoSignOfFreeTextIsDropped(t *testing.T) {
 	for _, q := range []string{"erosion - n1", "erosion: n1 ?", "erosion/n1", "erosion n1!", `"n1" & "erosion"`, `+(n1) +"erosion"`} {
 		f.askBothWays("q", q, "r1")
 	}
-	for _, q := range []string{"erosion !n1", "erosion ! n1", "erosion !(n1)", `erosion - "n1"`, "- n1", "n1 | n2", `"n1" / "n2"`, `NOT title:"n1"`, "¬n1"} {
+	for _, q := range []string{"erosion !n1", "erosion ! n1", "erosion !(n1)", `erosion - "n1"`, "- n1", "n1 | n2", `"n1" / "n2"`, `NOT title:"n1"`, "¬n1", "erosion --n1", "erosion +-n1"} {
 		f.askBothWays("q", q, refused)
 	}
 }
