@@ -44,41 +44,4 @@ def backup_keeps_purged(root):
     return kept, "the backup %s the purged text in the clear" % ("has" if kept else "lacks")
 
 
-def portal_metrics(root):
-    """A visitor of a public node, through a proxy, reads its metrics. The control's node is not public."""
-    node, = alliance(root, 1, mirrors=0)
-    node.set(public=not CONTROL)
-    up([node])
-    status = http("GET", node.url + "/metrics", headers={"X-Forwarded-For": "192.0.2.1"})[0]
-    return status == 200, "/metrics gives a visitor with no token %d" % status
-
-
-def versions_after_rollback(root):
-    """A node whose folder has gone back, and which reaches nobody, shows lower versions of others. The control keeps its folder."""
-    nodes = alliance(root, 3, mirrors=0)
-    first, second, _ = nodes
-
-    def shown():
-        members = http("GET", first.url + "/network")[1].get("members")
-        return members and [m.get("manifest_version") for m in members if m["archive"] == second.archive]
-
-    up(nodes)
-    first.stop()
-    shutil.copytree(first.dir, first.dir + ".old")
-    time.sleep(5)
-    second.stop()
-    up(nodes)
-    second.must_put(record("a", title="eelgrass"))
-    time.sleep(5)
-    high, = need(until(shown, 20), "no version is shown")
-    for node in nodes:
-        node.stop()
-    if not CONTROL:
-        shutil.rmtree(first.dir)
-        os.rename(first.dir + ".old", first.dir)
-    first.start()
-    low, = need(until(shown, 20), "no version is shown after the start")
-    return low is not None and low < high, "/network showed version %s, and then %s" % (high, low)
-
-
 main(globals()[sys.argv[1]])

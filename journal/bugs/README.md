@@ -206,6 +206,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A new key or charter lost what the mirror had acknowledged](new-key-or-charter-lost-the-mirrors-writes.md)
 - [Commands took one machine's folder for the archive](one-folder-taken-for-the-archive.md)
 - [After a divergence, a node copied its mirror's data without end](refilled-from-the-same-copy.md)
+- [A followed table saved copies of itself with no bound](saved-copies-filled-the-disk.md)
 - [A start never met a mirror that only dials out](start-did-not-wait-for-a-mirror-that-dials-out.md)
 - [`vouch` at a paired node brought a deleted record back](vouch-revived-the-mirrors-delete.md)
 
@@ -423,8 +424,16 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A sync deleted records that the map's partial file lacked](sync-of-a-partial-map-save.md)
 - [Another table overwrote a source, and a column of nulls passed for one](another-table-overwrote-a-source.md)
 - [A row whose id changed was stored twice, or lost its record](changed-ids-doubled-rows.md)
+- [A cut page in the middle of a table deleted records](cut-page-passed-for-whole.md)
+- [A wrong file with fewer columns overwrote a source](narrower-table-overwrote-a-source.md)
+- [Appended parts were wrongly passed, and wrongly refused](notes-of-parts-knew-no-rows.md)
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
+- [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
+- [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)
+- [A reload behind a foreign table deleted records](reload-behind-a-foreign-table.md)
+- [A sync followed a file that had lost its last one or two rows](sync-followed-a-lost-last-row.md)
+- [A file's later versions were loaded as its pages](versions-taken-for-pages.md)
 
 ## Exports
 
