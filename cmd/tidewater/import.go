@@ -123,6 +123,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	if err := o.Check(); err != nil {
 		return misuse(err)
 	}
+	if err := o.restrict(ctx, out, errOut); err != nil {
+		return err
+	}
 	im, err := o.open(ctx, path)
 	if err != nil {
 		return printableError{err}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/files/importer"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/config"
 )
@@ -88,6 +89,24 @@ func (o *loadFlags) nameSource(path, sheet string, given bool) (err error) {
 	return importer.CheckSource(o.load.Source)
 }
 
+// restrict hides what the source has stored. It is called before the file is opened, so that nothing in that can prevent it.
+func (o *loadFlags) restrict(ctx context.Context, out, errOut io.Writer) error {
+	if o.load.DryRun || o.node.Access.Parsed() == (property.Access{}) {
+		return nil
+	}
+	if err := o.node.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
+		return err
+	}
+	hidden, err := o.node.Restrict(ctx, o.load.Source)
+	if err != nil {
+		return fmt.Errorf("stopped with %s of the source hidden, and nothing loaded: %w", counted(hidden, "record"), err)
+	}
+	if hidden > 0 {
+		fmt.Fprintf(out, "Gave the new setting to %s that the source already had.\n", counted(hidden, "record"))
+	}
+	return nil
+}
+
 // run loads a file. It takes Reject and Progress from output.
 func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importer.Output, out io.Writer, warn func(string)) (importer.Report, error) {
 	if err := o.node.connect(ctx, warn); err != nil {
@@ -97,10 +116,6 @@ func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importe
 	l.Reject, l.Progress, l.Leaving = output.Reject, output.Progress, func(sources.Listed) {}
 	if l.DryRun {
 		l.Leaving = func(held sources.Listed) { printLeaving(out, held) }
-	} else if hidden, err := o.node.Restrict(ctx, l.Source); err != nil {
-		return importer.Report{}, fmt.Errorf("stopped with %s of the source hidden, and nothing loaded: %w", counted(hidden, "record"), err)
-	} else if hidden > 0 {
-		fmt.Fprintf(out, "Gave the new setting to %s that the source already had.\n", counted(hidden, "record"))
 	}
 	r, err := im.Load(ctx, &o.node.Uploader, l)
 	if err != nil && !l.DryRun {

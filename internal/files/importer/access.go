@@ -35,8 +35,8 @@ func bearsOnAccess(name string) bool { return sources.IsAccess(name) || record.A
 // checkCollectionAccess refuses a collection, or the start of one, that says who may see all its records.
 func checkCollectionAccess(text string) error {
 	for _, members := range []gjson.Result{gjson.Parse(text), gjson.Get(text, "properties")} {
-		for name := range members.ForEach {
-			if record.AccessMeant(name.Str) != "" {
+		for name, value := range members.ForEach {
+			if record.WishIn(name.Str, value.Raw) != "" {
 				return fmt.Errorf("the collection's %.80q hides nothing: put it in each record's properties, or remove it and give --visibility or --embargo-until", name.Str)
 			}
 		}
@@ -53,14 +53,17 @@ func (it *item) settleAccess(source string) {
 		}
 		return sources.IsAccess(f.name)
 	})
-	if source != "" && it.columns.get(record.SourceProperty).text == source {
+	isMark := func(f field) bool { return slices.Contains(sources.Marks, f.name) }
+	if !slices.ContainsFunc(it.columns, isMark) || source != "" && it.columns.get(record.SourceProperty).text == source {
 		return
 	}
-	for _, p := range [...]struct{ name, mark string }{{property.VisibilityName, sources.VisibilityMark}, {property.EmbargoName, sources.EmbargoMark}} {
-		if set := it.columns.get(p.mark); set.text != "" && it.columns.get(p.name).text == "" { // a blank cell never publishes
-			set.name = p.name
-			it.columns = append(slices.DeleteFunc(it.columns, func(f field) bool { return f.name == p.name }), set)
+	for name, mark := range sources.Carriers(func(name string) string { return it.columns.get(name).text }) {
+		it.columns = slices.DeleteFunc(it.columns, func(f field) bool { return f.name == name })
+		for i := range it.columns {
+			if it.columns[i].name == mark {
+				it.columns[i].name = name
+			}
 		}
 	}
-	it.columns = slices.DeleteFunc(it.columns, func(f field) bool { return slices.Contains(sources.Marks, f.name) })
+	it.columns = slices.DeleteFunc(it.columns, isMark)
 }

@@ -16,15 +16,15 @@ import (
 	"tidewater/internal/model/sources"
 )
 
-// A record keeps its own visibility and embargo under its id. An id that an import chose can change, with an edit of the row
-// or a new column. The row would then be added as a public record, so such an import is refused.
+// A record keeps its own visibility and embargo under its id. An id that an import chose can change, with an edit of the row,
+// a new column, or another way to make ids. The row would then be added as a public record, so such an import is refused.
 
 // orphan is a record that the file lacks, and that is hidden by a value of its own.
 type orphan struct {
 	id, datetime string
 	derived      bool
 	own          property.Access
-	values       int
+	values       map[uint64]bool
 	// Of the new rows that are most like it, covered is one that says who may see it, and bare one that does not.
 	covered, bare likeness
 }
@@ -36,6 +36,7 @@ type likeness struct{ line, shared int }
 type orphans struct {
 	all       []*orphan
 	byValue   map[uint64][]*orphan
+	bySum     map[uint64][]*orphan // of all their values
 	byID      map[string][]*orphan
 	isPart    bool // the file is only a part of its source
 	prefix    string
@@ -76,7 +77,7 @@ func (p *plan) exposure(ctx context.Context) (why, err error) {
 func (p *plan) findOrphans(ctx context.Context) (*orphans, error) {
 	const clockError = 24 * time.Hour // by which this machine may be ahead of the archive
 	now := record.Time(time.Now().Add(-clockError).UnixMicro())
-	found := &orphans{byValue: map[uint64][]*orphan{}, byID: map[string][]*orphan{}, isPart: p.load.isPart(), prefix: p.options.IDPrefix, firstBare: map[bareRow]int{}}
+	found := &orphans{byValue: map[uint64][]*orphan{}, bySum: map[uint64][]*orphan{}, byID: map[string][]*orphan{}, isPart: p.load.isPart(), prefix: p.options.IDPrefix, firstBare: map[bareRow]int{}}
 	hidden := client.Selection{Source: p.load.Source, Whole: true}
 	hidden.Search.Filter = fmt.Sprintf("%q IS NOT NULL OR %q IS NOT NULL", property.VisibilityName, property.EmbargoName)
 	return found, p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
@@ -94,8 +95,12 @@ func (p *plan) findOrphans(ctx context.Context) (*orphans, error) {
 
 func (s *orphans) add(o *orphan, rec gjson.Result) {
 	s.all, o.datetime = append(s.all, o), strings.Clone(rec.Get("properties.datetime").Str)
-	for value := range valuesOf(rec) {
-		s.byValue[value], o.values = append(s.byValue[value], o), o.values+1
+	o.values = valuesOf(rec)
+	for value := range o.values {
+		s.byValue[value] = append(s.byValue[value], o)
+	}
+	if sum := sumOf(o.values); len(s.bySum[sum]) < common {
+		s.bySum[sum] = append(s.bySum[sum], o)
 	}
 	for _, spelling := range oldSpellings(strings.TrimPrefix(o.id, s.prefix)) {
 		s.byID[spelling] = append(s.byID[spelling], o)
@@ -113,29 +118,73 @@ func valuesOf(rec gjson.Result) map[uint64]bool {
 	return values
 }
 
+func sumOf(values map[uint64]bool) (sum uint64) {
+	for value := range values {
+		sum += value
+	}
+	return sum
+}
+
+// A value that more orphans have than this tells none of them apart, and counts as one that all have.
+const common = 200
+
+// mayBe reports whether a row with an id of its own may be the orphan under another prefix or column of ids. Neighbours in
+// a table often differ in just one value, so such a row must also have the end of the orphan's id.
+func (o *orphan) mayBe(id string, rec gjson.Result, values map[uint64]bool) bool {
+	lacked := 0
+	for value := range o.values {
+		if !values[value] && value != xxh3.HashString(id) {
+			if lacked++; lacked > 1 {
+				return false
+			}
+		}
+	}
+	if lacked == 0 || strings.HasSuffix(o.id, id) {
+		return true
+	}
+	for name, value := range rec.Get("properties").ForEach {
+		text := value.String()
+		if text == o.id || text != "" && strings.HasSuffix(o.id, text) && isOneOf(key(strings.TrimPrefix(name.Str, "source_")), idNames) {
+			return true
+		}
+	}
+	return false
+}
+
 // compare notes a new row at each orphan that it is like.
 func (s *orphans) compare(line int, f *feature) {
-	const common = 200 // a value that more orphans have tells none of them apart, and counts as one that all have
 	rec := f.parsed()
 	stated := sources.Stated([]byte(rec.Raw))
 	kind := bareRow{f.derived, stated.Visibility == "", stated.Embargo == ""}
 	s.firstBare[kind] = cmp.Or(s.firstBare[kind], line)
 	shared, withAll := map[*orphan]int{}, 0
-	for value := range valuesOf(rec) {
+	values, named := valuesOf(rec), map[*orphan]bool{}
+	for _, o := range s.bySum[sumOf(values)] {
+		named[o] = true
+	}
+	for value := range values {
 		if len(s.byValue[value]) > common {
 			withAll++
 			continue
 		}
 		for _, o := range s.byValue[value] {
-			if (o.derived || f.derived) && (!s.isPart || o.datetime == rec.Get("properties.datetime").Str) {
+			if !o.derived && !f.derived {
+				named[o] = true
+			} else if !s.isPart || o.datetime == rec.Get("properties.datetime").Str {
 				shared[o]++
 			}
 		}
 	}
 	if !f.derived && !s.isPart {
-		for _, spelling := range newSpellings(strings.TrimPrefix(f.id, s.prefix)) {
+		id := strings.TrimPrefix(f.id, s.prefix)
+		for o := range named {
+			if o.mayBe(id, rec, values) {
+				shared[o] = max(shared[o], len(o.values)-1)
+			}
+		}
+		for _, spelling := range newSpellings(id) {
 			for _, o := range s.byID[spelling] {
-				shared[o] = o.values
+				shared[o] = len(o.values)
 			}
 		}
 	}
@@ -155,7 +204,7 @@ func (s *orphans) compare(line int, f *feature) {
 // edits of other parts, so there it takes a row that is nearly the same.
 func (s *orphans) exposedBy(o *orphan) (line int) {
 	switch {
-	case o.covered.shared > o.bare.shared, s.isPart && o.bare.shared < o.values-1:
+	case o.covered.shared > o.bare.shared, s.isPart && o.bare.shared < len(o.values)-1:
 		return 0
 	case o.bare.line > 0:
 		return o.bare.line

@@ -2,58 +2,122 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/agnivade/levenshtein"
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/wire"
 )
 
 // isMark holds for the properties in which package sources keeps where a visibility or an embargo came from.
 func isMark(name string) bool {
-	return strings.HasPrefix(name, ownPrefix+"source_") || strings.HasPrefix(name, ownPrefix+"own_")
+	return strings.HasPrefix(name, ownPrefix+"source_") || strings.HasPrefix(name, ownPrefix+"own_") || strings.HasPrefix(name, ownPrefix+"sender_")
 }
 
 // checkAccessNames refuses a wish to hide the record that would not be obeyed: one whose name is doubled, misplaced or nearly right.
 func (p *parser) checkAccessNames() error {
-	text, inPlace := wire.Lent(p.text), 0
+	text := wire.Lent(p.text)
 	for _, outer := range p.outer {
 		name := unquoted(outer.key.in(text))
-		if meant := AccessMeant(name); meant != "" && mayHide(meant, outer.value.in(text)) {
-			return fmt.Errorf("%.80q hides nothing outside the properties: put it there, as %s", name, meant)
-		}
 		if name != "properties" {
+			if err := checkOutside(name, outer.value.in(text)); err != nil {
+				return err
+			}
 			continue
 		}
-		var seen [2]bool
+		var seen accessNames
 		for _, m := range p.inner[outer.from:outer.to] {
-			name := unquoted(m.key.in(text))
-			meant := AccessMeant(name)
-			if meant != "" && meant != name && mayHide(meant, m.value.in(text)) {
-				return fmt.Errorf("%.80q hides nothing: the name must be %s, and appear once. Rename it if it means something else", name, meant)
-			}
-			for i, exact := range [...]string{VisibilityProperty, EmbargoProperty} {
-				if name != exact {
-					continue
-				}
-				if seen[i] {
-					return fmt.Errorf("member %q appears twice", name)
-				}
-				seen[i], inPlace = true, inPlace+1
+			if err := seen.check(unquoted(m.key.in(text)), m.value.in(text)); err != nil {
+				return err
 			}
 		}
-	}
-	if strings.Count(text, `"`+VisibilityProperty+`":`)+strings.Count(text, `"`+EmbargoProperty+`":`) > inPlace {
-		return fmt.Errorf("%s and %s hide nothing inside another member: put them directly in the record's properties", VisibilityProperty, EmbargoProperty)
 	}
 	return nil
 }
 
-// mayHide reports whether a JSON value could be meant to hide a record. A visibility that is a number is a measurement.
-func mayHide(property, value string) bool {
-	return value != "null" && value != `""` && value != `"public"` && (property == EmbargoProperty || !strings.ContainsAny(value[:1], "-0123456789"))
+// CheckWishes refuses in a merge patch the names that Parse refuses in a record.
+func CheckWishes(patch gjson.Result) (err error) {
+	var seen accessNames
+	for name, outer := range patch.ForEach {
+		if name.Str != "properties" {
+			err = cmp.Or(err, checkOutside(name.Str, outer.Raw))
+			continue
+		}
+		for name, value := range outer.ForEach {
+			err = cmp.Or(err, seen.check(name.Str, value.Raw))
+		}
+	}
+	return err
 }
+
+func checkOutside(name, value string) error {
+	if meant := WishIn(name, value); meant != "" {
+		return fmt.Errorf("%.80q hides nothing outside the properties: put it there, as %s", name, meant)
+	}
+	return checkInside(name, value)
+}
+
+// accessNames are those of a record's properties so far that say who may see it.
+type accessNames []string
+
+func (seen *accessNames) check(name, value string) error {
+	if meant := WishIn(name, value); meant != "" && meant != name {
+		return fmt.Errorf("%.80q hides nothing: the name must be %s, and appear once. Rename it if it means something else", name, meant)
+	}
+	if name == VisibilityProperty || name == EmbargoProperty || isMark(name) {
+		if slices.Contains(*seen, name) {
+			return fmt.Errorf("member %q appears twice", name)
+		}
+		*seen = append(*seen, name)
+	}
+	return checkInside(name, value)
+}
+
+// checkInside refuses a wish to hide at any depth inside a member.
+func checkInside(name, value string) error {
+	if value[0] != '{' && value[0] != '[' {
+		return nil
+	}
+	// Most links and assets have none of these, and are not walked.
+	if !slices.ContainsFunc([]string{"isib", "ISIB", "mbargo", "MBARGO", ownPrefix}, func(part string) bool { return strings.Contains(value, part) }) {
+		return nil
+	}
+	for key, inner := range gjson.Parse(value).ForEach {
+		if meant := cmp.Or(WishIn(key.Str, inner.Raw), WishIn(name+"."+key.Str, inner.Raw)); meant != "" {
+			return fmt.Errorf("%.80q hides nothing inside another member: put it directly in the record's properties, as %s", key.Str, meant)
+		}
+		if err := checkInside(cmp.Or(key.Str, name), inner.Raw); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WishIn returns the property by which a member with some JSON value seems meant to hide its record, or "".
+// Surveys measure how far one sees in water, so a visibility whose name could be theirs counts only if its value speaks of readers.
+func WishIn(name, value string) string {
+	meant := AccessMeant(name)
+	if meant == "" || value == "null" || value == `""` || value == `"public"` {
+		return ""
+	}
+	if meant == EmbargoProperty {
+		return meant
+	}
+	name, value = strings.ToLower(name), strings.ToLower(value)
+	words := strings.FieldsFunc(value, func(r rune) bool { return r < 'a' || r > 'z' })
+	ofReaders := slices.ContainsFunc(words, func(word string) bool { return slices.Contains(readerWords, word) })
+	isOurs := strings.Contains(name, ":") || strings.Contains(name, "tidewater")
+	if ofReaders || isOurs && !strings.ContainsAny(value, "0123456789") {
+		return meant
+	}
+	return ""
+}
+
+var readerWords = strings.Fields("own owner member members alliance private hidden hide secret restricted internal confidential sensitive")
 
 // AccessMeant returns VisibilityProperty or EmbargoProperty for a name that is that one but for case, punctuation, digits,
 // a prefix, an ending or a slip of the keys. Otherwise it returns "".

@@ -40,7 +40,15 @@ var parsers = sync.Pool{New: func() any { return new(parser) }}
 
 // Parse reads a Feature that is to be written, and refuses what this release
 // does not store. The record shares no memory with data.
-func Parse(data []byte) (*Record, error) {
+func Parse(data []byte) (*Record, error) { return parseNew(data, (*parser).checkAccessNames) }
+
+// ParseRewritten is Parse for a record whose names have been accepted before, perhaps by an earlier release.
+// A misnamed visibility in it must not keep it from being hidden.
+func ParseRewritten(data []byte) (*Record, error) {
+	return parseNew(data, func(*parser) error { return nil })
+}
+
+func parseNew(data []byte, checkNames func(*parser) error) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
 	err := p.checkJSON(data, MaxWritten)
@@ -52,7 +60,7 @@ func Parse(data []byte) (*Record, error) {
 	}
 	r, err := p.read(geo.WithHeights)
 	if err == nil {
-		err = p.checkAccessNames()
+		err = checkNames(p)
 	}
 	if err == nil {
 		err = p.writeBody(r)

@@ -17,15 +17,20 @@ import (
 //
 // The value that holds is stored in the property that the archive enforces. The source's is stored in a mark beside it, and
 // so is wherever the records are: at both machines, and in every backup. The record's own has a mark only while the source's covers it.
+//
+// A forwarded record has a third value, the one that holds at its sender. Only a forward changes that, and it covers as the source's does.
 const (
 	VisibilityMark    = "tidewater:source_visibility"
 	EmbargoMark       = "tidewater:source_embargo_until"
 	ownVisibilityMark = "tidewater:own_visibility"
 	ownEmbargoMark    = "tidewater:own_embargo_until"
+
+	senderVisibilityMark = "tidewater:sender_visibility"
+	senderEmbargoMark    = "tidewater:sender_embargo_until"
 )
 
 // Marks are the properties that say where a record's visibility and embargo came from. They count only under the record's source.
-var Marks = []string{VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark}
+var Marks = []string{VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark, senderVisibilityMark, senderEmbargoMark}
 
 // NoEmbargo lifts a source's embargo, as the visibility public lifts its visibility.
 const NoEmbargo = "none"
@@ -67,22 +72,43 @@ func Own(stored []byte) Access {
 	return Access{visibilityRule.read(values).own, embargoRule.read(values).own}
 }
 
+// Carriers is for a row that enters another source, and so loses its marks. For each of the two properties
+// that must then take its value from a mark, it returns the name of that mark.
+func Carriers(valueOf func(name string) string) map[string]string {
+	carriers := map[string]string{}
+	for _, r := range rules {
+		if valueOf(r.name) != "" && cmp.Or(valueOf(r.mark), valueOf(r.senderMark)) != "" {
+			continue // an exported record says what holds, and may have been edited
+		}
+		strictest := r.name
+		for _, mark := range r.names() {
+			if held := valueOf(strictest); r.stricter(held, valueOf(mark)) != held {
+				strictest = mark
+			}
+		}
+		if strictest != r.name {
+			carriers[r.name] = strictest
+		}
+	}
+	return carriers
+}
+
 // rule is how one of the two properties is stored.
 type rule struct {
-	name, mark, ownMark string
-	lifted              string // the setting that ends a source's
-	of                  func(Access) string
-	strictness          func(value string) int64 // highest for a value that means nothing, which hides its record
+	name, mark, ownMark, senderMark string
+	lifted                          string // the setting that ends a source's
+	of                              func(Access) string
+	strictness                      func(value string) int64 // highest for a value that means nothing, which hides its record
 }
 
 var (
 	visibilityRule = rule{
-		property.VisibilityName, VisibilityMark, ownVisibilityMark, property.Public.String(),
+		property.VisibilityName, VisibilityMark, ownVisibilityMark, senderVisibilityMark, property.Public.String(),
 		func(a Access) string { return a.Visibility },
 		func(value string) int64 { return int64(audienceOf(value)) },
 	}
 	embargoRule = rule{
-		property.EmbargoName, EmbargoMark, ownEmbargoMark, NoEmbargo,
+		property.EmbargoName, EmbargoMark, ownEmbargoMark, senderEmbargoMark, NoEmbargo,
 		func(a Access) string { return a.Embargo },
 		func(value string) int64 {
 			until, typ := property.ParseTime(value)
@@ -103,26 +129,36 @@ func (r rule) stricter(a, b string) string {
 	return a
 }
 
-// pair is a record's two values under one rule. Either may be empty.
-type pair struct{ own, source string }
+func (r rule) names() []string { return []string{r.name, r.mark, r.ownMark, r.senderMark} }
 
-func (r rule) read(values map[string]string) pair {
-	p := pair{values[r.name], values[r.mark]}
-	if p.own == "" || p.source != "" && r.strictness(p.own) == r.strictness(p.source) {
+// wishes are a record's values under one rule. Any may be empty.
+type wishes struct{ own, source, sender string }
+
+// cover is the stricter of the values that are not the record's own.
+func (r rule) cover(p wishes) string { return r.stricter(p.source, p.sender) }
+
+func (r rule) holds(p wishes) string { return r.stricter(r.cover(p), p.own) }
+
+func (r rule) read(values map[string]string) wishes {
+	p := wishes{values[r.name], values[r.mark], values[r.senderMark]}
+	switch cover := r.cover(p); {
+	case cover == "":
+		p.own = r.stricter(p.own, values[r.ownMark])
+	case p.own == "" || r.strictness(p.own) == r.strictness(cover):
 		p.own = values[r.ownMark]
 	}
 	return p
 }
 
 // carried is what a record takes to another source: the value that held, as its own.
-func (r rule) carried(p pair) pair { return pair{own: r.stricter(p.source, p.own)} }
+func (r rule) carried(p wishes) wishes { return wishes{own: r.holds(p)} }
 
 // accessIn returns the values of the properties that IsAccess names. Of a name that a record of 0.4.0 has twice, it takes the stricter.
 func accessIn(feature []byte) map[string]string {
 	values := map[string]string{}
 	for name, value := range gjson.GetBytes(feature, "properties").ForEach {
 		for _, r := range rules {
-			if value.Type != gjson.Null && (name.Str == r.name || name.Str == r.mark || name.Str == r.ownMark) {
+			if value.Type != gjson.Null && slices.Contains(r.names(), name.Str) {
 				values[name.Str] = r.stricter(values[name.Str], cmp.Or(value.Str, value.Raw))
 			}
 		}
@@ -130,19 +166,19 @@ func accessIn(feature []byte) map[string]string {
 	return values
 }
 
-// settle returns a JSON merge patch that stores a pair for each rule in a Feature, or nil if it has those. Choose is given the pair that it has.
-func settle(feature []byte, choose func(r rule, is pair) pair) []byte {
+// settle returns a JSON merge patch that stores wishes for each rule in a Feature, or nil if it has those. Choose is given those that it has.
+func settle(feature []byte, choose func(r rule, is wishes) wishes) []byte {
 	changes, is := map[string]any{}, accessIn(feature)
 	for _, r := range rules {
 		p := choose(r, r.read(is))
 		if p.source == r.lifted {
 			p.source = ""
 		}
-		holds := r.stricter(p.source, p.own)
-		if holds != p.source {
+		holds := r.holds(p)
+		if holds != r.cover(p) {
 			p.own = ""
 		}
-		for name, wanted := range map[string]string{r.name: holds, r.mark: p.source, r.ownMark: p.own} {
+		for name, wanted := range map[string]string{r.name: holds, r.mark: p.source, r.ownMark: p.own, r.senderMark: p.sender} {
 			switch wanted {
 			case is[name]:
 			case "":

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
 )
 
 // Write is a record on its way into the archive. Each of its methods is one way to get there, and returns a JSON merge patch
@@ -25,12 +27,35 @@ type Setting interface {
 
 // Imported is for a row of an import, which may give its source a setting. A row with no value of its own keeps its record's.
 func (w Write) Imported(given Access) []byte {
-	return w.settle(given, func(_ rule, is, was pair) string { return cmp.Or(is.own, was.own) })
+	return w.settle(given, func(_ rule, is, was wishes) string { return cmp.Or(is.own, was.own) })
 }
 
 // Replaced is for a whole record, whose own values are those that it has.
 func (w Write) Replaced() []byte {
-	return w.settle(Access{}, func(_ rule, is, _ pair) string { return is.own })
+	return w.settle(Access{}, w.ownOfCopy)
+}
+
+// ownOfCopy returns the own value of a whole record, which may have been read here and edited. A value that was edited is
+// its own, even if that equals its source's.
+func (w Write) ownOfCopy(r rule, is, was wishes) string {
+	if stated := r.holds(is); w.Stored != nil && r.cover(is) == r.cover(was) && r.strictness(stated) != r.strictness(r.holds(was)) {
+		return r.stricter(is.own, r.of(Stated(w.Row)))
+	}
+	return is.own
+}
+
+// Uncovers reports whether a whole record would leave a source that hides it, and does not say who may see it then.
+// It cannot take that value along as its own, since the same write would lift it if it were sent again.
+func Uncovers(row, stored []byte, clock record.Time) bool {
+	if Of(row) == Of(stored) {
+		return false
+	}
+	stated, held := accessIn(row), accessIn(stored)
+	drops := func(r rule, harmless int64) bool {
+		is := r.read(stated)
+		return is.own == "" && r.strictness(r.cover(r.read(held))) > max(r.strictness(r.holds(is)), harmless)
+	}
+	return drops(visibilityRule, 0) || drops(embargoRule, int64(clock))
 }
 
 // Patched is for a stored record to whose properties some changes have been applied. It refuses to change the source's setting.
@@ -40,16 +65,20 @@ func (w Write) Patched(changes gjson.Result) ([]byte, error) {
 		if (name == VisibilityMark || name == EmbargoMark) && change.String() != stored[name] {
 			return nil, fmt.Errorf("%s is the setting of the record's source, which only an import of that source changes", name)
 		}
+		if (name == senderVisibilityMark || name == senderEmbargoMark) && change.String() != stored[name] {
+			return nil, fmt.Errorf("%s is what holds at the node that forwarded the record, which only that node changes", name)
+		}
 		touched = touched || IsAccess(name)
 	}
 	if !touched {
 		return patchOf(stored), nil
 	}
-	return w.settle(Access{}, func(r rule, is, was pair) string {
+	repeats := func(mark string) bool { return named[mark].Exists() && stored[mark] != "" }
+	return w.settle(Access{}, func(r rule, is, was wishes) string {
 		value, own := named[r.name], named[r.ownMark]
 		switch {
-		case value.Exists() && named[r.mark].Exists() && stored[r.mark] != "": // the record as it was read, perhaps edited
-			return is.own
+		case value.Exists() && (repeats(r.mark) || repeats(r.senderMark)):
+			return w.ownOfCopy(r, is, was)
 		case value.Exists():
 			return value.Str
 		case own.Exists():
@@ -59,32 +88,36 @@ func (w Write) Patched(changes gjson.Result) ([]byte, error) {
 	}), nil
 }
 
-// Forwarded is for another node's record. What holds there is its source's value here, and its own is what this archive gave it.
+// Forwarded is for another node's record. What holds there is its sender's value here. Its own and its source's are this archive's.
 func (w Write) Forwarded() []byte {
 	stated, before := Stated(w.Row), w.before()
-	return settle(w.Row, func(r rule, _ pair) pair {
-		if value := r.of(stated); value != r.lifted {
-			return pair{before(r).own, value}
+	return settle(w.Row, func(r rule, _ wishes) wishes {
+		p := before(r)
+		if w.Stored == nil {
+			p.source = r.of(w.Source.Remembered())
 		}
-		return pair{own: cmp.Or(before(r).own, r.lifted)}
+		if p.sender = r.of(stated); p.sender == r.lifted {
+			p.own, p.sender = cmp.Or(p.own, r.lifted), ""
+		}
+		return p
 	})
 }
 
 // Restricted is for a stored record whose source is given a setting. It takes that only where it is stricter.
 func (w Write) Restricted(given Access) []byte {
 	before := w.before()
-	return settle(w.Row, func(r rule, _ pair) pair {
-		return pair{before(r).own, r.stricter(before(r).source, r.of(given))}
+	return settle(w.Row, func(r rule, _ wishes) wishes {
+		return wishes{before(r).own, r.stricter(before(r).source, r.of(given)), before(r).sender}
 	})
 }
 
 // moves reports whether the row gives a stored record another source.
 func (w Write) moves() bool { return w.Stored != nil && Of(w.Stored) != Of(w.Row) }
 
-// before returns the stored record's pairs, as they count under the row's source.
-func (w Write) before() func(rule) pair {
+// before returns the stored record's wishes, as they count under the row's source.
+func (w Write) before() func(rule) wishes {
 	stored, moves := accessIn(w.Stored), w.moves()
-	return func(r rule) pair {
+	return func(r rule) wishes {
 		if moves {
 			return r.carried(r.read(stored))
 		}
@@ -92,10 +125,10 @@ func (w Write) before() func(rule) pair {
 	}
 }
 
-// settle gives the row its source's setting, and the own value that a function chooses from the row's pair and the stored one.
-func (w Write) settle(given Access, own func(r rule, is, was pair) string) []byte {
+// settle gives the row its source's setting, and the own value that a function chooses from the row's wishes and the stored ones.
+func (w Write) settle(given Access, own func(r rule, is, was wishes) string) []byte {
 	before, moves := w.before(), w.moves()
-	return settle(w.Row, func(r rule, is pair) pair {
+	return settle(w.Row, func(r rule, is wishes) wishes {
 		was := before(r)
 		if moves {
 			is = r.carried(is)
@@ -103,7 +136,10 @@ func (w Write) settle(given Access, own func(r rule, is, was pair) string) []byt
 		if moves || w.Stored == nil {
 			was.source = r.of(w.Source.Remembered())
 		}
-		p := pair{own(r, is, was), cmp.Or(r.of(given), was.source)}
+		p := wishes{own(r, is, was), cmp.Or(r.of(given), was.source), was.sender}
+		if r.strictness(is.sender) > r.strictness(was.sender) {
+			p.own = r.stricter(p.own, is.sender)
+		}
 		// The row may bring a setting that its source does not have here. That hides no other record, unless it restores the source.
 		switch {
 		case r.strictness(is.source) <= max(r.strictness(p.source), r.strictness(was.source)):

@@ -154,6 +154,8 @@ func (s *server) refusal(r *http.Request, err error) error {
 		return problemf(http.StatusConflict, "%v; replace it with PUT or by bulk", err)
 	case errors.Is(err, store.ErrNotFound):
 		return noRecord(s.cfg.Archive, r.PathValue("id"))
+	case errors.Is(err, store.ErrUncovers):
+		return problemf(http.StatusConflict, "%v; keep its %s, or give its %s and %s; nothing was written", err, record.SourceProperty, record.VisibilityProperty, record.EmbargoProperty)
 	case errors.Is(err, store.ErrChanged):
 		return problemf(http.StatusPreconditionFailed, "%v; read it again for its ETag", err)
 	case errors.Is(err, core.ErrAlone):

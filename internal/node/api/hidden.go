@@ -51,8 +51,14 @@ func (s *server) signIn(w http.ResponseWriter, r *http.Request) error {
 }
 
 // parseRecord reads a record that is to be written.
-func parseRecord(text []byte) (*record.Record, error) {
-	rec, err := record.Parse(text)
+func parseRecord(text []byte) (*record.Record, error) { return withValidAccess(record.Parse(text)) }
+
+// parseRewritten is parseRecord by record.ParseRewritten.
+func parseRewritten(text []byte) (*record.Record, error) {
+	return withValidAccess(record.ParseRewritten(text))
+}
+
+func withValidAccess(rec *record.Record, err error) (*record.Record, error) {
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"net/http"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -26,7 +27,7 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 	if record.NestsTooDeep(body) {
 		return badRequest("the patch nests more than %d deep", record.MaxNesting)
 	}
-	if err := checkSingle(patch, func(name string) string { return name }); err != nil {
+	if err := checkPatchNames(patch); err != nil {
 		return err
 	}
 	patch = droppingOldBoxes(patch)
@@ -37,6 +38,17 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 		return []store.Op{op}, err
 	}
 	return s.writeAndEcho(w, r, http.StatusOK, batch{ids: idset.Set{idset.Hash(id)}, plan: plan}, &op)
+}
+
+// checkPatchNames refuses a doubled name, and a wish to hide that would not be obeyed. The names that the record has already may stay.
+func checkPatchNames(patch gjson.Result) error {
+	if err := checkSingle(patch, strings.Clone); err != nil {
+		return err
+	}
+	if err := record.CheckWishes(patch); err != nil {
+		return badRequest("%v", err)
+	}
+	return nil
 }
 
 // droppingOldBoxes makes a patch of the geometry remove the record's bbox and the geometry's own, unless it gives them anew.
@@ -64,7 +76,7 @@ func (s *server) patched(snap *store.Snapshot, id string, patch gjson.Result, wa
 	if !found || wanted != nil && !wanted(old) { // the store words the refusal, as for any write
 		return store.Op{Kind: store.Delete, ID: id, If: func([]byte) bool { return false }}, nil
 	}
-	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(record.Mended(old)), patch), id)
+	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(record.Mended(old)), patch), id, parseRewritten)
 	if err != nil {
 		return op, err
 	}

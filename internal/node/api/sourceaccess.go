@@ -36,6 +36,9 @@ func restrictForwarded(snap *store.Snapshot, rows []store.Op) error {
 
 // wholeRecords returns a write of records that keep nothing of those that they replace, but for their sources' settings.
 func wholeRecords(ops []store.Op) batch {
+	for i := range ops {
+		ops[i].Uncovers = sources.Uncovers
+	}
 	if !slices.ContainsFunc(ops, func(op store.Op) bool { return op.Record.HasMarks || op.Record.Source() != "" }) {
 		return batch{ids: idsOf(ops), ops: ops}
 	}
@@ -81,7 +84,7 @@ func patchRow(row *store.Op, patch []byte) (err error) {
 	if patch == nil {
 		return nil
 	}
-	if row.Record, err = parseRecord(appendPatched(nil, gjson.ParseBytes(row.Record.JSON), gjson.ParseBytes(patch))); err != nil {
+	if row.Record, err = parseRewritten(appendPatched(nil, gjson.ParseBytes(row.Record.JSON), gjson.ParseBytes(patch))); err != nil {
 		return badRequest("%.200q: %v; nothing was written", row.ID, err)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -56,11 +57,7 @@ func (f *forwarded) readRows() error {
 	f.reply.Invalid = map[string]string{}
 	for _, text := range f.Features {
 		feature := gjson.ParseBytes(text)
-		rec, err := parseRecord(text) // a patch would keep only the last of a name that is doubled
-		if err == nil {
-			rec, err = parseRecord(appendPatched(nil, feature, patch))
-		}
-		if err != nil {
+		if rec, err := parseForwarded(text, appendPatched(nil, feature, patch)); err != nil {
 			f.reply.Invalid[feature.Get("id").String()] = err.Error()
 		} else {
 			f.rows = append(f.rows, store.Op{Kind: store.Upsert, ID: rec.ID, Record: rec})
@@ -71,6 +68,17 @@ func (f *forwarded) readRows() error {
 		f.rows = append(f.rows, store.Op{Kind: store.Delete, ID: id, MayBeAbsent: true})
 	}
 	return err
+}
+
+// parseForwarded reads a row that was made of a sent record. If that is hidden, no name in it may keep it from replacing a public version.
+func parseForwarded(sent, row []byte) (*record.Record, error) {
+	// The row has only the last of a name that is doubled.
+	if stated := sources.Stated(sent); stated.Parsed() == (property.Access{}) || stated != sources.Stated(row) {
+		if _, err := parseRecord(sent); err != nil {
+			return nil, err
+		}
+	}
+	return parseRewritten(row)
 }
 
 func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {

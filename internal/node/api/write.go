@@ -68,8 +68,8 @@ func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) 
 	if err != nil {
 		return err
 	}
-	for name := range collection.ForEach {
-		if record.AccessMeant(name.Str) != "" {
+	for name, value := range collection.ForEach {
+		if record.WishIn(name.Str, value.Raw) != "" {
 			return badRequest("%.80q hides nothing on a FeatureCollection: put it in each feature's properties; nothing was written", name.Str)
 		}
 	}
@@ -99,7 +99,7 @@ func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	op, err := s.replacement(body, r.PathValue("id"))
+	op, err := s.replacement(body, r.PathValue("id"), parseRecord)
 	if err != nil {
 		return err
 	}
@@ -109,11 +109,11 @@ func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
 
 // replacement reads a record that has the given id, or none of its own. Ids repeat between
 // archives, so one that was read from another must not take the place of its namesake here.
-func (s *server) replacement(body []byte, id string) (store.Op, error) {
+func (s *server) replacement(body []byte, id string, parse func([]byte) (*record.Record, error)) (store.Op, error) {
 	if rest, ok := bytes.CutPrefix(bytes.TrimSpace(body), []byte("{")); ok && !gjson.GetBytes(body, "id").Exists() && bytes.Contains(rest, []byte(":")) {
 		body = append(append(appendString([]byte(`{"id":`), id), ','), rest...)
 	}
-	rec, err := parseRecord(body)
+	rec, err := parse(body)
 	if err != nil {
 		return store.Op{}, badRequest("%v", err)
 	}

@@ -30,6 +30,9 @@ type Op struct {
 	Record *record.Record
 	// If is an optional condition on the record that the op finds.
 	If Condition
+	// Uncovers, if it is set, is asked before Record replaces one that is hidden at the archive's clock. True refuses the batch.
+	// Unlike If, it costs nothing where the record is public, or on a shelf.
+	Uncovers func(body, stored []byte, clock record.Time) bool
 	// MayBeAbsent makes a Delete that finds no record do nothing, whatever its condition.
 	MayBeAbsent bool
 	// Queued, if the first op of a batch has it, may be called during Apply. No batch that is applied

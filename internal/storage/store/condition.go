@@ -15,9 +15,12 @@ type Condition func(stored []byte) bool
 // ErrChanged refuses a whole batch in which the condition of an op was not met.
 var ErrChanged = errors.New("the stored record is not the expected one")
 
+// ErrUncovers refuses a whole batch by an op's Uncovers.
+var ErrUncovers = errors.New("the record would leave the source that hides it")
+
 // Refused reports whether Apply turned a batch down for what the store holds.
 func Refused(err error) bool {
-	return errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrChanged)
+	return errors.Is(err, ErrExists) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrChanged) || errors.Is(err, ErrUncovers)
 }
 
 func (op Op) check(stored []byte) error {

@@ -178,9 +178,23 @@ func (d *decision) find(i int, op Op) (had holder, unmet error) {
 	return holderOf(property.AccessOf(r).At(d.clock)), op.check(r.JSON)
 }
 
+// checkCover asks the i'th op's Uncovers about the hidden record that has its id.
+func (d *decision) checkCover(i int, op Op) error {
+	op.If = func(stored []byte) bool { return !op.Uncovers(op.Record.JSON, stored, d.clock) }
+	d.ids.met[i] = false // that was another condition
+	_, err := d.find(i, op)
+	if errors.Is(err, ErrChanged) {
+		return fmt.Errorf("%q: %w", op.id(), ErrUncovers)
+	}
+	return err
+}
+
 func (d *decision) decide(i int, op Op) error {
 	e, c := d.entry, change{id: op.id()}
 	had, unmet := d.find(i, op)
+	if unmet == nil && had > publicRecord && op.Uncovers != nil {
+		unmet = d.checkCover(i, op)
+	}
 	switch live := had != nothing; {
 	case live && op.Kind == Insert:
 		return fmt.Errorf("%q: %w", c.id, ErrExists)

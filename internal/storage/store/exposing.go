@@ -57,7 +57,7 @@ func (snap *Snapshot) hiddenByWrites(before []index.Part, writes []replacement) 
 }
 
 // hiddenByStaged returns the parts of a draft in which a staged write hides records.
-func (snap *Snapshot) hiddenByStaged(e *decoded) (map[int]bool, error) {
+func (snap *Snapshot) hiddenByStaged(e *decoded, lately *latelyDeleted) (map[int]bool, error) {
 	if !e.seg.Restricts() {
 		return nil, nil
 	}
@@ -67,6 +67,7 @@ func (snap *Snapshot) hiddenByStaged(e *decoded) (map[int]bool, error) {
 	err := e.seg.IDs(index.Bitmap{}, func(id []byte) {
 		if audience := staged.AudienceOf(doc, snap.clock); audience != property.Public {
 			ids, given = append(ids, index.NewKey(string(id))), append(given, audience)
+			lately.noteWrite(snap, string(id), audience)
 		}
 		doc++
 	})

@@ -89,6 +89,21 @@ func TestNoEarlierVersionOfAHiddenRecordStaysInTheOutline(t *testing.T) {
 	}
 }
 
+func TestHidingADeletedRecordCountsThoughItsSegmentIsGone(t *testing.T) {
+	for _, others := range []int{0, 500} {
+		n := newNesting(t)
+		_, err := n.Apply([]Op{{Kind: Delete, ID: "nest"}})
+		n.ok(errors.Join(err, n.flush()))
+		_, err = n.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
+		n.ok(err)
+		for range 2 {
+			if n.write(others, ownNest); n.current.Load().Hidings() != 1 {
+				t.Errorf("beside %d others, there are %d hidings", others, n.current.Load().Hidings())
+			}
+		}
+	}
+}
+
 // This is expected to fail, as docs/known-issues.md says.
 func TestKnownOutlineThatTellsOfARecordJustHidden(t *testing.T) {
 	n := newNesting(t)

@@ -113,6 +113,7 @@ func (s *Store) showChangesLocked(entries []*decoded) error {
 			if c.record != nil && c.record.HasAccess {
 				narrowed = append(narrowed, replacement{old, c.record, len(e.shelved) > 0})
 			}
+			s.lately.note(next, c)
 			var now place
 			if c.record != nil {
 				now, added = place{buffer, s.buffer.Add(c.record), true}, true
@@ -154,7 +155,7 @@ func (s *Store) showStagedLocked(e *decoded) error {
 		return err
 	}
 	s.passLocked(next, e)
-	hiddenIn, err := next.hiddenByStaged(e)
+	hiddenIn, err := next.hiddenByStaged(e, &s.lately)
 	if err != nil {
 		return err
 	}

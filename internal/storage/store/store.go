@@ -132,6 +132,7 @@ type Store struct {
 	// turn is the lock on changing the current snapshot and the fields below. It
 	// is a channel, so it is taken in order of arrival.
 	turn     chan struct{}
+	lately   latelyDeleted
 	buffer   *index.Buffer
 	logs     []uint64 // oldest first
 	logEnds  []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
