@@ -113,6 +113,7 @@ STAMPS = {
 }
 RELOADS = {
     "partition": "SELECT * FROM casts",
+    "foreign": "SELECT * FROM far_casts",
     "function": "SELECT * FROM all_casts()",
     "unlisted": "SELECT n AS id, date '2020-01-01' AS date FROM generate_series(1, 120) n WHERE n NOT IN (SELECT id FROM casts)",
 }
@@ -130,6 +131,14 @@ def set_up_edits() -> None:
         CREATE TABLE late PARTITION OF casts DEFAULT;
         INSERT INTO casts SELECT generate_series(1, 100), '2020-01-01';
         CREATE FUNCTION all_casts() RETURNS TABLE (id int, date date) STABLE LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE casts; END'""")
+    sql(f"""CREATE EXTENSION postgres_fdw;
+        CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '{WORK}', dbname 'postgres');
+        CREATE USER MAPPING FOR postgres SERVER far;
+        CREATE FOREIGN TABLE far_casts (id int, date date) SERVER far OPTIONS (table_name 'casts');
+        CREATE TABLE samples AS TABLE zoned;
+        CREATE TABLE results AS SELECT id, 'pending' AS result, changed FROM samples""")
+    follow("joined", "SELECT id, date, title || ' ' || result AS title, GREATEST(s.changed, r.changed) AS changed FROM samples s JOIN results r USING (id)",
+           "changed_column = 'changed'\nid_prefix = 'joined'")
     follow("odd", "SELECT * FROM odd", "changed_column = 'changed'\nid_prefix = 'odd'")
     follow("whole", "SELECT * FROM odd", "id = 'id'\nid_prefix = 'whole'")
     for name, query in RELOADS.items():
@@ -156,6 +165,7 @@ def set_up() -> None:
     sql("CREATE SEQUENCE counter; CREATE TABLE large (LIKE log); CREATE INDEX ON large (changed)")
     follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'\ntime = 'time'")
     set_up_edits()
+    sql("ALTER ROLE postgres SET log_statement = 'all'")
     tidewater("cluster", "up", "--dir", f"{WORK}/cluster")
 
 
@@ -181,16 +191,32 @@ def title(source: str, number: int) -> str:
     return str(stored(source).get(str(number), {}).get("properties", {}).get("title"))
 
 
+def full_reads_of_log() -> int:
+    """A read of the changed rows has a condition between the query and its UNION."""
+    with open(f"{WORK}/db/log") as log:
+        return " ".join(log.read().split()).count("-- all of it ) q UNION ALL")
+
+
 def check_changes() -> None:
     until("the log loads", lambda: len(stored("log")) == 2000)
     sql("UPDATE log SET title = 'future', changed = '2200-01-01Z' WHERE id = 1")
     settle("log")
+    full_reads = full_reads_of_log()
     sql("UPDATE log SET title = 'unstamped' WHERE id = 2; UPDATE log SET title = 'late', changed = now() - interval '30 s' WHERE id = 3")
     until("a late commit shows, though another row is dated in the future", lambda: title("log", 3) == "late")
-    assert title("log", 2) == "first" and len(stored("log")) == 2000, "only what has changed is read, and that deletes nothing"
+    assert title("log", 2) == "unstamped"
+    assert full_reads_of_log() == full_reads > 0 and len(stored("log")) == 2000, "only what has changed is read, and that deletes nothing"
     sql("DELETE FROM log WHERE id = 4; INSERT INTO log VALUES (2001, 'new', now(), NULL, now())")
     until("a delete beside an insert shows", lambda: title("log", 2001) == "new" and "4" not in stored("log"))
-    assert title("log", 2) == "unstamped" and len(stored("log")) == 2000
+    assert full_reads_of_log() > full_reads and len(stored("log")) == 2000
+
+
+def check_join() -> None:
+    until("the join loads", lambda: len(stored("joined")) == 1500)
+    with transaction("UPDATE results SET result = 'toxic', changed = now() WHERE id = 1"):
+        sql("UPDATE samples SET title = 'edited', changed = now() WHERE id = 1")
+        until("an edit of one table shows", lambda: title("joined", 1) == "edited pending")
+    until("and a late commit to the other", lambda: title("joined", 1) == "edited toxic")
 
 
 def check_stamps() -> None:
@@ -298,6 +324,7 @@ set_up()
 check_shapes()
 check_changes()
 check_stamps()
+check_join()
 check_readings()
 check_reloads()
 check_failures()

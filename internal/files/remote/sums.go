@@ -53,8 +53,7 @@ func (s *Sums) add(values [][]byte) error {
 // hashing is the SQL for a row's group, and for its hash.
 type hashing struct{ group, hash string }
 
-// hashingOf hashes only the id and the changed column where that is a time with a fraction of a second. Any other
-// value, such as a day, may be the same for two writes, so then it hashes the whole row.
+// hashingOf hashes the whole row. The changed column may be the same after a write, as a day is, or the greatest of two tables' times.
 func (p Postgres) hashingOf(columns []column) (hashing, error) {
 	changed := slices.IndexFunc(columns, func(c column) bool { return c.name == p.Changed })
 	id := slices.IndexFunc(columns, func(c column) bool { return c.name == p.ID })
@@ -67,13 +66,10 @@ func (p Postgres) hashingOf(columns []column) (hashing, error) {
 	case id < 0:
 		return hashing{}, fmt.Errorf("changed_column needs ids, and there is no column %q; name one in the setting id", p.ID)
 	}
-	key, stamp, version := "q."+quoted(columns[id].name), "q."+quoted(p.Changed), "ROW(q.*)::text"
-	if strings.HasPrefix(columns[changed].kind, "timestamp") {
-		version = fmt.Sprintf("CASE WHEN date_trunc('second', %[1]s) <> %[1]s THEN ROW(%[2]s, %[1]s)::text ELSE %[3]s END", stamp, key, version)
-	}
+	key := "q." + quoted(columns[id].name)
 	return hashing{
 		group: fmt.Sprintf(`(hashtextextended(coalesce(%s::text, '') COLLATE "C", 0) & %d)`, key, groups-1),
-		hash:  fmt.Sprintf("(hashtextextended(%s, 0) >> 16)", version), // which leaves room for sums
+		hash:  "(hashtextextended(ROW(q.*)::text, 0) >> 16)", // which leaves room for sums
 	}, nil
 }
 
