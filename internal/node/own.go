@@ -20,7 +20,7 @@ import (
 func (n *host) Snapshot() (*store.Snapshot, error) {
 	records, err := n.awaitShown()
 	if err == nil {
-		records, err = n.awaitShownUpTo(records.Last())
+		records, err = n.awaitShownUpTo(context.Background(), records.Last())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("this node cannot answer for its records: %w", err)
@@ -42,14 +42,14 @@ func (n *host) NoteInStep(ctx context.Context, inStep func(lastWrite uint64)) {
 }
 
 // awaitShown returns the store once it shows all that any of the archive's machines has shown.
-func (n *host) awaitShown() (*store.Store, error) { return n.awaitShownUpTo(0) }
+func (n *host) awaitShown() (*store.Store, error) { return n.awaitShownUpTo(context.Background(), 0) }
 
 // awaitShownUpTo also waits until the entries up to a sequence are shown or dropped.
-func (n *host) awaitShownUpTo(seq uint64) (*store.Store, error) {
+func (n *host) awaitShownUpTo(ctx context.Context, seq uint64) (*store.Store, error) {
 	const poll = 2 * time.Millisecond
 	records, pending, err := n.archive.Readable()
 	for began := time.Now(); err == nil && records.Seq() < min(max(pending, seq), records.Last()); records, _, err = n.archive.Readable() {
-		if time.Since(began) > core.WriteWait {
+		if time.Since(began) > core.WriteWait || ctx.Err() != nil {
 			return nil, errors.New("a write is still in doubt")
 		}
 		time.Sleep(poll)

@@ -142,7 +142,7 @@ func (m *Mirror) ConfirmTokens(ctx context.Context) error {
 			return nil
 		}
 		asked := time.Now()
-		if _, err := m.awaitShown(); err == nil {
+		if _, err := m.awaitShownUpTo(ctx, 0); err == nil {
 			m.tokens.heard.Store(&asked)
 			return nil
 		}

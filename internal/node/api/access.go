@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"crypto/subtle"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater/internal/node"
 	"tidewater/internal/node/port"
@@ -20,14 +22,23 @@ const requireTokenHeader = "Tidewater-Require-Token"
 // hasTokenHeader marks the reply to a read whose token was valid.
 const hasTokenHeader = "Tidewater-Has-Token"
 
-// forReaders lets in anyone on a public node, the holders of a token where
-// there is a file of reader tokens, and otherwise only programs on this machine.
+// forReaders is forSearchers for a read that has no deadline.
 func (s *server) forReaders(next handler) handler {
+	admit := s.forSearchers(next)
 	return func(w http.ResponseWriter, r *http.Request) error {
 		port.NoWrite(r)
 		if err := s.confirmToken(r); err != nil {
 			return err
 		}
+		return admit(w, r)
+	}
+}
+
+// forSearchers lets in anyone on a public node, the holders of a token where there is a file of reader tokens,
+// and otherwise only programs on this machine. Next must read by inTurn, which confirms the token within the deadline.
+func (s *server) forSearchers(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		port.NoWrite(r)
 		hasToken := s.hasToken(r)
 		if hasToken {
 			w.Header().Set(hasTokenHeader, "true")
@@ -91,6 +102,20 @@ func (s *server) confirmToken(r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// confirmTokenBy is confirmToken for a search, which has been let in already, and cannot wait beyond a time.
+func (s *server) confirmTokenBy(r *http.Request, hasToken bool, latest time.Time) error {
+	mirror, is := s.node.(tokenBorrower)
+	if !is || !hasToken {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(r.Context(), latest)
+	defer cancel()
+	if err := mirror.ConfirmTokens(ctx); err != nil || s.hasToken(r) {
+		return err
+	}
+	return errors.New("that token has just been revoked")
 }
 
 // forMonitors is forReaders at a node. A mirror's metrics have never needed a token.

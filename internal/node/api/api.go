@@ -110,16 +110,16 @@ func (s *server) handler() http.Handler {
 }
 
 func (s *server) routes() map[string]methods {
-	read, write := s.forReaders, s.forWriter
+	read, write, search := s.forReaders, s.forWriter, s.forSearchers(s.search)
 	return map[string]methods{
 		"/{$}":                                {"GET": read(s.landing)},
 		"/api":                                {"GET": read(s.openAPI)},
 		"/conformance":                        {"GET": read(s.conformance)},
-		"/search":                             {"GET": read(s.search), "POST": read(s.search)},
-		"/changes":                            {"GET": read(s.search), "POST": read(s.search)},
-		"/aggregate":                          {"GET": read(s.search), "POST": read(s.search)},
+		"/search":                             {"GET": search, "POST": search},
+		"/changes":                            {"GET": search, "POST": search},
+		"/aggregate":                          {"GET": search, "POST": search},
 		"/aggregations":                       {"GET": read(s.aggregations)},
-		"/collections/{archive}/aggregate":    {"GET": read(s.search), "POST": read(s.search)},
+		"/collections/{archive}/aggregate":    {"GET": search, "POST": search},
 		"/collections/{archive}/aggregations": {"GET": read(s.aggregations)},
 		"/collections":                        {"GET": read(s.collections)},
 		"/collections/{archive}":              {"GET": read(s.collection)},
@@ -132,9 +132,9 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/forward":      {"POST": write(s.takeForwarded)},
 		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
 		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},
-		"/collections/{archive}/items":        {"GET": read(s.search), "POST": write(s.create)},
+		"/collections/{archive}/items":        {"GET": search, "POST": write(s.create)},
 		"/collections/{archive}/items/{id...}": {
-			"GET": read(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
+			"GET": s.forSearchers(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},
 		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
 		"/map/{file...}":      {"GET": read(s.mapPage)},

@@ -25,11 +25,15 @@ const (
 
 // inTurn runs a search when its client's share allows, or refuses it as overShare. It waits until half its deadline at most.
 func (s *server) inTurn(r *http.Request, received arrival.Receipt, req *planner.Request, run func() planner.Result) (result planner.Result) {
+	latest := received.Whole.Add(req.Deadline / 2)
+	if err := s.confirmTokenBy(r, req.HasToken, latest); err != nil {
+		return planner.Result{Refusal: err.Error(), Coverage: coverage.NoneAsked(s.node.Chain().Current().Archives(), req.Archives, coverage.Recovering, req.Explain)}
+	}
 	kind := shares.Ordinary
 	if req.Page.Limit > largePage {
 		kind = shares.Large
 	}
-	turn, ok := s.shares.Enter(s.clientOf(r), kind, time.Until(received.Whole.Add(req.Deadline/2)))
+	turn, ok := s.shares.Enter(s.clientOf(r), kind, time.Until(latest))
 	if !ok {
 		s.overShare.Add(1)
 		return planner.Result{Refusal: overShare, Coverage: coverage.NoneAsked(s.node.Chain().Current().Archives(), req.Archives, coverage.OverBudget, req.Explain)}
