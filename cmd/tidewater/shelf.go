@@ -129,7 +129,6 @@ var errNotLeading = errors.New("the change is saved, but takes effect only once 
 
 // changeSetup makes a new edition of the settings. If a process is running in dir, it waits until that has logged it.
 func changeSetup(ctx context.Context, dir string, out io.Writer, change func(*shelver.Settings) error) error {
-	const patience = 15 * time.Second
 	var edition uint64
 	err := changeShelves(dir, func(s *shelver.Settings) error {
 		s.Edition = max(s.Edition+1, uint64(time.Now().UnixMilli())) // so that it also follows one which the other machine has not logged
@@ -143,12 +142,21 @@ func changeSetup(ctx context.Context, dir string, out io.Writer, change func(*sh
 		_, err := fmt.Fprintf(out, "Nothing is running in %s, so this takes effect only once that machine leads the archive.\n", dir)
 		return err
 	}
-	for began := time.Now(); time.Since(began) < patience && clock.Sleep(ctx, time.Second/4); {
-		if shown, err := store.Placements(storeOf(dir)); err == nil && shown[0].Edition >= edition {
-			return nil
-		}
+	if awaitPlacement(ctx, dir, func(p *layout.Placement) bool { return p.Edition >= edition }) {
+		return nil
 	}
 	return cmp.Or(ctx.Err(), errNotLeading)
+}
+
+// awaitPlacement reports whether the log in dir shows a change in the time that a machine needs to take the lead and make it.
+func awaitPlacement(ctx context.Context, dir string, changed func(*layout.Placement) bool) bool {
+	const patience = 15 * time.Second
+	for began := time.Now(); time.Since(began) < patience && clock.Sleep(ctx, time.Second/4); {
+		if shown, err := store.Placements(storeOf(dir)); err == nil && changed(shown[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 func runShelfAdd(ctx context.Context, o shelfOptions, out io.Writer) error {

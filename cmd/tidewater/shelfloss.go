@@ -81,6 +81,11 @@ func runShelfAcceptLoss(ctx context.Context, o shelfOptions, out io.Writer) erro
 	if err := store.LoseSegments.Ask(storeOf(o.dir), digests...); err != nil {
 		return err
 	}
+	if f.isMirror {
+		if err := awaitLoss(ctx, o.dir, digests); err != nil {
+			return err
+		}
+	}
 	if damaged > 0 {
 		fmt.Fprintf(out, "%d segments have damaged copies, and keep each record that can be read in any.\n", damaged)
 	}
@@ -88,11 +93,28 @@ func runShelfAcceptLoss(ctx context.Context, o shelfOptions, out io.Writer) erro
 	return err
 }
 
+// awaitLoss returns once the mirror in dir has begun to give up some segments. Otherwise it withdraws the request,
+// which would wait until the mirror next leads.
+func awaitLoss(ctx context.Context, dir string, digests []layout.Digest) error {
+	if awaitPlacement(ctx, dir, func(p *layout.Placement) bool {
+		return slices.ContainsFunc(digests, func(d layout.Digest) bool { _, named := p.Find(d.Name()); return !named })
+	}) {
+		return nil
+	}
+	return errors.Join(errors.New("the mirror has given up nothing yet, so the request is withdrawn. If the node is up, run this in its folder. "+
+		"If not, run it here again once the mirror is ready and `tidewater status` shows no job"), store.LoseSegments.Withdraw(storeOf(dir)))
+}
+
 // refuseBesideMirror returns an error if a node, whose shelves have been given a backup's segments, would take from its
 // mirror a log that names others, which are lost. Nothing tells which of the backup's records those had.
-func refuseBesideMirror(ctx context.Context, dir string) error {
+// It does so too if that log gives up records after the backup's last write.
+func refuseBesideMirror(ctx context.Context, dir string, lastWrite uint64) error {
 	if f, err := openFolder(dir, toRead); err != nil || !f.hasPartner {
 		return err
+	}
+	if loss, _ := store.LastLoss(storeOf(dir)); loss > lastWrite { // damaged data is no reason to refuse
+		return fmt.Errorf("records were given up at write %d, after the backup was made, and the node would give them up again as it catches up with its mirror. %s. "+
+			"To keep the later writes instead, start the node, without its data folder if that is damaged", loss, restoreWithoutMirror)
 	}
 	placed, _ := placementIn(dir) // without the node's log, the shelves know what a mirror that leads needs
 	s, err := takeStock(ctx, dir, cmp.Or(placed, layout.None.Placement))

@@ -27,7 +27,7 @@ FAULTS = [
     rule("A purge passes over a shelf that is down", "shelf/shelver/purge", "\t\t\tswept = false\n", ""),
     rule("An unpurged head lends its phrase book", "shelf/shelver/handover", "uploads, nil,", "uploads, leaving.Parts[0].Source.(*index.Segment),"),
     rule("Earlier settings are logged over later ones", "shelf/shelver/settings", "if s.Edition < logged.Edition {", "if false {"),
-    rule("A mirror that is alone replaces no copy", "shelf/shelver/shelver", "} else if p.needsLeader() {", "} else if false {"),
+    rule("A mirror that is alone replaces no copy", "shelf/shelver/shelver", "; p.needsLeader() {", "; false {"),
     rule("A load is adopted beside other records", "shelf/shelver/handover", "if own > 0 || t.Records > 0 && t.Load.Name != layout.LoadOf(load) {", "if false {"),
     rule("A fold passes over the segments of a shelf that failed", "shelf/summaries", "r.left = append(r.left, b.segments[b.covered:]...); b.err == nil", "b.err == nil"),
     rule("A fold holds no files", "shelf/summaries", "\tdefer Hold(c.host, t.Shelves, r.names(r.left))()\n", ""),

@@ -6,7 +6,7 @@
 
 **Cause.** `--keep` and `restore` ordered backups by when they were made.
 
-**Fix.** A backup records that it may be stale, and its epoch. It then counts as earlier than those with a later epoch or write. One that is not stale always counts as the latest, since sequences fall after `accept-loss`.
+**Fix.** A backup records that it may be stale, and its epoch. It then counts as earlier than those with a later epoch or write. That holds [within one history](backups-were-ordered-across-histories.md).
 
 **Cost.** `--keep N` can leave one more backup, until the next.
 

@@ -294,7 +294,7 @@ func (m *Member) rosterChanged(r *roster.Roster) {
 
 func (m *Member) holds(req *ask.Request) bool {
 	for _, w := range req.After {
-		if !m.Holds(w.Incarnation, w.Seq) {
+		if !m.Holds(w.Incarnation, w.Seq) || m.Store.LostSince(w.Seq) {
 			return false
 		}
 	}

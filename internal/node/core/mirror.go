@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/transport/admission"
 	"tidewater/internal/transport/ask"
@@ -218,8 +219,12 @@ func (m *Mirror) holds(s *serving, req *ask.Request) bool {
 	} else if req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) || !m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed) {
 		return false
 	}
-	for _, w := range req.After {
+	for i, w := range req.After {
 		if !s.holdsEntry(w.Incarnation, w.Seq) && !m.holdsWrite(s, w.Incarnation, w.Seq) {
+			return false
+		}
+		// A planner puts the owner's first era after the tokens. That names no write, so no loss voids it.
+		if s.Store.LostSince(w.Seq) && (i < len(req.After)-1 || m.lineage.Load().FirstEra() != manifest.Era{Name: w.Incarnation, Start: w.Seq}) {
 			return false
 		}
 	}

@@ -136,7 +136,13 @@ func (s Shelves) restore(ctx context.Context, data vfs.FS, from Place) error {
 			case usable == nil:
 				return fmt.Errorf("the archive has shelves, and none is running: start them, or add others with `tidewater shelf add`: %w", errors.Join(census.Problems...))
 			}
-			return put(at)
+			err := put(at)
+			for _, other := range usable {
+				if err != nil && other != at && !stop() && put(other) == nil {
+					return nil
+				}
+			}
+			return err
 		})
 	}
 	return group.Wait()

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"path"
 	"regexp"
@@ -46,14 +45,6 @@ type contents struct {
 	// Stale is as in Word, and Epoch as in entry.Mark.
 	Stale bool
 	Epoch uint64
-}
-
-// lags reports whether a backup lacks writes that one which was made before it has.
-func (c *contents) lags(before *contents) bool {
-	if c.Epoch != 0 && before.Epoch != 0 && c.Epoch != before.Epoch {
-		return c.Stale && c.Epoch < before.Epoch
-	}
-	return c.Stale && c.Seq < before.Seq
 }
 
 func (c *contents) names() []string {
@@ -149,24 +140,6 @@ func (v Vault) verify(ctx context.Context, sound contents) error {
 		}
 	}
 	return failure
-}
-
-// byProgress is Backups, with each stale one before those that it lags behind. One that is damaged stays in its place.
-func (v Vault) byProgress(ctx context.Context, archive string) (names []string, _ error) {
-	made, err := v.Backups(ctx, archive)
-	var all []*contents
-	for _, name := range made {
-		c, err := v.load(ctx, contentsPath(archive, name))
-		if err != nil && !errors.Is(err, vfs.ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		at := len(all)
-		for at > 0 && c.lags(all[at-1]) {
-			at--
-		}
-		names, all = slices.Insert(names, at, name), slices.Insert(all, at, &c)
-	}
-	return names, err
 }
 
 // save returns the name that it has given a backup. That comes after all others, even if a clock has gone back.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -257,8 +256,6 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 	case j.Work.Token && a.cfg.Disowned != nil && a.cfg.Disowned(j.From): // an answer without the own records would pass for complete
 		return nil, errNotCurrent
 	case !a.cfg.Current(&j.Work) || a.Overdue(a.readerOf(j)):
-		return nil, errNotCurrent
-	case slices.ContainsFunc(j.Work.After, func(w ask.Write) bool { return a.cfg.Store.LostSince(w.Seq) }):
 		return nil, errNotCurrent
 	case j.Work.Op == ask.OpSearch:
 		return a.search(j, now, s)

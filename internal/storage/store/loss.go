@@ -21,6 +21,34 @@ func (snap *Snapshot) noteLoss() {
 // LostSince reports whether the archive has given up records after a sequence.
 func (s *Store) LostSince(seq uint64) bool { return seq < s.current.Load().past.loss }
 
+// LastLoss returns the sequence at which the store in dir last gave up records, or zero. After an error it is the last that could be read.
+func LastLoss(dir vfs.FS) (uint64, error) {
+	p, err := pinLive(dir)
+	defer p.release()
+	if p.c == nil {
+		return 0, err
+	}
+	loss := p.c.past.loss
+	note := func(e logged) error {
+		if e.Kind != kindShelving {
+			return nil
+		}
+		c, err := parseShelving(e.Entry)
+		if err == nil && c.Step == layout.Lose {
+			loss = max(loss, e.Seq)
+		}
+		return err
+	}
+	if err != nil {
+		return loss, err
+	}
+	r, err := p.c.replay(p.logs, note)
+	for i := 0; i < len(r.pending) && err == nil; i++ {
+		err = note(r.pending[i])
+	}
+	return loss, err
+}
+
 // killDoubtful deletes from a draft the shelved records whose ids were written or deleted after a lost entry. That may have
 // killed them, and then no later one names them. None is the later version, since only what is flushed is handed over.
 func (s *salvager) killDoubtful(next *Snapshot) error {

@@ -104,7 +104,12 @@ func (s *Store) Dismiss(w Wish, r Request) error {
 	if now, waits := w.In(s.cfg.FS); waits && !now.Equal(r) {
 		return nil
 	}
-	return errors.Join(unlessAbsent(s.cfg.FS.Remove(string(w))), s.cfg.FS.SyncDir("."))
+	return w.Withdraw(s.cfg.FS)
+}
+
+// Withdraw durably removes any request that waits in dir.
+func (w Wish) Withdraw(dir vfs.FS) error {
+	return errors.Join(unlessAbsent(dir.Remove(string(w))), dir.SyncDir("."))
 }
 
 // Wall returns the time of day, or zero for a store with no clock.

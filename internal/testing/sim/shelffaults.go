@@ -108,7 +108,7 @@ func (f *faults) replaceShelf(s *Shelf) {
 
 func (f *faults) purgeShelves(s *Shelf) {
 	if s.head.Ready() {
-		s.purgeAfter = s.head.process.Store.Seq()
+		s.purgeAfter, s.purgeAsked = s.head.process.Store.Seq(), nil
 		s.askForPurge()
 	}
 }
@@ -116,10 +116,24 @@ func (f *faults) purgeShelves(s *Shelf) {
 // askForPurge asks a ready head for the purge that is wanted, unless that has begun. Like the command, its callers ask again
 // if the request has failed, or has gone with the data that it was about.
 func (g *shelving) askForPurge() {
+	if g.purgeAsked != nil && g.keptHistory(*g.purgeAsked) {
+		return
+	}
 	dir := vfs.Sub(g.head.disk.data, datadir.StoreDir)
 	if _, waits := store.PurgeShelves.In(dir); !waits && g.purgeAfter != 0 && g.head.process.Store.Shelved().PurgeBegun <= g.purgeAfter {
-		_ = store.PurgeShelves.Ask(dir)
+		err := store.PurgeShelves.Ask(dir)
+		if request, waits := store.PurgeShelves.In(dir); waits && err == nil {
+			g.purgeAsked = &request.At
+		}
 	}
+}
+
+// keptHistory reports whether the head's log has a position, and neither an operator nor a mirror can have replaced its data.
+func (g *shelving) keptHistory(at store.Position) bool {
+	n := g.head
+	snap := n.process.Store.Snapshot()
+	defer snap.Release()
+	return snap.Has(at) && !n.restored && !n.doubled && n.acceptedAt == 0 && n.mirrors == nil
 }
 
 // endShelfFaults is the part of end for the victim's shelves.

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/shelf/shelver"
+	"tidewater/internal/storage/store"
 )
 
 // shelving is the shelves of one archive.
@@ -21,7 +22,8 @@ type shelving struct {
 	head       *Node
 	settings   shelver.Settings
 	shelves    []*Shelf
-	purgeAfter uint64 // the head's last write when a purge was last asked for
+	purgeAfter uint64          // the head's last write when a purge was last asked for
+	purgeAsked *store.Position // where that request was made, unless it failed
 	// attic has every segment that any of them ever had. The judge reads the head's records through it, whatever is down.
 	attic   *Shelf
 	reading bool

@@ -37,6 +37,17 @@ func (p *plan) rescue() {
 	}
 }
 
+// dismissMootLoss is for a machine that does not lead. It removes a request whose segments are each back or given up,
+// which would otherwise cover a later loss.
+func (p *plan) dismissMootLoss() {
+	request, asked := p.requests[store.LoseSegments]
+	if asked && !slices.ContainsFunc(p.Segments, func(seg layout.Segment) bool {
+		return slices.Contains(request.Segments, seg.Digest) && len(p.holders(seg.Digest.Name())) == 0
+	}) {
+		p.dismiss(store.LoseSegments)
+	}
+}
+
 // listers is holders for copies in any state.
 func (p *plan) listers(name layout.Name) (shelves []int) {
 	for at, w := range p.seen {

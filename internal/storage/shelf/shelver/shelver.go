@@ -142,7 +142,7 @@ func (s *Shelver) round() {
 			p.balance()
 		}
 		p.forget()
-	} else if p.needsLeader() {
+	} else if p.dismissMootLoss(); p.needsLeader() {
 		p.due = append(p.due, s.cfg.WantLead)
 	}
 	p.survey()
