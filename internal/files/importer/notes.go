@@ -12,9 +12,11 @@ import (
 // notes are the lines above a table's header. They may say how its columns are written.
 type notes []string
 
-var noteForms = sync.OnceValue(func() (forms struct{ zone, time, offset, stamp, local, breaks, epoch, hemisphere, system, label, sentence, part *regexp.Regexp }) {
+var noteForms = sync.OnceValue(func() (forms struct{ zone, statement, series, offset, stamp, local, breaks, epoch, hemisphere, system, label, sentence, part *regexp.Regexp }) {
 	forms.zone = regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
-	forms.time = regexp.MustCompile(`(?i)\b(?:(?:date)?time|dates?\b|clock|hours\b|tz\b|zone\b|utc|gmt)`)
+	forms.statement = regexp.MustCompile(`(?i)^\W*(?:(?:the|all|dates? and) )*(?:(?:date[ _/]?)?time(?: ?stamp)?s?|dates?|clock|tz|zone)` +
+		`(?: (?:are|is|were|given|recorded|reported|set|to|in))*[\s:=,;("]+(.+?)[).]*$`)
+	forms.series = regexp.MustCompile(`(?i)time[ -]series`)
 	forms.offset = regexp.MustCompile(`(?i)(?:(?:utc|gmt)[ _]offset|offset (?:from|to) (?:utc|gmt))[^\d+-]*([+-]\d|0+(?::00)?\W*$)`)
 	forms.stamp = regexp.MustCompile(`\d{4}.*[ T]\d\d?:\d\d| \d\d?:\d\d(?:.*\d{4}|[:\dAPMapm ]* [A-Z]{3})`)
 	forms.local = regexp.MustCompile(`(?i:\b(?:local|standard|daylight|summer|solar|eastern|central|mountain|pacific) time\b|\b(?:are|is|in) local\W*$|(?:utc|gmt)[ _]offset|` +

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -47,12 +48,17 @@ type spellings struct {
 	point    int // 3.5 or 1,250,000
 	comma    int // 3,5 or 1.250.000
 	noList   int // those of comma that are no pair of numbers either, such as 0,5
+	grouped  int // those of comma that have a point, such as 1.250,5
+	uneven   int // any but 101 and 101,102, which may be codes of three digits
 	codes    int // 1,2,3 or 10.0.0.1
 }
 
 func (e *spellings) add(text string) {
 	if !mayBeNumber(text) {
 		return
+	}
+	if slices.ContainsFunc(strings.Split(text, ","), func(part string) bool { return len(part) != 3 || part[0] == '0' }) {
+		e.uneven++
 	}
 	if !strings.ContainsAny(text, ".,") {
 		if isPlainNumber(text) {
@@ -68,6 +74,9 @@ func (e *spellings) add(text string) {
 	case comma == "":
 		e.codes++
 	default:
+		if strings.Contains(text, ".") {
+			e.grouped++
+		}
 		if e.comma++; text[0] == '0' || text[0] == '-' || strings.Contains(text, ",0") || hasComma(text) && strings.Contains(text, ".") {
 			e.noList++
 		}
@@ -107,6 +116,7 @@ type numberLayout struct {
 	// pointMayGroup is set if anything in the first rows suggests that 1.250 is over a thousand.
 	pointMayGroup bool
 	commaInPlaces bool            // the coordinates have decimal commas
+	pointInPlaces bool            // they have decimal points
 	fractions     map[string]bool // the columns in which 1E5 is a number, since most of their cells have fractions
 	table         spellings       // what the first rows prove in any column
 	all           func() tableSpellings
@@ -119,9 +129,13 @@ func (im *Import) chooseNumbers(s *sample, t *table) {
 	}
 	n := numberLayout{flagged: im.options.DecimalMark, delimiter: rune(t.delimiter), asWritten: l.exported && t.delimiter == ',', fractions: map[string]bool{}}
 	n.commaInPlaces = s.share(l.position.lat.degrees, hasComma) > s.share(l.position.lat.degrees, func(v string) bool { return strings.Contains(v, ".") })
+	n.pointInPlaces = !n.commaInPlaces && s.share(l.position.lat.degrees, func(v string) bool { return strings.Contains(v, ".") }) > 0
 	n.pointMayGroup = im.worksheet == nil && (t.delimiter == ';' || n.commaInPlaces || head.proofs().comma > 0 || n.flagged == markComma)
 	for name, e := range head {
 		n.fractions[name] = (e.point+e.doubtful+e.comma)*2 > len(s.values(name))
+		if !n.fractions[name] && (e.comma == 1 || l.wordColumns[name]) { // a stray comma says nothing of other columns
+			e.comma, e.noList = 0, 0
+		}
 	}
 	n.table, n.all = head.proofs(), func() tableSpellings { return im.survey().numbers }
 	l.numbers = n
@@ -158,38 +172,63 @@ func (n *numberLayout) read(f field, amongWords bool) (string, error) {
 	return "", dates.Question(fmt.Sprintf("%s: is %q %s or %s? Give --decimal-mark comma for the first, or --decimal-mark point", f.name, f.text, comma, cmp.Or(point, "text")))
 }
 
+// usualMark returns the decimal mark that the table suggests for a column, or "".
+func (n *numberLayout) usualMark(own *spellings) string {
+	switch table := n.table; {
+	case n.commaInPlaces, table.comma > table.point && (n.delimiter == ';' || table.noList > 0 && n.delimiter != ','):
+		return markComma
+	case table.point > 0 && table.comma == 0, n.delimiter == ',' && (table.point > 0 || n.pointInPlaces || own.comma+table.noList == 0):
+		return markPoint
+	}
+	return ""
+}
+
 // markOf returns the decimal mark of a cell, by the marks that it can have, then by its column, and then by its table. It returns "" if they leave doubt.
 func (n *numberLayout) markOf(text string, mayPoint, mayComma bool, own *spellings) string {
-	usual, table := "", n.table
-	switch {
-	case n.commaInPlaces, table.comma > table.point && (n.delimiter == ';' || table.noList > 0 && (n.delimiter != ',' || table.point == 0)):
-		usual = markComma
-	case table.point > 0 && (table.comma == 0 || n.delimiter == ','), n.delimiter == ',' && own.comma == 0:
-		usual = markPoint
-	}
-	switch {
+	switch usual := n.usualMark(own); {
 	case !mayComma:
 		return markPoint
-	case !mayPoint && (n.delimiter != ',' || own.noList > 0):
-		return markComma
-	case !mayPoint && !hasComma(text): // 192.168.100.200
-		return cmp.Or(usual, markPoint)
 	case !mayPoint:
-		return usual
+		return n.markOfPair(text, usual, own)
 	case own.point > 0 && (own.comma == 0 || !hasComma(text) && own.point > own.comma):
 		return markPoint
-	case own.comma > 0 && own.point == 0 && (n.delimiter != ',' || usual == markComma || own.noList > 0 && hasComma(text)):
+	case own.point > 0:
+		return ""
+	case !hasComma(text):
+		return n.markOfThreeDecimals(usual, own)
+	case own.comma > 0 && (n.delimiter != ',' || usual == markComma || own.grouped > 0):
 		return markComma
-	case own.comma > 0:
+	case own.comma > 0, usual == markPoint && own.uneven == 0:
 		return ""
-	case hasComma(text):
+	default:
 		return usual
-	case usual == markComma && own.whole == 0: // a column from another program may have three decimals throughout
-		return ""
-	case usual == "" && (n.delimiter != ';' || own.whole == 0):
-		return markPoint
 	}
-	return usual
+}
+
+// markOfPair is markOf for a cell such as 1,2, which has a decimal comma or is no number.
+func (n *numberLayout) markOfPair(text, usual string, own *spellings) string {
+	switch {
+	case own.grouped > 0 && (n.delimiter != ',' || own.noList > 0):
+		return markComma
+	case !hasComma(text): // 192.168.100.200
+		return cmp.Or(usual, markPoint)
+	case n.delimiter == ',':
+		return usual
+	case usual != markComma && (n.pointInPlaces || n.table.point > 0) && own.point == 0 && own.comma <= own.whole:
+		return ""
+	}
+	return markComma
+}
+
+// markOfThreeDecimals is markOf for a cell such as 35.254. Only its own column can make that thousands.
+func (n *numberLayout) markOfThreeDecimals(usual string, own *spellings) string {
+	switch {
+	case own.grouped > 0 && n.delimiter != ',', own.comma > 0 && n.commaInPlaces, own.comma > own.doubtful && usual == markComma:
+		return markComma
+	case own.comma > 0, usual == markComma && (!n.pointInPlaces || own.whole > 0), usual == "" && !n.pointInPlaces && n.delimiter == ';' && own.whole > 0:
+		return ""
+	}
+	return markPoint
 }
 
 // numberIn returns a cell as a JSON number, or "" if it is text.

@@ -25,14 +25,16 @@ func (it *item) readOuterMembers(isFeature bool) {
 	if own := gjson.Parse(it.members.get("time").json); own.IsObject() && !timed {
 		it.readTimeObject(own)
 	}
+	properties := it.columns
 	it.members = slices.DeleteFunc(it.members, func(m field) bool {
 		if !isOuter(m) || m.json[0] == '{' || m.json[0] == '[' || bearsOnAccess(m.name) {
 			return false
 		}
 		k := key(m.name)
-		ofTime := isOneOf(k, timeNames+" "+endNames+" year month day") || namesZones(m.name) || isDate(m.text) && !isBookkeeping(k)
-		if isFeature && k == "timestamp" { // servers stamp what they send
-			ofTime = !slices.ContainsFunc(it.columns, func(f field) bool { return isDate(f.text) && !isBookkeeping(key(f.name)) })
+		named := isOneOf(k, timeNames+" "+endNames+" year month day") || namesZones(m.name)
+		ofTime := named || isDate(m.text) && !isBookkeeping(k)
+		if isFeature && ofTime && (k == "timestamp" || !named && !saysEnd(m.name)) { // servers stamp what they send
+			ofTime = !slices.ContainsFunc(properties, givesTime)
 		}
 		ofPlace := longitude.heading(m.name).ofAxis || latitude.heading(m.name).ofAxis || isOneOf(k, lonNames+" "+latNames+" "+shapeNames)
 		if (!ofTime || timed) && (!ofPlace || placed) {
@@ -47,6 +49,11 @@ func (it *item) readOuterMembers(isFeature bool) {
 		it.columns = append(it.columns, m)
 		return true
 	})
+}
+
+func givesTime(f field) bool {
+	k := key(f.name)
+	return isDate(f.text) && !isBookkeeping(k) || (isOneOf(k, timeNames+" "+yearNames) || hasWord(f.name, "date")) && isTime(f.text)
 }
 
 // readTimeObject takes the time of a Feature of JSON-FG or OGC API Records.

@@ -191,20 +191,30 @@ func preferNamedAxes(s *sample, lon, lat string) (_, _ string, doubt error) {
 		return s.filter(func(name string) bool {
 			h := k.heading(name)
 			return h.ofAxis && !h.isFraction() && k.holdsDegrees(s, name) && s.share(name, hasDigit) > 0.5 && !holdsLengths(s, name) &&
+				!hasWord(name, "delta diff offset error err uncertainty accuracy precision sd std sigma") &&
 				!slices.ContainsFunc(box[:], func(a axis) bool { return a.degrees == name })
 		})
 	}
 	lons, lats := named(longitude), named(latitude)
 	isX, isY := key(lon) == "x", key(lat) == "y"
 	isRival := func(name string) bool { return name != lon && longitude.heading(name).stem == "" }
+	// Beside x and y that may be degrees, release_lon may be another place.
+	mayBeOther := func(name string) bool {
+		return isX && isY && longitude.heading(name).stem != "" && longitude.fits(s, lon) && latitude.fits(s, lat)
+	}
 	switch {
 	case lon == "" || lat == "":
-	case (isX || isY) && len(lons) == 1 && len(lats) == 1 && lons[0] != lats[0] && !longitude.heading(lons[0]).stemIsLast && !latitude.heading(lats[0]).stemIsLast:
+	case (isX || isY) && len(lons) == 1 && len(lats) == 1 && lons[0] != lats[0] && !longitude.heading(lons[0]).stemIsLast && !latitude.heading(lats[0]).stemIsLast && !mayBeOther(lons[0]):
 		return lons[0], lats[0], nil
 	case isX != isY, isX && len(lons) > 0 && len(lats) > 0, key(lon) == "long" && len(lons) > len(lats) && slices.ContainsFunc(lons, isRival):
 		doubt = fmt.Errorf("are %s and %s the position of a record? Name its columns with --lon and --lat; %s", lon, lat, s.listNames())
 	}
 	return lon, lat, doubt
+}
+
+// fits holds if most of a column could be degrees of the axis.
+func (k axisKind) fits(s *sample, name string) bool {
+	return s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
 }
 
 // seemSwapped holds if most latitudes could only be longitudes, and every longitude could be a latitude.
@@ -273,7 +283,7 @@ func findBox(s *sample) (box [4]axis) {
 			}
 		}
 		name := s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
-			return !holdsLengths(s, name) && s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
+			return !holdsLengths(s, name) && k.fits(s, name)
 		})
 		if name == "" {
 			return [4]axis{}

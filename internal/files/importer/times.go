@@ -155,7 +155,7 @@ func (t *timeLayout) choose(s *sample, o *Options, id string, survey func() *dat
 	t.ends = t.ends.under(s, t.start, t.end, t.endClock)
 	t.starts.standIns, t.starts.clockFlag, t.starts.clockNamed = t.standInPolicyOf(s, t.start, o.Time != ""), "--time-of-day", o.TimeOfDay != ""
 	t.ends.standIns, t.ends.clockFlag, t.ends.clockNamed = t.standInPolicyOf(s, t.end, o.End != ""), "--end-time-of-day", o.EndTimeOfDay != ""
-	return t.findHalves(s)
+	return t.findHalves(s, o)
 }
 
 // isCount holds for a header such as "time (s)".

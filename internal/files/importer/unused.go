@@ -26,6 +26,18 @@ func saysStart(name string) bool {
 // endWords only tell which of the columns that hold times is an end.
 const endWords = "end ended ending stop stopped finish finished until to"
 
+// saysEnd holds for stop_date, valid_to and to_date, but not for sent_to_lab.
+func saysEnd(name string) bool {
+	words := wordsOf(name)
+	at := slices.Index(words, "to")
+	return hasWord(name, strings.TrimSuffix(endWords, " to")) || at >= 0 && saysOnly(strings.Join(words[at+1:], " "), "date time year month day", "")
+}
+
+// saysAmount holds for a name under which 1:10 is no time of day.
+func saysAmount(name string) bool {
+	return hasWord(name, "duration elapsed ratio scale") || hasWord(name, "to") && strings.HasPrefix(key(name), "timeto") && !saysEnd(name)
+}
+
 // saysOnly holds if a name has no words but these, those of another name, and those that any time may have.
 func saysOnly(name, words, other string) bool {
 	return !slices.ContainsFunc(wordsOf(name), func(word string) bool {
@@ -82,14 +94,14 @@ func (t *timeLayout) findUnused(s *sample, o *Options) (err error) {
 		return nil
 	}
 	holdsClocks := func(name string) bool {
-		return s.mostly(name, func(v string) bool {
+		return !saysAmount(name) && s.mostly(name, func(v string) bool {
 			return isClock(v) && (hasColon(v) || isHalf(dates.FinalLetters(v)) || len(v) > 2 && hasWord(name, "time") && saysOnly(name, endWords, t.start) && !isCount(s.header(name)))
 		})
 	}
 	timed := s.share(t.start, hasOwnClock) > 0
 	if t.startClock == "" && !timed && o.TimeOfDay != noColumn {
 		clocks := t.unused(s, func(name string) bool {
-			return holdsClocks(name) && !hasWord(name, endWords) && !t.isOfOtherDate(s, name)
+			return holdsClocks(name) && !saysEnd(name) && !t.isOfOtherDate(s, name)
 		})
 		t.startClock, err = t.settle(clocks, "time of day", "--time-of-day", func(name string) bool {
 			return strings.Contains(key(name), "time") && saysOnly(name, "", t.start)
@@ -98,10 +110,10 @@ func (t *timeLayout) findUnused(s *sample, o *Options) (err error) {
 	}
 	if err == nil && t.endClock == "" && (timed || t.startClock != "") && s.share(t.end, hasOwnClock) == 0 && o.EndTimeOfDay != noColumn {
 		clocks := t.unused(s, func(name string) bool {
-			return (hasWord(name, endWords) || (saysStart(t.startClock) || t.clockMayBeWords) && follows(s, t.startClock, name, "2000-01-01 ")) && holdsClocks(name) && !t.isOfOtherDate(s, name)
+			return (saysEnd(name) || (saysStart(t.startClock) || t.clockMayBeWords) && follows(s, t.startClock, name, "2000-01-01 ")) && holdsClocks(name) && !t.isOfOtherDate(s, name)
 		})
 		t.endClock, err = t.settle(clocks, "last time of day", "--end-time-of-day", func(name string) bool {
-			return hasWord(name, endWords) && saysOnly(name, endWords, t.start+" "+t.startClock)
+			return saysEnd(name) && saysOnly(name, endWords, t.start+" "+t.startClock)
 		})
 	}
 	return err
@@ -116,18 +128,18 @@ func (t *timeLayout) isOfOtherDate(s *sample, clock string) bool {
 // findUnusedEnd takes or asks about a column of later times, if its name or that of the start suggests a span.
 func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
 	ends := t.unused(s, func(name string) bool {
-		if !hasWord(name, endWords) && !isOneOf(key(name), endNames) {
+		if !saysEnd(name) && !isOneOf(key(name), endNames) {
 			return saysStart(t.start) && !saysStart(name) && !slices.ContainsFunc(wordsOf(name), isBookkeeping) && s.mostly(name, isDate) && follows(s, t.start, name, "")
 		}
 		return s.mostly(name, func(v string) bool { return isDate(v) || v == endless || isTime(v) && hasWord(name, "date "+yearNames) })
 	})
 	t.end, err = t.settle(ends, "end", "--end", func(name string) bool {
-		return isOneOf(key(name), endNames) || hasWord(name, endWords) && saysOnly(name, endWords, t.start)
+		return isOneOf(key(name), endNames) || saysEnd(name) && saysOnly(name, endWords, t.start)
 	})
 	t.endUnseen = t.end != ""
 	if hasWord(t.end, yearNames) {
 		part := func(names string) string {
-			return s.first(func(name string) bool { return name != t.end && hasWord(name, endWords) && hasWord(name, names) })
+			return s.first(func(name string) bool { return name != t.end && saysEnd(name) && hasWord(name, names) })
 		}
 		t.endMonth, t.endDay = part(monthNames), part(dayNames)
 	}
@@ -158,27 +170,37 @@ func withYear(dayAndMonth, year string) string {
 	return strings.TrimSuffix(dayAndMonth, separator) + separator + withoutPoint(year)
 }
 
-func isHalf(text string) bool { return len(text) <= len("a.m.") && isOneOf(key(text), "am pm") }
+// isHalf leaves out pM, which is a unit.
+func isHalf(text string) bool {
+	return len(text) <= len("a.m.") && isOneOf(key(text), "am pm") && text != "pM" && text != "aM"
+}
+
+func namesHalves(name string) bool {
+	return strings.Contains(key(name), "ampm") || strings.Contains(key(name), "meridiem")
+}
 
 func isPM(text string) bool { return key(text) == "pm" }
 
 // findHalves gives each column of AM and PM to the time that it names, or else follows. One such as shift, beside a clock of 24 hours, is left alone.
-func (t *timeLayout) findHalves(s *sample) error {
+func (t *timeLayout) findHalves(s *sample, o *Options) error {
 	start, end := cmp.Or(t.startClock, t.start), cmp.Or(t.endClock, t.end)
 	isNamed := func(name string) bool {
-		return strings.Contains(key(name), "ampm") || strings.Contains(key(name), "meridiem") || strings.HasPrefix(name, "column_")
+		return namesHalves(name) || strings.HasPrefix(name, "column_")
 	}
 	halves := t.unused(s, func(name string) bool {
 		return isOneOf(key(name), "ampm meridiem") || !t.exported && (s.share(name, isHalf) > 0.9 || isNamed(name) && s.share(name, isHalf) > 0)
 	})
+	doubts := map[*timeColumn]error{}
 	for _, name := range halves {
 		c, clock := &t.starts, start
 		if at, endAt := slices.Index(s.names, name), slices.Index(s.names, end); end != "" && !saysStart(name) &&
-			(hasWord(name, endWords) || at > endAt && (c.half != "" || len(halves) == 1)) {
+			(saysEnd(name) || at > endAt && (c.half != "" || len(halves) == 1)) {
 			c, clock = &t.ends, end
 		}
-		switch {
+		switch belongs, doubt := t.isHalfOf(s, o, name, clock); {
 		case !isNamed(name) && (!countsToTwelve(s, clock) || isNamed(c.half)):
+		case !belongs:
+			doubts[c] = cmp.Or(doubts[c], doubt)
 		case c.half != "" && isNamed(name) == isNamed(c.half) && !slices.Equal(s.values(name), s.values(c.half)):
 			if slices.Index(s.names, c.half) != slices.Index(s.names, clock)+1 {
 				return fmt.Errorf("which of %s and %s is the AM or PM of %s? Move it next after that column", c.half, name, clock)
@@ -187,10 +209,41 @@ func (t *timeLayout) findHalves(s *sample) error {
 			c.half, c.amMayBeCode = name, !isNamed(name) && s.share(name, isPM) == 0
 		}
 	}
-	if len(halves) == 1 && !hasWord(t.ends.half, endWords) { // it follows both
+	if len(halves) == 1 && !saysEnd(t.ends.half) { // it follows both
 		t.starts.half = cmp.Or(t.starts.half, t.ends.half)
 	}
+	for _, c := range []*timeColumn{&t.starts, &t.ends} {
+		if c.half == "" && doubts[c] != nil {
+			return doubts[c]
+		}
+	}
 	return nil
+}
+
+// isHalfOf reports whether the name and the place of a column of AM and PM tie it to a clock. If they leave doubt, and it would move a time, there is a question.
+func (t *timeLayout) isHalfOf(s *sample, o *Options, name, clock string) (bool, error) {
+	before := s.names[max(slices.Index(s.names, name)-1, 0)]
+	beside := slices.Contains(t.columns(), before)
+	ofOther := !beside && !saysEnd(before) && !saysAmount(before) && s.mostly(before, func(v string) bool { return hasColon(v) && (isClock(v) || hasOwnClock(v)) })
+	pm, trial := s.share(name, isPM), timeColumn{half: name, amMayBeCode: !namesHalves(name)}
+	moves := func(it item) bool {
+		text := it.columns.value(clock)
+		if clock == t.startClock || clock == t.endClock {
+			_, moved := trial.withHalf(it.columns, "", text)
+			return moved != text
+		}
+		moved, _ := trial.withHalf(it.columns, text, "")
+		return moved != text
+	}
+	switch {
+	case namesHalves(name) && !ofOther, beside && (pm < s.share(name, isHalf) || hasWord(name, "period half time column")):
+		return true, nil
+	case !namesHalves(name) && o.Time != "", !countsToTwelve(s, clock), !slices.ContainsFunc(s.items, moves),
+		ofOther && dates.ZoneIn(s.header(clock)) == "UTC" && dates.ZoneIn(s.header(before)) != "UTC":
+		return false, nil
+	}
+	return false, dates.Question(fmt.Sprintf("is %.80q the AM or PM of %.80q? If it is, name it AM/PM and move it next after that column; "+
+		"if not, keep it under another name and give the time's columns, as with --time and --time-of-day", name, clock))
 }
 
 // countsToTwelve holds if a column has hours from 1 to 11, and hardly any that only a clock of 24 hours shows.

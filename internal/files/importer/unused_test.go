@@ -79,7 +79,8 @@ func TestTheRepeatedHourIsReadByTheOrderOfRows(t *testing.T) {
 func TestColumnsNamedForAnAxisBeatXAndY(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("geometry.coordinates").Raw }, []reading{
 		{"X,date,Lat,Lon_W\n1,2023-04-02,41.5,70.6\n", Options{}, "[-70.6,41.5]", ""},
-		{"date,x,y,site_lat,site_lon\n2023-04-02,3,4,41.5,-70.6\n", Options{}, "[-70.6,41.5]", ""},
+		{"date,x,y,site_lat,site_lon\n2023-04-02,3,4,41.5,-70.6\n", Options{}, "", "--lon and --lat"},
+		{"date,x,y,site_lat,site_lon\n2023-04-02,300,400,41.5,-70.6\n", Options{}, "[-70.6,41.5]", ""},
 		{"X,date,Lat,Laenge\n1,2023-04-02,41.5,70.6\n", Options{}, "", "--lon and --lat"},
 		{"date,Long,Lat,Lon_dec\n2023-04-02,12,41.5,-70.6\n", Options{}, "", "--lon and --lat"},
 		{"date,x,y\n2023-04-02,3,4\n", Options{}, "[3,4]", ""},
@@ -103,7 +104,7 @@ func TestWhatStandsBesidePropertiesIsRead(t *testing.T) {
 func TestNumbersAreReadByTheirColumn(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.n").Raw }, []reading{
 		{"date;n\n2023;1.250\n2023;980\n2023;1.250.000\n", Options{}, "1250|980|1250000", ""},
-		{"date;lat;lon;n\n2023;54,3;10,1;1.250\n2023;54,3;10,1;980\n", Options{}, "1250|980", ""},
+		{"date;lat;lon;n\n2023;54,3;10,1;1.250\n2023;54,3;10,1;980\n", Options{}, "980", "--decimal-mark"},
 		{"date\tnets\tn\n2023\t1,2\t1,250\n2023\t2,5\t980\n", Options{}, "980", "--decimal-mark"},
 		{"date;n\n2023;2,5\n2023;1\n2023;1 250,5\n", Options{}, "2.5|1|1250.5", ""},
 		{"date,lat,lon,n\n2023,\"54,3\",\"10,1\",\"3,5\"\n", Options{}, "3.5", ""},

@@ -98,7 +98,7 @@ func (t *timeLayout) findUnusedZone(s *sample) (zone string, question error) {
 	isCapitals := func(v string) bool {
 		return len(v) > 2 && len(v) < 5 && strings.Trim(v, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") == "" && strings.Trim(v, "IVX") != ""
 	}
-	for _, name := range t.unused(s, func(name string) bool { return len(s.values(name)) > 0 }) {
+	for _, name := range t.unused(s, func(name string) bool { return len(s.values(name)) > 0 && !hasWord(name, "country nation nationality") }) {
 		at := slices.Index(s.names, name)
 		beside := at > 0 && slices.Contains(t.columns(), s.names[at-1])
 		// Looking up a place is slow, so a few values stand for the column.
@@ -114,24 +114,35 @@ func (t *timeLayout) findUnusedZone(s *sample) (zone string, question error) {
 	return "", question
 }
 
-// zonedByMention takes a zone that a line above the header mentions beside a word for time, or asks if the line leaves doubt.
+// zonedByMention takes a zone from a line above the header that says only that the times are in it. Any other mention of a zone
+// but UTC is a question, unless such a line names that zone or UTC. So are two such lines that differ.
 func (c timeColumn) zonedByMention(n notes) timeColumn {
 	forms := noteForms()
-	for _, line := range slices.Backward(n) {
-		line = strings.Trim(forms.offset.ReplaceAllString(line, "time UTC$1"), "#\",; \t\r\n")
+	var stated, mentioned []string
+	for _, line := range n {
+		line = strings.Trim(forms.offset.ReplaceAllString(forms.series.ReplaceAllString(line, "series"), "time UTC$1"), "#\",; \t\r\n")
 		if forms.stamp.MatchString(line) { // the zone of one moment, such as that of the download
 			continue
 		}
-		name := dates.ZoneIn(line)
+		name, said := dates.ZoneIn(line), forms.statement.FindStringSubmatch(line)
 		switch known := isZone(name) && (isCertainZone(name) || strings.Contains(line, name)); {
-		case known && forms.time.MatchString(line) && (name != "UTC" || !forms.local.MatchString(strings.ToLower(line))):
-			return c.zonedBy(line)
-		case forms.local.MatchString(line), known && isSurelyZone(name):
-			c.Unzoned = dates.Question(fmt.Sprintf("which zone is meant by the line %.80q? Give it, as in --timezone America/New_York", line))
+		case known && said != nil && strings.EqualFold(strings.ReplaceAll(said[1], " ", ""), name):
+			stated = append(stated, line)
+		case forms.local.MatchString(line), known && name != "UTC" && (isCertainZone(name) || isSurelyZone(name)):
+			mentioned = append(mentioned, line)
+		}
+	}
+	zone := dates.ZoneIn(cmp.Or(stated...))
+	if zone == "UTC" {
+		mentioned = nil
+	}
+	for _, line := range slices.Concat(stated, mentioned) {
+		if zone == "" || dates.ZoneIn(line) != zone {
+			c.Unzoned = dates.Question(fmt.Sprintf("which zone are the times in, given the line %.80q? Give it, as in --timezone America/New_York", line))
 			return c
 		}
 	}
-	return c
+	return c.zonedBy(cmp.Or(stated...))
 }
 
 // checkZone refuses an abbreviation, wherever it stands, if the row's footprint begins where it means another zone.

@@ -197,7 +197,9 @@ func shapeJSON(name string, onGlobe bool) string {
 	isCurved := "ST_SRID(s.g) NOT IN (0, 4326) AND NOT EXISTS (SELECT FROM spatial_ref_sys WHERE srid = ST_SRID(s.g) AND proj4text LIKE '%=longlat%')"
 	pieces := fmt.Sprintf("ST_Segmentize(%s, "+piece+")", "s.g")
 	if onGlobe {
-		isCurved, pieces = "true", fmt.Sprintf("ST_Segmentize(%s, "+piece+")::geometry", "s.g::geography")
+		// A box from -180° to 180° means a band or a cap, though on a globe its corners meet.
+		isCurved = "NOT (ST_XMax(s.g) - ST_XMin(s.g) = 360 AND ST_Area(s.g) > 0.999999999 * ST_Area(ST_Envelope(s.g)))"
+		pieces = fmt.Sprintf("ST_Segmentize(%s, "+piece+")::geometry", "s.g::geography")
 	}
 	return fmt.Sprintf(`(SELECT CASE WHEN ST_IsEmpty(s.g) THEN NULL
 		WHEN ST_Dimension(s.g) > 0 AND %s THEN ST_AsGeoJSON(ST_Transform(%s, 4326), 11)::jsonb || '{"%s": true}'

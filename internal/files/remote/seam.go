@@ -67,8 +67,19 @@ func cutPart(kind string, coordinates gjson.Result) (parts []any) {
 		text = "[" + text + "]"
 	}
 	var lines []line
-	if json.Unmarshal([]byte(text), &lines) != nil || len(lines) == 0 || slices.ContainsFunc(lines, func(l line) bool { return !slices.ContainsFunc(l, isInland) }) {
+	if json.Unmarshal([]byte(text), &lines) != nil || len(lines) == 0 || slices.ContainsFunc(lines, func(l line) bool { return len(l) == 0 }) {
 		return []any{json.RawMessage(coordinates.Raw)}
+	}
+	for i := range lines { // PostGIS drops the repeated corners of a shape with no width
+		for len(lines[i]) < 2 || kind == "Polygon" && len(lines[i]) < 4 {
+			lines[i] = append(lines[i], lines[i][len(lines[i])-1])
+		}
+	}
+	if slices.ContainsFunc(lines, func(l line) bool { return !slices.ContainsFunc(l, isInland) }) {
+		if kind == "LineString" {
+			return []any{lines[0]}
+		}
+		return []any{lines}
 	}
 	if kind == "LineString" {
 		for _, arc := range cutLine(lines[0]) {
@@ -121,9 +132,40 @@ func cutLine(l line) (arcs []line) {
 	return append(arcs, arc)
 }
 
+// onMap returns a ring as the map has it, or nil if a step of it jumps the seam. The ring has a position inland.
+func onMap(ring line) (flat line) {
+	at := slices.IndexFunc(ring, isInland)
+	ring = slices.Concat(ring[at:len(ring)-1], ring[:at+1])
+	last := ring[0]
+	for i, p := range ring {
+		switch {
+		case isPole(p):
+			continue
+		case i > 0 && isPole(ring[i-1]): // a pole has the longitudes of its neighbours
+			pole := ring[i-1]
+			flat = append(flat, moved(pole, last[0], pole[1]), moved(pole, (last[0]+p[0])/2, pole[1]), moved(pole, p[0], pole[1]))
+		case math.Abs(p[0]-last[0]) > 180:
+			return nil
+		}
+		flat, last = append(flat, p), p
+	}
+	for i, p := range flat {
+		flat[i] = moved(p, max(-180, min(p[0], 180)), p[1])
+	}
+	return flat
+}
+
 // cutPolygon returns polygons that cross no seam, and together cover what the rings do.
 func cutPolygon(rings []line) (polygons [][]line) {
-	var arcs, whole []line
+	var flat, arcs, whole []line
+	for _, ring := range rings {
+		if ring = onMap(ring); ring != nil {
+			flat = append(flat, ring)
+		}
+	}
+	if len(flat) == len(rings) {
+		return [][]line{flat}
+	}
 	for i, ring := range rings {
 		at := slices.IndexFunc(ring, isInland)
 		switch cut := cutLine(slices.Concat(ring[at:len(ring)-1], ring[:at+1])); {
@@ -146,8 +188,11 @@ func cutPolygon(rings []line) (polygons [][]line) {
 	return polygons
 }
 
-// nearerPole returns the latitude of the pole that is on the smaller side of a ring round the globe.
+// nearerPole returns the latitude of the pole that a ring round the globe touches, or else of that on its smaller side.
 func nearerPole(ring line) float64 {
+	if at := slices.IndexFunc(ring, isPole); at >= 0 {
+		return math.Copysign(90, ring[at][1])
+	}
 	var area, turn float64
 	for i, p := range ring[1:] {
 		step := math.Remainder(p[0]-ring[i][0], 360)
