@@ -20,8 +20,8 @@ const (
 )
 
 func errOriginalRuns(archive string) error {
-	return fmt.Errorf("the members are linked to another process of %s, so this folder is a copy of it. "+
-		"Delete this copy; to move the node here, stop it there and copy its folder again", archive)
+	return fmt.Errorf("the members are linked to another process of %s, and only one may run. "+
+		"Keep both folders until one is ready. If the other's /readyz says that it is recovering, stop it and start this one again", archive)
 }
 
 // twinRefusals is the members that have declined this process in favour of another. It is safe for concurrent use.

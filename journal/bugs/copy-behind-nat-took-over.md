@@ -6,7 +6,7 @@
 
 **Cause.** Members declined the copy without saying why, and a copy that was to accept a loss did not defer.
 
-**Fix.** A member says that it is linked to another process. A node exits once two members have said so for 15 s. A copied folder defers from its start, and a node with a pending `accept-loss` defers even to a process that can be dialled.
+**Fix.** A member says that it is linked to another process. A node exits once two members have said so for 15 s. A node with a pending `accept-loss` defers even to a process that can be dialled.
 
 **Cost.** Such a start waits up to 6 s for the links of a process that died without closing them. The members need this release.
 

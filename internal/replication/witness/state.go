@@ -55,7 +55,7 @@ func (w *Witness) judge() (Status, error) {
 	state := w.standing()
 	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
 	s.Writes = state.Writing() >= register.Holds
-	s.Defers, s.Yields = state.MayBeACopy() || w.copied && !w.sole, w.accepting && !w.sole
+	s.Defers, s.Yields = state.MayBeACopy(), w.accepting && !w.sole
 	s.Second = w.rivalled() || w.phase == checking && !w.Claimed()
 	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +

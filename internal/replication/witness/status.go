@@ -33,7 +33,7 @@ type Status struct {
 	ShowsAlone uint64
 	// Second says that this process has yet to learn that no other runs with its key.
 	Second bool
-	// Defers and Yields are as for a link.Node. A copy of a folder defers from its start, and one that is to accept a loss yields.
+	// Defers and Yields are as for a link.Node. A folder defers once its check has gone against it, and one that is to accept a loss yields.
 	Defers, Yields bool
 	// WentBack says that this process has found its data to be an earlier copy, which may have forgotten a mirror.
 	WentBack bool
