@@ -68,6 +68,12 @@ func (w *Write) propose() time.Duration {
 		if w.err != nil && !store.Refused(w.err) {
 			return 0, w.err
 		}
+		// What accept-loss gives up at the node is counted in entries, so each outcome that its mirror tells needs one.
+		if w.member == nil && (w.err != nil || len(w.ops) == 0) {
+			if seq, err = r.Store.ProposeNothing(epoch, process); err != nil {
+				return 0, err
+			}
+		}
 		if w.err == nil && len(w.records) > 0 {
 			r.unshown.add(seq, widened)
 			widened, w.staging = func() {}, nil
