@@ -61,6 +61,9 @@ func (n *Node) writeHeld(arrived time.Duration, ops ...store.Op) *Write {
 		write.values = append(write.values, idValue{op.ID, op.Record})
 	}
 	r := &request{process: n.process, write: write}
+	if arrived == n.world.now {
+		r.reign = n.process.reign()
+	}
 	r.Write = n.process.role.NewWrite(ops, 0, func() { r.stepAfter(n.world.upTo(taskDelay)) })
 	r.step()
 	return write
@@ -72,6 +75,20 @@ type request struct {
 	process *process
 	write   *Write
 	due     time.Duration // of its next step, or zero
+	reign   uint64        // of its process when it arrived, or zero if it was held
+}
+
+// reign returns the epoch in which the process leads and has settled, or zero.
+func (p *process) reign() uint64 {
+	if r := p.register(); r != nil && r.Status().State.Leads() && r.Status().State != register.Settling {
+		return r.Status().LogEpoch
+	}
+	return 0
+}
+
+// overtaken reports whether the write was refused with reason as one that might undo a later one: its machine has taken the lead since it arrived.
+func (r *request) overtaken() bool {
+	return errors.Is(r.write.Err, store.ErrOvertaken) && r.Registered() && r.process.register().Status().LogEpoch != r.reign
 }
 
 func (r *request) stepAfter(wait time.Duration) { r.process.stepAfter(&r.due, wait, r.step) }
@@ -143,7 +160,7 @@ func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
 		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway, shelf.ErrUnavailable,
 		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
-		store.ErrWait, store.ErrOvertaken,
+		store.ErrWait,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -152,7 +169,7 @@ func (r *request) reply() {
 	p, w, write := r.process, r.process.node.world, r.write
 	_, write.Err = r.Outcome()
 	if write.Done = true; write.Err != nil && !errors.Is(write.Err, store.ErrNotFound) {
-		if w.logf("%s gives up write %v: %v", p.node.Archive, write.values, write.Err); !turnedAway(write.Err) {
+		if w.logf("%s gives up write %v: %v", p.node.Archive, write.values, write.Err); !turnedAway(write.Err) && !r.overtaken() {
 			p.failed(write.Err)
 		}
 		return
