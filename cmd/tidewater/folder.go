@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
 	"tidewater/internal/replication/backup"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
@@ -58,6 +59,7 @@ func (f *folder) readSettings() error {
 	if f.isMirror {
 		m, err := config.LoadMirror(f.dir)
 		f.archive, f.listen, f.hasPartner = m.Archive, config.Defaults().Listen, true
+		f.about, _ = core.MirrorsAbout(vfs.OS(f.dir)) // the records must be within reach without it
 		return err
 	}
 	s, err := config.LoadSettings(f.dir)

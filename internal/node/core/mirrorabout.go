@@ -11,10 +11,16 @@ import (
 // aboutFile lies in a mirror's folder, and holds the archive's description as the node last sent it, by vfs.SaveCBOR.
 const aboutFile, aboutFormat = "about", 1
 
+// MirrorsAbout returns the archive's description from a mirror's folder.
+func MirrorsAbout(home vfs.FS) (a about.About, err error) {
+	err = vfs.LoadCBOR(home, aboutFile, aboutFormat, &a)
+	return a, err
+}
+
 // recallAbout passes over a file that is absent or damaged, since the node sends it again.
 func (m *Mirror) recallAbout() {
-	if a := new(about.About); vfs.LoadCBOR(m.cfg.Home, aboutFile, aboutFormat, a) == nil {
-		m.about.Store(a)
+	if a, err := MirrorsAbout(m.cfg.Home); err == nil {
+		m.about.Store(&a)
 	}
 }
 

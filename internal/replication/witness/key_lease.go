@@ -31,7 +31,7 @@ const (
 var (
 	errTakingOver = fmt.Errorf("%w, and takes no writes for about 20 s after a reboot or vouch, until any other process with its key has stopped answering", ErrRecovering)
 	errNoLease    = errors.New("this node has heard from none or too few of its witnesses for 10 s, so a copy of it may have taken over. " +
-		"Check that they are up, and the peer port both ways. If you know that no copy is running and no mirror is taking writes, `tidewater vouch --dir NODE_DIR` lets it answer until they are back")
+		"Check that they are up, and the peer port both ways")
 )
 
 // lessee is the owner's state of its own lease, and of its wait for a predecessor's.
@@ -52,13 +52,15 @@ type lessee struct {
 
 // Reads returns nil if the node may read its own records now, and otherwise says why not.
 func (w *Witness) Reads(now clock.Instant) error {
-	if status := w.status.Load(); !status.Answers {
+	switch status := w.status.Load(); {
+	case !status.Answers:
 		return errors.New(status.Problem)
+	case w.Leased(now):
+		return nil
+	case status.Paired: // vouch gives its register no lease
+		return fmt.Errorf("%w. If they are gone for good, a steward can remove them", errNoLease)
 	}
-	if !w.Leased(now) {
-		return errNoLease
-	}
-	return nil
+	return fmt.Errorf("%w. If you know that no copy is running, `tidewater vouch --dir NODE_DIR` lets it answer until they are back", errNoLease)
 }
 
 // Leased reports whether the node has its lease, or needs none.

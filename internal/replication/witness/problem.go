@@ -38,6 +38,11 @@ func (w *Witness) describe(state register.State) string {
 		return fmt.Sprintf("taking no writes until the witnesses have stored that the former mirror is dropped, and %.0f s have passed: "+
 			"searches may still be asking it", dropWait.Seconds())
 	case register.Behind:
+		if w.lacksMore() { // the request keeps the node from taking its mirror's copy
+			return "recovering: the data folder is an older copy, and the mirror has writes that the earlier `tidewater accept-loss` does not cover. " +
+				"To keep them, stop the node, move its `data` away, and start it with the mirror in its settings. " +
+				"Only if the mirror's copy is lost too, stop the node and run that command again: later records then stay lost, and records deleted since come back"
+		}
 		return "recovering: the data folder is an older copy, and catches up by itself once the mirror is connected. " +
 			"If the mirror's copy is lost too, stop the node and restore a newer one, or run `tidewater accept-loss` to go on with what is there: " +
 			"later records then stay lost, and records deleted since come back"

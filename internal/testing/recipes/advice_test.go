@@ -1,0 +1,31 @@
+package recipes
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater/internal/client"
+)
+
+func TestAnExportOfAMirrorsFolderHasTheCredit(t *testing.T) {
+	a := start(t)
+	a.quiet()
+	a.Stop(a.mirror)
+	out := filepath.Join(t.TempDir(), "all.ndjson")
+	a.run(exitPartial, "export", "--dir", a.Folder(a.mirror), "-o", out)
+	if receipt, err := os.ReadFile(out + ".receipt"); !strings.Contains(string(receipt), credit) {
+		t.Errorf("the receipt is %s: %v", receipt, err)
+	}
+}
+
+func TestAPairedNodeWithNoLeaseDoesNotAdviseVouch(t *testing.T) {
+	a := startAmong(t, 2)
+	a.quiet()
+	a.Kill(1)
+	a.awaitStatus("witnesses for 10 s")
+	if err := (client.Client{URL: a.node.URL}).Ready(t.Context()); err == nil || strings.Contains(err.Error(), "vouch") {
+		t.Errorf("the node says: %v", err)
+	}
+}
