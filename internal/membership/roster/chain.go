@@ -70,8 +70,11 @@ func readBoth(disk vfs.FS, seed []byte) (_, _ *Roster, _ error) {
 		}
 		r = reconcile(r, stored)
 	}
-	for _, earlier := range []*Roster{stored, readHeld(disk, r)} {
-		if r, err = r.keepingParted(earlier); err != nil {
+	if r, err = r.keepingParted(stored); err != nil {
+		return nil, nil, err
+	}
+	if held, binds := readHeld(disk, r); binds {
+		if r, err = r.keepingParted(held); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -15,13 +15,17 @@ import (
 // HeldName is that copy, as a roster file.
 const HeldName = "roster-held"
 
+// heldHeader begins a copy whose steps bind the node, and readers of PEM skip it. A copy without it is from release 0.4.0,
+// which let an alliance give up a removal and could leave that in the copy for good.
+const heldHeader = "Format 2\n"
+
 // NoteHeld keeps a copy of the current roster, if that admits anyone or parts. The calls must not overlap.
 func (c *Chain) NoteHeld() error {
 	r := c.Current()
 	if !slices.ContainsFunc(r.entries, func(e *entry) bool { return e.step.Action == Admit || e.parts() }) {
 		return nil
 	}
-	file := r.File()
+	file := append([]byte(heldHeader), r.File()...)
 	if old, _ := vfs.ReadFile(c.fs, HeldName); bytes.Equal(old, file) {
 		return nil
 	}
@@ -34,22 +38,21 @@ func (c *Chain) NoteHeld() error {
 // parts reports whether a step lets members leave their witnesses without telling them.
 func (e *entry) parts() bool { return e.step.Action == Remove || e.step.Action == ResetWitnesses }
 
-// readHeld returns the roster in that copy, or nil unless it is another of r's alliance.
-func readHeld(disk vfs.FS, r *Roster) *Roster {
+// readHeld returns the roster in that copy, or nil unless it is another of r's alliance. For binds, see heldHeader.
+func readHeld(disk vfs.FS, r *Roster) (held *Roster, binds bool) {
 	file, err := vfs.ReadFile(disk, HeldName)
-	if err != nil || bytes.Equal(file, r.File()) {
-		return nil
+	if file, binds = bytes.CutPrefix(file, []byte(heldHeader)); err != nil || bytes.Equal(file, r.File()) {
+		return nil, false
 	}
-	held, err := ParseFile(file)
-	if err != nil || held.Alliance() != r.Alliance() {
-		return nil
+	if held, err = ParseFile(file); err != nil || held.Alliance() != r.Alliance() {
+		return nil, false
 	}
-	return held
+	return held, binds
 }
 
 // givenUp returns the roster in that copy, if a change of stewards divides it from r. One that merely follows r will come back.
 func (c *Chain) givenUp(r *Roster) *Roster {
-	held := readHeld(c.fs, r)
+	held, _ := readHeld(c.fs, r)
 	if held == nil || held.handover == r.handover || !slices.ContainsFunc(r.heads, func(head Digest) bool { return !held.has(head) }) {
 		return nil
 	}

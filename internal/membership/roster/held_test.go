@@ -37,6 +37,24 @@ func TestOnlyNewStewardsDropAStepThatPartsWitnesses(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeRevivesNoRemovalThatWasGivenUp(t *testing.T) {
+	a := rostertest.New(4, 1)
+	taken := after(a.Roster, a.Steward, roster.Step{Action: roster.SetStewards, Stewards: []ed25519.PublicKey{rostertest.Public(a.Steward)}})
+	current := after(a.Roster, a.Steward, roster.Step{Action: roster.Move, Archive: "a0001", Addr: "h:1"})
+	for name, before := range map[string]*roster.Roster{"the same stewards": a.Roster, "new stewards": taken} {
+		disk, givenUp := vfs.NewMem(), after(before, a.Steward, roster.Step{Action: roster.Remove, Archive: "a0001"})
+		if err := vfs.WriteFile(disk, roster.HeldName, givenUp.File()); err != nil { // as release 0.4.0 left it
+			t.Fatal(err)
+		}
+		for start := range 2 {
+			chain, err := roster.OpenChain(disk, current.File())
+			if err != nil || chain.NoteHeld() != nil || chain.Current().Version() != current.Version() {
+				t.Errorf("after a removal by %s, start %d does not run under its file: %v", name, start, err)
+			}
+		}
+	}
+}
+
 func TestADroppedAdmissionIsKnownWithoutTheStoredChain(t *testing.T) {
 	a, successor := rostertest.New(3, 1), keyOf(9)
 	takeover := roster.Step{Action: roster.SetStewards, Stewards: []ed25519.PublicKey{rostertest.Public(successor)}}
