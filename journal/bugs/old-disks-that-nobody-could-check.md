@@ -16,6 +16,6 @@
 
 **Considered, and left out.** Withdrawing the old pledge before a move. The node has no link to its old witnesses by then, and they may be gone.
 
-**What remains.** A node whose `data` is emptied as it moves knows of no earlier charter, unless its mark has a write.
+**What it missed.** [A move with an emptied `data`](new-charter-with-emptied-data.md). It also [revived removals at an upgrade](upgrade-revived-a-removal.md).
 
 **Test.** `roster.TestOnlyNewStewardsDropAStepThatPartsWitnesses`, the story `snapshot-across-new-stewards`, and in `witness`: `TestACopyFromAnEarlierReleaseShows`, `TestAFolderThatCountedNoRemovalsHasSeenNone` and `TestANewCharterKeepsKeysAndRecords`.

@@ -18,7 +18,7 @@ func (w *Witness) publicKey() ed25519.PublicKey { return w.cfg.Key.Public().(ed2
 func (w *Witness) takeSeat() {
 	s, alliance := &w.state, w.roster.Alliance()
 	seat := sha256.Sum256(slices.Concat(alliance[:], w.publicKey()))
-	w.leftCharter = w.notes.LeftCharter
+	w.leftCharter = w.notes.LeftCharter || w.notes.WitnessedIn != roster.Digest{} && w.notes.WitnessedIn != alliance
 	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
 		w.leftCharter = w.leftCharter || w.publicKey().Equal(s.Writer) && len(w.witnessing()) > 0
 		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
@@ -28,6 +28,17 @@ func (w *Witness) takeSeat() {
 	}
 	if !w.roster.Includes(s.Settled) { // new stewards have dropped it, or a merge has put it elsewhere
 		s.Settled = 0
+	}
+}
+
+// noteCharter keeps for takeSeat what the data folder may lose.
+func (w *Witness) noteCharter(n *notes) {
+	switch n.LeftCharter = w.leftCharter; {
+	case w.phase != checked:
+	case len(w.witnessing()) > 0:
+		n.WitnessedIn = w.roster.Alliance()
+	default:
+		n.WitnessedIn = roster.Digest{}
 	}
 }
 

@@ -32,6 +32,7 @@ func (n *testNode) saveAsFormat1() {
 		}
 	}
 	must(n.net.t, n.data.Remove(heardFile))
+	must(n.net.t, updateNotes(n.home, func(n *notes) { n.WitnessedIn = roster.Digest{} }))
 	must(n.net.t, vfs.SaveCBOR(n.data, StateFile, 1, stateFormat1{
 		Generation: s.Generation, Lineage: s.Lineage, Settled: s.Settled, Own: s.Own, Pending: s.Pending, Before: s.Before, Wards: s.Wards,
 	}))
@@ -193,6 +194,27 @@ func TestANewCharterKeepsKeysAndRecords(t *testing.T) {
 				t.Errorf("node %d is at write %d", n.id, n.cfg.Store.Seq())
 			}
 		}
+	}
+}
+
+func TestANewCharterNeedsVouchEvenWithEmptiedData(t *testing.T) {
+	net := newNet(t, 3)
+	wrote, a := net.nodes[0], net.alliance
+	wrote.insist("first", 0, 0)
+	net.run(time.Second)
+	charter := roster.Charter{Name: "anew", Stewards: a.Roster.Stewards, Founders: a.Founders()}
+	entry, err := charter.Sign(a.Steward)
+	must(t, err)
+	a.Seed = roster.EncodeFile(entry)
+	a.Roster = a.Chain(vfs.NewMem()).Current()
+	for _, n := range net.nodes {
+		n.data = vfs.NewMem()
+		n.open()
+	}
+	net.run(time.Second)
+	must(t, AcceptLoss(wrote.home, false, time.UnixMicro(net.now.Wall)))
+	for _, n := range net.nodes {
+		n.wantsVouch("another charter")
 	}
 }
 

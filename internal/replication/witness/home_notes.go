@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
 )
 
@@ -21,6 +22,8 @@ type notes struct {
 	Removals int
 	// LeftCharter says that the data had witnesses under another charter, and has passed no check since.
 	LeftCharter bool
+	// WitnessedIn is the alliance in which the node last passed a check, if it has witnesses there. It shows a move with an emptied data folder.
+	WitnessedIn roster.Digest
 	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see ward_amnesia.go.
 	ForgotUpTo uint64
 	Behind     behind
@@ -94,7 +97,7 @@ func (w *Witness) saveNotes() error {
 		if n.Takeover = w.takeover(); w.owesNote() {
 			n.Roster = w.roster.Version()
 		}
-		n.LeftCharter = w.leftCharter
+		w.noteCharter(n)
 		w.noteRemovals(n)
 		w.noteLack(n)
 	})
