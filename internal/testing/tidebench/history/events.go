@@ -143,6 +143,16 @@ type Poll struct {
 	Counters   map[string]int `json:",omitzero"` // of /metrics, which show the paths that the load reached
 }
 
+// Healed reports whether all of so many members are current, each with its version. A node that may lag need not show its own.
+func (p *Poll) Healed(members int) bool {
+	for archive, version := range p.Versions {
+		if version == Withheld && (archive != p.Node || !p.MayLag) {
+			return false
+		}
+	}
+	return p.Current == members
+}
+
 // The kinds of Fault that bear on a verdict. Any other kind is only a note for the reader.
 const (
 	Down       = "down"        // the nodes are dead or frozen by now

@@ -90,6 +90,15 @@ func (s *story) slowWrite() *history.Write {
 	return w
 }
 
+// withhold leaves an archive's version out of all that the first node shows.
+func (s *story) withhold(archive int, mayLag bool) {
+	for _, p := range s.Polls {
+		if p.Node == 0 && p.Network {
+			p.Versions[archive], p.MayLag = history.Withheld, mayLag
+		}
+	}
+}
+
 // restartOnOldDisk returns the second poll of the first node, which has got a copy of its folder since the first.
 func (s *story) restartOnOldDisk() *history.Poll {
 	s.Faults = append(s.Faults, &history.Fault{At: at(20.5), Kind: history.OldDisk, Archives: []string{"a"}, Copied: at(15)})
@@ -366,6 +375,9 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"a removed member answers":                          {func(s *story) { s.rekey(155); s.search(156, "b3", "b2", "b1", "a1") }, []Check{Membership}},
 		"an old disk is ready":                              {func(s *story) { s.Polls[2].Status = 200 }, []Check{OldDisk}},
 		"an old disk takes a write":                         {func(s *story) { s.write(1, 97, "t7") }, []Check{OldDisk}},
+		"a node never shows another's version":              {func(s *story) { s.withhold(1, true) }, []Check{Heals}},
+		"or never its own":                                  {func(s *story) { s.withhold(0, false) }, []Check{Heals}},
+		"which it need not while it may lag":                {func(s *story) { s.withhold(0, true) }, nil},
 		"a member stays stale":                              {func(s *story) { s.Polls[4].Current = 1 }, []Check{Heals}},
 		"a 503 may not have happened":                       {func(s *story) { s.write(0, 3, "", "a3").Status = 503 }, nil},
 		"or it may":                                         {func(s *story) { s.write(0, 3, "", "a3").Status = 503; s.later.Items = s.items("b2", "a3", "b1", "a1") }, nil},

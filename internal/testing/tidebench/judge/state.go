@@ -57,7 +57,7 @@ func (j *judge) keptVersions(before, after *history.Poll) bool {
 
 // healing judges the audit: every node must have passed each of its steps.
 func (j *judge) healing() {
-	steps := []string{"become ready", "take a write", "have its records listed", "see every member fresh and synced", "give a complete answer"}
+	steps := []string{"become ready", "take a write", "have its records listed", "see every member fresh and synced, with its version", "give a complete answer"}
 	passed := map[machine]*[5]bool{}
 	for node := range j.Archives {
 		passed[machine{node, false}], passed[machine{node, true}] = new([5]bool), new([5]bool)
@@ -67,7 +67,7 @@ func (j *judge) healing() {
 	for _, p := range j.Polls {
 		if m := passed[machineOf(&p.Call)]; p.Final {
 			audit, mirrors = &p.Call, mirrors || p.Mirror
-			m[0], m[3] = m[0] || !p.Network && p.OK(), m[3] || p.Current == len(j.Archives)
+			m[0], m[3] = m[0] || !p.Network && p.OK(), m[3] || p.Healed(len(j.Archives))
 		}
 	}
 	if audit == nil {

@@ -82,7 +82,7 @@ func (p *poller) counters(ctx context.Context) map[string]int {
 }
 
 // audit repeats each step until it succeeds: the node is ready, takes a write, has all its records listed by
-// other nodes, holds every member's current manifest, and gives a complete answer over the whole alliance.
+// other nodes, holds every member's current manifest and shows its version, and gives a complete answer over the whole alliance.
 func (p *poller) audit(ctx context.Context) {
 	machine := p.node // each writes a record of its own, since the judge tells writes apart by their content
 	if p.mirror {
@@ -104,7 +104,7 @@ func (p *poller) audit(ctx context.Context) {
 			s.Options.After = []string{token}
 			return p.pages(ctx, s, 1<<20, func() int { return dice.IntN(len(p.nodes)) }).OK()
 		},
-		func() bool { return p.poll(ctx, true, true).Current == len(p.nodes) },
+		func() bool { return p.poll(ctx, true, true).Healed(len(p.nodes)) },
 		func() bool {
 			return p.pages(ctx, history.Search{Call: final, Options: options}, 1, func() int { return p.node }).OK()
 		},
