@@ -130,7 +130,7 @@ All 208 are caught. The run took 10 minutes on 4 busy cores, and 28 CPU minutes,
 | fencing: A claim replaces one that it has not seen | TestOfTwoCopiesThatLookTogetherOnlyOnePasses |
 | found: A late answer (12) | TestSeedsThatOnceFailed/found-late-answer |
 | found: Wiped, and set to anything (263, 1295, 1598) | TestSeedsThatOnceFailed/found-wiped-and-set-to-anything |
-| found: Absent on an unchecked disk (1295) | TestSeedsThatOnceFailed/found-absent-on-unchecked-disk |
+| found: Absent on an unchecked disk (1295) | TestADiskThatFallsIntoDoubtDuringADeleteCallsNoRecordAbsent |
 | found: A wiped founder (1200, 2897) | TestSeedsThatOnceFailed/found-wiped-founder |
 | found: A loss during a reset (1457) | TestSeedsThatOnceFailed/found-loss-during-reset |
 | found: Left alone, and joined (6353, 222465) | TestSeedsThatOnceFailed/found-left-alone-and-joined |
@@ -153,7 +153,7 @@ All 208 are caught. The run took 10 minutes on 4 busy cores, and 28 CPU minutes,
 | found: No witnesses during a change of kind (309457688) | TestSeedsThatOnceFailed/found-write-during-change-of-kind |
 | found: Stale witnesses during a change of kind (600039284) | TestSeedsThatOnceFailed/found-write-during-change-of-kind |
 | found: A witness that cannot reply (600040131) | TestAWitnessOnAnOldFolderGetsAWholeManifestThoughItsReceiptsAreLost |
-| found: A reset while a write waits (771300273) | TestSeedsThatOnceFailed/found-reset-while-a-write-waits |
+| found: A reset while a write waits (771300273) | TestSeedsThatOnceFailed/found-reset-while-a-stored-write-waits |
 | found: A failed group's numbers (422646265) | TestEveryNumberOfAFailedGroupIsSpent |
 | found: A search from before the mirror opened | TestADeleteWaitsForSearchesFromBeforeTheMirrorOpenedItsStore |
 | found: Witnesses removed during recovery | TestSeedsThatOnceFailed/found-witnesses-removed-during-recovery |
@@ -227,7 +227,7 @@ All 208 are caught. The run took 10 minutes on 4 busy cores, and 28 CPU minutes,
 | write: AwaitingWitnesses: skipped with a mirror | TestStories/mirror-old-folder |
 | write: AwaitingWitnesses: their failure is ignored | TestStories/witnessed-write-outlives-its-claim |
 | write: AwaitingWitnesses: a write that gives up succeeds | TestStories/copy-of-a-witness |
-| write: AwaitingLeases: they count as known | TestStories/mirror-two-processes-unwitnessed |
+| write: AwaitingLeases: they count as known | TestSeedsThatOnceFailed/found-reset-while-a-stored-write-waits |
 | write: Holding: leases are not waited out | TestStories/mirror-two-processes |
 | write: Holding: a review ends the wait for the node's searches | TestStories/race-07-delete-against-searches |
 | write: Holding: a review ends the wait for the mirror's searches | TestStories/mirror-delete-races-answer |

@@ -8,7 +8,7 @@ def story(name: str) -> tuple[Tests]:
 
 FAULTS = [
     Fault("A late answer (12)", "search/planner/search.go", "min(next, s.calls.nextExpiry, s.job.nextLook(now.Mono))", "max(next, s.calls.nextExpiry)", story("late-answer")),
-    Fault("Absent on an unchecked disk (1295)", "node/core/writestore.go", "refused && !m.Witness.Status().Answers", "false", story("absent-on-unchecked-disk")),
+    Fault("Absent on an unchecked disk (1295)", "node/core/writestore.go", "refused && !m.Witness.Status().Answers", "false", (Tests("node/core", "TestADiskThatFallsIntoDoubt"),)),
     Fault("A wiped founder (1200, 2897)", "testing/sim/process.go", "OpenChain(n.disk.home,", "OpenChain(n.disk.data,", story("wiped-founder")),
     Fault("A loss during a reset (1457)", "replication/witness/write_era.go", " && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil)", " && pledge.Anything == 0", story("loss-during-reset")),
     Fault("Left alone, and joined (6353, 222465)", "replication/witness/check.go", "w.vetted, w.sole = w.vettedByOthers, ", "w.vetted, w.sole = false, ", story("left-alone-and-joined")),
@@ -30,6 +30,7 @@ FAULTS = [
     Fault("A token used twice (9104917)", "replication/witness/data_lineage.go", "return w.reporter.era.fullName()", "return w.reporter.era.Incarnation", story("token-used-twice")),
     Fault("Stale witnesses during a change of kind (600039284)", "replication/register/sole.go", "r.setups = sole.Setups", "_ = r", (Tests("replication/register", "TestAWriteThatWaitsNeeds"),)),
     Fault("A witness that cannot reply (600040131)", "replication/register/sole.go", "!p.wholeSent", "false", (Tests("replication/witness", "TestAWitnessOnAnOldFolderGetsAWhole"),)),
+    Fault("A reset while a write waits (771300273)", "node/core/released_mirror.go", " && !m.Witness.Status().Writes", " && false", story("reset-while-a-stored-write-waits")),
     Fault("A failed group's numbers (422646265)", "storage/store/failed.go", "return s.skipToLocked(s.offered, in)", "return s.skipToLocked(min(s.offered, s.Seq()+1), in)", (Tests("storage/store", "TestEveryNumberOfAFailedGroup"),)),
     Fault("A search from before the mirror opened", "replication/mirror/follower.go", "f.inherited-now.Mono", "0", (Tests("replication/mirror", "TestADeleteWaitsForSearchesFromBefore"),)),
     Fault("Witnesses removed during recovery", "replication/witness/pledge_change.go", "w.nextWatch = now.Mono //", "//", story("witnesses-removed-during-recovery")),

@@ -3,9 +3,11 @@ package core
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
 
@@ -22,6 +24,25 @@ func TestABatchThatLetLaterOnesGoIsNotTriedAgain(t *testing.T) {
 		}
 		if _, err := w.Outcome(); w.State() != want || !errors.Is(err, store.ErrNoHold) {
 			t.Errorf("the write is in state %d, not %d: %v", w.State(), want, err)
+		}
+	}
+}
+
+func TestADiskThatFallsIntoDoubtDuringADeleteCallsNoRecordAbsent(t *testing.T) {
+	for doubt, want := range map[bool]error{false: store.ErrNotFound, true: witness.ErrRecovering} {
+		r := startRig(t, rostertest.New(1, 1), vfs.NewMem())
+		w := r.NewWrite([]store.Op{remove("a")}, 0, func() {})
+		if w.Step(); w.State() != Storing {
+			t.Fatalf("the delete was not admitted: it is in state %d", w.State())
+		}
+		if doubt {
+			r.Witness.Doubt()
+		}
+		for r.run(100 * time.Millisecond); w.State().Works(); {
+			w.Step()
+		}
+		if _, err := w.Outcome(); !errors.Is(err, want) {
+			t.Errorf("in doubt %v: got %v, not %v", doubt, err, want)
 		}
 	}
 }
