@@ -28,6 +28,7 @@ func TestABatchThatLetLaterOnesGoIsNotTriedAgain(t *testing.T) {
 	}
 }
 
+// The store's step must end it. A later step would refuse it only if the doubt had lasted.
 func TestADiskThatFallsIntoDoubtDuringADeleteCallsNoRecordAbsent(t *testing.T) {
 	for doubt, want := range map[bool]error{false: store.ErrNotFound, true: witness.ErrRecovering} {
 		r := startRig(t, rostertest.New(1, 1), vfs.NewMem())
@@ -38,9 +39,8 @@ func TestADiskThatFallsIntoDoubtDuringADeleteCallsNoRecordAbsent(t *testing.T) {
 		if doubt {
 			r.Witness.Doubt()
 		}
-		for r.run(100 * time.Millisecond); w.State().Works(); {
-			w.Step()
-		}
+		r.run(100 * time.Millisecond)
+		w.Step()
 		if _, err := w.Outcome(); !errors.Is(err, want) {
 			t.Errorf("in doubt %v: got %v, not %v", doubt, err, want)
 		}
