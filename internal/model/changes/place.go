@@ -25,6 +25,18 @@ type Point struct {
 	Lapsed record.Time
 }
 
+// AsNow returns p for a reader who begins there, and may get later records from a search. Before any write, an embargo
+// that can release no record tells it from the start.
+func (p Point) AsNow() Point {
+	if p.IsStart() {
+		p.Lapsed = 1
+	}
+	return p
+}
+
+// IsStart reports whether a reader at p has none of the archive's records.
+func (p Point) IsStart() bool { return p.Seq == 0 && p.Lapsed == 0 }
+
 // Place is how far a reader has come in one archive: it has had every change up to Point.
 type Place struct {
 	Point

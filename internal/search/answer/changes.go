@@ -39,7 +39,7 @@ func (a *Answerer) readChanges(j *job, req *ask.Search, q *query.Query, began ti
 	}
 	if reply.Outcome == ask.Forgotten || wanted.Limit == 0 {
 		page.End, err = snap.Point(wanted.Reader)
-		page.Next = changes.Place{Point: page.End}
+		page.Next = changes.Place{Point: page.End.AsNow()}
 	}
 	if err != nil {
 		return false, err

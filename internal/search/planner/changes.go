@@ -42,7 +42,9 @@ func firstChanges(j *job, p *plan) *Changes {
 	c.Cursor.Places = slices.Concat(given.Places, make([]changes.Place, max(j.roster.Slots()-len(given.Places), 0)))
 	for i := range p.targets {
 		if t := &p.targets[i]; j.Since.Now && t.manifest != nil { // which is no later than the present
-			c.Cursor.Places[t.id].Point = changes.Point{Seq: t.manifest.Seq, Maker: t.manifest.Maker}
+			c.Cursor.Places[t.id].Point = changes.Point{Seq: t.manifest.Seq, Maker: t.manifest.Maker}.AsNow()
+		} else if j.Since.Now {
+			c.Cursor.Places[t.id].Point = changes.Point{}.AsNow()
 		}
 	}
 	for _, m := range j.roster.Members {

@@ -89,12 +89,15 @@ func (s *Store) Changes(snap *Snapshot, r *Result, req ChangeRequest) (c Changes
 	if !snap.passed(from) || !snap.passed(open.End) || cmp.Or(from.Seq, open.End.Seq) < snap.past.horizon {
 		return c, ErrForgotten
 	}
+	if open.End.Seq == 0 && !from.IsStart() {
+		open.End = open.End.AsNow()
+	}
 	if c.End, c.Next.Point = open.End, open.End; from.Seq == open.End.Seq && from.Lapsed >= open.End.Lapsed {
 		return c, nil
 	}
 	// So others are not told those ids, which may be of records that are hidden now. The archive's own reader may forward them.
 	var gone []changes.Gone
-	if from.Seq != 0 || req.Reader == property.Own {
+	if !from.IsStart() || req.Reader == property.Own {
 		if gone, err = s.goneAfter(cmp.Or(from.Seq, snap.past.horizon), open, req.Reader); err != nil {
 			return c, err
 		}
