@@ -25,6 +25,9 @@ import (
 // A request has about mostBytes of records. Each failure halves that, so that a line which keeps dropping still carries some.
 const leastBytes, mostBytes = 8 << 10, 512 << 10
 
+// fetchedAtOnce is how many records fit in a page of a search, however large they are.
+const fetchedAtOnce = (64 << 20) / record.MaxSize
+
 // The time between reviews doubles within these bounds, since a link may be paid for by the byte.
 const soonestReview, latestReview = 5 * time.Second, 10 * time.Minute
 
@@ -74,21 +77,27 @@ func (s *Sender) CatchUp(ctx context.Context) (err error) {
 	if err == nil && len(s.state.Unsent) > 0 {
 		err = s.resume(ctx)
 	}
-	if err == nil && time.Since(s.reviewed) >= s.reviewAfter {
-		err = s.review(ctx)
+	due, refused := time.Since(s.reviewed) >= s.reviewAfter, s.state.Refused
+	if err == nil && due { // the receiver must still have what it acknowledged
+		_, err = s.request(ctx, sources.Forward{After: s.state.Batch})
 	}
 	for more := true; more && err == nil; {
 		more, err = s.next(ctx)
 	}
+	if err == nil && due {
+		err = s.review(ctx, refused)
+	}
 	return err
 }
 
-// review checks that the receiver still has what it acknowledged, and offers it again what it refused.
-func (s *Sender) review(ctx context.Context) error {
-	if _, err := s.request(ctx, sources.Forward{After: s.state.Batch}); err != nil {
-		return err
+// review offers the receiver again those of its earlier refusals that no later change has replaced.
+func (s *Sender) review(ctx context.Context, earlier []change) error {
+	wasRefused := map[[2]string]bool{}
+	for _, c := range earlier {
+		wasRefused[[2]string{c.ID, c.ETag}] = true
 	}
-	for batch := range slices.Chunk(s.state.Refused, query.MaxLimit) {
+	offers := slices.DeleteFunc(slices.Clone(s.state.Refused), func(c change) bool { return !wasRefused[[2]string{c.ID, c.ETag}] })
+	for batch := range slices.Chunk(offers, query.MaxLimit) {
 		if err := s.keep(s.state.withBatch(batch)); err != nil {
 			return err
 		}
@@ -175,24 +184,26 @@ func (s *Sender) keep(next state) error {
 
 // resume sends the rest of a batch that was cut short. A record that has changed here since is left to a later batch.
 func (s *Sender) resume(ctx context.Context) error {
-	search := s.own()
-	for _, c := range s.state.Unsent {
-		search.IDs = append(search.IDs, c.ID)
-	}
-	page, err := s.Own.Search(ctx, search)
-	if err != nil {
-		return err
-	}
-	if err := whole(page); err != nil {
-		return err
+	now := map[string]change{}
+	for part := range slices.Chunk(s.state.Unsent, fetchedAtOnce) {
+		search := s.own()
+		for _, c := range part {
+			search.IDs = append(search.IDs, c.ID)
+		}
+		page, err := s.Own.Search(ctx, search)
+		if err != nil {
+			return err
+		}
+		if err := whole(page); err != nil {
+			return err
+		}
+		for _, c := range writesOf(page) {
+			now[c.ID] = c
+		}
 	}
 	// A search takes a token that has been replaced for none, and leaves out hidden records. A read of changes refuses it.
 	if _, err := s.read(ctx, ""); err != nil {
 		return err
-	}
-	now := map[string]change{}
-	for _, c := range writesOf(page) {
-		now[c.ID] = c
 	}
 	var unsent []change
 	for _, c := range s.state.Unsent {
@@ -200,6 +211,7 @@ func (s *Sender) resume(ctx context.Context) error {
 			unsent = append(unsent, c)
 		}
 	}
+	s.bytes = leastBytes // new changes wait for this batch, so even a short call must carry some of it
 	return s.send(ctx, unsent)
 }
 
