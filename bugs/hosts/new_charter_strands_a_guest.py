@@ -18,6 +18,8 @@ def scene():
     for n in nodes + [m]:
         if os.path.exists(n.dir + "/roster"):
             os.remove(n.dir + "/roster")
+    for n in nodes:
+        tw("vouch", "--dir", n.dir)
     a.start()
     up(b, c, d)
     if "admitted" in sys.argv:

@@ -8,7 +8,11 @@ import (
 )
 
 // checkRepeats refuses a command line that gives two values to a flag which holds one. Only the last would count.
+// An init only writes settings, so there a script may override its own defaults.
 func checkRepeats(cmd *cobra.Command, args []string) (repeated error) {
+	if cmd.Name() == "init" {
+		return nil
+	}
 	flags, given := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError), map[*pflag.Flag]string{}
 	flags.AddFlagSet(cmd.Flags())
 	err := flags.ParseAll(args, func(f *pflag.Flag, value string) error {
