@@ -19,9 +19,14 @@ def scene():
         if os.path.exists(n.dir + "/roster"):
             os.remove(n.dir + "/roster")
     for n in nodes:
-        tw("vouch", "--dir", n.dir)
-    a.start()
-    up(b, c, d)
+        n.start()
+    for _ in range(10):
+        time.sleep(1)
+        for n in nodes:
+            if "tidewater vouch" in (n.settles(0.2) or ""):
+                tw("vouch", "--dir", n.dir, check=False)
+    for n in b, c, d:
+        n.ready()
     if "admitted" in sys.argv:
         steward("admit-mirror", m.card, dir="new", via=c)
         hand(a.stop(), b.stop(), m, dir="new")
