@@ -195,16 +195,26 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A long write to a mirror behind a slow link could never be acknowledged](slow-mirror-timed-out.md)
 - [One bulk on a thin line cost a node the lead](long-entry-sent-thrice.md)
 - [A copy that had to wait took the mirror all the same](waiting-copy-took-the-mirror.md)
+- [An accepted loss waited at the mirror](a-loss-waited-at-the-mirror.md)
+- [A mirror was silent after a loss on the shelves](a-mirror-was-silent-after-a-loss.md)
+- [One cell with a comma multiplied another column by 1,000](a-stray-comma-multiplied-a-column.md)
 - [`accept-loss` gave up what the mirror acknowledged after it](accept-loss-gave-up-later-writes-of-the-mirror.md)
+- [A PostGIS area with an edge along a pole was turned inside out](an-edge-along-a-pole-was-lost.md)
+- [An edited copy of a record lost its own visibility](an-edited-copy-lost-its-own-value.md)
+- [Any column of PM added twelve hours](any-pm-added-twelve-hours.md)
 - [A node whose refill was cut short stayed lost](copy-cut-short-left-a-node-lost.md)
+- [Files with only one reading were refused](files-with-one-reading-were-refused.md)
 - [A change of the lead stopped all large writes](forwarded-bulks-deadlocked.md)
 - [A mirror sent a record after its delete](forwarded-reply-had-a-deleted-record.md)
 - [A paired node took records that its mirror had no room for](full-paired-mirror.md)
+- [With `changed_column`, a late commit to a joined table was missed](late-commit-in-a-join.md)
 - [A mirror that led after a restart of all dropped the archive's licence](leading-mirror-dropped-the-licence.md)
 - [One long delete stopped a paired archive for good](long-delete-stopped-a-pair.md)
 - [The map mistook whose view it showed](map-mistook-its-reader.md)
+- [Measurements were refused as wishes to hide, and three wishes were dropped](misnamed-wishes-were-misjudged.md)
 - [A new key or charter lost what the mirror had acknowledged](new-key-or-charter-lost-the-mirrors-writes.md)
 - [Commands took one machine's folder for the archive](one-folder-taken-for-the-archive.md)
+- [X and Y lost to any pair that ended in lon and lat](other-degrees-beat-x-and-y.md)
 - [After a divergence, a node copied its mirror's data without end](refilled-from-the-same-copy.md)
 - [A followed table saved copies of itself with no bound](saved-copies-filled-the-disk.md)
 - [A start never met a mirror that only dials out](start-did-not-wait-for-a-mirror-that-dials-out.md)
@@ -263,51 +273,19 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [`restore` could not fill a `data` that was on another disk](restore-onto-another-disk.md)
 - [After a restore, a node's only folder took itself for the one left behind](restore-taken-for-left-behind.md)
 - [A backup trusted the names of files](a-backup-trusted-the-names-of-files.md)
+- [A mirror repeated a loss after a restore](a-mirror-repeated-a-loss-after-a-restore.md)
 - [A purge left the copies that a followed source had saved](a-purge-left-saved-copies.md)
 - [A request to lose or purge outlived a restore](a-request-to-lose-or-purge-outlived-a-restore.md)
 - [A restore beside a mirror brought nothing back](a-restore-beside-a-mirror-brought-nothing-back.md)
 - [A restore waited for good for a silent bucket](a-restore-waited-for-a-silent-bucket.md)
 - [A stale backup pushed out a later one](a-stale-backup-pushed-out-a-later-one.md)
+- [Backups were ordered by numbers of different histories](backups-were-ordered-across-histories.md)
 - [Spares were missing after a restore, and after a power cut](spares-were-missing-or-unsynced.md)
 - [Two backups both succeeded in one place](two-backups-succeeded-in-one-place.md)
 
-## Shelves
-
-- [One of two shelves could not be replaced at its address](a-dead-shelf-could-not-be-replaced.md)
-- [A full shelf could not start](a-full-shelf-could-not-start.md)
-- [A head with the wrong disk destroyed shelved segments](a-head-with-the-wrong-disk-destroyed-segments.md)
-- [A page over shelves lacked some of the head's bodies](a-page-over-shelves-lacked-bodies.md)
-- [A purge left ids and names in the table of the shelves](a-purge-left-the-table-of-shelves.md)
-- [One read-only shelf stopped all moves](a-read-only-shelf-stopped-all-moves.md)
-- [A shelf that restarted as it retired kept its files](a-retired-shelf-kept-its-files.md)
-- [A salvage revived shelved records](a-salvage-revived-shelved-records.md)
-- [A shelf that got slow by degrees had searches refused](a-slow-shelf-had-searches-refused.md)
-- [Readers were not told of lost shelves](readers-were-not-told-of-lost-shelves.md)
-- [Shelves gave up records that could be read](shelves-gave-up-readable-records.md)
-- [Shelves refused a restored node as deposed](shelves-refused-a-restored-node.md)
-
-## Hidden records
-
-- [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
-- [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
-- [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)
-- [A mirror that had yet to connect held up every hiding](a-new-mirror-held-up-hidings.md)
-- [A hidden row with no id was published by an edit](an-edited-hidden-row-was-published.md)
-- [`/changes` named hidden records to a new reader](changes-named-hidden-records.md)
-- [Commands ignored an empty or wrong token, and printed one](commands-ignored-a-token.md)
-- [A dropped mirror kept its rights](dropped-mirror-kept-its-rights.md)
-- [Hiding a source missed the records of its bad rows](hiding-a-source-missed-stored-records.md)
-- [An import's exit code hid what it had not done](import-exit-codes-hid-failures.md)
-- [A mirror took revoked tokens](mirror-took-revoked-tokens.md)
-- [A mirror of 0.3.0 served hidden records](old-mirror-served-hidden-records.md)
-- [One field held a record's own visibility and its source's](one-field-held-two-visibilities.md)
-- [A removed member searched through the mirror that it hosted](removed-host-kept-searching.md)
-- [Shelves got the text of hidden records](shelves-got-hidden-text.md)
-- [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
-- [One wrong clock ended an embargo, or brought one back](wrong-clock-moved-embargoes.md)
-
 ## Followed sources, forwards and `/changes`
 
+- [A boat lifted the setting that the shore gave its source](a-boat-lifted-the-shores-setting.md)
 - [A boat forgot its deletes and its refused records](boat-forgot-deletes-and-refusals.md)
 - [With `changed_column`, edits were missed or misread](changed-rows-missed-or-misread.md)
 - [A cursor of `/changes` served a reader who saw less](cursor-served-another-reader.md)
@@ -319,6 +297,49 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A table that was reloaded in PostgreSQL was read as empty](reloaded-table-read-as-empty.md)
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
 - [A read from the web passed for a whole snapshot](web-reads-passed-for-whole.md)
+
+## Shelves
+
+- [One of two shelves could not be replaced at its address](a-dead-shelf-could-not-be-replaced.md)
+- [A full shelf could not start](a-full-shelf-could-not-start.md)
+- [A head with the wrong disk destroyed shelved segments](a-head-with-the-wrong-disk-destroyed-segments.md)
+- [A page over shelves lacked some of the head's bodies](a-page-over-shelves-lacked-bodies.md)
+- [A purge left ids and names in the table of the shelves](a-purge-left-the-table-of-shelves.md)
+- [One read-only shelf stopped all moves](a-read-only-shelf-stopped-all-moves.md)
+- [A shelf that restarted as it retired kept its files](a-retired-shelf-kept-its-files.md)
+- [A salvage revived shelved records](a-salvage-revived-shelved-records.md)
+- [A shelf stayed retiring, and nothing said why](a-shelf-stayed-retiring-without-a-reason.md)
+- [A shelf that got slow by degrees had searches refused](a-slow-shelf-had-searches-refused.md)
+- [One shelf that could not write stopped a restore](one-full-shelf-stopped-a-restore.md)
+- [Readers were not told of lost shelves](readers-were-not-told-of-lost-shelves.md)
+- [Shelves gave up records that could be read](shelves-gave-up-readable-records.md)
+- [Shelves refused a restored node as deposed](shelves-refused-a-restored-node.md)
+
+## Hidden records
+
+- [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
+- [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
+- [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
+- [A stored record with a misnamed visibility could not be hidden](a-misnamed-record-could-not-be-hidden.md)
+- [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)
+- [A mirror that had yet to connect held up every hiding](a-new-mirror-held-up-hidings.md)
+- [A PUT that named no source published a record of a hidden one](a-put-left-its-hidden-source.md)
+- [An import that was refused for its dates hid nothing](a-refused-file-hid-nothing.md)
+- [A hidden row with no id was published by an edit](an-edited-hidden-row-was-published.md)
+- [`/changes` named hidden records to a new reader](changes-named-hidden-records.md)
+- [Commands ignored an empty or wrong token, and printed one](commands-ignored-a-token.md)
+- [A dropped mirror kept its rights](dropped-mirror-kept-its-rights.md)
+- [Hiding a source missed the records of its bad rows](hiding-a-source-missed-stored-records.md)
+- [An import's exit code hid what it had not done](import-exit-codes-hid-failures.md)
+- [A mirror took revoked tokens](mirror-took-revoked-tokens.md)
+- [A mirror of 0.3.0 served hidden records](old-mirror-served-hidden-records.md)
+- [One field held a record's own visibility and its source's](one-field-held-two-visibilities.md)
+- [A sync with other ids published a hidden row](other-ids-published-a-hidden-row.md)
+- [A removed member searched through the mirror that it hosted](removed-host-kept-searching.md)
+- [Shelves got the text of hidden records](shelves-got-hidden-text.md)
+- [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
+- [A mirror's wait for news of its tokens passed the deadline](token-wait-passed-the-deadline.md)
+- [One wrong clock ended an embargo, or brought one back](wrong-clock-moved-embargoes.md)
 
 ## The order of writes
 
@@ -407,7 +428,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Wrong places were stored in silence](wrong-places-stored.md)
 - [Wrong times were stored in silence](wrong-times-stored.md)
 - [A damaged workbook loaded](a-damaged-workbook-loaded.md)
+- [A PostGIS box with no width was refused](a-flat-postgis-box-was-refused.md)
 - [A minus in a workbook's format was dropped](a-formats-minus-was-dropped.md)
+- [A mention of a zone above the header moved the times](a-mention-of-a-zone-moved-times.md)
 - [Columns that bear on time and place were passed over](columns-of-time-and-place-passed-over.md)
 - [Local times with two meanings were guessed](local-times-with-two-meanings.md)
 - [PostGIS shapes lost their area](postgis-shapes-lost-their-area.md)
