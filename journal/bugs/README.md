@@ -212,12 +212,16 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [One long delete stopped a paired archive for good](long-delete-stopped-a-pair.md)
 - [The map mistook whose view it showed](map-mistook-its-reader.md)
 - [Measurements were refused as wishes to hide, and three wishes were dropped](misnamed-wishes-were-misjudged.md)
+- [Behind NAT, the only current folder exited and advised its own deletion](moved-folder-gave-way-to-an-old-copy.md)
+- [A node that moved to a new charter with an emptied `data` needed no `vouch`](new-charter-with-emptied-data.md)
 - [A new key or charter lost what the mirror had acknowledged](new-key-or-charter-lost-the-mirrors-writes.md)
 - [Commands took one machine's folder for the archive](one-folder-taken-for-the-archive.md)
 - [X and Y lost to any pair that ended in lon and lat](other-degrees-beat-x-and-y.md)
+- [A paired node gave advice that could not work](paired-node-advised-in-vain.md)
 - [After a divergence, a node copied its mirror's data without end](refilled-from-the-same-copy.md)
 - [A followed table saved copies of itself with no bound](saved-copies-filled-the-disk.md)
 - [A start never met a mirror that only dials out](start-did-not-wait-for-a-mirror-that-dials-out.md)
+- [An upgrade revived a removal that the alliance had given up](upgrade-revived-a-removal.md)
 - [`vouch` at a paired node brought a deleted record back](vouch-revived-the-mirrors-delete.md)
 
 ## Refilling a node from its mirror
@@ -445,6 +449,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Rows without ids were stored twice](rows-stored-twice.md)
 - [Ids that two collections share went by the order of the rows](shared-ids-went-by-order.md)
 - [A sync deleted records that the map's partial file lacked](sync-of-a-partial-map-save.md)
+- [`accept-loss` gave up a later import or delete that changed nothing](accept-loss-gave-up-an-unchanged-import.md)
 - [Another table overwrote a source, and a column of nulls passed for one](another-table-overwrote-a-source.md)
 - [A row whose id changed was stored twice, or lost its record](changed-ids-doubled-rows.md)
 - [A cut page in the middle of a table deleted records](cut-page-passed-for-whole.md)
@@ -471,6 +476,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A complete export lacked edited records, and had others twice](export-missed-edited-records.md)
 - [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
 - [An export that was killed in a container never ran again](killed-export-blocked-its-container.md)
+- [An export of a mirror's folder had no licence](mirrors-export-lacked-the-licence.md)
 
 ## Commands and settings
 
