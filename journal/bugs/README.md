@@ -219,6 +219,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [X and Y lost to any pair that ended in lon and lat](other-degrees-beat-x-and-y.md)
 - [A paired node gave advice that could not work](paired-node-advised-in-vain.md)
 - [After a divergence, a node copied its mirror's data without end](refilled-from-the-same-copy.md)
+- [Refused records kept new ones from the shore](refused-records-held-up-new-ones.md)
 - [A followed table saved copies of itself with no bound](saved-copies-filled-the-disk.md)
 - [A start never met a mirror that only dials out](start-did-not-wait-for-a-mirror-that-dials-out.md)
 - [An upgrade revived a removal that the alliance had given up](upgrade-revived-a-removal.md)
@@ -297,6 +298,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [`forward` missed a loss on shore](forward-missed-a-loss-on-shore.md)
 - [A forward took over records that were not its own, or counted them as sent](forward-took-the-shores-records.md)
 - [A source could hang unseen, fill the disk, or end the node](hung-source-looked-healthy.md)
+- [A cursor for now was taken for the start, and hid deletes](now-was-taken-for-the-start.md)
 - [`forward --from now` and `watch` began when the link came](now-was-when-the-link-came.md)
 - [A table that was reloaded in PostgreSQL was read as empty](reloaded-table-read-as-empty.md)
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
