@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A paired node's `data` is put back to an older copy, and `accept-loss` is run. The mirror takes a later write, and is paused for the node's first 20 s.
-The node then says that it "catches up by itself once the mirror is connected". It must do so, or say otherwise. CONTROL=1 leaves `accept-loss` out."""
+The node then says that it "catches up by itself once the mirror is connected". It must do so. CONTROL=1 leaves `accept-loss` out."""
 from lib import *
 
 

@@ -45,6 +45,10 @@ func TestKnownOutages(t *testing.T) {
 			"found size=4; copy n0; write n0 id=a text=erosion; rollback n0; accept-loss n0; start n0; ready n0; advance by=60s; search n1 text=survey of=a0000 after",
 			"n0 recovering",
 		},
+		"members that were removed while they were cut off": {
+			"found size=4; cut n0 / others; remove n1..n3 / n0; advance by=60s; write n1 id=a text=erosion",
+			"write n1: acknowledged",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t, c.story)
