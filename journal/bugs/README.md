@@ -30,6 +30,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | --- | --- |
 | A stall of most of a large alliance refuses broad searches | [a-burst-is-priced](a-burst-is-priced.md) |
 | A node without the CPU to refuse its requests is late | [late-in-an-overload](late-in-an-overload.md) |
+| Honest proofs about a refilled node are rejected | [honest-proofs-rejected](honest-proofs-rejected.md) |
 | A first ask over a cold link can miss its deadline | [cold-links](cold-links.md) |
 | Round trips of several seconds break links | [long-round-trips-broke-links](long-round-trips-broke-links.md) |
 | A copy behind NAT does not exit, and a restart there is noticed late | [copies-behind-nat](copies-behind-nat.md) |
