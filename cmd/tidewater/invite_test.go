@@ -179,6 +179,13 @@ func TestNoAdmissionIsSignedThatWouldStopSearches(t *testing.T) {
 		if err := checkRoom(r, network); (err == nil) != c.room {
 			t.Errorf("%+v: %v", c, err)
 		}
+		for i := range network.Members {
+			m := &network.Members[i]
+			m.Fresh, m.ByMirror = true, !m.Fresh
+		}
+		if err := checkRoom(r, network); (err == nil) != c.room {
+			t.Errorf("%+v, with mirrors that lead for the others: %v", c, err)
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func checkRoom(r *roster.Roster, network schema.Network) error {
 	for _, seen := range network.Members {
 		m, ok := r.ByArchive(seen.Archive)
 		isDrawn := ok && slices.Contains(drawn, m.ID)
-		if seen.Fresh {
+		if seen.NodeRuns() {
 			if running++; isDrawn {
 				witnesses++
 			}

@@ -28,7 +28,7 @@ func checkReset(ctx context.Context, node client.Client, r *roster.Roster, archi
 	works := slices.ContainsFunc(network.Members, func(seen schema.Member) bool { return seen.Archive == archive && seen.Fresh })
 	var down []string
 	for _, seen := range network.Members {
-		gone := seen.Link == "down" && !seen.Unreachable || works && !seen.Fresh && seen.AgeMS != nil
+		gone := seen.Link == "down" && !seen.Unreachable || works && !seen.NodeRuns() && seen.AgeMS != nil
 		if m, ok := r.ByArchive(seen.Archive); ok && slices.Contains(drawn, m.ID) && gone {
 			down = append(down, m.Archive)
 		}

@@ -43,8 +43,13 @@ func loadMirror(dir string, limits memory.Limits, hangUps <-chan os.Signal, logT
 		go learnFromHost(ctx, dir, m)
 		return serveOver(ctx, func(ctx context.Context) error {
 			return m.Run(ctx, func(lastWrite uint64) { noteInStep(dir, lastWrite) })
-		},
-			func(ctx context.Context) error { return serveMirrorClients(ctx, clients, m, stop, log) })
+		}, func(serving context.Context) error {
+			err := serveMirrorClients(serving, clients, m, stop, log)
+			if ctx.Err() != nil {
+				m.Finish()
+			}
+			return err
+		})
 	}, nil
 }
 

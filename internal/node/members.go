@@ -40,6 +40,8 @@ type Member struct {
 	Pledge  pledge.Kind
 	Release string
 	About   about.About
+	// ByMirror says that its mirror signed the manifest. A mirror is no witness, and confirms no roster.
+	ByMirror bool
 	// Properties is the census of its records. That of the node itself covers every write at once.
 	Properties property.Packed
 	// Hidden tells of the records that only a reader with a token sees here. The fields above are of public ones alone.
@@ -104,9 +106,10 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 				Link: n.mesh.Path(rm.ID.FirstMachine()), Load: n.plans.Planner.Load(now.Mono, rm.ID.FirstMachine()),
 			}
 			if held := e.Manifest; held != nil {
-				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
+				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.Stored, held.Records, held.Box, held.Span
 				m.Forked, m.Properties = state.Roster.Rivals(e.RosterVersion), held.Properties()
 				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
+				m.ByMirror = held.Machine != 0
 				m.addHidden(held.ForMembers())
 				if held.About != nil {
 					m.About = *held.About
@@ -120,7 +123,7 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 					m.Relay = through.Archive
 				}
 			}
-			m.Unreachable = m.Fresh && e.Manifest.Machine == 0 && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
+			m.Unreachable = m.Fresh && !m.ByMirror && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
 			if rm.Mirror().Key != nil {
 				id := rm.Mirror().ID
 				m.Mirror = &MemberMirror{vouching.NamingPledge(state, rm.ID) != nil, n.mesh.Path(id), n.plans.Planner.Load(now.Mono, id)}

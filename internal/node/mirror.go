@@ -115,6 +115,9 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	return m.core.Close()
 }
 
+// Finish is as for a Node.
+func (m *Mirror) Finish() { awaitFinish(m.core.Finishing) }
+
 // Admitted reports whether the mirror's roster has it.
 func (m *Mirror) Admitted() bool {
 	_, admitted := m.core.Self()

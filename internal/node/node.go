@@ -253,9 +253,11 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // Finish comes between the last write and the end of Run. After many new words it waits until the members can rule the node out again.
-func (n *Node) Finish() {
+func (n *Node) Finish() { awaitFinish(n.member.Finishing) }
+
+func awaitFinish(finishing func() bool) {
 	const patience, poll = 10 * time.Second, 100 * time.Millisecond
-	for began := time.Now(); n.member.Finishing() && time.Since(began) < patience; {
+	for began := time.Now(); finishing() && time.Since(began) < patience; {
 		time.Sleep(poll)
 	}
 }

@@ -27,6 +27,8 @@ type Chain struct {
 
 	mu     sync.Mutex // orders the writes of the file
 	stored *Roster
+	// replaced says that the file is another Chain's.
+	replaced bool
 }
 
 // OpenChain merges the rosters stored in disk with those in seed, which is the roster file of the node's
@@ -98,6 +100,25 @@ func ReplaceChain(disk vfs.FS, seed []byte) (*Chain, error) {
 	return OpenChain(disk, seed)
 }
 
+// Merged reports whether the chain stores every entry of a roster.
+func (c *Chain) Merged(r *Roster) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(r.heads, func(head Digest) bool { return !c.stored.has(head) })
+}
+
+// GiveUpFor returns the chain of r alone, in place of c, which stores nothing more.
+func (c *Chain) GiveUpFor(r *Roster) (*Chain, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := vfs.Save(c.fs, storedName, storedFormat, r.File()); err != nil {
+		return nil, err
+	}
+	next, err := OpenChain(c.fs, r.File())
+	c.replaced = err == nil
+	return next, err
+}
+
 func load(disk vfs.FS) (*Roster, error) {
 	file, err := vfs.Load(disk, storedName, storedFormat)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -165,7 +186,7 @@ func (c *Chain) Store(use func(*Roster) bool, signed ...[]byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	next, refused := c.stored.With(signed...)
-	if next == c.stored {
+	if next == c.stored || c.replaced {
 		return refused
 	}
 	if err := c.saveDropped(); err != nil {

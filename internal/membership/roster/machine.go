@@ -95,6 +95,9 @@ func (r *Roster) MachineOf(key ed25519.PublicKey) (wire.MachineID, bool) {
 
 // setMirror gives m a mirror in place of any other, or with no key takes its mirror away.
 func (r *Roster) setMirror(m *Member, mirror Mirror) error {
+	if old := m.Mirror().Key; old != nil && !old.Equal(mirror.Key) && !hasKey(m.FormerMirrors, old) {
+		m.FormerMirrors = append(slices.Clip(m.FormerMirrors), old)
+	}
 	if len(mirror.Key) == 0 {
 		if m.Mirror().Key == nil {
 			return fmt.Errorf("%s has no mirror", m.Archive)

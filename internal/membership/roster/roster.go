@@ -38,6 +38,8 @@ type Member struct {
 	EarlierKeys uint64
 	// EverMirrored says that this roster or an earlier one gives it a mirror.
 	EverMirrored bool
+	// FormerMirrors are the keys of the mirrors that steps have taken from it.
+	FormerMirrors []ed25519.PublicKey
 	// Contested says that it was admitted on one side of a fork, and so may have run under another ID or number.
 	Contested bool
 	// Namesake says that the other side of a fork admitted another key under its name, which the merge has left out.

@@ -46,6 +46,8 @@ type Member struct {
 	Roster          uint64 `json:"roster"`
 	RosterVersion   uint64 `json:"roster_version,string"`
 	Forked          bool   `json:"forked,omitzero"`
+	// ByMirror says that the member's mirror signed the manifest, and not its node.
+	ByMirror bool `json:"by_mirror,omitzero"`
 	// OnceAlone says that no search can rule the member out while it is silent, since it was once the only one.
 	OnceAlone bool      `json:"once_alone,omitzero"`
 	Records   int64     `json:"records"`
@@ -65,6 +67,9 @@ type Member struct {
 	About       about.About `json:"about,omitzero"`
 	Line
 }
+
+// NodeRuns reports whether the member's node is fresh. Only that is a witness, and confirms rosters.
+func (m Member) NodeRuns() bool { return m.Fresh && !m.ByMirror }
 
 // Line is what a node knows of a member's connection to the Internet.
 type Line struct {

@@ -47,6 +47,7 @@ type Mirror struct {
 	lineage  atomic.Pointer[witness.Replica]
 	serving  atomic.Pointer[serving]
 	about    atomic.Pointer[about.About] // as the node last sent it, or nil
+	ranWith  atomic.Uint64               // see nodeRanWith
 	upkeep   upkeep
 	stager   *mirror.Stager
 	seat     atomic.Pointer[seat]
@@ -75,10 +76,11 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Clock: cfg.Clock, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated, Described: m.takeAbout,
+		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated, Described: m.takeAbout, RanWith: m.nodeRanWith,
 		NextClock: func(from record.Time) record.Time { return m.serving.Load().nextClock(from) },
 	})
 	m.recallAbout()
+	m.recallNodeRoster()
 	m.stager = mirror.NewStager(&m.Errands, m.Store, background)
 	host{m}.Opened(nil)
 	file, err := vfs.ReadFile(cfg.Home, config.RosterFile)
@@ -100,6 +102,17 @@ func (m *Mirror) openChain(file []byte) error {
 		m.chain.Store(chain)
 	}
 	return err
+}
+
+// Finishing is as for a Member.
+func (m *Mirror) Finishing() bool {
+	s, now := m.serving.Load(), m.cfg.Clock()
+	if !s.governed() {
+		return false
+	}
+	defer s.Register.Refresh()
+	status := s.Register.Status()
+	return status.State.Leads() && status.Leased(now) && s.Publisher.Finish(now)
 }
 
 // Close releases the disk. No task may be running.
@@ -170,6 +183,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 	case task == Gossiping:
 		if seat := m.seat.Load(); seat != nil {
 			m.describeAsNode(seat)
+			m.standIn(seat)
 			m.restIfUnneeded(seat)
 			return min(seat.Gossip.Tick(m.cfg.Clock()), seat.deputy.Tick())
 		}

@@ -144,5 +144,5 @@ func (m mirrorPublisher) SetStage(s released.Stage) {
 	m.with(func(p *manifest.Publisher) { p.SetStage(s) })
 }
 
-// SetRoster does nothing. The node may have stored a later roster, so the mirror's manifests confirm none.
+// SetRoster does nothing. The node may have stored a later roster, so the mirror's manifests confirm none; see standIn.
 func (mirrorPublisher) SetRoster(*roster.Roster) {}

@@ -64,7 +64,7 @@ func (m *Member) settled(r *roster.Roster) (settled bool) {
 			case other.ID == m.Self.ID || v.Entries[other.ID].Manifest == nil && heard:
 				return r.Version()
 			}
-			return v.Entries[other.ID].RosterVersion
+			return v.Entries[other.ID].Stored
 		})
 	})
 	return settled

@@ -46,6 +46,8 @@ type FollowerConfig struct {
 	NextClock func(record.Time) record.Time
 	// Described, if set, stores the archive's description.
 	Described func(about.About)
+	// RanWith, if set, is told the version of the roster of a node that is current.
+	RanWith func(version uint64)
 	// Unseated, if set, reports that the stored roster does not admit this mirror, and that it has left its register.
 	Unseated func() bool
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
@@ -85,6 +87,8 @@ type Follower struct {
 	fetcher *fetcher
 	source  source
 	ships   []*ship // those that the next sync covers
+
+	nodeRoster uint64 // the version of the node's, as of its last round
 }
 
 // NewFollower returns a Follower whose first Tick is due.
@@ -278,6 +282,7 @@ func (f *Follower) welcome(now clock.Instant) error {
 			w.RosterFile = known.File()
 		}
 	}
+	f.nodeRoster = w.Roster // or the node will send its own
 	send(f.conn, message{Welcome: w})
 	return nil
 }
@@ -364,6 +369,14 @@ func (f *Follower) saveState(s *state) error {
 	return f.saveHistory(f.found.History.withState(s))
 }
 
+func (f *Follower) takeRoster(file []byte) error {
+	f.nodeRoster = 0
+	if r, err := roster.ParseFile(file); err == nil { // the Host reports a bad file
+		f.nodeRoster = r.Version()
+	}
+	return f.cfg.Host.TakeRoster(file)
+}
+
 // confirm replies to ships that the store holds.
 func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 	f.found.Seq = f.store.Seq()
@@ -371,9 +384,12 @@ func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 	reply := stored{Ships: len(ships), Seq: f.found.Seq}
 	for _, s := range ships {
 		if s.Roster != nil {
-			if err := f.cfg.Host.TakeRoster(s.Roster); err != nil {
+			if err := f.takeRoster(s.Roster); err != nil {
 				return err
 			}
+		}
+		if s.Current && f.cfg.RanWith != nil {
+			f.cfg.RanWith(f.nodeRoster)
 		}
 		if s.About != nil && f.cfg.Described != nil {
 			f.cfg.Described(*s.About)

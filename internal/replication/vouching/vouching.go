@@ -88,7 +88,7 @@ func (ps Pledges) NeverWrote(id wire.NodeID) (asOf clock.Instant, ok bool) {
 // counts only about a member that is known to have had the change of stewards.
 func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
 	v, now := ps.view, ps.now
-	if member.Admitted < v.Roster.StewardsSet && !v.Roster.ShowsStewards(v.Entry(member.ID).RosterVersion) {
+	if m := v.Entry(member.ID).Manifest; member.Admitted < v.Roster.StewardsSet && (m == nil || !v.Roster.ShowsStewards(m.RanWith())) {
 		return asOf, false
 	}
 	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)

@@ -148,7 +148,7 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 	if m.ID == w.cfg.Self {
 		return w.roster.Number
 	}
-	return max(w.roster.Shared(v.Entry(m.ID).RosterVersion), w.attested(m.ID), m.Admitted)
+	return max(w.roster.Shared(v.Entry(m.ID).Stored), w.attested(m.ID), m.Admitted)
 }
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the

@@ -127,7 +127,7 @@ func (w *Witness) keepPledge(d *ward) {
 
 // bringsStewards reports whether next shows the last change of stewards, and held does not. Planners need that; see vouched.
 func bringsStewards(r *roster.Roster, held, next *manifest.Manifest) bool {
-	return !r.ShowsStewards(held.Roster) && r.ShowsStewards(next.Roster)
+	return !r.ShowsStewards(held.RanWith()) && r.ShowsStewards(next.RanWith())
 }
 
 // mayBeRunning asks a ward that has no recent beat to answer, and reports whether it still has time to. A running ward
@@ -146,9 +146,28 @@ func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
 // list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
 func (w *Witness) list(d *ward, member *roster.Member) {
 	d.listed, w.wardship.change = true, w.wardship.change || !d.listed
-	if (d.viewed == nil || d.viewed.Edition().Before(d.manifest.Edition())) && w.signedBy(member, d.manifest) {
+	if d.viewed != nil && !d.viewed.Edition().Before(d.manifest.Edition()) {
+		return
+	}
+	if _, err := w.verify(d, member, d.manifest.Bytes()); err == nil {
 		w.wardship.relays = append(w.wardship.relays, d.manifest)
 	}
+}
+
+// verify checks a head of a ward's. One by a removed mirror passes if the ward or the view has a manifest of its incarnation.
+func (w *Witness) verify(d *ward, owner *roster.Member, signed []byte) (*manifest.Head, error) {
+	head, err := manifest.Verify(signed, owner, w.roster.Alliance())
+	if err == nil {
+		return head, nil
+	}
+	if head, _ = manifest.VerifyFormer(signed, owner, w.roster.Alliance()); head != nil {
+		for _, known := range [...]*manifest.Manifest{d.manifest, d.viewed} {
+			if known != nil && known.Machine != 0 && known.Version.Incarnation() == head.Version.Incarnation() {
+				return head, nil
+			}
+		}
+	}
+	return nil, err
 }
 
 // findWards makes a ward of each silent member that has this node for a witness, as far as the view or the roster tells.

@@ -168,7 +168,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 		}
 	}
 	if m.head != nil {
-		head, err := manifest.Verify(m.head, owner, w.roster.Alliance())
+		head, err := w.verify(d, owner, m.head)
 		if err != nil || head.Owner != d.Owner || w.hold(d, head, m.delta) != nil {
 			return // the next inquiry says again what is held
 		}

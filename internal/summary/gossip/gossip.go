@@ -111,6 +111,7 @@ type Gossip struct {
 	based       set           // the origins that may have a base, for releaseBases
 	unannounced set           // see noteAnnouncement
 	renewed     []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
+	unlisted    []unlisted    // see former.go
 	peers       []peer        // by NodeID
 	seconds     map[wire.MachineID]*peer
 	rings       [ringCount]ring

@@ -62,6 +62,7 @@ func (g *Gossip) receiveFrame(from wire.MachineID, r *wire.Reader) (bad error) {
 	if h.pull != 0 && l.answers < l.pulls {
 		l.answers, g.wanted = l.answers+1, r.Len()
 	}
+	defer g.takeListed()
 	for it := (item{}); r.Len() > 0; {
 		if it.read(r, h.flags); r.Err() != nil {
 			return nil
@@ -212,6 +213,10 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	}
 	var m *manifest.Manifest
 	head, err := g.verify(it)
+	if errors.Is(err, manifest.ErrOtherMirror) {
+		l.lacking.remove(id)
+		return cmp.Or(g.receiveFormer(it), g.chargeMiss(l, versionCost))
+	}
 	if err == nil {
 		m, err = g.checker.assemble(head, o.manifest, it.delta)
 	}
@@ -226,16 +231,21 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 		return err
 	}
 	if err == nil {
-		if !linked(it.beat) {
-			it.beat.Link = head.FirstBeat().Link
-		}
-		err = head.Chain().Check(head.FirstBeat(), it.beat)
+		err = it.checkBeat(head)
 	}
 	if err != nil {
 		return err
 	}
 	g.take(l, h, it, m)
 	return nil
+}
+
+// checkBeat checks the beat that came with a head.
+func (it *item) checkBeat(head *manifest.Head) error {
+	if !linked(it.beat) {
+		it.beat.Link = head.FirstBeat().Link
+	}
+	return head.Chain().Check(head.FirstBeat(), it.beat)
 }
 
 // verify checks the signature of a head that is neither the one held nor older.

@@ -139,8 +139,25 @@ func VerifyAfter(held *Head, signed []byte, owner *roster.Member, alliance roste
 	if err != nil {
 		return nil, fmt.Errorf("manifest head: %w", err)
 	}
+	return e.verify(held, signed, owner.MachineKey(e.machine), alliance)
+}
+
+// VerifyFormer is Verify for a head of a mirror that a steward has since removed. Its key may have been stolen, so the
+// caller needs others' word that the mirror led in the head's incarnation.
+func VerifyFormer(signed []byte, owner *roster.Member, alliance roster.Digest) (*Head, error) {
+	if e, err := openEnvelope(signed); err == nil && e.machine != 0 {
+		for _, key := range slices.Backward(owner.FormerMirrors) {
+			if h, err := e.verify(nil, signed, key, alliance); !errors.Is(err, ErrOtherMirror) {
+				return h, err
+			}
+		}
+	}
+	return nil, ErrOtherMirror
+}
+
+func (e *envelope) verify(held *Head, signed []byte, machine ed25519.PublicKey, alliance roster.Digest) (_ *Head, err error) {
 	var key *certifiedKey
-	switch machine := owner.MachineKey(e.machine); {
+	switch {
 	case machine == nil:
 		err = ErrForged
 	case e.form != rsaForm:

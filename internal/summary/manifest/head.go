@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"math"
 
@@ -44,7 +45,7 @@ type Head struct {
 	// Addendum is 0 in a version, and counts the addenda to one from 1.
 	Addendum uint32
 	Seq      uint64 // this version covers at least the writes up to Seq
-	Roster   uint64 // the version of the owner's newest roster
+	Roster   uint64 // the version of the owner's newest roster, or zero from a mirror, whose node may have a later one
 	Records  int64  // an estimate: writes that widen nothing make no new version
 	Signed   int64  // microseconds since 1970, by the owner's clock
 	// Maker is that of the write at Seq. It is zero if there may be later ones, and from an earlier release.
@@ -54,6 +55,8 @@ type Head struct {
 	FirstEra Era
 	// Machine is the ordinal of the owner's machine that signed.
 	Machine int
+	// nodeRoster takes the place of Roster in a mirror's head; see RanWith.
+	nodeRoster uint64
 	// Cap is the top of the tree over the owner's tiers, or zero.
 	Cap [CapSize]byte
 
@@ -75,6 +78,10 @@ type Head struct {
 
 // Era is the full name of one start of an owner, and the write sequence that it found.
 type Era struct{ Name, Start uint64 }
+
+// RanWith returns the version of a roster that the owner's node had run with when the head was signed, or zero.
+// Unlike Roster, it does not say that the node has no later one.
+func (h *Head) RanWith() uint64 { return cmp.Or(h.Roster, h.nodeRoster) }
 
 // KeepsLeases reports whether the owner's release keeps the leases of mirrors, as a node and as a witness. Those that do
 // not are the ones that derive keys as commit 1a33730 did.
@@ -99,6 +106,8 @@ const (
 	headEraStart = 21 * wire.Field
 	headMaker    = 26 * wire.Field
 	headCap      = 25*wire.Field | wire.Blob
+
+	headNodeRoster = 27 * wire.Field
 )
 
 func (h *Head) appendFields(b []byte) []byte {
@@ -106,6 +115,7 @@ func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendUint(b, headSeq, h.Seq)
 	b = wire.AppendUint(b, headMaker, uint32(h.Maker))
 	b = wire.AppendUint(b, headRoster, h.Roster)
+	b = wire.AppendUint(b, headNodeRoster, h.nodeRoster)
 	b = wire.AppendUint(b, headRecords, h.Records)
 	b = wire.AppendInt(b, headSigned, h.Signed)
 	b = wire.AppendUint(b, headPlaceVersion, h.placeVersion)
@@ -135,6 +145,8 @@ func (h *Head) readFields(fields []byte) error {
 			h.Maker = changes.Maker(f.Bounded(math.MaxUint16))
 		case headRoster:
 			h.Roster = f.Uint()
+		case headNodeRoster:
+			h.nodeRoster = f.Uint()
 		case headRecords:
 			h.Records = int64(f.Bounded(math.MaxInt64))
 		case headSigned:

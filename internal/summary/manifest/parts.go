@@ -119,7 +119,7 @@ func (m *Manifest) SameButPledges(other *Manifest) bool {
 			return p.tag != partPledge && p.tag != partHeld && !a.samePart(b, p.tag)
 		})
 	}
-	return m.Roster == other.Roster && m.signedGaps == other.signedGaps && m.signedLull == other.signedLull &&
+	return m.RanWith() == other.RanWith() && m.signedGaps == other.signedGaps && m.signedLull == other.signedLull &&
 		m.Version.Incarnation() == other.Version.Incarnation() &&
 		!differs(m, other) && !differs(other, m)
 }

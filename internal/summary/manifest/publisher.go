@@ -102,6 +102,8 @@ type Publisher struct {
 	spread    time.Duration
 	congested bool
 
+	nodeRoster uint64 // see StandIn
+
 	signer
 	upkeep
 	hiding
@@ -305,6 +307,18 @@ func (p *Publisher) SetRoster(r *roster.Roster) {
 			return current
 		}
 		p.roster, p.members = r.Version(), len(r.Members)
+		return urgent
+	})
+}
+
+// StandIn is SetRoster for a mirror. It takes the number of members, and the version of the last roster that the node is
+// known to have run with.
+func (p *Publisher) StandIn(members int, ranWith uint64) {
+	p.change(func() urgency {
+		if p.members = members; ranWith == p.nodeRoster {
+			return current
+		}
+		p.nodeRoster = ranWith
 		return urgent
 	})
 }

@@ -31,4 +31,4 @@ func (s *State) isSettled() bool {
 	return settled
 }
 
-func (s *State) shows(m *roster.Member) uint64 { return s.Entries[m.ID].RosterVersion }
+func (s *State) shows(m *roster.Member) uint64 { return s.Entries[m.ID].Stored }

@@ -26,6 +26,9 @@ type Entry struct {
 	Records            int64
 	RosterVersion, Seq uint64
 	Version            manifest.Version
+	// Stored is the version of a roster that the member's node is known to store. While its mirror leads, RosterVersion
+	// is zero, since the node may store a later one too.
+	Stored uint64
 	// Newest is the highest version whose signature this node has checked.
 	Newest manifest.Version
 	// Synced says that this node holds every layer of Manifest that it means to keep.
@@ -79,8 +82,8 @@ func (s *State) FirstWitnesses(id wire.NodeID, find func() []wire.NodeID) []wire
 // Set makes m the manifest of its owner's entry. Nothing else may change Entry.Manifest.
 func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 	e := &s.Entries[m.Owner]
-	if m.Roster == 0 && e.RosterVersion != 0 { // a mirror's manifest shows no roster, so count its node's while it is here
-		s.isSettled()
+	if m.Roster != 0 || m.RanWith() > e.Stored { // a mirror may know less of its node than this view does
+		e.Stored = m.RanWith()
 	}
 	s.Atlas.Draw(e.Manifest, m)
 	e.Manifest, e.Vouched = m, vouched
