@@ -31,11 +31,12 @@ const (
 	Undecided              // neither has the lead yet
 )
 
-func (r *replica) route() Route {
-	switch err := r.Register.Admit(0); {
-	case errors.Is(err, register.ErrFollowing):
+// route is told whether the other machine could take over for a write.
+func (r *replica) route(mayPassOn bool) Route {
+	switch err, handover := r.Register.Admit(0), r.Register.Status().Handover; {
+	case errors.Is(err, register.ErrFollowing), mayPassOn && handover == register.PassingOn:
 		return There
-	case errors.Is(err, register.ErrNotLeading):
+	case errors.Is(err, register.ErrNotLeading), mayPassOn && handover == register.Offering:
 		return Undecided
 	}
 	return Here
@@ -46,7 +47,7 @@ func (m *Member) Route() Route {
 	if !m.paired() {
 		return Here
 	}
-	if route := m.route(); route != There || !m.cfg.Sealed {
+	if route := m.route(m.Leader != nil && m.Leader.TakesWrites()); route != There || !m.cfg.Sealed {
 		return route
 	}
 	return Undecided // a mirror that still leads may not know of the seal
@@ -58,7 +59,7 @@ func (m *Mirror) Route() Route {
 	if !s.governed() || s.Register.Status().State == register.Retired || s.Register.Status().State == register.Behind && m.Errands.Link() != 0 {
 		return There
 	}
-	return s.route()
+	return s.route(true)
 }
 
 // Readable implements Archive.
@@ -73,7 +74,7 @@ func (m *Mirror) Readable() (*store.Store, uint64, error) {
 	if !s.governed() {
 		return nil, 0, register.ErrRetired
 	}
-	pending, err := s.Register.Read(m.cfg.Clock())
+	pending, err := s.read(m.cfg.Clock())
 	return s.Store, pending, err
 }
 

@@ -120,6 +120,7 @@ type Member struct {
 	told       told
 	answeredAt atomic.Int64 // see pairReady
 	wasReady   atomic.Bool
+	unfit      atomic.Pointer[fitAgain] // nil unless it has offered the lead
 
 	toldOfOldMirror atomic.Bool
 }
@@ -180,7 +181,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
-		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
+		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorExposes: m.mirrorExposes,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },

@@ -37,7 +37,7 @@ func (m *Member) pending(now clock.Instant) (seq uint64, err error) {
 	if err := m.Witness.Reads(now); err != nil || !m.paired() {
 		return 0, err
 	}
-	return m.Register.Read(now)
+	return m.read(now)
 }
 
 // Holds reports whether the store has the write that was acknowledged with a token's incarnation and sequence.
@@ -74,7 +74,7 @@ func (s *serving) pendingAtMirror(now clock.Instant) (seq uint64, err error) {
 	if !s.governed() {
 		return 0, nil
 	}
-	return s.Register.Read(now)
+	return s.read(now)
 }
 
 // pair gives a mirror's store a Publisher and a Register, if a steward has admitted the mirror.

@@ -113,6 +113,9 @@ var passing = []error{
 func (w *Write) refuse(err error) time.Duration {
 	passes := slices.ContainsFunc(passing, func(cause error) bool { return errors.Is(err, cause) })
 	if !passes || w.queued || !w.mayWait() {
+		if w.registered && w.member != nil {
+			err = w.member.offerLead(err, w.bytes)
+		}
 		w.end(err)
 		return 0
 	}

@@ -87,9 +87,10 @@ type Leader struct {
 	status  Status
 	waiting []*Ticket // not yet part of a round
 
-	room  atomic.Int64 // as the mirror last reported it
-	hold  hold
-	ended atomic.Pointer[register.Point] // as the mirror last reported it
+	room        atomic.Int64 // as the mirror last reported it
+	hold        hold
+	ended       atomic.Pointer[register.Point] // as the mirror last reported it
+	takesWrites atomic.Bool                    // likewise
 	// confirmed is the last batch that the mirror has said it stores.
 	confirmed atomic.Uint64
 	paired    atomic.Bool // as the last Standing was
@@ -142,6 +143,9 @@ func (l *Leader) Status() Status {
 	defer l.mu.Unlock()
 	return l.status
 }
+
+// TakesWrites reports whether a paired mirror is connected that would serve a forwarded write.
+func (l *Leader) TakesWrites() bool { return l.Up() && l.takesWrites.Load() }
 
 func (l *Leader) update(change func(*Status)) {
 	l.mu.Lock()

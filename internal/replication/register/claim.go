@@ -13,6 +13,10 @@ import (
 // The second takes over only for a write, or for an entry in doubt. Until then planners go on judging the archive by the
 // first's manifest, whose filters the keepers hold.
 func (m *Machine) considerClaim(now clock.Instant) {
+	if m.fitness.failing {
+		m.ableSince = never
+		return
+	}
 	judged := m.judged()
 	answering := func(p *peer) (bool, Standing) { return p.heard.fresh(now), p.heard.standing }
 	level := m.state != Behind && !m.wentBack() && now.Mono < m.levelAt+quietTime

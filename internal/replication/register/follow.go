@@ -225,6 +225,8 @@ func (m *Machine) gather(in *arrival, keep uint64) (lacks uint64) {
 func (m *Machine) took(now clock.Instant, t *Tail, keep uint64) {
 	if m.own().before(t.Position) {
 		m.needSync(now)
+	} else if t.Floor > m.floor { // the store keeps its logs until its mark has the floor
+		m.untidy(now)
 	}
 	if m.terms.Changed != t.Changed {
 		m.health.excusedTo = now.Mono + replyTime

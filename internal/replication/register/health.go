@@ -85,8 +85,9 @@ func (m *Machine) heldUp(now clock.Instant) bool {
 }
 
 // standsAside reports whether the machine has just relapsed, and cannot tell that the leader is gone or on probation too.
+// One whose disk is failing counts as that.
 func (m *Machine) standsAside(now clock.Instant) bool {
-	if m.state != Following || !m.health.justRelapsed(now) {
+	if m.state != Following || !m.health.justRelapsed(now) && !m.fitness.failing {
 		return false
 	}
 	if m.hearsLeader(now) {
@@ -97,11 +98,11 @@ func (m *Machine) standsAside(now clock.Instant) bool {
 	})
 }
 
-// holdsBack reports whether a first machine's probation keeps it from claiming. It gives a claim that has just deposed it time
+// holdsBack reports whether a first machine's probation or disk keeps it from claiming. It gives a claim that has just deposed it time
 // to succeed. Only the first machine can close the register or change it, so it waits less for those.
 func (m *Machine) holdsBack(now clock.Instant) bool {
 	switch {
-	case !m.health.onProbation(now), m.mandate.Want.Final, slices.ContainsFunc(m.judged(), m.orphaned), m.wantsChange() && !m.health.justRelapsed(now):
+	case !m.health.onProbation(now) && !m.fitness.unfit, m.mandate.Want.Final, slices.ContainsFunc(m.judged(), m.orphaned), m.wantsChange() && !m.health.justRelapsed(now):
 		return false
 	}
 	return m.highest > m.claim.Epoch && !m.reached(now, m.since+replyTime) || !m.leaderGone(now, toClaim)

@@ -163,7 +163,7 @@ func (m *Machine) HearOther(body []byte) error {
 }
 
 func (m *Machine) hearRequest(now clock.Instant, r *Message) {
-	if r.has(sound) && r.Epoch >= m.promised() {
+	if r.has(sound) && m.heeds(r.Epoch) {
 		if m.leaderHeard, m.leaderFlags = now.Mono, r.Flags; r.has(yields) {
 			m.yieldedAt = now.Mono
 		}

@@ -20,11 +20,14 @@ const (
 // keepLog is the job Logging. What has arrived together shares a sync, and is answered after it.
 func (m *Machine) keepLog() time.Duration {
 	m.mu.Lock()
-	inbox := m.inbox
+	inbox, failing := m.inbox, m.fitness.failing
 	m.inbox = nil
 	m.mu.Unlock()
 
 	var err error
+	if failing { // so that entries do not pile up in memory
+		err = m.sync()
+	}
 	for i := 0; i < len(inbox) && err == nil; i++ {
 		inbox[i].lacks, err = m.take(&inbox[i])
 	}
@@ -90,10 +93,11 @@ func (m *Machine) sync() error {
 	if err := m.cfg.Log.Add(KeepAll, nil, mark); err != nil {
 		return err
 	}
-	if err := m.cfg.Log.Sync(); err != nil {
-		return err
-	}
+	err := m.cfg.Log.Sync()
 	m.update(func(now clock.Instant) {
+		if m.noteSync(now, err); err != nil {
+			return
+		}
 		m.synced, m.syncedPromise, m.unsyncedAt, m.untidyAt, m.closed = at, promise, never, never, closes
 		m.floor = max(m.floor, at.Floor)
 		if m.syncedPaired = paired; paired != m.terms.Paired || at.Seq != m.last || promise != m.claim.Epoch || closes != m.terms.closedAt(m.shown) {
@@ -103,7 +107,7 @@ func (m *Machine) sync() error {
 		}
 		m.reveal(0)
 	})
-	return nil
+	return err
 }
 
 // show is the job Showing.

@@ -114,9 +114,10 @@ type Machine struct {
 
 	lessee
 	follower
-	health health
-	reign  reign
-	drains drains
+	health  health
+	fitness fitness
+	reign   reign
+	drains  drains
 }
 
 // Open reads the log's mark. Nothing happens until there is a Mandate.
@@ -124,6 +125,7 @@ func Open(cfg Config) (*Machine, error) {
 	m := &Machine{cfg: cfg, self: KeyOf(cfg.Key.Public().(ed25519.PublicKey)), state: Dormant, best: &noTail, wakesAt: never}
 	m.first, m.opener = m.self == cfg.Archive.First, sealer{archive: &m.cfg.Archive, key: cfg.Key}
 	m.follower, m.lessee, m.health = newFollower(), newLessee(), health{backAt: longAgo}
+	m.fitness.offeredAt = longAgo
 	if err := m.openBook(); err != nil {
 		return nil, fmt.Errorf("reading the log's mark: %w", err)
 	}

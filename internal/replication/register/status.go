@@ -46,6 +46,9 @@ type Stance struct {
 	Lacks Point
 	// Holders counts the witnesses of a Sole machine for which Holder is not zero.
 	Holders int
+	// Failing says that the last sync of the log failed.
+	Failing  bool
+	Handover Handover
 	// Answers says that the machine had a lease, or needed none.
 	Answers bool
 	free    bool
@@ -62,6 +65,7 @@ func (m *Machine) publish(now clock.Instant) {
 		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
 		Paired: terms.Paired, InStep: m.inStep(now), Linked: m.cfg.Link.Up(), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(),
 	}
+	next.Failing, next.Handover = m.fitness.failing, m.handover(now)
 	if newest != &noSetup && m.shown > newest.Seq {
 		next.Settled = terms.Setups[0].Number
 	}

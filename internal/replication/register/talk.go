@@ -254,7 +254,7 @@ func (m *Machine) stamp(now clock.Instant) time.Duration {
 func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	r.Archive, r.Position, r.Promised = m.cfg.Archive.First, m.own(), m.highest
 	r.set(leads, m.state.Leads())
-	r.set(sound, m.state.Leads() && !m.stuck(now) && (m.Status().Leased(now) || now.Mono < m.reign.wonAt+stuckTime))
+	r.set(sound, m.state.Leads() && !m.stuck(now) && !m.offers(now) && (m.Status().Leased(now) || now.Mono < m.reign.wonAt+stuckTime))
 	r.set(shaky, m.health.onProbation(now))
 	if m.address(now, p, r); p == &m.other {
 		p.yieldSent = m.yielded()

@@ -56,6 +56,14 @@ func (w *Ward) Position() Position { return w.held.tail.Position }
 // Bytes returns how many its entries take.
 func (w *Ward) Bytes() int { return w.held.bytes }
 
+// Growth returns by how much, at most, Bytes would rise with the entries of a message and those that came before them.
+func (w *Ward) Growth(m *Message) int {
+	if m.Tail == nil || len(m.Entries) == 0 {
+		return 0
+	}
+	return max(w.held.sharedWith(m.Tail).bytes, w.coming.sharedWith(m.Tail).bytes) + sizeOf(m.Entries) - w.held.bytes
+}
+
 // Led reports whether the ward has caught up, and a leader under a setup of at least this number has since sent its manifest.
 func (w *Ward) Led(number uint64) bool {
 	newest := w.held.tail.newest()

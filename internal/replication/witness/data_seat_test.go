@@ -118,6 +118,7 @@ func TestADamagedStateFileIsNamed(t *testing.T) {
 	n := net.nodes[0]
 	n.insist("first", 0, 0)
 	must(t, n.data.FlipBit(StateFile, 100))
+	must(t, n.data.FlipBit(spareFile, 100))
 	for range 2 {
 		n.open()
 		if net.run(2 * time.Second); n.Status().Answers || !strings.Contains(n.Status().Problem, "`witness` was damaged") {

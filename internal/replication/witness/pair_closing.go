@@ -63,12 +63,14 @@ func (w *Witness) closedAt(p position) bool {
 	return w.justClosed() && p.seq == w.cfg.Store.Seq() && p.incarnation < w.incarnation && p.namesEntryOf(w.cfg.Store)
 }
 
-// retractLoss starts the check again if all that the disk was found to lack is the end of a register, which it has since fetched.
+// retractLoss starts the check again if all that the disk was found to lack is what its mirror had shown, or the end of a
+// register, and it has since fetched that.
 func (w *Witness) retractLoss(now clock.Instant) {
-	if w.phase != lost || !w.closedAt(w.missing) || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
+	if w.phase != lost || w.mirrored == 0 && !w.closedAt(w.missing) || w.inherited() || w.mirrored > w.cfg.Store.Seq() {
 		return
 	}
 	w.phase, w.mirrored = checking, 0
+	w.expect(w.missing)
 	if w.expect(w.mark.lastWritten()); w.phase == checking {
 		w.claimIncarnation(now, w.incarnation+1) // every witness is asked afresh, since their echoes went unheard
 	}

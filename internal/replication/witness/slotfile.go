@@ -34,6 +34,11 @@ func openSlots(disk vfs.FS, name string) (*slotFile, [][]byte, error) {
 	values, err := readSlots(disk, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = vfs.WriteFile(disk, name, nil)
+	} else if err == nil && vfs.CheckReadable(disk, name) != nil { // a slot is less than a page, so no put would replace a bad one
+		var content []byte
+		if content, err = vfs.ReadFile(disk, name); err == nil {
+			err = vfs.WriteFile(disk, name, content)
+		}
 	}
 	var file vfs.File
 	if err == nil {

@@ -23,6 +23,8 @@ type Status struct {
 	Incarnation uint64
 	// Problem says what happened and what to do, unless the node both answers and writes.
 	Problem string
+	// Unsaved says that the disk has failed to take the node's pledges.
+	Unsaved bool
 	// Notice says where the node does not follow its settings.
 	Notice string
 	Loss   Loss
@@ -68,7 +70,7 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 	old := w.status.Load()
 	if unsaved != nil {
 		status.Answers = status.Answers && old.Answers && old.Incarnation == status.Incarnation
-		status.Writes, status.Incarnation, refusal = false, old.Incarnation, ErrRecovering
+		status.Unsaved, status.Writes, status.Incarnation, refusal = true, false, old.Incarnation, ErrRecovering
 		status.Problem = fmt.Sprintf("cannot save this node's pledges: %v. Free some space or repair the disk; the node then goes on by itself", unsaved)
 	}
 	publishes := status.Answers && !status.Paired

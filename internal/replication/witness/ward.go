@@ -37,6 +37,8 @@ type ward struct {
 	// confirmed is set once the owner has sent this process its header, and current once the owner has sent it a
 	// manifest or said that its writes need no addenda. A merge sets both.
 	confirmed, current bool
+	// cured says that those have ended a Doubt, on the strength of something that the log may yet lack.
+	cured bool
 	merge
 	// heardAt is when the owner last sent this process a header or an addendum, and calledAt when mayBeRunning last
 	// asked it to.
@@ -47,6 +49,8 @@ type ward struct {
 	listed bool
 	// appendedAt is when the leader of the owner's register last sent a new manifest.
 	appendedAt time.Duration
+	// crowdedTo is until when the owner's register is not asked for entries, since the disk had no room for the last.
+	crowdedTo time.Duration
 	// joint says that the pledge before the header's still holds; see Witness.handsOver. It is set only along with a
 	// header of a higher number, so a handover that has ended here never begins again.
 	joint  bool
@@ -247,7 +251,22 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 	w.wardship.change = w.wardship.change || header && !d.confirmed
 	d.confirmed, d.current = d.confirmed || header, d.current || manifest
 	if d.confirmed && d.current && d.Doubt {
-		d.Doubt, w.dirty = false, true
+		d.Doubt, d.cured, w.dirty = false, true, true
+	}
+}
+
+// settleDoubts keeps each Doubt in the state file until the log has what ended it.
+func (w *Witness) settleDoubts() {
+	for _, d := range w.state.Wards {
+		if !d.cured {
+			continue
+		}
+		if w.wardship.unlogged {
+			d.Doubt = true
+		} else {
+			w.confirm(d, false, false)
+			d.cured = false
+		}
 	}
 }
 

@@ -43,6 +43,8 @@ type addendaLog struct {
 	generation uint64            // of the last frame synced
 	// eraseAt is when to write it afresh, since it has sealed entries that no register needs any more, or zero.
 	eraseAt time.Duration
+	// retryAt is zero unless the last save has failed. A long log is not tried again before.
+	retryAt time.Duration
 }
 
 // custody is the part of a ward that is stored in the addenda log.
@@ -118,7 +120,7 @@ func (w *Witness) saveAddenda() error {
 	}
 	var err error
 	if afresh {
-		err = log.rewrite(w.cfg.Data, frame)
+		err = log.rewrite(w.cfg.Data, frame, w.heldBytes() <= fewBytes)
 	} else if len(frame) > empty {
 		// On a full disk the log does not grow. It is written afresh, which gives back the room that it borrows.
 		if err = log.writer.AppendIfRoom(frame); vfs.NoRoom(err) {
@@ -148,16 +150,26 @@ func (d *ward) droppedAName() bool {
 	return d.logged != nil && d.manifest != nil && d.manifest.DropsAName(d.logged)
 }
 
-// rewrite replaces the log with one that holds only frame.
-func (l *addendaLog) rewrite(data vfs.FS, frame []byte) (err error) {
+// rewrite replaces the log with one that holds only frame. Borrows allows it to draw on the disk's reserve.
+func (l *addendaLog) rewrite(data vfs.FS, frame []byte, borrows bool) (err error) {
 	const draft = addendaFile + vfs.DraftSuffix
 	if err = l.close(); err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, l.close())
+			_ = data.Remove(draft) // only to give the room back
+		}
+	}()
 	if l.writer, err = commitlog.Create(data, draft); err != nil {
 		return err
 	}
-	if err = l.writer.Append(frame); err != nil {
+	write := l.writer.AppendIfRoom
+	if borrows {
+		write = l.writer.Append
+	}
+	if err = write(frame); err != nil {
 		return err
 	}
 	if err = data.Rename(draft, addendaFile); err != nil {

@@ -74,6 +74,10 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 		return
 	}
 	d, r, from := w.ward(owner.ID), w.registerOf(m.Archive), register.KeyOf(machine.Key)
+	if !w.hasRoomFor(r, m) {
+		d.crowdedTo = now.Mono + crowdedWait
+		return
+	}
 	f := w.footing(now, owner, d)
 	var reply *register.Message
 	switch {
@@ -82,7 +86,7 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	case w.roster.Includes(m.Roster): // a witness with another may know of a reset that has replaced it
 		reply = r.HearFellow(now.Mono, f, from, m)
 	}
-	if w.wardship.unlogged = w.wardship.unlogged || r.Unsaved(); reply == nil {
+	if w.wardship.unlogged = w.wardship.unlogged || r.Unsaved(); reply == nil || reply.Lacks > 0 && now.Mono < d.crowdedTo {
 		return
 	}
 	if own && !sender.Machine.IsFirst() {

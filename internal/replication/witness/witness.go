@@ -65,6 +65,8 @@ type Config struct {
 	Wake, Changed func()
 	// Stop asks for the process to end, and says why. It must not block.
 	Stop func(error)
+	// Failed, if not nil, is told of errors that the Status does not show.
+	Failed func(error)
 	// Announce starts gossiping the publisher's newest version at once.
 	Announce func()
 	// Relay gossips another member's manifest, whose signature has been checked.
@@ -116,7 +118,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w.inbox.budgets = map[wire.MachineID]ratelimit.Bucket{}
 	w.warmingUp.Store(new(storingPledge))
 	var err error
-	if w.state, err = loadState(cfg.Data); err != nil {
+	if err = w.openState(); err != nil {
 		return nil, err
 	}
 	if w.Origin, err = ReadOrigin(cfg.Home, len(w.roster.Members) == 1); err != nil {
@@ -169,10 +171,14 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.tendRegisters(now)
 	w.noteWarmUp(now)
 
-	err := w.save()
-	w.show(now, err)
+	err := w.save(now)
+	if w.show(now, err); err != nil || w.wardship.unlogged {
+		w.wardship.replies, w.wardship.reports = nil, nil // they are asked for again
+		w.dueBy(now.Mono + retryMost)
+	}
 	if err != nil {
-		w.wardship.replies, w.wardship.relays, w.wardship.reports = nil, nil, nil // they are asked for again
+		w.wardship.relays = nil
+		w.sendRenewals(now) // which rest on nothing that is unsaved
 		return retryMost
 	}
 	w.sendReplies(now)
@@ -187,8 +193,9 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 // dueBy asks for the next Tick no later than at.
 func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 
-// save writes the mark, the addenda log and the state file, as far as they have changed.
-func (w *Witness) save() error {
+// save writes the mark, the addenda log and the state file, as far as they have changed. The log is only for others, so
+// its failure is no error: it leaves wardship.unlogged set, and the node then confirms none of their writes.
+func (w *Witness) save(now clock.Instant) error {
 	if w.phase == checked {
 		w.pledged = max(w.pledged, w.newestPledge().Number)
 	}
@@ -201,9 +208,8 @@ func (w *Witness) save() error {
 	if err := w.endBinding(); err != nil {
 		return err
 	}
-	if err := w.saveAddenda(); err != nil { // first, since the state may clear a ward's Doubt on the strength of the log
-		return err
-	}
+	w.tryAddenda(now)
+	w.settleDoubts()
 	return w.saveState()
 }
 
@@ -215,6 +221,7 @@ func (w *Witness) saveState() error {
 	if err := w.state.save(w.cfg.Data); err != nil {
 		return err
 	}
+	w.state.saveSpare(w.cfg.Data)
 	w.counts.saves.Add(1)
 	saved := slices.Clip(w.state.Lineage)
 	w.lineage.Store(&saved)

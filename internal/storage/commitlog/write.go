@@ -66,12 +66,12 @@ func Resume(fs vfs.FS, name string, extent Extent) (*Writer, error) {
 
 // Append makes a non-empty payload durable. After an error the frame may yet be
 // read back, until a later Append or DiscardFailed succeeds.
-func (w *Writer) Append(payload []byte) error { return w.append(w.file, payload) }
+func (w *Writer) Append(payload []byte) error { return w.append(payload, true) }
 
 // AppendIfRoom is Append for a payload that may not draw on the disk's reserve.
-func (w *Writer) AppendIfRoom(payload []byte) error { return w.append(vfs.Unbacked(w.file), payload) }
+func (w *Writer) AppendIfRoom(payload []byte) error { return w.append(payload, false) }
 
-func (w *Writer) append(file vfs.File, payload []byte) error {
+func (w *Writer) append(payload []byte, insists bool) error {
 	if err := w.DiscardFailed(); err != nil {
 		return err
 	}
@@ -83,7 +83,14 @@ func (w *Writer) append(file vfs.File, payload []byte) error {
 	if end > w.size && len(data) < largeFrame {
 		data = append(data, make([]byte, min(max(4*end, minRoom), maxRoom))...)
 	}
-	_, err := file.WriteAt(data, w.end)
+	_, err := vfs.Unbacked(w.file).WriteAt(data, w.end)
+	// A few zeros keep for the log what the reserve gives up in one step. But no frame fails for want of them.
+	for _, most := range [...]int{minRoom, 0} {
+		if insists && vfs.NoRoom(err) {
+			data = data[:max(min(len(data), most), int(end-w.end))]
+			_, err = w.file.WriteAt(data, w.end)
+		}
+	}
 	if err == nil {
 		err = w.file.Sync()
 	}
