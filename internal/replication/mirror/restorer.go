@@ -58,6 +58,7 @@ type Restorer struct {
 	problem atomic.Pointer[error]
 
 	found    *survey // nil until the folder has been checked
+	recheck  recheck
 	goOnAt   time.Duration
 	answered bool // the mirror has spoken, so its word counts
 	conn     Conn
@@ -91,6 +92,18 @@ func (r *Restorer) report(cause error) {
 
 // Tick does what is due, and returns the time until it is due again.
 func (r *Restorer) Tick(now clock.Instant) time.Duration {
+	wait := r.step(now)
+	if r.conn != nil || r.Problem() == nil {
+		return wait
+	}
+	due, after := r.recheck.due(now.Mono, r.found)
+	if due {
+		r.found = nil
+	}
+	return min(wait, after)
+}
+
+func (r *Restorer) step(now clock.Instant) time.Duration {
 	for _, e := range r.take() {
 		if r.Problem() == nil {
 			break

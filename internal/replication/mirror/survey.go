@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/datadir"
@@ -166,4 +167,25 @@ func mirrorLeads(node, mirror *survey, acknowledged uint64) (bool, error) {
 		return true, nil
 	}
 	return false, fmt.Errorf("the node is at write %d and the mirror at write %d: %w", node.Seq, mirror.Seq, ErrDiverged)
+}
+
+// recheck spaces the surveys of a folder in which one has found damage, since its disk may only have failed to read for a while.
+type recheck struct{ at, wait time.Duration }
+
+// due reports whether a survey, which may be nil, is to be made again. Otherwise it returns how long until that may be so.
+func (r *recheck) due(now time.Duration, s *survey) (due bool, after time.Duration) {
+	const least, most = 10 * time.Second, time.Hour
+	if s == nil || s.Damage == "" {
+		r.at = 0
+		return false, idle
+	}
+	if r.at == 0 {
+		r.wait = min(max(2*r.wait, least), most)
+		r.at = now + r.wait
+	}
+	if now < r.at {
+		return false, r.at - now
+	}
+	r.at = 0
+	return true, 0
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
@@ -12,7 +13,29 @@ import (
 
 // A segment becomes suspect when any reader finds a bad page in it, and merges then leave it out.
 // Maintain writes it anew from its records. If those are damaged too it is ruined, and
-// stays as it is until all its records are deleted: its sound pages go on serving.
+// stays as it is until all its records are deleted: its sound pages go on serving. A disk may fail to read
+// only for a while, so the patrol has it tried again.
+
+// The wait before that doubles from leastRetry to mostRetry, since each attempt may read the whole segment.
+const leastRetry, mostRetry = 10 * time.Second, time.Hour
+
+// retryRuined lets Maintain try the ruined segments again, if that is due after so much more time.
+func (s *Store) retryRuined(p *patrol, passed time.Duration) {
+	segments := s.current.Load().lineup.segments
+	if !slices.ContainsFunc(segments, func(seg *segment) bool { return seg.suspect.Load() }) {
+		p.ruinedFor, p.retryAt = 0, 0
+		return
+	}
+	if p.ruinedFor += passed; p.ruinedFor < p.retryAt {
+		return
+	}
+	p.retryAt = p.ruinedFor + min(max(p.ruinedFor, leastRetry), mostRetry)
+	for _, seg := range segments {
+		if seg.ruined.Swap(false) {
+			s.wake()
+		}
+	}
+}
 
 // watch has a segment that is not shared yet become suspect at its first bad checksum.
 func (s *Store) watch(seg *segment) {

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
 )
 
 // A store remembers what has changed since its horizon, which is a sequence. Segments know when each of their records was
@@ -148,9 +150,20 @@ func (s *Store) nextGone(after uint64) (list []byte, last uint64, err error) {
 	return list, p.lists[at].last, err
 }
 
+// unreadTime is how long the disk must fail to read a list before it is given up, which ends its readers' cursors.
+const unreadTime = record.Time(time.Minute / time.Microsecond)
+
 func (s *Store) readGone(l goneList) ([]byte, error) {
-	list, err := vfs.Load(s.cfg.FS, fileName(l.file, goneSuffix), goneFormat)
-	if errors.Is(mustExist(err), vfs.ErrCorrupt) {
+	name := fileName(l.file, goneSuffix)
+	list, err := vfs.Load(s.cfg.FS, name, goneFormat)
+	if errors.Is(err, vfs.ErrCorrupt) {
+		since, _ := s.unread.LoadOrStore(l.file, s.wall())
+		if err := vfs.CheckReadable(s.cfg.FS, name); err != nil && s.wall() < since.(record.Time)+unreadTime {
+			return nil, err
+		}
+		list, err = vfs.Load(s.cfg.FS, name, goneFormat) // the errors may just have ended
+	}
+	if s.unread.Delete(l.file); errors.Is(mustExist(err), vfs.ErrCorrupt) {
 		s.raiseHorizon(l.last)
 		return nil, ErrForgotten
 	}

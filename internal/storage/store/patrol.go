@@ -30,6 +30,8 @@ type patrol struct {
 	lastOldFile   uint64 // of the eras before that purge
 	weighed       int    // the part that was weighed last
 	shelvesPurged uint64 // the table's PurgeDone, as it was last seen
+	// ruinedFor is how long some segment has been suspect, and retryAt what it must reach for the next retryRuined.
+	ruinedFor, retryAt time.Duration
 }
 
 // Patrol checks the next share of the store's files for damage, looks for a request to purge, and for a segment
@@ -53,6 +55,7 @@ func (s *Store) Patrol(now time.Duration) error {
 		from = now
 	}
 	p.last = now
+	defer s.retryRuined(p, max(now-from, 0))
 	return errors.Join(s.followPurge(p), s.scrub(from, now), s.weigh(p))
 }
 

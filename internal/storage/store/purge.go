@@ -107,6 +107,7 @@ func (s *Store) followPurge(p *patrol) error {
 		return err
 	case asked:
 		p.purging, p.resumed, p.lastOldFile = true, true, s.beginEra()
+		p.ruinedFor, p.retryAt = 0, 0
 	case p.purging:
 		if done, err := s.finishPurge(p.lastOldFile); !done {
 			return err

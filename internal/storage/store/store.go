@@ -157,6 +157,7 @@ type Store struct {
 	stage    stage
 	patrol   patrol
 	counters counters
+	unread   sync.Map // when each list of gone records first failed to read, by its number
 }
 
 func (s *Store) lock()   { s.turn <- struct{}{} }
