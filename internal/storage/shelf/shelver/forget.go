@@ -67,6 +67,49 @@ func (p *plan) keepFiles() {
 	}
 }
 
+func (p *plan) keepsFiles() bool {
+	_, asked := p.requests[store.KeepFiles]
+	return asked || p.cfg.Store.Wall() < p.KeepUntil
+}
+
+func (p *plan) activeHolders(name layout.Name) []int {
+	return slices.DeleteFunc(p.holders(name), func(at int) bool { return p.Shelves[at].Service != layout.Active })
+}
+
+// passOnKept has other shelves copy the files for whose sake alone a shelf is still retiring.
+func (p *plan) passOnKept() {
+	for at, w := range p.seen {
+		if p.Shelves[at].Service != layout.Retiring || p.loads[at] > 0 || !p.keepsFiles() {
+			continue
+		}
+		var files []layout.Digest
+		for _, name := range slices.Sorted(maps.Keys(w.files)) {
+			if _, placed := p.Find(name); !placed && w.hasSound(name) && !p.offered(w.files[name]) && len(p.activeHolders(name)) < p.Copies {
+				files = append(files, w.files[name].Digest)
+			}
+		}
+		if files != nil && p.canPlace() {
+			p.assign(p.start("passing on earlier files", nil, func(j *job) error { return j.passOn(at, files) }), at, 0)
+		}
+	}
+}
+
+func (j *job) passOn(from int, files []layout.Digest) error {
+	for _, digest := range files {
+		described, err := j.keep(from, digest, 0) // for its size
+		if err != nil {
+			return err
+		}
+		j.mu.Lock()
+		holders := j.newPlan().activeHolders(digest.Name())
+		j.mu.Unlock()
+		if _, err := j.spread(described.File, holders...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *Shelver) after(d time.Duration) record.Time {
 	return s.cfg.Store.Wall() + record.Time(d.Microseconds())
 }
@@ -77,8 +120,8 @@ func (p *plan) needless(at int, held shelf.Held, since time.Duration) bool {
 	if segment, ok := p.Find(name); ok {
 		return len(p.confirmed(p.Segments[segment])) >= p.Copies
 	}
-	if _, asked := p.requests[store.KeepFiles]; asked || p.cfg.Store.Wall() < p.KeepUntil {
-		return false
+	if p.keepsFiles() {
+		return p.Shelves[at].Service == layout.Retiring && len(p.activeHolders(name)) >= p.Copies
 	}
 	return !p.offered(held) && (slices.Contains(p.Replaced, name) || slices.Contains(p.made, name) || p.now-since >= strayTime ||
 		p.PurgeDone < p.PurgeBegun || p.Shelves[at].Service == layout.Retiring)

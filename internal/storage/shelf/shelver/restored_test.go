@@ -2,6 +2,7 @@ package shelver
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,7 +28,7 @@ func TestAReadOnlyShelfStopsNoRestore(t *testing.T) {
 	}
 }
 
-func TestAShelfThatKeepsEarlierFilesSaysSoAndRetiresByAPurge(t *testing.T) {
+func TestAShelfThatKeepsEarlierFilesRetiresOnceOthersHaveThem(t *testing.T) {
 	inRig(t, 2, 0, func(r *rig) {
 		r.fill(100)
 		r.stop()
@@ -41,12 +42,17 @@ func TestAShelfThatKeepsEarlierFilesSaysSoAndRetiresByAPurge(t *testing.T) {
 		r.addShelf("")
 		r.settings.Shelves[0].Retired = true
 		r.must(r.settings.Save(r.home))
-		time.Sleep(5 * time.Minute)
-		if s := r.shelver.Status(); s.Shelves[0].State != "retiring" || !strings.Contains(fmt.Sprint(s.Problems), "stays retiring until 20") {
-			r.Errorf("%+v", s)
+		segments := func(i int) []string {
+			return slices.DeleteFunc(r.shelves[i].data.Names(), func(name string) bool { return !strings.HasSuffix(name, ".seg") })
 		}
-		r.must(store.PurgeShelves.Ask(r.disks[0]))
+		had := segments(0)
+		time.Sleep(5 * time.Minute)
 		r.eventually("the shelf is retired", func() bool { return r.shelver.Status().Shelves[0].State == "retired" })
+		for _, name := range had {
+			if !slices.Contains(segments(1), name) || !slices.Contains(segments(2), name) || len(had) <= len(r.head.Shelved().Segments) {
+				r.Fatalf("of %v the others have %v and %v", had, segments(1), segments(2))
+			}
+		}
 	})
 }
 

@@ -141,6 +141,7 @@ func (s *Shelver) round() {
 			p.merge()
 			p.balance()
 		}
+		p.passOnKept()
 		p.forget()
 	} else if p.dismissMootLoss(); p.needsLeader() {
 		p.due = append(p.due, s.cfg.WantLead)

@@ -79,8 +79,8 @@ func (p *plan) problems() []string {
 			problems = append(problems, w.problem.Error())
 		}
 		if p.Shelves[at].Service == layout.Retiring && p.loads[at] == 0 && len(w.files) > 0 && p.cfg.Store.Wall() < p.KeepUntil {
-			problems = append(problems, fmt.Sprintf("the shelf at %s stays retiring until %s, since the data from before a restore or accept-loss may need its files: "+
-				"`tidewater purge` ends that sooner", p.Shelves[at].Addr, p.KeepUntil))
+			problems = append(problems, fmt.Sprintf("the shelf at %s stays retiring until %s, or until other shelves have copied its files, which the data from before "+
+				"a restore or accept-loss may need: `tidewater purge` ends that sooner", p.Shelves[at].Addr, p.KeepUntil))
 		}
 		if p.Shelves[at].Service == layout.Active && !p.lost(at) {
 			usable++
