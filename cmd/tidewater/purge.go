@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/node/config"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
@@ -195,33 +194,10 @@ func awaitPurge(ctx context.Context, dir string, going func() error) error {
 	if err := store.RequestPurge(storeOf(dir)); err != nil {
 		return fmt.Errorf("ask for a purge: %w", err)
 	}
-	return awaitRunning(ctx, dir, func() (bool, error) {
+	return awaitRunning(ctx, dir, ownFiles(dir), func() (bool, error) {
 		if done, err := store.Purged(storeOf(dir)); done || err != nil {
 			return done, err
 		}
 		return false, going()
 	})
-}
-
-// awaitRunning polls the end of a purge, for as long as a process is running in dir.
-func awaitRunning(ctx context.Context, dir string, ended func() (bool, error)) error {
-	const poll = 250 * time.Millisecond
-	for {
-		release, err := config.Claim(dir)
-		if err == nil {
-			release()
-			return errors.New("nothing is running in " + dir + ": the purge will go on at its next start. Run this again then, to wait for the end")
-		}
-		if !errors.Is(err, config.ErrClaimed) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(poll):
-		}
-		if done, err := ended(); done || err != nil {
-			return err
-		}
-	}
 }

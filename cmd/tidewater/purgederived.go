@@ -49,7 +49,7 @@ func afterShelves(ctx context.Context, dir string, out io.Writer) error {
 			fmt.Fprintf(out, "The shelf at %s is retired. If it has been down ever since, it still has its files: wipe that disk.\n", printable(known.Addr))
 		}
 	}
-	return awaitRunning(ctx, dir, func() (bool, error) {
+	return awaitRunning(ctx, dir, ownFiles(dir), func() (bool, error) {
 		stale, err := store.DescribesUnpurgedShelves(storeOf(dir))
 		return !stale, err
 	})

@@ -114,6 +114,7 @@ func restoreData(ctx context.Context, disk func(dir string) vfs.FS, o restoreOpt
 	} else if withdrawn {
 		fmt.Fprintln(out, "The earlier accept-loss no longer holds, since it was for the former data.")
 	}
+	datadir.MoveReserve(data, filepath.Join(place, restoringDir))
 	if err := errors.Join(disk(place).Rename(restoringDir, restoredDir), disk(place).SyncDir(".")); err != nil {
 		return label, unchanged(err)
 	}

@@ -61,7 +61,7 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 	clustertest.MustRun(t, "backup", "--dir", dir, "--to", saved)
 	l.write("late", 3)
 	c.Stop(0)
-	check(t, os.Remove(filepath.Join(dir, config.DataDir, datadir.ReserveFile))) // which is slow to copy
+	check(t, os.Truncate(filepath.Join(dir, config.DataDir, datadir.ReserveFile), 1)) // which is slow to copy
 	lastWrite := func(data string) uint64 {
 		seq, err := store.Verify(vfs.OS(filepath.Join(data, datadir.StoreDir)))
 		check(t, err)
@@ -89,6 +89,9 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 	check(t, err)
 	if _, err := os.Stat(filepath.Join(data, "lost+found")); (err == nil) != (kind != "folder") || lastWrite(data) != after {
 		t.Fatalf("the data ends at write %d of %d, and the folder that was there: %v", lastWrite(data), after, err)
+	}
+	if info, err := os.Stat(filepath.Join(data, "reserve")); err != nil || info.Size() == 0 {
+		t.Errorf("the restored data has no reserve: %v", err)
 	}
 	if left, err := leftByRestores(dir); len(left) != 1 || err != nil {
 		t.Errorf("a purge would name %v: %v", left, err)

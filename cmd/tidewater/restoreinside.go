@@ -90,7 +90,7 @@ func nodesOwn(path string) (names []string, err error) {
 	for _, entry := range entries {
 		if name := entry.Name(); name == datadir.StoreDir {
 			names = slices.Insert(names, 0, name)
-		} else if !entry.IsDir() || name == datadir.SummaryDir || name == datadir.KeptDir {
+		} else if !entry.IsDir() || name == datadir.SummaryDir || name == datadir.KeptDir || name == datadir.ReserveFile+vfs.ReservedFilesSuffix {
 			names = append(names, name)
 		}
 	}

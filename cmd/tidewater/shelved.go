@@ -70,7 +70,7 @@ func purgeShelves(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	return awaitRunning(ctx, dir, func() (bool, error) {
+	return awaitRunning(ctx, dir, shelvedFiles(dir, seq), func() (bool, error) {
 		_, waits := store.PurgeShelves.In(storeOf(dir))
 		placed, err := placementIn(dir)
 		if err == nil && !waits && placed.PurgeBegun <= seq { // the request named an entry that has since been dropped

@@ -37,7 +37,10 @@ const (
 // NewReserve returns the reserve in a file, which need not exist.
 func NewReserve(fs FS, name string) *Reserve { return &Reserve{fs: fs, name: name} }
 
-func (r *Reserve) filesDir() string { return r.name + "-files" }
+// ReservedFilesSuffix ends the name of the folder with a Reserve's empty files.
+const ReservedFilesSuffix = "-files"
+
+func (r *Reserve) filesDir() string { return r.name + ReservedFilesSuffix }
 
 // Fill grows the reserve to at least that many bytes, or as far as the disk allows.
 func (r *Reserve) Fill(bytes int64) error {

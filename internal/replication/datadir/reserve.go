@@ -1,7 +1,9 @@
 package datadir
 
 import (
+	"os"
 	"path"
+	"path/filepath"
 	"strings"
 
 	"tidewater/internal/base/vfs"
@@ -30,4 +32,11 @@ func Backed(home, data vfs.FS, reserve *vfs.Reserve) (backedHome, backedData vfs
 		}
 		return 0, path.Dir(name) == "." // the state of pledges and witnesses, and no caches
 	})
+}
+
+// MoveReserve gives the reserve of one real data folder, if it has any, to the one that is about to replace it.
+func MoveReserve(from, to string) {
+	for _, name := range []string{ReserveFile, ReserveFile + vfs.ReservedFilesSuffix} {
+		_ = os.Rename(filepath.Join(from, name), filepath.Join(to, name)) // or the next start makes one, if there is room
+	}
 }
