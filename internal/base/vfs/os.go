@@ -144,6 +144,9 @@ func syncDir(dir string) error {
 // Evict syncs a file, and frees the memory that caches it if it is a real one.
 func Evict(f File) error {
 	err := f.Sync()
+	if watched, ok := f.(*watchedFile); ok {
+		f = watched.File
+	}
 	if onDisk, ok := f.(osFile); ok && err == nil {
 		dropCache(int(onDisk.Fd()))
 	}
