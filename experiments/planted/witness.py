@@ -8,7 +8,7 @@ FAULTS = [
     Fault("A write rides on a round that began before it", "replication/register/sole.go", "m.state == Serving)\n\treturn t", "m.state == Serving)\n\tt.after = min(t.after, m.reign.waitingAt-1)\n\treturn t"),
     Fault("One witness is a write quorum", "replication/register/quorum.go", "\t\treturn write, true", "\t\treturn 1, true"),
     Fault("A reply counts for ever", "replication/register/round.go", "by.fresh(now) && by.asked", "by.exists() && by.asked"),
-    Fault("A witness confirms before it syncs", "replication/witness/witness.go", "w.saveAddenda(); err != nil", "error(nil); err != nil"),
+    Fault("A witness confirms before it syncs", "replication/witness/witness.go", "w.tryAddenda(now)", "w.wardship.unlogged = false"),
     Fault("A witness confirms an outdated process", "replication/witness/ward.go", "w.wardship.owe(from, m)\n\t\treturn nil", "w.wardship.owe(from, m)\n\t\treturn d"),
     Fault("A listing outlives a higher addendum", "replication/witness/ward_listing.go", "d.listed, w.wardship.change = false, true", "_ = d"),
     Fault("A witness that starts does not abstain", "replication/witness/ward.go", "d.Doubt = d.Doubt || old", "d.confirmed, d.current = true, true"),
