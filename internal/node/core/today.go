@@ -9,8 +9,11 @@ import (
 	"tidewater/internal/summary/gossip"
 )
 
-// The archive's clock decides embargoes. It goes forward only to a time that other members confirm, and back only if they
-// confirm that it is ahead. So one wrong clock neither ends an embargo nor brings one back.
+// The archive's clock decides embargoes. It goes forward only to a time that this machine and others have reached, and back only if
+// it is ahead of both. So one machine's wrong clock neither ends an embargo nor brings one back.
+//
+// A lone node whose clock goes back to before its start cannot tell which of the two times was wrong. If an embargo ends between them,
+// the archive's clock stays, and the answerer finds it Overdue.
 
 // aheadSlack is how far ahead the archive's clock may stay, since its other machine may have set it.
 const aheadSlack = record.Time(10 * time.Second / time.Microsecond)
@@ -34,13 +37,16 @@ func (r *replica) latestToday() record.Time { return r.today().Latest }
 
 // nextClock is as in a store.Config.
 func (r *replica) nextClock(from record.Time) record.Time {
-	switch today := r.today(); {
+	today := r.today()
+	switch latest := max(today.Latest, record.Time(r.cfg.Clock().Wall)); {
 	case !today.Confirmed:
 		return from
-	case from > today.Latest+aheadSlack:
-		return today.Latest
-	default:
+	case from <= latest+aheadSlack:
 		return max(from, today.Earliest)
+	case today.Steady > latest+aheadSlack && r.Store.EmbargoEnded(latest, today.Steady):
+		return min(from, today.Steady)
+	default:
+		return latest
 	}
 }
 

@@ -18,46 +18,48 @@ import (
 // dateSlack is the error that is left uncorrected. Twice that fits between a lease and the 30 s that are promised.
 const dateSlack = 400 * time.Millisecond
 
-// wallClock bounds what a neighbour's wall clock read when our monotonic one read zero, as a time since 1970.
-type wallClock struct {
-	least, most time.Duration
-	known       bool
-}
-
-// dates is what this node makes of its neighbours' clocks.
+// dates is what this node makes of other members' clocks.
 type dates struct {
+	readings          readings
+	members, machines says // the readings: all of them, and one for each other machine
 	// floor is the least of the clocks that agree, or zero. No entry of the view rests on a lower one than shownFloor.
 	floor, shownFloor time.Duration
 	ahead             time.Duration // how much earlier than its own clock this node dates its beats
 
-	clocksMu sync.Mutex
-	clocks   neighbourClocks
-}
-
-// agreedClock returns the highest value that enough neighbours' clocks reach.
-func (g *Gossip) agreedClock(value func(wallClock) time.Duration) (_ time.Duration, ok bool) {
-	values := make([]time.Duration, 0, maxLinks)
-	for _, l := range g.links {
-		if l.wall.known {
-			values = append(values, value(l.wall))
-		}
-	}
-	enough := max((len(values)+1)/2, 2)
-	if len(values) < enough {
-		return 0, false
-	}
-	slices.Sort(values)
-	return values[len(values)-enough], true
+	clocksMu  sync.Mutex // guards the rest
+	clocks    otherClocks
+	startedAt time.Duration // a reading of this machine's own clock at its first round
 }
 
 // noteDate takes the date of a frame that echoes our session, and so was made between that echo and now.
-func (g *Gossip) noteDate(l *link, h *header) {
-	if h.date == 0 {
-		return
+func (g *Gossip) noteDate(l *link, h *header) { g.readClock(l.id, h.date, h.echo) }
+
+// readClock takes the date of a message that was made between a time and now. Each member has one say, which is its node's.
+func (g *Gossip) readClock(from wire.MachineID, date, after time.Duration) {
+	if date != 0 && from.IsFirst() {
+		g.readings.put(reading{from.Member(), date - g.now.Mono, date + time.Millisecond - after, g.now.Mono})
+		g.weighClocks()
 	}
-	l.wall = wallClock{h.date - g.now.Mono, h.date + time.Millisecond - h.echo, true}
-	g.floor, _ = g.agreedClock(func(c wallClock) time.Duration { return c.least })
-	g.noteClocks(l.wall)
+}
+
+// renewClocks is called in each slow round.
+func (g *Gossip) renewClocks() {
+	// Readings expire by the newest one. So a node that is cut off keeps all, and is not left with whichever came last.
+	var newest time.Duration
+	for _, r := range g.readings.list {
+		newest = max(newest, r.at)
+	}
+	g.readings.list = slices.DeleteFunc(g.readings.list, func(r reading) bool { return newest-r.at > linger || !g.member(r.of) })
+	if g.weighClocks(); len(g.links) > 0 {
+		g.pingForClocks()
+	}
+}
+
+func (g *Gossip) weighClocks() {
+	g.members.set(g.readings.list, func(int) bool { return true })
+	g.machines.set(g.readings.list, g.readings.speaksForMachine)
+	g.noteClocks(&g.machines)
+	g.floor, _, _ = g.members.agreed()
 	if g.shownFloor = min(g.shownFloor, g.floor); g.floor < g.shownFloor+dateSlack {
 		return
 	}
@@ -94,8 +96,8 @@ func (g *Gossip) dated(now clock.Instant) clock.Instant {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var ahead time.Duration
-	if negated, ok := g.agreedClock(func(c wallClock) time.Duration { return -c.most }); ok {
-		ahead = max(sinceEpoch(now.Wall)-now.Mono+negated, 0)
+	if _, notPassed, ok := g.members.agreed(); ok {
+		ahead = max(sinceEpoch(now.Wall)-now.Mono-notPassed, 0)
 	}
 	if (ahead - g.ahead).Abs() > dateSlack {
 		g.ahead = ahead

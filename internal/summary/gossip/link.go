@@ -18,7 +18,6 @@ type link struct {
 	// one's clock.
 	session, theirSession uint64
 	echo                  echo
-	wall                  wallClock
 
 	chosen  bool          // by us, as a successor on a ring
 	invited bool          // they have chosen us

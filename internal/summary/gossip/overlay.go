@@ -130,13 +130,14 @@ func (g *Gossip) ping(r *ring, passed []wire.MachineID) {
 
 func (g *Gossip) receivePing(from wire.MachineID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
-		g.out = (&header{timestamp: h.timestamp}).append(g.out[:0], msgPong)
+		g.out = (&header{timestamp: h.timestamp, date: sinceEpoch(g.now.Wall)}).append(g.out[:0], msgPong)
 		g.send(from, wire.ForGossip)
 	}
 }
 
 func (g *Gossip) receivePong(from wire.MachineID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && h.timestamp <= g.now.Mono {
+		g.readClock(from, h.date, h.timestamp)
 		g.markAlive(from, g.now.Mono-h.timestamp)
 		g.choose(false)
 	}

@@ -42,7 +42,7 @@ func (g *Gossip) Submit(entries ...[]byte) error {
 
 // setRoster makes room for r's members and forgets the others.
 func (g *Gossip) setRoster(r *roster.Roster) {
-	g.roster = r
+	g.roster, g.readings.clockOf = r, r.Clocks(g.cfg.Self.Machine(g.cfg.Ordinal))
 	g.origins = append(g.origins, make([]origin, r.Slots()-len(g.origins))...)
 	g.peers = append(g.peers, make([]peer, r.Slots()-len(g.peers))...)
 	g.based.grow(r.Slots())

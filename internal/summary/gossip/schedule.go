@@ -81,6 +81,7 @@ func (g *Gossip) startRound() bool {
 	}
 	g.nextRound = g.onRound(now, slowRound)
 	g.choose(true)
+	g.renewClocks()
 	g.assignRoles()
 	g.releaseBases()
 	for _, l := range g.links {

@@ -7,10 +7,15 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Today bounds the time of day, if at most one of the clocks of this machine and its neighbours is wrong.
+// Today bounds the time of day, if at most one machine's clock is wrong, however many members share it.
 type Today struct {
-	Earliest, Latest record.Time
-	// Confirmed is false until a neighbour has been heard. Both bounds are then the machine's own time.
+	// Earliest is a time that this machine's clock has reached, and half of the others.
+	Earliest record.Time
+	// Latest is before this machine's time only if all of the others are, and they are two or more.
+	Latest record.Time
+	// Steady is what this machine's clock would read if it had not been set since the start. It is zero once another has been heard.
+	Steady record.Time
+	// Confirmed is false until another machine has been heard. Both bounds are then this one's time.
 	Confirmed bool
 }
 
@@ -19,37 +24,38 @@ func Unconfirmed(now clock.Instant) Today {
 	return Today{Earliest: record.Time(now.Wall), Latest: record.Time(now.Wall)}
 }
 
-// neighbourClocks is what the neighbours last said. It outlasts their links, since it goes by the monotonic clock.
-type neighbourClocks struct {
-	wallClock
-	outvote bool // they are enough to overrule this machine
+// otherClocks is what other machines last said, as in a reading. It outlasts their links, since it goes by the monotonic clock.
+type otherClocks struct {
+	count int
+	// Half of them have reached byHalf. Half and two, or the only one, may have reached byTwo. None has passed highest.
+	byHalf, byTwo, highest time.Duration
 }
 
-func (g *Gossip) noteClocks(newest wallClock) {
-	heard := neighbourClocks{wallClock: newest}
-	if negated, ok := g.agreedClock(func(c wallClock) time.Duration { return -c.most }); ok {
-		heard = neighbourClocks{wallClock{min(g.floor, -negated), max(g.floor, -negated), true}, true}
-	}
+func (g *Gossip) noteClocks(machines *says) {
 	g.clocksMu.Lock()
 	defer g.clocksMu.Unlock()
-	g.clocks = heard
+	if g.startedAt == 0 {
+		g.startedAt = sinceEpoch(g.now.Wall) - g.now.Mono
+	}
+	if n := len(machines.least); n > 0 {
+		g.clocks = otherClocks{n, machines.least[n/2], machines.most[max(min(n/2, n-2), 0)], machines.most[n-1]}
+	}
 }
 
 // Today returns the time of day. It does not wait for other work of the Gossip.
 func (g *Gossip) Today(now clock.Instant) Today {
 	g.clocksMu.Lock()
-	heard := g.clocks
+	others, startedAt := g.clocks, g.startedAt
 	g.clocksMu.Unlock()
-	own := record.Time(now.Wall)
-	least, most := record.Time((heard.least + now.Mono).Microseconds()), record.Time((heard.most + now.Mono).Microseconds())
-	switch slack := record.Time(dateSlack.Microseconds()); {
-	case !heard.known:
-		return Unconfirmed(now)
-	case least-slack <= own && own <= most+slack:
-		return Today{own, own, true}
-	case heard.outvote:
-		return Today{least, most, true}
-	default:
-		return Today{min(own, least), max(own, most), true}
+	at := func(reading time.Duration) record.Time { return record.Time((reading + now.Mono).Microseconds()) }
+	today := Unconfirmed(now)
+	if today.Confirmed = others.count > 0; !today.Confirmed {
+		today.Steady = at(startedAt)
+		return today
 	}
+	today.Earliest, today.Latest = min(today.Earliest, at(others.byHalf+dateSlack)), max(today.Latest, at(others.byTwo-dateSlack))
+	if others.count > 1 {
+		today.Latest = min(today.Latest, at(others.highest+dateSlack))
+	}
+	return today
 }

@@ -1,0 +1,37 @@
+package roster
+
+import (
+	"net"
+
+	"tidewater/internal/base/wire"
+)
+
+// Clock numbers a clock that some members' nodes share.
+type Clock int
+
+// OwnClock is that of the machine which asks.
+const OwnClock Clock = 0
+
+// Clocks returns, by NodeID, the clock of each member's node. Nodes share one if their addresses have the same host, and so do all
+// that have no address. If that leaves none but self's, the addresses tell nothing, and each node has its own.
+func (r *Roster) Clocks(self wire.MachineID) []Clock {
+	hostOf := func(addr string) string {
+		host, _, _ := net.SplitHostPort(addr)
+		return host
+	}
+	own, _ := r.Machine(self)
+	clocks, byHost := make([]Clock, r.Slots()), map[string]Clock{hostOf(own.Addr()): OwnClock}
+	for i := range r.Members {
+		host := hostOf(r.Members[i].Addr())
+		if _, known := byHost[host]; !known {
+			byHost[host] = Clock(len(byHost))
+		}
+		clocks[r.Members[i].ID] = byHost[host]
+	}
+	for i := 0; len(byHost) == 1 && i < len(r.Members); i++ {
+		if id := r.Members[i].ID; id.FirstMachine() != self {
+			clocks[id] = Clock(i + 1)
+		}
+	}
+	return clocks
+}

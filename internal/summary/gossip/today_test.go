@@ -1,0 +1,45 @@
+package gossip
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/model/record"
+)
+
+// sharing founds an alliance whose first members run on one machine.
+func sharing(t *testing.T, shared, size int) *network {
+	addrs := make([]string, size)
+	for i := range addrs {
+		addrs[i] = fmt.Sprintf("m%d.invalid:%d", max(i, shared-1), 7000+i)
+	}
+	n := newNetwork(t, 1, 1)
+	n.alliance, n.nodes = rostertest.NewAt(addrs, 1), nil
+	for range size {
+		n.add()
+	}
+	return n
+}
+
+func TestMembersOnOneMachineDoNotConfirmItsClock(t *testing.T) {
+	for shared, size := range map[int]int{2: 3, 3: 5, 15: 16} {
+		n := sharing(t, shared, size)
+		for _, a := range n.nodes[:shared] {
+			a.skew = time.Hour
+			a.start()
+		}
+		n.throughout(5*time.Second, "the time is unconfirmed", func() bool { return !n.nodes[0].Today(n.nodes[0].clock()).Confirmed })
+		for _, a := range n.nodes[shared:] {
+			a.start()
+		}
+		n.run(5 * time.Second)
+		now := record.Time(epoch + n.now.Microseconds())
+		for _, a := range n.nodes {
+			if today := a.Today(a.clock()); !today.Confirmed || today.Earliest > now+1e6 || today.Earliest < now-1e6 || today.Latest < now {
+				t.Errorf("with %d of %d on one machine, member %d has %+v at %v", shared, size, a.id, today, now)
+			}
+		}
+	}
+}
