@@ -23,6 +23,7 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | Either machine makes changes | Only the node makes and signs setups. The mirror can only finish one, and the first machine cannot be dropped |
 | A tail is a signed manifest | It is signed by itself, and its chain covers one epoch. Logs are matched by their runs |
 | Rule 9's polls | A leader reads past its pending entries in the first 1.5 s of a lease, and whoever adopts its log waits that out. It costs no message |
+| Rule 1 | The first machine's quorums are [wider](bugs/clone-beside-a-liar.md): three of four append and give a holder's lease, and four of five append and claim. The model has the narrower ones |
 | Rule 4 | A machine may take part of a tail, within the leader's epoch and setups |
 | Rule 21 | The mirror takes over only for a write, an entry in doubt, or an archive that planners cannot judge, after 1.5 s of quiet. The node has odd epochs and the mirror even ones, and the mirror yields |
 | Rule 22 | The lead does not go back to a node that [keeps relapsing](bugs/half-dead-machine.md) |

@@ -7,10 +7,12 @@ const MaxWitnesses = 6
 const MinWitnesses = 2
 
 // Every read quorum shares a witness with every write quorum and every other read quorum.
-// Among six it shares two, so one of them may lie. The owner never counts.
+// From four witnesses on it shares two with a write quorum, so one of them may lie. The owner never counts.
 var (
-	writeQuorums = [MaxWitnesses + 1]int{1, 1, 1, 2, 2, 3, 4}
+	writeQuorums = [MaxWitnesses + 1]int{1, 1, 1, 2, 3, 4, 4}
 	readQuorums  = [MaxWitnesses + 1]int{1, 1, 2, 2, 3, 3, 4}
+	leaseQuorums = [MaxWitnesses + 1]int{1, 1, 1, 2, 3, 3, 3}
+	leastHolders = [MaxWitnesses + 1]int{1, 1, 1, 2, 2, 3, 4}
 )
 
 // WriteQuorum returns how many of so many witnesses store a pledge or an addendum before their owner relies on it.
@@ -18,3 +20,14 @@ func WriteQuorum(witnesses int) int { return writeQuorums[witnesses] }
 
 // ReadQuorum returns how many of so many witnesses must be heard to learn all that a write quorum has stored.
 func ReadQuorum(witnesses int) int { return readQuorums[witnesses] }
+
+// LeaseQuorum returns how many of so many witnesses give a node its lease. They share one with every ClaimQuorum, and among
+// four or five they share two. Among six that would spread each outage; see journal/bugs/clone-beside-a-liar.md.
+func LeaseQuorum(witnesses int) int { return leaseQuorums[witnesses] }
+
+// ClaimQuorum returns how many of so many witnesses hold a process's claim before it waits out the lease of another.
+func ClaimQuorum(witnesses int) int { return max(ReadQuorum(witnesses), WriteQuorum(witnesses)) }
+
+// LeastHolders returns the fewest of so many witnesses on which an acknowledged write can rest. It is the write quorum of
+// release 0.4.0, whose writes outlast an upgrade.
+func LeastHolders(witnesses int) int { return leastHolders[witnesses] }

@@ -20,18 +20,19 @@ const (
 // quorum is rule 1: how many of some witnesses a machine needs, and whether only votes count. The first machine needs fewer,
 // since its own folder holds every entry that so few have stored. The second makes up for that folder.
 func quorum(first bool, why purpose, witnesses int) (need int, votesOnly bool) {
-	write, read := pledge.WriteQuorum(witnesses), pledge.ReadQuorum(witnesses)
 	switch {
 	case !first && why <= toAppend:
-		return write + 1, true
+		return pledge.LeastHolders(witnesses) + 1, true
 	case !first:
-		return read, true
+		return pledge.ReadQuorum(witnesses), true
+	case why == toClaim:
+		return pledge.ClaimQuorum(witnesses), false
 	case why == toAppend:
-		return write, true
+		return pledge.WriteQuorum(witnesses), true
 	case why == toHold:
-		return witnesses - read + 1, true
+		return pledge.LeaseQuorum(witnesses), true
 	}
-	return read, false
+	return pledge.ReadQuorum(witnesses), false
 }
 
 // quorumIn is this machine's quorum in a setup. If that is thin, the one witness that holds the second machine's last write may

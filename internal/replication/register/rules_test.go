@@ -44,7 +44,7 @@ func (h *host) leased() bool { return h.Status().Leased(h.world.clock()) }
 
 func TestHowManyWitnessesEachMachineNeeds(t *testing.T) {
 	type needs struct{ firstReads, firstWrites, secondReads, secondWrites int }
-	for n, want := range []needs{1: {1, 1, 1, 2}, {1, 1, 2, 2}, {2, 2, 2, 3}, {2, 2, 3, 3}, {3, 3, 3, 4}, {3, 4, 4, 5}} {
+	for n, want := range []needs{1: {1, 1, 1, 2}, {1, 1, 2, 2}, {2, 2, 2, 3}, {3, 3, 3, 3}, {3, 4, 3, 4}, {3, 4, 4, 5}} {
 		for up := 0; n > 0 && up <= n; up++ {
 			for machine, need := range [][2]int{{want.firstReads, want.firstWrites}, {want.secondReads, want.secondWrites}} {
 				t.Run(fmt.Sprintf("machine %d with %d of %d", machine, up, n), func(t *testing.T) {
@@ -189,17 +189,16 @@ func TestAProcessThatDropsAnEntryGivesUpItsLease(t *testing.T) {
 	w.must("no lease", !b.leased())
 }
 
-// Among four witnesses, two give a leader its lease, and the other two can take its clone's appends.
+// Of two witnesses, one gives a leader its lease, and the other can take its clone's appends.
 func TestACloneWaitsForAnOriginalThatOnlyItsPromisesMeet(t *testing.T) {
-	w, a, b := calm(t, 4, 0)
+	w, a, b := calm(t, 2, 0)
 	v := w.witnesses
 	b.Machine = nil
-	w.isolate(a, v[2:]...)
+	w.isolate(a, v[1])
 	w.run(20 * time.Second)
 	clone := w.addHost(0, a.durable)
-	w.isolate(clone, v[0])
 	w.must("promises", w.until(time.Second, func() bool { return clone.elected(w.clock()) }))
-	w.isolate(clone, v[1])
+	w.isolate(clone, v[0])
 	w.isolate(a, v...)
 	a.search(searchTime)
 	w.must("a search, and a write", len(w.searches) == 1 && clone.writes(5*time.Second))

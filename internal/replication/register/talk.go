@@ -139,6 +139,8 @@ func (m *Machine) askNearest(now clock.Instant, s *Setup) {
 	why := toRead
 	if m.state.Leads() {
 		why = toHold
+	} else if m.first { // it claims as soon as it can
+		why = toClaim
 	}
 	need, _ := quorum(m.first, why, len(s.Witnesses))
 	var buf [pledge.MaxWitnesses]*peer

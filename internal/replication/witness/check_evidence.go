@@ -109,7 +109,7 @@ func (w *Witness) keptWriteHolder(witnesses []wire.NodeID) bool {
 			removed++
 		}
 	}
-	return removed < pledge.WriteQuorum(len(witnesses))
+	return removed < pledge.LeastHolders(len(witnesses))
 }
 
 // forgot reports whether a header was signed after everything that the folder remembers, in its data or in its mark.

@@ -44,6 +44,8 @@ type lessee struct {
 	nextRenewal time.Duration
 	// takingOver is set while a predecessor may still be answering.
 	takingOver bool
+	// shutOut says that so many witnesses hold this process's claim that the predecessor gets no new lease.
+	shutOut bool
 	// hadLease says that the predecessor may have had a lease, whatever this process's settings are.
 	hadLease     bool
 	remembered   uint64        // the last incarnation that the mark knew at this start
@@ -111,7 +113,8 @@ func (w *Witness) stepLease(now clock.Instant) {
 		return
 	}
 	witnessed := len(w.witnessing()) > 0
-	if w.takingOver && w.takeoverEnds == 0 {
+	if w.takingOver && (w.takeoverEnds == 0 || !w.shutOut) {
+		w.shutOut = w.vouched || w.quorum(pledge.ClaimQuorum, w.state.Own.p.Witnesses, func(c *contact) bool { return c.claimed })
 		w.takeoverEnds, w.hadLease = now.Mono+takeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
 	}
 	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {
@@ -187,7 +190,7 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int)
 		return from, 0
 	}
 	slices.Sort(ages)
-	enough := min(max(len(witnesses)-w.departed(witnesses)-pledge.ReadQuorum(len(witnesses)), 0)+1, len(ages))
+	enough := min(max(pledge.LeaseQuorum(len(witnesses))-w.departed(witnesses), 1), len(ages))
 	return now.Add(-ages[enough-1]), enough
 }
 

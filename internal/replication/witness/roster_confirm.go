@@ -100,7 +100,7 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 func (w *Witness) canvassing() bool {
 	return w.self().Contested && w.state.Own.p.Number == 0 ||
 		!w.jointly(func(witnesses []wire.NodeID) bool {
-			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.WriteQuorum(len(witnesses))
+			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.LeastHolders(len(witnesses))
 		})
 }
 

@@ -81,6 +81,9 @@ func TestQuorumsMeet(t *testing.T) {
 		if write+read-n < shared || 2*read-n < shared || read > n {
 			t.Errorf("%d witnesses have quorums of %d and %d", n, write, read)
 		}
+		if lease := pledge.LeaseQuorum(n); n >= 4 && write+read-n < 2 || pledge.LeastHolders(n)+read <= n || lease+read <= n || lease > write {
+			t.Errorf("%d witnesses have quorums of %d and %d, and %d for a lease", n, write, read, lease)
+		}
 	}
 }
 

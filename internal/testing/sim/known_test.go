@@ -25,7 +25,7 @@ func TestKnownIssues(t *testing.T) {
 			"write n3: acknowledged\nsearch n0: complete, 0 eligible",
 		},
 		"a liar behind a write that a witness missed": {
-			"found size=5; lie n1 / n0; advance by=3s; mute n0; cut n0 / n3 n4; write n0 id=a text=erosion; kill n0 n2; advance by=50s; search n3 text=erosion",
+			"found size=4; lie n1 / n0; advance by=3s; mute n0; cut n0 / n3; write n0 id=a text=erosion; kill n0; mute n2; advance by=50s; search n3 text=erosion of=a0000",
 			"complete, 0 eligible",
 		},
 		"a refused write that turns up after a restore": {

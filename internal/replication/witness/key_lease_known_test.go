@@ -1,0 +1,27 @@
+package witness
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// It is expected to fail; see journal/bugs/clone-beside-a-liar.md.
+func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
+	net := newNet(t, 4)
+	original := net.nodes[0]
+	clone := &testNode{net: net, setting: original.setting, home: original.home.Clone(), data: original.data.Clone()}
+	clone.open()
+	clone.owner, clone.wardship.nonce = original.owner, original.wardship.nonce
+	clone.contacts = slices.Clone(clone.contacts)
+	for i, c := range clone.contacts {
+		clone.contacts[i] = new(*c)
+	}
+	net.nodes[0] = clone
+	net.run(ownLease)
+	net.nodes[0] = original
+	net.run(time.Second)
+	if original.insist("later", 0, 0); clone.Reads(net.now) != nil {
+		t.Fatalf("the clone does not answer without the write, so docs/known-issues.md should not say that it does: %v", clone.Reads(net.now))
+	}
+}

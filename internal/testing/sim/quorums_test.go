@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// wantOutcomes plays each story, whose output must have what it wants.
+func wantOutcomes(t *testing.T, stories map[string]struct{ story, want string }) {
+	t.Parallel()
+	for name, c := range stories {
+		t.Run(name, func(t *testing.T) {
+			if s := tell(t, c.story); s.Err() != nil || !strings.Contains(s.out.String(), c.want) {
+				t.Fatalf("want %q in:\n%s%v", c.want, &s.out, s.Err())
+			}
+		})
+	}
+}
+
+func TestFourOrFiveWitnessesBearALiar(t *testing.T) {
+	const liar = "; lie n1 / n0; advance by=3s; mute n0; "
+	wantOutcomes(t, map[string]struct{ story, want string }{
+		"no write rests on a liar and one more of four": {"found size=5" + liar + "cut n0 / n3 n4; write n0 id=a text=erosion", "too few"},
+		"no write rests on a liar and two more of five": {"found size=6" + liar + "cut n0 / n4 n5; write n0 id=a text=erosion", "too few"},
+		"a write that one of four missed is not hidden": {
+			"found size=5" + liar + "cut n0 / n4; write n0 id=a text=erosion; kill n0; mute n2; advance by=50s; search n4 text=erosion of=a0000",
+			"write n0: acknowledged\nsearch n4: partial",
+		},
+		"a write that one of five missed is not hidden": {
+			"found size=6" + liar + "cut n0 / n5; write n0 id=a text=erosion; kill n0; mute n2 n3; advance by=50s; search n5 text=erosion of=a0000",
+			"write n0: acknowledged\nsearch n5: partial",
+		},
+		"two of four give no lease": {"found size=5; cut n0 / n3 n4; advance by=11s; search n0 text=survey of=a0000", "n0 recovering"},
+		"the wait for an original begins once four of five hold the claim": {
+			"found size=6; crash n0; cut n0 / n4 n5; start n0; advance by=60s; heal; advance by=19s; status n0; advance by=15s; status n0",
+			"answers=true writes=false\nstatus n0: answers=true writes=true",
+		},
+	})
+}
