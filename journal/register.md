@@ -20,7 +20,7 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | One machine has claims, setups and a holder's lease in the register | Those of its member's key serve. It has only the register's rounds |
 | Rule 19's change-over, and the marker | A pledge that is `Paired` turns the register on, once a write quorum have its header. So every later start knows to ask it, by machinery that was already tested |
 | Dropping the second machine is a change | It is a *final* setup, which closes the register. So are the pledge `anything`, a reset, `accept-loss` and a witness of 0.3.0 |
-| Either machine makes changes | Only the node makes and signs setups. The mirror can only finish one, and the first machine cannot be dropped |
+| Either machine makes changes | The node makes and signs setups. The mirror can finish one, or [replace its witnesses](bugs/mirror-replaced-no-witness.md), and the first machine cannot be dropped |
 | A tail is a signed manifest | It is signed by itself, and its chain covers one epoch. Logs are matched by their runs |
 | Rule 9's polls | A leader reads past its pending entries in the first 1.5 s of a lease, and whoever adopts its log waits that out. It costs no message |
 | Rule 1 | The first machine's quorums are [wider](bugs/clone-beside-a-liar.md): three of four append and give a holder's lease, and four of five append and claim. The model has the narrower ones |

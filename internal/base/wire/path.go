@@ -86,10 +86,12 @@ const (
 	OffersTiers                             // keeps tiers, and proves from them
 	OffersPackedOutlines                    // reads an ask whose outline is packed
 	OffersPlanning                          // if it is a mirror, runs the searches that its node hands over
+
+	OffersSubstitutes Offers = 1 << 12 // reads a register's setup in which the mirror has replaced a witness
 )
 
 // Offered is what every machine of this build offers above the link, which adds its own.
-const Offered Offers = OffersRegister | OffersTiers | OffersPackedOutlines | OffersPlanning
+const Offered Offers = OffersRegister | OffersTiers | OffersPackedOutlines | OffersPlanning | OffersSubstitutes
 
 // Has reports whether o includes all of wanted.
 func (o Offers) Has(wanted Offers) bool { return o&wanted == wanted }

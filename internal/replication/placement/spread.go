@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"net"
 	"slices"
 	"time"
 
@@ -57,11 +56,7 @@ type place struct {
 }
 
 func (pl *Placer) placeOf(v *view.State, r *roster.Roster, id wire.NodeID) place {
-	p := place{id: id, site: siteOf(v, id), grade: pl.Net.Path(id.FirstMachine()).Grade()}
-	if m, ok := r.ByID(id); ok {
-		p.machine, _, _ = net.SplitHostPort(m.Addr())
-	}
-	return p
+	return place{id: id, machine: machineOf(r, id), site: siteOf(v, id), grade: pl.Net.Path(id.FirstMachine()).Grade()}
 }
 
 // overlap returns the cost of adding p to the witnesses chosen so far. A third witness on one machine or in one site

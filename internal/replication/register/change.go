@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -18,7 +19,7 @@ const (
 )
 
 func (m *Machine) nextStep(now clock.Instant) step {
-	t, want := &m.terms, &m.mandate.Want
+	t, want := &m.terms, m.want()
 	switch newest := t.newest(); {
 	case newest.Final || m.state != Leading && m.state != Settling:
 	case m.first && (m.state == Leading && (want.Final || want.Second != newest.Second) || slices.ContainsFunc(m.inForce(), m.orphaned)):
@@ -26,18 +27,26 @@ func (m *Machine) nextStep(now clock.Instant) step {
 	case m.state == Settling:
 	case t.Ended == 0 && m.shown >= t.Changed:
 		return endChange
-	case !m.first || !t.ended(m.shown) || !m.wantsChange():
+	case !t.ended(m.shown) || !m.wantsChange():
+	case !m.first && !m.substitutesReady(now):
 	case m.agree([]*Setup{want}, toAppend, func(p *peer) (bool, Standing) { return p.receipt.fresh(now), Voting }) && m.leasedIn(now, want):
 		return beginChange // the new witnesses hold the log already, so neither a write nor the lease waits for them
 	}
 	return stay
 }
 
-// wantsChange reports whether the mandate wants another setup. A merged fork can give a pledge's IDs to other members.
+// want returns the setup that the machine is to bring about if it leads.
+func (m *Machine) want() *Setup { return cmp.Or(m.reign.substitution.next, &m.mandate.Want) }
+
+// wantsChange reports whether that is another than the log's. A merged fork can give a pledge's IDs to other members.
 func (m *Machine) wantsChange() bool {
+	if !m.first {
+		return m.reign.substitution.next != nil
+	}
 	newest, want := m.terms.newest(), &m.mandate.Want
 	joins := func(key Key) bool { return m.witness(key) != nil && !slices.Contains(newest.Witnesses, key) }
-	return want.Number > newest.Number || want.Number == newest.Number && (want.DeletesOnly != newest.DeletesOnly || slices.ContainsFunc(want.Witnesses, joins))
+	return want.Number > newest.Number || want.Number == newest.Number &&
+		(newest.base != nil || !newest.yields || want.DeletesOnly != newest.DeletesOnly || slices.ContainsFunc(want.Witnesses, joins))
 }
 
 // changeTerms appends an entry that changes the setups, if one is due. Only Logging calls it.
@@ -54,7 +63,7 @@ func (m *Machine) changeTerms() error {
 	next, e, step := m.note, m.setupEntry(), m.nextStep(m.cfg.Clock())
 	switch step {
 	case beginChange:
-		s := m.mandate.Want
+		s := *m.want()
 		s.Origin = m.terms.origin()
 		next.terms = Terms{Setups: []*Setup{m.terms.newest(), m.signSetup(s)}, Changed: e.Seq, Paired: m.terms.Paired}
 	case endChange:

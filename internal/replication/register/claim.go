@@ -33,7 +33,7 @@ func (m *Machine) considerClaim(now clock.Instant) {
 		m.enter(now, Following)
 	}
 	able := m.mandate.MayLead && reachable && (level || m.state == Behind && m.givesUp()) && (m.open() || m.best != &noTail || m.mandate.MayBegin)
-	if !able || m.holdsBack(now) || m.hearsLeader(now) && !m.agree(judged, toAppend, answering) {
+	if !able || m.holdsBack(now) || m.hearsLeader(now) && !m.agree(m.toWrite(judged), toAppend, answering) {
 		m.ableSince = never
 		return
 	}
@@ -210,12 +210,14 @@ func (m *Machine) remade(setups []*Setup, origin Origin, final bool) Terms {
 		if s.Origin, s.Witnesses, s.Final = origin, was.Witnesses, final; was.Number < m.mandate.LeastNumber || was.Number > s.Number {
 			s.Number = was.Number
 		}
+		s.pledged = was.pledged
 		t.Setups = append(t.Setups, m.signSetup(s))
 	}
 	return t
 }
 
 func (m *Machine) signSetup(s Setup) *Setup {
+	s.yields = true
 	s.signed = m.cfg.Archive.sign(m.cfg.Key, signsSetup, s.fields())
 	return &s
 }

@@ -37,7 +37,8 @@ type reign struct {
 	usual                 time.Duration // how long a round takes, smoothed
 	refreshAt, yieldAfter time.Duration
 	// transitTo is when the long Appends of rounds that waited have had their time, or zero.
-	transitTo time.Duration
+	transitTo    time.Duration
+	substitution substitution
 	// proven is as in a Status.
 	proven clock.Instant
 
@@ -90,7 +91,7 @@ func (m *Machine) lead(now clock.Instant) {
 		r.notice = m.describe(t.Seq, t.Terms).unsigned()
 	}
 	m.endTickets(now)
-	if m.nextStep(now) != stay {
+	if m.seekSubstitute(now); m.nextStep(now) != stay {
 		m.cfg.Wake(Logging)
 	}
 	switch {

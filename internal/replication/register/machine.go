@@ -299,7 +299,7 @@ func (m *Machine) meet() {
 	for _, p := range m.witnesses {
 		p.former = true
 	}
-	for _, s := range slices.Concat(m.inForce(), m.judged(), []*Setup{&m.mandate.Want, {Witnesses: m.sole.Witnesses}}) {
+	for _, s := range slices.Concat(m.inForce(), m.judged(), []*Setup{m.want(), {Witnesses: m.sole.Witnesses}}) {
 		for _, key := range s.Witnesses {
 			if p := m.witness(key); p != nil {
 				p.former = false

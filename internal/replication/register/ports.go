@@ -51,6 +51,8 @@ type Witnesses interface {
 	// Send sends a request, which it may change and does not keep. It adds the last manifest to an Append.
 	Send(to Key, m *Message)
 	Path(to Key) wire.Path
+	// Spares returns members that could join some witnesses of an archive, best first.
+	Spares(archive Key, kept []Key) []Key
 	// Cover signs a manifest that covers the whole log, and names a setup, as the leader of an epoch. A Sole machine has no setup to name.
 	Cover(now clock.Instant, epoch uint64, s *Setup) error
 	// Outdated reports whether the witnesses should have a newer manifest, although there has been no write.

@@ -14,7 +14,7 @@ type Origin struct {
 	Epoch, Seq, Era uint64
 }
 
-// Setup says who serves an archive. Only the first machine makes one. It is immutable once it is signed.
+// Setup says who serves an archive. The first machine makes one, and the second can only replace its witnesses. It is immutable once it is signed.
 type Setup struct {
 	Origin
 	// Number is that of the member's pledge which has these witnesses.
@@ -23,8 +23,14 @@ type Setup struct {
 	// DeletesOnly says that the archive is sealed.
 	DeletesOnly bool
 	// Final closes the register. The second machine may neither lead nor read under it.
-	Final  bool
-	signed []byte
+	Final bool
+	// yields says that the first machine reads a setup with substitutes, which release 0.4.0 does not.
+	yields bool
+	// base is nil, unless the second machine has put substitutes in the place of some of its witnesses.
+	base *Setup
+	// pledged is nil, or the witnesses of the pledge if some of these are substitutes. It is not encoded.
+	pledged []Key
+	signed  []byte
 }
 
 const (
@@ -36,13 +42,18 @@ const (
 	setupEra         = 6*wire.Field | wire.Number | wire.Required
 	setupDeletesOnly = 7*wire.Field | wire.Number | wire.Required
 	setupFinal       = 8*wire.Field | wire.Number | wire.Required
+	setupYields      = 9*wire.Field | wire.Number
+	setupBase        = 10*wire.Field | wire.Blob | wire.Required // comes first, and only witnesses follow
 )
 
 func (s *Setup) fields() []byte {
+	if s.base != nil {
+		return appendKeys(wire.AppendBlob(nil, setupBase, s.base.signed), setupWitness, s.Witnesses)
+	}
 	b := wire.AppendBlob(wire.AppendUint(nil, setupNumber, s.Number), setupSecond, s.Second[:])
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, setupEpoch, s.Epoch), setupSeq, s.Seq), setupEra, s.Era)
 	b = wire.AppendFlag(wire.AppendFlag(b, setupDeletesOnly, s.DeletesOnly), setupFinal, s.Final)
-	return appendKeys(b, setupWitness, s.Witnesses)
+	return appendKeys(wire.AppendFlag(b, setupYields, s.yields), setupWitness, s.Witnesses)
 }
 
 func appendKeys(b []byte, tag wire.Tag, keys []Key) []byte {
@@ -82,6 +93,8 @@ func parseSetup(signed []byte) (*Setup, error) {
 			s.DeletesOnly = f.Flag()
 		case setupFinal:
 			s.Final = f.Flag()
+		case setupYields:
+			s.yields = f.Flag()
 		default:
 			f.Unknown()
 		}
@@ -118,7 +131,7 @@ func (t *Terms) append(b []byte) []byte {
 func (t *Terms) read(f *wire.Fields) {
 	switch f.Tag {
 	case termsSetup:
-		s, err := parseSetup(f.Blob())
+		s, err := parseSubstituted(f.Blob())
 		if f.Check(err); len(t.Setups) == 2 {
 			f.Fail()
 		}

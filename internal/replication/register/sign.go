@@ -103,5 +103,12 @@ func (a *Archive) madeTail(t *Tail) bool {
 }
 
 func (a *Archive) madeTerms(t *Terms) bool {
-	return !slices.ContainsFunc(t.Setups, func(s *Setup) bool { return !a.signedBy(a.First, signsSetup, s.signed) })
+	return !slices.ContainsFunc(t.Setups, func(s *Setup) bool { return !a.madeSetup(s) })
+}
+
+func (a *Archive) madeSetup(s *Setup) bool {
+	if s.base != nil {
+		return a.madeSetup(s.base) && a.signedBy(s.Second, signsSetup, s.signed)
+	}
+	return a.signedBy(a.First, signsSetup, s.signed)
 }

@@ -108,7 +108,7 @@ func (m *Machine) renew(now clock.Instant) {
 		}
 	case now.Mono >= m.renewedAt+renewEvery:
 		m.renewedAt = now.Mono
-		for _, s := range m.inForce() {
+		for _, s := range m.toWrite(m.inForce()) {
 			m.askNearest(now, s)
 		}
 	}

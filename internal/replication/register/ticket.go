@@ -44,7 +44,7 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 		return ErrRetired
 	case m.state == Following && m.hearsLeader(now):
 		return ErrFollowing
-	case m.state != Leading || m.mandate.Want.Final:
+	case m.state != Leading || m.mandate.Want.Final || m.first && m.terms.newest().base != nil:
 		if m.wantedAt = now.Mono; m.state == Following {
 			m.cfg.Wake(Talking)
 		}

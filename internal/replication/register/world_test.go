@@ -32,6 +32,7 @@ type world struct {
 	before, want Setup
 	linked       [2]*host // the ends of the link, if there is one
 	removed      []Key
+	unoffered    wire.Offers
 	leastNumber  uint64
 	session      int
 	cut          map[[2]any]bool // from one host or witness to another
@@ -355,7 +356,9 @@ func (h *host) Show(seq uint64) error {
 	return nil
 }
 
-func (h *host) Path(Key) wire.Path                        { return wire.Path{State: wire.Up} }
+func (h *host) Path(Key) wire.Path {
+	return wire.Path{State: wire.Up, Offers: wire.Offered &^ h.world.unoffered}
+}
 func (h *host) Cover(clock.Instant, uint64, *Setup) error { return nil }
 func (h *host) Outdated(clock.Instant) bool               { return false }
 func (h *host) Resign()                                   {}

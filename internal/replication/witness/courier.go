@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/summary/manifest"
 )
@@ -78,7 +79,7 @@ func (c *Courier) Cover(now clock.Instant, epoch uint64, s *register.Setup) (err
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if starts := c.own == nil; c.setup != s {
-		c.own, c.setup = pairedPledge(s.Number, idsOf(c.roster(), s.Witnesses), s.Second[:]), s
+		c.own, c.setup = pairedPledge(s.Number, idsOf(c.roster(), s.Named()), s.Second[:]), s
 		if c.showLocked(); starts {
 			c.epoch = epoch
 			c.Start(epoch)
@@ -181,6 +182,16 @@ func (c *Courier) Path(to register.Key) wire.Path {
 		return c.net.Path(witness.ID.FirstMachine())
 	}
 	return wire.Path{State: wire.Down}
+}
+
+// Spares is as for register.Witnesses.
+func (c *Courier) Spares(archive register.Key, kept []register.Key) []register.Key {
+	r := c.roster()
+	owner, member := r.ByKey(archive[:])
+	if !member {
+		return nil
+	}
+	return keysOf(r, placement.Spares(r, owner.ID, idsOf(r, kept)))
 }
 
 // Deliver hands a witness's Report to the machine that asked for it.

@@ -74,11 +74,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=45s; search n0 text=survey of=a0006 strict",
 			"refused, 1 eligible, 1 asked, n6 unreachable",
 		},
-		"a witness that is lost while the mirror leads, and is replaced only once the node is back": {
-			"found size=12 mirrors=1; kill n0; advance by=20s; kill n2; advance by=4m; write m0 id=a text=erosion; advance by=20s; pledge n0 / n0.x0 held; " +
-				"start n0; advance by=4m; pledge n0 / n0.x0 held",
-			"acknowledged\npledge n0: manifest, witnesses [2 3 4 6 8 9]\npledge n0: manifest, witnesses [1 3 4 6 8 9]",
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t, c.story)

@@ -37,3 +37,24 @@ func TestFourOrFiveWitnessesBearALiar(t *testing.T) {
 		},
 	})
 }
+
+func TestAMirrorThatLeadsReplacesWitnesses(t *testing.T) {
+	const lost = "found size=12 mirrors=1; kill n0; advance by=20s; write m0 id=a text=survey; kill n0.w0; advance by=2m; kill n0.w1; advance by=5s; " +
+		"write m0 id=b text=erosion; "
+	const written = "acknowledged\nwrite n0: acknowledged\n"
+	wantOutcomes(t, map[string]struct{ story, want string }{
+		"and writes with two of the first six gone": {lost + "advance by=40s; search n0.x0 text=erosion of=a0000", written + "search n1: complete, 1 eligible, 1 asked; found [n0/b]"},
+		"and is judged by the four that remain": {
+			lost + "advance by=2m; kill m0; advance by=50s; search n0.x0 text=dredging of=a0000; search n0.x0 text=erosion of=a0000",
+			written + "search n1: complete, 0 eligible, 0 asked; found []\nsearch n1: partial",
+		},
+		"and its node goes on without it": {
+			lost + "advance by=2m; kill m0; start n0; ready n0; write n0 id=c text=erosion; advance by=3m; search n0.x0 text=erosion of=a0000; kill n0.w2 n0.w3; write n0 id=d text=survey",
+			"found [n0/c n0/b]\nwrite n0: acknowledged",
+		},
+		"and its node drops it": {
+			lost + "kill m0; unmirror n0; start n0; ready n0; advance by=20s; write n0 id=c text=erosion; search n0 text=erosion of=a0000",
+			"found [n0/c n0/b]",
+		},
+	})
+}
