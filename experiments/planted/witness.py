@@ -6,7 +6,7 @@ TESTS = (Tests("replication/witness"), STORIES)
 FAULTS = [
     Fault("No write waits for its witnesses", "replication/register/sole.go", "\tif m.sole.Duty != Witnessed {\n\t\treturn nil", "\tif true {\n\t\treturn nil"),
     Fault("A write rides on a round that began before it", "replication/register/sole.go", "m.state == Serving)\n\treturn t", "m.state == Serving)\n\tt.after = min(t.after, m.reign.waitingAt-1)\n\treturn t"),
-    Fault("One witness is a write quorum", "replication/register/quorum.go", "\t\treturn write, true", "\t\treturn 1, true"),
+    Fault("One witness is a write quorum", "replication/register/quorum.go", "\t\treturn pledge.WriteQuorum(witnesses), true", "\t\treturn 1, true"),
     Fault("A reply counts for ever", "replication/register/round.go", "by.fresh(now) && by.asked", "by.exists() && by.asked"),
     Fault("A witness confirms before it syncs", "replication/witness/witness.go", "w.tryAddenda(now)", "w.wardship.unlogged = false"),
     Fault("A witness confirms an outdated process", "replication/witness/ward.go", "w.wardship.owe(from, m)\n\t\treturn nil", "w.wardship.owe(from, m)\n\t\treturn d"),
