@@ -30,6 +30,8 @@ type Forward struct {
 	Deleted  []string          `json:"deleted,omitempty"`
 	// Reached is the At of the last reply that acknowledged changes.
 	Reached Position `json:"reached,omitzero"`
+	// DryRun only asks which of the changes would be refused. Batch is then the last. 0.4.0 refuses such a request.
+	DryRun bool `json:"dry_run,omitzero"`
 }
 
 // Forwarded is the reply. If Last is not the request's Batch, nothing was done.

@@ -32,13 +32,17 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 		return badRequest("source must have 1 to %d bytes; nothing was written", record.MaxSourceSize)
 	case len(f.Features) > 0 && len(f.Deleted) > 0, len(f.Features)+len(f.Deleted) > query.MaxLimit, slices.Contains(f.Deleted, ""):
 		return badRequest("give either features or the ids of deleted ones, and at most %d; nothing was written", query.MaxLimit)
-	case f.Batch.Number == 0 && len(f.Features)+len(f.Deleted) > 0:
+	case f.Batch.Number == 0 && !f.DryRun && len(f.Features)+len(f.Deleted) > 0:
 		return badRequest("changes need a batch; nothing was written")
 	}
 	if err := f.readRows(); err != nil {
 		return err
 	}
-	if err := s.commitChosen(w, r, idsOf(f.rows), f.plan); err != nil {
+	written := f.rows
+	if f.DryRun {
+		written = nil
+	}
+	if err := s.commitChosen(w, r, idsOf(written), f.plan); err != nil {
 		return err
 	}
 	snap, err := s.node.Snapshot()
@@ -87,7 +91,7 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	switch f.reply.Last = last; {
 	case f.reply.Lost:
 		return nil, nil
-	case last == f.After && f.Batch.Number > last.Number && len(f.Features)+len(f.Deleted) == 0:
+	case !f.DryRun && last == f.After && f.Batch.Number > last.Number && len(f.Features)+len(f.Deleted) == 0:
 		f.reply.Last = f.Batch
 		return []store.Op{store.BatchOp(f.Source, f.Batch, last)}, nil
 	case last != f.Batch || len(f.rows) == 0:
@@ -98,7 +102,7 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 		plan = f.planDeletes
 	}
 	ops, changing, err := plan(snap)
-	if err != nil {
+	if err != nil || f.DryRun {
 		return nil, err
 	}
 	changed, err := f.node.ChangedSince(snap, begunAt, changing)

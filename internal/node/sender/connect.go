@@ -2,7 +2,6 @@ package sender
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,28 +13,6 @@ import (
 	"tidewater/internal/model/schema"
 	"tidewater/internal/model/sources"
 )
-
-// unmet stands for the receiver's name, which is not known until it answers. The state under it holds only a place that FixNow took.
-func (s *Sender) unmet() string { return fmt.Sprintf("@%.6x", sha256.Sum256([]byte(s.Receiver.Token))) }
-
-// FixNow saves the place that FromNow stands for, which needs no link. It must come before CatchUp.
-// A place that still awaits its link stays, since the command may only have been restarted.
-func (s *Sender) FixNow(ctx context.Context) error {
-	if err := s.checkOwn(ctx); err != nil {
-		return err
-	}
-	if earlier, err := loadState(s.Dir, s.unmet()); err == nil && earlier.Cursor != schema.FromStart {
-		if _, err := s.read(ctx, earlier.Cursor); !errors.Is(err, ErrLost) {
-			s.Note("An earlier --from now has had no link yet, so only the changes before that one are skipped")
-			return err
-		}
-	}
-	now, err := s.read(ctx, "")
-	if err != nil {
-		return err
-	}
-	return state{Cursor: now.Next}.save(s.Dir, s.unmet())
-}
 
 func (s *Sender) checkOwn(ctx context.Context) error {
 	if archive, err := s.Own.Archive(ctx); err != nil {
@@ -72,6 +49,10 @@ func (s *Sender) connect(ctx context.Context) error {
 // firstState returns the saved state if that agrees with the receiver's last batch, or a new one if the operator has chosen a place.
 func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) {
 	saved, unread := loadState(s.Dir, receiver)
+	others, err := s.othersUnmet()
+	if err != nil {
+		return saved, err
+	}
 	chosen, err := loadState(s.Dir, s.unmet())
 	switch {
 	case s.From == schema.FromStart: // the node may have forgotten the deletes that are noted here
@@ -79,13 +60,20 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 	case err != nil:
 		return chosen, err
 	case chosen.Cursor != schema.FromStart:
+	case saved.Cursor == schema.FromStart && len(others) > 0:
+		return saved, lost("a --from now with another token has had no link yet, and may have been meant for this archive. Given again, it skips only what that one did")
 	case unread == nil && last != saved.Batch && (last != saved.After || len(saved.Unsent) == 0):
 		s.state = saved
 		return saved, s.disagreement(last)
 	default:
 		return saved, unread
 	}
-	chosen.Batch = last
+	if s.From == schema.FromStart && saved.Cursor == schema.FromStart {
+		if err := s.supersede(others); err != nil {
+			return chosen, err
+		}
+	}
+	chosen.Batch, chosen.Superseded = last, false
 	if err := chosen.save(s.Dir, receiver); err != nil {
 		return chosen, err
 	}

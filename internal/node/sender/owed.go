@@ -18,8 +18,9 @@ func Cursors(dir vfs.FS) (map[string]string, error) {
 	cursors := map[string]string{}
 	for _, name := range names {
 		if receiver, ok := strings.CutPrefix(name, statePrefix); ok && !strings.HasSuffix(name, vfs.DraftSuffix) {
-			cursors[name] = schema.FromStart
-			if s, err := loadState(dir, receiver); err == nil {
+			if s, err := loadState(dir, receiver); err != nil {
+				cursors[name] = schema.FromStart
+			} else if !s.Superseded {
 				cursors[name] = s.Cursor
 			}
 		}

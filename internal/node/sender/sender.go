@@ -28,9 +28,6 @@ const leastBytes, mostBytes = 8 << 10, 512 << 10
 // fetchedAtOnce is how many records fit in a page of a search, however large they are.
 const fetchedAtOnce = (64 << 20) / record.MaxSize
 
-// The time between reviews doubles within these bounds, since a link may be paid for by the byte.
-const soonestReview, latestReview = 5 * time.Second, 10 * time.Minute
-
 // FromNow is the value of Sender.From that skips all changes so far.
 const FromNow = "now"
 
@@ -88,25 +85,6 @@ func (s *Sender) CatchUp(ctx context.Context) (err error) {
 		err = s.review(ctx, refused)
 	}
 	return err
-}
-
-// review offers the receiver again those of its earlier refusals that no later change has replaced.
-func (s *Sender) review(ctx context.Context, earlier []change) error {
-	wasRefused := map[[2]string]bool{}
-	for _, c := range earlier {
-		wasRefused[[2]string{c.ID, c.ETag}] = true
-	}
-	offers := slices.DeleteFunc(slices.Clone(s.state.Refused), func(c change) bool { return !wasRefused[[2]string{c.ID, c.ETag}] })
-	for batch := range slices.Chunk(offers, query.MaxLimit) {
-		if err := s.keep(s.state.withBatch(batch)); err != nil {
-			return err
-		}
-		if err := s.resume(ctx); err != nil {
-			return err
-		}
-	}
-	s.reviewed, s.reviewAfter = time.Now(), min(max(2*s.reviewAfter, soonestReview), latestReview)
-	return nil
 }
 
 func (s *Sender) disagreement(theirs sources.Batch) error {
@@ -184,18 +162,28 @@ func (s *Sender) keep(next state) error {
 
 // resume sends the rest of a batch that was cut short. A record that has changed here since is left to a later batch.
 func (s *Sender) resume(ctx context.Context) error {
+	unsent, err := s.stillCurrent(ctx, s.state.Unsent)
+	if err != nil {
+		return err
+	}
+	s.bytes = leastBytes // new changes wait for this batch, so even a short call must carry some of it
+	return s.send(ctx, unsent)
+}
+
+// stillCurrent returns, with their records, those of some changes that no later one has replaced.
+func (s *Sender) stillCurrent(ctx context.Context, changes []change) (current []change, _ error) {
 	now := map[string]change{}
-	for part := range slices.Chunk(s.state.Unsent, fetchedAtOnce) {
+	for part := range slices.Chunk(changes, fetchedAtOnce) {
 		search := s.own()
 		for _, c := range part {
 			search.IDs = append(search.IDs, c.ID)
 		}
 		page, err := s.Own.Search(ctx, search)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if err := whole(page); err != nil {
-			return err
+			return nil, err
 		}
 		for _, c := range writesOf(page) {
 			now[c.ID] = c
@@ -203,16 +191,14 @@ func (s *Sender) resume(ctx context.Context) error {
 	}
 	// A search takes a token that has been replaced for none, and leaves out hidden records. A read of changes refuses it.
 	if _, err := s.read(ctx, ""); err != nil {
-		return err
+		return nil, err
 	}
-	var unsent []change
-	for _, c := range s.state.Unsent {
+	for _, c := range changes {
 		if c.feature = now[c.ID].feature; c.ETag == now[c.ID].ETag {
-			unsent = append(unsent, c)
+			current = append(current, c)
 		}
 	}
-	s.bytes = leastBytes // new changes wait for this batch, so even a short call must carry some of it
-	return s.send(ctx, unsent)
+	return current, nil
 }
 
 // send begins the state's batch, unless it has begun, and sends what is left of it.
@@ -263,7 +249,7 @@ func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forw
 	}
 	reply, err := s.Receiver.Forward(ctx, s.receiver, req)
 	switch refusal, _ := errors.AsType[*client.Error](err); {
-	case refusal != nil && refusal.Status == http.StatusBadRequest && req.Reached.Seq != 0: // a machine of 0.4.0 may have taken over
+	case refusal != nil && refusal.Status == http.StatusBadRequest && s.tellsPosition && (req.Reached.Seq != 0 || req.DryRun): // a machine of 0.4.0 may have taken over
 		s.tellsPosition, req.Reached = false, sources.Position{}
 		return s.request(ctx, req)
 	case refusal != nil && refusal.Status == http.StatusGone:
@@ -284,9 +270,11 @@ func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forw
 
 // report counts what the receiver has taken, tells of the rest, and returns the ids that were refused.
 func (s *Sender) report(req sources.Forward, reply sources.Forwarded) (refused []string) {
-	if len(req.Features) > 0 {
+	switch {
+	case req.DryRun:
+	case len(req.Features) > 0:
 		s.Written += len(req.Features) - len(reply.Conflicts) - len(reply.Invalid) - len(reply.Overtaken) - len(reply.Left)
-	} else {
+	default:
 		s.Deleted += len(req.Deleted) - len(reply.Overtaken) - len(reply.Left)
 	}
 	refused = s.noteLeft(reply.Left, len(req.Deleted) > 0)

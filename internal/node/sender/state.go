@@ -28,6 +28,9 @@ type state struct {
 	Refused []change `json:",omitempty"`
 	// Reached is the receiver's position when it last acknowledged changes.
 	Reached sources.Position `json:",omitzero"`
+	// Superseded marks a place of FromNow that has had no link, once a place has been chosen with another token.
+	// It still serves its own token, but the node keeps no changes for its sake.
+	Superseded bool `json:",omitzero"`
 }
 
 type change struct {
@@ -44,12 +47,16 @@ func (s state) withBatch(changes []change) state {
 	if s.Unsent = changes; len(changes) == 0 {
 		return s
 	}
+	s.After, s.Batch = s.Batch, sources.Batch{Number: s.Batch.Number + 1, Name: rand.Uint64()} //nolint:gosec // not a secret
+	return s.withoutRefused(changes)
+}
+
+func (s state) withoutRefused(changes []change) state {
 	ids := map[string]bool{}
 	for _, c := range changes {
 		ids[c.ID] = true
 	}
 	s.Refused = slices.DeleteFunc(slices.Clone(s.Refused), func(c change) bool { return ids[c.ID] })
-	s.After, s.Batch = s.Batch, sources.Batch{Number: s.Batch.Number + 1, Name: rand.Uint64()} //nolint:gosec // not a secret
 	return s
 }
 

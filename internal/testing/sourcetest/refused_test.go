@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
+	"tidewater/internal/model/sources"
 	"tidewater/internal/node/sender"
 )
 
@@ -35,5 +37,34 @@ func TestRefusedRecordsHoldUpNoNewOnes(t *testing.T) {
 			})))
 		}
 		shore.holds("boat", i+1)
+	}
+}
+
+func TestARefusedRecordOutlastsAnOfferThatIsCutShort(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	shore.put(numbered(feature, 0, 1))
+	boat.put(strings.ReplaceAll(numbered(feature, 0, 1), "Tern", "Gull"))
+	boat.forward(shore, 1, "was not taken")
+	boat.forward(shore.behind(func(body string) bool { return !strings.Contains(body, "Gull") }), 1, "", "--retry-for", "0")
+	listed, err := shore.node.List(t.Context(), shore.Nodes[0].Archive, client.Selection{All: true})
+	check(t, err)
+	_, err = shore.node.Delete(t.Context(), shore.Nodes[0].Archive, []sources.Version{listed.Records[0].Version})
+	check(t, err)
+	shore.holds(boat.forward(shore, 0, "Forwarded 1 record"), 1)
+}
+
+func TestAPlaceForNowOutlastsItsToken(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	boat.put(numbered(feature, 0, 1))
+	away := shore.behind(func(string) bool { return false })
+	away.node.Token = "an-earlier-token-0123456789"
+	boat.forward(away, 1, "", "--from", "now", "--retry-for", "0")
+	boat.put(numbered(feature, 1, 3))
+	boat.forward(shore, 1, "with another token")
+	shore.holds(boat.forward(shore, 0, "An earlier --from now", "--from", "now"), 2)
+	if owed, err := sender.Cursors(vfs.OS(boat.Folder(0))); err != nil || len(owed) != 1 {
+		t.Errorf("the node keeps its changes for %v: %v", owed, err)
 	}
 }
