@@ -223,7 +223,7 @@ func (m *Mirror) Ready() error {
 		return err
 	case f == nil || !f.mesh.Introduced():
 		return errors.New("connecting to the members")
-	case !m.nodeSharesTokens() && m.partner.errands.Up():
+	case m.awaitsTokens():
 		return errors.New("waiting for the node's tokens")
 	}
 	return nil

@@ -152,7 +152,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if n.member.Leader != nil {
 		port = &n.member.Leader.Port
 	}
-	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands))
+	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands, n.noisy))
 	n.partner.entries.KeepsFirst, n.partner.errands.KeepsFirst = true, true
 	if shared, ok := n.mesh.(sharedMesh); ok {
 		n.partner.entries.Detour = detour(cfg, n.chain.Current, shared.DialCircuit)

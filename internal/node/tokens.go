@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -47,7 +48,7 @@ func digestsOf(c *config.Credentials) string {
 
 // tokenSharer returns a function that sends the node's tokens to its mirror, unless that has them. After a reload,
 // a mirror that the settings may no longer name gets an empty body instead.
-func tokenSharer(cfg *config.Config, errands *mirror.Errands) func() {
+func tokenSharer(cfg *config.Config, errands *mirror.Errands, log *slog.Logger) func() {
 	type sharing struct {
 		link   uint64
 		tokens *config.Credentials
@@ -59,8 +60,12 @@ func tokenSharer(cfg *config.Config, errands *mirror.Errands) func() {
 			return
 		}
 		var body []byte
-		if now, err := config.LoadSettings(cfg.Dir); cfg.Current() == &cfg.Credentials || err == nil && now.MirrorKey == cfg.MirrorKey {
+		switch now, err := config.LoadSettings(cfg.Dir); {
+		case cfg.Current() == &cfg.Credentials, err == nil && now.MirrorKey == cfg.MirrorKey:
 			body, _ = cbor.Marshal(tokens) // strings always encode
+		case err != nil:
+			log.Warn("the mirror gets the node's tokens only once the settings can be read", "error", err)
+			next = sharing{}
 		}
 		errands.Call(mirror.ShareTokens, func(_ []byte, err error) {
 			if err == nil {
@@ -125,6 +130,15 @@ func (m *Mirror) receiveTokens(body []byte, reply func([]byte, error)) {
 func (m *Mirror) nodeSharesTokens() bool {
 	link := m.core.Errands.Link()
 	return link != 0 && link == m.tokens.link.Load()
+}
+
+// awaitsTokens reports whether the node has yet to send its tokens: on this link, or ever. A node of 0.3.0 sends none.
+func (m *Mirror) awaitsTokens() bool {
+	if m.partner.errands.Up() {
+		return !m.nodeSharesTokens()
+	}
+	records := m.core.Store()
+	return m.clients.LacksTokens() && (m.Pairing() != nil || records != nil && records.PeerFormat() > store.ReleasedFormat)
 }
 
 // hearNode renews no lease that has run out, since a mirror that was paused reads old news first.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"log/slog"
 	"testing"
 
 	"tidewater/internal/base/vfs"
@@ -34,9 +35,46 @@ func TestNewTokensGoOnlyToAMirrorThatTheSettingsStillName(t *testing.T) {
 		must(t, cfg.Reload())
 		errands, conn := new(mirror.Errands), new(tappedConn)
 		errands.Opened(conn)
-		tokenSharer(cfg, errands)()
+		tokenSharer(cfg, errands, slog.New(slog.DiscardHandler))()
 		if bytes.Contains(conn.sent, []byte(token)) != (edit == "none") {
 			t.Errorf("%s: the mirror was sent %q", edit, conn.sent)
 		}
+	}
+}
+
+// errandsOf is a connection to the other end of a link.
+type errandsOf struct {
+	end  *mirror.Errands
+	back *errandsOf
+}
+
+func (c *errandsOf) Send(body []byte) { c.end.Received(c.back, body) }
+func (c *errandsOf) Close()           {}
+
+func TestTokensAreSharedOnceUnreadableSettingsAreMended(t *testing.T) {
+	const token = "a-new-write-token-0123456789"
+	cfg := &config.Config{Dir: t.TempDir(), Settings: config.Defaults()}
+	cfg.Archive, cfg.Mirror, cfg.MirrorKey = "harbor", "127.0.0.1:1", config.PublicKey{1}
+	home := vfs.OS(cfg.Dir)
+	must(t, vfs.WriteFile(home, config.SettingsFile, []byte("mirror =")))
+	must(t, vfs.WriteFile(home, config.WriteTokenFile, []byte(token)))
+	must(t, cfg.Reload())
+	toMirror, toNode := &errandsOf{end: new(mirror.Errands)}, &errandsOf{end: new(mirror.Errands)}
+	toMirror.back, toNode.back = toNode, toMirror
+	toNode.end.Opened(toMirror)
+	toMirror.end.Opened(toNode)
+	var got []byte
+	toMirror.end.Handle(mirror.ShareTokens, func(body []byte, reply func([]byte, error)) {
+		got = body
+		reply(nil, nil)
+	})
+	var logged bytes.Buffer
+	share := tokenSharer(cfg, toNode.end, slog.New(slog.NewTextHandler(&logged, nil)))
+	if share(); len(got) > 0 || !bytes.Contains(logged.Bytes(), []byte(config.SettingsFile)) {
+		t.Errorf("the mirror was sent %q, and the log says %q", got, &logged)
+	}
+	must(t, config.SaveSettings(cfg.Dir, cfg.Settings))
+	if share(); !bytes.Contains(got, []byte(token)) {
+		t.Errorf("once the settings were mended, the mirror was sent %q", got)
 	}
 }

@@ -39,6 +39,9 @@ func (c *Config) Tokens() Tokens {
 	return Tokens{Write: c.Current().WriteToken, Readers: c.Current().ReaderTokens, Sources: c.sourceNames()}
 }
 
+// LacksTokens reports whether this is a mirror that its node has never sent any.
+func (c *Config) LacksTokens() bool { return c.OfMirror && c.Current().WriteToken == "" }
+
 // Equal reports whether the same clients are let in.
 func (t Tokens) Equal(o Tokens) bool {
 	return t.Write == o.Write && slices.Equal(t.Readers, o.Readers) && (t.Readers == nil) == (o.Readers == nil)
