@@ -78,7 +78,7 @@ copying roster.pem into the node's folder and restarting the node.`
 
 func (o *stewardOptions) onlineFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.node.URL, "url", "", "a running node through which to submit")
-	cmd.Flags().StringVar(&o.node.Token, "token", "", "a reader token, if that node needs one")
+	cmd.Flags().StringVar(&o.node.Token, "token", "", "a reader token, if that node has any or is on another machine")
 	cmd.Flags().DurationVar(&o.patience, "wait", time.Minute, "how long to wait for more than half of the members to store the roster")
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,9 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 	urls := splitURLs(c.URL)
 	if len(urls) == 1 {
 		return c.doOnce(ctx, patience, method, path, body)
+	}
+	if c.Token == "" && slices.ContainsFunc(urls, func(url string) bool { return userPart.MatchString(url) != userPart.MatchString(urls[0]) }) {
+		return nil, nil, errSomePasswords
 	}
 	stored, _ := serving.LoadOrStore(c.URL, new(atomic.Int64))
 	first := stored.(*atomic.Int64)
@@ -130,3 +134,5 @@ func (c Client) answers(ctx context.Context) bool {
 	_, refused := errors.AsType[*Error](err)
 	return err == nil || refused
 }
+
+var errSomePasswords = errors.New("only some of the URLs have a password, so the others would leave out hidden records: give it in each, or use --token")

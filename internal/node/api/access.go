@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"errors"
-	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -42,27 +40,43 @@ func (s *server) forSearchers(next handler) handler {
 		hasToken := s.hasToken(r)
 		if hasToken {
 			w.Header().Set(hasTokenHeader, "true")
+			r = r.WithContext(context.WithValue(r.Context(), signedInKey{}, true))
 		}
 		switch {
 		case len(r.Header[requireTokenHeader]) > 0 && !hasToken:
-			return unauthorized(w, "this node does not know that token: give a reader token or the write token of this node, or none if it needs none")
+			return s.refuseToken(w, "this node does not know that token: give a reader token or the write token of this node, or none if it needs none")
 		case s.cfg.Public:
 		case s.cfg.Current().ReaderTokens != nil:
 			if !hasToken {
-				return askForToken(w)
+				return s.refuseToken(w, needsReaderToken)
 			}
-		case !namesLoopback(r.Host):
+		case !namesLoopback(r):
 			// A web page could reach the port through a name of its own that resolves here.
 			return problemf(http.StatusForbidden, "this node is private: reach it as localhost, or give it reader tokens")
-		case forwardedBy(r) != "":
-			return problemf(http.StatusForbidden, "this node is private, and %.60s shows that the request came through a proxy: give the node reader tokens", forwardedBy(r))
+		case forwardedBy(r) != "", !hasToken && proxiedBy(r) != "":
+			return problemf(http.StatusForbidden, "this node is private, and %.60s shows that the request came through a proxy: give the node reader tokens", proxiedBy(r))
 		}
 		return next(w, r)
 	}
 }
 
-func askForToken(w http.ResponseWriter) error {
-	return unauthorized(w, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
+type signedInKey struct{}
+
+// signedIn reports whether a read was let in with a token. Its view is chosen by that, whatever has become of the token since.
+func signedIn(r *http.Request) bool { return r.Context().Value(signedInKey{}) != nil }
+
+const needsReaderToken = "this node needs a reader token, as Authorization: Bearer TOKEN or as a password"
+
+func askForToken(w http.ResponseWriter) error { return unauthorized(w, needsReaderToken) }
+
+var errNoTokensYet = problemf(http.StatusServiceUnavailable, "this mirror has yet to get its node's tokens, which a node of 0.3.0 never sends")
+
+// refuseToken is unauthorized, unless this is a mirror that cannot tell yet.
+func (s *server) refuseToken(w http.ResponseWriter, why string) error {
+	if s.cfg.LacksTokens() {
+		return errNoTokensYet
+	}
+	return unauthorized(w, why)
 }
 
 func unauthorized(w http.ResponseWriter, why string) error {
@@ -106,20 +120,23 @@ func (s *server) confirmToken(r *http.Request) error {
 
 // confirmTokenBy is confirmToken for a search, which has been let in already, and cannot wait beyond a time.
 func (s *server) confirmTokenBy(r *http.Request, hasToken bool, latest time.Time) error {
-	mirror, is := s.node.(tokenBorrower)
-	if !is || !hasToken {
-		return nil
+	if mirror, is := s.node.(tokenBorrower); is && hasToken {
+		ctx, cancel := context.WithDeadline(r.Context(), latest)
+		defer cancel()
+		if err := mirror.ConfirmTokens(ctx); err != nil {
+			return err
+		}
 	}
-	ctx, cancel := context.WithDeadline(r.Context(), latest)
-	defer cancel()
-	if err := mirror.ConfirmTokens(ctx); err != nil || s.hasToken(r) {
-		return err
+	if hasToken && !s.hasToken(r) {
+		return errors.New("that token has just been revoked")
 	}
-	return errors.New("that token has just been revoked")
+	return nil
 }
 
-// forMonitors is forReaders at a node. A mirror's metrics have never needed a token.
+// forMonitors lets in the readers who are no visitors. A mirror lets in every local program, and waits for no news of its
+// tokens, since its metrics matter most while it hears nobody.
 func (s *server) forMonitors(next handler) handler {
+	next = s.forInsiders(next)
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if port.NoWrite(r); s.cfg.OfMirror {
 			return next(w, r)
@@ -153,6 +170,9 @@ func (s *server) forOperator(next handler) handler {
 		if err := s.confirmToken(r); err != nil {
 			return err
 		}
+		if s.cfg.LacksTokens() {
+			return errNoTokensYet
+		}
 		if !sameToken(bearer(r), s.cfg.Current().WriteToken) || !s.hasToken(r) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return problemf(http.StatusUnauthorized, "this needs the node's write token, as Authorization: Bearer TOKEN")
@@ -170,11 +190,6 @@ func bearer(r *http.Request) string {
 
 func sameToken(given, token string) bool {
 	return token != "" && subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
-}
-
-func namesLoopback(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	return strings.EqualFold(name, "localhost") || net.ParseIP(name).IsLoopback()
 }
 
 // allowOrigin lets pages from anywhere use a public node.

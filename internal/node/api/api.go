@@ -142,7 +142,7 @@ func (s *server) routes() map[string]methods {
 		"/places":             {"GET": read(s.places)},
 		"/network":            {"GET": read(s.network)},
 		"/metrics":            {"GET": s.forMonitors(s.metrics)},
-		"/roster":             {"GET": read(s.roster), "POST": s.extendRoster},
+		"/roster":             {"GET": read(s.forInsiders(s.roster)), "POST": s.extendRoster},
 		"/readyz":             {"GET": s.ready},
 		"/":                   nil,
 	}

@@ -15,7 +15,7 @@ func (s *server) hasToken(r *http.Request) bool {
 
 // asSeenBy changes a list of members to what a request's reader may know of their records.
 func (s *server) asSeenBy(r *http.Request, members []node.Member) []node.Member {
-	hasToken := s.hasToken(r)
+	hasToken := signedIn(r)
 	for i := range members {
 		m := &members[i]
 		if !hasToken {

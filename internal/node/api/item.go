@@ -28,7 +28,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	}
 	held := permit.NewLease(r, s.node, s.transit, s.log)
 	defer held.Close()
-	req.Memory, req.HasToken = s.transit.Open(), s.hasToken(r)
+	req.Memory, req.HasToken = s.transit.Open(), signedIn(r)
 	defer req.Memory.Release()
 	hit, err := s.find(req, r.PathValue("archive"), r.PathValue("id"), func(req planner.Request) planner.Result {
 		return s.inTurn(r, received, &req, func() planner.Result {

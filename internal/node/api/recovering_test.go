@@ -52,8 +52,9 @@ func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
 			t.Errorf("%s %s: %d %s", c.method, c.url, w.Code, w.Body)
 		}
 	}
-	w := httptest.NewRecorder()
-	handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/metrics", nil))
+	w, local := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/metrics", nil)
+	local.RemoteAddr = "127.0.0.1:1234"
+	handler.ServeHTTP(w, local)
 	if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "tidewater_ready 0") {
 		t.Errorf("the metrics: %d %s", w.Code, w.Body)
 	}

@@ -84,7 +84,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	if err != nil {
 		return err
 	}
-	asked.Memory, asked.received, asked.forGDAL, asked.HasToken = account, received, s.isGDAL(r), s.hasToken(r)
+	asked.Memory, asked.received, asked.forGDAL, asked.HasToken = account, received, s.isGDAL(r), signedIn(r)
 	if asked.Since != nil && !asked.HasToken && r.Header.Get("Authorization") != "" { // its cursor would pass hidden records for good
 		return askForToken(w)
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -70,8 +69,7 @@ func (s *server) clientOf(r *http.Request) shares.Client {
 
 // isProxy reports whether an address is the node's own, or one of trusted_proxies.
 func (s *server) isProxy(r *http.Request, address netip.Addr) bool {
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	return local != nil && address == local.AddrPort().Addr().Unmap() ||
+	return address.IsValid() && address == ownAddress(r) ||
 		slices.ContainsFunc(s.cfg.TrustedProxies, func(proxies netip.Prefix) bool { return proxies.Contains(address) })
 }
 

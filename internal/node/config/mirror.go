@@ -90,7 +90,7 @@ archive = %q
 listen = %q
 
 # Where to serve the same API as the node, such as "127.0.0.1:7703". It takes the node's tokens, which the node sends.
-# Only /readyz and /metrics need none.
+# Only /readyz needs none, and /metrics from this machine.
 %s
 
 # These are as in a node's settings.

@@ -8,9 +8,11 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/port/delivery"
+	"tidewater/internal/node/port/socket"
 )
 
 // conn is one client's connection, beneath any TLS.
@@ -19,6 +21,7 @@ type conn struct {
 	out      *delivery.Writer
 	listener *Listener
 	head     head
+	relays   atomic.Pointer[bool] // see Relayed
 }
 
 type connKey struct{}
@@ -36,6 +39,15 @@ func withConn(ctx context.Context, served net.Conn) context.Context {
 func connOf(r *http.Request) *conn {
 	c, _ := r.Context().Value(connKey{}).(*conn)
 	return c
+}
+
+// Relayed is socket.Relays for the connection of a request. The kernel is asked once.
+func Relayed(r *http.Request) bool {
+	c := connOf(r)
+	if c != nil && c.relays.Load() == nil {
+		c.relays.Store(new(socket.Relays(c)))
+	}
+	return c != nil && *c.relays.Load()
 }
 
 func beneathTLS(served net.Conn) net.Conn {

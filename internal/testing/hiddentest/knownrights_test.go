@@ -2,14 +2,11 @@ package hiddentest
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
-	"net/url"
 	"path/filepath"
 	"testing"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/local/cluster"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/clustertest"
@@ -19,24 +16,9 @@ import (
 
 func TestKnownReadsThatNeedNoTokenThroughAProxy(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t, cluster.Spec{Nodes: 2, Adjust: func(i int, s *config.Settings) { s.Public = i == 0 }})
-	c.Up()
-	for i, paths := range [][]string{{"/metrics", "/roster"}, {"/collections"}} {
-		n := nodeOf(t, c, i)
-		target, err := url.Parse(n.URL)
-		check(t, err)
-		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-			if r.SetURL(target); i == 0 { // the private node's proxy adds no header
-				r.SetXForwarded()
-			}
-		}})
-		t.Cleanup(proxy.Close)
-		n.URL = proxy.URL
-		for _, path := range paths {
-			if status, _ := n.call(http.MethodGet, path, "", ""); status != http.StatusOK {
-				t.Errorf("%s gives %d, and docs/known-issues.md should say so", path, status)
-			}
-		}
+	visitor := startPrivate(t).behind(func(*httputil.ProxyRequest) {}) // it adds no header, and runs as the node's own user
+	if status, _ := visitor.call(http.MethodGet, "/collections", "", ""); status != http.StatusOK {
+		t.Errorf("the visitor gets a %d, and docs/known-issues.md should say so", status)
 	}
 }
 

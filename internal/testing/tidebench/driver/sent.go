@@ -80,13 +80,13 @@ func (s Sent) String() string {
 // readSent returns the counters of each node and mirror that replies, by its URL. Release 0.3.0 has none.
 func (d *Driver) readSent(ctx context.Context) map[string]Sent {
 	const atOnce, patience = 32, 2 * time.Second
-	var urls []string
+	var urls, tokens []string
 	for number, node := range d.cluster.Nodes {
 		if _, usable := slices.BinarySearch(d.usable, number); usable {
-			urls = append(urls, node.URL)
+			urls, tokens = append(urls, node.URL), append(tokens, node.Token)
 		}
 		if node.MirrorURL != "" {
-			urls = append(urls, node.MirrorURL)
+			urls, tokens = append(urls, node.MirrorURL), append(tokens, node.Token)
 		}
 	}
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: patience}
@@ -95,7 +95,7 @@ func (d *Driver) readSent(ctx context.Context) map[string]Sent {
 	group.SetLimit(atOnce)
 	for i, url := range urls {
 		group.Go(func() error {
-			read[i] = parseSent(get(ctx, client, url+"/metrics"))
+			read[i] = parseSent(get(ctx, client, url+"/metrics", tokens[i]))
 			return nil
 		})
 	}
@@ -108,11 +108,12 @@ func (d *Driver) readSent(ctx context.Context) map[string]Sent {
 }
 
 // get returns nothing of a reply that fails.
-func get(ctx context.Context, client *http.Client, url string) string {
+func get(ctx context.Context, client *http.Client, url, token string) string {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return ""
 	}
+	request.Header.Set("Authorization", "Bearer "+token)
 	reply, err := client.Do(request)
 	if err != nil {
 		return ""
