@@ -34,7 +34,7 @@ func MayPass(err error, unanswered bool) bool {
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		return refusal.Status >= http.StatusBadGateway && refusal.Status <= http.StatusGatewayTimeout || refusal.Status == http.StatusTooManyRequests
 	}
-	return unanswered && !errors.Is(err, errSomePasswords)
+	return unanswered
 }
 
 func (c Client) decode(reply []byte, into any) error {

@@ -68,9 +68,7 @@ func (c Client) do(ctx context.Context, patience time.Duration, method, path str
 	if len(urls) == 1 {
 		return c.doOnce(ctx, patience, method, path, body)
 	}
-	if c.Token == "" && slices.ContainsFunc(urls, func(url string) bool { return userPart.MatchString(url) != userPart.MatchString(urls[0]) }) {
-		return nil, nil, errSomePasswords
-	}
+	sharePassword(urls)
 	stored, _ := serving.LoadOrStore(c.URL, new(atomic.Int64))
 	first := stored.(*atomic.Int64)
 	var refusal, unanswered error
@@ -135,4 +133,16 @@ func (c Client) answers(ctx context.Context) bool {
 	return err == nil || refused
 }
 
-var errSomePasswords = errors.New("only some of the URLs have a password, so the others would leave out hidden records: give it in each, or use --token")
+// sharePassword gives the first password of some URLs to those that have none, whose machines would leave out hidden records.
+func sharePassword(urls []string) {
+	first := slices.IndexFunc(urls, userPart.MatchString)
+	if first < 0 {
+		return
+	}
+	_, user, _ := strings.Cut(userPart.FindString(urls[first]), "://")
+	for i, url := range urls {
+		if !userPart.MatchString(url) {
+			urls[i] = strings.Replace(url, "://", "://"+user, 1)
+		}
+	}
+}

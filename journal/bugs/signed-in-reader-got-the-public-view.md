@@ -6,8 +6,8 @@
 
 **Cause.** Each URL had its own credentials. The node checked a token once to let a request in, and again to choose its view.
 
-**Fix.** The commands refuse a list in which only some URLs have a password. The view is chosen when a request is let in, and a search whose token has ended by its turn is refused.
+**Fix.** A password holds for every URL of a list that has none, as `--token` does. Refusing such a list was tried first, and refused work that had been right. The view is chosen when a request is let in, and a search whose token has ended by its turn is refused.
 
 **Cost.** None.
 
-**Test.** `hiddentest.TestAListOfURLsHasAPasswordInAllOrNone`, `hiddentest.TestATokenThatEndsAmidARequestDoesNotGetThePublicView`.
+**Test.** `hiddentest.TestAPasswordHoldsForEveryURLOfAList`, `hiddentest.TestATokenThatEndsAmidARequestDoesNotGetThePublicView`.

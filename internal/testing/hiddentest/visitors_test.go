@@ -87,15 +87,18 @@ func TestATokenThatEndsAmidARequestDoesNotGetThePublicView(t *testing.T) {
 	}
 }
 
-func TestAListOfURLsHasAPasswordInAllOrNone(t *testing.T) {
+func TestAPasswordHoldsForEveryURLOfAList(t *testing.T) {
 	t.Parallel()
 	n := nodeOf(t, clustertest.Start(t, 1), 0)
-	signedIn := strings.Replace(n.URL, "//", "//:"+n.Token+"@", 1)
-	if r := clustertest.Run(t, "search", "--url", signedIn+","+n.URL); r.Code == 0 || !strings.Contains(r.Stderr, "password") || strings.Contains(r.Stderr, n.Token) {
-		t.Errorf("with a password in one of two: %+v", r)
+	n.call(http.MethodPost, "/collections/a0000/items", n.Token, `{"type":"Feature","id":"nest","geometry":null,"properties":{"datetime":"2024-03-01T10:00:00Z","tidewater:visibility":"own"}}`)
+	away := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+	defer away.Close()
+	signedIn := strings.Replace(away.URL, "//", "//:"+n.Token+"@", 1)
+	for _, list := range []string{signedIn + "," + n.URL, n.URL + "," + signedIn} {
+		if out := clustertest.MustRun(t, "export", "--url", list); !strings.Contains(out, "nest") {
+			t.Errorf("%s gave %s", list, out)
+		}
 	}
-	clustertest.MustRun(t, "search", "--url", signedIn+","+signedIn)
-	clustertest.MustRun(t, "search", "--url", signedIn+","+n.URL, "--token", n.Token)
 }
 
 func startPrivate(t *testing.T) node {
