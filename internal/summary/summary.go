@@ -20,7 +20,8 @@ const (
 	// PlaceVersion covers the geometry, the grid and the reading of times.
 	PlaceVersion = uint64(geo.Version)<<8 | 2
 	// WordVersion covers the tokenizer, the keys of tags, and that an outline has a census of properties. Summaries of
-	// one version may differ in the keys of text that is words.Recased, so nothing is ruled out by those.
+	// one version may differ in the keys of text that is words.Recased, and of words for which words.HasRadicalForm holds, so
+	// nothing is ruled out by those.
 	WordVersion = uint64(words.Alike)<<8 | 6
 )
 

@@ -68,7 +68,9 @@ func (k *ranking) positionOf(feature string) (query.Position, error) {
 	if err != nil {
 		return query.Position{}, fmt.Errorf("ranking the record %.200q: %w", id, err)
 	}
-	return query.Position{Rank: k.page.Rank(r, k.scored), Archive: unique.Make(archive).Value(), ID: id}, nil
+	at := k.page.Position(r, unique.Make(archive).Value(), k.scored)
+	at.ID = id
+	return at, nil
 }
 
 // sort gives a result another spool, which has its records in order.

@@ -21,7 +21,7 @@ func StatsOf(v property.Value) Stats {
 	if v.Kind() != property.Number {
 		return Stats{}
 	}
-	f := min(max(v.Float(), -math.MaxFloat64), math.MaxFloat64)
+	f := min(max(v.Nearest(), -math.MaxFloat64), math.MaxFloat64)
 	return Stats{1, f, f, f}
 }
 

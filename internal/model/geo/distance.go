@@ -50,9 +50,60 @@ func (o Origin) ToBox(b Box) float64 {
 	return o.haversine(max(lonGap-rounding, 0), max(latGap-rounding, 0), max(-b.South, b.North)+rounding) * (1 - rounding)
 }
 
-// ToShape returns the distance to the nearest point of a shape that is not empty. It cuts long edges into pieces of a
-// degree, as far as a budget allows, and takes the earth to be flat only to choose a point on each piece.
+// ToShape returns the distance to the nearest point of a shape that is not empty.
 func (o Origin) ToShape(s Shape) float64 {
+	if s.encloses(point{o.Lon, o.Lat}) {
+		return 0
+	}
+	least := math.Inf(1)
+	for p := range s.paths() {
+		for i := range p.len() {
+			least = min(least, o.toPoint(p.at(i)))
+		}
+	}
+	for p := range s.paths() {
+		for i := range p.len() - 1 {
+			least = o.toEdge(p.at(i), p.at(i+1), least)
+		}
+	}
+	return least
+}
+
+// toEdge lowers least to the distance of the nearest point between a and b. It halves the parts that may have a nearer one.
+func (o Origin) toEdge(a, b point, least float64) float64 {
+	const longestPiece = 4 // degrees, along which the distance is close to a parabola
+	box := Box{West: min(a.x, b.x), South: min(a.y, b.y), East: max(a.x, b.x), North: max(a.y, b.y)}
+	switch {
+	case o.ToBox(box) >= least:
+		return least
+	case box.extent() <= longestPiece:
+		return min(least, o.toPiece(a, b))
+	}
+	middle := partWay(a, b, 0.5)
+	return o.toEdge(middle, b, o.toEdge(a, middle, min(least, o.toPoint(middle))))
+}
+
+// toPiece seeks the nearest point inside a short edge. It goes to the bottom of a parabola through three points, which
+// lie closer together each time.
+func (o Origin) toPiece(a, b point) float64 {
+	const rounds, narrowing = 4, 16
+	at := func(share float64) float64 { return o.toPoint(partWay(a, b, share)) }
+	share, step := 0.5, 0.5
+	for range rounds {
+		centre := min(max(share, step), 1-step)
+		before, here, after := at(centre-step), at(centre), at(centre+step)
+		bend := (before - here) + (after - here)
+		if bend <= 0 {
+			break
+		}
+		share, step = min(max(centre+float64(step/2*((before-after)/bend)), 0), 1), step/narrowing
+	}
+	return at(share)
+}
+
+// ToShapeCoarsely is ToShape as 0.4.0 has it, whose asks and tokens depend on these very bits. It takes the earth to be
+// flat to choose a point on each piece of an edge, so it is too far near a pole, and on the long edges of a large shape.
+func (o Origin) ToShapeCoarsely(s Shape) float64 {
 	const budget = 4096
 	if s.encloses(point{o.Lon, o.Lat}) {
 		return 0

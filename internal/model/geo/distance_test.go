@@ -29,3 +29,34 @@ func TestADistanceIsThatOfTheNearestPointAndBoxesBoundIt(t *testing.T) {
 		t.Error("a point inside a polygon is at a distance from it")
 	}
 }
+
+func TestDistancesAreRightNearThePolesAndOnTheLongEdgesOfLargeShapes(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for i := range 300 {
+		reach := []float64{180, 10, 2, 0.1}[i%4] // from a pole
+		draw := func() point {
+			return point{random.Float64()*360 - 180, float64(i/4%2*2-1) * (90 - reach*random.Float64())}
+		}
+		from, a, b := draw(), draw(), draw()
+		if i%3 == 0 { // close to the edge
+			from = partWay(partWay(a, b, random.Float64()), from, math.Pow(10, -7*random.Float64()))
+		}
+		vertices := 2 + 5000*(i/8%2)
+		o, s := Origin{from.x, from.y}, Shape(nil).appendHeader(line, vertices).appendPosition(a)
+		for range vertices - 1 {
+			s = s.appendPosition(b)
+		}
+		want, best := math.Inf(1), 0.5
+		for step := 1e-3 / 2; step > 1e-13; step /= 500 {
+			for centre, n := best, -1000.0; n <= 1000; n++ {
+				share := min(max(centre+n*step, 0), 1)
+				if d := o.toPoint(partWay(a, b, share)); d < want {
+					want, best = d, share
+				}
+			}
+		}
+		if got := o.ToShape(s); math.Abs(math.Sqrt(got)-math.Sqrt(want)) > 1e-5*math.Sqrt(want)+1e-10 || o.ToBox(s.Bounds()) > got {
+			t.Fatalf("from %v to %v–%v, with %d vertices, is %v, want %v", from, a, b, vertices, got, want)
+		}
+	}
+}

@@ -20,9 +20,7 @@ func (v Value) Label() (_ string, ok bool) {
 
 // decimal undoes appendNumber.
 func (v Value) decimal() string {
-	var whole [11]byte
-	copy(whole[:], v)
-	f, rest := v.Float(), int64(whole[9])<<8|int64(whole[10])
+	f, rest := v.Float(), int64(v.Rest())
 	switch size := math.Abs(f); {
 	case f == math.Trunc(f) && f >= -1<<63 && f < 1<<63:
 		return strconv.FormatInt(int64(f)+rest, 10)

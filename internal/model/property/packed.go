@@ -16,17 +16,23 @@ import (
 //	entry:  | types | kinds u8 | least and greatest bin of each kind that has bins | count of texts | hash u16 ... |
 //
 // A count of texts above maxTexts stands for any, and no hash follows it.
+//
+// Version takes two bytes. 0.4.0 reads that, and writes one byte, even for a union with one of ours. Its censuses lack
+// the numbers that long strings spell, so in those a property with strings may have any number.
 type Packed []byte
 
 // MaxPacked bounds the bytes of a Packed. Most take about 30 for each property.
 const MaxPacked = 8 + MaxListed*(maxListedName+2*maxTexts+24)
+
+// twoBytes marks a byte of a uvarint that another follows.
+const twoBytes = 0x80
 
 // Pack encodes c.
 func (c Census) Pack() Packed {
 	if len(c.Listed) == 0 {
 		return nil
 	}
-	p := append(binary.AppendUvarint(nil, Version), 0)
+	p := Packed{Version | twoBytes, 0, 0}
 	if c.More {
 		p[len(p)-1] = 1
 	}
@@ -52,14 +58,17 @@ func (c Census) Pack() Packed {
 
 func (e *Entry) hasBins(k Kind) bool { return e.kinds&(1<<k) != 0 && binBytes[k] > 0 }
 
-// read appends the texts to those that e has.
-func (e *Entry) read(data []byte) error {
+// read decodes an entry of p. It appends the texts to those that e has.
+func (e *Entry) read(p Packed, data []byte) error {
 	r := wire.NewReader(data)
 	e.Types, e.kinds = Type(r.Int(math.MaxUint16)), r.Byte()
 	for k := range kinds {
 		if e.hasBins(k) {
 			e.bins[k] = [2]uint32{uint32(r.Int(math.MaxInt32)), uint32(r.Int(math.MaxInt32))}
 		}
+	}
+	if p[0]&twoBytes == 0 && e.Types&String != 0 {
+		e.widen(Number, leastNumber.bin(), greatestNumber.bin())
 	}
 	n := r.Int(maxTexts + 1)
 	if e.manyTexts = n > maxTexts; !e.manyTexts {
@@ -87,7 +96,7 @@ func (p Packed) Unpack() (c Census, err error) {
 	r, more := p.open()
 	for r.Len() > 0 && r.Err() == nil {
 		e := Entry{Name: r.Text()}
-		if e.read(r.Bytes()) != nil || len(c.Listed) == MaxListed {
+		if e.read(p, r.Bytes()) != nil || len(c.Listed) == MaxListed {
 			r.Fail()
 		}
 		c.Listed = append(c.Listed, e)
@@ -134,12 +143,19 @@ func (p Packed) RulesOut(s *Sought) bool {
 	return p.find(s.test.Name, &e) && !s.mayPass(&e)
 }
 
+// MayHave reports whether some value of a property may be of one of the types.
+func (p Packed) MayHave(name string, types Type) bool {
+	var texts [maxTexts]uint16
+	e := Entry{texts: texts[:0]}
+	return len(name) > maxListedName || !p.find(name, &e) || e.Types&types != 0
+}
+
 // find reads a property's entry into e, which stays empty if no record has it. It reports false if p does not say.
 func (p Packed) find(wanted string, e *Entry) bool {
 	r, more := p.open()
 	for r.Len() > 0 && r.Err() == nil {
 		if name, entry := r.Bytes(), r.Bytes(); string(name) == wanted {
-			return e.read(entry) == nil
+			return e.read(p, entry) == nil
 		}
 	}
 	return r.Err() == nil && !more

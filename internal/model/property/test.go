@@ -104,6 +104,11 @@ func (t *Test) NeedsUnsigned() bool {
 	return i < len(t.Edges) && t.Edges[i] < unsigned.To
 }
 
+// NeedsNumbers reports whether a string may pass t only by the number that it spells.
+func (t *Test) NeedsNumbers() bool {
+	return t.Touches(leastNumber, greatestNumber) && (t.Edges[0] > leastNumber || t.Edges[1] < Text.End())
+}
+
 // Recased reports whether t folds the case of text that is words.Recased.
 func (t *Test) Recased() bool {
 	return t.Fold && (t.Like != nil && words.Recased(t.Like.String()) ||

@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Version changes whenever some record would have another census.
+// Version changes whenever an earlier census would rule out a record that matches. Packed has the one exception.
 const Version = 2
 
 // Value is a Kind followed by bytes, such that values of one kind compare as Go strings do.
@@ -67,6 +67,8 @@ func OfNumber(text string) Value {
 	return Value(appendNumber(nil, text, f))
 }
 
+var leastNumber, greatestNumber = OfNumber("-Inf"), OfNumber("+Inf")
+
 const signBit = 1 << 63
 
 func appendTime(dst []byte, t record.Time) []byte {
@@ -111,17 +113,43 @@ func splitLarge(text string, f float64) (_ float64, rest int64) {
 // unsigned is the numbers whose nearest float64 is from 2⁶³ to 2⁶⁴, but for the whole ones that fit an int64.
 var unsigned = Range{Number.First() + "\xc3\xe0", Number.First() + "\xc3\xf0\x00\x00\x00\x00\x00\x01"}
 
-// spellsNumber reports whether s is digits, perhaps with a sign and a point. An exponent is left out, since codes look like that.
+// spellsNumber reports whether s is digits, perhaps with a sign and a point, within the range of a float64. An exponent is
+// left out, since codes look like that.
 func spellsNumber(s string) bool {
-	const longest = 40
-	if s == "" || len(s) > longest || s[0] > '9' {
+	const mostWholeDigits = 308
+	if s == "" || s[0] > '9' {
 		return false
 	}
 	if s[0] == '-' || s[0] == '+' {
 		s = s[1:]
 	}
 	whole, fraction, _ := strings.Cut(s, ".")
-	return len(whole)+len(fraction) > 0 && strings.Trim(whole, "0123456789")+strings.Trim(fraction, "0123456789") == ""
+	return len(whole)+len(fraction) > 0 && strings.Trim(whole, "0123456789") == "" && strings.Trim(fraction, "0123456789") == "" &&
+		len(strings.TrimLeft(whole, "0")) <= mostWholeDigits
+}
+
+// SpellsLongNumber reports whether v is a Text that spells a number, and was too long to count as one in 0.4.0.
+func (v Value) SpellsLongNumber() bool {
+	const longestBefore = 40
+	return len(v[1:]) > longestBefore && v.Spells() == Number
+}
+
+// Rest puts the values that have one Ordinal in order. It is 0 for all but some numbers from 2⁵³ in size.
+func (v Value) Rest() int32 {
+	var whole [11]byte
+	if v.Kind() == Number {
+		copy(whole[:], v)
+	}
+	return int32(binary.BigEndian.Uint16(whole[9:]))
+}
+
+// Nearest returns the float64 that is nearest to a Number.
+func (v Value) Nearest() float64 {
+	f := v.Float()
+	if rest := v.Rest(); rest != 0 && f < 1<<63 {
+		return float64(int64(f) + int64(rest))
+	}
+	return f
 }
 
 // Float returns a Number, or a float64 next to it.

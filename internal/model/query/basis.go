@@ -15,6 +15,8 @@ import (
 type Basis struct {
 	Near     geo.Origin
 	Property string
+	// Coarse wants the ranks of 0.4.0, for an ask or a token of that release: its distances, and no Position.Rest.
+	Coarse bool
 }
 
 // Lacking is the rank of a record with no footprint to measure to, or no number or time in the property. It is the lowest.
@@ -28,18 +30,28 @@ func (b *Basis) RankShape(s geo.Shape) int64 {
 	if len(s) == 0 {
 		return Lacking
 	}
+	if b.Coarse {
+		return rankOfDistance(b.Near.ToShapeCoarsely(s))
+	}
 	return rankOfDistance(b.Near.ToShape(s))
 }
 
 // BestIn returns a rank that no point in a box exceeds, in the order Nearest.
 func (b *Basis) BestIn(box geo.Box) int64 { return rankOfDistance(b.Near.ToBox(box)) }
 
-// RankValue ranks one value in the order Greatest or Least.
-func (o Order) RankValue(v property.Value) int64 {
-	if n, ok := v.Ordinal(); ok {
-		return o.BestOf(n, n)
+// RankValue returns the Rank and the Rest of one value in the order Greatest or Least.
+func (p *Page) RankValue(v property.Value) (rank int64, rest int32) {
+	n, ok := v.Ordinal()
+	if !ok {
+		return Lacking, 0
 	}
-	return Lacking
+	if !p.By.Coarse {
+		rest = v.Rest()
+	}
+	if p.Order == Least {
+		return -n, -rest
+	}
+	return n, rest
 }
 
 // BestOf returns the best rank in a range of ordinals, in the order Greatest or Least.
@@ -54,10 +66,14 @@ func (o Order) BestOf(low, high int64) int64 {
 }
 
 // RankBody ranks a stored body by the best of its property's values.
-func (p *Page) RankBody(r *property.Reader, body []byte) int64 {
-	order, best := p.Order, int64(Lacking)
-	r.Each(body, p.By.Property, func(v property.Value) { best = max(best, order.RankValue(v)) })
-	return best
+func (p *Page) RankBody(r *property.Reader, body []byte) (best int64, bestRest int32) {
+	by, best := Page{Order: p.Order, By: p.By}, int64(Lacking) // a copy, so that p may stay on its caller's stack
+	r.Each(body, p.By.Property, func(v property.Value) {
+		if rank, rest := by.RankValue(v); rank > best || rank == best && rest > bestRest {
+			best, bestRest = rank, rest
+		}
+	})
+	return best, bestRest
 }
 
 // Hash lets a cursor tell its own basis from most others. It is 0 for nil.
@@ -80,7 +96,7 @@ func (b *Basis) append(dst []byte) []byte {
 
 func parseBasis(data []byte) (*Basis, error) {
 	r := wire.NewReader(data)
-	b := &Basis{geo.Origin{Lon: math.Float64frombits(r.Uint64()), Lat: math.Float64frombits(r.Uint64())}, r.Text()}
+	b := &Basis{Near: geo.Origin{Lon: math.Float64frombits(r.Uint64()), Lat: math.Float64frombits(r.Uint64())}, Property: r.Text()}
 	if b.Near.Check() != nil || len(b.Property) > property.MaxName {
 		r.Fail()
 	}

@@ -30,7 +30,7 @@ func TestCodec(t *testing.T) {
 	if second, _ := d.Decode(example().Append(nil)); second.Split().Within != first.Split().Within {
 		t.Error("the region was prepared twice")
 	}
-	page := Page{Order: Relevance, Weights: Weights{[]float32{1.5}, 20}, After: &Position{-5, "a", "b"}, Floor: new(int64), Limit: 20, Count: true}
+	page := Page{Order: Relevance, Weights: Weights{[]float32{1.5}, 20}, After: &Position{Rank: -5, Archive: "a", ID: "b"}, Floor: new(int64), Limit: 20, Count: true}
 	if got, err := ParsePage(page.Append(nil)); err != nil || !cmp.Equal(page, got) {
 		t.Error(cmp.Diff(page, got), err)
 	}

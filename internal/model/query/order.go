@@ -125,6 +125,8 @@ func (w Weights) RankRecord(r *record.Record, scored []string, tf []uint32) int6
 type Position struct {
 	Rank        int64
 	Archive, ID string
+	// Rest orders the whole numbers that have one rank, highest first. It is 0 in orders that are not by a property.
+	Rest int32 `cbor:",omitempty"`
 }
 
 // Compare is negative if p comes earlier on the page than o.
@@ -132,5 +134,5 @@ func (p Position) Compare(o Position) int {
 	if p.Rank != o.Rank {
 		return cmp.Compare(o.Rank, p.Rank)
 	}
-	return cmp.Or(strings.Compare(p.Archive, o.Archive), strings.Compare(p.ID, o.ID))
+	return cmp.Or(cmp.Compare(o.Rest, p.Rest), strings.Compare(p.Archive, o.Archive), strings.Compare(p.ID, o.ID))
 }

@@ -23,20 +23,28 @@ type Page struct {
 	Groupings []bucket.Grouping
 	// Window, if not nil, leaves out the records that did not change in it. Only the machines of one archive send it.
 	Window *Window
+	// Strict makes a machine of 0.4.0 refuse the page. It is for archives with values that such a machine would misread.
+	Strict bool
 }
 
 // Rank is the plain meaning of a record's rank, which indexes must agree with.
 // Scored is the query's ScoredWords, and is needed only for Relevance.
-func (p *Page) Rank(r *record.Record, scored []string) int64 {
+func (p *Page) Rank(r *record.Record, scored []string) int64 { return p.Position(r, "", scored).Rank }
+
+// Position returns the place of an archive's record in the order. Scored is as for Rank.
+func (p *Page) Position(r *record.Record, archive string, scored []string) Position {
+	at := Position{Archive: archive, ID: r.ID}
 	switch p.Order {
 	case Newest, Oldest:
-		return p.Order.Rank(r.Sort)
+		at.Rank = p.Order.Rank(r.Sort)
 	case Nearest:
-		return p.By.RankShape(r.Shape)
+		at.Rank = p.By.RankShape(r.Shape)
 	case Greatest, Least:
-		return p.RankBody(new(property.Reader), r.JSON)
+		at.Rank, at.Rest = p.RankBody(new(property.Reader), r.JSON)
+	default:
+		at.Rank = p.Weights.RankRecord(r, scored, make([]uint32, len(scored)))
 	}
-	return p.Weights.RankRecord(r, scored, make([]uint32, len(scored)))
+	return at
 }
 
 // The fields of a page. The floor only saves work, so an owner may skip it.
@@ -52,6 +60,9 @@ const (
 	tagGrouping     = 9*wire.Field | wire.Blob | wire.Required // one for each
 	tagWindow       = 10*wire.Field | wire.Blob | wire.Required
 	tagBasis        = 11*wire.Field | wire.Blob | wire.Required
+	tagFine         = 12*wire.Field | wire.Number // the basis is not Coarse. Where that matters, the page is Strict too
+	tagStrict       = 13*wire.Field | wire.Number | wire.Required
+	tagAfterRest    = 14*wire.Field | wire.Number // as for tagFine
 )
 
 // Append appends p for ParsePage.
@@ -62,6 +73,9 @@ func (p *Page) Append(dst []byte) []byte {
 	}
 	if a := p.After; a != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(wire.AppendInt(dst, tagAfterRank, a.Rank), tagAfterArchive, a.Archive), tagAfterID, a.ID)
+		if a.Rest != 0 {
+			dst = wire.AppendInt(dst, tagAfterRest, int(a.Rest))
+		}
 	}
 	for i := range p.Groupings {
 		dst = wire.AppendNested(dst, tagGrouping, p.Groupings[i].Append)
@@ -70,8 +84,9 @@ func (p *Page) Append(dst []byte) []byte {
 		dst = wire.AppendNested(dst, tagWindow, p.Window.append)
 	}
 	if p.By != nil {
-		dst = wire.AppendNested(dst, tagBasis, p.By.append)
+		dst = wire.AppendFlag(wire.AppendNested(dst, tagBasis, p.By.append), tagFine, !p.By.Coarse)
 	}
+	dst = wire.AppendFlag(dst, tagStrict, p.Strict)
 	if p.Floor != nil {
 		dst = wire.AppendInt(dst, tagFloor, *p.Floor)
 	}
@@ -86,7 +101,7 @@ func ParsePage(data []byte) (p Page, err error) {
 		}
 		return p.After
 	}
-	f := wire.NewFields(data)
+	f, fine := wire.NewFields(data), false
 	for f.Next() {
 		switch f.Tag {
 		case tagOrder:
@@ -103,6 +118,12 @@ func ParsePage(data []byte) (p Page, err error) {
 			f.Check(r.Done())
 		case tagAfterRank:
 			after().Rank = f.Int()
+		case tagAfterRest:
+			after().Rest = int32(f.Int())
+		case tagFine:
+			fine = f.Flag()
+		case tagStrict:
+			p.Strict = f.Flag()
 		case tagAfterArchive:
 			after().Archive = string(f.Blob())
 		case tagAfterID:
@@ -121,6 +142,9 @@ func ParsePage(data []byte) (p Page, err error) {
 		default:
 			f.Unknown()
 		}
+	}
+	if p.By != nil {
+		p.By.Coarse = !fine
 	}
 	if f.Err() == nil && p.Order.HasBasis() && (p.By == nil || (p.By.Property == "") != (p.Order == Nearest) || len(p.Groupings) > 0) {
 		f.Fail()

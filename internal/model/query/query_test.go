@@ -80,7 +80,7 @@ func TestRank(t *testing.T) {
 	if w.Rank([]uint32{2, 0}, 10) <= w.Rank([]uint32{1, 0}, 10) || w.Rank([]uint32{1, 0}, 20) >= w.Rank([]uint32{1, 0}, 10) {
 		t.Error("repeats must raise a rank, and length lower it")
 	}
-	order := []Position{{2, "b", "b"}, {1, "a", "b"}, {1, "b", "B"}, {1, "b", "a"}}
+	order := []Position{{Rank: 2, Archive: "b", ID: "b"}, {Rank: 1, Archive: "a", ID: "b"}, {Rank: 1, Archive: "b", ID: "B"}, {Rank: 1, Archive: "b", ID: "a"}}
 	if !slices.IsSortedFunc(order, Position.Compare) || Oldest.Rank(1) <= Oldest.Rank(2) {
 		t.Error("wrong order")
 	}

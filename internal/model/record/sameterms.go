@@ -9,10 +9,11 @@ import (
 
 // SameTerms reports whether a body is sure to have the text and tags now that it had under an earlier
 // version of the tokenizer. The first differs only beyond ASCII, at apostrophes, and in our own properties.
-// The second differs only in text that is words.Recased.
+// The second differs only in text that is words.Recased or has a radical, and the third only in the latter.
 func SameTerms(tokenizer uint64, body []byte) bool {
-	if tokenizer == words.Alike {
-		return !bytes.Contains(body, []byte(`\u`)) && !words.Recased(string(body))
+	if tokenizer == words.Alike || tokenizer == words.BeforeRadicals {
+		text := string(body)
+		return !bytes.Contains(body, []byte(`\u`)) && !words.HasRadical(text) && (tokenizer != words.Alike || !words.Recased(text))
 	}
 	for _, odd := range [...]string{"'", "`", `\u`, "tidewater:"} {
 		if tokenizer != 1 || bytes.Contains(body, []byte(odd)) {

@@ -60,7 +60,7 @@ func foldRune(r rune) string {
 		b = append(b, ' ')
 	}
 	// A symbol is sifted out first: decomposing "™" would add "tm" to the word before it.
-	for _, r := range FoldCase(norm.NFKD.String(string(sift(r)))) {
+	for _, r := range FoldCase(norm.NFKD.String(string(sift(characterOf(r))))) {
 		switch {
 		case unicode.Is(ignored, r):
 		case plain[r] != "":

@@ -10,10 +10,13 @@ import (
 
 // Version changes whenever some text would give different words or tags. Stored
 // segments name it, and are rebuilt if theirs is another.
-const Version = 3
+const Version = 4
 
-// Alike is the earliest version that gives the same words and tags as this one for all text that is not Recased. Between
-// the two, only such text needs stored terms to be rebuilt, or members to run the same release.
+// BeforeRadicals is the version before, which differs only in taking radicals for spaces.
+const BeforeRadicals = 3
+
+// Alike is the earliest version that gives the same words and tags as this one for all text that is not Recased and has
+// no radical. Between the two, only such text needs stored terms to be rebuilt, or members to run the same release.
 const Alike = 2
 
 // Also and Then stand between words that share one position in a text: a word with apostrophes,

@@ -127,14 +127,17 @@ func TestCaseNeverCounts(t *testing.T) {
 // Stored segments and other members rely on one Version giving the same words for good. If this
 // fails after a change here, or an upgrade of Go or a library, raise Version and add its digest.
 func TestVersionPinsEveryCharacter(t *testing.T) {
-	digests := map[int]string{3: "b048d1810dd1cda834fbdc70efe33c97"}
+	digests := map[int]string{4: "708c4ff86995b730eb9d96b5797d41d0"}
 	const unrecased = "bd2da04c5aae7e535e749c89a50964c9" // as version Alike gave it
 	sum, alike := sha256.New(), sha256.New()
 	for r := range rune(unicode.MaxRune + 1) {
 		if r < 0x40000 || 0xe0000 <= r && r < 0xe1000 { // the planes in use
 			c := string(r)
 			terms := append(Append(nil, c+c+" a"+c+"b 1"+c+"2 a'"+c), FoldTag("A"+c)...)
-			if sum.Write(terms); !Recased(c) {
+			if sum.Write(terms); HasRadical(c) { // which was a space
+				terms = append(Append(nil, "a b 1 2 a'"), FoldTag("A"+c)...)
+			}
+			if !Recased(c) {
 				alike.Write(terms)
 			}
 		}
@@ -162,5 +165,11 @@ func BenchmarkAppend(b *testing.B) {
 				dst = Append(dst[:0], text)
 			}
 		})
+	}
+}
+
+func TestARadicalIsTheCharacterThatItStandsFor(t *testing.T) {
+	if got := strings.Join(Split("海\u2f54 \u2f2d\u2ec4 \u2ed3江"), ""); got != "海水山西长江" {
+		t.Errorf("the words are %q", got)
 	}
 }

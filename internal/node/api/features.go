@@ -136,7 +136,10 @@ func (s *search) appendLinks(b []byte, result *planner.Result, base string) []by
 	if !result.More || len(result.Hits) == 0 || s.Since != nil {
 		return b
 	}
-	cursor := query.Cursor{Order: s.Page.Order, Basis: s.Page.By.Hash(), Weights: result.Weights, After: result.Hits[len(result.Hits)-1].Position}.String()
+	cursor := query.Cursor{
+		Order: s.Page.Order, Basis: s.Page.By.Hash(), Coarse: s.Page.By != nil && s.Page.By.Coarse,
+		Weights: result.Weights, After: result.Hits[len(result.Hits)-1].Position,
+	}.String()
 	b = append(b, `,{"rel":"next","type":"`+geoJSONType+`","href":`...)
 	if r.Method != http.MethodPost {
 		return append(appendString(b, withCursor(r, cursor)), `,"method":"GET"}`...)

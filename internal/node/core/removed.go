@@ -136,7 +136,7 @@ func (m *Member) ownHits(req *planner.Request, found []store.Hit) (hits []planne
 		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {
 			return nil, errors.New("the records of this page are too large to send together; lower limit")
 		}
-		hits = append(hits, planner.Hit{Position: query.Position{Rank: hit.Rank, Archive: m.Self.Archive, ID: hit.ID}, Body: hit.Body})
+		hits = append(hits, planner.Hit{Position: query.Position{Rank: hit.Rank, Rest: hit.Rest, Archive: m.Self.Archive, ID: hit.ID}, Body: hit.Body})
 	}
 	return hits, nil
 }

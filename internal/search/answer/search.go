@@ -107,7 +107,7 @@ func (s *scratch) encode(req *ask.Search, seq uint64, held idset.Set) (more bool
 				hit.Body = []byte(record.ETag(hit.Body))
 			}
 		}
-		s.payload = ask.AppendHit(s.payload, hit.Rank, hit.ID, hit.Body)
+		s.payload = ask.AppendRest(ask.AppendHit(s.payload, hit.Rank, hit.ID, hit.Body), hit.Rest)
 	}
 	for _, table := range res.Tables {
 		s.payload = ask.AppendTable(s.payload, table)

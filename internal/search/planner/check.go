@@ -73,7 +73,7 @@ func (c *checker) judge(hit ask.Hit, archive string, until time.Duration) (v ver
 		return verdict{err: err}
 	case r.ID != string(hit.ID):
 		return verdict{err: fmt.Errorf("its own id is %.80q", r.ID)}
-	case c.page.Rank(r, c.scored) != hit.Rank:
+	case c.page.Position(r, archive, c.scored) != hit.Position(archive):
 		return verdict{err: errors.New("it does not have the rank that was claimed for it")}
 	}
 	polled, stopped := 0, false

@@ -67,7 +67,11 @@ func (s *Search) handOver(now time.Duration) *handover {
 		return nil
 	}
 	h := &handover{job: &s.job, times: newSchedule(now, &s.job), presentBy: now + 2*s.job.patience(path.RTT) + hedgeSlack + s.job.habit.margin/2}
-	o := order{Request: h.Request, Query: h.encoded, Page: h.Page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
+	page := h.Page
+	for i := range s.plan.targets {
+		page.Strict = page.Strict || h.misreading.Affects(s.plan.targets[i].manifest)
+	}
+	o := order{Request: h.Request, Query: h.encoded, Page: page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
 	if own := s.plan.find(h.self); own != nil { // the mirror has only the manifest, which may lack the latest writes
 		o.Request.After = append(slices.Clip(h.After), Token{Archive: own.archive})
 	}

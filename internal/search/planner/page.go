@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -21,6 +22,7 @@ type page struct {
 // winner is one hit on a page. A reply's winners are always its first hits.
 type winner struct {
 	rank  int64
+	rest  int32
 	from  *exchange
 	index int
 }
@@ -29,7 +31,10 @@ func (w winner) hit() *ask.Hit { return &w.from.hits.List[w.index] }
 
 // before orders the hits of two archives.
 func (w winner) before(o winner) bool {
-	return w.rank > o.rank || w.rank == o.rank && w.from.archive < o.from.archive
+	if w.rank != o.rank {
+		return w.rank > o.rank
+	}
+	return cmp.Or(cmp.Compare(o.rest, w.rest), cmp.Compare(w.from.archive, o.from.archive)) < 0
 }
 
 // floor returns the rank of the last winner of a full page. Nothing that ranks lower can be on the page.
@@ -49,8 +54,8 @@ func (p *page) add(e *exchange) {
 	}
 	merged, rest := slices.Grow(p.spare[:0], min(len(p.winners)+len(hits), p.limit)), p.winners
 	for i := 0; len(merged) < p.limit && (i < len(hits) || len(rest) > 0); {
-		if i < len(hits) && (len(rest) == 0 || (winner{hits[i].Rank, e, i}).before(rest[0])) {
-			merged, i = append(merged, winner{hits[i].Rank, e, i}), i+1
+		if i < len(hits) && (len(rest) == 0 || (winner{hits[i].Rank, hits[i].Rest, e, i}).before(rest[0])) {
+			merged, i = append(merged, winner{hits[i].Rank, hits[i].Rest, e, i}), i+1
 		} else {
 			merged, rest = append(merged, rest[0]), rest[1:]
 		}

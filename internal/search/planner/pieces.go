@@ -152,6 +152,7 @@ func (e *exchange) owed() int {
 // pageOf returns the search's page as an ask with terms t requests it: with the floor and, for a piece, the hit to
 // start after.
 func (e *exchange) pageOf(page query.Page, t terms) query.Page {
+	page.Strict = e.strict
 	if t.floor != noFloor {
 		page.Floor = &t.floor
 	}
@@ -168,7 +169,7 @@ func (e *exchange) continues(piece *ask.Hits) bool {
 	if n := len(piece.List); piece.Seq != e.hits.Seq || n < len(listed) || n > len(listed) && e.got.floor == noFloor {
 		return false
 	}
-	return slices.EqualFunc(listed, piece.List[:len(listed)], func(a, b ask.Hit) bool { return a.Rank == b.Rank && bytes.Equal(a.ID, b.ID) })
+	return slices.EqualFunc(listed, piece.List[:len(listed)], func(a, b ask.Hit) bool { return a.Rank == b.Rank && a.Rest == b.Rest && bytes.Equal(a.ID, b.ID) })
 }
 
 // join puts a piece after the hits that were kept.

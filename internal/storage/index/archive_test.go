@@ -288,7 +288,7 @@ func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
 			if p.Count {
 				result.Count++
 			}
-			if hit := (Hit{rankOf(r, q, p), r.ID, part, uint32(doc), nil}); (p.After == nil || p.After.Compare(position(hit)) < 0) &&
+			if hit := (Hit{rankOf(r, q, p), 0, r.ID, part, uint32(doc), nil}); (p.After == nil || p.After.Compare(position(hit)) < 0) &&
 				(p.Floor == nil || hit.Rank >= *p.Floor) {
 				result.Hits = append(result.Hits, hit)
 			}

@@ -86,7 +86,7 @@ func (s *Segment) Restrictions() ([]Restriction, error) {
 // lacksExtras reports whether the columns show that no record has a property beyond the core ones.
 func (s *Segment) lacksExtras() bool {
 	e := s.layout.section(columnsName)
-	return e.version == columnsVersion && e.Len == 0
+	return (e.version == columnsVersion || e.version == shortColumns) && e.Len == 0
 }
 
 // lacksAccess reports whether the columns show that no record has a visibility or an embargo.

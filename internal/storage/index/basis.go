@@ -22,7 +22,10 @@ func (s *searcher) rankPart(part contents) {
 	switch matches, page := s.groups.matches.finish(), &s.request.page; {
 	case s.order != query.Nearest:
 		var values property.Reader
-		s.eachBlock(matches, page.By.Property, s.rankBlock, func(doc uint32, body []byte) { s.offer(page.RankBody(&values, body), doc) })
+		s.eachBlock(matches, page.By.Property, s.rankBlock, func(doc uint32, body []byte) {
+			rank, rest := page.RankBody(&values, body)
+			s.offer(rank, rest, doc)
+		})
 	case isSegment:
 		seg.rankNearest(s, max(seg.levels.top, 0), matches)
 	default:
@@ -35,16 +38,16 @@ func (s *searcher) rankPart(part contents) {
 	}
 }
 
-func (s *searcher) offer(rank int64, doc uint32) {
+func (s *searcher) offer(rank int64, rest int32, doc uint32) {
 	if !s.poll.step() {
-		s.top.offer(candidate{rank, s.part, doc})
+		s.top.offerWithRest(candidate{rank, s.part, doc}, rest)
 	}
 }
 
 func (s *searcher) offerShape(shape []byte, doc uint32) {
 	const bytesPerStep = 8
 	if !s.poll.spend(len(shape) / bytesPerStep) {
-		s.offer(s.request.page.By.RankShape(shape), doc)
+		s.offer(s.request.page.By.RankShape(shape), 0, doc)
 	}
 }
 
@@ -105,7 +108,7 @@ func (s *searcher) rankBlock(b *valueBlock) {
 		}
 	}
 	if s.top.floor <= query.Lacking {
-		b.eachOpen(func(doc uint32) { s.offer(query.Lacking, doc) })
+		b.eachOpen(func(doc uint32) { s.offer(query.Lacking, 0, doc) })
 	}
 }
 
@@ -113,12 +116,14 @@ func (s *searcher) rankBlock(b *valueBlock) {
 func (s *searcher) rankGroup(b *valueBlock, group int, kind property.Kind) bool {
 	type entry struct {
 		rank     int64
+		rest     int32
 		from, to columnSpot
 	}
 	entries, end := make([]entry, 0, restartEvery), b.restart(group+1).entry
 	b.each(group, func(v property.Value, from, to columnSpot) bool {
 		if v.Kind() == kind {
-			entries = append(entries, entry{s.order.RankValue(v), from, to})
+			rank, rest := s.request.page.RankValue(v)
+			entries = append(entries, entry{rank, rest, from, to})
 		}
 		return to.entry < end
 	})
@@ -131,7 +136,7 @@ func (s *searcher) rankGroup(b *valueBlock, group int, kind property.Kind) bool 
 		}
 		b.holders(e.from, e.to, func(doc uint32) {
 			b.close(doc)
-			s.offer(e.rank, doc)
+			s.offer(e.rank, e.rest, doc)
 		})
 	}
 	return true

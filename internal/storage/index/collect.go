@@ -22,7 +22,8 @@ type candidate struct {
 // contender is a candidate that the collector holds. Its id is empty until it has been read.
 type contender struct {
 	candidate
-	id []byte
+	rest int32 // as in a query.Position
+	id   []byte
 }
 
 // collector keeps the best matches so far: a page of them, and one more to show that more exist. Higher ranks come
@@ -75,17 +76,21 @@ func (c *collector) compare(a, b *contender) int {
 		return -1
 	case a.rank < b.rank:
 		return 1
+	case a.rest != b.rest:
+		return int(b.rest - a.rest)
 	}
 	return strings.Compare(c.id(a), c.id(b))
 }
 
-func (c *collector) offer(offered candidate) {
+func (c *collector) offer(offered candidate) { c.offerWithRest(offered, 0) }
+
+func (c *collector) offerWithRest(offered candidate, rest int32) {
 	if !c.wants(offered.rank, offered.rank) {
 		return
 	}
-	m := contender{offered, c.spare[:0]}
+	m := contender{offered, rest, c.spare[:0]}
 	switch {
-	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(&m)}) >= 0,
+	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Rest: m.rest, Archive: c.archive, ID: c.id(&m)}) >= 0,
 		len(c.best) == c.size && c.compare(&m, &c.best[0]) >= 0:
 		c.spare = m.id
 		return
@@ -133,7 +138,7 @@ func (c *collector) page(r *Result, f Fetch) {
 		// array.
 		start := len(r.text)
 		r.text = append(r.text, m.id...)
-		r.Hits = append(r.Hits, Hit{Rank: m.rank, ID: wire.Lent(r.text[start:]), Part: int(m.part), Doc: m.doc})
+		r.Hits = append(r.Hits, Hit{Rank: m.rank, Rest: m.rest, ID: wire.Lent(r.text[start:]), Part: int(m.part), Doc: m.doc})
 	}
 	for i := 0; i < min(f.Hits, len(r.Hits)) && len(r.text) < f.Bytes; i++ {
 		hit, start := &r.Hits[i], len(r.text)

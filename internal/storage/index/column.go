@@ -22,10 +22,13 @@ import (
 // restart. Its last field says how many of the column's docs are its own; 0 means that it has the next bitmap instead.
 // Docs and bitmaps are in the order of the entries, so those of a range of values lie together.
 const (
-	columnsName, columnsVersion = "columns", property.Version<<8 | 2
-	// roundedColumns is the version before, which has whole numbers from 2⁶³ as their nearest float64. It serves every
+	columnsName, columnsVersion = "columns", property.Version<<8 | 3
+	// shortColumns is the version before, which lacks the numbers that long strings spell. A column with no such string
+	// serves until it is rebuilt.
+	shortColumns = columnsVersion - 1
+	// roundedColumns is the one before that, which also has whole numbers from 2⁶³ as their nearest float64. It serves every
 	// other test until it is rebuilt.
-	roundedColumns = columnsVersion - 1
+	roundedColumns = columnsVersion - 2
 
 	columnBits    = 14
 	columnLeaves  = 1 << (columnBits - leafBits)
@@ -249,10 +252,27 @@ func blockExtent(ends []byte, block uint32) (from, to uint64) {
 // columnsAt implements testable.
 func (seg *reader) columnsAt(leaf uint32, t *property.Test) (b columnBlock, first, end uint32, ok bool) {
 	e := seg.layout.section(columnsName)
-	if ok = e.version == columnsVersion || e.version == roundedColumns && t != nil && !t.NeedsUnsigned(); e.Len == 0 || !ok {
+	if ok = e.version == columnsVersion || e.version == shortColumns || e.version == roundedColumns && t != nil && !t.NeedsUnsigned(); e.Len == 0 || !ok {
 		return b, 0, exhausted, ok
 	}
 	section, block := stretch{pages: &seg.pages, window: &seg.pages.brief, extent: e.extent}, leaf/columnLeaves
 	ends := section.read(e.Len-8*uint64(columnBlocks(seg.layout.Docs)), e.Len)
 	return readColumnBlock(section.part(blockExtent(ends, block))), block * columnLeaves, (block + 1) * columnLeaves, true
+}
+
+// lacksNumbers implements testable.
+func (seg *reader) lacksNumbers(b columnBlock, name string) (lacks bool) {
+	if seg.has(columnsName, columnsVersion) {
+		return false
+	}
+	c, _ := b.find(name)
+	if c.groups == 0 {
+		return false
+	}
+	end := property.OfText(":") // which follows the digits, as they follow the signs and the point
+	c.each(c.groupOf(property.OfText("+")), func(v property.Value, _, _ columnSpot) bool {
+		lacks = v.SpellsLongNumber()
+		return !lacks && v < end
+	})
+	return lacks
 }

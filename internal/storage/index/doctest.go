@@ -38,6 +38,8 @@ type testable interface {
 	// columnsAt returns the block of columns that includes leaf, and the leaves [first, end) that it covers. It reports
 	// false if no columns that serve t were built for those leaves. A nil t stands for every test.
 	columnsAt(leaf uint32, t *property.Test) (b columnBlock, first, end uint32, ok bool)
+	// lacksNumbers reports whether a property's column in such a block lacks some numbers that its strings spell.
+	lacksNumbers(b columnBlock, name string) bool
 	// sortedIn returns the docs of a mask whose sort time is in span.
 	sortedIn(leaf uint32, mask uint64, span record.Span) uint64
 	sortOf(doc uint32) record.Time
@@ -103,6 +105,7 @@ func (t *docTest) inColumns() bool {
 func (t *docTest) load(leaf uint32) uint32 {
 	if leaf < t.first || leaf >= t.end {
 		b, first, end, ok := t.source.columnsAt(leaf, t.query.Test)
+		ok = ok && (!t.query.Test.NeedsNumbers() || !t.source.lacksNumbers(b, t.query.Test.Name))
 		t.first, t.end, t.whole = first, end, !ok || b.count == 0
 		t.sure, t.unsure = blockMasks{}, blockMasks{}
 		switch {
@@ -225,6 +228,8 @@ const bufferLeaves = 8
 
 // bufferColumns is the columns of a Buffer. The first search that needs a block builds it.
 type bufferColumns struct{ blocks sync.Map }
+
+func (*View) lacksNumbers(columnBlock, string) bool { return false }
 
 func (v *View) columnsAt(leaf uint32, _ *property.Test) (b columnBlock, first, end uint32, ok bool) {
 	first = leaf - leaf%bufferLeaves

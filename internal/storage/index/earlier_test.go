@@ -66,3 +66,59 @@ func (w rounding) Add(doc uint32, r *record.Record) {
 	before, _, _ := strings.Cut(string(r.JSON), `"cell"`)
 	w.SectionWriter.Add(doc, must(record.Parse([]byte(before+`"cell":9926595690882924544.0}}`))))
 }
+
+// asOfLastRelease returns an archive whose terms lack the radicals, and whose columns lack the numbers of long strings.
+func asOfLastRelease(t *testing.T, records []*record.Record) *archive {
+	t.Helper()
+	var misread []*record.Record
+	for _, r := range records {
+		other := *r
+		other.Text = must(record.Parse(bytes.ReplaceAll(r.JSON, []byte("\u2f54"), []byte(" ")))).Text
+		misread = append(misread, &other)
+	}
+	columns := &derived[slices.IndexFunc(derived, func(d Section) bool { return d.Name == columnsName })]
+	current := *columns
+	defer func() { *columns = current }()
+	*columns = Section{Name: columnsName, Version: shortColumns, Start: func(docs int) SectionWriter { return shortening{current.Start(docs)} }}
+	var file bytes.Buffer
+	a, byDoc := new(archive), make([]*record.Record, len(records))
+	for i, doc := range must(Write(&file, misread, nil)) {
+		byDoc[doc] = records[i]
+	}
+	a.add(must(openBytes(withFooter(file.Bytes(), func(l *layout) { l.sections[2].version = words.BeforeRadicals }))), byDoc)
+	return a
+}
+
+// shortening spoils a long number past the part of its text that a column keeps.
+type shortening struct{ SectionWriter }
+
+func (w shortening) Add(doc uint32, r *record.Record) {
+	w.SectionWriter.Add(doc, must(record.Parse(bytes.ReplaceAll(r.JSON, []byte(`777"`), []byte(`77x"`)))))
+}
+
+func TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease(t *testing.T) {
+	var records []*record.Record
+	for i := range 200 {
+		records = append(records, must(record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":"%s","depth":"%s"}}`,
+			i, []string{"海岸", "海\u2f54"}[i%2], []string{"2.5", "12." + strings.Repeat("7", 300)}[i%2]))))
+	}
+	a, water := asOfLastRelease(t, records), must(query.ParseText("海水"))
+	if _, may := must(ParseSketch(must(a.parts[0].Source.(*Segment).Sketch(nil)))).MayMatch(water.Split()); !may {
+		t.Error("the sketch rules the segment out")
+	}
+	for _, outdated := range []bool{true, false} {
+		if got := a.parts[0].Source.(*Segment).Outdated(Version); got != outdated {
+			t.Fatalf("Outdated() = %v", got)
+		}
+		for _, q := range []*query.Query{water, query.Negated(water), must(cql2.Text("depth > 10")), must(cql2.Text("NOT depth > 10"))} {
+			if got := must(Search(a.parts, ownArchive, q, query.Page{Limit: 1, Count: true}, nil)).Count; got != 100 {
+				t.Errorf("outdated %v: %v finds %d", outdated, q, got)
+			}
+		}
+		deepest := query.Page{Limit: 1, Order: query.Greatest, By: &query.Basis{Property: "depth"}}
+		if got := must(Search(a.parts, ownArchive, query.All(), deepest, nil)).Hits[0].ID; got != "r1" {
+			t.Errorf("outdated %v: the deepest is %s", outdated, got)
+		}
+		a.merge(nil)
+	}
+}

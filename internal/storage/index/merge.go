@@ -67,7 +67,7 @@ func (c *Cut) inputsOf(pieces share, recordsOnly bool) (inputs []*input, _ error
 		if !moves(c.Moved[i]).anyIn(pieces) {
 			continue
 		}
-		in := &input{reader: s.scanner(), moved: c.Moved[i], share: pieces, end: s.layout.Docs, newTerms: s.staleTerms || recordsOnly}
+		in := &input{reader: s.scanner(), moved: c.Moved[i], share: pieces, end: s.layout.Docs, newTerms: !s.hasTerms() || recordsOnly}
 		for in.moved.within(pieces, in.end-1) == Dropped {
 			in.end--
 		}

@@ -150,6 +150,8 @@ func (in *input) reuseOutline(deleted int) error {
 	case in.lacksExtras():
 		in.outlined = true
 		return nil
+	case !in.has(columnsName, columnsVersion): // its census is of the same reading of values
+		return nil
 	case !in.has(outlineSection, outlineVersion) || !in.has(audienceSection, audienceVersion) || !censusServes(in.Len(), deleted):
 		return nil
 	}

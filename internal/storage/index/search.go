@@ -17,6 +17,7 @@ import (
 // Hit is a match on a page.
 type Hit struct {
 	Rank int64
+	Rest int32 // as in a query.Position
 	ID   string
 	Part int
 	Doc  uint32

@@ -41,7 +41,7 @@ type SectionWriter interface {
 // code than this. Such a segment gives the same answers, but slowly, in more room or with less protection from damage.
 // Merge writes it anew with every section current.
 func (s *Segment) Outdated(format int) bool {
-	return s.Format() < format || s.staleTerms || !s.has(spareSection, spareVersion) ||
+	return s.Format() < format || !s.hasTerms() || !s.has(spareSection, spareVersion) ||
 		!s.has(outlineSection, outlineVersion) && !s.has(summary.SectionName, summary.SectionVersion) ||
 		slices.ContainsFunc(derived, func(d Section) bool { return !s.has(d.Name, d.Version) })
 }
@@ -51,6 +51,11 @@ func (s *Segment) has(name string, version uint64) bool {
 }
 
 func (s *Segment) hasTerms() bool { return s.has(termsSection, words.Version) }
+
+// hasAlikeTerms also holds for terms that lack only the radicals.
+func (s *Segment) hasAlikeTerms() bool {
+	return s.hasTerms() || s.has(termsSection, words.BeforeRadicals)
+}
 
 // Section returns a derived section, or nil if the segment has none of that name and version.
 // Each read checks the pages that it touches, and reports damage as ErrCorrupt.

@@ -67,7 +67,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 func newSegment(m vfs.Mapping, data []byte, l layout) *Segment {
 	rest := data[:l.footerAt()]
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
-	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
+	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasAlikeTerms()
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
 	if s.body.spareSums = l.spareSums(s.body.bytes); l.Parity > 0 {
 		whole := s.body

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/summary"
 )
 
@@ -114,7 +115,7 @@ func (k *Sketch) mayMeet(q *query.Query, zone int) bool {
 	}
 	switch q.Op {
 	case query.Word, query.Phrase:
-		return !slices.ContainsFunc(q.Words, func(word string) bool { return !mayHave(word) })
+		return !slices.ContainsFunc(q.Words, func(word string) bool { return !mayHave(word) && !words.HasRadicalForm(word) })
 	case query.Tags:
 		return slices.ContainsFunc(q.Words, mayHave)
 	case query.And, query.Sequence:

@@ -21,6 +21,7 @@ func (s *searcher) eachBlock(matches set, name string, fromColumn func(*valueBlo
 	source, _ := s.parts[s.part].(testable)
 	for b := new(valueBlock); len(matches) > 0 && !s.poll.spend(columnLeaves/8); {
 		columns, first, end, ok := source.columnsAt(matches[0].leaf, nil)
+		ok = ok && !source.lacksNumbers(columns, name)
 		if end == exhausted {
 			first, end = matches[0].leaf, matches[0].leaf+columnLeaves
 		}

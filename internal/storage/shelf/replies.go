@@ -3,6 +3,7 @@ package shelf
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/bucket"
@@ -22,8 +23,10 @@ func ReadPlace(r *wire.Reader, parts int) (part int, doc uint32) {
 
 // AppendResult appends the reply to OpSearch.
 //
-//	| more u8 | count uvarint | hits uvarint | hit ... | (length, table) ... |
+//	| more u8 | count uvarint | hits uvarint | hit ... | (length, table) ... | rest varint of each hit |
 //	hit:  | rank varint | place | length, id | length, body |
+//
+// The rests are left out if all are 0, as they are for a head of 0.4.0.
 func AppendResult(dst []byte, r *index.Result) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(wire.AppendBool(dst, r.More), uint64(r.Count)), uint64(len(r.Hits)))
 	for _, hit := range r.Hits {
@@ -32,6 +35,11 @@ func AppendResult(dst []byte, r *index.Result) []byte {
 	}
 	for _, table := range r.Tables {
 		dst = wire.AppendBytes(dst, table.Append(nil))
+	}
+	if slices.ContainsFunc(r.Hits, func(hit index.Hit) bool { return hit.Rest != 0 }) {
+		for _, hit := range r.Hits {
+			dst = binary.AppendVarint(dst, int64(hit.Rest))
+		}
 	}
 	return dst
 }
@@ -54,6 +62,11 @@ func readResult(r *index.Result, payload []byte, parts int, groupings []bucket.G
 			return err
 		}
 		r.Tables = append(r.Tables, table)
+	}
+	if in.Len() > 0 {
+		for i := range r.Hits {
+			r.Hits[i].Rest = int32(in.Varint())
+		}
 	}
 	return in.Done()
 }

@@ -264,7 +264,7 @@ func (s *search) take(segments []int, payload []byte) error {
 		s.merged = append(s.merged[:0], r.Hits...)
 		ours := s.merged
 		for r.Hits = r.Hits[:0]; len(r.Hits) < s.page.Limit && len(ours)+len(theirs) > 0; {
-			if len(theirs) == 0 || len(ours) > 0 && cmp.Or(cmp.Compare(theirs[0].Rank, ours[0].Rank), strings.Compare(ours[0].ID, theirs[0].ID)) < 0 {
+			if len(theirs) == 0 || len(ours) > 0 && cmp.Or(cmp.Compare(theirs[0].Rank, ours[0].Rank), cmp.Compare(theirs[0].Rest, ours[0].Rest), strings.Compare(ours[0].ID, theirs[0].ID)) < 0 {
 				r.Hits, ours = append(r.Hits, ours[0]), ours[1:]
 			} else {
 				theirs[0].Part = ^segments[theirs[0].Part]

@@ -197,11 +197,14 @@ func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 		n.keys = p.addKey(entry.PrefixKey(q.Words[0]), q.Words[0], entry.Neighbours{})
 	case q.Op == query.Word || q.Op == query.Phrase:
 		for i, word := range q.Words {
+			if words.HasRadicalForm(word) { // see summary.WordVersion
+				continue
+			}
 			var beside entry.Neighbours
-			if i > 0 {
+			if i > 0 && !words.HasRadicalForm(q.Words[i-1]) {
 				beside.Add(entry.Before(entry.WordKey(q.Words[i-1])))
 			}
-			if i+1 < len(q.Words) {
+			if i+1 < len(q.Words) && !words.HasRadicalForm(q.Words[i+1]) {
 				beside.Add(entry.After(entry.WordKey(q.Words[i+1])))
 			}
 			n.keys |= p.addKey(entry.WordKey(word), word, beside)

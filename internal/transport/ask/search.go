@@ -130,11 +130,12 @@ func ParseSearch(payload []byte) (s Search, err error) {
 type Hit struct {
 	Rank     int64
 	ID, Body []byte
+	Rest     int32 // as in a query.Position
 }
 
 // Position returns the hit's place in the order of the whole alliance.
 func (h *Hit) Position(archive string) query.Position {
-	return query.Position{Rank: h.Rank, Archive: archive, ID: string(h.ID)}
+	return query.Position{Rank: h.Rank, Rest: h.Rest, Archive: archive, ID: string(h.ID)}
 }
 
 // Hits is one archive's best matches, in page order.
@@ -154,6 +155,7 @@ const (
 	tagHitID = 4*wire.Field | wire.Blob | wire.Required
 	tagBody  = 5*wire.Field | wire.Blob | wire.Required
 	tagSeq   = 7*wire.Field | wire.Number
+	tagRest  = 31*wire.Field | wire.Number | wire.Required
 )
 
 // AppendHits starts the reply to OpSearch, and AppendHit continues it.
@@ -173,6 +175,14 @@ func AppendHit(dst []byte, rank int64, id string, body []byte) []byte {
 	return wire.AppendBlob(dst, tagBody, body)
 }
 
+// AppendRest gives the last hit of a reply its Rest.
+func AppendRest(dst []byte, rest int32) []byte {
+	if rest == 0 {
+		return dst
+	}
+	return wire.AppendInt(dst, tagRest, int(rest))
+}
+
 // maxCount keeps a sum over any roster from overflowing.
 const maxCount = 1 << 42
 
@@ -188,12 +198,14 @@ func ParseHits(payload []byte, archive string, page *query.Page) (h Hits, err er
 			h.Count = int64(f.Bounded(maxCount))
 		case f.Tag == tagSeq:
 			h.Seq = f.Uint()
-		case f.Tag == tagRank && len(h.List) == page.Limit, (f.Tag == tagHitID || f.Tag == tagBody) && last < 0:
+		case f.Tag == tagRank && len(h.List) == page.Limit, (f.Tag == tagHitID || f.Tag == tagBody || f.Tag == tagRest) && last < 0:
 			f.Fail()
 		case f.Tag == tagRank:
 			h.List = append(h.List, Hit{Rank: f.Int()})
 		case f.Tag == tagHitID:
 			h.List[last].ID = f.Blob()
+		case f.Tag == tagRest:
+			h.List[last].Rest = int32(f.Int())
 		case f.Tag == tagBody:
 			h.List[last].Body = f.Blob()
 		default:
@@ -222,7 +234,7 @@ func (h *Hits) check(archive string, page *query.Page) error {
 		if len(hit.ID) == 0 || len(hit.ID) > record.MaxIDSize {
 			return errors.New("an id is empty or too long")
 		}
-		if last := &h.List[max(i-1, 0)]; i > 0 && (hit.Rank > last.Rank || hit.Rank == last.Rank && bytes.Compare(hit.ID, last.ID) <= 0) {
+		if last := &h.List[max(i-1, 0)]; i > 0 && cmp.Or(cmp.Compare(last.Rank, hit.Rank), cmp.Compare(last.Rest, hit.Rest), bytes.Compare(hit.ID, last.ID)) <= 0 {
 			return errors.New("the hits are out of order")
 		}
 	}

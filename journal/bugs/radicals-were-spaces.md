@@ -1,0 +1,15 @@
+# Radicals were taken for spaces
+
+**Found by** the independent tester of meaning (meaning-6).
+
+**How it showed.** `海水` missed text from a PDF that had U+2F54 for 水. Pasted as `q`, that text found every 海.
+
+**Cause.** Symbols are sifted out before they are decomposed, and Unicode classes radicals as symbols.
+
+**Fix.** Tokenizer 4 reads the 214 Kangxi radicals, and the whole characters of their supplement, as those characters. It is handled as [Cherokee](cherokee-case.md) was. Earlier terms serve every other search, and summaries and sketches rule nothing out by such a character. The other words of its phrase still count.
+
+**Cost.** A search for only such characters asks every archive. For a search with one, members on the other side of the upgrade are missing as `unsupported`. Until a segment is rebuilt, a phrase there can still skip a radical.
+
+**Test.** `words.TestARadicalIsTheCharacterThatItStandsFor`, `index.TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease`, `manifest.TestNothingIsRuledOutByARadicalThatTheLastReleaseDropped`.
+
+**What was rejected.** The same for `㎞`, `ⓞ` and the iota of `ῃ`. Any Latin or Greek word could then be missing from a summary, so those need a new version of summaries. They stay open.
