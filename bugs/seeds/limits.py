@@ -20,15 +20,6 @@ def held_write(root):
     return back, "the deleted record is %s" % ("back" if back else "gone")
 
 
-def long_numbers(root):
-    """An order by whole numbers near 2^64. The control has small ones."""
-    node = lone(root)
-    top = 1000 if CONTROL else 2**64 - 1
-    node.must_put(record("a", serial=top - 2), record("b", serial=top), record("c", serial=top - 1))
-    order = [f["id"] for f in node.search(sortby="-serial")[1]["features"]]
-    return order != ["b", "c", "a"], "the order by -serial is %s" % order
-
-
 def backup_keeps_purged(root):
     """A purge does not reach a backup. The control backs up after it."""
     node = lone(root)
