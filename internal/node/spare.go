@@ -15,7 +15,7 @@ func spareMerges() store.Spare {
 		widestCut, bytesPerInput = 64, 256 << 20
 	)
 	return store.Spare{
-		Merges: max(min(cpu.Cores-2, int(memory.Physical()/bytesEach), most), 0), GiveWay: cpu.GiveWay,
-		CutSegments: min(int(memory.Physical()/bytesPerInput), widestCut),
+		Merges: max(min(cpu.Cores-2, int(memory.Usable()/bytesEach), most), 0), GiveWay: cpu.GiveWay,
+		CutSegments: min(int(memory.Usable()/bytesPerInput), widestCut), Memory: memory.Usable() / 4,
 	}
 }

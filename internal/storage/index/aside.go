@@ -1,7 +1,6 @@
 package index
 
 import (
-	"bytes"
 	"io"
 
 	"tidewater/internal/model/record"
@@ -11,12 +10,11 @@ import (
 // writes about 50,000 records a second, which would limit how fast a node can be loaded.
 const asideDocs = 2048
 
-// aside is a derived section that a goroutine of its own is making.
+// aside is a derived section whose records a goroutine of its own is adding.
 type aside struct {
 	SectionWriter
-	done    chan struct{}
-	section bytes.Buffer
-	err     error
+	done chan struct{}
+	err  error
 }
 
 // setAside starts building a section on a new goroutine. records[order[doc]] is the record of each doc.
@@ -26,7 +24,9 @@ func setAside(w SectionWriter, records []*record.Record, order []int32) *aside {
 		defer close(a.done)
 		defer guard(&a.err, trapFaults())
 		addAll(w, records, order)
-		a.err = w.Finish(&a.section)
+		if columns, ok := w.(*columnsWriter); ok {
+			columns.closeRuns()
+		}
 	}()
 	return a
 }
@@ -42,6 +42,5 @@ func (a *aside) Finish(w io.Writer) error {
 	if <-a.done; a.err != nil {
 		return a.err
 	}
-	_, err := a.section.WriteTo(w)
-	return err
+	return a.SectionWriter.Finish(w)
 }

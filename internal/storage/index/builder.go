@@ -69,7 +69,11 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	b.terms = newDictionary(&b.out, packed)
 	b.terms.outline = &b.outline
 	for _, d := range derived {
-		b.derived = append(b.derived, d.Start(docs))
+		section := d.Start(docs)
+		if columns, ok := section.(*columnsWriter); ok {
+			columns.scratch.spill = to.Spill
+		}
+		b.derived = append(b.derived, section)
 	}
 	if like != nil {
 		b.coder, b.layout.BookInfo = like.lend(records, packed), like.layout.BookInfo

@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"io"
 	"slices"
 
@@ -16,18 +15,23 @@ var columnsSection = Section{
 	Name: columnsName, Version: columnsVersion,
 	Start: func(docs int) SectionWriter {
 		blocks := columnBlocks(uint32(docs))
-		return &columnsWriter{added: make([][]byte, blocks), open: make([]*blockBuilder, blocks)}
+		return &columnsWriter{runs: make([][][]byte, blocks), open: make([]*blockBuilder, blocks)}
 	},
 }
 
-// columnsWriter builds a columns section.
+// mostGathered is about the most bytes that a columnsWriter's open blocks take together.
+var mostGathered = 32 << 20
+
+// columnsWriter builds a columns section. A block may have millions of distinct values, so it gathers only so many at a time,
+// and encodes those as runs. A run has the form of a block.
 type columnsWriter struct {
-	reader property.Reader
-	adding *blockBuilder // of the block of the last record that had any value
-	last   uint32        // that block
-	added  [][]byte      // by block: the encoded values of the records given to Add
-	inputs []inputBlock
-	open   []*blockBuilder // by block: the values taken from the merge's inputs so far
+	scratch  scratch
+	reader   property.Reader
+	last     uint32 // the block of the last record that had any value
+	inputs   []inputBlock
+	open     []*blockBuilder // by block: the values that are in no run yet
+	gathered int             // the sum of their sizes
+	runs     [][][]byte      // by block
 }
 
 // inputBlock is a block of a merge's input.
@@ -39,19 +43,47 @@ type inputBlock struct {
 }
 
 func (w *columnsWriter) Add(doc uint32, r *record.Record) {
-	if !r.HasExtras && !r.Undated {
+	if !r.HasExtras && !r.Undated || w.scratch.err != nil {
 		return
 	}
-	if w.adding == nil || w.last != doc>>columnBits {
-		w.closeAdded()
-		w.adding, w.last = new(blockBuilder), doc>>columnBits
+	if w.last != doc>>columnBits || w.gathered > mostGathered {
+		w.closeRuns()
 	}
-	w.adding.addRecord(&w.reader, uint16(doc%(1<<columnBits)), r)
+	w.last = doc >> columnBits
+	b := w.opened(w.last)
+	w.gathered -= b.size()
+	b.addRecord(&w.reader, uint16(doc%(1<<columnBits)), r)
+	w.gathered += b.size()
 }
 
-func (w *columnsWriter) closeAdded() {
-	if w.adding != nil {
-		w.added[w.last], w.adding = w.adding.encode(), nil
+func (w *columnsWriter) opened(block uint32) *blockBuilder {
+	if w.open[block] == nil {
+		w.open[block] = new(blockBuilder)
+	}
+	return w.open[block]
+}
+
+// take returns as a run what is open of a block, or nil.
+func (w *columnsWriter) take(block int) []byte {
+	b := w.open[block]
+	if b == nil {
+		return nil
+	}
+	w.open[block], w.gathered = nil, w.gathered-b.size()
+	return b.encode()
+}
+
+// closeRuns makes a run of each open block. They are kept in one piece, which may be a file.
+func (w *columnsWriter) closeRuns() {
+	runs := make([][]byte, len(w.open))
+	for block := range w.open {
+		runs[block] = w.take(block)
+	}
+	kept := w.scratch.keep(slices.Concat(runs...))
+	for block, run := range runs {
+		if len(run) > 0 {
+			w.runs[block], kept = append(w.runs[block], kept[:len(run)]), kept[len(run):]
+		}
 	}
 }
 
@@ -75,61 +107,75 @@ func (w *columnsWriter) Merge(section *io.SectionReader, moved []uint32) error {
 
 // Finish reads each block of the inputs once, just before the first new block that needs it.
 func (w *columnsWriter) Finish(out io.Writer) error {
-	w.closeAdded()
 	slices.SortFunc(w.inputs, func(a, b inputBlock) int { return cmp.Compare(a.first, b.first) })
-	var ends, buf []byte
+	var ends []byte
 	var size uint64
-	for block, encoded := range w.added {
+	for block := range w.runs {
 		for ; len(w.inputs) > 0 && int(w.inputs[0].first>>columnBits) == block; w.inputs = w.inputs[1:] {
-			in := w.inputs[0]
-			buf = slices.Grow(buf[:0], int(in.Len))[:in.Len]
-			if _, err := in.section.ReadAt(buf, int64(in.At)); err != nil {
+			if err := cmp.Or(w.spreadInput(w.inputs[0]), w.scratch.err); err != nil {
 				return err
 			}
-			w.spread(buf, func(doc uint32) uint32 { return in.moved[doc] })
 		}
-		if w.open[block] != nil {
-			w.spread(encoded, func(doc uint32) uint32 { return uint32(block)<<columnBits | doc })
-			encoded = w.open[block].encode()
-		}
-		if _, err := out.Write(encoded); err != nil {
+		encoded := w.scratch.mergeRuns(append(w.runs[block], w.take(block)))
+		if err := encoded.writeTo(out); err != nil {
 			return err
 		}
-		w.added[block], w.open[block], size = nil, nil, size+uint64(len(encoded))
+		w.runs[block], size = nil, size+uint64(encoded.len())
 		ends = le.AppendUint64(ends, size)
 	}
 	if size == 0 {
 		return nil
 	}
 	_, err := out.Write(ends)
+	return cmp.Or(err, w.scratch.check())
+}
+
+// spreadInput reads a large block where it lies.
+func (w *columnsWriter) spreadInput(in inputBlock) error {
+	outer, at, _ := in.section.Outer()
+	if body, ok := outer.(checkedBody); ok && in.Len > uint64(spoolBytes) {
+		pages := &body.segment.scanner().pages
+		pages.strict = true
+		w.spread(stretch{pages: pages, window: &pages.brief, extent: extent{uint64(at) + in.At, in.Len}}, in.moved)
+		return nil
+	}
+	buf := make([]byte, in.Len)
+	_, err := in.section.ReadAt(buf, int64(in.At))
+	if err == nil {
+		w.spread(heapStretch(buf), in.moved)
+	}
 	return err
 }
 
 // spread adds the values of an encoded block to the open blocks that its docs have moved to.
-func (w *columnsWriter) spread(encoded []byte, move func(doc uint32) uint32) {
-	in := readColumnBlock(heapStretch(encoded))
+func (w *columnsWriter) spread(encoded stretch, moved []uint32) {
+	in := readColumnBlock(encoded)
 	var docs []uint16
-	for i := range in.count {
-		name, c := in.name(i), in.column(i)
+	var name []byte
+	for i := 0; i < in.count && w.scratch.err == nil; i++ {
+		name = append(name[:0], in.name(i)...)
+		c := in.column(i)
 		c.each(0, func(v property.Value, from, to columnSpot) bool {
 			var b *blockBuilder
 			var block, term uint32
 			docs = c.appendDocs(docs[:0], from, to)
 			for _, old := range docs {
-				doc := move(uint32(old))
+				doc := moved[old]
 				if doc == Dropped {
 					continue
 				}
 				if b == nil || block != doc>>columnBits {
-					if block = doc >> columnBits; w.open[block] == nil {
-						w.open[block] = new(blockBuilder)
-					}
-					b = w.open[block]
-					term = b.intern(name, v)
+					block, b = doc>>columnBits, w.opened(doc>>columnBits)
+					w.gathered -= b.size()
+					term = b.intern(wire.Lent(name), v)
+					w.gathered += b.size()
 				}
-				b.uses = append(b.uses, valueUse{term, uint16(doc % (1 << columnBits))})
+				b.uses, w.gathered = append(b.uses, valueUse{term, uint16(doc % (1 << columnBits))}), w.gathered+useBytes
 			}
-			return true
+			if w.gathered > mostGathered {
+				w.closeRuns()
+			}
+			return w.scratch.err == nil
 		})
 	}
 }
@@ -160,6 +206,13 @@ type blockBuilder struct {
 type valueUse struct {
 	term uint32
 	doc  uint16
+}
+
+// What a use takes while its block is encoded, and a name or a value beside its text.
+const useBytes, distinctBytes = 12, 80
+
+func (b *blockBuilder) size() int {
+	return useBytes*len(b.uses) + distinctBytes*(b.names.len()+b.terms.len()) + 2*(len(b.names.arena)+len(b.terms.arena))
 }
 
 func (b *blockBuilder) intern(name string, v property.Value) uint32 {
@@ -217,9 +270,7 @@ func (b *blockBuilder) encode() []byte {
 	}
 	slices.SortFunc(order, func(x, y uint32) int { return bytes.Compare(b.names.text(x), b.names.text(y)) })
 
-	slots := le.AppendUint32(nil, uint32(len(order)))
-	var names, columns []byte
-	var c columnEncoder
+	var c blockEncoder
 	for _, name := range order {
 		slices.SortFunc(byName[name], func(x, y rankedTerm) int {
 			if x.key != y.key {
@@ -230,56 +281,8 @@ func (b *blockBuilder) encode() []byte {
 		for _, t := range byName[name] {
 			c.add(b.terms.text(t.term)[4:], docs[starts[t.term]:starts[t.term+1]])
 		}
-		names, columns = append(names, b.names.text(name)...), c.finish(columns)
-		slots = le.AppendUint64(le.AppendUint32(slots, uint32(len(names))), uint64(len(columns)))
+		c.endColumn(b.names.text(name))
 	}
-	return slices.Concat(slots, names, columns)
-}
-
-// columnEncoder encodes one column after another.
-type columnEncoder struct {
-	count                            int
-	last                             []byte
-	restarts, entries, docs, bitmaps []byte
-}
-
-func (c *columnEncoder) restart() {
-	for _, n := range [...]int{len(c.entries), len(c.docs) / 2, len(c.bitmaps) / bitmapBytes} {
-		c.restarts = le.AppendUint32(c.restarts, uint32(n))
-	}
-	c.last = nil
-}
-
-// add takes the next value, which must not change until the next call.
-func (c *columnEncoder) add(value []byte, docs []uint16) {
-	if c.count%restartEvery == 0 {
-		c.restart()
-	}
-	shared := 0
-	for shared < min(len(value), len(c.last)) && value[shared] == c.last[shared] {
-		shared++
-	}
-	c.entries = append(append(c.entries, byte(shared), byte(len(value)-shared)), value[shared:]...)
-	c.count, c.last = c.count+1, value
-	if 2*len(docs) < bitmapBytes {
-		c.entries = binary.AppendUvarint(c.entries, uint64(len(docs)))
-		for _, doc := range docs {
-			c.docs = le.AppendUint16(c.docs, doc)
-		}
-		return
-	}
-	var bitmap [bitmapBytes]byte
-	for _, doc := range docs {
-		bitmap[doc/8] |= 1 << (doc % 8)
-	}
-	c.entries, c.bitmaps = append(c.entries, 0), append(c.bitmaps, bitmap[:]...)
-}
-
-// finish appends the column, and starts the next.
-func (c *columnEncoder) finish(dst []byte) []byte {
-	dst = le.AppendUint32(dst, uint32(len(c.restarts)/restartBytes))
-	c.restart()
-	dst = append(append(append(append(dst, c.restarts...), c.entries...), c.docs...), c.bitmaps...)
-	*c = columnEncoder{restarts: c.restarts[:0], entries: c.entries[:0], docs: c.docs[:0], bitmaps: c.bitmaps[:0]}
-	return dst
+	block := c.finish()
+	return slices.Concat(append(block.full, block.tail)...)
 }

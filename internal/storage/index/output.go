@@ -18,7 +18,7 @@ type Output struct {
 	// Clock is the time by which the outlines judge embargoes (audience.go).
 	Clock record.Time
 	// Spill, if not nil, returns a copy of data that is outside the heap, and valid until the merge returns.
-	// Without it, deriving terms anew takes as much memory as the terms take disk.
+	// Without it, columns, and terms that are derived anew, take as much memory as they take disk.
 	Spill func(data []byte) ([]byte, error)
 }
 

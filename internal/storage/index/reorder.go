@@ -111,9 +111,11 @@ func (c *rowCopier) copy(b *builder, inputs []*input, docs []origin, poll *polle
 // readBatch sets c.rows to those of the first docs, with their bodies coded for b.
 func (c *rowCopier) readBatch(b *builder, inputs []*input, docs []origin, poll *poller) {
 	c.order, c.bytes = c.order[:0], c.bytes[:0]
-	for size := 0; len(c.order) < len(docs) && size < batchBytes; c.order = append(c.order, int32(len(c.order))) {
+	size := 0
+	for ; len(c.order) < len(docs) && size < batchBytes; c.order = append(c.order, int32(len(c.order))) {
 		size += int(docs[len(c.order)].size) * sizeUnit
 	}
+	c.bytes = slices.Grow(c.bytes, size) // in one step, since the rows would keep each smaller array alive
 	radix.Sort(c.order, func(i int32) uint64 { return uint64(docs[i].input)<<docBits | uint64(docs[i].doc) }, nil)
 	c.rows = slices.Grow(c.rows[:0], len(c.order))[:len(c.order)]
 	for _, i := range c.order {

@@ -11,6 +11,20 @@ type Spare struct {
 	GiveWay func()
 	// CutSegments is how many segments one cut may take. Each costs it 16 MiB of heap.
 	CutSegments int
+	// Memory, unless it is zero, is how much one merge may take. Segments stay smaller if that is under mergeMemory.
+	Memory int64
+}
+
+// mergeMemory is about what a merge takes whose output is as large as any may be.
+const mergeMemory = 512 << 20
+
+// within returns the limits for merges that may each take so much memory, as in a Spare.
+func (l limits) within(memory int64) limits {
+	const mostDearness = 16
+	if memory > 0 {
+		l.dearness = min(float64(mergeMemory)/float64(memory), mostDearness)
+	}
+	return l
 }
 
 // longMerge is the size above which a merge is long.

@@ -16,7 +16,7 @@ import (
 // Open recovers the store in cfg.FS, or makes an empty one. It reads the logs and
 // each segment's footer; the rest of a segment is checked when first used. Damage
 // is vfs.ErrCorrupt. Maintain may have work at once.
-func Open(cfg Config) (*Store, error) { return open(cfg, standardLimits) }
+func Open(cfg Config) (*Store, error) { return open(cfg, standardLimits.within(cfg.Spare.Memory)) }
 
 func open(cfg Config, l limits) (*Store, error) {
 	s := newStore(cfg, l)

@@ -35,7 +35,7 @@ func (l limits) size(part index.Part) int {
 	if !ok || live(part) == 0 {
 		return live(part)
 	}
-	return l.weight(live(part), seg.Size(), seg.Fullness())
+	return int(float64(l.weight(live(part), seg.Size(), seg.Fullness())) * max(l.dearness, 1))
 }
 
 func (l limits) weight(records int, bytes int64, fullness float64) int {

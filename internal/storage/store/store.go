@@ -77,6 +77,8 @@ type limits struct {
 	tail      int64 // most bytes kept for a mirror that writes do not wait for
 	// loadGrowth takes the place of growth in a bulk load, whose many small segments soon go again.
 	loadGrowth float64
+	// dearness, if it is above 1, multiplies the room that each segment takes in a merge.
+	dearness float64
 }
 
 var standardLimits = limits{
