@@ -22,7 +22,6 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
-	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/storage/shelf/shelflink"
 	"tidewater/internal/transport/admission"
@@ -57,8 +56,7 @@ func OpenMirror(dir string, cfg *config.Mirror, clients *config.Config, mend fun
 	spare := spareMerges()
 	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2 + spare.Merges, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
-	reserve := vfs.NewReserve(data, datadir.ReserveFile)
-	home, data = datadir.Backed(home, data, reserve)
+	home, data, reserve := m.folders(home, data)
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: wire.Switch(m.network), Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Shelves: m.shelves, Replies: &m.permits, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
@@ -218,7 +216,7 @@ func (m *Mirror) lag() time.Duration {
 // Ready returns nil once the mirror holds every acknowledged write and, if the roster has it, has dialled the members.
 func (m *Mirror) Ready() error {
 	_, admitted := m.core.Self()
-	switch f, err := m.front.Load(), m.core.Ready(); {
+	switch f, err := m.front.Load(), m.blameDisk(m.core.Ready()); {
 	case err != nil || !admitted:
 		return err
 	case f == nil || !f.mesh.Introduced():

@@ -26,7 +26,6 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/sender"
-	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/storage/shelf/shelflink"
 	"tidewater/internal/transport/admission"
@@ -121,8 +120,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		core.Compacting: min(max(cores/2, 2), 4) + spare.Merges, // a flush, long merges and short ones
 	})
 
-	reserve := vfs.NewReserve(data, datadir.ReserveFile)
-	home, data = datadir.Backed(home, data, reserve)
+	home, data, reserve := n.folders(home, data)
 	var err error
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)

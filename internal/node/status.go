@@ -11,7 +11,7 @@ import (
 // Ready returns nil once the node answers for its records and has heard from the
 // network, and until then says what it is waiting for.
 func (n *Node) Ready() error {
-	if err := n.member.Ready(); err != nil || n.mesh.Introduced() {
+	if err := n.blameDisk(n.member.Ready()); err != nil || n.mesh.Introduced() {
 		return err
 	}
 	return errors.New("connecting to the other members")
