@@ -48,7 +48,7 @@ func isAfter(written, seq uint64) bool { return written == 0 || written > seq }
 // Runs emits runs with the entries of at least those live records that were written after a sequence. Each has whole
 // records, is on the heap, and may be kept.
 func (s *Source) Runs(after uint64, emit func(entry.Run) error) error {
-	return s.StagedRuns(after, OnHeap, emit)
+	return s.StagedRuns(after, OnHeap, func(entry.Run) {}, emit)
 }
 
 // Stage returns the run that fill writes, and chooses where it is kept. Several goroutines may call it at once.
@@ -63,8 +63,8 @@ func OnHeap(fill func(io.Writer) error) (entry.Run, error) {
 	return entry.CheckRun(run.Bytes())
 }
 
-// StagedRuns is Runs, but a large run that comes from another machine is kept by stage.
-func (s *Source) StagedRuns(after uint64, stage Stage, emit func(entry.Run) error) error {
+// StagedRuns is Runs, but a large run is kept by stage. Release is given those of its runs that are not emitted.
+func (s *Source) StagedRuns(after uint64, stage Stage, release func(entry.Run), emit func(entry.Run) error) error {
 	switch {
 	case !s.After(after):
 		return nil
@@ -73,11 +73,15 @@ func (s *Source) StagedRuns(after uint64, stage Stage, emit func(entry.Run) erro
 	case s.Entries != nil:
 		return s.Entries(after, emit)
 	case s.Scan != nil:
-		sc := &scanner{after: after, numbers: make([]uint32, s.Records)}
-		if err := s.Scan(sc); err != nil {
+		sc := &scanner{after: after, stage: stage, numbers: make([]uint32, s.Records)}
+		run, err := sc.runOf(s)
+		for _, part := range sc.parts {
+			release(part)
+		}
+		if err != nil {
 			return err
 		}
-		return emit(sc.postings.Run())
+		return emit(run)
 	case s.Parse == nil:
 		return errors.New("a part of the store cannot be read for its words")
 	}
@@ -135,6 +139,34 @@ type scanner struct {
 	shifted  bool     // some doc's number is not its own
 	list     []uint32
 	row      record.Record
+
+	stage Stage
+	parts []entry.Run
+	err   error // of stage
+}
+
+// partTerms is the most terms that a scanner holds, at about 250 bytes each. A segment can have tens of millions.
+var partTerms = 1 << 19
+
+func (s *scanner) runOf(source *Source) (entry.Run, error) {
+	if err := source.Scan(s); err != nil || s.err != nil {
+		return nil, errors.Join(err, s.err)
+	}
+	last := s.postings.Run()
+	if s.parts == nil {
+		return last, nil
+	}
+	return s.stage(func(w io.Writer) error { return entry.Merge(w, append(s.parts, last)...) })
+}
+
+func (s *scanner) stagePart() {
+	part, err := s.stage(func(w io.Writer) error {
+		_, err := w.Write(s.postings.Part())
+		return err
+	})
+	if s.err = err; err == nil {
+		s.parts = append(s.parts, part)
+	}
 }
 
 func (s *scanner) Doc(d *Doc) bool {
@@ -148,6 +180,12 @@ func (s *scanner) Doc(d *Doc) bool {
 }
 
 func (s *scanner) Term(term string, isWord bool, docs []uint32, neighbours entry.Neighbours) {
+	if s.err == nil && s.postings.Terms() >= partTerms {
+		s.stagePart()
+	}
+	if s.err != nil {
+		return
+	}
 	if s.shifted {
 		s.list = s.list[:0]
 		for _, doc := range docs {

@@ -181,6 +181,19 @@ func (p *Postings) Run() Run {
 		}
 		p.addWord(EmptyKey(0), all, Neighbours{})
 	}
+	run := p.takeTerms(len(p.docs))
+	clear(p.numbers)
+	p.docs, p.squares, p.touched, p.visitAt = p.docs[:0], p.squares[:0], p.touched[:0], p.visitAt[:0]
+	return run
+}
+
+// Terms returns how many were added since the last Run or Part.
+func (p *Postings) Terms() int { return len(p.words) }
+
+// Part takes out the entries of those. It is of use only in a Merge with the Run, and any other parts before that.
+func (p *Postings) Part() Run { return p.takeTerms(0) }
+
+func (p *Postings) takeTerms(records int) Run {
 	words := len(p.words)
 	starts := make([]int, words+1)
 	for i := range words {
@@ -205,9 +218,7 @@ func (p *Postings) Run() Run {
 	for _, key := range keys {
 		w.add(key, nil)
 	}
-	w.finish(int64(len(p.docs)))
-	clear(p.numbers)
-	p.docs, p.squares, p.touched, p.visitAt = p.docs[:0], p.squares[:0], p.touched[:0], p.visitAt[:0]
+	w.finish(int64(records))
 	p.keys, p.words, p.bodies, p.start = p.keys[:0], p.words[:0], p.bodies[:0], p.start[:0]
 	return w.data
 }

@@ -63,7 +63,7 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 	}
 	sources := slices.SortedStableFunc(slices.Values(append(snap.Summaries(), f.live[:merged].lapsed(snap)...)), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })
 	for _, source := range sources {
-		err := source.StagedRuns(f.live[:merged].through(), f.inputs.staging.stage, func(run entry.Run) error {
+		err := source.StagedRuns(f.live[:merged].through(), f.inputs.staging.stage, func(part entry.Run) { f.inputs.staging.take(part).clear() }, func(run entry.Run) error {
 			if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
 				if err := f.file(d, &ownTier{partial: true, at: summary.Position{Seq: d.stack.through()}}); err != nil {
 					return err

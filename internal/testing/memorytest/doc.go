@@ -1,2 +1,2 @@
-// Package memorytest runs real nodes under a limit on memory that the kernel enforces. It has only tests.
+// Package memorytest runs real nodes under a hard limit on memory. It has only tests.
 package memorytest
