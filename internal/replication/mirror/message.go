@@ -89,6 +89,8 @@ type stored struct {
 	Held *int64 `cbor:"5,keyasint,omitempty"`
 	// Ended is the last entry of a mirror that its roster does not admit, and that therefore takes no write of its own.
 	Ended *register.Point `cbor:"6,keyasint,omitempty"`
+	// TakesWrites says that the mirror serves the writes that its node forwards.
+	TakesWrites bool `cbor:"9,keyasint,omitempty"`
 }
 
 // listing is the vital files of a data folder at one moment.

@@ -88,7 +88,7 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 		if err != nil {
 			return err
 		}
-		if sent == s.sent && (sent < s.round.seq || len(runs) < len(l.history.Runs)) {
+		if sent == s.sent && (sent != s.round.seq || len(runs) < len(l.history.Runs)) { // an empty ship fills no window
 			return fmt.Errorf("the log has nothing to ship after write %d", sent)
 		}
 		m, f := ship{}, flight{bytes: len(commits), hold: s.hold, asked: now}
@@ -192,6 +192,7 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 	l.noteRoom(now, reply)
 	l.confirmed.Store(reply.Seq)
 	l.ended.Store(reply.Ended)
+	l.takesWrites.Store(reply.TakesWrites)
 	var last *round
 	for range reply.Ships {
 		f := s.flights[0]
