@@ -53,7 +53,7 @@ Measured on real processes that shared a busy machine ([the checks](second-machi
 | `accept-loss` failed if the mirror was dropped at the same start, for want of a key to seal with | The node seals for itself |
 | Among three members, a node went stale if a witness stopped as it paired, so nobody could judge that witness | It publishes under its own lease until the register begins. The replies to the first claim can serve as rule 13's poll |
 | A clone began the register while its original, which had just paired, still answered | It first waits out the original's own lease |
-| Shipping looped without end, and one seed took 82 GB | A guard in `mirror/session.go`. That seed was not found again, so the cause is not confirmed |
+| Shipping looped without end, and one seed took 82 GB | [A session ends](bugs/shipping-looped.md) if the mirror has more than the node shows |
 
 Some rare seeds [still fail](bugs/paired-seeds.md), none with a wrong answer.
 

@@ -1,4 +1,4 @@
-# A bulk of words or names that never repeat took far more memory than it was charged (open for tags and names)
+# A bulk of words or names that never repeat took far more memory than it was charged
 
 **Found by** us, among [the writes that passed their budget](writes-passed-their-budget.md).
 
@@ -24,10 +24,12 @@ A long list of visits is sorted in place.
 **What failed.** A limit of 65,536 columns a block, with the mark of too many values for the other records, brought the names to 318 MiB. The independent tester of that fix showed that the mark counts for every property:
 a filter on a common one went from 1 ms to a refusal, in any search that asked such an archive. That is worse than the memory, so we undid it. A mark for missing columns alone would be a new format.
 
-**Still open.** The visits of long lines are bounded for each summary, but only at some millions, and a builder holds several. Splitting such a bulk would not help, since a merge reads the visits of all its inputs.
-To bound them lower would change what summaries can rule out. The parsed records of short tags alone take 4.5 times their text. Refusing either bulk would break the promise to take any 64 MiB.
+**Names, values and tags.** A block of columns was still gathered whole, in merges too: that of three such bulks had 896 MiB of live heap, and nothing bounded it.
+Columns are now gathered 32 MiB at a time, as runs in scratch files, which are merged by name and value (`index/columnencode.go`). The format is unchanged, and the bulk of names takes 234 MiB.
+A merge's batch of rows also kept each smaller array that it had outgrown, 76 MiB for 16. The cost is scratch space of up to twice the columns' size, for those over 8 MiB.
+A segment's summary was also made whole on the heap, 420 MiB for one bulk of tags. It is now made of parts with half a million terms, in scratch files, except on a shelf.
+The tests are `summary.TestManyTermsAreSummarisedInPartsWithTheSameResult`, `index.TestColumnsAreTheSameIfTheyAreMadeInRuns` and `testing/memorytest`, which kills a node that passes its limit. `ulimit -d` did not serve for that, since it counts memory that was given back.
 
 **Test.** `store.TestWordsThatNeverRepeatMakeShorterRuns`, and `TestABulkOfWordsThatNeverRepeatTakesBoundedMemory` in `cmd/tidewater`, which measures a real node. The sort gives the same order as before, and was only measured.
-`bugs/run distinct-names-memory` is expected to fail.
 
 **Long lines were cured** by [the new tiers](../manifest-format.md), which list a large footprint in at most nine coarse squares. A bulk of 8 MiB took a node to 71 MiB, and 64 MiB were not run again. The test is `TestABulkOfLongLinesTakesBoundedMemory`.

@@ -17,6 +17,8 @@ Peak anonymous memory in MiB, for records of 40 words, one run each. The limit w
 | 512 | 369 | 383 | 411 for 600 MiB, and 469 for 2,000 |
 | 768 | 491 | 567 | 574, for 2,000 MiB |
 
-**What is left.** Merges have no budget, so 512 MiB is the least limit that held. A node that also holds 1,000 members' manifests, or serves large pages meanwhile, was not measured.
+**Merges** took about 500 MiB whatever the limit. Under 2 GiB each segment now counts for more, so that a merge takes about a quarter of the limit (`store.TestLittleMemoryMakesSmallerMerges`). Searches then look in more segments.
+
+**What is left.** A segment that was made with more memory is still rewritten whole, and a shelf's merges have no budget. 512 MiB is the least limit that held. A node that also holds 1,000 members' manifests, or serves large pages meanwhile, was not measured.
 
 **Test.** `api.TestTheBudgetsTogetherStayWithinAHardLimit` and `TestANodeTakesNoWriteThatItsMemoryCannotHold`.
