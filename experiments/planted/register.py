@@ -52,7 +52,7 @@ FAULTS = [
     rule("17: A write does not wait for the mirror's first receipt", "ticket", "case !m.terms.Paired:", "case false:"),
     rule("18: A leader forgets searches at a change", "drain", "until = m.drains.changedAt + searchTime", ""),
     rule("18: A witness forgets searches at a change", "ward", "w.leases.anyone = max(w.leases.anyone, now-leaseTime)", ""),
-    rule("23: Witnesses hold any amount", "ticket", "room := Limit - ", "room := 2*Limit - "),
+    rule("23: Witnesses hold any amount", "ticket", "room := m.limit() - ", "room := 2*Limit - "),
     rule("4: A machine takes part of another epoch's log", "follow", "t.Epoch != m.own().Epoch || keep != m.last || ", ""),
     rule("11: A slow machine takes all or nothing", "follow", "if in.Kind != Append || t.Epoch", "if true || t.Epoch"),
     rule("5: The receipt for a bare append gives a lease", "hear", " || r.has(Bare) != (m.state == Serving) {\n\t\t\treturn\n\t\t}\n\t\tif r.has(Bare) {", " {\n\t\t\treturn\n\t\t}\n\t\tif m.state == Serving {"),

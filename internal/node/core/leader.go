@@ -69,7 +69,7 @@ func (m *Member) standing() mirror.Standing {
 	checked := status.Answers && (!status.Paired || m.Register.Status().State.Leads())
 	return mirror.Standing{
 		Checked: checked, Paired: status.Paired, Second: status.Second, Named: status.MirrorNamed, ShowsAlone: status.ShowsAlone,
-		WentBack: status.WentBack, Saves: m.Witness.Stats().Saves,
+		WentBack: status.WentBack, Outrun: status.Outrun, Saves: m.Witness.Stats().Saves,
 	}
 }
 

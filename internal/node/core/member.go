@@ -60,6 +60,8 @@ type Config struct {
 	Pledge    pledge.Kind
 	Sealed    bool // refuses every write but deletes
 	KeptBytes int64
+	// Memory is as in a witness.Config.
+	Memory int64
 	// Mirror is the key of the mirror in the settings, or nil. The caller connects the Leader to it.
 	Mirror ed25519.PublicKey
 	Log    *slog.Logger
@@ -181,7 +183,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
-		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
+		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorExposes: m.mirrorExposes,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },

@@ -37,7 +37,7 @@ func newRestorer(cfg *ProcessConfig, refill bool) (*restorer, error) {
 	}
 	r := new(restorer)
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Accepting: acknowledged.Accepting(), Mirrored: acknowledged.Mirrored(),
+		Data: cfg.Data, Acknowledged: lastWrite, Refill: refill, Accepting: acknowledged.Accepting(), Mirrored: acknowledged.Mirrored(), Outrun: acknowledged.Outrun(),
 		Foreign: chain != nil && !acknowledged.GivesUpMirror() && isMember(cfg.Key, chain.Current()) && HasForeignLog(cfg.Data, cfg.Key, chain.Current()), Chain: chain, Mend: cfg.Mend, Background: cfg.Background, Wake: cfg.Wake, Log: cfg.Log,
 		Witnessed: chain != nil && cfg.Pledge == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(cfg.Data),
 		Behind:    func(seq uint64) error { return witness.NoteBehind(cfg.Home, seq) },

@@ -248,7 +248,7 @@ func (f *Follower) greet(now clock.Instant, conn Conn, m *message) error {
 	}
 	if f.conn != nil && f.conn != conn {
 		if f.run != run && f.run != "" {
-			hangUp(conn, errTaken)
+			f.turnAway(conn, run)
 			return nil
 		}
 		f.conn.Close()
@@ -262,6 +262,16 @@ func (f *Follower) greet(now clock.Instant, conn Conn, m *message) error {
 		f.cfg.Host.Opened(f.store) // which ends its part in the former roster's register, so that the Welcome is final
 	}
 	return f.welcome(now)
+}
+
+// turnAway refuses a second process. One that has yet to open its folder is told enough to see whether a move has left it behind.
+func (f *Follower) turnAway(conn Conn, run string) {
+	m := message{Problem: errTaken.Error()}
+	if known := f.cfg.Host.Roster(); run == "" && known != nil && f.found != nil {
+		m.Welcome = &welcome{Survey: survey{History: f.found.History}, Roster: known.Version(), RosterFile: known.File()}
+	}
+	send(conn, m)
+	conn.Close()
 }
 
 func (f *Follower) welcome(now clock.Instant) error {

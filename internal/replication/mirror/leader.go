@@ -33,6 +33,8 @@ type Standing struct {
 	Paired bool
 	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
 	WentBack bool
+	// Outrun is as in a RestorerConfig.
+	Outrun register.Point
 	// Saves changes after each save of the witness file, before any write that rests on it.
 	Saves uint64
 }
@@ -229,6 +231,8 @@ func (l *Leader) compare(w *welcome) error {
 		copies = theirs.Damage != "" || theirs.blank() || w.Refill
 	}
 	switch {
+	case theirs.reaches(l.cfg.Standing().Outrun):
+		return ErrBehind
 	case err != nil:
 		return err
 	case theirs.Damage != "" && !l.cfg.Standing().Checked: // the damage may hide how much newer the mirror is

@@ -150,6 +150,11 @@ func (s *survey) outruns(other *survey) bool {
 	return cmp.Or(cmp.Compare(s.Log.Epoch, other.Log.Epoch), cmp.Compare(s.Seq, other.Seq)) > 0
 }
 
+// reaches reports whether a folder is sound, and its register has come as far as an entry. None has for the zero Point.
+func (s *survey) reaches(p register.Point) bool {
+	return p.Epoch != 0 && s.Damage == "" && s.Log.Open && s.Log.Epoch >= p.Epoch && s.Seq >= p.Seq
+}
+
 // mayRefill reports whether a folder may replace another that the register has found to be Behind.
 func (s *survey) mayRefill(behind *survey) bool {
 	return s.Damage == "" && !s.blank() && s.Seq >= behind.Log.Shown

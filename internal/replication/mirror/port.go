@@ -49,6 +49,8 @@ func (p *Port) Received(conn Conn, body []byte) {
 	switch {
 	case m.Corrupt:
 		p.Closed(conn, damageRefusal{refusal(m.Problem)})
+	case m.Problem != "" && m.Welcome != nil:
+		p.Closed(conn, takenRefusal{refusal(m.Problem), m.Welcome})
 	case m.Problem != "":
 		p.Closed(conn, refusal(m.Problem))
 	case m.Register != nil:
@@ -88,6 +90,14 @@ func (r refusal) Error() string { return string(r) }
 type damageRefusal struct{ refusal }
 
 func (damageRefusal) Unwrap() error { return vfs.ErrCorrupt }
+
+// takenRefusal is errTaken, with the mirror's history and roster.
+type takenRefusal struct {
+	refusal
+	welcome *welcome
+}
+
+func (t takenRefusal) Unwrap() error { return t.refusal }
 
 var errOutOfTurn = errors.New("a message came out of turn")
 

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
 )
 
 // mirrorWait is how long a node that can do without it waits for its mirror at a start.
@@ -32,6 +34,8 @@ type RestorerConfig struct {
 	Mirrored uint64
 	// Accepting says that the node is about to give up whatever its data lacks.
 	Accepting bool
+	// Outrun is zero, or an entry of the register that keeps it from doing so. A mirror that has it replaces the data, whatever its history.
+	Outrun register.Point
 	// Foreign says that the data has a register whose witnesses cannot be asked. Only the mirror can then show it to be current.
 	Foreign bool
 	// Chain holds the node's rosters, or is nil if they cannot be read, which then keeps the node from opening.
@@ -165,6 +169,9 @@ func (r *Restorer) handle(now clock.Instant, e event) error {
 		return nil
 	case e.err != nil:
 		r.answered = r.answered || errors.Is(e.err, errTaken)
+		if taken := (takenRefusal{}); errors.As(e.err, &taken) {
+			return r.hearTaken(taken.welcome)
+		}
 		return e.err
 	case m.Welcome != nil && r.fetcher == nil:
 		r.answered = true
@@ -246,20 +253,37 @@ func (r *Restorer) otherAlliance(w *welcome) bool {
 	return len(ours.Members) <= pledge.MinWitnesses
 }
 
+// overtakenAt reports whether the mirror has met a later process of the node than the folder's last.
+func (r *Restorer) overtakenAt(theirs *survey) (overtaken bool, err error) {
+	at := theirs.History.index(r.found.History.last().ID)
+	if overtaken = at >= 0 && at < len(theirs.History.Runs)-1; overtaken && r.cfg.Overtaken != nil {
+		err = r.cfg.Overtaken()
+	}
+	return overtaken, err
+}
+
+// hearTaken learns from a mirror that serves another process whether the node has moved there.
+func (r *Restorer) hearTaken(w *welcome) error {
+	err := cmp.Or(r.learnRoster(w), r.check())
+	if err == nil {
+		_, err = r.overtakenAt(&w.Survey)
+	}
+	return cmp.Or(err, error(errTaken))
+}
+
 func (r *Restorer) compare(now clock.Instant, theirs *survey, theirRoster uint64, otherAlliance bool) error {
 	if err := r.check(); err != nil {
 		return err
 	}
 	ours, f := r.found, folder{r.cfg.Data}
-	at := theirs.History.index(ours.History.last().ID)
-	overtaken := at >= 0 && at < len(theirs.History.Runs)-1
-	if overtaken && r.cfg.Overtaken != nil {
-		if err := r.cfg.Overtaken(); err != nil {
-			return err
-		}
+	overtaken, err := r.overtakenAt(theirs)
+	if err != nil {
+		return err
 	}
 	behind, err := mirrorLeads(ours, theirs, r.cfg.Acknowledged)
-	if err != nil {
+	if theirs.reaches(r.cfg.Outrun) {
+		behind = true
+	} else if err != nil {
 		return err
 	}
 	if r.cfg.Foreign && (theirs.blank() || theirs.Damage != "") {
@@ -289,7 +313,7 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, theirRoster uint64
 		}
 	}
 	stateOnly := ours.Damage == "" && !theirs.Log.Open && ours.holds(theirs) && theirs.holds(ours)
-	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && !stateOnly && !knownEmpty {
+	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && (!stateOnly && !knownEmpty || theirs.reaches(r.cfg.Outrun)) {
 		if err := r.cfg.Replacing(); err != nil {
 			return err
 		}

@@ -24,6 +24,8 @@ type book struct {
 	unsyncedAt, untidyAt time.Duration
 	// closed says that the disk has the final setup as shown.
 	closed bool
+	// dismissedIn is the last epoch in which a write quorum stored a final setup before this process showed it.
+	dismissedIn uint64
 	// predecessor is the process of this machine that last claimed from this folder, or zero.
 	predecessor uint64
 	// won is the last epoch that a process is known to have won from this folder, or zero.

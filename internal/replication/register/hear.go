@@ -85,7 +85,7 @@ func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 		p.subject = subject{}
 	}
 	p.process, p.heard, p.holds, p.promised, p.quiet, p.flags = r.Process, by, r.Position, r.Promised, r.Quiet, r.Flags
-	p.ripeIn = r.Wait
+	p.ripeIn, p.room, p.holder = r.Wait, r.Room, r.Holder
 	p.owes, p.owedSince, p.usual = r.Sent < p.sentAt, now.Mono, smooth(p.usual, max(now.Mono-r.Sent, 0))
 	switch epoch := m.reign.epoch; {
 	case m.state == Claiming && r.Promised == epoch && r.PromisedTo == m.cfg.Process:

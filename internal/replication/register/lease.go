@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -146,13 +147,19 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 	return leased, led
 }
 
-// needsNoLease reports whether the machine may read since its register has yet to begin.
+// needsNoLease reports whether the machine may read since its register has yet to begin, or on the operator's word.
 func (m *Machine) needsNoLease() bool {
-	return m.state.leases() && !m.wentBack() && !m.own().before(m.best.Position) && !m.open() && m.mandate.Fresh
+	return m.state.leases() && !m.wentBack() && !m.own().before(m.best.Position) && (!m.open() && m.mandate.Fresh || m.vouchedAlone())
+}
+
+// vouchedAlone reports whether the operator has vouched for a log with no entry in doubt, to which the second machine can have added none.
+func (m *Machine) vouchedAlone() bool {
+	return m.vouchedAt != never && m.open() && (m.state == Leading || m.shown == m.last) &&
+		!slices.ContainsFunc(m.inForce(), func(s *Setup) bool { return SecondCanLead(len(s.Witnesses)) })
 }
 
 // Vouch gives the operator's word that this folder is the archive's newest, and that no other process acts for it.
-// No operator can know what a second machine has done that is out of reach, so that gives no lease. See whenIn for what it does.
+// No operator can know what a second machine has done that is out of reach, so that gives no lease if it could lead. See whenIn too.
 func (m *Machine) Vouch() {
 	m.update(func(now clock.Instant) { m.vouchedAt, m.regrant = now.Mono, true })
 }

@@ -70,6 +70,8 @@ type Mandate struct {
 	// Fresh says that this process paired the machines, so its store is current until the register begins.
 	// Unasked adds that no search can have asked the mirror before.
 	Fresh, Unasked bool
+	// Holder names this process's claim on the node's key, as in a Rider.
+	Holder uint64
 	// SawEnd says that the process which last ran in this folder is known to have ended.
 	SawEnd bool
 	// GivesUp, unless it is zero, says that the operator has accepted a loss, and is the last epoch that can have begun by then.

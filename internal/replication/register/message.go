@@ -92,11 +92,13 @@ type Message struct {
 	Leases     []Lease
 	// Quiet is how long the witness has heard no sound leader, and Wait how long until it is ripe, or the answer to a Drain.
 	Quiet, Wait time.Duration
+	// Room is how many bytes of the archive's entries the witness has memory for. Release 0.4.0 sends none.
+	Room int
 
 	Rider
 }
 
-// Rider is what a message carries for package witness. The register does not read it.
+// Rider is what a message carries for package witness. The register reads only Holder.
 type Rider struct {
 	// Roster is the version of the sender's, and Steps are those that the receiver's lacks.
 	Roster uint64
@@ -139,6 +141,7 @@ const (
 	tagHolder     = 29*wire.Field | wire.Number
 	tagHave       = 28*wire.Field | wire.Blob
 	tagStamps     = 30*wire.Field | wire.Blob
+	tagRoom       = 40*wire.Field | wire.Number
 )
 
 func (m *Message) has(f Flags) bool { return m.Flags&f != 0 }
@@ -179,7 +182,7 @@ func (m *Message) Encode() []byte {
 	b = wire.AppendUint(wire.AppendUint(m.append(b), tagFlags, m.Flags), tagPromised, m.Promised)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, tagFrom, m.From), tagLacks, m.Lacks), tagStanding, m.Standing)
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, tagPromisedTo, m.PromisedTo), tagQuiet, m.Quiet), tagWait, m.Wait)
-	if m.Tail != nil {
+	if b = wire.AppendUint(b, tagRoom, m.Room); m.Tail != nil {
 		b = appendAny(b, tagTail, m.Tail.signed)
 	}
 	for _, l := range m.Leases {
@@ -281,6 +284,8 @@ func (m *Message) readReport(f *wire.Fields) bool {
 			f.Fail()
 		}
 		m.Leases = append(m.Leases, l)
+	case tagRoom:
+		m.Room = int(min(f.Uint(), Limit))
 	case tagQuiet:
 		m.Quiet = time.Duration(f.Bounded(int(never)))
 	case tagWait:

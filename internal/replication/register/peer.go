@@ -19,6 +19,8 @@ type peer struct {
 	promised      uint64
 	quiet, ripeIn time.Duration
 	flags         Flags
+	holder        uint64
+	room          int
 
 	sentAt    time.Duration
 	owes      bool // a Report is outstanding, and the wait for it began at owedSince

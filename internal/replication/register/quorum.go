@@ -35,11 +35,27 @@ func quorum(first bool, why purpose, witnesses int) (need int, votesOnly bool) {
 	return pledge.ReadQuorum(witnesses), false
 }
 
+// SecondCanLead reports whether so many witnesses can make a quorum for the second machine.
+func SecondCanLead(witnesses int) bool {
+	need, _ := quorum(false, toClaim, witnesses)
+	return need <= witnesses
+}
+
 // quorumIn is this machine's quorum in a setup. If that is thin, the one witness that holds the second machine's last write may
 // have gone back to an earlier disk. It cannot always tell, but it does not vote until it has caught up.
 func (m *Machine) quorumIn(s *Setup, why purpose) (need int, votesOnly bool) {
 	need, votesOnly = quorum(m.first, why, len(s.Witnesses))
+	if m.founding() {
+		need = min(need, pledge.WriteQuorum(len(s.Witnesses)))
+	}
 	return need, votesOnly || m.thin(s)
+}
+
+// founding reports whether the machine is beginning a register that no other process can have begun, so that a read quorum has nothing to
+// find. Any other first has such a quorum store its claim on the node's key, and every Report names the claim that is held.
+func (m *Machine) founding() bool {
+	return m.mandate.Fresh && m.best == &noTail && (!m.open() || m.state == Settling && m.reign.source == 0) &&
+		m.mandate.Holder != 0 && !slices.ContainsFunc(m.witnesses, func(p *peer) bool { return p.heard.exists() && p.holder != m.mandate.Holder })
 }
 
 // thin reports whether removals may have left at most one witness of a quorum of the second machine's.

@@ -52,6 +52,19 @@ func (r *round) add(now clock.Instant, p *peer, by *reply) {
 	}
 }
 
+// dismisses reports whether the round closes the register by a full write quorum, with nobody standing in.
+func (r *round) dismisses(now clock.Instant) bool {
+	return len(r.setups) > 0 && r.setups[0].Final && !slices.ContainsFunc(r.setups, func(s *Setup) bool {
+		stored := 0
+		for _, by := range r.receipts {
+			if by.fresh(now) && slices.Contains(s.Witnesses, by.from.key) {
+				stored++
+			}
+		}
+		return stored < pledge.WriteQuorum(len(s.Witnesses))
+	})
+}
+
 // over returns when the leases that a quorum of a round's receipts list have ended. Any quorum lists every lease that counts,
 // so a witness that has just started, or lies, holds nothing back. End gives the end of a lease that was asked for at a time.
 func (m *Machine) over(r *round, end func(l Lease, at time.Duration) time.Duration) time.Duration {
@@ -126,6 +139,9 @@ func (m *Machine) tally(now clock.Instant) {
 		m.eachPeer(func(p *peer) { r.add(now, p, &p.receipt) })
 		if by := &m.other.receipt; r.reached == 0 && by.holds.Epoch == g.epoch && by.holds.Seq >= r.seq {
 			r.reached = m.other.process
+		}
+		if !r.free && r.dismisses(now) {
+			m.dismissedIn = g.epoch
 		}
 		synced := m.synced.Epoch == g.epoch && m.synced.Seq >= r.seq
 		if !r.free && (m.state == Serving || synced && m.reached(now, m.freeAt(r))) {

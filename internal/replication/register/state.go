@@ -154,8 +154,8 @@ var (
 	ErrDeposed    = errors.New("the lead passed to the archive's other machine during the write")
 	ErrCutOff     = errors.New("too few of the archive's witnesses can be reached, and every write needs them")
 	ErrUnpaired   = errors.New("the archive's mirror has yet to confirm that it holds every write")
-	ErrLagging    = errors.New("the archive's other machine is 64 MiB of writes behind, and is catching up")
-	ErrFull       = errors.New("the archive's other machine is away, and its witnesses hold all the 64 MiB of writes that they keep for it. " +
+	ErrLagging    = errors.New("the archive's other machine is as far behind as its witnesses can bear, and is catching up")
+	ErrFull       = errors.New("the archive's other machine is away, and its witnesses hold all the writes that they have room for, at most 64 MiB. " +
 		"Bring that machine back. Or, to drop a mirror, take `mirror` and `mirror_key` out of the node's settings and restart it")
 )
 

@@ -31,6 +31,8 @@ type Stance struct {
 	Number, Settled uint64
 	// Open says that the log has a register, and Closed that it had one whose final setup is shown.
 	Open, Closed bool
+	// Dismissed says that this process closed it by a write quorum, so that no copy of the second machine can have a lease.
+	Dismissed bool
 	// Paired says that the other machine has confirmed the register's first entry, and InStep that it is keeping up with a leader.
 	Paired, InStep bool
 	// Linked says that the other machine is connected, however slow it is.
@@ -62,7 +64,7 @@ func (m *Machine) publish(now clock.Instant) {
 	newest := terms.newest()
 	next := Status{Floor: min(m.floor, m.shown), Mirrored: min(m.shown, m.other.receipt.holds.Seq), Backlog: m.reign.sent.bytes, leased: old.leased, led: old.led}
 	next.Stance = Stance{
-		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed,
+		State: m.state, Epoch: m.promised(), LogEpoch: m.epoch, Number: newest.Number, Open: newest != &noSetup && !m.closed, Closed: m.closed, Dismissed: m.closed && m.dismissedIn == m.epoch,
 		Paired: terms.Paired, InStep: m.inStep(now), Linked: m.cfg.Link.Up(), DeletesOnly: newest.DeletesOnly, free: m.needsNoLease(),
 	}
 	next.Failing, next.Handover = m.fitness.failing, m.handover(now)

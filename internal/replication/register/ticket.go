@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ func (m *Machine) Admit(bytes int) error {
 }
 
 func (m *Machine) admit(now clock.Instant, bytes int) error {
-	room := Limit - m.reign.sent.bytes
+	room := m.limit() - m.reign.sent.bytes
 	if bytes > 0 {
 		room -= deleteRoom + bytes
 	}
@@ -59,6 +60,18 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 		return ErrCutOff
 	}
 	return nil
+}
+
+// limit returns how many bytes of entries a quorum of the witnesses will hold.
+func (m *Machine) limit() int {
+	most := 0
+	for _, p := range m.witnesses {
+		room := cmp.Or(p.room, Limit)
+		if room > most && m.agree(m.inForce(), toAppend, func(q *peer) (bool, Standing) { return cmp.Or(q.room, Limit) >= room, Voting }) {
+			most = room
+		}
+	}
+	return cmp.Or(most, Limit)
 }
 
 func (m *Machine) inReach() bool {

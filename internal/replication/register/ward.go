@@ -64,6 +64,13 @@ func (w *Ward) Growth(m *Message) int {
 	return max(w.held.sharedWith(m.Tail).bytes, w.coming.sharedWith(m.Tail).bytes) + sizeOf(m.Entries) - w.held.bytes
 }
 
+// Shed lets go of the entries of a register that does not name this witness, once its leader has long stopped sending them.
+func (w *Ward) Shed(now time.Duration) {
+	if t := w.held.tail; now >= w.leaderHeard+substituteAfter && !t.names(w.self) && w.held.bytes > 0 {
+		w.held, w.saved.spent = window{tail: t}, true
+	}
+}
+
 // Led reports whether the ward has caught up, and a leader under a setup of at least this number has since sent its manifest.
 func (w *Ward) Led(number uint64) bool {
 	newest := w.held.tail.newest()

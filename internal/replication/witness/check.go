@@ -49,7 +49,9 @@ func (w *Witness) expect(p position) {
 	switch {
 	case w.explains(p):
 		w.told = max(w.told, p.seq)
-	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p), w.closedAt(p):
+	case p.nonce != inRegister && w.registerHas(p), w.hadBeforeCharter(p):
+	case w.closedAt(p):
+		w.closedTwice = true
 	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
 	case p.nonce == inRegister && w.registerHas(position{}):
@@ -140,6 +142,9 @@ func (w *Witness) check(now clock.Instant) {
 
 // pass ends the check.
 func (w *Witness) pass(now clock.Instant) {
+	if w.ranSince == 0 && !w.vouched && !w.takingOver && len(w.roster.Members) > 1 {
+		w.ranSince = w.roster.Number
+	}
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
 	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.roster.Members) > 1, w.vouched
 	w.passed, w.place, w.rival, w.forgotNewest, w.leftCharter = w.incarnation, uint64(w.cfg.Place), false, false, false

@@ -47,6 +47,15 @@ func (w *Witness) noteLack(n *notes) {
 // lacksMore reports whether the register has an entry that the data lacks, and that a pending request does not give up.
 func (w *Witness) lacksMore() bool { return w.accepting && w.logged.Lacks.After(w.entries) }
 
+// outrunBy returns lacks if the request does not give that entry up, and so cannot take effect. Otherwise it returns zero, as it
+// does if records have already been set aside.
+func (a acceptance) outrunBy(lacks register.Point) register.Point {
+	if !a.accepting || a.gaps || !lacks.After(a.entries) {
+		return register.Point{}
+	}
+	return lacks
+}
+
 // A process's nonce tells at which tick it started: the top leadBits say how far its incarnation is ahead of that. They
 // count only if the next tagBits are leadTag, since an earlier release draws all of a nonce at random.
 const (

@@ -38,6 +38,7 @@ type Acknowledged struct {
 	withoutMirror    bool
 	known            bool
 	generation       uint64
+	outrun           register.Point
 	mirrored         uint64 // see NoteBehind
 }
 
@@ -56,7 +57,7 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 	a.generation, a.withoutMirror = v.generation, request.withoutMirror
 	a.known = v.passed > 0 || v.written != position{}
 	n, err := readNotes(home)
-	a.mirrored = n.Behind.seq(v)
+	a.mirrored, a.outrun = n.Behind.seq(v), request.outrunBy(n.Lacks)
 	return a, err
 }
 
@@ -65,6 +66,9 @@ func (a Acknowledged) Known() bool { return a.known }
 
 // Accepting reports whether accept-loss takes effect at the next start.
 func (a Acknowledged) Accepting() bool { return a.accepting }
+
+// Outrun is as in a Status.
+func (a Acknowledged) Outrun() register.Point { return a.outrun }
 
 // GivesUpMirror reports whether that also gives up what a mirror took under another key or charter.
 func (a Acknowledged) GivesUpMirror() bool { return a.withoutMirror }

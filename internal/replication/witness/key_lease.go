@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/transport/ask"
 )
 
@@ -59,10 +60,15 @@ func (w *Witness) Reads(now clock.Instant) error {
 		return errors.New(status.Problem)
 	case w.Leased(now):
 		return nil
-	case status.Paired: // vouch gives its register no lease
+	case status.Paired && w.mirrorCanLead(): // vouch gives its register no lease
 		return fmt.Errorf("%w. If they are gone for good, a steward can remove them", errNoLease)
 	}
 	return fmt.Errorf("%w. If you know that no copy is running, `tidewater vouch --dir NODE_DIR` lets it answer until they are back", errNoLease)
+}
+
+func (w *Witness) mirrorCanLead() bool {
+	own, _ := w.Pledges()
+	return register.SecondCanLead(len(own.Witnesses))
 }
 
 // Leased reports whether the node has its lease, or needs none.

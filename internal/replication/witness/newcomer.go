@@ -55,6 +55,11 @@ func (w *Witness) endBinding() error {
 	return err
 }
 
+// sawAllOf reports whether this process has run since before a member was admitted, so that no earlier one can have stored a write of it.
+func (w *Witness) sawAllOf(m *roster.Member) bool {
+	return w.ranSince != 0 && m.Admitted > w.ranSince && vouching.MayBeEmpty(m) && w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0
+}
+
 // noteEmpty renews the view's EmptyAsOf from the witnesses' listings, and reports whether any member still counts as empty.
 // It also says whether an admission alone may count. A member may have run before that if steps can have been dropped,
 // or this node was in another alliance. One that started on its operator's word may not have heard of dropped steps.

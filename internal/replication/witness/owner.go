@@ -18,6 +18,7 @@ type owner struct {
 	Origin
 	loss           Loss
 	removals       int    // see check_removals.go
+	ranSince       uint64 // the first roster that members confirmed to this process, or 0; see sawAllOf
 	ranBefore      bool   // set only by Open
 	marksData      bool   // the mark has a write, or the data's last start: all that one of 1a33730 or before says of a check
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged

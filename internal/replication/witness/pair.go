@@ -56,6 +56,8 @@ type pairer struct {
 	leastSeq uint64
 	agreedTo *pledge.Pledge
 	given    terms
+	// closedTwice says that another copy of the data has closed the register too. The next era gives up that copy's, which has no write.
+	closedTwice bool
 	// outlasted says that this process has been Alone.
 	outlasted bool
 }
@@ -105,7 +107,7 @@ func (w *Witness) hadBeforeCharter(p position) bool {
 
 // justClosed reports whether the register is closed, and no era has begun since.
 func (w *Witness) justClosed() bool {
-	return w.logged.Closed && w.spent() <= w.logged.LogEpoch && !w.paired()
+	return w.logged.Closed && (w.spent() <= w.logged.LogEpoch || w.closedTwice) && !w.paired()
 }
 
 // followClosing takes an incarnation above the last epoch of a register that has just been closed.
@@ -208,6 +210,7 @@ func (w *Witness) mandate(t *terms) register.Mandate {
 	}
 	m.Governs, m.MayLead, m.MayBegin, m.LeastEpoch, m.LeastSeq = true, t.mayLead, t.mayBegin, t.incarnation+1, t.leastSeq
 	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp, m.GivenUp, m.Shown = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp, t.givenUp, t.shown
+	m.Holder = w.claim.name()
 	for _, p := range []*pledge.Pledge{t.own, t.pending} {
 		if p != nil {
 			m.Pledged = append(m.Pledged, &register.Setup{Number: p.Number, Witnesses: keysOf(t.roster, p.Witnesses)})

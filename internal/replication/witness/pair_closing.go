@@ -58,9 +58,9 @@ func (w *Witness) reportable(seq uint64) position {
 	return p
 }
 
-// closedAt reports whether p is a closing position, and the disk ends with its entry and has begun no era since.
+// closedAt reports whether p is a closing position, and the disk has closed the register at its entry and has no write since.
 func (w *Witness) closedAt(p position) bool {
-	return w.justClosed() && p.seq == w.cfg.Store.Seq() && p.incarnation < w.incarnation && p.namesEntryOf(w.cfg.Store)
+	return w.logged.Closed && !w.paired() && p.seq == w.cfg.Store.Seq() && p.incarnation < w.incarnation && p.namesEntryOf(w.cfg.Store)
 }
 
 // retractLoss starts the check again if all that the disk was found to lack is what its mirror had shown, or the end of a

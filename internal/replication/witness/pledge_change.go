@@ -23,9 +23,10 @@ type pledger struct {
 	proposedIn uint64         // Stats.Saves once the pending pledge is saved, if this process proposed it
 	// forGood keeps the pledge at anything for the life of the key. Under that setting release 0.4.0 writes without
 	// its witnesses. An old copy of the folder could do so at any time, out of reach, and would never hear of a narrower pledge.
-	forGood  bool
-	wishedAt time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
-	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
+	forGood   bool
+	wishedAt  time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
+	dropEnds  time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
+	dropsPair bool          // that wait is only for the mirror of an open register
 	parter
 }
 

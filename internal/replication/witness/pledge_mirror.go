@@ -67,7 +67,17 @@ func (w *Witness) drop(name pledge.MirrorName) {
 	if s.Dropped != 0 && s.Dropped != name {
 		name = unknownMirror
 	}
-	s.Dropped, w.dirty, w.dropEnds = name, true, 0
+	s.Dropped, w.dirty, w.dropEnds, w.dropsPair = name, true, 0, false
+}
+
+// dropAtReset comes before a reset replaces the pledge. The former witnesses may never hear of it, and go on giving a lease to any
+// mirror that was named. Only a process that has passed its check knows whether one was.
+func (w *Witness) dropAtReset() {
+	knows := w.vetted && w.phase == checked && w.trusted() && w.mirrorsInUse() == [3]pledge.MirrorName{}
+	if !knows || w.paired() || w.newestPledge().Paired {
+		w.drop(unknownMirror)
+		w.dropsPair = knows && w.logged.Open
+	}
 }
 
 // stepDrop clears state.Dropped once dropWait has passed. The wait begins when the committed pledge is in the node's

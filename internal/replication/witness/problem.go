@@ -35,12 +35,15 @@ func (w *Witness) describe(state register.State) string {
 		if w.paired() {
 			return "taking no writes for a few seconds, until the witnesses have stored that the mirror may no longer answer"
 		}
-		return fmt.Sprintf("taking no writes until the witnesses have stored that the former mirror is dropped, and %.0f s have passed: "+
-			"searches may still be asking it", dropWait.Seconds())
+		return fmt.Sprintf("taking no writes until the witnesses have stored this node's new pledge, and %.0f s have passed: "+
+			"searches may still ask a mirror that was dropped or has its former witnesses", dropWait.Seconds())
 	case register.Behind:
-		if w.lacksMore() { // the request keeps the node from taking its mirror's copy
-			return "recovering: the data folder is an older copy, and the mirror has writes that the earlier `tidewater accept-loss` does not cover. " +
-				"To keep them, stop the node, move its `data` away, and start it with the mirror in its settings. " +
+		if w.lacksMore() {
+			keep := "It catches up by itself once the mirror is connected. "
+			if w.gaps { // the request then keeps the node from taking its mirror's copy
+				keep = "To keep them, stop the node, move its `data` away, and start it with the mirror in its settings. "
+			}
+			return "recovering: the data folder is an older copy, and the mirror has writes that the earlier `tidewater accept-loss` does not cover. " + keep +
 				"Only if the mirror's copy is lost too, stop the node and run that command again: later records then stay lost, and records deleted since come back"
 		}
 		return "recovering: the data folder is an older copy, and catches up by itself once the mirror is connected. " +

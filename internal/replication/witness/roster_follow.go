@@ -27,7 +27,7 @@ func (w *Witness) restart(now clock.Instant) {
 	s, first := &w.state, pledge.First(w.self().WitnessReset)
 	if s.Own.p == nil || s.Own.p.Number < first {
 		if first > 0 {
-			w.drop(unknownMirror)
+			w.dropAtReset()
 		}
 		s.Own.p = &pledge.Pledge{Number: first, Witnesses: placement.First(w.roster.At(max(w.origin(), 1)), w.cfg.Self)}
 		s.Pending.p, s.Before = nil, nil

@@ -39,6 +39,8 @@ type Status struct {
 	Defers, Yields bool
 	// WentBack says that this process has found its data to be an earlier copy, which may have forgotten a mirror.
 	WentBack bool
+	// Outrun is zero, or an entry that the data lacks and that keeps a pending accept-loss from taking effect.
+	Outrun register.Point
 }
 
 // Loss is what accept-loss gave up, once it has taken effect in this process.

@@ -113,6 +113,9 @@ func (w *Witness) saveAddenda() error {
 			frame = appendEntry(frame, d, d.logged)
 		}
 	}
+	if afresh {
+		frame = slices.Grow(frame, w.heldBytes()+len(w.wardship.registers)<<12)
+	}
 	for _, r := range w.wardship.registers {
 		if afresh || r.Unsaved() {
 			frame = wire.AppendNested(frame, logRegister, func(b []byte) []byte { return r.AppendUpdate(b, afresh) })

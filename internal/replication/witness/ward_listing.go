@@ -94,7 +94,9 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 			w.unlist(d)
 			continue
 		}
-		lookBy(now.Mono + lookEvery)
+		if lookBy(now.Mono + lookEvery); d.neverStarted() && d.viewed == nil && d.hint == nil && !d.Doubt && d.wait >= lookEvery && w.sawAllOf(member) {
+			w.confirm(d, true, true) // too few others answer for a merge, which could only bring what this node has missed
+		}
 		switch {
 		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
 		case !d.current || !d.confirmed:

@@ -74,7 +74,7 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 		return
 	}
 	d, r, from := w.ward(owner.ID), w.registerOf(m.Archive), register.KeyOf(machine.Key)
-	if !w.hasRoomFor(r, m) {
+	if !w.hasRoomFor(r, m) || !w.hasMemoryFor(r, m) {
 		d.crowdedTo = now.Mono + crowdedWait
 		return
 	}
@@ -88,6 +88,9 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	}
 	if w.wardship.unlogged = w.wardship.unlogged || r.Unsaved(); reply == nil || reply.Lacks > 0 && now.Mono < d.crowdedTo {
 		return
+	}
+	if room := w.memoryFor(r); room < register.Limit {
+		reply.Room = room
 	}
 	if own && !sender.Machine.IsFirst() {
 		reply.Steps = w.stepsAfter(m.Roster)
@@ -123,6 +126,7 @@ func (w *Witness) obey(now clock.Instant, d *ward, r *register.Ward, f *register
 func (w *Witness) tendRegisters(now clock.Instant) {
 	k, spent := &w.wardship, false
 	for _, r := range k.registers {
+		r.Shed(now.Mono)
 		spent = spent || r.Spent()
 		archive := r.Archive()
 		owner, member := w.roster.ByKey(archive[:])

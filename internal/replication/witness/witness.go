@@ -55,6 +55,8 @@ type Config struct {
 	Register             *register.Machine
 	// Courier is that of the Register, and signs the manifests.
 	Courier *Courier
+	// Memory is the process's target in bytes, or zero for the default.
+	Memory int64
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store

@@ -24,7 +24,7 @@ func (w *Witness) begin(now clock.Instant) {
 	w.noteOriginal()
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting || w.justClosed()}
-	if w.accepting {
+	if w.closedTwice = false; w.accepting {
 		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
 	}
 	if w.accepting && (w.gaps || w.inherited()) {

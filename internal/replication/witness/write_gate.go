@@ -18,7 +18,7 @@ var (
 	ErrPending     = errors.New("this node is changing its pledge, and its witnesses have not stored the new one yet")
 	ErrCutOff      = errors.New("too few of this node's witnesses can be reached, and its pledge needs them for every write")
 	ErrUnwitnessed = errors.New("too few of this node's witnesses have stored the write in time")
-	ErrDropping    = errors.New("this node has dropped a mirror, and takes no writes for about 40 s while searches may still be asking it")
+	ErrDropping    = errors.New("this node takes no writes for about 40 s, while searches may still ask a mirror that was dropped or has its former witnesses")
 	ErrSealed      = errors.New("this archive is sealed, and takes only deletes")
 	ErrRecovering  = errors.New("this node is recovering")
 	ErrNotAdmitted = errors.New("not enough members have stored the roster that admits this node")

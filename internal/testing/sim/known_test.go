@@ -54,10 +54,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
 			"n0 unreachable; found []\nsearch n1: complete",
 		},
-		"a write after a reset of witnesses, with a mirror": {
-			"found size=8 mirrors=1; reset n0 / n0; advance by=20s; write n0 id=a text=erosion; advance by=40s; write n0 id=a text=erosion",
-			"this node has dropped a mirror",
-		},
 		"a write at a mirror, with its node's site cut off": {
 			"found size=9 mirrors=1 sites; advance by=70s; cut site0 / others m0; advance by=20s; write m0 id=a text=erosion; heal; advance by=20s; write n0 id=a text=erosion",
 			"has the lead yet\nwrite n0: acknowledged",
@@ -69,10 +65,6 @@ func TestKnownIssues(t *testing.T) {
 		"the removal of every witness, while the mirror is away": {
 			"found size=2 mirrors=1; kill m0 n1; remove n1 / n0; advance by=60s; status n0 why",
 			"only its mirror can say",
-		},
-		"a newcomer that does not start, with two of its witnesses down": {
-			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=45s; search n0 text=survey of=a0006 strict",
-			"refused, 1 eligible, 1 asked, n6 unreachable",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -64,3 +64,20 @@ func TestACloneOutwaitsANodeThatHasJustPaired(t *testing.T) {
 		t.Error("the clone leads, and its original still answers")
 	}
 }
+
+func TestANodeWritesAlthoughAWitnessStopsWhileItPairs(t *testing.T) {
+	t.Parallel()
+	s := tell(t, aboutToPair)
+	s.awaitPairing()
+	const step = 2 * time.Millisecond
+	for stop, paired := s.now-5*step, s.now; stop < paired+20*step; stop += step {
+		s := tell(t, aboutToPair)
+		s.Advance(max(stop-s.now, 0))
+		s.Nodes[1].Pause()
+		s.Advance(10 * time.Second)
+		write := s.Nodes[0].Write(Put("a", "erosion", nil, 1))
+		if s.Advance(5 * time.Second); !write.Done || write.Err != nil || s.Err() != nil {
+			t.Errorf("stopped %v after the commit: done %v, write %v, world %v", stop-paired, write.Done, write.Err, s.Err())
+		}
+	}
+}

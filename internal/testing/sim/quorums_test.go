@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 // wantOutcomes plays each story, whose output must have what it wants.
@@ -57,4 +58,60 @@ func TestAMirrorThatLeadsReplacesWitnesses(t *testing.T) {
 			"found [n0/c n0/b]",
 		},
 	})
+}
+
+func TestNoOperatorIsCalledForWhatTheNodesCanSettle(t *testing.T) {
+	const spent = "found size=4 mirrors=1; copy n0; write n0 id=a text=erosion; advance by=15s; rollback n0; accept-loss n0; advance by=10s; write m0 id=b text=erosion; "
+	wantOutcomes(t, map[string]struct{ story, want string }{
+		"a newcomer that does not start, with two of its witnesses down": {
+			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=45s; search n0 text=survey of=a0006 strict",
+			"complete, 0 eligible",
+		},
+		"a newcomer that has written is not empty to the witnesses that missed it": {
+			"found size=6; admit n0 count=1; cut n6 / n4 n5; mute n6; ready n6; write n6 id=a text=erosion; kill n6 n0 n1; advance by=60s; search n4 text=erosion of=a0006",
+			"acknowledged\nsearch n4: partial",
+		},
+		"a reset of a node that once had a mirror": {
+			"found size=8 mirrors=1; unmirror n0; restart n0; advance by=60s; reset n0 / n0; advance by=10s; write n0 id=a text=erosion", "acknowledged",
+		},
+		"a reset whose former witnesses may still serve a copy of the mirror": {
+			"found size=14 mirrors=1; cut n0 / n0.w0 n0.w1 n0.w2; reset n0 / n0; advance by=20s; write n0 id=a text=erosion", "a mirror that was dropped or has its former witnesses",
+		},
+		"an accept-loss that the mirror's write has outrun": {
+			spent + "kill m0; start n0; advance by=30s; start m0; advance by=30s; status n0; search n0 text=erosion of=a0000",
+			"answers=true writes=true\nsearch n0: complete, 1 eligible, 1 asked; found [n0/b n0/a]",
+		},
+		"the same, with the mirror there all along": {
+			spent + "start n0; advance by=60s; search n1 text=erosion of=a0000", "found [n0/b n0/a]",
+		},
+		"vouch at a paired node whose mirror can never lead": {
+			"found size=2 mirrors=1; kill n1; advance by=15s; search n0 text=survey of=a0000; vouch n0; advance by=2s; search n0 text=survey of=a0000; " +
+				"start n1; advance by=20s; kill n1; advance by=15s; search n0 text=survey of=a0000",
+			"found []\nsearch n0: complete, 1 eligible, 1 asked; found [n0/first]\nsearch n0: partial",
+		},
+	})
+}
+
+func TestDataThatClosedTheRegisterIsCurrentAfterAnOlderCopyHasClosedItToo(t *testing.T) {
+	for _, written := range []bool{false, true} {
+		s := tell(t, "found size=4 mirrors=1; copy n0; write n0 id=a text=erosion; advance by=5s; pause m0; reset n0 / n1; advance by=8s; stop n0; advance by=15s; kill m0; start m0")
+		n := s.Nodes[0]
+		after := n.Copy()
+		n.Restore(s.copies[n], false)
+		n.Start()
+		if s.Advance(20 * time.Second); !n.process.Witness.Status().Answers {
+			t.Fatalf("the older copy does not catch up: %+v", n.process.Witness.Status())
+		}
+		if written {
+			s.do(s.parse("ready n0"))
+			s.do(s.parse("write n0 id=b text=erosion"))
+			n.Mirror.Kill()
+		}
+		n.Restore(after, false)
+		n.Start()
+		s.Advance(time.Minute)
+		if answers := n.process != nil && n.process.Witness.Status().Answers; answers == written || s.Err() != nil {
+			t.Errorf("with a later write %v, it answers %v: %s%v", written, answers, &s.out, s.Err())
+		}
+	}
 }

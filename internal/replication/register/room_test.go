@@ -1,0 +1,37 @@
+package register
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestALeaderKeepsWithinTheRoomOfAQuorumOfItsWitnesses(t *testing.T) {
+	for small, want := range []error{nil, nil, nil, ErrFull} {
+		w, a, b := calm(t, 6, 0)
+		b.Machine = nil
+		w.must("a write", a.writes(2*leaseTime))
+		for _, v := range w.witnesses[:small] {
+			reply := v.hear(w.archive.First, &Message{Kind: Ask, Process: a.Process(), Sent: a.stamp(w.clock())})
+			reply.Room = 2 << 20
+			reply, _ = Decode(reply.Encode())
+			a.HearWitness(v.key, reply, true)
+		}
+		w.must("a refusal only by a quorum, and room for less", errors.Is(a.Admit(1<<20), want) && a.Admit(1<<10) == nil)
+	}
+}
+
+func TestAWitnessThatWasReplacedLetsGoOfItsEntries(t *testing.T) {
+	w, a, b := calm(t, 2, 2)
+	b.Machine = nil
+	w.must("a write", a.writes(2*leaseTime))
+	old, next := w.replaceAll()
+	w.run(substituteAfter + 30*time.Second)
+	for _, v := range w.witnesses {
+		v.Shed(w.now)
+	}
+	w.must("entries only where they are needed", old[0].Bytes() == 0 && old[0].Spent() && next[0].Bytes() > 0)
+	old[0].save(true)
+	old[0].start()
+	w.must("its tail after a restart", old[0].Position().Seq > 0)
+}
