@@ -44,7 +44,7 @@ func TestKeepers(t *testing.T) {
 	t.Run("a prefix is probed once", func(t *testing.T) { search(t, "petrels*", 15, 2) })
 	t.Run("a common word is probed once, for its age", func(t *testing.T) { search(t, "dune", 300, 2) })
 	for name, spoil := range map[string]func(*ask.Reply){
-		"an altered proof": func(r *ask.Reply) { r.Payload[len(r.Payload)-1] ^= 1 },
+		"an altered proof": func(r *ask.Reply) { r.Payload[len(r.Payload)-9] ^= 1 }, // 8 bytes follow the last
 		"a refusal":        func(r *ask.Reply) { r.Status = ask.Busy },
 		"silence":          func(r *ask.Reply) { r.ID = 0 },
 	} {

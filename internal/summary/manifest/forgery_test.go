@@ -3,7 +3,6 @@ package manifest_test
 import (
 	"bytes"
 	"crypto/ed25519"
-	"errors"
 	"iter"
 	"slices"
 	"testing"
@@ -44,7 +43,7 @@ func TestProofsBindToOneVersion(t *testing.T) {
 	if believes(p, before, reply) || believes(p, after, reply) {
 		t.Error("ruled out a word that the archive has")
 	}
-	if _, claims := claimsOf(p, after); !errors.Is(p.Check(claims, reply), manifest.ErrForged) {
+	if _, claims := claimsOf(p, after); p.Check(claims, reply) != nil || claims[0].Outcome != manifest.NotHeld {
 		t.Error("a proof about the older layer passed")
 	}
 }
@@ -107,6 +106,19 @@ func TestAKeeperIsNotBlamedForLayersThatNoHeadHasNamed(t *testing.T) {
 		if j, claims := claimsOf(p, m); p.Check(claims, answer(p, m, held)) != nil || j.RuledOut() || claims[0].Outcome != want {
 			t.Errorf("with %d layers: %+v, outcome %d", len(held), j, claims[0].Outcome)
 		}
+	}
+}
+
+func TestAKeeperIsNotBlamedForAnotherStackWithTheSameSerial(t *testing.T) {
+	o, before := harbour()
+	p, slice := prunerOf(wordQuery("kelp")), entry.WordKey("kelp").Slice()
+	held := kept{}.fetch(before, o).Held(before.Owner, slice)
+	o.write(notes("more", 3000))
+	after := o.settle()
+	held[len(held)-1].Serial = after.Stack()[len(after.Stack())-1].Serial() // as if the owner had restarted between the two
+	j, claims := claimsOf(p, after)
+	if err := p.Check(claims, answer(p, after, oneSlice(held))); err != nil || j.RuledOut() || claims[0].Outcome != manifest.NotHeld {
+		t.Errorf("%v: %+v, outcome %d", err, j, claims[0].Outcome)
 	}
 }
 

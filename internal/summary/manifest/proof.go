@@ -45,8 +45,18 @@ const NoFloor = math.MaxInt64
 // Numbers are varints unless a size is given.
 //
 //	probe:  key (8) | flags | area, floor and end date, as the flags say | for each claim: owner, less the one before | serial of its stack (2)
-//	reply:  for each claim: (length of its proof)<<2 + state | proof
-const tagProbe = 4*wire.Field | wire.Blob | wire.Required
+//	reply:  for each claim: (length of its proof)<<2 + state | proof;  and then, after tagMeant: what was meant (8)
+//
+// Two stacks of one owner can share a serial, since each process counts from a random one. So a keeper says which it meant,
+// by the sum of their names, and is at fault for a proof only if those were the planner's. Release 0.4.0 neither asks nor says.
+const (
+	tagProbe = 4*wire.Field | wire.Blob | wire.Required
+	tagMeant = 5 * wire.Field
+
+	meantSize = 8
+)
+
+func summand(name *tier.Name) uint64 { return binary.LittleEndian.Uint64(name[:]) }
 
 const (
 	wantsArea = 4 << iota // the two lowest bits are the tier.Detail of the uses
@@ -63,7 +73,7 @@ const unconfirmed = 3
 // archive out or bring its bound under that rank, and for those of words that must meet others.
 func (p *Pruner) AppendRequest(dst []byte, claims []Claim, floor int64) []byte {
 	claims = claims[:min(len(claims), maxClaims)]
-	for dst = slices.Grow(dst, 64+4*len(claims)); len(claims) > 0; {
+	for dst = wire.AppendFlag(slices.Grow(dst, 64+4*len(claims)), tagMeant, true); len(claims) > 0; {
 		dst = wire.AppendNested(dst, tagProbe, func(dst []byte) []byte {
 			key, before := claims[0].Key, int64(0)
 			for dst = p.appendWant(dst, key, floor); len(claims) > 0 && claims[0].Key == key; claims = claims[1:] {
@@ -117,6 +127,9 @@ type prover struct {
 	proof  []byte
 	claims int // of this request so far
 	full   int // the length of the reply at which it stops proving
+
+	tells bool   // the request has tagMeant
+	meant uint64 // of the stacks that it has vouched for so far
 }
 
 var provers = sync.Pool{New: func() any { return &prover{area: cells.Area{}} }}
@@ -131,19 +144,26 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int) ([]byte, error) 
 	p, _ := provers.Get().(*prover)
 	defer provers.Put(p)
 	p.claims, p.full = 0, len(dst)+min(bytes, maxProofBytes)
+	p.tells, p.meant = false, 0
 	f := wire.NewFields(request)
 	for f.Next() {
-		if f.Tag != tagProbe {
+		switch f.Tag {
+		case tagMeant:
+			p.tells = f.Flag()
+		case tagProbe:
+			r := wire.NewReader(f.Blob())
+			p.readWant(&r)
+			dst = p.proveClaims(dst, &r, layers)
+			f.Check(r.Done())
+		default:
 			f.Unknown()
-			continue
 		}
-		r := wire.NewReader(f.Blob())
-		p.readWant(&r)
-		dst = p.proveClaims(dst, &r, layers)
-		f.Check(r.Done())
 	}
 	if err := f.Err(); err != nil {
 		return nil, fmt.Errorf("request for proofs: %w", err)
+	}
+	if p.tells {
+		dst = binary.LittleEndian.AppendUint64(dst, p.meant)
 	}
 	return dst, nil
 }
@@ -194,7 +214,9 @@ func (p *prover) proveClaims(dst []byte, r *wire.Reader, layers Layers) []byte {
 			if p.proof = p.proof[:0]; u.Slice != nil && len(dst) < p.full {
 				p.proof, state = p.Prove(p.proof, u.Slice, &p.want, p.floor)
 			}
-			if state == Proved && !sure[i] {
+			if state == Proved && sure[i] && p.tells {
+				p.meant += summand(&u.Slice.Name)
+			} else if state == Proved {
 				state = unconfirmed
 			}
 			dst = append(binary.AppendUvarint(dst, uint64(len(p.proof))<<2|uint64(state)), p.proof...)
@@ -235,6 +257,7 @@ func bySerial(held []*tier.Slice, serial tier.Serial) (found *tier.Slice, signed
 func (p *Pruner) Check(claims []Claim, reply []byte) (err error) {
 	w, r := newWeigher(), wire.NewReader(reply)
 	defer weighers.Put(w)
+	var meant uint64
 	for i := range claims[:min(len(claims), maxClaims)] {
 		warmClaims(claims[i:])
 		c, head := &claims[i], r.Int(r.Len()<<2)
@@ -245,9 +268,15 @@ func (p *Pruner) Check(claims []Claim, reply []byte) (err error) {
 		if c.Outcome = state; state != Proved && state != unconfirmed {
 			continue
 		}
+		if stack := c.Manifest.stack; state == Proved && len(stack) > 0 {
+			meant += summand(&stack[len(stack)-1].Name)
+		}
 		if c.Outcome = w.check(p, c, &proof); c.Outcome != Proved && state == Proved && err == nil {
 			err = fmt.Errorf("proof about member %d: %w", c.Manifest.owner, ErrForged)
 		}
+	}
+	if r.Len() != meantSize || r.Uint64() != meant {
+		err = nil
 	}
 	if r.Done() != nil {
 		err = cmp.Or(err, fmt.Errorf("proofs: %w", r.Done()))
