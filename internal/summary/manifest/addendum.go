@@ -25,12 +25,13 @@ func (h *Head) Edition() pledge.Edition {
 }
 
 // Addendum returns a signed manifest that covers every write so far, and follows all that it has returned
-// before. That is the current version if no write has come since, and otherwise an addendum to it.
+// before. That is the current version if no write has come since and keepers have had time for it, and otherwise an addendum to it.
 func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
 	store := p.measureToSign()
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.words.settle(now.Mono)
 	switch m := p.release.Manifest; {
 	case !p.running:
 		return nil, ErrHalted
@@ -41,7 +42,7 @@ func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
 		p.due = current
 		p.cfg.Wake()
 		return p.release.Manifest, nil
-	case p.due == current && m.Seq >= store.seq:
+	case p.due == current && m.Seq >= store.seq && (len(p.words.earlier) == 0 || m.listsAll):
 		return m, nil
 	}
 	p.addenda++

@@ -34,6 +34,8 @@ const (
 	partNextTier                                     // the tiers that will go on some of them
 	partUntil                                        // this and the next are described in hidden.go
 	partMembers
+	partSpill // this and the next are described in spill.go
+	partSpillFilter
 )
 
 // shapeOf returns the size of the items that a part is a list of, and how many it may have.
@@ -55,6 +57,10 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return 1, maxStackPart, true
 	case partNewest:
 		return itemSize, maxNewest, true
+	case partSpill:
+		return itemSize, maxSpillSize / itemSize, true
+	case partSpillFilter:
+		return spillFilterSize, 1, true
 	case partOpen:
 		return cells.Size, maxOpen, true
 	case partProperties:
@@ -85,8 +91,9 @@ func (m *Manifest) SameFolds(other *Manifest) bool {
 // contentsLocked returns the parts of the live summary, in order of tag, and sets what a head says of that summary.
 func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	s, words := p.live.Load(), p.words.listing
-	if settled := p.words.settled; h.Addendum > 0 && settled != nil && settled.gaps&summary.AnyWord == 0 {
-		words = settled
+	spills := h.Addendum > 0 && !h.ReleasedCanCheck()
+	if earlier := p.words.earlier; h.Addendum > 0 && len(earlier) > 0 && (spills || earlier[0].spill.size() == 0) {
+		words = earlier[0]
 	}
 	var next []byte
 	if d := p.draft; d.announces() && words == p.words.listing {
@@ -99,7 +106,7 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	if h.ReleasedCanCheck() && p.until[property.Public] != 0 { // a planner of 0.3.0 would not see the embargo end
 		h.signedGaps = summary.Anything
 	}
-	return []content{
+	contents := []content{
 		{partPledge, p.standing.Own.Part()},
 		{partHeld, pledge.Standing{Held: p.standing.Held, Site: p.standing.Site}.Append(nil)},
 		{partCells, s.cells.Base()},
@@ -116,6 +123,14 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 		{partUntil, appendUntil(nil, p.until)},
 		{partMembers, s.hidden.membersPart(store.forMembers)},
 	}
+	size := words.spill.size()
+	for _, c := range contents {
+		size += len(c.bytes)
+	}
+	if !spills || words.spill.size() == 0 || size > maxPartBytes {
+		return contents
+	}
+	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter})
 }
 
 // announcedLocked is called once a version has been signed.
@@ -126,7 +141,7 @@ func (p *Publisher) announcedLocked(now clock.Instant) {
 	if p.keptAt == whenAnnounced {
 		p.keptAt = now.Mono + p.spread + p.keptIn
 	}
-	if p.settledUntil == whenAnnounced {
-		p.settledUntil = now.Mono + DeliveryTime
+	if p.words.deliveredAt == whenAnnounced {
+		p.words.deliveredAt = now.Mono + DeliveryTime
 	}
 }

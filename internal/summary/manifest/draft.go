@@ -227,7 +227,7 @@ func (p *Publisher) adoptKeysLocked(d *draft, now time.Duration) (urgency, error
 		p.words.giveUp()
 		p.restUntil = now + min(restFactor*d.took, maxRest)
 	}
-	if p.settledUntil = whenAnnounced; d.narrow {
+	if d.narrow {
 		if d.built.store.hidings != p.keysBuilt.store.hidings {
 			p.keysAt = d.restEnds()
 		}

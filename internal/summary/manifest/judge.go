@@ -128,7 +128,7 @@ func (p *Pruner) bestByBasis(c *cover) (bound int64, bounded bool) {
 func (p *Pruner) judgeList(c *cover, j *Judgement) {
 	for key := range (j.Open &^ p.empty).All() {
 		bit := KeySet(1) << key
-		if !c.newest.has(itemOf(p.keys[key], c.owner)) {
+		if !c.lists(p.keys[key]) {
 			j.Lacks, j.Open = j.Lacks|bit, j.Open&^bit
 		} else if j.Has |= bit; !p.Timed(key) {
 			j.Open &^= bit

@@ -56,6 +56,9 @@ func (m *Manifest) decodeStack(prev *Manifest) {
 	if m.keepsTiers = r.Err() == nil; !m.samePart(prev, partStack) || m.stack == nil {
 		m.stack = tier.ReadStack(&r, nil)
 	}
+	if m.spill = nil; m.find(partSpill) != nil { // to a member that skips it, the gaps say that any word may match
+		m.spill, gaps = &spill{m.part(partSpill), m.part(partSpillFilter)}, gaps&^summary.AnyWord
+	}
 	if r.Err() != nil || version != entry.Version || m.placeVersion != summary.PlaceVersion || m.wordVersion != summary.WordVersion {
 		m.stack, gaps = nil, keyGaps
 	}

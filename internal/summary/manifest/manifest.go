@@ -29,6 +29,7 @@ type cover struct {
 	stack  []tier.Listed
 	cap    *tier.Cap // in the head
 	newest keyList
+	spill  *spill // goes on from newest, if that is full
 	cells  cells.Table
 	open   cells.List
 	tags   keyList

@@ -272,7 +272,6 @@ func (p *Publisher) gradeLocked(now clock.Instant) {
 			v.giveUp()
 		} else {
 			v.restack(next)
-			p.settledUntil = whenAnnounced
 			p.serveLocked(now.Mono)
 		}
 	}

@@ -66,7 +66,7 @@ func (w *weigher) learn(p *Pruner, c *cover, j *Judgement, key int, findings []t
 		}
 		w.sightings = append(w.sightings, s)
 	}
-	if has = has || len(c.newest) > 0 && c.newest.has(itemOf(p.keys[key], c.owner)); has {
+	if has = has || len(c.newest) > 0 && c.lists(p.keys[key]); has {
 		j.Has |= bit
 	}
 	switch {

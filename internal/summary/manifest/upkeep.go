@@ -88,7 +88,6 @@ type upkeep struct {
 	seq                     uint64        // the highest that the store was seen to have
 	damageSoughtAt          time.Duration // when the tiers were last found sound
 	keptAt, keptIn          time.Duration // when keepers will have had their time for the last fold, or whenAnnounced; and that time
-	settledUntil            time.Duration // when addenda can name the stack in use, or whenAnnounced
 	finishing               bool          // see Finish
 }
 
@@ -96,9 +95,10 @@ type upkeep struct {
 func (p *Publisher) observeLocked(now time.Duration, store storeSize) {
 	p.load.observe(now, p.congested, time.Duration(p.members)*perMember >= maxPace, store.records)
 	p.setUntilLocked(p.until.With(store.embargoes))
-	if p.seq = max(p.seq, store.seq); now >= p.settledUntil || !p.running {
-		p.words.settled = nil
+	if p.seq = max(p.seq, store.seq); !p.running {
+		p.words.earlier = nil
 	}
+	p.words.settle(now)
 	if len(p.serving) > 0 && p.serving[0].until <= now {
 		p.serveLocked(now)
 	}
@@ -198,7 +198,7 @@ func (p *Publisher) AwaitsFold() bool {
 func (p *Publisher) Finish(now clock.Instant) (wait bool) {
 	p.mu.Lock()
 	p.finishing = true
-	wait = p.words.lost || now.Mono < p.keptAt || now.Mono < p.settledUntil && p.settledUntil != whenAnnounced
+	wait = p.words.lost || now.Mono < p.keptAt || now.Mono < p.words.deliveredAt && p.words.deliveredAt != whenAnnounced
 	p.mu.Unlock()
 	if wait {
 		p.cfg.WakeMaintain()

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// maxNewest is the most keys in no tier that a manifest lists. With more it matches any word.
+	// maxNewest is the most keys in no tier that a manifest lists. Any more go into a spill.
 	maxNewest = 8192
 	// fewKeys is the most with which an archive lists them all, so that every member can rule it out with no keeper.
 	fewKeys = 1024
@@ -69,10 +70,13 @@ type listing struct {
 	newest keyList
 	whole  bool              // newest has the keys of the stack too
 	starts [1 << 14 / 8]byte // a bit for the first 14 of each of newest, which spares most new keys the scan
+	spill  spill
+	// deliveredAt is when keepers will have had their time for the stack, or whenAnnounced.
+	deliveredAt time.Duration
 }
 
 func newListing(s stack) *listing {
-	l := &listing{whole: len(s) == 0, stack: s, listed: make([]tier.Listed, len(s))}
+	l := &listing{whole: len(s) == 0, stack: s, listed: make([]tier.Listed, len(s)), deliveredAt: whenAnnounced}
 	for i, t := range s {
 		l.listed[i], l.gaps = t.Listed, l.gaps|t.gaps
 	}
@@ -84,6 +88,7 @@ func (l *listing) list(it item) {
 	case l.starts[at]&bit != 0 && (item(l.newest[len(l.newest)-itemSize:]) == it || l.newest.has(it)):
 	case l.newest.len() >= maxNewest:
 		l.gaps |= summary.AnyWord
+		l.spill.add(it)
 	default:
 		l.newest = l.newest.with(it)
 		l.starts[at] |= bit
@@ -94,9 +99,9 @@ func (l *listing) list(it item) {
 type vocabulary struct {
 	owner wire.NodeID
 	*listing
-	// settled is the listing with the stack before, until keepers have had time for the new one. It is widened too, and
-	// addenda use it. So an owner that dies as its layers leave has not named them in the manifest that its witnesses hold.
-	settled *listing
+	// earlier has the listings with the stacks before, each until keepers have had time for a later one. They are widened too, and
+	// addenda use the first. So an owner that dies as its layers leave has not named them in the manifest that its witnesses hold.
+	earlier []*listing
 	// pending has the entries of the records that the stack lacks, unless the vocabulary is lost. Then only the store
 	// has them, and the archive matches any word until a fold has read them from there.
 	pending pile
@@ -111,7 +116,7 @@ type vocabulary struct {
 // giveUp makes the vocabulary lost.
 func (v *vocabulary) giveUp() {
 	v.gaps |= summary.AnyWord
-	v.lost, v.settled, v.pending, v.newest, v.whole, v.open = true, nil, pile{}, nil, false, nil
+	v.lost, v.earlier, v.pending, v.newest, v.spill, v.whole, v.open = true, nil, pile{}, nil, spill{}, false, nil
 }
 
 // widen covers some records, which lie in those cells.
@@ -128,11 +133,16 @@ func (v *vocabulary) widen(records []*record.Record, in *cells.Set) {
 	}
 }
 
-func (v *vocabulary) listings() []*listing {
-	if v.settled == nil {
-		return []*listing{v.listing}
+func (v *vocabulary) listings() []*listing { return append(v.earlier, v.listing) }
+
+// settle drops the listings before the last whose stack keepers have had time for.
+func (v *vocabulary) settle(now time.Duration) {
+	for i, l := range slices.Backward(v.listings()) {
+		if now >= l.deliveredAt {
+			v.earlier = slices.Delete(v.earlier, 0, i)
+			return
+		}
 	}
-	return []*listing{v.listing, v.settled}
 }
 
 // inBase marks a known key that the base passes, in place of its kind.
@@ -151,8 +161,11 @@ func (v *vocabulary) admit(keys []entry.Key) []entry.Key {
 	}
 	if base := v.stack.base(); base != nil {
 		unknown = v.finder.Absent(base, unknown, func(k entry.Key) {
-			if *known(k) = k | inBase; v.settled != nil && v.settled.stack.base() != base {
-				v.settled.list(itemOf(k, v.owner))
+			*known(k) = k | inBase
+			for _, l := range v.earlier {
+				if l.stack.base() != base {
+					l.list(itemOf(k, v.owner))
+				}
 			}
 		})
 	}
@@ -176,10 +189,10 @@ func (v *vocabulary) crowded() bool {
 
 // restack goes on from a stack that has every record so far.
 func (v *vocabulary) restack(s stack) {
-	if v.settled == nil && v.gaps&summary.AnyWord == 0 {
-		v.settled = v.listing
-	}
 	before := v.listing
+	if !v.lost && (before.deliveredAt != whenAnnounced || len(v.earlier) == 0) {
+		v.earlier = append(v.earlier, before)
+	}
 	if v.listing, v.lost = newListing(s), false; before.whole && before.newest.len() <= fewKeys {
 		v.whole, v.newest, v.starts = true, slices.Clone(before.newest), before.starts
 	}

@@ -61,3 +61,22 @@ func TestANodeThatStopsCleanlyAfterALoadIsRuledOut(t *testing.T) {
 		t.Error("it spoils searches")
 	}
 }
+
+// The list of newest keys is full after 140 such records.
+func TestANodeThatIsKilledAtTheHighestKeyedRateIsRuledOut(t *testing.T) {
+	t.Parallel()
+	for _, writes := range []int{3, 9, 14, 21, 27} {
+		s := tell(t, "found size=4")
+		for i := range writes {
+			var ops []store.Op
+			for j := range 100 {
+				ops = append(ops, newWords(100*i+j, 20))
+			}
+			s.Nodes[0].Write(ops...)
+			s.Advance(time.Second / 20)
+		}
+		if s.Nodes[0].Kill(); s.spoilsWords() {
+			t.Errorf("it spoils searches after %d writes", writes)
+		}
+	}
+}
