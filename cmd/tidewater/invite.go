@@ -140,6 +140,7 @@ func (v *invitation) offer(ctx context.Context, members *roster.Roster, archive 
 		offer.Holder, v.signed = m.Key, true
 		fmt.Fprintf(v.out, "%s is admitted, and has not been heard from. This code works only for the folder that was admitted.\n", archive)
 	}
+	offer.Barred = members.RemovedKeys(archive)
 	places, err := v.node.Places(ctx)
 	if err != nil || len(places) > invite.MaxPlaces {
 		fmt.Fprintf(v.out, "The node's named places are not passed on: %v.\n", cmp.Or(err, fmt.Errorf("they take over %d MiB", invite.MaxPlaces>>20)))

@@ -211,3 +211,16 @@ func TestAFolderIsFilledByOneAttemptWhereverTheLastOneDied(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatWasRemovedDoesNotJoinAndLeavesTheCodeUnused(t *testing.T) {
+	t.Parallel()
+	c, dir := clustertest.Start(t, 3), t.TempDir()
+	v := startInvitation(t, c, "crew")
+	clustertest.MustRun(t, "join", v.code, "--dir", dir, "--outbound-only")
+	v.wantEnd(t, 0, "has joined")
+	clustertest.MustRun(t, "steward", "remove", "crew", "--dir", c.Dir, "--url", c.Nodes[0].URL)
+	v = startInvitation(t, c, "crew")
+	wantFailure(t, exitFailure, "removed this folder's key", "join", v.code, "--dir", dir, "--outbound-only")
+	clustertest.MustRun(t, "join", v.code, "--dir", t.TempDir(), "--outbound-only")
+	v.wantEnd(t, 0, "has joined")
+}

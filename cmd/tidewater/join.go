@@ -74,8 +74,7 @@ func (j *joiner) run(ctx context.Context, out io.Writer) error {
 	joined, err := j.hasJoined()
 	if err == nil && !joined {
 		err = invite.Guest{
-			Code: j.code, Listen: cmp.Or(j.settings.PeerListen, config.ListenFor(j.code.Addr)), Prepare: j.prepare,
-			Store: func(r *roster.Roster) error { return vfs.WriteFile(vfs.OS(j.dir), config.RosterFile, r.File()) },
+			Code: j.code, Listen: cmp.Or(j.settings.PeerListen, config.ListenFor(j.code.Addr)), Prepare: j.prepare, Store: j.store,
 		}.Join(ctx)
 	}
 	if errors.Is(err, context.Canceled) {
@@ -93,7 +92,18 @@ func (j *joiner) run(ctx context.Context, out io.Writer) error {
 	return nil
 }
 
-// hasJoined reports whether an earlier run has finished. It refuses a folder with any other roster.
+// joinedByFile holds the Name of the code by which a folder got its roster.
+const joinedByFile = "joined-by"
+
+func (j *joiner) store(r *roster.Roster) error {
+	if err := vfs.WriteFile(vfs.OS(j.dir), config.RosterFile, r.File()); err != nil {
+		return err
+	}
+	return vfs.WriteFile(vfs.OS(j.dir), joinedByFile, []byte(j.code.Name()))
+}
+
+// hasJoined reports whether an earlier run with this code has finished. After one with another, the folder may have been
+// removed, which only the steward can tell. It refuses a folder with any other roster.
 func (j *joiner) hasJoined() (bool, error) {
 	file, err := os.ReadFile(filepath.Join(j.dir, config.RosterFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -105,7 +115,8 @@ func (j *joiner) hasJoined() (bool, error) {
 	if err != nil || members.AllianceID() != j.code.Alliance || j.readCard(invite.Offer{}) != nil || !j.card.IsIn(members) || !isAbsent(filepath.Join(j.dir, config.DataDir)) {
 		return false, fmt.Errorf("%s already belongs to an alliance, since it has a %s: start it with `tidewater serve`, or give another --dir", j.dir, config.RosterFile)
 	}
-	return true, nil
+	by, _ := os.ReadFile(filepath.Join(j.dir, joinedByFile))
+	return string(by) == j.code.Name(), nil
 }
 
 // prepare makes the folder, unless an earlier run or `node init` has.

@@ -1,7 +1,9 @@
 package roster
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -149,6 +151,9 @@ func reconcile(seed, stored *Roster) *Roster {
 // HasStewardsOf reports whether r has the entry that last set the stewards of other.
 func (r *Roster) HasStewardsOf(other *Roster) bool { return r.has(other.handover) }
 
+// HasEntry reports whether r has a signed entry.
+func (r *Roster) HasEntry(signed []byte) bool { return r.has(sha256.Sum256(signed)) }
+
 func (r *Roster) has(digest Digest) bool {
 	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.digest == digest })
 }
@@ -157,16 +162,19 @@ func (r *Roster) has(digest Digest) bool {
 func (c *Chain) Current() *Roster { return c.current.Load() }
 
 // Owed returns the entries after roster held that the holder of key may be shown: all for
-// a member or its mirror, those up to its removal for one that was, and none for a stranger.
-// Version is that roster's, or 0 if it is not known. It tells which entries one side of a merged fork lacks.
+// a member or its mirror, those up to its end for one that was removed or left out, and none for a stranger.
+// Version is that roster's, or 0 if it is not known. It tells which entries one side of a merged fork lacks. If it tells nothing, all steps are owed.
 func (c *Chain) Owed(key ed25519.PublicKey, held, version uint64) (owed [][]byte) {
 	r := c.Current()
-	last := r.removedBy(key)
+	last := cmp.Or(r.removedBy(key), r.leftOutBy(key))
 	if _, member := r.MachineOf(key); member {
 		last = r.Number
 	}
 	theirs := r.branch(version)
 	if theirs == nil {
+		if version != 0 && !r.Includes(version) {
+			held = 1
+		}
 		return r.Entries(0)[min(held, last):last]
 	}
 	for _, e := range r.entries[:last] {

@@ -19,6 +19,10 @@ import (
 // ErrRemoved is what a node tells its operator once it has learnt of its own removal.
 var ErrRemoved = errors.New("a steward has removed this node from the alliance. To join again it needs a new key")
 
+// ErrLeftOut is what a node says whose admission a merge has skipped.
+var ErrLeftOut = errors.New("the two sides of a fork admitted two nodes under this archive's name, and the merge has kept the other. " +
+	"To keep this one, have a steward remove the archive and admit this node's card again, and then copy in the new roster.pem")
+
 // Digest is the SHA-256 of a signed entry.
 type Digest = [sha256.Size]byte
 
@@ -142,6 +146,26 @@ type removal struct {
 
 func (r *Roster) removedBy(key ed25519.PublicKey) uint64 { return r.removalOf(key).number }
 
+// leftOutBy returns the number of the last step that admits a key, or 0. If the key never was a member, a merge has skipped that step.
+func (r *Roster) leftOutBy(key ed25519.PublicKey) uint64 {
+	for i, e := range slices.Backward(r.entries) {
+		if e.step.Action == Admit && e.step.Key.Equal(key) {
+			return uint64(i + 1)
+		}
+	}
+	return 0
+}
+
+// RemovedKeys returns those of the removed members that had an archive's name.
+func (r *Roster) RemovedKeys(archive string) (keys []ed25519.PublicKey) {
+	for _, gone := range r.removed {
+		if gone.archive == archive {
+			keys = append(keys, gone.key)
+		}
+	}
+	return keys
+}
+
 func (r *Roster) removalOf(key ed25519.PublicKey) removal {
 	if i := slices.IndexFunc(r.removed, func(gone removal) bool { return gone.key.Equal(key) }); i >= 0 {
 		return r.removed[i]
@@ -157,6 +181,9 @@ func (r *Roster) Own(key ed25519.PrivateKey) (*Member, error) {
 	}
 	if r.Removed(public) {
 		return nil, ErrRemoved
+	}
+	if r.leftOutBy(public) > 0 {
+		return nil, ErrLeftOut
 	}
 	return nil, errors.New("this node's key is not in its roster: copy in the roster.pem that admits it")
 }

@@ -62,6 +62,9 @@ func (c Code) guestKey() (ed25519.PrivateKey, error) {
 	return ed25519.NewKeyFromSeed(seed), nil
 }
 
+// Name tells codes apart, and gives nothing of them away.
+func (c Code) Name() string { return hex.EncodeToString(c.host[:]) }
+
 const codeFormat = 1
 
 // alphabet has no punctuation, so a double click selects a whole code, and a shell leaves it alone.

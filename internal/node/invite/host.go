@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"tidewater/internal/membership/roster"
@@ -29,6 +30,8 @@ import (
 type Offer struct {
 	// Holder is the only key that the code still admits, or nil if it is unused.
 	Holder ed25519.PublicKey `json:"holder,omitzero"`
+	// Barred are the keys that the archive had before, which can never be admitted again.
+	Barred []ed25519.PublicKey `json:"barred,omitzero"`
 	// NodeKey is the key of the node of an invited mirror.
 	NodeKey ed25519.PublicKey `json:"node_key,omitzero"`
 	// Places is a file of named places, if there is one to pass on.
@@ -165,6 +168,8 @@ func (t Terms) Allows(offer Offer, card steward.Card) error {
 		return fmt.Errorf("the code admits only %s, and the folder is that of %.80q", t.Newcomer(), has.Newcomer())
 	case card.Alliance != "" && card.Alliance != t.Alliance:
 		return errors.New("the folder was made to join another alliance")
+	case slices.ContainsFunc(offer.Barred, func(key ed25519.PublicKey) bool { return key.Equal(card.MachineKey()) }):
+		return errors.New("a steward has removed this folder's key, which cannot come back. Move the folder away or give another --dir, and run this command again")
 	case offer.Holder != nil && !offer.Holder.Equal(card.MachineKey()):
 		return ErrUsed
 	}

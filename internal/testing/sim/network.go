@@ -184,7 +184,7 @@ func (p *process) links(peer *Node) bool {
 	return self && other
 }
 
-// refuse does what a mesh does with a dialler that it has no link for: whichever is ahead tells the other.
+// refuse does what a mesh does with a dialler that it has no link for: each tells the other what it may lack.
 func (p *process) refuse(dialler *Node) {
 	w := p.node.world
 	_, there := w.cuts[between(dialler, p.node)]
@@ -194,11 +194,7 @@ func (p *process) refuse(dialler *Node) {
 	}
 	for _, pair := range [][2]*process{{p, dialler.process}, {dialler.process, p}} {
 		from, to := pair[0], pair[1]
-		key, version := to.node.identity(), uint64(0)
-		if to == p { // only the acceptor names its version
-			version = p.chain.Current().Version()
-		}
-		if owed := from.chain.Owed(key, to.chain.Current().Number, version); len(owed) > 0 {
+		if owed := from.chain.Owed(to.node.identity(), to.chain.Current().Number, to.chain.Current().Version()); len(owed) > 0 {
 			w.after(w.Weather.Delay+w.upTo(w.Weather.Jitter), to, func() {
 				to.reached = true
 				for _, entry := range owed {

@@ -6,12 +6,14 @@ import (
 )
 
 // A dialler whose key is not in the acceptor's roster was removed, or is a member that the acceptor
-// has not heard of or has forgotten. Gossip cannot pass between the two, so before they hang up, the
-// one that is ahead sends the steps that the other lacks. Stewards signed those, so anyone may bring them.
+// has not heard of or has forgotten. Gossip cannot pass between the two, so before they hang up,
+// each sends the steps that the other may lack. Stewards signed those, so anyone may bring them.
 // HandshakeTimeout bounds it all, and what was stored by then is kept for the next dial.
 //
 //	acceptor, then dialler:  a greeting with its roster in place of its process, and refusal as its ticket
-//	the one that is ahead:   an item for each step, and an empty one
+//	each:                    an item for each step, and an empty one
+//
+// Beside release 0.4.0, which does not trade, only the one with more entries sends any.
 const refusal = math.MaxUint64
 
 var (
@@ -30,7 +32,7 @@ func (c *Conn) refuse(b []byte) error {
 		m.cfg.Parted(id, []byte(c.peer.parting))
 	}
 	h.roster, h.next = r.Number, (*Conn).takeRoster
-	c.greet(greeting{process: r.Number, ticket: refusal, roster: r.Version()})
+	c.greet(greeting{process: r.Number, ticket: refusal, roster: r.Version(), trades: true})
 	return nil
 }
 
@@ -45,21 +47,21 @@ func (c *Conn) takeRoster(b []byte) error {
 
 // takeRefusal answers the greeting with which the acceptor has refused.
 func (c *Conn) takeRefusal() error {
-	h := c.handshake
-	h.roster = c.link.core.cfg.Chain.Current().Number
+	h, r := c.handshake, c.link.core.cfg.Chain.Current()
+	h.roster = r.Number
 	if p := h.dial.errand; p != nil && c.peer.process >= h.roster {
 		p.version, p.taken = c.peer.roster, true
 	}
-	c.greet(greeting{process: h.roster, ticket: refusal})
+	c.peer.trades = c.peer.trades && h.dial.errand == nil // one that parts is owed no more, and would send every member all its steps
+	c.greet(greeting{process: h.roster, ticket: refusal, roster: r.Version(), trades: c.peer.trades})
 	c.catchUp()
 	return nil
 }
 
-// catchUp sends the steps or awaits them, once each end knows the other's roster.
+// catchUp sends steps and awaits them, once each end knows the other's roster.
 func (c *Conn) catchUp() {
 	h := c.handshake
-	if c.peer.process > h.roster {
-		h.next = (*Conn).takeStep
+	if h.next = (*Conn).takeStep; !c.peer.trades && c.peer.process > h.roster {
 		return
 	}
 	var steps []byte
@@ -68,14 +70,24 @@ func (c *Conn) catchUp() {
 	}
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
-	c.sayLocked(appendItem(steps, nil))
-	c.hangUpLocked(c.whyRefused())
+	if c.sayLocked(appendItem(steps, nil)); c.peer.trades {
+		h.spare = h.roster
+	} else {
+		c.hangUpLocked(c.whyRefused())
+	}
 }
 
 func (c *Conn) takeStep(entry []byte) error {
 	m, h := c.link.core, c.handshake
 	if len(entry) == 0 {
-		return c.whyRefused()
+		c.link.mu.Lock()
+		defer c.link.mu.Unlock()
+		c.hangUpLocked(c.whyRefused())
+		return nil
+	}
+	if h.spare > 0 && m.cfg.Chain.Current().HasEntry(entry) {
+		h.spare--
+		return nil
 	}
 	if err := m.cfg.CatchUp(entry); err != nil {
 		return errors.Join(c.whyRefused(), err)

@@ -24,7 +24,8 @@ var errUnsupported = errors.New("the peer's release shares no version of the lin
 // It is an item (handshake.go) of tagged fields. A reply with ticket 0 declines the connection in favour of another. For a refusal, see catchup.go.
 type greeting struct {
 	process, ticket uint64
-	roster          uint64 // in an acceptor's refusal, the version of its roster
+	roster          uint64 // in a refusal, the version of the sender's roster
+	trades          bool   // in a refusal: the sender both sends and reads steps
 	parting         string // in a removed node's greeting; see parting.go
 	offers          wire.Offers
 	seen            netip.Addr // where the receiver's connection comes from
@@ -94,6 +95,7 @@ const (
 	tagPoorRate     = 14*wire.Field | wire.Number
 	tagYields       = 15*wire.Field | wire.Number
 	tagHasTwin      = 16*wire.Field | wire.Number
+	tagTrades       = 21*wire.Field | wire.Number
 )
 
 func (c *Conn) nextGreetingLocked() greeting {
@@ -120,7 +122,7 @@ func (g greeting) encode(speaks versions) []byte {
 	b = wire.AppendUint(b, tagTicket, g.ticket)
 	b = wire.AppendUint(b, tagOldest, speaks.oldest)
 	b = wire.AppendUint(b, tagNewest, speaks.newest)
-	b = wire.AppendUint(b, tagRoster, g.roster)
+	b = wire.AppendFlag(wire.AppendUint(b, tagRoster, g.roster), tagTrades, g.trades)
 	b = wire.AppendUint(b, tagOffers, g.offers)
 	b = wire.AppendFlag(b, tagDefers, g.defers || g.yields)
 	b = wire.AppendFlag(wire.AppendFlag(b, tagYields, g.yields), tagHasTwin, g.hasTwin)
@@ -152,6 +154,8 @@ func (c *Conn) readGreeting(b []byte) error {
 			theirs.newest = f.Bounded(1 << 16)
 		case tagRoster:
 			c.peer.roster = f.Uint()
+		case tagTrades:
+			c.peer.trades = f.Flag()
 		case tagParting:
 			c.peer.parting = string(f.Blob())
 		case tagOffers:

@@ -20,8 +20,10 @@ type handshake struct {
 	// next takes the next item. It is nil once this end is only waiting to hang up.
 	next   func(c *Conn, item []byte) error
 	unread []byte // the start of that item
-	// roster is the number that this end gave in a refusal, and then the least that each step must lead to.
+	// roster is the number that this end gave in a refusal, and then the least that each new step must lead to.
 	roster uint64
+	// spare is how many more steps the peer may send that this end has already.
+	spare uint64
 
 	timeout Timer
 	place   *list.Element // in Core.handshakes

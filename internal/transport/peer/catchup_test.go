@@ -55,3 +55,37 @@ func TestAMemberOnTheShortSideOfAForkLearnsOfANewcomerThatDialsIt(t *testing.T) 
 	newcomer.await(t, 1, wire.Up)
 	member.reaches(t, newcomer)
 }
+
+func TestTheSidesOfAForkMergeThoughNeitherHasBoth(t *testing.T) {
+	for length := 1; length <= 3; length++ { // the newcomer's side has two steps
+		a := newAlliance(t, 3)
+		a.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0002"})
+		other := *a
+		other.Step(roster.Step{Action: roster.Remove, Archive: "a0000"})
+		for range length - 1 {
+			other.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0001"})
+		}
+		a.Admit(freeAddr(t))
+		a.Step(roster.Step{Action: roster.Remove, Archive: "a0002"})
+		member, newcomer := start(t, &other, 1), start(t, a, 3)
+		newcomer.await(t, 1, wire.Up)
+		member.reaches(t, newcomer)
+	}
+}
+
+func TestANodeThatTheOtherSideOfAForkHasRemovedIsTold(t *testing.T) {
+	for length := 1; length <= 3; length++ {
+		a := newAlliance(t, 3)
+		a.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0002"})
+		other := *a
+		for range length {
+			other.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0001"})
+		}
+		a.Admit(freeAddr(t))
+		a.Step(roster.Step{Action: roster.Remove, Archive: "a0001"})
+		start(t, a, 0)
+		leaver := start(t, &other, 1)
+		leaver.ask(0, nil)
+		eventually(t, "it learns of its removal", func() bool { return leaver.chain.Current().Removed(rostertest.Public(a.Keys[1])) })
+	}
+}
