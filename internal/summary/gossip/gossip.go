@@ -104,18 +104,19 @@ type Gossip struct {
 	adopting sync.Mutex
 	checker  checker
 
-	mu          sync.Mutex    // guards the rest
-	now         clock.Instant // of the call in progress
-	roster      *roster.Roster
-	origins     []origin      // by NodeID
-	based       set           // the origins that may have a base, for releaseBases
-	unannounced set           // see noteAnnouncement
-	renewed     []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
-	unlisted    []unlisted    // see former.go
-	peers       []peer        // by NodeID
-	seconds     map[wire.MachineID]*peer
-	rings       [ringCount]ring
-	links       []*link
+	mu           sync.Mutex    // guards the rest
+	now          clock.Instant // of the call in progress
+	roster       *roster.Roster
+	origins      []origin      // by NodeID
+	based        set           // the origins that may have a base, for releaseBases
+	unannounced  set           // see noteAnnouncement
+	renewed      []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
+	unlisted     []unlisted    // see former.go
+	peers        []peer        // by NodeID
+	seconds      map[wire.MachineID]*peer
+	rings        [ringCount]ring
+	lastReleased map[wire.NodeID]*manifest.Manifest // see addLastReleased
+	links        []*link
 	schedule
 	dates
 	spread spread
@@ -138,6 +139,7 @@ func New(cfg Config) (*Gossip, error) {
 		return nil, err
 	}
 	g := &Gossip{cfg: cfg, keeper: keeper, seconds: map[wire.MachineID]*peer{}, checker: checker{manifest.VerifyAfter, manifest.Assemble}}
+	g.lastReleased = map[wire.NodeID]*manifest.Manifest{}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)

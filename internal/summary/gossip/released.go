@@ -19,8 +19,27 @@ func (l *link) canTake(o *origin) bool {
 
 func (l *link) released() bool { return l.theirSession != 0 && l.format < thisFormat }
 
-// noteAnnouncement keeps track of the other members whose heads do not announce the new forms.
+// addLastReleased adds the node's last manifest, or a notice of it, for an archive whose mirror has signed since. It is
+// stale, but names the mirror, which the neighbour can then ask.
+func (f *frame) addLastReleased(kind itemKind, id wire.NodeID) {
+	g, m := f.g, f.g.lastReleased[id]
+	if m == nil || !g.member(id) {
+		return
+	}
+	it := item{kind: itemNotice, origin: id, hops: maxHops, version: m.Version, beat: m.FirstBeat(), age: g.now.Mono + maxTime}
+	if kind == itemVersion && len(g.out) <= answerBytes {
+		it.kind, it.head, it.delta = kind, m.Bytes(), m.AppendSince(nil, nil)
+	}
+	g.out, f.previous = it.append(g.out, f.flags, f.previous), id
+}
+
+// noteAnnouncement keeps track of the other members whose heads do not announce the new forms, and of lastReleased.
 func (g *Gossip) noteAnnouncement(m *manifest.Manifest) {
+	if held := g.origins[m.Owner].manifest; m.Machine == 0 {
+		delete(g.lastReleased, m.Owner)
+	} else if held != nil && held.ReleasedCanCheck() {
+		g.lastReleased[m.Owner] = held
+	}
 	switch {
 	case m.Announces() || m.Owner == g.cfg.Self:
 		g.unannounced.remove(m.Owner)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/released"
@@ -89,4 +90,22 @@ func FuzzItems(f *testing.F) {
 			t.Errorf("%+v is passed on as %+v", first, second)
 		}
 	})
+}
+
+func TestAReleasedMemberThatStartsGetsTheLastManifestThatItCanCheck(t *testing.T) {
+	n := newNetwork(t, 8, 1)
+	first, old := n.nodes[0], n.nodes[7]
+	n.asReleased(old)
+	n.startAll()
+	n.within(10*time.Second, "the start", n.convergedIn(true))
+	second := &node{net: n, id: first.id, ordinal: 1, disk: vfs.NewMem(), summary: vfs.NewMem(), chain: first.chain}
+	n.second, first.dead = second, true
+	second.start()
+	second.pub.Start(first.incarnation + 1)
+	n.run(2 * manifest.Lease)
+	old.start()
+	n.run(10 * time.Second)
+	if e := old.entry(first.id); e.Version != first.pub.Version() || e.Fresh(old.clock()) || n.nodes[1].entry(first.id).Version != second.pub.Version() {
+		t.Errorf("it holds %+v", e)
+	}
 }

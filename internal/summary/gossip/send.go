@@ -111,6 +111,9 @@ func (f *frame) addOwed(id wire.NodeID) {
 	version, beat := l.owedVersion.has(id), l.owedBeat.has(id)
 	switch {
 	case !l.canTake(o):
+		if f.flags&flagListing != 0 {
+			f.addLastReleased(itemNotice, id)
+		}
 	case version && push && len(g.out) < pushBytes && g.makeDelta(o):
 		f.addVersion(id, headOf(o.base), o.delta)
 	case beat && push && !version && o.chain.LinkSize() == manifest.LinkSize && !l.owedNotice.has(id):

@@ -104,7 +104,7 @@ func TestOversizedPartsAreRefusedByTheirHead(t *testing.T) {
 			if _, err := signParts(ours(), nil, nil, content{tag, make([]byte, unit*(most+1))}); err == nil {
 				t.Errorf("part %d may exceed its limit", number)
 			}
-			if known {
+			if known && tag != partSpill && tag != partSpillFilter { // those are left out unless they fit
 				sum += unit * most
 			}
 		}

@@ -199,7 +199,7 @@ func (p *process) refuse(dialler *Node) {
 				to.reached = true
 				for _, entry := range owed {
 					if err := to.catchUp(entry); err != nil {
-						if !w.forked || !errors.Is(err, roster.ErrGap) {
+						if !w.forked || !errors.Is(err, roster.ErrFork) {
 							to.failed(err)
 						}
 						return
