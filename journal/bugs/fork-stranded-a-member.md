@@ -8,11 +8,11 @@
 
 **Fix.** The refusal already names the roster's version. The dialler finds that side among its own steps, and sends all the others. No message changed, and it costs nothing.
 
-**What remains.** A dialler that has not merged the two sides cannot tell where they part. It could send every step, but the receiver hangs up at one that it knows, or any stranger could keep it busy.
+**What remained.** A dialler that has not merged the two sides cannot tell where they part. It could send every step, but the receiver hangs up at one that it knows, or any stranger could keep it busy.
 We tried that, with a receiver that skips known steps. It merged a side of one step with a dialler's of two, but not one of two or three, since a refuser that is not behind reads nothing. And a stranger could then repeat steps. We took it out.
-The cure is a further message, which we did not add for a case that loses nothing.
+It was cured by [having both ends send](removed-across-a-fork.md).
 
 We first advised `steward submit` with both sides. The independent tester of stewards showed that a node refuses that as a fork: the simulation had handed the steps to gossip, past that check.
-A roster file with both sides, and a restart, ends the fork, and the test now does that.
+A roster file with both sides, and a restart, ends the fork.
 
-**Test.** The story `roster-fork-strands-a-member`, `peer.TestAMemberOnTheShortSideOfAForkLearnsOfANewcomerThatDialsIt`, and `sim.TestKnownForkThatDoesNotMergeUnaided` for what remains.
+**Test.** The story `roster-fork-strands-a-member` and `peer.TestAMemberOnTheShortSideOfAForkLearnsOfANewcomerThatDialsIt`.
