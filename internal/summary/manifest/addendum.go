@@ -25,7 +25,7 @@ func (h *Head) Edition() pledge.Edition {
 }
 
 // Addendum returns a signed manifest that covers every write so far, and follows all that it has returned
-// before. That is the current version if no write has come since and keepers have had time for it, and otherwise an addendum to it.
+// before. That is the current version if no write has come since and keepers have had time for it, and otherwise an addendum.
 func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
 	store := p.measureToSign()
 
@@ -42,8 +42,15 @@ func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
 		p.due = current
 		p.cfg.Wake()
 		return p.release.Manifest, nil
-	case p.due == current && m.Seq >= store.seq && (len(p.words.earlier) == 0 || m.listsAll):
-		return m, nil
+	case p.due == current && m.Seq >= store.seq:
+		if len(p.words.earlier) == 0 || m.listsAll || p.formerAddenda == maxAddendum || m.ReleasedCanCheck() {
+			return m, nil
+		}
+		// Its layers may not have left. An addendum to the version before names older ones, and stops no beats.
+		p.formerAddenda++
+		h := p.newHeadLocked(m.Version - 1)
+		h.Addendum = p.formerAddenda
+		return p.signLive(h, now, store)
 	}
 	p.addenda++
 	if p.noteLocked(tidied) {

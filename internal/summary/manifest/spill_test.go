@@ -56,9 +56,12 @@ func TestWitnessesGetNoVersionWhoseLayersMayNotHaveLeft(t *testing.T) {
 	o, m := harbour()
 	keeper := kept{}.fetch(m, o)
 	o.write(notes("signed", 1))
-	o.run(0)
+	version := o.run(0).Manifest
 	held := must(o.Addendum(o.now))
 	if !ruledOut(t, wordQuery("kelp"), held, keeper) || ruledOut(t, wordQuery("signed0"), held, keeper) {
 		t.Errorf("%v does not tell which words the archive has", held.Edition())
+	}
+	if !held.Edition().Before(version.Edition()) || o.run(4*time.Second).Manifest != version {
+		t.Error("the addendum cost another version")
 	}
 }
