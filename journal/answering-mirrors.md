@@ -19,7 +19,7 @@ The mirror has a store of its own, and the node sends it each frame of its log. 
 | What a crash needs | The node flushes no batch that its mirror lacks | A second file of unshipped commits writes everything twice. With neither, a restart of both under a load costs a whole copy. The hold is three lines in `Maintain`, and backpressure still overrides it. |
 | Writes during a fill | Copy, swap, and go on from 64 MiB of commits kept in memory. If those have gone, copy what has changed, and try again | A spool of commits on the mirror needs a format, and a rule for each crash. |
 | Link | A connection of its own, on the mirror's one port, told apart by its first byte | Over the mesh, a repair would need a member before its disk is open, and a mirror that no steward has admitted would stop storing. |
-| Roster | The node sends it | Copying `roster.pem` is one more step to forget. A mirror's replies confirm no roster, since its own may lag. |
+| Roster | The node sends it | Copying `roster.pem` is one more step to forget. A mirror's replies confirm no roster, since its own may lag. Its manifests name [the last that its node ran with](bugs/mirror-named-no-roster.md). |
 | The witness file | Goes with the next round of commits | Syncing it on both machines made a dead mirror stop its node witnessing for others, and would have blocked the very pledge that drops the mirror. |
 
 A write goes to the mirror and only then to the mark and the witnesses. Otherwise a wiped node could be restored from its mirror, and still lack a write that its witnesses know of.

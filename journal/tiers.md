@@ -25,7 +25,7 @@ Among 1,000 real processes at 1,800 searches a second, with the [new heads](head
 | Every tier keeps its run | The bottom tier and the largest keep none, and are rebuilt from postings | A run is about twice its tier: 10 to 19 bytes a record at 17 million. The bottom is merged only as the archive doubles, and that narrows it for free |
 | A run keeps every prefix and id | It leaves out those that the bottom tier passes | That is safe once the bottom has no run. See [CPU](#what-a-written-record-costs-its-owner) |
 | A keeper judges by its own layers through a proof | A stored layer has a checksum of each 128 bytes | A path is about 18 hashes. With checksums and the index in the file, a start need not read a large layer either |
-| A one-byte counter in the head names the stack | The top tier's salt ends in a serial of two bytes | A restart would reuse one of 256 too often, and an honest keeper be blamed |
+| A one-byte counter in the head names the stack | The top tier's salt ends in a serial of two bytes | A restart would reuse one of 256 too often, and an honest keeper be blamed. Two bytes [repeat too](bugs/honest-proofs-rejected.md), so a keeper says which stacks it meant |
 | A keeper compares a layer's root | It works out a **name** from the root, the shape and the name below | A layer can be held before its manifest comes, and a false one only has a name that nobody lists |
 | A badge is from the record's id | It is from its number in its batch, and its time | It need only be the same for one record's words in one run. Records of one second in one write then differ for sure |
 | No version lists its keys | An archive of up to 1,024 lists them all | Without that, a planner with no room for others' layers asked three tiny archives where it had asked none, since a probe did not pay |
@@ -48,8 +48,8 @@ Its last version would name layers that nobody has, and every search for a word 
 | Build the tier, wait for keepers, and then sign | Writes during the wait are in no tier. On slow links the busiest archives would always have some, and contend for every word |
 | **Sign, and hold the version back** until one member of each group confirms, or for 0.6 s | Taken. It costs 32 short messages a version, and one round trip of delay. Meanwhile addenda name the stack before, with the keys since |
 
-What is left of the window: a member that confirms and dies with the owner within the 0.4 s for which it batches; a group that does not answer in 0.6 s; a version with a new pledge, which is not held;
-and a version that covers every write, which witnesses may be given in place of an addendum while its layers are queued. Signing an addendum in that case would cost every quiet write a second version.
+What is left of the window: a member that confirms and dies with the owner within the 0.4 s for which it batches; a group that does not answer in 0.6 s; and a version with a new pledge, which is not held.
+Keys past the list's 8,192 go into [parts that only addenda have](bugs/killed-below-the-keyed-rate.md).
 
 ## What a written record costs its owner
 

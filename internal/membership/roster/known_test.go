@@ -6,7 +6,7 @@ import (
 	"tidewater/internal/membership/roster/rostertest"
 )
 
-// Whichever of two admissions under one name has settled, its members get the same entries. In one case it is left out, and not told.
+// Whichever of two admissions under one name has settled, its members get the same entries. In one case it is left out.
 func TestKnownMergeThatLeavesOutASettledNamesake(t *testing.T) {
 	a := rostertest.New(3, 1)
 	leftOut := 0

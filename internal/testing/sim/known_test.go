@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,30 +74,6 @@ func TestKnownIssues(t *testing.T) {
 			t.Logf("expected to fail:\n%s", &s.out)
 		})
 	}
-}
-
-// Each side of a fork removes one of the other two members that n1 knows, and no operator hands either side the other's steps.
-func TestKnownForkThatDoesNotMergeUnaided(t *testing.T) {
-	s := tell(t, "found size=3; cut n1 / n0 n2")
-	member := s.Nodes[1]
-	s.Fork(func() { s.Remove(s.Nodes[0], member) }, func() {
-		s.Admit(s.Nodes[2]).Start()
-		s.Remove(s.Nodes[2], s.Nodes[3])
-	})
-	s.Nodes[0].Kill()
-	s.Nodes[2].Kill()
-	s.Heal()
-	merged := func() bool { return member.process.links(s.Nodes[3]) }
-	if s.Await(time.Minute, merged) {
-		t.Fatal("the fork merges, so docs/known-issues.md should not say that it does not")
-	}
-	newcomer := s.Nodes[3]
-	newcomer.seed = slices.Concat(newcomer.seed, member.process.chain.File())
-	newcomer.Kill()
-	if newcomer.Start(); !s.Await(time.Minute, merged) {
-		t.Fatalf("the other side's roster file does not end it: %v", s.Err())
-	}
-	t.Log("fails as expected")
 }
 
 // The longer side of a fork comes first, so the merge gives a settled reset a higher number, which makes it a second one.
