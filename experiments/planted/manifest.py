@@ -76,7 +76,7 @@ FAULTS = [
     Fault("Open records: they bound nothing", "summary/manifest/judge.go", "max(p.latestInTiers(j, sightings), j.open)", "p.latestInTiers(j, sightings)"),
     Fault("Open records: they have no word of a tier", "summary/manifest/sightings.go", " && j.open == never", ""),
     Fault("Open records: a proof passes without the newest keys", "summary/manifest/sightings.go", "len(c.newest) > 0 &&", "false &&"),
-    Fault("Open records: the stack that addenda name is not widened", "summary/manifest/vocabulary.go", "{v.listing, v.settled}", "{v.listing}"),
+    Fault("Open records: the stack that addenda name is not widened", "summary/manifest/vocabulary.go", "return append(v.earlier, v.listing)", "return []*listing{v.listing}"),
     Fault("Sort key: cells have only the span", "summary/outliner.go", "r.Span.Union(record.Span{Start: r.Sort, End: r.Sort})", "r.Span"),
     Fault("Sort key: a word's time is only the span's end", "summary/entry/postings.go", "max(r.Span.End, r.Sort)", "r.Span.End"),
     Fault("Delivery: a version does not wait for its layers", "summary/gossip/gossip.go", "held > 0 {", "held < 0 {",
