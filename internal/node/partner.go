@@ -25,11 +25,8 @@ type partner struct {
 
 // newPartner calls tick about once a second while the link for errands is up.
 func newPartner(keys mirror.Keys, port *mirror.Port, errands *mirror.Errands, tick func()) *partner {
-	p := &partner{entries: mirror.Link{Keys: keys, End: port}, errands: mirror.Link{Keys: keys, End: errands}, forwarder: forward.New(errands)}
-	p.errands.Alive = func() {
-		p.forwarder.Heard()
-		tick()
-	}
+	p := &partner{entries: mirror.Link{Keys: keys, End: port}, errands: mirror.Link{Keys: keys, End: errands, Alive: tick}}
+	p.forwarder = forward.New(errands, p.errands.Silence)
 	return p
 }
 

@@ -266,8 +266,10 @@ const (
 
 func (n *fakeNode) AwaitLeader() (bool, error) { return n.follows == nil, nil }
 func (n *fakeNode) Forwarder() *forward.Forwarder {
-	return cmp.Or(n.follows, forward.New(new(mirror.Errands)))
+	return cmp.Or(n.follows, forward.New(new(mirror.Errands), alwaysSilent))
 }
+
+func alwaysSilent() time.Duration { return time.Hour }
 func (*fakeNode) Pairing() *register.Status { return nil }
 func (*fakeNode) Shelves() *schema.Shelves  { return nil }
 

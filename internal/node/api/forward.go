@@ -152,8 +152,8 @@ func (s *server) forward(r *http.Request, body []byte) (*forward.Reply, error) {
 		}
 	}
 	for range attempts {
-		req := &forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Header: header, Body: body, Base: baseURL(r), Serial: place.Origin().Serial()}
-		if reply, err := s.node.Forwarder().Send(req, place.Arrived()); err != nil {
+		req := forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Header: header, Body: body, Base: baseURL(r)}
+		if reply, err := s.node.Forwarder().Send(req, place.Arrived(), place.Origin()); err != nil {
 			return nil, notAcknowledged(err)
 		} else if reply.Status == http.StatusForbidden && !s.cfg.OfMirror { // a sealed node forwards nothing
 			return nil, notAcknowledged(errors.New("the mirror still leads, and has yet to learn that the archive is no longer sealed"))

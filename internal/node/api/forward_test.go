@@ -24,8 +24,9 @@ func (f *fixture) follow(leader http.HandlerFunc) {
 	here.far, there.far = there, here
 	here.Opened(here)
 	there.Opened(there)
-	f.follows = forward.New(&here.Errands)
-	forward.New(&there.Errands).Serve(leader)
+	heardUntil := time.Now().Add(20 * time.Second)
+	f.follows = forward.New(&here.Errands, func() time.Duration { return max(time.Since(heardUntil), 0) })
+	forward.New(&there.Errands, alwaysSilent).Serve(leader)
 }
 
 func TestAnUnsealedNodeDoesNotPassOnItsMirrorsSeal(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/forward"
 	"tidewater/internal/node/port/arrival"
+	"tidewater/internal/node/writeorder"
 )
 
 func TestAForwardedReplyHasNoRecordWhoseIDHasBeenTakenSince(t *testing.T) {
@@ -32,16 +33,8 @@ func TestAForwardedWriteDoesNotWaitInLineAtAMachineThatHasLostTheLead(t *testing
 	if !s.uploads.large.TryAcquire(s.uploads.large.size) { // as a write does that is waiting for the other machine
 		t.Fatal("the line is taken")
 	}
-	req := &forward.Request{Method: http.MethodPost, URI: "/collections/a0000/bulk", Header: http.Header{"Authorization": {"Bearer secret"}}, Body: []byte(strings.Repeat("\n", 2*smallUpload))}
-	replied := make(chan *forward.Reply, 1)
-	go func() {
-		reply, _ := f.follows.Send(req, arrival.Window{Earliest: time.Now(), Latest: time.Now()})
-		replied <- reply
-	}()
-	for began := time.Now(); len(replied) == 0 && time.Since(began) < 20*time.Second; time.Sleep(10 * time.Millisecond) {
-		f.follows.Heard()
-	}
-	if reply := <-replied; reply == nil || reply.Status != http.StatusMisdirectedRequest {
+	req := forward.Request{Method: http.MethodPost, URI: "/collections/a0000/bulk", Header: http.Header{"Authorization": {"Bearer secret"}}, Body: []byte(strings.Repeat("\n", 2*smallUpload))}
+	if reply, _ := f.follows.Send(req, arrival.Window{Earliest: time.Now(), Latest: time.Now()}, writeorder.Unknown{}); reply == nil || reply.Status != http.StatusMisdirectedRequest {
 		t.Errorf("got %+v", reply)
 	}
 }

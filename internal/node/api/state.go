@@ -89,8 +89,8 @@ func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
 	}
 	switch err := s.node.SubmitRoster(entry.Bytes()); {
 	case errors.Is(err, node.ErrNodeOnly):
-		arrived, _ := port.OriginOf(r)
-		reply, err := s.node.Forwarder().Send(&forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Body: entry.Bytes()}, arrived)
+		arrived, from := port.OriginOf(r)
+		reply, err := s.node.Forwarder().Send(forward.Request{Method: r.Method, URI: r.URL.RequestURI(), Body: entry.Bytes()}, arrived, from)
 		if err != nil {
 			return notAcknowledged(err)
 		}

@@ -112,6 +112,9 @@ var passing = []error{
 // refuse ends a write that has changed nothing or failed, unless it may be tried again.
 func (w *Write) refuse(err error) time.Duration {
 	passes := slices.ContainsFunc(passing, func(cause error) bool { return errors.Is(err, cause) })
+	if errors.Is(err, register.ErrFollowing) { // the other machine stays the leader unless it has just died, however long this write is
+		passes = w.now()-w.began < WriteWait
+	}
 	if !passes || w.queued || !w.mayWait() {
 		if w.registered && w.member != nil {
 			err = w.member.offerLead(err, w.bytes)

@@ -38,52 +38,79 @@ type Request struct {
 	Serial uint64
 	// It arrived no earlier than NotBefore on the receiver's clock, and at least Waited before it was sent.
 	NotBefore, Waited time.Duration
+	// Connected is a time on that clock at which the client had not hung up, or zero.
+	Connected time.Duration
 	// Clock names the process whose clock that is.
 	Clock uint64
 
-	arrived arrival.Window // at the receiver
+	// At the receiver:
+	arrived arrival.Window
+	rivalry Rivalry
 }
 
 // Reply is the leader's.
 type Reply struct {
-	Status int
-	Header http.Header
-	Body   []byte
+	Status  int
+	Header  http.Header
+	Body    []byte
+	Rivalry Rivalry
 }
+
+// Rivalry is what a write found of other connections' writes to its records.
+type Rivalry uint8
+
+const (
+	contended Rivalry = iota + 1 // one arrived at about the same time
+	// One has gone first that may have arrived later, and the client was not known to have been connected since.
+	unconfirmed
+)
 
 // Forwarder is one machine's end. It is safe for concurrent use.
 type Forwarder struct {
 	errands *mirror.Errands
 	name    uint64
 	began   time.Time
-	heard   atomic.Int64 // since began
+	silence func() time.Duration
 	givenUp atomic.Uint64
 	other   otherClock
 }
 
-// New returns a Forwarder that serves no request yet.
-func New(errands *mirror.Errands) *Forwarder {
-	f := &Forwarder{errands: errands, name: rand.Uint64(), began: time.Now()}
+// New returns a Forwarder that serves no request yet. Silence says how long nothing has come from the other machine.
+func New(errands *mirror.Errands, silence func() time.Duration) *Forwarder {
+	f := &Forwarder{errands: errands, silence: silence, name: rand.Uint64(), began: time.Now()}
 	errands.Handle(mirror.TellTime, func(_ []byte, reply func([]byte, error)) {
 		reply(cbor.Marshal(reading{Clock: f.name, Time: time.Since(f.began)}))
 	})
 	return f
 }
 
-// Heard says that the other machine has shown that it runs.
-func (f *Forwarder) Heard() { f.heard.Store(int64(time.Since(f.began))) }
-
 // Linked reports whether there is a connection to the other machine.
 func (f *Forwarder) Linked() bool { return f.errands.Link() != 0 }
 
 // Send has the other machine serve a request. After an error it may have been written.
-func (f *Forwarder) Send(req *Request, arrived arrival.Window) (*Reply, error) {
+func (f *Forwarder) Send(req Request, arrived arrival.Window, from writeorder.Origin) (*Reply, error) {
+	for {
+		reply, err := f.sendOnce(req, arrived, from)
+		if err != nil || reply.Rivalry == 0 {
+			return reply, err
+		}
+		from.Contended()
+		if reply.Rivalry != unconfirmed || reply.Status != http.StatusServiceUnavailable || time.Since(arrived.Earliest) > writeorder.Glance || from.HungUp() {
+			return reply, nil
+		}
+	}
+}
+
+func (f *Forwarder) sendOnce(req Request, arrived arrival.Window, from writeorder.Origin) (*Reply, error) {
 	theirs, err := f.readClock()
 	if err != nil {
 		return nil, err
 	}
 	req.Clock, req.NotBefore, req.Waited = theirs.Clock, theirs.atLeast(arrived.Earliest), time.Since(arrived.Latest)
-	if req.Serial != 0 {
+	if now := time.Now(); !from.HungUp() {
+		req.Connected = theirs.atLeast(now)
+	}
+	if req.Serial = from.Serial(); req.Serial != 0 {
 		// The receiver takes requests with one serial to be served one after the other. That ends with any that is given up.
 		req.Serial = (req.Serial ^ f.name ^ f.givenUp.Load()<<32) | 1<<63
 	}
@@ -108,7 +135,7 @@ func (f *Forwarder) call(errand mirror.Errand, request, reply any) error {
 			return decoding.Unmarshal(body, reply)
 		}
 	}, body)
-	for wait := quiet; wait > 0; wait = time.Duration(f.heard.Load()) + quiet - time.Since(f.began) {
+	for wait := quiet; wait > 0; wait = quiet - f.silence() {
 		select {
 		case outcome := <-done:
 			return outcome()
@@ -131,18 +158,25 @@ func Of(r *http.Request) *Request {
 
 // Origin returns the place of a received request in the order of writes.
 func (req *Request) Origin() (arrival.Window, writeorder.Origin) {
-	return req.arrived, origin{serial: req.Serial}
+	return req.arrived, origin{req: req}
 }
 
 type origin struct {
 	writeorder.Unknown
-	serial uint64
+	req *Request
 }
 
-func (o origin) Serial() uint64 { return o.serial }
+func (o origin) Serial() uint64 { return o.req.Serial }
+func (o origin) Contended()     { o.req.rivalry = max(o.req.rivalry, contended) }
 
-// HungUp is true, since this machine cannot see whether the client has.
-func (origin) HungUp() bool { return true }
+// HungUp is true unless the sender has seen the client since the request arrived, by this machine's reckoning.
+func (o origin) HungUp() bool {
+	seen := o.req.Connected != 0 && o.req.Connected-o.req.NotBefore >= o.req.arrived.Latest.Sub(o.req.arrived.Earliest)
+	if !seen {
+		o.req.rivalry = unconfirmed
+	}
+	return !seen
+}
 
 // Serve gives the other machine's requests to a handler.
 func (f *Forwarder) Serve(h http.Handler) {
@@ -169,6 +203,7 @@ func (f *Forwarder) serve(h http.Handler, body []byte, received time.Time) (_ []
 	r.Header, r.Body, r.ContentLength = req.Header, io.NopCloser(bytes.NewReader(req.Body)), int64(len(req.Body))
 	w := &recorder{Reply{Status: http.StatusOK, Header: http.Header{}}}
 	h.ServeHTTP(w, r)
+	w.reply.Rivalry = req.rivalry
 	return cbor.Marshal(w.reply)
 }
 

@@ -28,12 +28,23 @@ func (l *line) Send(body []byte) {
 	time.AfterFunc(time.Duration(l.delay.Load()), func() { l.to.Received(l.back, body) })
 }
 
+func alwaysSilent() time.Duration { return time.Hour }
+
+type client struct {
+	writeorder.Unknown
+	hungUp, contended bool
+}
+
+func (*client) Serial() uint64 { return 1 }
+func (c *client) HungUp() bool { return c.hungUp }
+func (c *client) Contended()   { c.contended = true }
+
 func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ends [2]mirror.Errands
-		follower := New(&ends[0])
+		follower := New(&ends[0], alwaysSilent)
 		time.Sleep(time.Hour) // so the clocks differ
-		leader, there := New(&ends[1]), &line{to: &ends[1]}
+		leader, there := New(&ends[1], alwaysSilent), &line{to: &ends[1]}
 		there.back = &line{to: &ends[0], back: there}
 		there.delay.Store(int64(40 * time.Millisecond))
 		there.back.delay.Store(int64(40 * time.Millisecond))
@@ -65,8 +76,9 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 			}
 			time.Sleep(80 * time.Millisecond) // its round trip to the follower
 		}
+		from := new(client)
 		forward := func(value string, arrived arrival.Window) (*Reply, error) {
-			return follower.Send(&Request{Method: http.MethodPut, URI: "/", Body: []byte(value), Serial: 1}, arrived)
+			return follower.Send(Request{Method: http.MethodPut, URI: "/", Body: []byte(value)}, arrived, from)
 		}
 
 		direct("first")
@@ -79,6 +91,20 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 		direct("later")
 		if reply, err := forward("unread", unread); err != nil || reply.Status == http.StatusOK || stored.Load() != "later" {
 			t.Errorf("a write that lay unread at the follower: %+v, %v", reply, err)
+		}
+
+		there.delay.Store(int64(time.Millisecond))
+		there.back.delay.Store(int64(time.Millisecond))
+		for _, from.hungUp = range []bool{true, false} {
+			time.Sleep(2 * staleAfter)
+			vague := now()
+			vague.Earliest = vague.Earliest.Add(-5 * time.Millisecond)
+			if err := write(order.Join(now(), writeorder.Unknown{}), "just before"); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := forward("in turn", vague); err != nil || (stored.Load() == "in turn") == from.hungUp || !from.contended {
+				t.Errorf("a write that is dated loosely, from %+v, left %q: %v", from, stored.Load(), err)
+			}
 		}
 
 		there.delay.Store(int64(10 * time.Second))

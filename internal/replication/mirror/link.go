@@ -116,6 +116,18 @@ type carried struct {
 // Up reports whether the link has a connection.
 func (k *Link) Up() bool { return k.open.Load() > 0 }
 
+// Silence returns how long the link has been waiting for the other machine's next byte.
+func (k *Link) Silence() time.Duration {
+	present := k.present.Load()
+	if present == nil {
+		return silence
+	}
+	if since := present.Conn.(*watched).waitingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 func (k *Link) protocols() []string {
 	if _, ok := k.End.(*Errands); ok {
 		return []string{errandsProtocol}
