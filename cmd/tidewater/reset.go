@@ -33,7 +33,7 @@ func checkReset(ctx context.Context, node client.Client, r *roster.Roster, archi
 			down = append(down, m.Archive)
 		}
 	}
-	if len(down) == 0 || len(drawn)-len(down) >= pledge.ReadQuorum(len(drawn)) {
+	if len(down) == 0 || len(drawn)-len(down) >= pledge.ClaimQuorum(len(drawn)) {
 		return nil
 	}
 	return fmt.Errorf("nothing was signed: a reset draws witnesses from all members, and would stop %s, since too many of its new ones are down: %s. "+

@@ -24,5 +24,4 @@ A folder that has forgotten its mirror waits 40 s only if it was not paired. Tha
 
 | What happens | Cause | What would cure it |
 | --- | --- | --- |
-| After a reset, a node waits for `vouch` if the former witnesses are gone and its mirror is away or has restarted. An unpaired one does not | Nobody is left who can tell whether the mirror has led | Nothing that we know of |
-| Among three members, writes wait for a witness that stopped just before the first claim | That claim needs both witnesses, like any start | Claim before the gate closes |
+| After a reset, a node waits for `vouch` if the former witnesses are gone and its mirror is away or has restarted. An unpaired one does not | Nobody is left who can tell whether the mirror has led | [Nothing](waits-that-only-an-operator-can-end.md) |

@@ -216,6 +216,9 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 	return nil
 }
 
+// ErrUnchecked ends a session that came too early. A node that takes writes will accept the next.
+var ErrUnchecked = errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
+
 // compare has the mirror copy the node's files, unless the log will do.
 func (l *Leader) compare(w *welcome) error {
 	s := l.session
@@ -241,7 +244,7 @@ func (l *Leader) compare(w *welcome) error {
 		return ErrBehind
 	case copies && theirs.endsInRegister() && (!l.cfg.Standing().Checked || !ours.mayRefill(theirs)):
 		if copies = false; !s.paired {
-			return errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
+			return ErrUnchecked
 		}
 	case behind && ours.holds(theirs) && theirs.holds(ours):
 		l.history.Saves, l.state = theirs.History.Saves, nil // the witnesses have made up for an old state file

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"tidewater/internal/base/memory"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/replication/register"
 )
 
@@ -17,7 +16,7 @@ const (
 	// leastShare is the part of the budget that an archive may always have, so that one whose machines both run is never held up.
 	leastShare = 16
 	// onTheirWay allows for the writes that a leader took before it had the last Report.
-	onTheirWay = wire.MaxBody
+	onTheirWay = 8 << 20
 )
 
 // memoryFor returns how many bytes of entries a ward may hold.

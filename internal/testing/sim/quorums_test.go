@@ -74,9 +74,6 @@ func TestNoOperatorIsCalledForWhatTheNodesCanSettle(t *testing.T) {
 		"a reset of a node that once had a mirror": {
 			"found size=8 mirrors=1; unmirror n0; restart n0; advance by=60s; reset n0 / n0; advance by=10s; write n0 id=a text=erosion", "acknowledged",
 		},
-		"a reset whose former witnesses may still serve a copy of the mirror": {
-			"found size=14 mirrors=1; cut n0 / n0.w0 n0.w1 n0.w2; reset n0 / n0; advance by=20s; write n0 id=a text=erosion", "a mirror that was dropped or has its former witnesses",
-		},
 		"an accept-loss that the mirror's write has outrun": {
 			spent + "kill m0; start n0; advance by=30s; start m0; advance by=30s; status n0; search n0 text=erosion of=a0000",
 			"answers=true writes=true\nsearch n0: complete, 1 eligible, 1 asked; found [n0/b n0/a]",
@@ -114,4 +111,17 @@ func TestDataThatClosedTheRegisterIsCurrentAfterAnOlderCopyHasClosedItToo(t *tes
 			t.Errorf("with a later write %v, it answers %v: %s%v", written, answers, &s.out, s.Err())
 		}
 	}
+}
+
+// These are expected to fail, as docs/known-issues.md says.
+func TestKnownWaitsOfWitnesses(t *testing.T) {
+	wantOutcomes(t, map[string]struct{ story, want string }{
+		"a reset whose former witnesses may still serve a copy of the mirror": {
+			"found size=14 mirrors=1; cut n0 / n0.w0 n0.w1 n0.w2; reset n0 / n0; advance by=20s; write n0 id=a text=erosion", "a mirror that was dropped or has its former witnesses",
+		},
+		"a newcomer that does not start, with two of its witnesses down and one restarted": {
+			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=5s; restart n1; advance by=45s; search n0 text=survey of=a0006 strict",
+			"n6 unreachable",
+		},
+	})
 }
