@@ -127,7 +127,7 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/queryables":   {"GET": read(s.queryables)},
 		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
 		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
-		"/collections/{archive}/restrict":     {"POST": write(s.restrictSource)},
+		"/collections/{archive}/restrict":     {"POST": write(fenced(s.restrictSource))},
 		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "keep", "dry_run", visibilityParam, embargoParam)},
 		"/collections/{archive}/forward":      {"POST": write(s.takeForwarded)},
 		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},

@@ -40,6 +40,20 @@ func placeIn(ctx context.Context) *writeorder.Place {
 	return p
 }
 
+// fence comes before a request reads all the records of a kind, so that no earlier write adds one behind it.
+func fence(r *http.Request) {
+	defer port.Working(r)()
+	port.NoWrite(r)
+	placeIn(r.Context()).Fence()
+}
+
+func fenced(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		fence(r)
+		return next(w, r)
+	}
+}
+
 func idsOf(ops []store.Op) idset.Set {
 	hashes := make([]uint64, len(ops))
 	for i, op := range ops {
@@ -89,6 +103,7 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	var ack core.Ack
 	var endDelete func(permit.Removal)
 	ctx := node.WaitingSince(r.Context(), time.Now())
+	s.order.InEpoch(s.epoch())
 	err := placeIn(ctx).InTurn(b.ids, b.plan != nil, func(queued func()) (err error) {
 		if b.plan != nil {
 			if b.ops, err = s.choose(b.plan); err != nil {

@@ -269,7 +269,7 @@ func (n *fakeNode) Forwarder() *forward.Forwarder {
 	return cmp.Or(n.follows, forward.New(new(mirror.Errands), alwaysSilent))
 }
 
-func alwaysSilent() time.Duration { return time.Hour }
+func alwaysSilent() time.Duration           { return time.Hour }
 func (*fakeNode) Pairing() *register.Status { return nil }
 func (*fakeNode) Shelves() *schema.Shelves  { return nil }
 

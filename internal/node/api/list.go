@@ -57,7 +57,10 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	}
 	// A client that has only stopped sending looks like one that has left, so both are given the time of the longest search.
 	began, from := time.Now(), placeIn(r.Context()).Origin()
-	abandoned := func() bool { return time.Since(began) > ask.MaxDeadline && from.HungUp() }
+	abandoned := func() bool { return time.Since(began) > ask.MaxDeadline && from.HungUpBy(time.Now()) }
+	if asked.Cursor == "" {
+		fence(r)
+	}
 	leave, err := s.awaitListing(r)
 	if err != nil {
 		return err

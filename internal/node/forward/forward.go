@@ -25,6 +25,9 @@ import (
 // quiet is how long the other machine may send nothing, not even its ping of each second, before a write stops waiting for it.
 const quiet = 2 * time.Second
 
+// attempts is how often a write is sent, if only fresher word of its client is wanted.
+const attempts = 4
+
 var errSilent = errors.New("the archive's other machine, which has the lead, has stopped answering")
 
 // Request is a client's write.
@@ -89,13 +92,13 @@ func (f *Forwarder) Linked() bool { return f.errands.Link() != 0 }
 
 // Send has the other machine serve a request. After an error it may have been written.
 func (f *Forwarder) Send(req Request, arrived arrival.Window, from writeorder.Origin) (*Reply, error) {
-	for {
+	for attempt := 1; ; attempt++ {
 		reply, err := f.sendOnce(req, arrived, from)
 		if err != nil || reply.Rivalry == 0 {
 			return reply, err
 		}
 		from.Contended()
-		if reply.Rivalry != unconfirmed || reply.Status != http.StatusServiceUnavailable || time.Since(arrived.Earliest) > writeorder.Glance || from.HungUp() {
+		if reply.Rivalry != unconfirmed || reply.Status != http.StatusServiceUnavailable || attempt == attempts || from.HungUpBy(time.Now()) {
 			return reply, nil
 		}
 	}
@@ -107,7 +110,7 @@ func (f *Forwarder) sendOnce(req Request, arrived arrival.Window, from writeorde
 		return nil, err
 	}
 	req.Clock, req.NotBefore, req.Waited = theirs.Clock, theirs.atLeast(arrived.Earliest), time.Since(arrived.Latest)
-	if now := time.Now(); !from.HungUp() {
+	if now := time.Now(); !from.HungUpBy(now) {
 		req.Connected = theirs.atLeast(now)
 	}
 	if req.Serial = from.Serial(); req.Serial != 0 {
@@ -169,9 +172,9 @@ type origin struct {
 func (o origin) Serial() uint64 { return o.req.Serial }
 func (o origin) Contended()     { o.req.rivalry = max(o.req.rivalry, contended) }
 
-// HungUp is true unless the sender has seen the client since the request arrived, by this machine's reckoning.
-func (o origin) HungUp() bool {
-	seen := o.req.Connected != 0 && o.req.Connected-o.req.NotBefore >= o.req.arrived.Latest.Sub(o.req.arrived.Earliest)
+// HungUpBy is true unless the sender has seen the client since.
+func (o origin) HungUpBy(t time.Time) bool {
+	seen := o.req.Connected != 0 && o.req.Connected-o.req.NotBefore >= t.Sub(o.req.arrived.Earliest)
 	if !seen {
 		o.req.rivalry = unconfirmed
 	}

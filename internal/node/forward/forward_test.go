@@ -35,9 +35,9 @@ type client struct {
 	hungUp, contended bool
 }
 
-func (*client) Serial() uint64 { return 1 }
-func (c *client) HungUp() bool { return c.hungUp }
-func (c *client) Contended()   { c.contended = true }
+func (*client) Serial() uint64            { return 1 }
+func (c *client) HungUpBy(time.Time) bool { return c.hungUp }
+func (c *client) Contended()              { c.contended = true }
 
 func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

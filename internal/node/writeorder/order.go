@@ -26,7 +26,7 @@ const (
 )
 
 // ErrOvertaken refuses a write that might undo a later one.
-var ErrOvertaken = errors.New("one of its records was written by another request while this one was on its way; nothing was written")
+var ErrOvertaken = errors.New("another request may have written or deleted one of its records while this one was on its way; nothing was written")
 
 // Order is the order of one archive's writes. It keeps one that its client gave up on from undoing the next.
 // The node does not know who gave up, and need not.
@@ -49,6 +49,8 @@ type Order struct {
 	forgotten  time.Time // all the others arrived by then
 	remembered int       // the size of finished, as maxRemembered counts it
 	recent     recentTurns
+	fence      time.Time // when the latest arrived
+	epoch      uint64
 }
 
 // New returns an order that refuses whatever arrived before now. The archive's other machine may forward such a request,
@@ -68,7 +70,8 @@ type Place struct {
 type Origin interface {
 	// Serial is the same only for requests of one connection, which are served in order. It may be 0, for unknown.
 	Serial() uint64
-	HungUp() bool
+	// HungUpBy reports whether the client may have hung up by a past time.
+	HungUpBy(time.Time) bool
 	// AwaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
 	AwaitEarlier(time.Time)
 	// Contended says that the request shares an id with a write that came by another connection at about the same time.
@@ -81,8 +84,8 @@ type Unknown struct{}
 // Serial is 0.
 func (Unknown) Serial() uint64 { return 0 }
 
-// HungUp is false.
-func (Unknown) HungUp() bool { return false }
+// HungUpBy is false.
+func (Unknown) HungUpBy(time.Time) bool { return false }
 
 // AwaitEarlier returns at once.
 func (Unknown) AwaitEarlier(time.Time) {}
@@ -187,17 +190,22 @@ func (p *Place) await(t *turn) standing {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for ahead := o.aheadLocked(t); ahead != nil; ahead = o.aheadLocked(t) {
-		if ahead.changed == nil {
-			ahead.changed = make(chan struct{})
-		}
-		changed := ahead.changed
-		o.mu.Unlock()
-		<-changed
-		o.mu.Lock()
+		o.awaitChangeLocked(ahead)
 	}
 	found := p.standingLocked(t)
 	t.running = found != overtaken
 	return found
+}
+
+// awaitChangeLocked gives up the lock until a turn is next queued or over.
+func (o *Order) awaitChangeLocked(t *turn) {
+	if t.changed == nil {
+		t.changed = make(chan struct{})
+	}
+	changed := t.changed
+	o.mu.Unlock()
+	<-changed
+	o.mu.Lock()
 }
 
 // before is the order in which turns that wait together run.
@@ -242,7 +250,7 @@ func (o *Order) aheadLocked(t *turn) (ahead *turn) {
 }
 
 func (p *Place) standingLocked(t *turn) standing {
-	if len(t.ids) > 0 && t.earliest.Before(p.order.forgotten) {
+	if len(t.ids) > 0 && (t.earliest.Before(p.order.forgotten) || p.fencedLocked()) {
 		return overtaken
 	}
 	found, unsure := alone, false
@@ -261,7 +269,7 @@ func (p *Place) standingLocked(t *turn) standing {
 		}
 		unsure = true
 	}
-	if unsure && (clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance || p.from.HungUp()) {
+	if unsure && (clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance || p.from.HungUpBy(t.arrived)) {
 		return overtaken
 	}
 	return found

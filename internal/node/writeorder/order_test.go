@@ -94,7 +94,7 @@ func TestOnlyWritesThatReadWaitForAQueuedOneToEnd(t *testing.T) {
 // gone is the origin of a request whose client has hung up.
 type gone struct{ Unknown }
 
-func (gone) HungUp() bool { return true }
+func (gone) HungUpBy(time.Time) bool { return true }
 
 func TestAWriteThatMayBeTheOlderDoesNotGoSecond(t *testing.T) {
 	const ms = time.Millisecond

@@ -38,8 +38,8 @@ func (c *Conn) Forget() {
 // Serial is the same only for requests of one connection.
 func (c *Conn) Serial() uint64 { return c.number }
 
-// HungUp reports whether the client has stopped sending.
-func (c *Conn) HungUp() bool { return socket.Inspect(c).HungUp }
+// HungUpBy reports whether the client has stopped sending, since the kernel does not say when it did.
+func (c *Conn) HungUpBy(time.Time) bool { return socket.Inspect(c).HungUp }
 
 // NoWrite says that the request being served is no write, so that none waits for it.
 func (c *Conn) NoWrite() { c.in.declare() }
