@@ -126,6 +126,8 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 		return printableError{err}
 	case o.Refused() > 0:
 		return fmt.Errorf("the other archive did not take %s, which each later run offers again", counted(o.Refused(), "record"))
+	case o.GivenUp > 0:
+		return fmt.Errorf("the other archive did not take %s, which no later run offers again", counted(o.GivenUp, "delete"))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,6 +64,7 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("sync", "append")
 	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync that the program which wrote the file has finished, so it was not cut short")
 	f.BoolVar(&o.load.DeleteMany, "delete-many", false, "let --sync delete a large share of the source's records")
+	f.BoolVar(&o.load.NewLayout, "new-layout", false, "the file is the source's table, though it has other columns")
 	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it replaces or deletes (default ~/.local/state/tidewater, for 30 days)")
 	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it replaces or deletes")
 	cmd.MarkFlagsMutuallyExclusive("backup-dir", "no-backup")
@@ -134,6 +136,9 @@ var errOthersRecords = errors.New("records of another source")
 
 // report prints what a load did, and returns an error if the archive does not now follow the file.
 func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
+	if r.Hidden > 0 {
+		fmt.Fprintf(out, "Hid %s, as asked by rows that are not loaded.\n", counted(r.Hidden, "record"))
+	}
 	if r.Refusal != nil {
 		return printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}
 	}
@@ -146,7 +151,11 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		done, counted(r.Saved(), "record"), printable(o.node.Archive), r.Added, r.Replaced, r.Unchanged, r.Deleted)
 	printNotes(out, []note{
 		{r.Adopted, "unchanged, and given this source"},
+		{r.Moved, "hidden, as they were when a sync of another source deleted them"},
 	})
+	if r.Inherited != (sources.Access{}) && r.Saved() > 0 {
+		fmt.Fprintln(out, printable("  All were hidden under another source, so this one has the setting "+strings.TrimSpace(r.Inherited.Visibility+" "+r.Inherited.Embargo)))
+	}
 	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}
 	if r.Conflicts > 0 {

@@ -58,7 +58,9 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 		printPair(out, network)
 		printShelves(out, network.Shelves)
 		printSources(out, network.Sources)
-	} else if err := json.NewEncoder(out).Encode(statusJSON(network, problems)); err != nil {
+	} else if text, err := json.Marshal(statusJSON(network, problems)); err != nil {
+		return err
+	} else if _, err := fmt.Fprintf(out, "%s\n", printableJSON(text)); err != nil {
 		return err
 	}
 	if err := o.node.Ready(ctx); err != nil {

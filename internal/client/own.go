@@ -18,8 +18,10 @@ import (
 // no conflicts. With dryRun, nothing is written. After an Error with status 503, the same call may be made again.
 func (c Client) Import(ctx context.Context, archive string, lines []byte, access sources.Access, intent sources.Intent) (result sources.Imported, err error) {
 	options := url.Values{"replace": {strconv.FormatBool(intent.Replace)}, "dry_run": {strconv.FormatBool(intent.DryRun)}}
-	if intent.Keep {
-		options.Set("keep", "true")
+	for name, set := range map[string]bool{"keep": intent.Keep, "keep_all": intent.Keep && intent.KeepAll, "restores": intent.Restores} {
+		if set {
+			options.Set(name, "true")
+		}
 	}
 	for name, value := range map[string]string{"visibility": access.Visibility, "embargo_until": access.Embargo} {
 		if value != "" { // a node of an earlier release refuses it, and so publishes nothing

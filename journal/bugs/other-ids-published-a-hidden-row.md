@@ -10,6 +10,6 @@
 
 **Cost.** The command keeps hashes of the values of each hidden record that the file lacks.
 
-**Test.** `hiddentest.TestNoRewritePublishesARecordUnasked`, "other ids". `TestKnownAppendUnderOtherIDsPublishesACopy` shows what is left.
+**Test.** `hiddentest.TestNoRewritePublishesARecordUnasked`, "other ids".
 
 **Not chosen.** All values but one, whatever the id. Neighbouring rows often differ in one value, so ordinary syncs would be refused.

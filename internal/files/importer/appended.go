@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -29,14 +30,38 @@ func (p *plan) notePart() error {
 		return nil
 	}
 	name, err := SourceOf(p.load.Name, p.options.Sheet)
+	prefix := ""
 	if err != nil {
+		prefix = pipePrefix
 		hash := xxh3.New()
 		_, err = io.Copy(hash, io.NewSectionReader(p.file, 0, p.size))
 		name = fmt.Sprint(hash.Sum128())
 	}
 	dir := filepath.Join(stateDir(), fmt.Sprintf("tidewater-parts-%d-%s", os.Getuid(), sourceKey(p.to.Archive, p.load.Source)))
-	p.part = partNote{filepath.Join(dir, sourceKey(name, p.options.IDPrefix)), filepath.Join(dir, "all")}
+	p.part = partNote{filepath.Join(dir, prefix+sourceKey(name, p.options.IDPrefix)), filepath.Join(dir, "all")}
+	if prefix == pipePrefix {
+		p.part.own = cmp.Or(p.grownPipe(dir), p.part.own)
+	}
 	return err
+}
+
+// pipePrefix begins the names of the notes of pipes.
+const pipePrefix = "pipe-"
+
+// grownPipe returns the path of the note of an earlier pipe from which this one has grown, or "".
+func (p *plan) grownPipe(dir string) string {
+	if len(p.storedDerived) < grownRun && (len(p.lacking) > 0 || len(p.storedDerived) < 2) {
+		return ""
+	}
+	notes, _ := copiesIn(dir, pipePrefix)
+	for _, note := range notes {
+		if path := filepath.Join(dir, note.Name()); note.Size() == int64(8*len(p.storedDerived)) {
+			if earlier := readHashes(path); startsWith(p.derived, earlier) || endsWith(p.derived, earlier) {
+				return path
+			}
+		}
+	}
+	return ""
 }
 
 func (p *plan) savePart() {

@@ -17,6 +17,10 @@ var errDuplicate = errors.New("duplicate id")
 type batch struct {
 	lines []byte
 	rows  []BadRow
+	// wishes has those of the rows that hide themselves, by id.
+	wishes wishes
+	// exported is set if any row is.
+	exported bool
 }
 
 // collector gathers converted rows into batches. It gives no two records one id, so batches may be written in any order.
@@ -118,7 +122,8 @@ func (c *collector) appendTo(b *batch, r *row, f *feature) error {
 	if c.first == nil {
 		c.first = bytes.Clone(lines)
 	}
-	b.lines = append(lines, '\n')
+	b.lines, b.exported = append(lines, '\n'), b.exported || f.exported
+	b.wishes.add(f.id, f.wish)
 	b.rows = append(b.rows, BadRow{Line: r.line, LastLine: r.lastLine, Ordinal: r.ordinal, Label: f.id})
 	return nil
 }

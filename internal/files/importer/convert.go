@@ -26,7 +26,10 @@ type feature struct {
 	rest       []byte // the JSON after the id
 	undated    bool
 	unplaced   bool
-	err        error
+	// wish is the row's own values that hide it, and exported says that it was exported from the source that it is loaded into.
+	wish     sources.Access
+	exported bool
+	err      error
 }
 
 func appendRecord(dst []byte, id string, rest []byte) []byte {
@@ -51,7 +54,12 @@ func (c *converter) convert(r *row) (f feature) {
 	if f.err = c.item.read(r, c.format); f.err != nil {
 		return f
 	}
-	if c.item.settleAccess(c.loadsInto); c.isBackup {
+	c.item.settleAccess(c.loadsInto)
+	if r.cells == nil || c.layout.hasAccess {
+		f.wish = sources.Wish(func(name string) string { return c.item.columns.get(name).text })
+		f.exported = c.loadsInto != "" && c.item.columns.get(record.SourceProperty).text == c.loadsInto
+	}
+	if c.isBackup {
 		c.item.restore(&f)
 	} else if c.takesAsItIs(&c.item) {
 		c.item.restore(&f)

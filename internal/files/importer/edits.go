@@ -28,7 +28,7 @@ func (p *plan) possibleEdit(ctx context.Context) (why, err error) {
 	var spellings seen // to a place in p.lacking, from 1
 	defer spellings.close()
 	for i, id := range p.lacking {
-		if isDerived(id, p.options.IDPrefix) {
+		if p.mayBeDerived(id) {
 			derived = id
 			break
 		}

@@ -5,14 +5,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/client"
 	"tidewater/internal/model/property"
-	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
 
@@ -52,7 +50,7 @@ func (b bareRow) exposes(o *orphan) bool {
 
 // exposure says why a load might publish a hidden record under a new id, or returns nil.
 func (p *plan) exposure(ctx context.Context) (why, err error) {
-	if len(p.lacking) == 0 || p.shared >= p.rows.summary.Records || p.load.isPart() && p.strangers == 0 && !isDerived(p.lacking[0], p.options.IDPrefix) {
+	if len(p.lacking) == 0 || p.shared >= p.rows.summary.Records {
 		return nil, nil
 	}
 	found, err := p.findOrphans(ctx)
@@ -75,19 +73,17 @@ func (p *plan) exposure(ctx context.Context) (why, err error) {
 }
 
 func (p *plan) findOrphans(ctx context.Context) (*orphans, error) {
-	const clockError = 24 * time.Hour // by which this machine may be ahead of the archive
-	now := record.Time(time.Now().Add(-clockError).UnixMicro())
+	now := surelyPast()
 	found := &orphans{byValue: map[uint64][]*orphan{}, bySum: map[uint64][]*orphan{}, byID: map[string][]*orphan{}, isPart: p.load.isPart(), prefix: p.options.IDPrefix, firstBare: map[bareRow]int{}}
 	hidden := client.Selection{Source: p.load.Source, Whole: true}
-	hidden.Search.Filter = fmt.Sprintf("%q IS NOT NULL OR %q IS NOT NULL", property.VisibilityName, property.EmbargoName)
+	hidden.Search.Filter = sources.MayHideItself
+	if hides, err := p.to.hasAny(ctx, hidden); err != nil || !hides {
+		return found, err
+	}
 	return found, p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
 		for _, held := range part {
-			own := sources.Own(held.Record).Parsed()
-			if own.Embargo <= now {
-				own.Embargo = 0
-			}
-			if own != (property.Access{}) {
-				found.add(&orphan{id: held.ID, derived: isDerived(held.ID, found.prefix), own: own}, gjson.ParseBytes(held.Record))
+			if own := sources.Own(held.Record).Hiding(now).Parsed(); own != (property.Access{}) {
+				found.add(&orphan{id: held.ID, derived: p.mayBeDerived(held.ID), own: own}, gjson.ParseBytes(held.Record))
 			}
 		}
 	})
@@ -131,15 +127,29 @@ const common = 200
 // mayBe reports whether a row with an id of its own may be the orphan under another prefix or column of ids. Neighbours in
 // a table often differ in just one value, so such a row must also have the end of the orphan's id.
 func (o *orphan) mayBe(id string, rec gjson.Result, values map[uint64]bool) bool {
-	lacked := 0
+	lacked := o.lacked(id, values)
+	return lacked == 0 || lacked == 1 && o.endsIn(id, rec)
+}
+
+// lacked counts, up to two, the orphan's values that a row does not have.
+func (o *orphan) lacked(id string, values map[uint64]bool) (n int) {
 	for value := range o.values {
 		if !values[value] && value != xxh3.HashString(id) {
-			if lacked++; lacked > 1 {
-				return false
+			if n++; n > 1 {
+				break
 			}
 		}
 	}
-	if lacked == 0 || strings.HasSuffix(o.id, id) {
+	return n
+}
+
+// isNamedBy reports whether a row's id may be the orphan's under another prefix, or from another of its columns.
+func (o *orphan) isNamedBy(id string, rec gjson.Result) bool {
+	return o.endsIn(id, rec) || o.values[xxh3.HashString(id)]
+}
+
+func (o *orphan) endsIn(id string, rec gjson.Result) bool {
+	if strings.HasSuffix(o.id, id) {
 		return true
 	}
 	for name, value := range rec.Get("properties").ForEach {
@@ -175,8 +185,13 @@ func (s *orphans) compare(line int, f *feature) {
 			}
 		}
 	}
-	if !f.derived && !s.isPart {
-		id := strings.TrimPrefix(f.id, s.prefix)
+	if id := strings.TrimPrefix(f.id, s.prefix); !f.derived && s.isPart { // parts often number their rows alike, so it must say all that the orphan does
+		for o := range named {
+			if o.lacked(id, values) == 0 && o.isNamedBy(id, rec) {
+				shared[o] = len(o.values)
+			}
+		}
+	} else if !f.derived {
 		for o := range named {
 			if o.mayBe(id, rec, values) {
 				shared[o] = max(shared[o], len(o.values)-1)

@@ -44,6 +44,8 @@ type Load struct {
 	Again func(context.Context) (*Import, error)
 	// Whole says that the file was not cut between rows. DeleteMany says so too, and lets Sync delete a large share of the source.
 	Whole, DeleteMany bool
+	// NewLayout says that the file is the source's table, whatever its columns.
+	NewLayout bool
 	// Sync and Edits first save the records that they replace or delete in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
 	BackupDir string
 	NoBackup  bool
@@ -57,6 +59,8 @@ type Load struct {
 	// Reject and Progress are as in Output, except that conflicts come out of order. Reject is never called concurrently.
 	Reject   func(BadRow)
 	Progress func(bytes int64)
+	// Accept, if set, is told the id of each row that the source holds, in turn with Reject.
+	Accept func(id string)
 	// Leaving is told of each record that Sync is about to delete.
 	Leaving func(sources.Listed)
 
@@ -88,6 +92,10 @@ type Report struct {
 	// These count rows that were left out: those that equal a record of another source, that would change one
 	// of another source or of none, and that would change one of another part.
 	Foreign, Conflicts, Kept int
+	// Hidden counts the records that were hidden for rows that are not loaded, and Moved the added ones that are hidden as they were in another source.
+	Hidden, Moved int
+	// Inherited is the setting that the source has taken from the one that had its records.
+	Inherited sources.Access
 	sources.Deletion
 	// Spared counts the records that Sync would have deleted but for Doubt, which says
 	// why the file may have rows that were not seen.
@@ -150,18 +158,19 @@ func CheckSource(name string) error {
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
 	p := im.newPlan(to, &l)
 	defer p.close()
-	if l.Sync || !im.isBackup && (!l.isPart() || !im.layout.idNamed || im.layout.mayHaveCollections) {
-		if err := p.make(ctx); err != nil {
-			return report, err
-		}
+	if err := p.makeIfNeeded(ctx); err != nil {
+		return report, err
 	}
-	if err := p.notePart(); err != nil {
+	if err := errors.Join(p.notePart(), p.readDeparted()); err != nil {
 		return report, err
 	}
 	switch {
 	case l.Sync:
 		report.Refusal, err = p.refusal(ctx)
 	case l.Append:
+		if p.mayBeUnfinished() {
+			err = p.checkLastRows(ctx)
+		}
 		report.Refusal = p.swallowed()
 	case !l.Edits:
 		if err = p.checkLastRows(ctx); err == nil {
@@ -173,6 +182,12 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	}
 	if err == nil && report.Refusal == nil {
 		report.Refusal, err = p.exposure(ctx)
+	}
+	if err == nil && report.Refusal == nil {
+		report.Refusal, err = p.inheritSetting(ctx)
+	}
+	if err == nil && report.Refusal != nil && !l.DryRun {
+		report.Hidden, err = p.obeyAll(ctx)
 	}
 	// A dry run goes on to list what a large delete would take.
 	if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {
@@ -190,7 +205,11 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		p.order.record()
 		p.savePart()
 	}
-	var mu sync.Mutex // guards report and l.Reject while rows are read and written
+	if given := to.Access; p.inherited != (sources.Access{}) {
+		to.Access, report.Inherited = given.Stricter(p.inherited), p.inherited
+		defer func() { to.Access = given }()
+	}
+	var mu sync.Mutex // guards report, p.unloaded and l.Reject while rows are read and written
 	reject := func(bad BadRow) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -201,9 +220,19 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	if l.Bulk {
 		c.batchBytes, c.out.Writers = bulkBatchBytes, bulkUploaders
 	}
-	c.mark, c.renamed, c.namesakes, c.visit = l.mark(), p.renamed, p.namesakes, p.order.note
-	c.cutLines = p.cutLines
+	c.mark, c.renamed, c.namesakes, c.cutLines = l.mark(), p.renamed, p.namesakes, p.cutLines
+	c.visit = func(r *row, f *feature) {
+		if p.order.note(r, f); f.err != nil && !errors.Is(f.err, errDuplicate) {
+			mu.Lock()
+			defer mu.Unlock()
+			p.unloaded.add(f.id, f.wish)
+		}
+	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
+		moved, err := p.coverMoved(ctx, b)
+		if err != nil {
+			return err
+		}
 		result, err := p.write(ctx, b)
 		if err != nil {
 			return err
@@ -211,9 +240,16 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		mu.Lock()
 		defer mu.Unlock()
 		report.add(result)
-		b.rejectLeftOut(&result, l.Reject)
+		report.Moved += moved
+		b.rejectLeftOut(&result, &l)
+		for _, id := range result.Kept {
+			p.unloaded.add(id, b.wishes[id])
+		}
 		return nil
 	})
+	if err == nil {
+		report.Hidden, err = p.obey(ctx)
+	}
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
 		err = p.sync(ctx, &report)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/client"
@@ -37,6 +38,12 @@ type plan struct {
 	part      partNote
 	// saved has what the load deletes and replaces, but for what a followed source replaces.
 	saved, replaced backup
+	// isFirst says that the source had no records, and inherited is the setting that it takes from its former name.
+	isFirst   bool
+	inherited sources.Access
+	// departed has the values of the hidden records that other sources have deleted, by the hashes of their ids.
+	departed map[uint64]sources.Access
+	unloaded wishes
 	findings
 }
 
@@ -48,8 +55,10 @@ type findings struct {
 	shared, strangers int
 	// derived has the hashes of the derived ids in order, and storedDerived those of them that the source has.
 	derived, storedDerived []uint64
-	// starts has the times of the first rows whose id the source has.
-	starts map[string]string
+	// compared has the first rows whose id the source has.
+	compared map[string]gjson.Result
+	// hashesAreGiven is set if such a row has an id of its own that looks derived.
+	hashesAreGiven bool
 	// idSum is that of the hashes of all the ids.
 	idSum uint64
 	// span holds the times of the strangers with a derived id, if there are any.
@@ -65,7 +74,7 @@ type findings struct {
 	cut      error
 }
 
-func newFindings() findings { return findings{traits: traits{}, starts: map[string]string{}} }
+func newFindings() findings { return findings{traits: traits{}, compared: map[string]gjson.Result{}} }
 
 func (im *Import) newPlan(to *Uploader, l *Load) *plan {
 	im.loadsInto = l.Source
@@ -87,6 +96,30 @@ func (p *plan) close() {
 	}
 }
 
+// makeIfNeeded spares a part whose rows all have ids the comparison, unless one may be a hidden record or unfinished.
+func (p *plan) makeIfNeeded(ctx context.Context) error {
+	if l := p.load; l.Sync || !p.isBackup && (!l.isPart() || !p.layout.idNamed || p.layout.mayHaveCollections || p.mayBeUnfinished()) {
+		return p.make(ctx)
+	} else if l.Edits {
+		return nil
+	}
+	own := client.Selection{Source: p.load.Source}
+	has, err := p.to.hasAny(ctx, own)
+	if p.isFirst = !has; err != nil || !has || p.isBackup {
+		return err
+	}
+	own.Search.Filter = sources.MayHideItself
+	if has, err = p.to.hasAny(ctx, own); err != nil || !has {
+		return err
+	}
+	return p.make(ctx)
+}
+
+// mayBeDerived holds for a stored id that looks derived, unless the file's own ids look so too.
+func (p *plan) mayBeDerived(id string) bool {
+	return (!p.hashesAreGiven || len(p.derived) > 0) && isDerived(id, p.options.IDPrefix)
+}
+
 // make lists the source first, so that a record which is added while the file is read is not taken for one that it lacks.
 func (p *plan) make(ctx context.Context) (err error) {
 	own := client.Selection{Source: p.load.Source, IDsOnly: true}
@@ -98,7 +131,7 @@ func (p *plan) make(ctx context.Context) (err error) {
 	if err = cmp.Or(err, errStored); err != nil {
 		return err
 	}
-	if p.held == 0 && !p.load.Sync && p.layout.idNamed { // no record can be missing, and no row has a twin
+	if p.isFirst = p.held == 0; p.isFirst && !p.load.Sync && p.layout.idNamed && !p.mayBeUnfinished() { // no record can be missing, and no row has a twin
 		return nil
 	}
 	if err = p.readRows(ctx); err != nil {
@@ -179,8 +212,9 @@ func (p *plan) note(r *row, f *feature) {
 	}
 	switch {
 	case p.stored.has(f.id):
-		if p.shared++; len(p.starts) < comparedRows {
-			p.starts[f.id] = f.parsed().Get("properties.datetime").Str
+		if p.shared++; len(p.compared) < comparedRows {
+			p.compared[f.id] = f.parsed().Get("properties")
+			p.hashesAreGiven = p.hashesAreGiven || !f.derived && isDerived(f.id, p.options.IDPrefix)
 		}
 	case f.derived:
 		span := spanOf(f.parsed())

@@ -19,6 +19,7 @@ var (
 func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
 	l := p.load
 	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || l.rivalled() != nil || l.Append && !l.Replace}
+	intent.KeepAll, intent.Restores = !l.Append, p.isFirst && b.exported
 	result, err := p.to.Import(ctx, b.lines, intent)
 	if err != nil || len(result.Kept) == 0 {
 		return result, err
@@ -47,8 +48,8 @@ func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
 	return result, err
 }
 
-// rejectLeftOut lists the rows that their source does not hold.
-func (b *batch) rejectLeftOut(result *sources.Imported, reject func(BadRow)) {
+// rejectLeftOut lists the rows that their source does not hold, and tells Accept of the rest.
+func (b *batch) rejectLeftOut(result *sources.Imported, l *Load) {
 	causes := map[string]error{}
 	for _, c := range result.Conflicts {
 		if causes[c.ID] = errNoSource; c.Source != "" {
@@ -63,7 +64,9 @@ func (b *batch) rejectLeftOut(result *sources.Imported, reject func(BadRow)) {
 	}
 	for _, row := range b.rows {
 		if row.Cause = causes[row.Label]; row.Cause != nil {
-			reject(row)
+			l.Reject(row)
+		} else if l.Accept != nil {
+			l.Accept(row.Label)
 		}
 	}
 }

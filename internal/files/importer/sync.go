@@ -85,21 +85,31 @@ func (p *plan) refusal(ctx context.Context) (why, err error) {
 // otherTable refuses a file that would delete or replace the records of another. One or two that it replaces show no layout.
 func (p *plan) otherTable(ctx context.Context) (why, err error) {
 	var difference string
-	if p.load.Sync && len(p.lacking) > 0 {
+	lacks := p.load.Sync && len(p.lacking) > 0
+	if p.load.NewLayout {
+		return nil, nil
+	} else if lacks {
 		difference, err = p.otherLayout(ctx, p.examples)
 	} else if len(p.sharedExamples) > 2 && (p.load.Sync || !p.load.Replace) {
 		difference, err = p.otherLayout(ctx, p.sharedExamples)
 	}
 	if difference != "" {
-		why = &OtherTable{difference}
+		why = &OtherTable{difference, lacks && len(p.derived) > 0}
 	}
 	return why, err
 }
 
 // OtherTable is the refusal of a file whose columns are not those of its source.
-type OtherTable struct{ Difference string }
+type OtherTable struct {
+	Difference string
+	// changesIDs says that the rows have no ids, so they would be added beside their records.
+	changesIDs bool
+}
 
 func (o *OtherTable) Error() string {
+	if o.changesIDs {
+		return fmt.Sprintf("the file seems to be another table, since %s. If its layout was meant to change, sync it once with --new-layout --delete-many", o.Difference)
+	}
 	return fmt.Sprintf("the file seems to be another table, since %s. If its layout was meant to change, import it once with --append --replace, and without --sync", o.Difference)
 }
 
@@ -151,6 +161,11 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 
 // prepareDelete returns the current versions of the records that the file lacks, once any copy of them is saved.
 func (p *plan) prepareDelete(ctx context.Context) (versions []sources.Version, err error) {
+	if !p.load.DryRun {
+		if err := p.noteDeparted(ctx); err != nil {
+			return nil, fmt.Errorf("noting which of the records to be deleted are hidden: %w", err)
+		}
+	}
 	err = p.save(ctx, &p.saved, client.Selection{Source: p.load.Source}, p.lacking, func(held sources.Listed) {
 		p.load.Leaving(held)
 		versions = append(versions, held.Version)

@@ -100,6 +100,9 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 			gained = append(gained, trait)
 		}
 	}
+	if lost, gained, err = p.withoutRenamed(ctx, lost, gained); err != nil {
+		return "", err
+	}
 	list := func(traits []string) string { return strings.Join(slices.Sorted(slices.Values(traits)), ", ") }
 	switch {
 	case !isTable && usual > 2 && len(gained) == 0 && slices.Equal(lost, []string{hasPosition}): // every geometry was set to null
@@ -116,18 +119,56 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 	return "", nil
 }
 
-// comparedRows is how many rows keepsTimes looks at.
+// comparedRows is how many rows are compared with their records.
 const comparedRows = 200
+
+// compare visits the properties of some rows, each with those of the record that has its id.
+func (p *plan) compare(ctx context.Context, visit func(row, stored gjson.Result)) error {
+	return p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, slices.Collect(maps.Keys(p.compared)), func(part []sources.Listed) {
+		for _, held := range part {
+			visit(p.compared[held.ID], gjson.GetBytes(held.Record, "properties"))
+		}
+	})
+}
 
 // keepsTimes reports whether at least half of the rows have the time of the record with their id.
 func (p *plan) keepsTimes(ctx context.Context) (bool, error) {
 	other := 0
-	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, slices.Collect(maps.Keys(p.starts)), func(part []sources.Listed) {
-		for _, held := range part {
-			if gjson.GetBytes(held.Record, "properties.datetime").Str != p.starts[held.ID] {
-				other++
+	err := p.compare(ctx, func(row, stored gjson.Result) {
+		if stored.Get("datetime").Str != row.Get("datetime").Str {
+			other++
+		}
+	})
+	return other*2 <= len(p.compared), err
+}
+
+// withoutRenamed takes out each lost column whose values a gained one has, in nine of ten rows, and that one too.
+func (p *plan) withoutRenamed(ctx context.Context, lost, gained []string) (_, _ []string, _ error) {
+	if len(lost) == 0 || len(gained) == 0 {
+		return lost, gained, nil
+	}
+	filled, same := map[string]int{}, map[[2]string]int{}
+	err := p.compare(ctx, func(row, stored gjson.Result) {
+		holders := map[string][]string{}
+		for name, value := range row.ForEach {
+			if trait := traitOf(name.Str); slices.Contains(gained, trait) {
+				holders[value.String()] = append(holders[value.String()], trait)
+			}
+		}
+		for name, value := range stored.ForEach {
+			if trait := traitOf(name.Str); value.String() != "" && slices.Contains(lost, trait) {
+				filled[trait]++
+				for _, holder := range holders[value.String()] {
+					same[[2]string{trait, holder}]++
+				}
 			}
 		}
 	})
-	return other*2 <= len(p.starts), err
+	for pair, n := range same {
+		if n*10 >= filled[pair[0]]*9 {
+			inPair := func(trait string) bool { return slices.Contains(pair[:], trait) }
+			lost, gained = slices.DeleteFunc(lost, inPair), slices.DeleteFunc(gained, inPair)
+		}
+	}
+	return lost, gained, err
 }

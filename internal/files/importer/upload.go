@@ -63,18 +63,18 @@ func (u *Uploader) Import(ctx context.Context, lines []byte, intent sources.Inte
 var errCannotKeep = errors.New("some rows would replace records, and a machine that runs 0.4.0 or earlier cannot say which. " +
 	"Upgrade it, or let them: add --replace to --append, or --no-backup to --sync")
 
-// importOnce asks for Keep only of a node that knows it. Any other gets the lines only if they replace nothing.
+// importOnce asks for Keep or Restores only of a node that knows them. Under Keep, any other gets the lines only if they replace nothing.
 func (u *Uploader) importOnce(ctx context.Context, lines []byte, intent sources.Intent) (sources.Imported, error) {
-	if intent.Keep && u.keeps.Load() == nil {
+	if (intent.Keep || intent.Restores) && u.keeps.Load() == nil {
 		switch would, err := u.Node.Import(ctx, u.Archive, lines, u.Access, sources.Intent{Replace: intent.Replace, DryRun: true}); {
 		case err != nil:
 			return sources.Imported{}, err
 		case would.Kept != nil:
 			u.keeps.Store(true)
-		case would.Replaced > 0:
+		case intent.Keep && would.Replaced > 0:
 			return sources.Imported{}, errCannotKeep
 		default:
-			intent.Keep = false
+			intent.Keep, intent.Restores = false, false
 		}
 	}
 	return u.Node.Import(ctx, u.Archive, lines, u.Access, intent)
@@ -97,6 +97,17 @@ func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sour
 		s.Cursor = page.Next
 	}
 	return nil
+}
+
+// hasAny reports whether a selection has any record.
+func (u *Uploader) hasAny(ctx context.Context, s client.Selection) (has bool, _ error) {
+	s.IDsOnly, s.Whole = true, false
+	err := u.retry(ctx, true, func(ctx context.Context) error {
+		page, err := u.Node.List(ctx, u.Archive, s)
+		has = len(page.Records) > 0
+		return err
+	})
+	return has, err
 }
 
 // Delete removes the records that are still as they were listed. After an error, it counts those acknowledged.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/sources"
 )
@@ -35,31 +37,39 @@ type lastRow struct {
 // checkLastRows sets cut if a table or one of its pages ends without a line break, in a row that may be the start of a longer one. An import
 // that is no sync suspects only a pipe, which a lost connection cuts anywhere, and a file of whole disk blocks, which a writer that was killed leaves.
 func (p *plan) checkLastRows(ctx context.Context) error {
-	if p.held == 0 {
+	unfinished := p.mayBeUnfinished()
+	if p.rows == nil || p.held == 0 && !unfinished {
 		return nil
 	}
 	p.cutLines = map[int]error{}
 	for i := range p.unended {
-		if err := p.suspect(ctx, &p.unended[i], errCutPage); err != nil {
+		if err := p.suspect(ctx, &p.unended[i], errCutPage, false); err != nil {
 			return err
 		}
 	}
-	if p.endsInLineBreak() || !p.load.Sync && p.original != nil && p.size%blockSize != 0 {
+	if p.endsInLineBreak() || !p.load.Sync && p.original != nil && p.size%blockSize != 0 && !unfinished {
 		return nil
 	}
-	return p.suspect(ctx, &p.last, errCutRow)
+	return p.suspect(ctx, &p.last, errCutRow, unfinished)
 }
 
-// suspect takes a row for cut unless an equal stored record shows that it is whole, or it displaces nothing.
-func (p *plan) suspect(ctx context.Context, last *lastRow, why error) error {
+// mayBeUnfinished holds for a table that ends without a line break where a writer's buffer does, or while a program has it open for writing.
+func (p *plan) mayBeUnfinished() bool {
+	_, isTable := p.format.(*table)
+	return isTable && !p.load.Whole && !p.endsInLineBreak() && (p.size%blockSize == 0 || p.original != nil && openForWriting(p.original))
+}
+
+// suspect takes a row for cut unless an equal stored record shows that it is whole, or it displaces nothing and its file is finished.
+func (p *plan) suspect(ctx context.Context, last *lastRow, why error, unfinished bool) error {
 	f := &last.feature
 	if last.row.cells == nil || f.err != nil {
 		return nil
 	}
 	line := p.rows.appendLine(nil, cmp.Or(p.renamed[f.id], f.id), f.rest)
 	would, err := p.to.Import(ctx, line, sources.Intent{Replace: p.load.Replace, DryRun: true})
-	if would.Unchanged == 0 && (would.Replaced > 0 || p.load.Sync && len(p.lacking) > 0) {
+	if would.Unchanged == 0 && (unfinished || would.Replaced > 0 || p.load.Sync && len(p.lacking) > 0) {
 		p.cut, p.cutLines[last.row.line] = why, why
+		p.derived = slices.DeleteFunc(p.derived, func(hash uint64) bool { return hash == xxh3.HashString(f.id) })
 	}
 	return err
 }
@@ -74,7 +84,7 @@ func (p *plan) doubt() error {
 		return p.cut
 	case c.roll.doubt != nil:
 		return c.roll.doubt
-	case p.unmatched > 0 && slices.ContainsFunc(p.lacking, func(id string) bool { return isDerived(id, p.options.IDPrefix) }):
+	case p.unmatched > 0 && slices.ContainsFunc(p.lacking, p.mayBeDerived):
 		return fmt.Errorf("the bad row on line %d may be stored under a derived id", p.unmatched)
 	case c.summary.Part != nil:
 		return c.summary.Part

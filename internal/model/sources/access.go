@@ -27,10 +27,14 @@ const (
 
 	senderVisibilityMark = "tidewater:sender_visibility"
 	senderEmbargoMark    = "tidewater:sender_embargo_until"
+
+	// uneditedMark is on a forwarded record that was last written only to take its source's setting. It is a sequence of
+	// this archive since which nothing else has written the record, so every other write removes it.
+	uneditedMark = "tidewater:source_unedited_since"
 )
 
 // Marks are the properties that say where a record's visibility and embargo came from. They count only under the record's source.
-var Marks = []string{VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark, senderVisibilityMark, senderEmbargoMark}
+var Marks = []string{VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark, senderVisibilityMark, senderEmbargoMark, uneditedMark}
 
 // NoEmbargo lifts a source's embargo, as the visibility public lifts its visibility.
 const NoEmbargo = "none"
@@ -71,6 +75,56 @@ func Own(stored []byte) Access {
 	values := accessIn(stored)
 	return Access{visibilityRule.read(values).own, embargoRule.read(values).own}
 }
+
+// SettingOf returns those that it has from its source.
+func SettingOf(stored []byte) Access {
+	values := accessIn(stored)
+	return Access{values[VisibilityMark], values[EmbargoMark]}
+}
+
+// Wish returns those of a row's own values that are valid, and hide it.
+func Wish(valueOf func(name string) string) Access {
+	own := func(r rule) string {
+		if valueOf(r.name) == "" && valueOf(r.ownMark) == "" {
+			return ""
+		}
+		values := map[string]string{}
+		for _, name := range r.names() {
+			values[name] = valueOf(name)
+		}
+		return r.read(values).own
+	}
+	hiding := func(a Access) Access {
+		if a == (Access{}) || a.Check("", "") != nil || a.Parsed() == (property.Access{}) {
+			return Access{}
+		}
+		return a
+	}
+	return Access{hiding(Access{Visibility: own(visibilityRule)}).Visibility, hiding(Access{Embargo: own(embargoRule)}).Embargo}
+}
+
+// Hiding returns the fields that hide a record at a time.
+func (a Access) Hiding(now record.Time) Access {
+	is := a.Parsed()
+	if is.Visibility == property.Public {
+		a.Visibility = ""
+	}
+	if is.Embargo <= now {
+		a.Embargo = ""
+	}
+	return a
+}
+
+// Stricter returns the stricter of each field.
+func (a Access) Stricter(b Access) Access {
+	return Access{visibilityRule.stricter(a.Visibility, b.Visibility), embargoRule.stricter(a.Embargo, b.Embargo)}
+}
+
+// MayHideItself is a filter in CQL2. It takes every record that has a value of its own, and of the rest only those under an embargo.
+const MayHideItself = `"` + ownVisibilityMark + `" IN ('own', 'members') OR "` + property.EmbargoName + `" IS NOT NULL OR ` +
+	`"` + property.VisibilityName + `" = 'members' AND "` + VisibilityMark + `" IS NULL AND "` + senderVisibilityMark + `" IS NULL OR ` +
+	`"` + property.VisibilityName + `" = 'own' AND ("` + VisibilityMark + `" IS NULL OR "` + VisibilityMark + `" <> 'own') AND ` +
+	`("` + senderVisibilityMark + `" IS NULL OR "` + senderVisibilityMark + `" <> 'own')`
 
 // Carriers is for a row that enters another source, and so loses its marks. For each of the two properties
 // that must then take its value from a mark, it returns the name of that mark.
@@ -169,6 +223,9 @@ func accessIn(feature []byte) map[string]string {
 // settle returns a JSON merge patch that stores wishes for each rule in a Feature, or nil if it has those. Choose is given those that it has.
 func settle(feature []byte, choose func(r rule, is wishes) wishes) []byte {
 	changes, is := map[string]any{}, accessIn(feature)
+	if uneditedIn(feature).Exists() {
+		changes[uneditedMark] = nil
+	}
 	for _, r := range rules {
 		p := choose(r, r.read(is))
 		if p.source == r.lifted {

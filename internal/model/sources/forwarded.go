@@ -1,6 +1,11 @@
 package sources
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"strconv"
+
+	"github.com/tidwall/gjson"
+)
 
 // A node forwards its changes to another archive in batches, under a source of its own. That archive logs the beginning of
 // each. So it can tell which records have been written or deleted since then, and leaves those alone however often, and however
@@ -32,6 +37,8 @@ type Forward struct {
 	Reached Position `json:"reached,omitzero"`
 	// DryRun only asks which of the changes would be refused. Batch is then the last. 0.4.0 refuses such a request.
 	DryRun bool `json:"dry_run,omitzero"`
+	// Leaving lists records whose deletes are still to come. A new Feature may be one of them. With no changes, it asks which are Hidden.
+	Leaving []string `json:"leaving,omitempty"`
 }
 
 // Forwarded is the reply. If Last is not the request's Batch, nothing was done.
@@ -46,6 +53,28 @@ type Forwarded struct {
 	Conflicts []Conflict `json:"conflicts,omitempty"`
 	// Left lists the records of another source, or of none, that equal one of the Features or are among the Deleted.
 	Left []Conflict `json:"left,omitempty"`
+	// Hidden lists those of the Leaving that the archive hides by a value of their own.
+	Hidden []string `json:"hidden,omitempty"`
+	// Covered gives, by the id of a new record, a hidden one that it may be, and whose own values it has therefore taken.
+	Covered map[string]string `json:"covered,omitempty"`
 	// Invalid says, by id, why the archive cannot take a record.
 	Invalid map[string]string `json:"invalid,omitempty"`
 }
+
+func uneditedIn(feature []byte) gjson.Result {
+	return gjson.GetBytes(feature, "properties."+gjson.Escape(uneditedMark))
+}
+
+// UneditedSince returns a sequence since which a stored record has only taken settings of its source, if it has done that last.
+func UneditedSince(stored []byte) (seq uint64, ok bool) {
+	mark := uneditedIn(stored)
+	return mark.Uint(), mark.Exists()
+}
+
+// UneditedPatch returns the JSON merge patch that stores such a sequence.
+func UneditedPatch(seq uint64) []byte {
+	return patchOf(map[string]string{uneditedMark: strconv.FormatUint(seq, 10)})
+}
+
+// EditedPatch is the one that removes it.
+const EditedPatch = `{"properties":{"` + uneditedMark + `":null}}`

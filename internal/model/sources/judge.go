@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -30,6 +31,10 @@ type Intent struct {
 	Replace bool
 	// Keep has it change nothing in a stored record but its source, and who may see it.
 	Keep bool
+	// KeepAll, with Keep, also spares a record whose own value would become laxer, or whose text would come from other columns.
+	KeepAll bool
+	// Restores says that its rows are an export of their source, which had no records when the import began. Each has its own setting.
+	Restores bool
 	// Forward says that its rows may be copies of this archive's own records, so it adopts none.
 	Forward bool
 	// DryRun has it write nothing.
@@ -43,7 +48,7 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 	}
 	source := Of(stored)
 	own := source == rec.Source()
-	var marks []string // what an import adds to a row, which tells nothing of another's record
+	marks := []string{uneditedMark} // and what an import adds to a row, which tells nothing of another's record
 	if !own {
 		marks = append([]string{record.SourceProperty, record.TextProperty}, Marks...)
 	}
@@ -60,10 +65,35 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		return Foreign
 	case !own && !intent.Replace:
 		return Barred
-	case intent.Keep && !sameJSON(was, is, func(name string) bool { return isMark(name) || IsAccess(name) }):
+	case !intent.Keep:
+		return Replaced
+	}
+	remade := !intent.KeepAll && repeatsColumns(was) && repeatsColumns(is)
+	isFree := func(name string) bool {
+		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty)
+	}
+	if next := Own(rec.JSON); !sameJSON(was, is, isFree) || intent.KeepAll && next.Stricter(Own(stored)).Parsed() != next.Parsed() {
 		return Kept
 	}
 	return Replaced
+}
+
+// repeatsColumns reports whether a record's description, if it has one, only repeats other properties. An import chooses those by all of a file's rows.
+func repeatsColumns(rec gjson.Result) bool {
+	properties := rec.Get("properties")
+	for rest := properties.Get("description").String(); rest != ""; {
+		longest := 0
+		for name, value := range properties.ForEach {
+			if name.Str != "description" && strings.HasPrefix(rest+"\n\n", strings.TrimSpace(value.String())+"\n\n") {
+				longest = max(longest, len(strings.TrimSpace(value.String())))
+			}
+		}
+		if longest == 0 {
+			return false
+		}
+		rest = strings.TrimPrefix(rest[longest:], "\n\n")
+	}
+	return true
 }
 
 // Of returns the source of a stored body, or "" if it has none.

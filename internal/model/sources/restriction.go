@@ -5,6 +5,8 @@ type Restriction struct {
 	Source     string `json:"source"`
 	Visibility string `json:"visibility,omitzero"`
 	Embargo    string `json:"embargo_until,omitzero"`
+	// IDs, if there are any, are the only records to change. They take the values as their own.
+	IDs []string `json:"ids,omitempty"`
 	// MaxBytes, unless it is zero, limits the size of the write.
 	MaxBytes int `json:"max_bytes,omitzero"`
 }

@@ -71,7 +71,14 @@ func (w Write) Patched(changes gjson.Result) ([]byte, error) {
 		touched = touched || IsAccess(name)
 	}
 	if !touched {
-		return patchOf(stored), nil
+		kept := map[string]any{}
+		for name, value := range stored {
+			kept[name] = value
+		}
+		if uneditedIn(w.Row).Exists() {
+			kept[uneditedMark] = nil
+		}
+		return patchOf(kept), nil
 	}
 	repeats := func(mark string) bool { return named[mark].Exists() && stored[mark] != "" }
 	return w.settle(Access{}, func(r rule, is, was wishes) string {
@@ -108,6 +115,22 @@ func (w Write) Restricted(given Access) []byte {
 	before := w.before()
 	return settle(w.Row, func(r rule, _ wishes) wishes {
 		return wishes{before(r).own, r.stricter(before(r).source, r.of(given)), before(r).sender}
+	})
+}
+
+// Hidden is for a stored record whose row is not written. It takes that row's own values where they are stricter.
+func (w Write) Hidden(own Access) []byte {
+	before := w.before()
+	return settle(w.Row, func(r rule, _ wishes) wishes {
+		return wishes{r.stricter(before(r).own, r.of(own)), before(r).source, before(r).sender}
+	})
+}
+
+// HiddenBySender is Hidden for a forwarded row.
+func (w Write) HiddenBySender(stated Access) []byte {
+	before := w.before()
+	return settle(w.Row, func(r rule, _ wishes) wishes {
+		return wishes{before(r).own, before(r).source, r.stricter(before(r).sender, r.of(stated))}
 	})
 }
 

@@ -19,16 +19,27 @@ import (
 const visibilityParam, embargoParam = "visibility", "embargo_until"
 
 // restrict gives the rows of an import their visibility and their embargo. Given is what the import sets for their sources.
-func restrict(snap *store.Snapshot, rows []store.Op, given sources.Access) error {
+func restrict(snap *store.Snapshot, rows []store.Op, given sources.Access, restores bool) error {
 	if given == (sources.Access{}) && allPublic(snap, rows) {
 		return nil
 	}
-	return settleAccess(snap, rows, func(w sources.Write) []byte { return w.Imported(given) })
+	return settleAccess(snap, rows, func(w sources.Write) []byte {
+		if restores {
+			w.Source = newSource{}
+		}
+		return w.Imported(given)
+	})
 }
 
+// newSource is the sources.Setting of one that has never had a record.
+type newSource struct{}
+
+func (newSource) Remembered() sources.Access { return sources.Access{} }
+func (newSource) IsNew() bool                { return true }
+
 // restrictForwarded is restrict for another node's records.
-func restrictForwarded(snap *store.Snapshot, rows []store.Op) error {
-	if allPublic(snap, rows) {
+func restrictForwarded(snap *store.Snapshot, source string, rows []store.Op) error {
+	if allPublic(snap, rows) && snap.LastSetting(source) == (sources.Access{}) {
 		return nil
 	}
 	return settleAccess(snap, rows, sources.Write.Forwarded)
@@ -99,7 +110,7 @@ type sourceSetting struct {
 	err        error
 }
 
-// Remembered passes over embargoes that have ended.
+// Remembered passes over embargoes that have ended. A forwarded source keeps its setting while it has no records, since its sender decides that.
 func (s *sourceSetting) Remembered() sources.Access {
 	if s.remembered != nil {
 		return *s.remembered
@@ -109,10 +120,14 @@ func (s *sourceSetting) Remembered() sources.Access {
 		later := s.find(sources.EmbargoMark, fmt.Sprintf("> TIMESTAMP('%v')", after))
 		until, _ := property.ParseTime(later)
 		if until <= after {
-			return *s.remembered
+			break
 		}
 		s.remembered.Embargo, after = later, until
 	}
+	if last := s.snap.LastSetting(s.source); *s.remembered == (sources.Access{}) && last != (sources.Access{}) && s.IsNew() {
+		*s.remembered = last.Hiding(s.snap.Clock())
+	}
+	return *s.remembered
 }
 
 // find returns a mark of some hidden record in which it passes a test, or "".

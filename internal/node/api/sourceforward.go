@@ -17,14 +17,17 @@ import (
 // forwarded is a sources.Forward that is being served.
 type forwarded struct {
 	sources.Forward
-	node  Node
-	rows  []store.Op
-	reply sources.Forwarded
+	node    Node
+	archive string
+	rows    []store.Op
+	reply   sources.Forwarded
+	// stated is who may see each record at its sender.
+	stated map[string]sources.Access
 }
 
 // takeForwarded serves another node's tidewater forward.
 func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
-	f := forwarded{node: s.node}
+	f := forwarded{node: s.node, archive: s.cfg.Archive}
 	switch err := readStrictly(w, r, maxSearchSize, &f.Forward); {
 	case err != nil:
 		return err
@@ -41,6 +44,8 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 	written := f.rows
 	if f.DryRun {
 		written = nil
+	} else if err := s.noteSetting(r, &f); err != nil {
+		return err
 	}
 	if err := s.commitChosen(w, r, idsOf(written), f.plan); err != nil {
 		return err
@@ -58,13 +63,14 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 // readRows gives each record the sender's source, in place of any that it had there.
 func (f *forwarded) readRows() error {
 	patch := gjson.ParseBytes(append(appendString([]byte(`{"properties":{"`+record.SourceProperty+`":`), f.Source), "}}"...))
-	f.reply.Invalid = map[string]string{}
+	f.reply.Invalid, f.stated = map[string]string{}, map[string]sources.Access{}
 	for _, text := range f.Features {
 		feature := gjson.ParseBytes(text)
 		if rec, err := parseForwarded(text, appendPatched(nil, feature, patch)); err != nil {
 			f.reply.Invalid[feature.Get("id").String()] = err.Error()
 		} else {
 			f.rows = append(f.rows, store.Op{Kind: store.Upsert, ID: rec.ID, Record: rec})
+			f.stated[rec.ID] = sources.Stated(rec.JSON)
 		}
 	}
 	err := checkImport(f.rows)
@@ -94,8 +100,14 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	case !f.DryRun && last == f.After && f.Batch.Number > last.Number && len(f.Features)+len(f.Deleted) == 0:
 		f.reply.Last = f.Batch
 		return []store.Op{store.BatchOp(f.Source, f.Batch, last)}, nil
-	case last != f.Batch || len(f.rows) == 0:
+	case last != f.Batch:
 		return nil, nil
+	case len(f.rows) == 0:
+		hidden, err := f.hiddenAmong(snap, f.Leaving)
+		for _, h := range hidden {
+			f.reply.Hidden = append(f.reply.Hidden, h.id)
+		}
+		return nil, err
 	}
 	plan := f.planWrites
 	if len(f.Deleted) > 0 {
@@ -111,14 +123,30 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	} else if err != nil {
 		return nil, notAcknowledged(err)
 	}
+	var overtaken []store.Op
+	stated := map[string]sources.Access{}
+	written := slices.DeleteFunc(slices.Clone(f.rows), func(op store.Op) bool { return !changed[op.ID] })
+	err = snap.GetAll(written, func(i int, stored []byte) {
+		if since, ok := sources.UneditedSince(stored); ok && since <= begunAt {
+			delete(changed, written[i].ID)
+		} else if hides := f.stated[written[i].ID].Hiding(0); hides != (sources.Access{}) {
+			overtaken, stated[written[i].ID] = append(overtaken, written[i]), hides
+		}
+	})
+	if err == nil { // a record that stays as it is here is still hidden as it is at its sender
+		overtaken, err = rewritten(snap, overtaken, f.Source, func(id string, w sources.Write) [][]byte { return [][]byte{w.HiddenBySender(stated[id])} })
+	}
 	f.reply.Conflicts = slices.DeleteFunc(f.reply.Conflicts, func(c sources.Conflict) bool { return changed[c.ID] })
 	f.reply.Overtaken = slices.DeleteFunc(changing, func(id string) bool { return !changed[id] })
-	return slices.DeleteFunc(ops, func(op store.Op) bool { return changed[op.ID] }), nil
+	return append(overtaken, slices.DeleteFunc(ops, func(op store.Op) bool { return changed[op.ID] })...), err
 }
 
 // planWrites returns the ops of an import, and the ids whose records those would change.
 func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing []string, _ error) {
-	if err := restrictForwarded(snap, f.rows); err != nil {
+	if err := restrictForwarded(snap, f.Source, f.rows); err != nil {
+		return nil, nil, err
+	}
+	if err := f.coverSuccessors(snap); err != nil {
 		return nil, nil, err
 	}
 	ops, result, err := planImport(snap, f.rows, sources.Intent{Forward: true})

@@ -18,7 +18,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	replace, errReplace := p.flag("replace")
 	dryRun, errDryRun := p.flag("dry_run")
 	keep, errKeep := p.flag("keep")
-	if err := cmp.Or(errReplace, errDryRun, errKeep); err != nil {
+	keepAll, errKeepAll := p.flag("keep_all")
+	restores, errRestores := p.flag("restores")
+	if err := cmp.Or(errReplace, errDryRun, errKeep, errKeepAll, errRestores); err != nil {
 		return err
 	}
 	access := sources.Access{Visibility: p.first(visibilityParam), Embargo: p.first(embargoParam)}
@@ -37,8 +39,8 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 		if !dryRun && len(rows) > 0 {
 			s.imported.note(rows[0].Record.Source())
 		}
-		if err = restrict(snap, rows, access); err == nil {
-			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep})
+		if err = restrict(snap, rows, access, restores); err == nil {
+			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep, KeepAll: keepAll})
 		}
 		return ops, err
 	}

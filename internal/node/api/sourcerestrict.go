@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -17,6 +19,8 @@ import (
 	"tidewater/internal/storage/store"
 )
 
+const mostRestrictedBytes = 4 << 20
+
 // restrictSource gives a setting to some of the stored records of a source that have a laxer one. Its client repeats it until
 // none is left. That last request waits until every earlier hiding could be acknowledged.
 func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
@@ -31,6 +35,11 @@ func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
 	if asked.Source == "" || given.Parsed() == (property.Access{}) {
 		return badRequest("give a source, and a %s or an %s that hides it; nothing was written", visibilityParam, embargoParam)
 	}
+	if len(asked.IDs) > query.MaxLimit || asked.IDs != nil && len(asked.IDs) == 0 || slices.Contains(asked.IDs, "") {
+		return badRequest("ids must list 1 to %d records; nothing was written", query.MaxLimit)
+	} else if len(asked.IDs) > 0 {
+		return s.hideNamed(w, r, asked, given.Hiding(0))
+	}
 	laxer, err := s.choose(func(snap *store.Snapshot) ([]store.Op, error) { return laxerThan(snap, asked.Source, given.Parsed()) })
 	if err != nil {
 		return err
@@ -42,7 +51,7 @@ func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
 			reply.More = len(ops) > 0
 			return []store.Op{core.EarlierDeletes()}, err
 		}
-		ops, err = restricted(snap, laxer, asked.Source, given)
+		ops, err = s.restricted(snap, laxer, asked.Source, given)
 		if asked.MaxBytes > 0 {
 			ops = firstBytes(ops, asked.MaxBytes)
 		}
@@ -57,7 +66,7 @@ func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
 
 // laxerThan returns ops that name the first records of a source whose setting is laxer than another.
 func laxerThan(snap *store.Snapshot, source string, given property.Access) (named []store.Op, _ error) {
-	const mostRecords, mostBytes = 10_000, 4 << 20
+	const mostRecords, mostBytes = 10_000, mostRestrictedBytes
 	var tests []string
 	if given.Visibility != property.Public {
 		tests = append(tests, fmt.Sprintf(`%q IS NULL`, sources.VisibilityMark))
@@ -86,27 +95,90 @@ func laxerThan(snap *store.Snapshot, source string, given property.Access) (name
 	return named, nil
 }
 
-// restricted returns writes of those of some records that a source still has. They are read as stored ones, so that no rule
-// for new records keeps an old one public.
-func restricted(snap *store.Snapshot, named []store.Op, source string, given sources.Access) (ops []store.Op, failed error) {
+// hideNamed is restrictSource for the own values of some records.
+func (s *server) hideNamed(w http.ResponseWriter, r *http.Request, asked sources.Restriction, own sources.Access) error {
+	named := naming(asked.IDs)
+	var reply sources.Restricted
+	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
+		ops, err := rewritten(snap, named, asked.Source, func(_ string, w sources.Write) [][]byte { return [][]byte{w.Hidden(own)} })
+		ops = firstBytes(ops, cmp.Or(asked.MaxBytes, mostRestrictedBytes))
+		if reply = (sources.Restricted{Restricted: len(ops), More: len(ops) > 0}); len(ops) == 0 && err == nil {
+			err = snap.GetAll(named, func(i int, stored []byte) {
+				if sources.Of(stored) == asked.Source {
+					ops = append(ops, core.HiddenAlready(named[i].ID))
+				}
+			})
+		}
+		return ops, err
+	})
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, reply)
+}
+
+// naming returns ops that only name some records, each once.
+func naming(ids []string) (named []store.Op) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		named = append(named, store.Op{Kind: store.Delete, ID: id})
+	}
+	return named
+}
+
+// restricted gives a setting to some of a source's records. A batch of its sender that is under way must not take that for an edit.
+func (s *server) restricted(snap *store.Snapshot, named []store.Op, source string, given sources.Access) (_ []store.Op, err error) {
+	var edited map[string]bool
+	_, begunAt := snap.LastBatch(source)
+	if begunAt != 0 {
+		ids := make([]string, len(named))
+		for i, op := range named {
+			ids[i] = op.ID
+		}
+		if edited, err = s.node.ChangedSince(snap, begunAt, ids); errors.Is(err, store.ErrForgotten) {
+			begunAt = snap.Seq()
+		} else if err != nil {
+			return nil, notAcknowledged(err)
+		}
+	}
+	return rewritten(snap, named, source, func(id string, w sources.Write) [][]byte {
+		since, isMarked := sources.UneditedSince(w.Stored)
+		switch {
+		case begunAt == 0:
+			return [][]byte{w.Restricted(given)}
+		case isMarked:
+		case edited[id]:
+			since = snap.Seq()
+		default:
+			since = begunAt
+		}
+		return [][]byte{w.Restricted(given), sources.UneditedPatch(since)}
+	})
+}
+
+// rewritten returns writes of those of some records that a source still has, and whose first patch is not nil. They are read as
+// stored ones, so that no rule for new records keeps an old one public.
+func rewritten(snap *store.Snapshot, named []store.Op, source string, patchesFor func(id string, w sources.Write) [][]byte) (ops []store.Op, failed error) {
 	err := snap.GetAll(named, func(i int, stored []byte) {
 		if sources.Of(stored) != source || failed != nil {
 			return
 		}
-		row := appendPatched(nil, gjson.ParseBytes(stored), gjson.Parse(`{"properties":{}}`)) // which has no name twice
-		patch := sources.Write{Row: row, Stored: stored}.Restricted(given)
-		if patch == nil {
+		row := appendPatched(nil, gjson.ParseBytes(stored), gjson.Parse(sources.EditedPatch)) // which has no name twice
+		patches := patchesFor(named[i].ID, sources.Write{Row: row, Stored: stored})
+		if patches[0] == nil {
 			return
 		}
-		rec, err := record.ParseStored(appendPatched(nil, gjson.ParseBytes(row), gjson.ParseBytes(patch)))
+		for _, patch := range patches {
+			row = appendPatched(nil, gjson.ParseBytes(row), gjson.ParseBytes(patch))
+		}
+		rec, err := record.ParseStored(row)
 		if ops = append(ops, store.Op{Kind: store.Upsert, ID: named[i].ID, Record: rec}); err != nil {
 			failed = badRequest("%.200q cannot be hidden: %v; nothing was written", named[i].ID, err)
 		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, failed); err != nil {
 		return nil, err
 	}
-	return ops, failed
+	return ops, nil
 }
 
 // firstBytes returns the first op, and as many more as keep their records within a size.

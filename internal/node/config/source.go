@@ -25,6 +25,7 @@ type Source struct {
 	NoBackup      bool          `toml:"no_backup"`
 	Whole         bool          `toml:"whole"`
 	DeleteMany    bool          `toml:"delete_many"`
+	NewLayout     bool          `toml:"new_layout"`
 
 	// These are as the flags of an import.
 	ID             string   `toml:"id"`

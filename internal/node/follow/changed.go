@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/files/importer"
@@ -71,13 +73,28 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 		return err
 	}
 	im, err := t.reading.Open(ctx, file)
-	newlyBad := false
-	if err == nil {
-		err = r.load(ctx, im, to, importer.Load{Edits: true, Reject: func(row importer.BadRow) { newlyBad = newlyBad || !r.bad.known[keyOf(row)] }}, done)
-	} else if errors.Is(err, importer.ErrEmpty) && t.sums.Rows() == query.Since.Rows() {
+	if errors.Is(err, importer.ErrEmpty) && t.sums.Rows() == query.Since.Rows() {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	if t.mayChange -= done.added + done.replaced; err != nil || newlyBad || t.mayChange < 0 || !r.accountsFor(ctx, to, t) {
+	otherBad := false
+	l := importer.Load{
+		Edits: true, DryRun: true,
+		Reject: func(row importer.BadRow) { otherBad = otherBad || !r.bad.known[keyOf(row)] },
+		Accept: func(id string) { otherBad = otherBad || r.bad.labels[xxh3.HashString(id)] },
+	}
+	// A new row may be one that has gone, under another id. Only a full read has the guards for that.
+	var would changes
+	if err := r.load(ctx, im, to, l, &would); err != nil {
+		return err
+	}
+	if would.added > 0 && (otherBad || query.Since.Rows()+would.added != t.sums.Rows()) {
+		return errNeedsFull
+	}
+	l.DryRun = false
+	err = r.load(ctx, im, to, l, done)
+	if t.mayChange -= done.added + done.replaced; err != nil || otherBad || t.mayChange < 0 || !r.accountsFor(ctx, to, t) {
 		return cmp.Or(err, errNeedsFull)
 	}
 	return nil

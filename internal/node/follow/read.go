@@ -37,6 +37,8 @@ type badRows struct {
 	first string
 	// known has the key of each.
 	known map[uint64]bool
+	// labels has a hash of the label of each.
+	labels map[uint64]bool
 }
 
 func keyOf(row importer.BadRow) uint64 {
@@ -45,6 +47,7 @@ func keyOf(row importer.BadRow) uint64 {
 
 func (b *badRows) add(row importer.BadRow) {
 	b.count, b.first, b.known[keyOf(row)] = b.count+1, cmp.Or(b.first, row.String()), true
+	b.labels[xxh3.HashString(row.Label)] = true
 }
 
 // changes counts records.
@@ -81,8 +84,8 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 		return err
 	}
 	defer im.Close()
-	r.bad = badRows{known: map[uint64]bool{}}
-	l := importer.Load{Sync: true, Whole: r.Whole || r.URL == "", DeleteMany: r.DeleteMany, Reject: r.bad.add}
+	r.bad = badRows{known: map[uint64]bool{}, labels: map[uint64]bool{}}
+	l := importer.Load{Sync: true, Whole: r.Whole || r.URL == "", DeleteMany: r.DeleteMany, NewLayout: r.NewLayout, Reject: r.bad.add}
 	if r.Postgres == "" || sums.Foreign { // only a database's own tables give a snapshot
 		l.Again = func(ctx context.Context) (*importer.Import, error) {
 			again, _, err := r.open(ctx)
@@ -103,20 +106,19 @@ func (r *reader) load(ctx context.Context, im *importer.Import, to *importer.Upl
 	l.Source, l.Replace, l.NoBackup, l.BackupDir = r.Name, r.Replace, r.NoBackup, filepath.Join(r.dir, config.SavedDir)
 	l.Followed, l.Progress, l.Leaving = true, func(int64) {}, func(sources.Listed) {}
 	report, err := im.Load(ctx, to, l)
-	*done = changes{done.added + report.Added, done.replaced + report.Replaced, done.deleted + report.Deleted}
+	*done = changes{done.added + report.Added, done.replaced + report.Replaced + report.Hidden, done.deleted + report.Deleted}
 	return cmp.Or(err, shortfall(&report, r.bad))
 }
 
 // shortfall says why a load has not made the archive follow its source, or returns nil.
 func shortfall(report *importer.Report, bad badRows) error {
-	const anew = "run 'tidewater delete --source NAME', and the next read loads it anew"
 	large, isLarge := errors.AsType[*importer.LargeDelete](report.Refusal)
 	other, isOther := errors.AsType[*importer.OtherTable](report.Refusal)
 	switch {
 	case isLarge:
-		return fmt.Errorf("nothing is loaded or deleted: it lacks %d of its %d records. If that is meant, set delete_many = true and restart the node; or %s", large.Lacking, large.Held, anew)
+		return fmt.Errorf("nothing is loaded or deleted: it lacks %d of its %d records. If that is meant, set delete_many = true and restart the node", large.Lacking, large.Held)
 	case isOther:
-		return fmt.Errorf("nothing is loaded or deleted: it seems to be another table, since %s. If that is meant, %s", other.Difference, anew)
+		return fmt.Errorf("nothing is loaded or deleted: it seems to be another table, since %s. If that is meant, set new_layout = true and restart the node", other.Difference)
 	case report.Refusal != nil:
 		return fmt.Errorf("nothing is loaded or deleted: %w", report.Refusal)
 	case report.Spared > 0:

@@ -42,6 +42,9 @@ func (s *Sender) connect(ctx context.Context) error {
 	}
 	if err == nil {
 		s.receiver, s.bytes, s.tellsPosition = receiver, mostBytes, told.At != nil
+		if !slices.Contains(s.state.Sources, s.Source) {
+			s.state.Sources = append(s.state.Sources, s.Source)
+		}
 	}
 	return err
 }
@@ -56,7 +59,7 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 	chosen, err := loadState(s.Dir, s.unmet())
 	switch {
 	case s.From == schema.FromStart: // the node may have forgotten the deletes that are noted here
-		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Unsent), change.isWrite)}
+		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Unsent), change.isWrite), Leaving: saved.Leaving}
 	case err != nil:
 		return chosen, err
 	case chosen.Cursor != schema.FromStart:
@@ -73,7 +76,7 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 			return chosen, err
 		}
 	}
-	chosen.Batch, chosen.Superseded = last, false
+	chosen.Batch, chosen.Superseded, chosen.Sources = last, false, saved.Sources
 	if err := chosen.save(s.Dir, receiver); err != nil {
 		return chosen, err
 	}

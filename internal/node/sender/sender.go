@@ -53,6 +53,8 @@ type Sender struct {
 
 	// Written and Deleted count the changes that were acknowledged.
 	Written, Deleted int
+	// GivenUp counts the deletes that were not made, and may have been of this node's own records.
+	GivenUp int
 
 	receiver      string // its archive, once the two have agreed on the last batch
 	tellsPosition bool   // its last reply had one
@@ -80,6 +82,9 @@ func (s *Sender) CatchUp(ctx context.Context) (err error) {
 	}
 	for more := true; more && err == nil; {
 		more, err = s.next(ctx)
+	}
+	if err == nil && len(s.state.Leaving) > 0 {
+		err = s.sendLeaving(ctx)
 	}
 	if err == nil && due {
 		err = s.review(ctx, refused)
@@ -127,7 +132,7 @@ func writesOf(page *client.Page) (writes []change) {
 		if err != nil { // an earlier release stored it, and the receiver will say what is wrong
 			r = &record.Record{ID: gjson.GetBytes(feature, "id").Str, JSON: feature}
 		}
-		writes = append(writes, change{r.ID, record.ETag(r.JSON), r.JSON})
+		writes = append(writes, change{ID: r.ID, ETag: record.ETag(r.JSON), feature: r.JSON})
 	}
 	return writes
 }
@@ -140,7 +145,7 @@ func (s *Sender) next(ctx context.Context) (more bool, _ error) {
 	}
 	changes := writesOf(page.Page)
 	for _, d := range page.Deleted {
-		changes = append(changes, change{ID: d.ID})
+		changes = append(changes, change{ID: d.ID, Unasked: len(page.Features) > 0 || page.More})
 	}
 	next := s.state.withBatch(changes)
 	if next.Cursor = page.Next; next.Cursor != s.state.Cursor {
@@ -220,7 +225,10 @@ func (s *Sender) send(ctx context.Context, unsent []change) error {
 		}
 		unsent = unsent[len(sent):]
 		next.Unsent, next.After = unsent, next.Batch
-		if err := s.keep(next); err != nil || len(unsent) == 0 {
+		if err := s.keep(next); err != nil {
+			return err
+		}
+		if unsent, err = s.holdBackHidden(ctx); err != nil || len(unsent) == 0 {
 			return err
 		}
 	}
@@ -230,7 +238,7 @@ func (s *Sender) send(ctx context.Context, unsent []change) error {
 func (s *Sender) piece(unsent []change) (req sources.Forward) {
 	room := s.bytes
 	for i, c := range unsent {
-		if room -= len(c.ID) + len(c.feature); i > 0 && (room < 0 || (c.ETag == "") != (unsent[0].ETag == "")) {
+		if room -= len(c.ID) + len(c.feature); i > 0 && (room < 0 || i == query.MaxLimit || (c.ETag == "") != (unsent[0].ETag == "")) {
 			break
 		}
 		if c.ETag == "" {
@@ -245,12 +253,16 @@ func (s *Sender) piece(unsent []change) (req sources.Forward) {
 // request returns a reply only if the receiver is at the state's batch, and has lost nothing.
 func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forwarded, error) {
 	if req.Source, req.Batch = s.Source, s.state.Batch; s.tellsPosition {
-		req.Reached = s.state.Reached
+		if req.Reached = s.state.Reached; len(req.Features) > 0 {
+			for _, c := range s.state.Leaving[:min(len(s.state.Leaving), query.MaxLimit)] {
+				req.Leaving = append(req.Leaving, c.ID)
+			}
+		}
 	}
 	reply, err := s.Receiver.Forward(ctx, s.receiver, req)
 	switch refusal, _ := errors.AsType[*client.Error](err); {
-	case refusal != nil && refusal.Status == http.StatusBadRequest && s.tellsPosition && (req.Reached.Seq != 0 || req.DryRun): // a machine of 0.4.0 may have taken over
-		s.tellsPosition, req.Reached = false, sources.Position{}
+	case refusal != nil && refusal.Status == http.StatusBadRequest && s.tellsPosition && (req.Reached.Seq != 0 || req.DryRun || req.Leaving != nil): // a machine of 0.4.0 may have taken over
+		s.tellsPosition, req.Reached, req.Leaving = false, sources.Position{}, nil
 		return s.request(ctx, req)
 	case refusal != nil && refusal.Status == http.StatusGone:
 		return reply, lost("a batch was cut short, and the receiving archive no longer knows which of its records it has changed since")
@@ -277,7 +289,10 @@ func (s *Sender) report(req sources.Forward, reply sources.Forwarded) (refused [
 	default:
 		s.Deleted += len(req.Deleted) - len(reply.Overtaken) - len(reply.Left)
 	}
-	refused = s.noteLeft(reply.Left, len(req.Deleted) > 0)
+	refused = s.noteLeft(reply.Left, req)
+	for _, id := range slices.Sorted(maps.Keys(reply.Covered)) {
+		s.Note(fmt.Sprintf("%q is hidden at %s, since it may be the record %q, which is hidden there", id, s.receiver, reply.Covered[id]))
+	}
 	for _, c := range reply.Conflicts {
 		refused = append(refused, c.ID)
 		s.Note(fmt.Sprintf("%q was not taken: %s has a different record with that id, which is not from this node", c.ID, s.receiver))

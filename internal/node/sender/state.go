@@ -26,6 +26,10 @@ type state struct {
 	Unsent []change
 	// Refused is the changes of earlier batches that the receiver has not taken, oldest refusal first.
 	Refused []change `json:",omitempty"`
+	// Leaving is the deletes of records that the receiver hides. They wait for all writes, any of which may be such a record under a new id.
+	Leaving []change `json:",omitempty"`
+	// Sources is those that the folder has forwarded as: one for each key that it has had.
+	Sources []string `json:",omitempty"`
 	// Reached is the receiver's position when it last acknowledged changes.
 	Reached sources.Position `json:",omitzero"`
 	// Superseded marks a place of FromNow that has had no link, once a place has been chosen with another token.
@@ -36,13 +40,15 @@ type state struct {
 type change struct {
 	ID   string
 	ETag string `json:",omitzero"` // empty for a delete
+	// Unasked marks a delete that may have to wait in Leaving.
+	Unasked bool `json:",omitzero"`
 
 	feature json.RawMessage // if it is at hand
 }
 
 func (c change) isWrite() bool { return c.ETag != "" }
 
-// withBatch returns the state in which some changes are the next batch. They take the place of any refused ones of their ids.
+// withBatch returns the state in which some changes are the next batch. They take the place of any refused or leaving ones of their ids.
 func (s state) withBatch(changes []change) state {
 	if s.Unsent = changes; len(changes) == 0 {
 		return s
@@ -56,7 +62,8 @@ func (s state) withoutRefused(changes []change) state {
 	for _, c := range changes {
 		ids[c.ID] = true
 	}
-	s.Refused = slices.DeleteFunc(slices.Clone(s.Refused), func(c change) bool { return ids[c.ID] })
+	isAmong := func(c change) bool { return ids[c.ID] }
+	s.Refused, s.Leaving = slices.DeleteFunc(slices.Clone(s.Refused), isAmong), slices.DeleteFunc(slices.Clone(s.Leaving), isAmong)
 	return s
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/shelf"
@@ -15,7 +16,9 @@ import (
 func (snap *Snapshot) noteLoss() {
 	snap.past.loss, snap.past.horizon = max(snap.past.loss, snap.seq), max(snap.past.horizon, snap.seq)
 	snap.senders = maps.Clone(snap.senders)
-	maps.DeleteFunc(snap.senders, func(_ string, b begunBatch) bool { return b.seq <= snap.seq })
+	maps.DeleteFunc(snap.senders, func(name string, b begunBatch) bool {
+		return b.seq <= snap.seq && !strings.HasPrefix(name, settingPrefix)
+	})
 }
 
 // LostSince reports whether the archive has given up records after a sequence.

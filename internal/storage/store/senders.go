@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf"
@@ -33,6 +34,29 @@ type begunBatch struct {
 // LastBatch returns the last that a source has begun, and the sequence of that entry.
 func (snap *Snapshot) LastBatch(source string) (_ sources.Batch, seq uint64) {
 	return snap.senders[source].Batch, snap.senders[source].seq
+}
+
+// settingPrefix and a source make the name of a batch that only notes that source's setting, with the visibility as its
+// number and the embargo as its name. So 0.4.0 keeps it too. No source has this byte.
+const settingPrefix = "\xff"
+
+// LastSetting returns what SettingOp has noted for a source.
+func (snap *Snapshot) LastSetting(source string) (a sources.Access) {
+	noted := snap.senders[settingPrefix+source]
+	if noted.Number != 0 {
+		a.Visibility = property.Audience(min(noted.Number, uint64(property.Own))).String()
+	}
+	if noted.Name != 0 {
+		a.Embargo = record.Time(noted.Name).String()
+	}
+	return a
+}
+
+// SettingOp returns an EntryOp that notes the setting of a forwarded source apart from its records.
+func SettingOp(source string, a property.Access) Op {
+	return EntryOp(kindBatch, func(*Snapshot) ([]byte, error) {
+		return appendBatch(nil, settingPrefix+source, sources.Batch{Number: uint64(a.Visibility), Name: uint64(a.Embargo)}), nil
+	})
 }
 
 // Keeps reports whether the snapshot's history went through a position, and has had no loss since.

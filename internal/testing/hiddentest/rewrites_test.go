@@ -116,13 +116,15 @@ func unreadFile(n node) {
 	n.shows("unread")
 }
 
-// This is expected to fail, as docs/known-issues.md says. It ends in an error once the bug no longer shows.
-func TestKnownAppendUnderOtherIDsPublishesACopy(t *testing.T) {
+func TestAppendUnderOtherIDsPublishesNoCopy(t *testing.T) {
 	t.Parallel()
 	n := nodeOf(t, clustertest.Start(t, 1), 0)
 	file := n.file("t.csv", "id,date,lat,lon,title\na,"+place+",nest\n")
 	n.load(0, "", "--source", "parts", "--id-prefix", "old-", file)
 	n.patch("old-a", "tidewater:visibility", "own")
-	n.load(0, "", "--source", "parts", "--id-prefix", "new-", "--append", file)
-	n.shows("parts", "nest")
+	for _, flags := range [][]string{nil, {"--id-prefix", "new-"}, {"--id", "id"}, {"--id", "none"}} {
+		n.load(1, "would publish", append(flags, "--source", "parts", "--append", file)...)
+	}
+	n.load(0, "", "--source", "parts", "--id-prefix", "new-", "--append", n.file("u.csv", "id,date,lat,lon,title\na,"+place+",pier\n"))
+	n.shows("parts", "pier")
 }

@@ -1,0 +1,127 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/client"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/sources"
+)
+
+// A row moves to another source by a delete and an add. So a sync notes in the state folder who might see each hidden record
+// that it deletes, and a row that another source then adds under that id takes those values as its own.
+
+// isHidden is a filter for every record that may be.
+const isHidden = `"` + property.VisibilityName + `" IN ('own', 'members') OR "` + property.EmbargoName + `" IS NOT NULL`
+
+// departed is one such note. Its records are known by hashes of their ids.
+type departed struct {
+	Source  uint64
+	Records map[uint64]sources.Access
+}
+
+// departedPrefix begins the names of an archive's notes. Lone nodes may share a name, and one node has many addresses.
+func (p *plan) departedPrefix() string {
+	return fmt.Sprintf("tidewater-hidden-%d-%s-", os.Getuid(), sourceKey(p.to.Archive, p.to.Node.Token))
+}
+
+// noteDeparted returns once the note of the records that the file lacks would survive a crash.
+func (p *plan) noteDeparted(ctx context.Context) error {
+	note, now := departed{xxh3.HashString(p.load.Source), map[uint64]sources.Access{}}, surelyPast()
+	hidden := client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: isHidden}}
+	err := p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
+		for _, held := range part {
+			if hides := sources.Stated(held.Record).Hiding(now); hides != (sources.Access{}) {
+				note.Records[xxh3.HashString(held.ID)] = hides
+			}
+		}
+	})
+	if err != nil || len(note.Records) == 0 {
+		return err
+	}
+	dir := stateDir()
+	file, err := os.CreateTemp(dir, p.departedPrefix())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(note), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), file.Name()+".json"), vfs.OS(dir).SyncDir("."))
+}
+
+// readDeparted sets p.departed from the notes of other sources.
+func (p *plan) readDeparted() error {
+	dir := stateDir()
+	expire(dir, p.departedPrefix()+"*")
+	notes, _ := copiesIn(dir, p.departedPrefix())
+	p.departed = map[uint64]sources.Access{}
+	for _, info := range notes {
+		text, err := os.ReadFile(filepath.Join(dir, info.Name()))
+		if errors.Is(err, fs.ErrNotExist) || filepath.Ext(info.Name()) != ".json" {
+			continue
+		}
+		var note departed
+		if err = errors.Join(err, json.Unmarshal(text, &note)); err != nil {
+			return fmt.Errorf("%s, which says which deleted records were hidden, cannot be read: %w", filepath.Join(dir, info.Name()), err)
+		}
+		if note.Source != xxh3.HashString(p.load.Source) {
+			maps.Copy(p.departed, note.Records)
+		}
+	}
+	return nil
+}
+
+// coverMoved gives the new rows of a batch the values of the departed records with their ids, where they have none.
+func (p *plan) coverMoved(ctx context.Context, b *batch) (covered int, _ error) {
+	var moved wishes
+	for i := 0; i < len(b.rows) && len(p.departed) > 0; i++ {
+		moved.add(b.rows[i].Label, p.departed[xxh3.HashString(b.rows[i].Label)])
+	}
+	err := p.to.fetch(ctx, client.Selection{IDsOnly: true}, slices.Collect(maps.Keys(moved)), func(part []sources.Listed) {
+		for _, held := range part {
+			delete(moved, held.ID)
+		}
+	})
+	if err != nil || len(moved) == 0 {
+		return 0, err
+	}
+	var lines []byte
+	at := 0
+	for line := range bytes.Lines(b.lines) {
+		if was, has := moved[b.rows[at].Label]; has {
+			before := len(line)
+			if line = withDefault(withDefault(line, property.VisibilityName, was.Visibility), property.EmbargoName, was.Embargo); len(line) != before {
+				covered++
+			}
+		}
+		lines, at = append(lines, line...), at+1
+	}
+	b.lines = lines
+	return covered, nil
+}
+
+// withDefault gives a line of a batch a property that it lacks, or has as null.
+func withDefault(line []byte, name, value string) []byte {
+	const end = "}}\n"
+	switch is := gjson.GetBytes(line, "properties."+gjson.Escape(name)); {
+	case value == "" || is.Type != gjson.Null:
+		return line
+	case is.Exists():
+		return slices.Concat(line[:is.Index], appendString(nil, value), line[is.Index+len(is.Raw):])
+	}
+	return slices.Concat(line[:len(line)-len(end)], appendString(appendKey(nil, name), value), []byte(end))
+}

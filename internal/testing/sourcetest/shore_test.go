@@ -1,0 +1,89 @@
+package sourcetest
+
+import (
+	"strings"
+	"testing"
+
+	"tidewater/internal/model/sources"
+)
+
+func (a *archive) restrict(r sources.Restriction) {
+	for more := true; more; {
+		reply, err := a.node.Restrict(a.t.Context(), a.Nodes[0].Archive, r)
+		check(a.t, err)
+		more = reply.More
+	}
+}
+
+func TestASettingOnShoreCostsAnInterruptedBatchNothing(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	boat.put(numbered(feature, 0, 5))
+	source := boat.forward(shore, 0, "")
+	boat.put(strings.ReplaceAll(numbered(feature, 1, 5), "Tern", "Gull"))
+	boat.hide("r4")
+	boat.expect(0, "", "delete", "--id", "r0")
+	boat.forward(shore.behind(func(body string) bool { return !strings.Contains(body, "Gull") }), 1, "", "--retry-for", "0")
+	shore.patch("r2", `"title":"before"`)
+	shore.restrict(sources.Restriction{Source: source, Visibility: "members"})
+	shore.patch("r3", `"title":"between"`)
+	shore.restrict(sources.Restriction{Source: source, Embargo: "2090-01-01"})
+	shore.patch("r4", `"title":"after"`)
+	boat.forward(shore, 0, "")
+	shore.hides(source, "Gull", "after", "before", "between")
+	if got := shore.records(source)["r4"]; got.Get("properties.tidewater:visibility").Str != "own" {
+		t.Errorf("the boat has hidden %s", got)
+	}
+}
+
+func TestTheShoresSettingOutlastsABoatsRecords(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	voyage := func(n int) string {
+		boat.run("delete", "--all")
+		boat.forward(shore, 0, "")
+		boat.put(numbered(feature, n, n+1))
+		return boat.forward(shore, 0, "")
+	}
+	source := voyage(0)
+	shore.restrict(sources.Restriction{Source: source, Embargo: "2090-01-01"})
+	shore.hides(voyage(1), "Tern")
+	shore.load(0, "", "--source", source, "--embargo-until", "none", shore.file("row", numbered(feature, 1, 2)))
+	shore.hides(voyage(2))
+}
+
+func TestABoatsEditPublishesNothingThatTheShoreHides(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	sync := func(nest string, from, to int) (source string) {
+		boat.loadAs("log", 0, "", "date,lat,lon,title\n"+nest+"\n"+numbered("2024-06-02,37,-76,buoy #", from, to), "--sync", "--delete-many")
+		return boat.forward(shore, 0, "")
+	}
+	source := sync("2024-06-01,37.12,-76.43,turtel", 0, 1500)
+	for id, rec := range shore.records(source) {
+		if rec.Get("properties.title").Str == "turtel" {
+			shore.hide(id)
+		}
+	}
+	// The delete comes a page before the write.
+	boat.expect(0, "", "delete", "turtel")
+	shore.hides(sync("2024-05-01,37.12,-76.43,turtel", 1500, 1502), "turtel")
+
+	// The write comes a run before the delete.
+	boat.loadAs("log", 0, "", "date,lat,lon,title\n2024-05-01,37.12,-76.43,turtle\n2024-05-01,38,-75,pier\n", "--append")
+	shore.hides(boat.forward(shore, 0, "is hidden at"), "turtel", "turtle")
+}
+
+func TestABoatKeepsNoDeleteOfANamesakesRecord(t *testing.T) {
+	t.Parallel()
+	one, two, shore := start(t), start(t), start(t)
+	one.put(numbered(feature, 0, 1))
+	one.forward(shore, 0, "")
+	two.put(strings.ReplaceAll(numbered(feature, 0, 1), "Tern", "Gull"))
+	two.forward(shore, 1, "was not taken")
+	two.expect(0, "", "delete", "--all")
+	two.forward(shore, 1, "")
+	shore.load(0, "", "--replace", "--source", two.forward(shore, 0, ""), shore.file("row", numbered(feature, 0, 1)))
+	two.forward(shore, 0, "")
+	shore.holds("", 1)
+}
