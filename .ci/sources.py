@@ -139,6 +139,8 @@ def set_up_edits() -> None:
         CREATE TABLE results AS SELECT id, 'pending' AS result, changed FROM samples""")
     follow("joined", "SELECT id, date, title || ' ' || result AS title, GREATEST(s.changed, r.changed) AS changed FROM samples s JOIN results r USING (id)",
            "changed_column = 'changed'\nid_prefix = 'joined'")
+    sql("CREATE TABLE nests AS SELECT 'n-' || n AS id, date '2020-01-01' AS date, now() AS changed FROM generate_series(1, 1500) n")
+    follow("nests", "SELECT * FROM nests", "changed_column = 'changed'\nid_prefix = 'nests'")
     follow("odd", "SELECT * FROM odd", "changed_column = 'changed'\nid_prefix = 'odd'")
     follow("whole", "SELECT * FROM odd", "id = 'id'\nid_prefix = 'whole'")
     for name, query in RELOADS.items():
@@ -246,6 +248,19 @@ def check_readings() -> None:
     assert "5" not in stored("odd") and stored("odd")["2"]["properties"]["permit"] == "N/A"
 
 
+def check_guards() -> None:
+    settle("nests", reads=2)
+    sql("UPDATE nests SET date = NULL, changed = now() WHERE id = 'n-9'")
+    until("a bad row is counted", lambda: state("nests")["bad_rows"] == 1)
+    sql("UPDATE nests SET date = '2020-01-02', changed = now() WHERE id = 'n-9'")
+    until("a mended row is not", lambda: state("nests")["bad_rows"] == 0)
+    urllib.request.urlopen(urllib.request.Request(f"{OWNER['url']}/collections/{OWNER['archive']}/items/nestsn-7", b'{"properties": {"tidewater:visibility": "own"}}',
+                                                  {"Authorization": "Bearer " + OWNER["token"], "Content-Type": "application/json"}, method="PATCH")).close()
+    sql("UPDATE nests SET id = 'N-007', changed = now() WHERE id = 'n-7'")
+    until("a hidden row under a new id is refused", lambda: "would publish" in state("nests").get("problem", ""))
+    assert "N-007" not in stored("nests")
+
+
 def changes_logged(source: str) -> int:
     with open(f"{WORK}/cluster/{OWNER['dir']}/log") as log:
         return sum(f"source={source} added=" in line and "added=0 replaced=0 deleted=0" not in line for line in log)
@@ -326,6 +341,7 @@ check_changes()
 check_stamps()
 check_join()
 check_readings()
+check_guards()
 check_reloads()
 check_failures()
 check_at_random()
