@@ -44,11 +44,19 @@ func censusOf(m node.Member) property.Census {
 
 // signIn has a browser ask its user for a token, which it then sends with the map's requests. A public node asks for none otherwise.
 func (s *server) signIn(w http.ResponseWriter, r *http.Request) error {
-	if !s.hasToken(r) {
-		return askForToken(w)
+	if s.hasToken(r) {
+		return toMapPage(w, r)
 	}
-	return toMapPage(w, r)
+	if err := askForToken(w); !wantsPage(r) {
+		return err
+	}
+	send(w, http.StatusUnauthorized, "text/html; charset=utf-8", []byte(notSignedIn))
+	return nil
 }
+
+// notSignedIn is what a browser shows if its user cancels the prompt.
+const notSignedIn = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Not signed in</title>` +
+	`<p>You are not signed in. The password is a reader token of this node.<p><a href="map/">Back to the map</a>`
 
 // parseRecord reads a record that is to be written.
 func parseRecord(text []byte) (*record.Record, error) { return withValidAccess(record.Parse(text)) }

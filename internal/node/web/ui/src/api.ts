@@ -108,22 +108,49 @@ export function noteReader(hasToken: boolean): void {
   }
 }
 
+const noAnswer = "This node does not answer. Try again, or open the map of another node.";
+
+/** Whether the node would have the browser ask for a password, for which a request waits. This request never prompts. */
+function wantsPassword(headers: Headers): Promise<boolean> {
+  const signal = AbortSignal.timeout(patienceMs / 5);
+  return fetch(urlOf("../network"), { headers, signal, credentials: "omit", cache: "no-store" }).then(
+    ({ status }) => status === 401,
+    () => false,
+  );
+}
+
 export async function request<T>(path: string, init: RequestInit = {}, parse = JSON.parse): Promise<T> {
-  const signal = AbortSignal.any([AbortSignal.timeout(patienceMs), ...(init.signal ? [init.signal] : [])]);
-  const headers = new Headers(init.headers);
+  const [patience, headers] = [new AbortController(), new Headers(init.headers)];
   if (signedIn) headers.set("Tidewater-Require-Token", "true");
-  const response = await fetch(urlOf(path), { ...init, headers, signal }).catch(() => {
-    throw new Error("This node does not answer. Try again, or open the map of another node.");
-  });
+  const signal = AbortSignal.any([patience.signal, ...(init.signal ? [init.signal] : [])]);
+  let response: Response | undefined;
+  const timer = setInterval(async () => {
+    if (response || !(await wantsPassword(headers))) patience.abort();
+  }, patienceMs);
+  try {
+    response = await fetch(urlOf(path), { ...init, headers, signal }).catch(() => {
+      throw new Error(noAnswer);
+    });
+    return await read(response, init, parse);
+  } finally {
+    clearInterval(timer);
+  }
+}
+
+async function read<T>(response: Response, init: RequestInit, parse: typeof JSON.parse): Promise<T> {
   if (response.status === 401) byId("sign-in").hidden = false;
   if (response.ok && init.method === "POST") noteReader(response.headers.has("Tidewater-Has-Token")); // a GET may be cached
   const body = await response
     .text()
     .then(parse)
     .catch(() => {
-      throw new Error(`The node's reply to ${path} could not be read (HTTP ${response.status}).`);
+      throw new Error(
+        response.ok
+          ? "The answer was cut off or damaged. Try again."
+          : `${noAnswer} (A server on the way gave error ${response.status}.)`,
+      );
     });
-  if (!response.ok && !body.coverage) throw new Error(body.description);
+  if (!response.ok && !body.coverage) throw new Error(body.description ?? noAnswer);
   return body;
 }
 

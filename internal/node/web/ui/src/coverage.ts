@@ -31,8 +31,8 @@ export function showVerdict(kind: string, title: string, ...body: Child[]): void
 }
 
 /** Shows a verdict that has no coverage behind it. */
-export function showNotice(kind: "idle" | "failed", title: string, text: string): void {
-  showVerdict(kind, title, h("p", "", text));
+export function showNotice(kind: "idle" | "failed", title: string, text: string, ...more: Child[]): void {
+  showVerdict(kind, title, h("p", "", text), ...more);
   fill(byId("funnel"));
 }
 

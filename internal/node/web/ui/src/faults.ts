@@ -34,6 +34,7 @@ function read(error: unknown): [field: string | undefined, message: string] {
   const message = messageOf(error);
   if (error instanceof FieldError) return [error.field, message];
   const [whole, parameter] = /^(\w+):? /.exec(message) ?? ["", ""];
+  if (parameter === "token") return [undefined, "This link's place among the pages is damaged. Go to the first page."];
   const field = Object.hasOwn(fieldOf, parameter) ? fieldOf[parameter] : parameter;
   if (!Object.hasOwn(labels, field)) return [undefined, message];
   return [field, message.slice(whole.length).replace(/ in q$/, " to search for")];

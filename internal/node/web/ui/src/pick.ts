@@ -2,9 +2,9 @@
 import { type LatLng, popup } from "leaflet";
 import type { Box } from "./api";
 import type { Cell } from "./density";
-import { byId, h } from "./dom";
+import { h } from "./dom";
 import { counted, number } from "./format";
-import { map } from "./map";
+import { openPopup, underTools } from "./map";
 import type { Listed } from "./records";
 
 export function pick(at: LatLng, records: Listed[], cell: Cell | undefined, list: (box: Box) => void): void {
@@ -19,9 +19,9 @@ export function pick(at: LatLng, records: Listed[], cell: Cell | undefined, list
     records.length > 1 && h("b", "", `${counted(records.length, "record")} of this page`),
     ...(records.length > 1 ? records.map(({ title, open }) => button(title, open)) : []),
   );
-  const clearOfTools = byId("tools").getBoundingClientRect().bottom - byId("map").getBoundingClientRect().top + 8;
-  popup({ minWidth: 180, autoPanPaddingTopLeft: [8, Math.max(clearOfTools, 8)] })
-    .setLatLng(at)
-    .setContent(content)
-    .openOn(map);
+  openPopup(
+    popup({ minWidth: 180, autoPanPaddingTopLeft: [8, underTools()] })
+      .setLatLng(at)
+      .setContent(content),
+  );
 }

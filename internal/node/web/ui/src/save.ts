@@ -51,13 +51,19 @@ function geojson(items: api.Item[], partial: boolean, missing: Set<string>): str
   return [head, ...items.map((item, i) => (i ? ",\n" : "") + JSON.stringify(item)), "\n]}\n"];
 }
 
-async function save(format: Format, body: object, matched: number, signal: AbortSignal): Promise<string> {
+async function save(
+  format: Format,
+  body: object,
+  matched: number,
+  signal: AbortSignal,
+  progress: (text: string) => void,
+): Promise<string> {
   if (matched > mostRecords) throw new Error(overLimit);
   const [items, pager] = [new Array<api.Item>(), new Pager(body, signal)];
   const { missing } = pager;
   let [token, partial, characters] = ["", false, 0];
   do {
-    byId("saving").textContent = `Fetched ${number(items.length)} of ${number(Math.max(matched, items.length))}…`;
+    progress(`Fetched ${number(items.length)} of ${number(Math.max(matched, items.length))}…`);
     const { features, coverage, links, description } = await pager.page(token);
     if (coverage.status === "refused") throw new Error(description);
     items.push(...features);
@@ -77,30 +83,54 @@ async function save(format: Format, body: object, matched: number, signal: Abort
   return `Saved ${counted(items.length, "record")}.${partial ? ` The file is partial: ${lacks}.` : ""}`;
 }
 
-/** Cancels the save that is running, if one is. It goes on whatever is searched meanwhile. */
-let running: AbortController | undefined;
+/** The search whose matches can be saved. */
+export interface Offer {
+  body: Conditions & { sortby?: string };
+  matched: number;
+  /** The fields of its first page, which tell it from other searches. */
+  search: string;
+  /** Whether the form has been changed since. */
+  edited: () => boolean;
+}
+
+let offer: Offer | undefined;
+/** The latest save. It goes on whatever is searched meanwhile, and a failure stays in sight until the next. */
+let latest: { search: string; state: "running" | "ended" | "failed"; text: string } | undefined;
+
+function report(search: string, state: NonNullable<typeof latest>["state"], text: string): void {
+  latest = { search, state, text };
+  show();
+}
+
+function show(): void {
+  const running = latest?.state === "running";
+  const words = new URLSearchParams(latest?.search).get("q");
+  const whose = latest?.search === offer?.search ? "" : `Your earlier search${words ? ` for “${words}”` : ""}: `;
+  byId("saving").textContent = latest ? whose + latest.text : "";
+  byId("save").hidden = !offer?.matched && !latest;
+  byId("cancel-save").hidden = !running;
+  for (const button of byId("save").querySelectorAll<HTMLButtonElement>("button[value]")) {
+    [button.hidden, button.disabled] = [!offer?.matched, running];
+    button.onclick = () => offer && start(button.value as Format, offer);
+  }
+}
+
+async function start(format: Format, { body, matched, search, edited }: Offer): Promise<void> {
+  if (edited()) return report(search, "ended", "Not saved. The form has changed: press Search first.");
+  const controller = new AbortController();
+  byId("cancel-save").onclick = () => controller.abort();
+  try {
+    const progress = (text: string) => report(search, "running", text);
+    report(search, "ended", await save(format, { ...body }, matched, controller.signal, progress));
+  } catch (error) {
+    if (controller.signal.aborted) report(search, "ended", "Not saved. You cancelled it.");
+    else report(search, "failed", `Not saved. ${messageOf(error)}`);
+  }
+}
 
 /** Offers to save a search's matches. With none, it withdraws the offer. */
-export function offerToSave(conditions?: Conditions & { sortby?: string }, matched = 0): void {
-  const [status, cancel] = [byId("saving"), byId("cancel-save")];
-  const buttons = [...byId("save").querySelectorAll<HTMLButtonElement>("button[value]")];
-  const setRunning = (controller?: AbortController) => {
-    running = controller;
-    cancel.hidden = !running;
-    for (const button of buttons) button.disabled = Boolean(running);
-  };
-  byId("save").hidden = matched === 0 && !running;
-  if (!running) status.textContent = "";
-  cancel.onclick = () => running?.abort();
-  for (const button of buttons) {
-    button.hidden = matched === 0;
-    button.onclick = async () => {
-      const controller = new AbortController();
-      const { signal } = controller;
-      setRunning(controller);
-      const failed = (error: unknown) => `Not saved. ${signal.aborted ? "You cancelled it." : messageOf(error)}`;
-      status.textContent = await save(button.value as Format, { ...conditions }, matched, signal).catch(failed);
-      setRunning();
-    };
-  }
+export function offerToSave(next?: Offer): void {
+  if (offer && latest?.state === "ended") latest = undefined; // it has been in sight
+  offer = next;
+  show();
 }

@@ -45,6 +45,8 @@ export class SearchView {
   private framed = "";
   /** The fields of the first page of the search that is shown or awaited. */
   private shown = "";
+  /** What the form held when it was last filled from the address. */
+  private filled = "";
   /** The conditions that the overview shows. */
   private counted = "";
   /** The time was chosen on the timeline, which leaves the map alone too. */
@@ -68,6 +70,7 @@ export class SearchView {
   show(fields: URLSearchParams, trail: Trail): void {
     this.drawing.take();
     this.fillForm(fields);
+    this.filled = `${this.typed()}`;
     unmarkFields();
     if (fields.size > 0) return void this.run(fields, trail, deadlineMs);
     this.clear();
@@ -157,12 +160,16 @@ export class SearchView {
 
   private submit(): void {
     if (this.control("place").value.trim()) this.control("bbox").value = this.control("polygon").value = "";
+    this.go(this.typed());
+  }
+
+  private typed(): URLSearchParams {
     const fields = new URLSearchParams();
     for (const [name, value] of new FormData(this.form)) {
       const text = String(value).trim();
       if (text || name === "q") fields.set(name, text); // an empty q tells a search of everything from none
     }
-    this.go(fields);
+    return fields;
   }
 
   private async run(fields: URLSearchParams, trail: Trail, deadline: number): Promise<void> {
@@ -201,7 +208,12 @@ export class SearchView {
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning: hint, retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features, new Marker(conditions.q, conditions.stem), about);
-      offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched);
+      offerToSave({
+        body: { ...conditions, sortby: wanted.sortby },
+        matched: page.numberMatched ?? 0,
+        search: this.shown,
+        edited: () => `${this.typed()}` !== this.filled,
+      });
       const outlined = [area ?? [], conditions.centroid_bbox ? boxShape(conditions.centroid_bbox) : []].flat();
       const style = { color: colour("sea"), weight: 2, fillOpacity: 0.07 };
       this.area.show(outlined.map((geometry) => ({ geometry, style })));
@@ -220,7 +232,9 @@ export class SearchView {
     } catch (error) {
       if (signal.aborted) return;
       this.clear();
-      showNotice("failed", "No answer", markField(error));
+      const onclick = () => this.go(new URLSearchParams(firstPageOf(fields)));
+      const wayOut = fields.has("token") && h("button", { type: "button", onclick }, "First page");
+      showNotice("failed", "No answer", markField(error), wayOut);
     }
   }
 

@@ -357,7 +357,7 @@ scenario("bad input is explained, and leaves no old answer", async (page) => {
     ["bbox=1,2,x,4", "not a list of degrees"],
     ["q=erosion&collections=a0000,a001", "No member is named “a001”"],
     ["q=erosion&exclude_collections=A0001", "Try a0001"],
-    ["q=oil&token=cut", "not from a next link"],
+    ["q=oil&token=cut", "place among the pages is damaged"],
   ]) {
     await page.goto("/map/#q=ledger");
     await shows(page, "#records", "no position");
@@ -772,6 +772,109 @@ scenario(
     await page.getByRole("button", { name: "Cancel" }).click();
     await shows(page, "#saving", "You cancelled it.");
   },
+);
+
+scenario("a save's status names its search under another, and a changed form is not saved", async (page) => {
+  await open(page, { q: "reef" });
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+  await page.route("**/search", async (route) => {
+    if (!route.request().postDataJSON().count) await shows(page, "#tally", "of 60");
+    await route.continue();
+  });
+  const file = saved(page, "CSV");
+  await shows(page, "#saving", /^Fetched/);
+  await page.evaluate(() => (location.hash = "q=erosion"));
+  await file;
+  await shows(page, "#saving", "Your earlier search for “reef”: Saved 2 records.");
+  await page.getByLabel("Words", { exact: true }).fill("pier");
+  await page.getByRole("button", { name: "CSV" }).click();
+  await shows(page, "#saving", /^Not saved. The form has changed/);
+});
+
+scenario("a save that fails behind the network view says so afterwards", async (page) => {
+  await open(page, { q: "reef" });
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+  await page.route("**/search", (route) => shows(page, "#health", "Members").then(() => route.abort()));
+  await page.getByRole("button", { name: "CSV" }).click();
+  await page.getByRole("link", { name: "Network" }).click();
+  await page.locator("#saving", { hasText: "Not saved" }).waitFor({ state: "attached" });
+  await page.unroute("**/search");
+  await page.getByRole("link", { name: "Search", exact: true }).click();
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+  await shows(page, "#saving", /^Not saved. This node does not answer/);
+});
+
+scenario("a request waits for a password prompt, but not for a frozen node", async (page) => {
+  await page.clock.install();
+  await open(page, { q: "reef" });
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+  await page.route("**/network", (route) => route.fulfill({ status: 401, json: {} }));
+  const [release, asked] = [await hold(page, "**/search"), page.waitForRequest("**/search")];
+  const file = saved(page, "CSV");
+  await asked;
+  await Promise.all([page.waitForResponse("**/network"), page.clock.fastForward(16_000)]);
+  release();
+  await file;
+
+  await page.route("**/network", (route) => route.abort());
+  await hold(page, "**/search");
+  await Promise.all([page.waitForRequest("**/search"), page.getByRole("button", { name: "CSV" }).click()]);
+  await page.clock.fastForward(16_000);
+  await shows(page, "#saving", "This node does not answer");
+});
+
+scenario(
+  "a sign-in that is given up leads back to the map",
+  async (page) => {
+    await open(page, { q: "reef" });
+    await page.getByRole("link", { name: "Sign in" }).click();
+    await page.getByRole("link", { name: "Back to the map" }).click();
+    await shows(page, "#verdict", "Search every archive");
+  },
+  { httpCredentials: { username: "", password: "a-wrong-answer-to-the-prompt" } },
+);
+
+scenario("a damaged place offers the first page, and a proxy's error is in plain words", async (page) => {
+  await open(page, { q: "erosion", from: "25", token: "damaged" });
+  await shows(page, "#verdict", "place among the pages is damaged");
+  await page.getByRole("button", { name: "First page" }).click();
+  await shows(page, "#tally", "1–25 of 60");
+  await page.route("**/search", (route) => route.fulfill({ status: 502, body: "<h1>Bad Gateway</h1>" }));
+  await page.locator("#next").click();
+  await shows(page, "#verdict", "This node does not answer");
+});
+
+scenario(
+  "a framed area lies clear of the buttons, and so does a popup in the far north",
+  async (page) => {
+    await page.route("**/search", async (route) => {
+      const json = await (await route.fetch()).json();
+      for (const item of json.features) item.geometry.coordinates = [0, 89];
+      await route.fulfill({ json });
+    });
+    await open(page, { q: "mooring", bbox: "-60,-89,60,89" });
+    await shows(page, "[aria-busy=false] #tally", "1–3 of 3");
+    const [[x, middle], tools] = [await onMap(page), await page.locator("#tools").boundingBox()];
+    assert(tools);
+    const clear = tools.y + tools.height;
+    const listed = page.locator(".pick", { hasText: "3 records" });
+    const pickFrom = async (/** @type {number} */ y) => {
+      for (; y < middle && !(await listed.count()); y += 4) await page.mouse.click(x, y);
+      await page.waitForFunction(
+        (y) => (document.querySelector(".pick")?.getBoundingClientRect().top ?? 0) >= y,
+        clear,
+      );
+      return y;
+    };
+    assert((await pickFrom(tools.y)) > clear);
+    await page.locator(".leaflet-popup-close-button").click();
+    await listed.waitFor({ state: "detached" });
+    while (!(await page.locator(".leaflet-control-zoom-out.leaflet-disabled").count()))
+      await page.locator("#map").press("-", { delay: 100 });
+    await page.waitForFunction(() => !document.querySelector(".leaflet-pan-anim, .leaflet-zoom-anim"));
+    await pickFrom(tools.y);
+  },
+  { viewport: { width: 1400, height: 760 } },
 );
 
 scenario("asking again counts again, on any page", async (page) => {
