@@ -49,5 +49,5 @@ Most are known only by reading.
 - A member that is admitted between a follower's cursor and its copy can hide a delete. A delete during a boat's purge can be erased.
 
 **Files and queries**
-- An end column that is all `ongoing`, an oddly named end, a repeated hour under `--epoch`, a list such as `"101,102"`, and a query's column named `properties` can be misread.
-- `{"collections": ["all "]}` finds nothing. `x;=1+1` is not guarded in CSV for spreadsheets that split at `;`.
+- An oddly named end beside a plain `date`, and a query's column named `properties`, can be misread. The question about `"101,102"` offers no way to keep it as a list.
+- `x;=1+1` is not guarded in CSV for spreadsheets that split at `;`.

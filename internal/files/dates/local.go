@@ -87,13 +87,17 @@ func (c Column) atLocal(d date, clock, text string) (record.Span, error) {
 		clock = strings.TrimSpace(strings.TrimSuffix(clock, name))
 	}
 	span, err := c.Reader.at(d, clock, text)
-	if err != nil || clock == "" || c.Zone == nil {
+	if err != nil || clock == "" || c.Zone == nil || (Stamp{Clock: clock}).HasZone() {
 		return span, err
 	}
-	moment, second := turnsOf(time.UnixMicro(int64(span.Start)).In(c.Zone))
+	return c.inTurn(span.Start)
+}
+
+// inTurn returns a moment that was read in local time, in the column's turn if clocks showed that time twice.
+func (c Column) inTurn(t record.Time) (record.Span, error) {
+	moment, second := turnsOf(time.UnixMicro(int64(t)).In(c.zone()))
 	switch {
-	case moment.Equal(second) || Stamp{Clock: clock}.HasZone():
-		return span, nil
+	case moment.Equal(second):
 	case c.Turn == UnknownTurn:
 		return record.Span{}, ErrRepeated
 	case c.Turn == SecondTurn:

@@ -95,6 +95,9 @@ func (c Column) readCount(epoch Epoch, text string, count float64, clock string)
 		return record.Span{}, c.Unzoned
 	}
 	t, err := epoch.moment(count, c.zone(), text)
+	if err == nil && clock == "" && epoch.local {
+		return c.inTurn(t)
+	}
 	if err != nil || clock == "" {
 		return record.Span{Start: t, End: t}, err
 	}

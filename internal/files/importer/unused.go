@@ -133,6 +133,9 @@ func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
 		}
 		return s.mostly(name, func(v string) bool { return isDate(v) || v == endless || isTime(v) && hasWord(name, "date "+yearNames) })
 	})
+	if open := t.unused(s, func(name string) bool { return holdsOpenEnds(s, name) }); len(ends) == 0 && len(open) > 0 {
+		return dates.Question(fmt.Sprintf("%.80q has only words such as %.40q. Write %s for a record that has not ended, or give --end %s", open[0], s.values(open[0])[0], endless, noColumn))
+	}
 	t.end, err = t.settle(ends, "end", "--end", func(name string) bool {
 		return isOneOf(key(name), endNames) || saysEnd(name) && saysOnly(name, endWords, t.start)
 	})
@@ -144,6 +147,12 @@ func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
 		t.endMonth, t.endDay = part(monthNames), part(dayNames)
 	}
 	return err
+}
+
+// holdsOpenEnds holds for a column that is named for the date of an end, and has only words that do not say that it is unknown.
+func holdsOpenEnds(s *sample, name string) bool {
+	return isOneOf(key(name), endNames) && strings.Contains(key(name), "date") && s.share(name, hasDigit) == 0 &&
+		s.share(name, func(v string) bool { return len(key(v)) > len("n/a") && !dates.Undated(v) && !isOneOf(key(v), "null none") }) > 0
 }
 
 // follows holds if a column's times are later than another's in some rows, and earlier in hardly any. Each is read after a prefix.

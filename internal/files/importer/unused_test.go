@@ -20,6 +20,9 @@ func TestNoColumnOfTheTimeIsPassedOver(t *testing.T) {
 		{"date,start time,end time,AM/PM\n2023-04-02,6:00,7:00,PM\n", Options{}, "2023-04-02T18:00..2023-04-02T19:00", ""},
 		{"start_date,end_date\n2015-03-01,2019-06-30\n2020-01-01,ongoing\n2021-01-01,ongoing\n", Options{}, "2015-03-01..2019-06-30", "ongoing|ongoing"},
 		{"start_date,end_date\n2015-03-01,infinity\n", Options{}, "2015-03-01..9999-12-31", ""},
+		{"start_date,end_date\n2015-03-01,ongoing\n", Options{}, "", "Write infinity"},
+		{"start_date,end_date\n2015-03-01,ongoing\n", Options{End: "none"}, "2015-03-01", ""},
+		{"start_date,end_date\n2015-03-01,unknown\n", Options{}, "2015-03-01", ""},
 		{"start_date,stop_date\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01..2019-06-30", ""},
 		{"start_date,recovered\n2015-03-01,2019-06-30\n", Options{}, "", `--end "recovered" if it is, or else --end none`},
 		{"start_date,recovered\n2015-03-01,2019-06-30\n", Options{End: "none"}, "2015-03-01", ""},
@@ -71,6 +74,7 @@ func TestTheRepeatedHourIsReadByTheOrderOfRows(t *testing.T) {
 		{table("00:30", "01:00", "01:30", "01:00", "01:30", "02:00"), newYork, "04:30|05:00|05:30|06:00|06:30|07:00", ""},
 		{table("03:00", "02:00", "01:00", "01:00", "00:00"), newYork, "08:00|07:00|06:00|05:00|04:00", ""},
 		{table("00:30", "01:30", "02:30"), newYork, "04:30|07:30", "twice"},
+		{"time\n45235.0208333\n45235.0625\n45235.0416667\n45235.0833333\n", Options{Zone: newYork.Zone, Epoch: "excel"}, "04:30|05:30|06:00|07:00", ""},
 		{table("01:30 EST"), newYork, "06:30", ""},
 		{"datetime,time\n2023-11-05T05:30:00Z,01:30\n2023-11-05T06:30:00Z,01:30\n", newYork, "05:30|06:30", ""},
 	})

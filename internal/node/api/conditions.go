@@ -73,8 +73,8 @@ func (p params) query() (*query.Query, error) {
 
 // archives reads which archives a search covers.
 func (p params) archives() (a query.Archives, err error) {
-	if !slices.Contains(p["collections"], everyArchive) {
-		a.Only = archiveNames(p["collections"])
+	if named := archiveNames(p["collections"]); !slices.Contains(named, everyArchive) {
+		a.Only = named
 	}
 	if a.Except = archiveNames(p["exclude_collections"]); slices.Contains(a.Except, everyArchive) {
 		return a, badRequest("exclude_collections: %q would leave nothing to search", everyArchive)

@@ -129,7 +129,7 @@ func archivesOfUnread(r *http.Request, body []byte) (archives query.Archives) {
 // addPath narrows a search to the archive that its path names, if any.
 func (p params) addPath(r *http.Request) error {
 	if archive := r.PathValue("archive"); archive != "" && archive != everyArchive {
-		if named := p["collections"]; named != nil && !slices.Contains(named, archive) && !slices.Contains(named, everyArchive) {
+		if named := archiveNames(p["collections"]); len(named) > 0 && !slices.Contains(named, archive) && !slices.Contains(named, everyArchive) {
 			return badRequest("collections leaves out %.80q, which the path names", archive)
 		}
 		p["collections"] = []string{archive}
