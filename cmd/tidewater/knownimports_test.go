@@ -18,8 +18,7 @@ func TestKnownLimitsOfImports(t *testing.T) {
 	}
 }
 
-// Only an export marks a datetime that was stored outside its span. This is expected to fail.
-func TestKnownPageThatDoesNotImportAgain(t *testing.T) {
+func TestAServedRecordWithADatetimeOutsideItsSpanImportsAgain(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	_, err := o.node.Bulk(t.Context(), o.archive, []byte(`{"type":"Feature","id":"a","geometry":null,"properties":`+
@@ -27,10 +26,10 @@ func TestKnownPageThatDoesNotImportAgain(t *testing.T) {
 	check(t, err)
 	served, err := o.node.Get(t.Context(), o.archive, "a")
 	check(t, err)
-	o.expect(exitFailure, "conflicts with", "import", "--print", o.file("page", string(served)))
+	o.expect(0, "1 unchanged", "import", o.file("page", string(served)))
 }
 
-// Each of these files gets the wrong exit code. They are expected to fail.
+// A page that names its successor in a rare way gets the wrong exit code. This is expected to fail.
 func TestKnownFilesThatAreMisread(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
@@ -38,5 +37,4 @@ func TestKnownFilesThatAreMisread(t *testing.T) {
 		return `{"type":"FeatureCollection",` + member + `,"features":[{"type":"Feature","id":"a","geometry":null,"properties":{"date":"2024"}}]}`
 	}
 	o.expect(0, "1 added", "import", o.file("page", collection(`"resume_from":"b"`)))
-	o.expect(exitPartial, "another page", "import", "--print", o.file("whole", collection(`"next":"spring"`)))
 }

@@ -162,7 +162,7 @@ func TestOnePageDoesNotPassForAWholeFile(t *testing.T) {
 	o.feed("s", `{"timestamp":"2024-01-01T00:00:00Z","data":[{"id":"b"}],"hasMore":true}`, false, exitPartial, "another page", 1, "--print", "--time", "timestamp")
 	o.feed("s", parts[2], false, 0, "1 unchanged", 1, "--append")
 	for _, members := range []string{
-		`"numberMatched":1,"next":null,"offset":0,"hasMore":false`, `"numberMatched":"unknown"`, `"properties":{"total":500,"next":"spring"}`,
+		`"numberMatched":1,"next":null,"offset":0,"hasMore":false`, `"numberMatched":"unknown"`, `"next":"spring"`, `"previous":"Autumn 2023","more":"See the report"`, `"properties":{"total":500,"next":"spring"}`,
 		`"metadata":{"limit":20000,"offset":1,"count":1}`, `"page":1,"startIndex":1`, `"links":[{"rel":"prev","href":null},{"rel":"next","href":null}]`,
 	} {
 		o.feed("s", page(members), false, 0, "1 unchanged", 1)

@@ -17,8 +17,8 @@ Any client with GDAL's `Accept` header gets the 6,000 bytes of padding.
 that few others send. The node remembers the machine and the name that did. GDAL 3.13.3 reads that before its first page, and gets the right rows. GDAL 3.6.2 reads it after, as does 3.13.3 when it is given the size of a page, so its first `id =` gets a 400
 that says what to write, even where the one record would have been right.
 
-**What remains.** QGIS has a client of its own, which sends the same three `Accept` headers and needs every id in its place. So GDAL under that name is left alone, and `id = 'a' OR id = 'b'` gives one row.
-A node also forgets the names when it restarts, and GDAL reads `/api` once for each opening.
+**Under QGIS's name** (K139). QGIS has a client of its own, which sends the same three `Accept` headers and needs every id in its place. So pages under that name are left alone, but a request for one record gets the 400.
+By its source, QGIS's client makes that request only to refresh a record that it has added, and ignores a failure. QGIS itself was not run. `api.TestGDALIsKnownUnderTheNameOfQGIS`.
 
 **What failed.** A `null` before the first record made GDAL refuse the page. Spelling its member `Id` worked with 3.6.2, and blanked the other ids with 3.13.3.
 Ending each collection's `items` link in `?f=json` made the faulty request fail under any name, since GDAL appends the id to that link. But it failed the right `id = 'a'` too, and pystac-client's `get_item`, which appends it as well.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/files/spreadsheet"
+	"tidewater/internal/model/record"
 )
 
 // maxColumns is what spreadsheets open.
@@ -37,7 +38,7 @@ func (r *Result) WriteCSV(w io.Writer) error {
 	}
 	anyOutside := false
 	err := r.each(func(feature string) error {
-		anyOutside = anyOutside || outsideSpan(feature).Exists()
+		anyOutside = anyOutside || record.OutsideSpan(feature).Exists()
 		for key := range gjson.Get(feature, "properties").ForEach {
 			if _, ok := places[key.Str]; !ok {
 				name := strings.Clone(key.Str)
@@ -60,7 +61,7 @@ func (r *Result) WriteCSV(w io.Writer) error {
 	err = r.each(func(feature string) error {
 		fillRow(cells, places, gjson.Parse(feature))
 		if anyOutside {
-			cells[len(cells)-1] = outsideSpan(feature).Str
+			cells[len(cells)-1] = record.OutsideSpan(feature).Str
 		}
 		return out.Write(cells)
 	})

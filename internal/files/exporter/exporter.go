@@ -144,8 +144,8 @@ func (r *Result) WriteNDJSON(w io.Writer) error {
 // unmistakable returns a Feature without the spelling that makes GDAL take a file for TopoJSON,
 // and with spreadsheet.StoredDatetime in its first link if it needs that.
 func unmistakable(feature string) string {
-	if datetime := outsideSpan(feature); datetime.Exists() {
-		if self := gjson.Get(feature, "links.0"); self.Get("rel").Str == "self" {
+	if datetime := record.OutsideSpan(feature); datetime.Exists() {
+		if self := gjson.Get(feature, "links.0"); self.Get("rel").Str == "self" && !self.Get(gjson.Escape(spreadsheet.StoredDatetime)).Exists() {
 			feature = fmt.Sprintf("%s{%q:%s,%s", feature[:self.Index], spreadsheet.StoredDatetime, datetime.Raw, feature[self.Index+1:])
 		}
 	}
@@ -153,20 +153,4 @@ func unmistakable(feature string) string {
 		return feature
 	}
 	return strings.ReplaceAll(feature, `"type":"Topology"`, `"type":"\u0054opology"`)
-}
-
-// outsideSpan returns a Feature's datetime if it lies outside the Feature's span, and otherwise nothing.
-func outsideSpan(feature string) gjson.Result {
-	if !strings.Contains(feature, "_datetime") && !strings.Contains(feature, `\u00`) { // a name may be escaped
-		return gjson.Result{}
-	}
-	properties := gjson.Get(feature, "properties")
-	timeOf := func(name string) (record.Time, error) { return record.ParseTime(properties.Get(name).Str) }
-	instant, errInstant := timeOf("datetime")
-	start, errStart := timeOf("start_datetime")
-	end, errEnd := timeOf("end_datetime")
-	if errors.Join(errInstant, errStart, errEnd) != nil || start <= instant && instant <= end {
-		return gjson.Result{}
-	}
-	return properties.Get("datetime")
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -28,6 +29,8 @@ const (
 	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink hydranext continuationtoken resumptiontoken " +
 		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults truncated istruncated partial incomplete incompleteresults"
 	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage"
+	// Of those, these are everyday words too, which say nothing of pages if their value is prose.
+	everydayNames = "next prev previous more"
 	// Each of these says where the page begins. Some servers count from 0, and others from 1.
 	startNames = "offset startindex page"
 	// Each of these is false on any page but the last.
@@ -65,6 +68,8 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 		case name == "properties" && k != "exceededtransferlimit":
 		case isOneOf(k, pageCountNames):
 			p.pages = max(p.pages, value.Int())
+		case isOneOf(k, everydayNames) && isSet && isWording(value.Str):
+			p.strange = member.Str
 		case isOneOf(k, nextNames):
 			p.next = p.next || isSet
 		case isOneOf(k, previousNames):
@@ -77,6 +82,13 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 			p.strange = member.Str
 		}
 	}
+}
+
+var proseStart = regexp.MustCompile(`^\pL\p{Ll}{2,}([ ,]|$)`)
+
+// isWording holds for words, and not for an address, a cursor or a way to say true.
+func isWording(text string) bool {
+	return proseStart.MatchString(text) && !isOneOf(strings.ToLower(text), "true yes") && !strings.Contains(strings.ToLower(text), "page")
 }
 
 // readLink takes one of a collection's links. Its relation may be a list, or a URI that ends in the name.

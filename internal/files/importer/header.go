@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"tidewater/internal/files/spreadsheet"
 )
 
 const (
@@ -120,8 +122,10 @@ func newTable(delimiter byte, header row, below []row, usual int) *table {
 	taken := map[string]bool{}
 	for i := range t.most {
 		name := ""
-		if i < len(t.header) {
-			name = strings.Join(strings.Fields(t.header[i]), " ")
+		if i < len(t.header) && isExportHeader(t.header) {
+			name = spreadsheet.Unguard(t.header[i])
+		} else if i < len(t.header) {
+			name = strings.Join(strings.Fields(spreadsheet.Unguard(t.header[i])), " ")
 		}
 		name = cmp.Or(name, fmt.Sprint("column_", i+1))
 		for taken[name] {

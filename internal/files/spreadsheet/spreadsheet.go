@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"tidewater/internal/model/record"
 )
 
 // FeatureColumns begin an exported table, and come from the Feature itself.
@@ -14,7 +16,7 @@ var FeatureColumns = []string{"id", "collection", "longitude", "latitude", "geom
 
 // StoredDatetime repeats, in an export, a datetime that lies outside its record's span. That tells it from one which
 // was edited in the file without its span. It is a table's last column, or a member of a Feature's link to itself.
-const StoredDatetime = "tidewater:stored_datetime"
+const StoredDatetime = record.StoredDatetime
 
 // PropertyPrefix goes before the name of a property that an exported table needs for something else.
 const PropertyPrefix = "properties."

@@ -27,6 +27,7 @@ const (
 	Keyword
 	Property // its values, as Labels says
 	Whole    // one bucket of all matches, for their stats
+	Names    // the names of its properties, each with their types, as NamesIn says
 )
 
 // Limits on groupings.
@@ -74,15 +75,15 @@ type Grouping struct {
 // room returns the most buckets that a table may have.
 func (g *Grouping) room() int { return max(g.Limit, g.Depth) }
 
-// ReadsProperties reports whether g has By or Of.
-func (g *Grouping) ReadsProperties() bool { return g.By != "" || g.Of != "" }
+// ReadsProperties reports whether g goes by properties, or has stats of one.
+func (g *Grouping) ReadsProperties() bool { return g.By != "" || g.Of != "" || g.Kind == Names }
 
 // IsTag reports whether keys are text, and a record may be in several buckets.
 func (k Kind) IsTag() bool { return k >= Instrument }
 
 // Most returns the greatest Limit.
 func (k Kind) Most() int {
-	if k.IsTag() {
+	if k.IsTag() && k != Names {
 		return MaxTags
 	}
 	return MaxBuckets
@@ -102,6 +103,9 @@ func (g *Grouping) Wants(key Key) bool {
 		_, found := slices.BinarySearchFunc(g.Keys, key, Key.Compare)
 		return found
 	}
+	if g.Kind == Names {
+		key.Text, _ = key.Property()
+	}
 	return len(key.Text) <= MaxTagBytes && utf8.ValidString(key.Text)
 }
 
@@ -110,6 +114,8 @@ func (g *Grouping) KeysOf(r *record.Record, yield func(Key)) {
 	switch {
 	case g.Kind == Whole:
 		yield(Key{})
+	case g.Kind == Names:
+		NamesIn(new(property.Reader), r.JSON, yield)
 	case g.Kind == Property:
 		g.Labels(new(property.Reader), r.JSON, yield)
 	case g.Kind.IsTag():

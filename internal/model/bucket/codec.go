@@ -67,7 +67,7 @@ func AppendParsed(list []Grouping, data []byte) ([]Grouping, error) {
 	for f.Next() {
 		switch f.Tag {
 		case tagKind:
-			if g.Kind = Kind(min(f.Uint(), uint64(Whole))); f.Uint() > uint64(Whole) {
+			if g.Kind = Kind(min(f.Uint(), uint64(Names))); f.Uint() > uint64(Names) {
 				f.Unknown()
 			}
 		case tagBy:

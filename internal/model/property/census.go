@@ -25,7 +25,7 @@ type Census struct {
 	// Listed are the first of the properties, by Entry.compare. Every census cuts the same order
 	// short, so none lists a property that one of its parts has left out.
 	Listed []Entry
-	More   bool // there are others after them
+	More   bool // there are others: after them, or with names that are too long
 }
 
 // Entry is one property of a Census.
@@ -83,6 +83,11 @@ func (e *Entry) widen(k Kind, low, high uint32) {
 	e.kinds, e.bins[k] = e.kinds|1<<k, [2]uint32{low, high}
 }
 
+// MayReach reports whether some number of the property may be as large in size as a positive one.
+func (e *Entry) MayReach(size string) bool {
+	return e.hasBins(Number) && (e.bins[Number][0] <= OfNumber("-"+size).bin() || e.bins[Number][1] >= OfNumber(size).bin())
+}
+
 func (e *Entry) addText(hash uint16) {
 	switch i, found := slices.BinarySearch(e.texts, hash); {
 	case found || e.manyTexts:
@@ -106,6 +111,7 @@ func CensusOf(records []*record.Record) Census {
 	visit := func(name string, v Value, t Type) {
 		switch n := len(c.Listed); {
 		case len(name) > maxListedName:
+			c.More = c.More || t&Member == 0 // which a schema needs to know
 			return
 		case at+1 < n && c.Listed[at+1].Name == name:
 			at++
@@ -143,7 +149,7 @@ func (c Census) cut() Census {
 // With returns the union of two censuses.
 func (c Census) With(o Census) Census {
 	if len(o.Listed) == 0 {
-		return c
+		return Census{c.Listed, c.More || o.More}
 	}
 	u := Census{make([]Entry, 0, max(len(c.Listed), len(o.Listed))), c.More || o.More}
 	a, b := c.Listed, o.Listed

@@ -29,7 +29,7 @@ const twoBytes = 0x80
 
 // Pack encodes c.
 func (c Census) Pack() Packed {
-	if len(c.Listed) == 0 {
+	if len(c.Listed) == 0 && !c.More {
 		return nil
 	}
 	p := Packed{Version | twoBytes, 0, 0}

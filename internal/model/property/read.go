@@ -50,6 +50,17 @@ func (r *Reader) Extras(rec *record.Record, visit Visitor) {
 	}
 }
 
+// Types returns the types of a stored body's properties, but for core ones and the members of objects.
+func (r *Reader) Types(body []byte) map[string]Type {
+	types := map[string]Type{}
+	r.read(body, "", nil, func(name string, _ Value, t Type) {
+		if t&Member == 0 && types[name]&t != t {
+			types[strings.Clone(name)] |= t
+		}
+	})
+	return types
+}
+
 func (r *Reader) read(body []byte, only string, m work.Meter, visit Visitor) {
 	const bytesPerUnit = 32
 	if r.name, r.only, r.meter, r.visit = r.name[:0], only, m, visit; !m.Stops(len(body) / bytesPerUnit) {
@@ -107,6 +118,9 @@ func (r *Reader) scalar(v *gjson.Result, with Type) {
 		t, typ := ParseTime(v.Str)
 		switch {
 		case typ != 0:
+			if strings.ContainsAny(v.Str, "tz") { // common clients read no time there
+				typ = String
+			}
 			r.emit(appendTime(b, t), typ|with)
 		case spellsNumber(v.Str):
 			r.emit(appendNumber(b, v.Str, v.Float()), String|with)

@@ -30,7 +30,7 @@ type flaw struct {
 // A finder returns flaws of a valid JSON object, in order and apart.
 type finder func(body []byte) []flaw
 
-var finders = [...]finder{memberFlaws, tokenFlaws} // mending a member may nest it deeper
+var finders = [...]finder{memberFlaws, tokenFlaws, smallLetterFlaws} // mending a member may nest it deeper
 
 // Mended returns a stored body as it is served: itself, unless it has flaws.
 func Mended(body []byte) []byte {
@@ -151,14 +151,17 @@ func mayHaveMemberFlaws(body []byte) bool {
 }
 
 // hasOddTime reports whether the text has the year 0000 or the second 60 anywhere.
-func hasOddTime(body []byte) bool {
+func hasOddTime(body []byte) bool { return hasTime(body, isOddTime[[]byte]) }
+
+// hasTime reports whether such holds for the rest of a text from some place where a time may start.
+func hasTime(body []byte, such func([]byte) bool) bool {
 	for i := 0; ; i++ {
 		// A time has hyphens, which are rare elsewhere. Its first follows the year.
 		next := bytes.IndexByte(body[i:], '-')
 		if i += next; next < 0 {
 			return false
 		}
-		if start := i - len("2006"); start >= 0 && isOddTime(body[start:]) {
+		if start := i - len("2006"); start >= 0 && such(body[start:]) {
 			return true
 		}
 	}
@@ -184,7 +187,7 @@ func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {
 // appendTimeFlaws finds the times that RFC 3339 allows and most libraries do not.
 func appendTimeFlaws(flaws []flaw, properties gjson.Result) []flaw {
 	for key, v := range properties.ForEach {
-		if key.Str != "datetime" && key.Str != "start_datetime" && key.Str != "end_datetime" {
+		if !isTimeName(key.Str) {
 			continue
 		}
 		if t, err := ParseTime(v.Str); err == nil && isOddTime(v.Str) {
@@ -193,4 +196,28 @@ func appendTimeFlaws(flaws []flaw, properties gjson.Result) []flaw {
 		}
 	}
 	return flaws
+}
+
+func isTimeName(name string) bool {
+	return name == "datetime" || name == "start_datetime" || name == "end_datetime"
+}
+
+// smallLetterFlaws finds the times with a small t or z, which GDAL reads as none. Capitals mean the same, so a new record may have these.
+func smallLetterFlaws(body []byte) (flaws []flaw) {
+	if !hasTime(body, hasSmallLetter) && !bytes.Contains(body, []byte(`\u00`)) {
+		return nil
+	}
+	for key, v := range gjson.GetBytes(body, "properties").ForEach {
+		if !isTimeName(key.Str) || !strings.ContainsAny(v.Str, "tz") {
+			continue
+		}
+		if _, err := ParseTime(v.Str); err == nil {
+			flaws = append(flaws, flaw{edit: replace(v, `"`+strings.ToUpper(v.Str)+`"`)})
+		}
+	}
+	return flaws
+}
+
+func hasSmallLetter(text []byte) bool {
+	return len(text) > afterSeconds && text[16] == ':' && (text[10] == 't' || bytes.HasPrefix(bytes.TrimLeft(text[afterSeconds:], ".,0123456789"), []byte("z")))
 }

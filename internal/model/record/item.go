@@ -13,8 +13,9 @@ const STACVersion = "1.1.0"
 // in JSON. A body from a peer must have passed ParseSent.
 func AppendItem(dst, body []byte, archive, id, baseURL string) []byte {
 	body = Mended(body)
-	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`",`,
-		`"links":[{"rel":"self","type":"application/geo+json","href":"`, baseURL, "/collections/", archive, "/items/", EscapeID(id),
+	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`","links":[{`)
+	dst = appendAll(appendStoredDatetime(dst, body),
+		`"rel":"self","type":"application/geo+json","href":"`, baseURL, "/collections/", archive, "/items/", EscapeID(id),
 		`"},{"rel":"parent","type":"application/json","href":"`, baseURL, "/collections/", archive,
 		`"},{"rel":"collection","type":"application/json","href":"`, baseURL, "/collections/", archive,
 		`"},{"rel":"root","type":"application/json","href":"`, baseURL, `/"}`)

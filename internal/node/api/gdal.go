@@ -31,6 +31,10 @@ func namesGDAL(r *http.Request) bool {
 	return r.UserAgent() == "" || strings.Contains(r.UserAgent(), "GDAL/")
 }
 
+// namesQGIS holds both for GDAL inside QGIS and for QGIS's own client. That one asks for a single record only to refresh
+// one that it has just added, and carries on if that fails.
+func namesQGIS(r *http.Request) bool { return strings.Contains(r.UserAgent(), "QGIS") }
+
 var equalNumbers = regexp.MustCompile(`^\["==",(-?\d+),(-?\d+)\]$`)
 
 // gdalConstants reads a filter in json-filter-expr. That language is offered because GDAL sends in it no condition on a column

@@ -38,7 +38,7 @@ func TestNoIDIsHiddenWhereGDALWouldMisreadIt(t *testing.T) {
 			t.Errorf("%s: only a page with a numeric property id has no padding", id)
 		}
 		f.call(400, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "GDAL/3.13.3")
-		f.call(200, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "QGIS")
+		f.call(200, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "Other/1.0")
 	}
 }
 
@@ -87,10 +87,10 @@ func TestGDALIsStillKnownAfterARestart(t *testing.T) {
 func TestGDALIsKnownUnderTheNameOfQGIS(t *testing.T) {
 	f := start(t)
 	f.call(200, bulk, feature(1))
-	if f.knowsGDAL("Mozilla/5.0 QGIS/34000", gdalAPIAccept) {
-		t.Fatal("this known bug no longer shows: check that QGIS's own client still gets its ids, and make this an ordinary test")
-	}
-	t.Log("fails as expected: GDAL inside QGIS cannot be told from QGIS's own client")
+	asQGIS := []string{"Accept", geoJSONType + ", " + jsonType, "User-Agent", "Mozilla/5.0 QGIS/34000"}
+	f.call(200, "GET /api", "", "Accept", gdalAPIAccept, "User-Agent", asQGIS[3])
+	f.want(f.call(200, "GET /collections/all/items", "", asQGIS...), "features.0.id", `"r1"`) // which its own client needs
+	f.call(400, "GET /collections/all/items/r1", "", asQGIS...)
 }
 
 func TestGDALIsOfferedNoLanguageInWhichItSendsAColumn(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -52,7 +51,7 @@ func aliasOf(r *http.Request) uint64 {
 
 // note takes a request for the OpenAPI document. QGIS has a client of its own that asks in the same way, and needs its ids in place.
 func (a *aliases) note(r *http.Request) {
-	if r.Header.Get("Accept") != gdalAPIAccept || strings.Contains(r.UserAgent(), "QGIS") || namesGDAL(r) {
+	if r.Header.Get("Accept") != gdalAPIAccept || namesQGIS(r) || namesGDAL(r) {
 		return
 	}
 	a.saving.Lock()

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *server) item(w http.ResponseWriter, r *http.Request) error {
-	if s.isGDAL(r) {
+	if s.isGDAL(r) || mayBeGDAL(r) && namesQGIS(r) {
 		return errGDALByID
 	}
 	received := port.ReceiptOf(r)

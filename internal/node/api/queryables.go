@@ -2,21 +2,32 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
+	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/transport/ask"
 )
 
 const (
 	schemaType    = "application/schema+json"
 	schemaDialect = "https://json-schema.org/draft/2019-09/schema"
 	queryablesRel = "http://www.opengis.net/def/rel/ogc/1.0/queryables"
-	// maxDescribed is the most properties that are described for the whole alliance. The commonest are chosen.
+	// maxDescribed is the most properties that the queryables list. The commonest are chosen.
 	maxDescribed = 1000
+	// leastRounded is the least whole number that GDAL rounds in a column of reals, of which it writes 15 digits.
+	leastRounded = "1e15"
 )
 
 type object = map[string]any
@@ -26,10 +37,18 @@ var coreTypes = map[string]property.Type{
 	"datetime": property.DateTime, "start_datetime": property.DateTime, "end_datetime": property.DateTime,
 	"title": property.String, "description": property.String,
 	"keywords": property.String | property.List, "instruments": property.String | property.List,
+	record.SourceProperty: property.String, record.TextProperty: property.String | property.List,
 }
 
-// propertyTypes returns what manifests say of the properties of the archive that a path names, or else of every archive.
-func (s *server) propertyTypes(r *http.Request) (map[string]property.Type, error) {
+// described is what is known of the properties of some archives, beside the core ones.
+type described struct {
+	types   map[string]property.Type
+	holders map[string]int
+	cut     []string // the archives whose manifests leave some out
+}
+
+// describe returns what manifests say of the properties of the archive that a path names, or else of every archive.
+func (s *server) describe(r *http.Request) (*described, error) {
 	archive := cmp.Or(r.PathValue("archive"), everyArchive)
 	if !s.isCollection(archive) {
 		return nil, s.unlisted(r, archive)
@@ -38,30 +57,73 @@ func (s *server) propertyTypes(r *http.Request) (map[string]property.Type, error
 	if err != nil {
 		return nil, err
 	}
-	types, holders := map[string]property.Type{}, map[string]int{}
+	d := &described{types: map[string]property.Type{}, holders: map[string]int{}}
 	for _, m := range members {
 		if archive != m.Archive && archive != everyArchive {
 			continue
 		}
-		for _, e := range censusOf(m).Listed {
-			types[e.Name] |= e.Types
-			holders[e.Name]++
+		census := censusOf(m)
+		for _, e := range census.Listed {
+			if e.Types&property.Long != 0 && e.MayReach(leastRounded) {
+				e.Types |= property.Huge
+			}
+			d.types[e.Name] |= e.Types
+			d.holders[e.Name]++
+		}
+		if census.More {
+			d.cut = append(d.cut, m.Archive)
 		}
 	}
-	names := slices.SortedFunc(maps.Keys(types), func(a, b string) int { return cmp.Or(holders[b]-holders[a], cmp.Compare(a, b)) })
+	return d, nil
+}
+
+// keepCommonest drops the properties beyond maxDescribed.
+func (d *described) keepCommonest() {
+	names := slices.SortedFunc(maps.Keys(d.types), func(a, b string) int { return cmp.Or(d.holders[b]-d.holders[a], cmp.Compare(a, b)) })
 	for _, name := range names[min(len(names), maxDescribed):] {
-		delete(types, name)
+		delete(d.types, name)
 	}
-	maps.Copy(types, coreTypes)
-	return types, nil
+}
+
+// askForTheRest adds the properties that manifests leave out, which their archives find by reading every record. It
+// reports whether it has them all.
+func (s *server) askForTheRest(r *http.Request, d *described) bool {
+	if d.cut == nil {
+		return true
+	}
+	req := planner.Request{
+		Query: query.All(), Archives: query.Archives{Only: slices.Sorted(slices.Values(d.cut))}, Aggregate: true,
+		Page:     query.Page{Count: true, Groupings: []bucket.Grouping{{Kind: bucket.Names, Limit: bucket.Names.Most()}}},
+		Deadline: ask.MaxDeadline, MaxFanout: -1, Memory: s.transit.Open(), HasToken: s.hasToken(r),
+	}
+	defer req.Memory.Release()
+	held, received := permit.NewLease(r, s.node, s.transit, s.log), port.ReceiptOf(r)
+	defer held.Close()
+	result := s.inTurn(r, received, &req, func() planner.Result {
+		held.Start(received, &req)
+		return held.Search(context.WithoutCancel(r.Context()), req)
+	})
+	for _, table := range result.Counts.Tables {
+		for _, b := range table.Buckets {
+			name, t := b.Key.Property()
+			if t&property.Long != 0 && d.holders[name] == 0 { // its size is not known
+				t |= property.Huge
+			}
+			d.types[name] |= t
+		}
+	}
+	return result.Coverage.Status == coverage.Complete && !bucket.AnyCut(result.Counts.Tables)
 }
 
 // queryables describes what a filter can test. It may test any other name too.
 func (s *server) queryables(w http.ResponseWriter, r *http.Request) error {
-	types, err := s.propertyTypes(r)
+	d, err := s.describe(r)
 	if err != nil {
 		return err
 	}
+	d.keepCommonest()
+	types := d.types
+	maps.Copy(types, coreTypes)
 	properties := object{
 		"id":         object{"type": "string"},
 		"collection": object{"type": "string", "title": "The record's archive"},
@@ -82,12 +144,13 @@ func (s *server) queryables(w http.ResponseWriter, r *http.Request) error {
 
 // recordSchema describes an archive's records. GDAL makes its columns of this, and otherwise guesses them from the first page.
 func (s *server) recordSchema(w http.ResponseWriter, r *http.Request) error {
-	types, err := s.propertyTypes(r)
+	d, err := s.describe(r)
 	if err != nil {
 		return err
 	}
-	properties := object{}
-	for name, t := range types {
+	whole, properties := s.askForTheRest(r, d), object{}
+	maps.Copy(d.types, coreTypes)
+	for name, t := range d.types {
 		switch { // GDAL's integers have 32 bits, and it keeps what has no type as text
 		case t&property.Member != 0:
 		case t&property.Huge != 0, t&property.List != 0 && t&^property.List != property.String:
@@ -98,7 +161,7 @@ func (s *server) recordSchema(w http.ResponseWriter, r *http.Request) error {
 			properties[name] = schemaOf(t)
 		}
 	}
-	return s.sendSchema(w, r, object{"title": "Records", "properties": object{
+	return s.sendSchema(w, r, object{"title": "Records", "x-complete": whole, "properties": object{
 		"type": object{"const": "Feature"}, "id": object{"type": "string"}, "properties": object{"type": "object", "properties": properties},
 	}})
 }

@@ -116,6 +116,8 @@ func (g *valueGrouper) findKeys() {
 	switch view, _ := g.parts[g.part].(*View); {
 	case grouping.Kind == bucket.Property:
 		g.eachBlock(g.run, grouping.By, g.labelBlock, g.labelBody)
+	case grouping.Kind == bucket.Names:
+		eachDoc(g.searcher, g.run, 1, func(doc uint32) { g.readBody(doc, g.nameBody) })
 	case grouping.Kind == bucket.Whole:
 		eachDoc(g.searcher, g.run, 1, func(doc uint32) { g.add(bucket.Key{}, doc) })
 	case view != nil:
@@ -155,6 +157,10 @@ func (g *valueGrouper) keyByRows(seg *reader) {
 
 func (g *valueGrouper) labelBody(doc uint32, body []byte) {
 	g.counter.Grouping.Labels(&g.values, body, func(key bucket.Key) { g.add(key, doc) })
+}
+
+func (g *valueGrouper) nameBody(doc uint32, body []byte) {
+	bucket.NamesIn(&g.values, body, func(key bucket.Key) { g.add(key, doc) })
 }
 
 // labelBlock agrees with Grouping.Labels.

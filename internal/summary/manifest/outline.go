@@ -50,7 +50,7 @@ func (o *outline) widen(s *summary.Outline) bool {
 }
 
 func (o *outline) addProperties(s *summary.Outline) (changed bool) {
-	if len(s.Properties.Listed) == 0 {
+	if len(s.Properties.Listed) == 0 && !s.Properties.More {
 		return false
 	}
 	before := o.properties
