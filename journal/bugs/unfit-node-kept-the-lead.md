@@ -12,4 +12,4 @@ The node takes the lead back once it has its reserve and 4 MiB more, or a minute
 
 **Cost.** The write that finds the disk full gets a 503, and the next waits about 2 s. A full node spends its reserve on following, and is then away: after 64 MiB of writes the witnesses are full too.
 
-**Test.** `register.TestAMachineThatCannotSyncHoldsUpNoWrite`, `TestAFullFirstMachineLeavesTheLeadToTheSecond` and `sim.TestANodeWithNoRoomLeavesTheLeadToItsMirror`.
+**Test.** `register.TestAMachineThatCannotSyncHoldsUpNoWrite`, `TestAFullFirstMachineLeavesTheLeadToTheSecond` and `recipes.TestTheMirrorTakesTheRecordsThatItsNodeCannotStore`.

@@ -47,6 +47,7 @@ func (m *Member) Route() Route {
 	if !m.paired() {
 		return Here
 	}
+	m.renewOffer()
 	if route := m.route(m.Leader != nil && m.Leader.TakesWrites()); route != There || !m.cfg.Sealed {
 		return route
 	}

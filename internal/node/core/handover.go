@@ -33,7 +33,7 @@ func (m *Member) offerLead(refusal error, bytes int64) error {
 	_, ofDisk := errors.AsType[*fs.PathError](refusal)
 	var next fitAgain
 	switch {
-	case m.Leader == nil || m.cfg.Sealed || !m.Leader.TakesWrites() || m.Leader.AdmitPaired(max(bytes, 1), 0) != nil:
+	case !m.mirrorCouldTake(bytes):
 		return refusal
 	case vfs.NoRoom(refusal):
 		next.room = m.cfg.Data.Room() + max(bytes, moreRoom)
@@ -52,6 +52,17 @@ func (m *Member) offerLead(refusal error, bytes int64) error {
 		m.cfg.Log.Warn("leaving the lead to the mirror, until this node's disk can take writes", "error", refusal)
 	}
 	return fmt.Errorf("%w; the archive's mirror is taking the lead", refusal)
+}
+
+func (m *Member) mirrorCouldTake(bytes int64) bool {
+	return m.Leader != nil && !m.cfg.Sealed && m.Leader.TakesWrites() && m.Leader.AdmitPaired(max(bytes, 1), 0) == nil
+}
+
+// renewOffer comes before a write is routed. Only a write makes the mirror take over, and none may have come during the last offer.
+func (m *Member) renewOffer() {
+	if m.unfit.Load() != nil && m.mirrorCouldTake(0) {
+		m.Register.Offer()
+	}
 }
 
 // reviewFitness lets a node that has offered the lead take it back.

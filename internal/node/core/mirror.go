@@ -77,7 +77,8 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
 		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Clock: cfg.Clock, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare, Shelves: cfg.Shelves,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated, Described: m.takeAbout, RanWith: m.nodeRanWith,
-		NextClock: func(from record.Time) record.Time { return m.serving.Load().nextClock(from) },
+		TakesWrites: func() bool { return !m.NoClients },
+		NextClock:   func(from record.Time) record.Time { return m.serving.Load().nextClock(from) },
 	})
 	m.recallAbout()
 	m.recallNodeRoster()
@@ -144,7 +145,7 @@ func (m *Mirror) Ready() error {
 	}
 	switch grant := s.inquirer.Grant(); {
 	case s.governed():
-		_, err := s.Register.Read(m.cfg.Clock())
+		_, err := s.read(m.cfg.Clock())
 		return err
 	case (grant.Outdated || m.leftBehind(s)) && !m.Follower.InStep():
 		return errors.New("the node's witnesses know of writes or a pledge that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")

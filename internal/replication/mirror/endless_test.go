@@ -63,3 +63,9 @@ func TestANodeLooksAgainAtAFolderThatSeemedDamaged(t *testing.T) {
 	r := NewRestorer(RestorerConfig{Data: data, Witnessed: true, Log: noLog})
 	damagedForAWhile(t, data, r.Tick, func() bool { return r.Problem() == nil })
 }
+
+func TestAMirrorLooksAgainAtAFolderThatSeemedDamaged(t *testing.T) {
+	data, h := vfs.NewMem(), new(plainHost)
+	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Log: noLog})
+	damagedForAWhile(t, data, h.Tick, func() bool { return h.Follower.store != nil })
+}

@@ -50,6 +50,8 @@ type FollowerConfig struct {
 	RanWith func(version uint64)
 	// Unseated, if set, reports that the stored roster does not admit this mirror, and that it has left its register.
 	Unseated func() bool
+	// TakesWrites, if set, reports whether the mirror serves the writes that its node forwards.
+	TakesWrites func() bool
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
 	Mend func() bool
 	// Reserve, if set, is what Data draws on when the disk is full. The node is then told how much room there is beside it.
@@ -74,8 +76,9 @@ type Follower struct {
 	problem                    atomic.Pointer[error]
 	confirmed                  atomic.Uint64
 
-	found *survey      // nil until the folder has been checked
-	store *store.Store // nil while the folder is blank, damaged or being replaced
+	found   *survey      // nil until the folder has been checked
+	store   *store.Store // nil while the folder is blank, damaged or being replaced
+	recheck recheck
 	// inherited is when the searches that were answered before the store was opened are over.
 	inherited time.Duration
 
@@ -136,7 +139,14 @@ func (f *Follower) Tick(now clock.Instant) time.Duration {
 		hangUp(f.conn, errors.New("the mirror lacks writes that only a copy of the node's files can bring"))
 		f.end()
 	}
-	return idle
+	if f.conn != nil {
+		return idle
+	}
+	due, after := f.recheck.due(now.Mono, f.found)
+	if due {
+		f.found = nil
+	}
+	return after
 }
 
 // Close releases the disk.
@@ -391,7 +401,7 @@ func (f *Follower) takeRoster(file []byte) error {
 func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 	f.found.Seq = f.store.Seq()
 	f.confirmed.Store(f.found.Seq)
-	reply := stored{Ships: len(ships), Seq: f.found.Seq}
+	reply := stored{Ships: len(ships), Seq: f.found.Seq, TakesWrites: f.cfg.TakesWrites != nil && f.cfg.TakesWrites()}
 	for _, s := range ships {
 		if s.Roster != nil {
 			if err := f.takeRoster(s.Roster); err != nil {

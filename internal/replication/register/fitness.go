@@ -13,7 +13,7 @@ import (
 
 const (
 	// An offer lasts for offerTime. If it is not taken, the next may begin offerEvery after it.
-	offerTime, offerEvery = 6 * time.Second, 30 * time.Second
+	offerTime, offerEvery = 6 * time.Second, 15 * time.Second
 )
 
 // fitness is what a machine knows of its disk.
