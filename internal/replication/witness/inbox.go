@@ -46,7 +46,8 @@ func (b *inbox) put(in received) {
 			continue
 		}
 		if alike++; in.kind <= echo && in.register == nil {
-			if !old.stamps[progress].outranks(in.stamps[progress]) && !old.corrects(&in.message) {
+			overtaken := in.asker == old.asker && in.sent < old.sent
+			if !overtaken && !old.stamps[progress].outranks(in.stamps[progress]) && !old.corrects(&in.message) {
 				*old = in
 			}
 			return
