@@ -15,8 +15,6 @@ The monotonic clock now adds the time that the kernel has spent suspended.
 
 **What failed.** Believing any one neighbour would let one wrong clock silence every member for six others. Measuring each owner's clock directly needs a link to each, which two members behind NAT never have.
 
-What remains has two runs that no node can tell apart. In one, a planner starts at noon, reaches one honest neighbour, and hears a beat from noon. In the other it starts at one o'clock with a clock that says noon, and its one neighbour replays that frame's items.
-It reads and hears the same, and in the first it must be able to rule out an owner that it cannot reach. One honest neighbour beside the liar is no better, since the first run may have one fast clock.
-Likewise a machine whose clocks were both stopped goes on as if no time had passed, until it hears from two neighbours.
+That left a liar among few neighbours, and the first moments after clocks had stood still. [A later fix](stopped-clocks-kept-beats-young.md) refuses there.
 
 **Test.** `gossip/dates_test.go` and `clock.TestTheMonotonicClockCountsASuspension`. No test suspends a real machine.

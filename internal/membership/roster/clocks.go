@@ -15,10 +15,6 @@ const OwnClock Clock = 0
 // Clocks returns, by NodeID, the clock of each member's node. Nodes share one if their addresses have the same host, and so do all
 // that have no address. If that leaves none but self's, the addresses tell nothing, and each node has its own.
 func (r *Roster) Clocks(self wire.MachineID) []Clock {
-	hostOf := func(addr string) string {
-		host, _, _ := net.SplitHostPort(addr)
-		return host
-	}
 	own, _ := r.Machine(self)
 	clocks, byHost := make([]Clock, r.Slots()), map[string]Clock{hostOf(own.Addr()): OwnClock}
 	for i := range r.Members {
@@ -34,4 +30,16 @@ func (r *Roster) Clocks(self wire.MachineID) []Clock {
 		}
 	}
 	return clocks
+}
+
+// Apart reports whether two machines' addresses have different hosts.
+func (r *Roster) Apart(a, b wire.MachineID) bool {
+	first, _ := r.Machine(a)
+	second, _ := r.Machine(b)
+	return hostOf(first.Addr()) != hostOf(second.Addr())
+}
+
+func hostOf(addr string) string {
+	host, _, _ := net.SplitHostPort(addr)
+	return host
 }

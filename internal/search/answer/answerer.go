@@ -133,6 +133,10 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 	if req.Op == ask.OpRecall {
 		return errors.New("ask: a recall, though this machine plans no search")
 	}
+	if req.Op == ask.OpDate {
+		a.turnAway(now.Mono, sender, req.Purpose(), ask.Reply{ID: req.ID, Status: ask.OK, Load: ask.Millis(a.Load()), Rate: a.rate.perSecond.Load()})
+		return nil
+	}
 	if req.Op == ask.OpCancel {
 		a.queue.Cancel(from, req.ID)
 		if j := a.away.take(askName{from, req.ID}); j != nil {
@@ -156,7 +160,7 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 }
 
 func (a *Answerer) turnAway(now time.Duration, to wire.ReturnAddress, purpose wire.Purpose, reply ask.Reply) {
-	reply.Report, reply.Roster, reply.Recalls = a.cfg.Admission.Report(now), a.cfg.Roster(), a.recalls()
+	reply.Report, reply.Roster, reply.Recalls, reply.Date = a.cfg.Admission.Report(now), a.cfg.Roster(), a.recalls(), a.cfg.Clock().Wall
 	a.cfg.Net.Reply(to, purpose, reply.Append(nil))
 }
 
@@ -186,7 +190,7 @@ func (a *Answerer) Serve() (more bool) {
 // serve replies to an ask, or reports that it is to be run again.
 func (a *Answerer) serve(j *job, start time.Duration, t *trip) (again bool) {
 	s := a.scratch.Get().(*scratch)
-	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start)}
+	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start), Date: a.cfg.Clock().Wall}
 	s.readAt, s.trip = 0, t
 	reply.Status, reply.Payload = a.answer(j, start, s)
 	again = reply.Status == ask.Busy && j.Yields()

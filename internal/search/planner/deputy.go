@@ -96,7 +96,7 @@ func (d *Deputy) reply(e *commission, status ask.Status, payload []byte) {
 		status, payload = ask.Failed, nil
 	}
 	cfg := &d.planner.cfg
-	reply := ask.Reply{ID: e.request.ID, Status: status, Payload: payload, Report: cfg.Admission.Report(cfg.Clock().Mono)}
+	reply := ask.Reply{ID: e.request.ID, Status: status, Payload: payload, Report: cfg.Admission.Report(cfg.Clock().Mono), Date: cfg.Clock().Wall}
 	cfg.Net.Reply(e.from, wire.ForPlan, reply.AppendFor(nil, &e.request))
 }
 

@@ -40,7 +40,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 	p := el.plan
 	p.disputed = el.state.Disputed(el.start)
 	p.ruledOut.explain(el.roster, el.Why)
-	if el.Explain && el.Page.Order == query.Relevance {
+	if el.Explain {
 		p.ruledOut.counted = map[wire.NodeID]*int{}
 	}
 	el.readArchives()

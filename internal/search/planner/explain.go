@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/ask"
 )
 
 // verdicts says why the members that are not eligible were ruled out.
@@ -138,17 +139,20 @@ func (t *target) describe(order query.Order) string {
 	return "it was not asked: " + string(t.reason)
 }
 
-// explain lists the search's requests, in the order in which they were sent.
+// explain lists the search's requests, in the order in which they were sent. Those for the date are there only if all were in vain.
 func (cs *calls) explain(now time.Duration) []coverage.Request {
 	millis := func(d time.Duration) float64 { return float64(d/(100*time.Microsecond)) / 10 }
-	requests := make([]coverage.Request, len(cs.list))
+	requests := make([]coverage.Request, 0, len(cs.list))
 	for i := range cs.list {
 		c := &cs.list[i]
+		if c.request.Op == ask.OpDate && cs.timekeeper.proved() {
+			continue
+		}
 		member, _ := cs.job.roster.ByID(c.to.Member())
-		requests[i] = coverage.Request{
+		requests = append(requests, coverage.Request{
 			Archive: member.Archive, Mirror: !c.to.IsFirst(), For: c.request.Purpose().String(), Relayed: c.path.Relayed, Replied: c.took > 0, Failure: c.why, Said: c.said,
 			SentMS: millis(c.sent - cs.job.start.Mono), WaitedMS: millis(cmp.Or(c.took, now-c.sent)), RoundTripMS: millis(c.path.RTT),
-		}
+		})
 	}
 	return requests
 }

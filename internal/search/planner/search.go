@@ -98,6 +98,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		*e = eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
 		s.job.prober.begin(&s.job, s.pruner, groups, p.cfg.Layers)
 		s.job.prober.own = e.run(groups.ids)
+		s.calls.timekeeper.begin(&s.calls, state)
 	})
 	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets))
 	s.screener = newScreener(&s.job, &s.plan)
@@ -115,7 +116,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 	s.planner.cfg.Admission.TurnWaited(now.Mono, now.Mono-s.due)
 	defer func() { s.due = max(now.Mono+wait, s.job.clock().Mono) }()
-	if s.overdue(now) || s.stage == nil {
+	if s.overdue(now) || s.stage == nil && s.calls.timekeeper.proved() {
 		return 0, true
 	}
 	if !s.plan.refused && s.job.outbid(now.Mono) {
@@ -131,9 +132,13 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 	}
 	for s.job.prober.hedge(now.Mono); s.stage != nil; s.stage = s.nextStage(now.Mono) {
 		if next, done := s.stage.step(now.Mono); !done {
-			next = min(next, s.job.prober.nextHedge())
+			dateAt, _ := s.calls.timekeeper.step(now.Mono, false)
+			next = min(next, s.job.prober.nextHedge(), dateAt)
 			return max(min(next, s.calls.nextExpiry, s.job.nextLook(now.Mono))-now.Mono, 0), false
 		}
+	}
+	if next, done := s.calls.timekeeper.step(now.Mono, true); !done {
+		return max(min(next, s.calls.nextExpiry)-now.Mono, 0), false
 	}
 	return 0, true
 }
@@ -220,6 +225,9 @@ func (s *Search) Finish(now clock.Instant) Result {
 	}
 	o.probes += s.plan.dropRuledOut() // coverage counts only the asks to the eligible
 	o.overloaded = o.overloaded || s.plan.refused
+	if !s.calls.timekeeper.proved() && !s.plan.refused {
+		s.eliminator.retract()
+	}
 	var result Result
 	if s.handover != nil && s.handover.result != nil {
 		result = s.handover.conclude(s.overdue(now))

@@ -18,13 +18,21 @@ import (
 // dateSlack is the error that is left uncorrected. Twice that fits between a lease and the 30 s that are promised.
 const dateSlack = 400 * time.Millisecond
 
+// floors are lower bounds of the time of day, as in a reading.
+type floors struct {
+	floor time.Duration // the least of the clocks that agree, or zero
+	// relayFloor is for a beat that has come through a relay. It is at least the second lowest clock, since the relay may lie about its own.
+	// It is zero until two have been read, and such a beat is then hearsay.
+	relayFloor time.Duration
+}
+
 // dates is what this node makes of other members' clocks.
 type dates struct {
 	readings          readings
 	members, machines says // the readings: all of them, and one for each other machine
-	// floor is the least of the clocks that agree, or zero. No entry of the view rests on a lower one than shownFloor.
-	floor, shownFloor time.Duration
-	ahead             time.Duration // how much earlier than its own clock this node dates its beats
+	floors
+	shown floors        // by which the view has its ages
+	ahead time.Duration // how much earlier than its own clock this node dates its beats
 
 	clocksMu  sync.Mutex // guards the rest
 	clocks    otherClocks
@@ -50,7 +58,7 @@ func (g *Gossip) renewClocks() {
 		newest = max(newest, r.at)
 	}
 	g.readings.list = slices.DeleteFunc(g.readings.list, func(r reading) bool { return newest-r.at > linger || !g.member(r.of) })
-	if g.weighClocks(); len(g.links) > 0 {
+	if g.weighClocks(); len(g.links) > 0 && (len(g.machines.least) == 0 || g.now.Mono >= g.readings.pingedAt+silence) {
 		g.pingForClocks()
 	}
 }
@@ -60,17 +68,25 @@ func (g *Gossip) weighClocks() {
 	g.machines.set(g.readings.list, g.readings.speaksForMachine)
 	g.noteClocks(&g.machines)
 	g.floor, _, _ = g.members.agreed()
-	if g.shownFloor = min(g.shownFloor, g.floor); g.floor < g.shownFloor+dateSlack {
-		return
+	if len(g.machines.least) > 0 { // members that share this machine's clock cannot keep it from falling behind all others
+		g.floor = max(g.floor, g.machines.least[0])
 	}
-	g.shownFloor = g.floor
-	g.cfg.View.Write(func(s *view.State) {
-		for _, m := range g.roster.Members {
-			if e := &s.Entries[m.ID]; e.Manifest != nil {
-				e.Vouched.Mono = min(e.Vouched.Mono, g.vouchedAt(m.ID, e.Vouched.Wall, e.Vouched.Mono).Mono)
-			}
+	if len(g.members.least) > 1 {
+		g.relayFloor = max(g.floor, g.members.least[1])
+	}
+	if (g.floor-g.shown.floor).Abs() >= dateSlack || (g.relayFloor-g.shown.relayFloor).Abs() >= dateSlack {
+		g.shown = g.floors
+		g.cfg.View.Write(g.showFloors)
+	}
+}
+
+func (g *Gossip) showFloors(s *view.State) {
+	s.SetFloor(g.shown.floor)
+	for _, m := range g.roster.Members {
+		if e := &s.Entries[m.ID]; e.Manifest != nil {
+			e.Vouched.Mono, e.Hearsay = g.vouchedAt(m.ID, e.Vouched.Wall, e.Vouched.Mono).Mono, g.hearsay(m.ID)
 		}
-	})
+	}
 }
 
 // vouchedAt returns what the view is to hold of a beat with this date, which the relays put at a time on our clock.
@@ -79,9 +95,17 @@ func (g *Gossip) vouchedAt(id wire.NodeID, date int64, relayed time.Duration) cl
 		return clock.Instant{Wall: date + g.ahead.Microseconds(), Mono: relayed}
 	}
 	if g.floor > 0 {
-		relayed = max(min(relayed, sinceEpoch(date)-g.floor), -maxTime)
+		relayed = min(relayed, sinceEpoch(date)-g.shown.floor)
 	}
-	return clock.Instant{Wall: date, Mono: relayed}
+	if g.relayFloor > 0 {
+		relayed = min(relayed, max(g.origins[id].firstHand, sinceEpoch(date)-g.shown.relayFloor))
+	}
+	return clock.Instant{Wall: date, Mono: max(relayed, -maxTime)}
+}
+
+// hearsay reports whether nothing but a relay's word and this machine's clock shows the age of a member's beat.
+func (g *Gossip) hearsay(id wire.NodeID) bool {
+	return g.shown.relayFloor == 0 && len(g.roster.Members) > 2 && g.origins[id].firstHand < g.origins[id].vouched
 }
 
 // maxDate bounds dates, so that adding a timestamp cannot overflow.

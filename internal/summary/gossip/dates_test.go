@@ -70,3 +70,42 @@ func TestAMachineWhoseClocksStoodStillLearnsThatItsBeatsAreOld(t *testing.T) {
 	planner.resume()
 	n.within(5*time.Second, "the owner's going stale", func() bool { e := planner.entry(owner.id); return !e.Fresh(planner.clock()) })
 }
+
+// Among three the liar is the victim's only neighbour. Among four an honest one has no majority.
+func TestALiarAmongFewNeighboursOfAWrongClockCannotMakeAnOldBeatYoung(t *testing.T) {
+	for size := 3; size <= 4; size++ {
+		n := settled(t, size, 1)
+		owner, liar, victim := n.nodes[0], n.nodes[1], n.nodes[2]
+		n.rewrite(liar, func(it *item) bool { it.age = 0; return true })
+		owner.dead = true
+		n.run(2 * manifest.Lease)
+		liar.skew, victim.skew = -2*manifest.Lease, -2*manifest.Lease
+		for _, honest := range n.nodes[3:] {
+			honest.paused = true
+			n.after(4*time.Second, honest.resume)
+		}
+		victim.start()
+		n.within(4*time.Second, "hearing", victim.Heard)
+		n.throughout(15*time.Second, "the owner is silent", func() bool { e := victim.entry(owner.id); return e.Manifest != nil && !e.Fresh(victim.clock()) })
+	}
+}
+
+// This is expected to fail, as the README says. The owner hears only the liar, and so dates its beats ahead.
+func TestKnownFastOwnerBehindALiar(t *testing.T) {
+	n := newNetwork(t, 4, 1)
+	owner, liar, victim := n.nodes[0], n.nodes[1], n.nodes[2]
+	owner.skew = time.Hour
+	n.rewrite(liar, func(it *item) bool { it.age = 0; return true })
+	owner.start()
+	liar.start()
+	n.run(10 * time.Second)
+	owner.dead = true
+	n.run(2 * manifest.Lease)
+	victim.start()
+	n.nodes[3].start()
+	n.run(10 * time.Second)
+	if e := victim.entry(owner.id); !e.Fresh(victim.clock()) {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+	}
+	t.Log("fails as expected: a member that stopped two leases ago is fresh")
+}

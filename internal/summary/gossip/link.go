@@ -97,7 +97,9 @@ func (g *Gossip) open(id wire.MachineID, limit int) *link {
 	session := g.cfg.Rand.Uint64() ^ uint64(g.now.Wall) | 1
 	l := &link{id: id, session: session, heardAt: g.now.Mono, roster: g.roster.Version()}
 	l.grow(len(g.origins))
-	g.links = append(g.links, l)
+	if g.links = append(g.links, l); len(g.links) == 1 { // so that its listing is not hearsay
+		g.pingForClocks()
+	}
 	return l
 }
 

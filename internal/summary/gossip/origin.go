@@ -44,6 +44,7 @@ type origin struct {
 	manifest    *manifest.Manifest // the newest that is whole, or nil
 	chain       manifest.Chain
 	vouched     time.Duration // the beat was released no earlier than this, on our clock
+	firstHand   time.Duration // the same, by what the origin's own machines have sent
 	parent      *link         // the neighbour that is asked to push
 	beat        manifest.Beat
 	tag         tag
@@ -107,10 +108,16 @@ func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
 // except the one that it came from and those known to hold it. from is nil for news from publish or Relay.
 func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Beat, vouched time.Duration, from *link) {
 	o := &g.origins[id]
-	vouched = max(vouched, -maxTime)
+	if vouched = max(vouched, -maxTime); o.manifest == nil {
+		o.firstHand = -maxTime
+	}
+	if from == nil || from.id.Member() == id {
+		o.firstHand = max(o.firstHand, vouched)
+	}
 	if o.manifest != nil {
 		vouched = max(vouched, o.vouched) // a later link, version or addendum was not released earlier
 	}
+	o.vouched = vouched
 	newVersion := m != o.manifest
 	if newVersion {
 		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest) {
@@ -125,7 +132,7 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 	} else {
 		g.renewed = append(g.renewed, id)
 	}
-	o.beat, o.vouched = beat, vouched
+	o.beat = beat
 
 	for _, l := range g.links {
 		subscribed := l.subscribed.has(id)
@@ -158,7 +165,7 @@ func (g *Gossip) showBeats() {
 	g.cfg.View.Write(func(s *view.State) {
 		for _, id := range g.renewed {
 			o := &g.origins[id]
-			s.Entries[id].Vouched = g.vouchedAt(id, o.beat.Wall(o.signed), o.vouched)
+			s.Entries[id].Vouched, s.Entries[id].Hearsay = g.vouchedAt(id, o.beat.Wall(o.signed), o.vouched), g.hearsay(id)
 		}
 	})
 	g.renewed = g.renewed[:0]
@@ -195,6 +202,7 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	g.cfg.View.Write(func(s *view.State) {
 		s.Set(m, vouched)
 		e := &s.Entries[m.Owner]
+		e.Hearsay = g.hearsay(m.Owner)
 		e.Synced = m.Owner == g.cfg.Self || !concerned || !m.HasLayers() || e.Synced && sameLayers
 	})
 	if concerned && !sameLayers && g.keeper.Changed(m.Owner) {

@@ -20,9 +20,10 @@ type reading struct {
 
 // readings has the last date that each member's node has sent, in a frame or a pong, for linger.
 type readings struct {
-	list    []reading
-	clockOf []roster.Clock // by NodeID
-	cursor  int            // where pingForClocks has got to
+	list     []reading
+	clockOf  []roster.Clock // by NodeID
+	pingedAt time.Duration
+	cursor   int // where pingForClocks has got to
 }
 
 func (rs *readings) put(r reading) {
@@ -86,7 +87,7 @@ func (g *Gossip) pingForClocks() {
 		}
 	}
 	for _, r := range rs.list {
-		if now-r.at < silence {
+		if r.at >= rs.pingedAt {
 			ping(r.of)
 		}
 	}
@@ -94,4 +95,5 @@ func (g *Gossip) pingForClocks() {
 		rs.cursor++
 		ping(wire.NodeID((int(g.cfg.Self) + rs.cursor) % len(rs.clockOf)))
 	}
+	rs.pingedAt = now
 }

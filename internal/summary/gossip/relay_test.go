@@ -165,7 +165,7 @@ func TestARelayCannotMakeAnOldBeatYoung(t *testing.T) {
 	n.run(manifest.Lease)
 	victim.start()
 	n.within(2*time.Second, "hearing", victim.Heard)
-	if e := victim.entry(owner.id); e.Manifest == nil || e.Fresh(victim.clock()) || victim.clock().Mono-e.Vouched.Mono > 3*time.Second {
+	if e := victim.entry(owner.id); e.Manifest == nil || e.Fresh(victim.clock()) || victim.clock().Mono-victim.origins[owner.id].vouched > 3*time.Second {
 		t.Errorf("the entry is %+v at %+v", e, victim.clock())
 	}
 }

@@ -20,7 +20,7 @@ func (s *State) noteNewcomers(next *roster.Roster) {
 	}
 	var beats []clock.Instant
 	for i := range s.Entries {
-		if e := &s.Entries[i]; old.Includes(e.RosterVersion) {
+		if e := &s.Entries[i]; !e.Hearsay && old.Includes(e.RosterVersion) {
 			beats = append(beats, e.Vouched)
 		}
 	}

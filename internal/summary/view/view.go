@@ -6,6 +6,7 @@ package view
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
@@ -33,6 +34,8 @@ type Entry struct {
 	Newest manifest.Version
 	// Synced says that this node holds every layer of Manifest that it means to keep.
 	Synced bool
+	// Hearsay says that Vouched rests on a relay's word, which too few clocks are known to check.
+	Hearsay bool
 	// Echoed is nil unless too few beats were fresh to confirm the roster, and the member was asked.
 	Echoed *Echo
 }
@@ -45,7 +48,7 @@ type Echo struct {
 
 // Fresh reports whether Manifest may be used to rule its owner out.
 func (e *Entry) Fresh(now clock.Instant) bool {
-	return e.Manifest != nil && now.Age(e.Vouched) < manifest.Lease
+	return e.Manifest != nil && !e.Hearsay && now.Age(e.Vouched) < manifest.Lease
 }
 
 // State is the view at one moment.
@@ -64,6 +67,7 @@ type State struct {
 	// AdmitsOnce says that the node has checked that no member can have run before the step that admits it.
 	AdmitsOnce bool
 
+	floor   time.Duration                 // see SetFloor
 	settled atomic.Pointer[roster.Roster] // the last that was found settled
 	firsts  *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
 }
@@ -89,6 +93,27 @@ func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 	e.Manifest, e.Vouched = m, vouched
 	e.Records, e.RosterVersion, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
 	e.Newest = max(e.Newest, m.Version)
+}
+
+// SetFloor notes what the time of day was at least, by other machines' clocks, when the monotonic one read zero. Echoes and EmptyAsOf age by it.
+func (s *State) SetFloor(floor time.Duration) {
+	s.floor = floor
+	aged := func(at clock.Instant) clock.Instant {
+		return clock.Instant{Wall: at.Wall, Mono: min(at.Mono, time.Duration(at.Wall)*time.Microsecond-floor)}
+	}
+	for id, at := range s.EmptyAsOf {
+		s.EmptyAsOf[id] = aged(at)
+	}
+	for i := range s.Entries {
+		if echo := s.Entries[i].Echoed; echo != nil {
+			echo.Asked = aged(echo.Asked)
+		}
+	}
+}
+
+// Date returns the time of day by which ages are judged, as in an Instant.
+func (s *State) Date(now clock.Instant) int64 {
+	return max(now.Wall, (s.floor + now.Mono).Microseconds())
 }
 
 // SetRoster makes room for the members of r and forgets all others.

@@ -58,3 +58,48 @@ func TestKnownLoneStartWithASlowClock(t *testing.T) {
 	}
 	t.Log("fails as expected: an embargo that has ended holds again")
 }
+
+// A hypervisor stops both of the planner's clocks, and a search comes before any news.
+func TestAPlannerWhoseClocksStoodStillRulesNobodyOutByOldBeats(t *testing.T) {
+	const stood = time.Minute
+	w := startedWorld(7, false)
+	planner, owner := w.Nodes[0], w.Nodes[1]
+	w.Advance(20 * time.Second)
+	w.Cut(w.Nodes[1:], w.Nodes[:1])
+	planner.Pause()
+	owner.Write(putWith("r", "colour", "red"))
+	w.Advance(stood)
+	planner.process.started, planner.Skew = planner.process.started+stood, -stood
+	w.Heal()
+	planner.Resume()
+	if s := findNests(planner, false); len(s.Hits) == 0 && !s.Coverage.RosterInDoubt {
+		t.Error(s)
+	}
+	w.Advance(20 * time.Second)
+	if s := findNests(planner, false); len(s.Hits) != 1 || s.Coverage.RosterInDoubt || w.Err() != nil {
+		t.Error(s, w.Err())
+	}
+}
+
+// This is expected to fail, as the README says. The mirror has written meanwhile, and the node still counts on its lease.
+func TestKnownLeaseOfAMachineWhoseClocksStoodStill(t *testing.T) {
+	w := NewMirrored(1, 7, func(i int) bool { return i == 0 })
+	for _, n := range w.Machines() {
+		n.Start()
+	}
+	w.AwaitReady(time.Minute)
+	w.Advance(20 * time.Second)
+	node, since := w.Nodes[0], w.now
+	w.Cut(w.Machines(), w.Nodes[:1])
+	node.Pause()
+	w.Advance(20 * time.Second)
+	node.Mirror.Write(putWith("r", "colour", "red"))
+	w.Advance(time.Minute)
+	node.process.started, node.Skew = node.process.started+w.now-since, since-w.now
+	w.Heal()
+	node.Resume()
+	if s := findNests(node, false); len(s.Hits) == 1 || s.lacks(node.Archive) {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+	}
+	t.Log("fails as expected:", w.Err())
+}

@@ -44,8 +44,10 @@ const (
 	OpRecall
 	// OpPlan goes from a node to its own mirror, which runs a whole search for it. The planner package has its payloads.
 	OpPlan
+	// OpDate wants nothing but the Date of its reply.
+	OpDate
 
-	lastOp = OpPlan
+	lastOp = OpDate
 )
 
 // Request is one ask.
@@ -107,6 +109,7 @@ const (
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
 	tagRate   = 30*wire.Field | wire.Number
+	tagDate   = 31*wire.Field | wire.Number // in milliseconds
 	tagRoster = 10*wire.Field | wire.Number | wire.Required
 )
 
@@ -117,7 +120,7 @@ func (r *Request) Purpose() wire.Purpose {
 		if isPiece(r.Payload) {
 			return wire.ForPiece
 		}
-	case OpProve:
+	case OpProve, OpDate:
 		return wire.ForProbe
 	case OpStats:
 		return wire.ForStats
@@ -249,6 +252,8 @@ type Reply struct {
 	Rate uint64
 	// Roster is the version of the node's roster.
 	Roster uint64
+	// Date is the sender's time of day in microseconds, cut to a millisecond. Release 0.4.0 gives none.
+	Date int64
 	// Recalls says that the machine needs no OpCancel to end a Linger, until it sends an OpRecall.
 	Recalls bool
 	// Plain is zero, or the length of a compressed payload once it is expanded.
@@ -264,6 +269,7 @@ func (r *Reply) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
 	dst = wire.AppendUint(appendReport(wire.AppendUint(dst, tagLoad, r.Load), r.Report), tagRoster, r.Roster)
 	dst = wire.AppendUint(wire.AppendFlag(dst, tagRecalls, r.Recalls), tagPlain, r.Plain)
+	dst = wire.AppendUint(dst, tagDate, max(r.Date, 0)/1000)
 	return appendPayload(wire.AppendUint(dst, tagRate, r.Rate), r.Payload)
 }
 
@@ -279,6 +285,8 @@ func ParseReply(body []byte) (r Reply, err error) {
 			r.Status = Status(small)
 		case tagRate:
 			r.Rate = f.Uint()
+		case tagDate:
+			r.Date = int64(min(f.Uint(), math.MaxInt64/1000)) * 1000
 		case tagRecalls:
 			r.Recalls = f.Flag()
 		case tagPlain:

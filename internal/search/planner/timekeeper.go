@@ -1,0 +1,136 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/ask"
+)
+
+const (
+	// promisedAge is the most by which an answer may lag behind the writes.
+	promisedAge = manifest.Lease + time.Second
+	// maxDateCalls is how many machines one search asks for the date, and of how many it chooses the nearest.
+	maxDateCalls = 8
+)
+
+// timekeeper proves that the beats on which a search rests are young. A hypervisor can stop all of a machine's clocks, so that takes
+// a date which another machine has given during the search. Any reply has one. If none comes, the timekeeper asks for the date alone.
+// It runs beside the stages. Its zero value has nothing to prove.
+type timekeeper struct {
+	calls *calls
+	// startedBy is the latest time of day, in microseconds, at which the search may have begun. It is zero once that is proved.
+	startedBy int64
+	// distant says that only a machine at another address counts, since one of those has a live beat.
+	distant bool
+	askAt   time.Duration
+	asked   []wire.MachineID
+	open    int
+}
+
+// begin follows the eliminator.
+func (k *timekeeper) begin(cs *calls, state *view.State) {
+	j := cs.job
+	if cs.plan.oldest == 0 || cs.plan.closed || len(j.roster.Members) == 1 {
+		return
+	}
+	*k = timekeeper{calls: cs, startedBy: state.Date(j.start) + (promisedAge - cs.plan.oldest).Microseconds(), askAt: j.start.Mono + j.Deadline/4}
+	for i := 0; i < len(state.Entries) && !k.distant; i++ {
+		e := &state.Entries[i]
+		k.distant = e.Fresh(j.start) && j.roster.Apart(cs.cfg.Self, e.Manifest.Owner.Machine(int(e.Manifest.Machine)))
+	}
+}
+
+func (k *timekeeper) proved() bool { return k.startedBy == 0 }
+
+func (k *timekeeper) counts(id wire.MachineID) bool {
+	self := k.calls.cfg.Self
+	return id != self && (!k.distant || k.calls.job.roster.Apart(self, id))
+}
+
+// hear takes the reply to any call. Release 0.4.0 gives no date, and passes, or no search would be complete during an upgrade.
+func (k *timekeeper) hear(c *call, reply *ask.Reply) {
+	if !k.proved() && reply.Date-(c.sent-k.calls.job.start.Mono).Microseconds() < k.startedBy && k.counts(c.to) {
+		k.startedBy = 0
+	}
+}
+
+// step is as for a stage. Last says that the search waits for nothing else.
+func (k *timekeeper) step(now time.Duration, last bool) (next time.Duration, done bool) {
+	if k.proved() {
+		return never, true
+	}
+	if !last && now < k.askAt {
+		return k.askAt, false
+	}
+	ends := newSchedule(now, k.calls.job).ends
+	if now >= ends {
+		return never, true
+	}
+	if k.open == 0 || now >= k.askAt {
+		k.askAt = never
+		for range min(len(k.asked)+1, maxDateCalls-len(k.asked)) {
+			if to, ok := k.choose(now); ok {
+				k.asked, k.open = append(k.asked, to), k.open+1
+				c := k.calls.call(now, to, 0, false, ask.Request{Op: ask.OpDate})
+				k.askAt = min(k.askAt, now+c.path.RTT+reviveWait+2*k.calls.job.lag)
+			}
+		}
+	}
+	return min(k.askAt, ends), k.open == 0
+}
+
+// choose returns a near machine that seems to run, or else any. Each search starts at another member.
+func (k *timekeeper) choose(now time.Duration) (best wire.MachineID, ok bool) {
+	members, least, running := k.calls.job.roster.Members, never, 0
+	for i := 0; i < len(members) && running < maxDateCalls; i++ {
+		for _, m := range members[(k.calls.serial+uint64(i))%uint64(len(members))].Machines {
+			if slices.Contains(k.asked, m.ID) || !k.counts(m.ID) {
+				continue
+			}
+			r := k.calls.routeTo(m.ID)
+			wait := r.delay(now)
+			switch {
+			case r.doubtful(now):
+				wait += ask.MaxDeadline * time.Duration(2+one(r.State == wire.Down))
+			case r.State != wire.Up:
+				wait += ask.MaxDeadline
+			default:
+				running++
+			}
+			if wait < least {
+				best, least = m.ID, wait
+			}
+		}
+	}
+	return best, least != never
+}
+
+func (k *timekeeper) onReply(int, *ask.Reply) error  { k.open--; return nil }
+func (k *timekeeper) onFailure(int, coverage.Reason) { k.open-- }
+func (k *timekeeper) wants(int) bool                 { return !k.proved() }
+
+// retract takes back all that a search has concluded from beats, since their age was not proved.
+func (el *eliminator) retract() {
+	p := el.plan
+	judgedLive := func(id wire.NodeID) bool { return id.FirstMachine() == el.cfg.Self }
+	p.disputed = true
+	eligible := p.targets
+	for i := range eligible {
+		if t := &eligible[i]; t.outranked && !judgedLive(t.id) {
+			t.outranked, t.silent, t.vouched, t.reason = false, true, false, coverage.Unreachable
+		}
+	}
+	for _, m := range el.roster.Members {
+		if _, found := findTarget(eligible, m.ID); !found && !judgedLive(m.ID) && (el.searched == nil || el.searched[m.ID]) {
+			p.ruledOut.revoke(m.ID)
+			p.targets = append(p.targets, target{id: m.ID, archive: m.Archive, silent: true, fate: fate{reason: coverage.Unreachable}})
+		}
+	}
+	slices.SortFunc(p.targets, func(a, b target) int { return cmp.Compare(a.id, b.id) })
+}
