@@ -148,7 +148,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, NextClock: m.nextClock, Forwarded: cfg.Forwarded,
+		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, NextClock: m.nextClock, SoleClock: m.soleClock, Forwarded: cfg.Forwarded,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)

@@ -35,6 +35,8 @@ func (m *Mirror) today() gossip.Today {
 
 func (r *replica) latestToday() record.Time { return r.today().Latest }
 
+func (r *replica) soleClock() bool { return r.today().Steady != 0 }
+
 // nextClock is as in a store.Config.
 func (r *replica) nextClock(from record.Time) record.Time {
 	today := r.today()

@@ -136,7 +136,8 @@ func (r *replica) newWrite(ops []store.Op, lined time.Duration, wake func()) *Wr
 // noteRestricted has the write of a hidden record wait as its delete would, whatever it replaces. An earlier attempt may have
 // hidden it already, while searches still hold the record that was there before.
 func (w *Write) noteRestricted(r *record.Record) {
-	if w.restricts = true; r != nil && property.AccessOf(r).At(record.Time(w.at.cfg.Clock().Wall)) != property.Public {
+	earliest := min(record.Time(w.at.cfg.Clock().Wall), w.at.Store.Clock()) // that the archive's clock can be at this write
+	if w.restricts = true; r != nil && property.AccessOf(r).At(earliest) != property.Public {
 		w.deleted = append(w.deleted, r.ID)
 	}
 }

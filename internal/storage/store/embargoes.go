@@ -18,3 +18,12 @@ func (s *Store) EmbargoEnded(after, through record.Time) bool {
 	}
 	return len(snap.shelves.Lapsed(snap.Shelved(), after+1)) > 0
 }
+
+// leavingClock returns the time by which a record must be public to go to a shelf, where nothing can hide it again.
+// One machine's clock may be taken back, so by that no embargo has ended.
+func (s *Store) leavingClock(snap *Snapshot) record.Time {
+	if s.cfg.SoleClock != nil && s.cfg.SoleClock() {
+		return min(snap.clock, 1)
+	}
+	return snap.clock
+}

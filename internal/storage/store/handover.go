@@ -95,6 +95,7 @@ type Leaving struct {
 // more than about most leave. The caller releases the result.
 func (s *Store) Leaving(fence uint64, keep, most int64) (*Leaving, error) {
 	l := &Leaving{snap: s.Snapshot(), fence: fence, MostDocs: index.MaxDocs}
+	l.Clock = s.leavingClock(l.snap)
 	if err := l.choose(keep, most); err != nil {
 		l.Release()
 		return nil, err
@@ -110,13 +111,15 @@ func (l *Leaving) choose(keep, most int64) (err error) {
 	if snap.Shelved().Fence != l.fence || snap.flushed < l.fence || snap.lineup.unpurged > 0 {
 		return ErrMovedOn
 	}
-	public := snap.For(property.Public)
-	if l.Clock = snap.clock; public.err != nil {
-		return public.err
+	if snap.err != nil {
+		return snap.err
 	}
 	var parts []index.Part
 	var records int64
-	for i, part := range public.parts {
+	for i, part := range snap.parts {
+		if part, err = part.For(property.Public, l.Clock); err != nil {
+			return err
+		}
 		if part.Written = snap.written(i).Written; snap.fenced(i) {
 			parts, records = append(parts, part), records+int64(live(part))
 		}

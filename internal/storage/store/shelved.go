@@ -40,7 +40,14 @@ func (s *Store) OwnRecords() int64 { return s.current.Load().ownRecords() }
 func (s *Store) MayLeave() int64 {
 	snap := s.Snapshot()
 	defer snap.Release()
-	return liveIn(snap.For(property.Public).parts)
+	var records int64
+	clock := s.leavingClock(snap)
+	for _, part := range snap.parts {
+		if part, err := part.For(property.Public, clock); err == nil {
+			records += int64(live(part))
+		}
+	}
+	return records
 }
 
 // ShelvingOp returns an EntryOp for one step, whose change decide makes. Its snapshot may lack pending writes if the step LeavesRecords.

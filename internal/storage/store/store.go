@@ -55,6 +55,8 @@ type Config struct {
 	Clock clock.Clock
 	// NextClock, if not nil, returns what an entry makes of the archive's clock. Otherwise it sets that by Clock.
 	NextClock func(from record.Time) record.Time
+	// SoleClock, if not nil, reports whether no other machine has confirmed the time.
+	SoleClock func() bool
 	// Shelves reaches the shelves. If it is nil, whatever needs a shelved record fails.
 	Shelves shelf.Host
 	// Forwarded, which may be nil, returns the sequence up to which other archives have been sent this one's changes.
