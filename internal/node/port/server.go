@@ -28,6 +28,7 @@ func NewServer(handler http.Handler, transit *memory.Budget, log *slog.Logger) *
 		ErrorLog:          stdlog.New(connectionLog{logs.Bounded(log)}, "", 0),
 	}
 	chargeHeads(srv, transit)
+	closeIdlest(srv, mostConnections())
 	return srv
 }
 
