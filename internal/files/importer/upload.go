@@ -14,9 +14,6 @@ import (
 	"tidewater/internal/model/sources"
 )
 
-// attemptTimeout gives a batch time to cross a slow link.
-const attemptTimeout = 5 * time.Minute
-
 // deleteBatch is how many records one request deletes. It is large, since each request may wait for the
 // searches that hold its records, and it keeps the longest ids within a request's limit.
 const deleteBatch = 100_000
@@ -131,9 +128,7 @@ func (u *Uploader) Delete(ctx context.Context, records []sources.Version) (sum s
 func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(context.Context) error) error {
 	var giveUp time.Time
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
-		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		err := request(attempt)
-		cancel()
+		err := request(ctx)
 		if err == nil || !client.MayPass(err, evenUnanswered) || maxBytes(err) > 0 || errors.Is(err, errCannotKeep) || ctx.Err() != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ type conn struct {
 	out      *delivery.Writer
 	listener *Listener
 	head     head
+	limit    writeLimit
 	relays   atomic.Pointer[bool] // see Relayed
 }
 
@@ -29,8 +30,10 @@ type connKey struct{}
 // withConn lets the requests of a connection find it.
 func withConn(ctx context.Context, served net.Conn) context.Context {
 	plain := beneathTLS(served)
-	if c, ok := plain.(*conn); ok && plain != served {
-		c.CarriesTLS()
+	if c, ok := plain.(*conn); ok {
+		if c.limit.patience = ctx.Value(http.ServerContextKey).(*http.Server).WriteTimeout; plain != served {
+			c.CarriesTLS()
+		}
 	}
 	return context.WithValue(ctx, connKey{}, plain)
 }
@@ -60,9 +63,4 @@ func beneathTLS(served net.Conn) net.Conn {
 func (c *conn) Close() error {
 	c.Forget()
 	return c.out.Close()
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	c.Replying()
-	return c.out.Write(p)
 }
