@@ -29,6 +29,7 @@ func CheckFormats(home, data vfs.FS) error {
 func CheckDataFormats(data vfs.FS) error {
 	err := errors.Join(
 		witness.CheckDataFormats(data),
+		witness.CheckSpareFormat(data),
 		vfs.CheckFormat(data, HistoryFile, HistoryFormat),
 		vfs.CheckFormat(data, SwapFile, SwapFormat),
 		store.CheckFormats(vfs.Sub(data, StoreDir)),

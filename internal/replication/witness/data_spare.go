@@ -33,3 +33,6 @@ func (w *Witness) openState() (err error) {
 	w.state, err = loadState(data)
 	return err
 }
+
+// CheckSpareFormat is CheckDataFormats for the spare.
+func CheckSpareFormat(data vfs.FS) error { return vfs.CheckFormat(data, spareFile, stateFormat) }
