@@ -1,6 +1,6 @@
 # A write could add a record behind a listing
 
-**Found by** the independent tester of the seams of the core (seams-2, seams-3).
+**Found by** the independent tester of the seams of the core (seams-2, 3 and 8).
 
 **How it showed.** A write that had been given up at a paused mirror added its record after `delete --id` or `--sync` had succeeded. An import that was being stored while its source was hidden stayed public.
 

@@ -143,6 +143,18 @@ func (w *outlineWriter) finish() ([]byte, error) {
 // narrows, so it would tell of those docs for good, though their ids may be hidden later. Tests replace it.
 var censusServes = func(_, dropped int) bool { return dropped == 0 }
 
+// isSplit reports whether an input's docs go to several pieces. Its census would tell each of the others' docs.
+func (in *input) isSplit() bool {
+	all := share{0, Dropped}
+	piece := in.moved.within(all, in.first) / MaxDocs
+	for doc := range uint32(len(in.moved)) {
+		if to := in.moved.within(all, doc); to != Dropped && to/MaxDocs != piece {
+			return true
+		}
+	}
+	return false
+}
+
 // reuseOutline reads what spares a merge the records of an input: which docs are restricted, and the census of the
 // public ones.
 func (in *input) reuseOutline(deleted int) error {
@@ -152,7 +164,7 @@ func (in *input) reuseOutline(deleted int) error {
 		return nil
 	case !in.has(columnsName, columnsVersion): // its census is of the same reading of values
 		return nil
-	case !in.has(outlineSection, outlineVersion) || !in.has(audienceSection, audienceVersion) || !censusServes(in.Len(), deleted):
+	case !in.has(outlineSection, outlineVersion) || !in.has(audienceSection, audienceVersion) || !censusServes(in.Len(), deleted) || in.isSplit():
 		return nil
 	}
 	outlines, err := in.readOutlines()
