@@ -152,7 +152,9 @@ func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
 // holdsOpenEnds holds for a column that is named for the date of an end, and has only words that do not say that it is unknown.
 func holdsOpenEnds(s *sample, name string) bool {
 	return isOneOf(key(name), endNames) && strings.Contains(key(name), "date") && s.share(name, hasDigit) == 0 &&
-		s.share(name, func(v string) bool { return len(key(v)) > len("n/a") && !dates.Undated(v) && !isOneOf(key(v), "null none") }) > 0
+		s.share(name, func(v string) bool {
+			return len(key(v)) > len("n/a") && !dates.Undated(v) && !isOneOf(key(v), "null none")
+		}) > 0
 }
 
 // follows holds if a column's times are later than another's in some rows, and earlier in hardly any. Each is read after a prefix.
