@@ -18,6 +18,10 @@ func TestALeaderKeepsWithinTheRoomOfAQuorumOfItsWitnesses(t *testing.T) {
 			a.HearWitness(v.key, reply, true)
 		}
 		w.must("a refusal only by a quorum, and room for less", errors.Is(a.Admit(1<<20), want) && a.Admit(1<<10) == nil)
+		for _, p := range a.witnesses {
+			p.room = 1
+		}
+		w.must("deletes, once other archives have taken the room", errors.Is(a.Admit(1), ErrFull) && a.Admit(0) == nil)
 	}
 }
 

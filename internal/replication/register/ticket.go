@@ -35,6 +35,8 @@ func (m *Machine) admit(now clock.Instant, bytes int) error {
 	room := m.limit() - m.reign.sent.bytes
 	if bytes > 0 {
 		room -= deleteRoom + bytes
+	} else { // other archives may have taken the deleteRoom meanwhile
+		room = min(room+Overrun*3/4, Limit-m.reign.sent.bytes)
 	}
 	switch {
 	case m.state == Behind:

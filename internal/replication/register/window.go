@@ -5,6 +5,8 @@ import "slices"
 const (
 	// Limit is the most bytes of entries that a witness holds for one archive. The last deleteRoom are for deletes.
 	Limit, deleteRoom = 64 << 20, 1 << 20
+	// Overrun is how much a witness takes beyond its Room, for the writes that were on their way, and for deletes.
+	Overrun = 16 << 20
 	// batchSize is about the most bytes of entries in one message.
 	batchSize = 1 << 20
 	// entryOverhead is what an entry counts for beyond its bytes.

@@ -15,8 +15,6 @@ const (
 	backlogShare = 6
 	// leastShare is the part of the budget that an archive may always have, so that one whose machines both run is never held up.
 	leastShare = 16
-	// onTheirWay allows for the writes that a leader took before it had the last Report.
-	onTheirWay = 8 << 20
 )
 
 // memoryFor returns how many bytes of entries a ward may hold.
@@ -28,5 +26,5 @@ func (w *Witness) memoryFor(r *register.Ward) int {
 // hasMemoryFor reports whether a ward may take a message's entries. If not, the witness is as good as away for that archive.
 func (w *Witness) hasMemoryFor(r *register.Ward, m *register.Message) bool {
 	more := r.Growth(m)
-	return more <= 0 || r.Bytes()+more <= w.memoryFor(r)+onTheirWay
+	return more <= 0 || r.Bytes()+more <= w.memoryFor(r)+register.Overrun
 }

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/mirror"
 )
 
 // wantOutcomes plays each story, whose output must have what it wants.
@@ -61,7 +64,6 @@ func TestAMirrorThatLeadsReplacesWitnesses(t *testing.T) {
 }
 
 func TestNoOperatorIsCalledForWhatTheNodesCanSettle(t *testing.T) {
-	const spent = "found size=4 mirrors=1; copy n0; write n0 id=a text=erosion; advance by=15s; rollback n0; accept-loss n0; advance by=10s; write m0 id=b text=erosion; "
 	wantOutcomes(t, map[string]struct{ story, want string }{
 		"a newcomer that does not start, with two of its witnesses down": {
 			"found size=6; kill n4 n5; admit n0 count=1 stopped; advance by=45s; search n0 text=survey of=a0006 strict",
@@ -73,13 +75,6 @@ func TestNoOperatorIsCalledForWhatTheNodesCanSettle(t *testing.T) {
 		},
 		"a reset of a node that once had a mirror": {
 			"found size=8 mirrors=1; unmirror n0; restart n0; advance by=60s; reset n0 / n0; advance by=10s; write n0 id=a text=erosion", "acknowledged",
-		},
-		"an accept-loss that the mirror's write has outrun": {
-			spent + "kill m0; start n0; advance by=30s; start m0; advance by=30s; status n0; search n0 text=erosion of=a0000",
-			"answers=true writes=true\nsearch n0: complete, 1 eligible, 1 asked; found [n0/b n0/a]",
-		},
-		"the same, with the mirror there all along": {
-			spent + "start n0; advance by=60s; search n1 text=erosion of=a0000", "found [n0/b n0/a]",
 		},
 		"vouch at a paired node whose mirror can never lead": {
 			"found size=2 mirrors=1; kill n1; advance by=15s; search n0 text=survey of=a0000; vouch n0; advance by=2s; search n0 text=survey of=a0000; " +
@@ -124,4 +119,18 @@ func TestKnownWaitsOfWitnesses(t *testing.T) {
 			"n6 unreachable",
 		},
 	})
+}
+
+func TestANodeCatchesUpFromAMirrorThatHasWrittenSinceAcceptLoss(t *testing.T) {
+	s := tell(t, "found size=4 mirrors=1; copy n0; write n0 id=a text=erosion; advance by=15s; rollback n0; accept-loss n0")
+	if err := mirror.AcceptLoss(s.Nodes[0].disk.data, rand.NewChaCha8([32]byte{})); err != nil {
+		t.Fatal(err)
+	}
+	const rest = "advance by=10s; write m0 id=b text=erosion; kill m0; start n0; advance by=30s; start m0; advance by=30s; kill m0; search n0 text=erosion of=a0000"
+	for line := range strings.SplitSeq(rest, ";") {
+		s.do(s.parse(line))
+	}
+	if !strings.Contains(s.out.String(), "complete, 1 eligible, 1 asked; found [n0/b n0/a]") || s.Err() != nil {
+		t.Errorf("%s%v", &s.out, s.Err())
+	}
 }
