@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/planner"
@@ -107,6 +108,7 @@ func (w *Write) store() time.Duration {
 var passing = []error{
 	witness.ErrPending, witness.ErrCutOff, store.ErrNoHold, store.ErrWait,
 	register.ErrNotLeading, register.ErrFollowing, register.ErrUnpaired, register.ErrCutOff, register.ErrLagging,
+	mirror.ErrUnchecked, mirror.ErrCopying,
 }
 
 // refuse ends a write that has changed nothing or failed, unless it may be tried again.

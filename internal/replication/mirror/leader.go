@@ -219,6 +219,9 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 // ErrUnchecked ends a session that came too early. A node that takes writes will accept the next.
 var ErrUnchecked = errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
 
+// ErrCopying is the Problem while the mirror copies the node's files.
+var ErrCopying = errors.New("copying to the mirror")
+
 // compare has the mirror copy the node's files, unless the log will do.
 func (l *Leader) compare(w *welcome) error {
 	s := l.session
@@ -255,7 +258,7 @@ func (l *Leader) compare(w *welcome) error {
 	}
 	if copies {
 		l.cfg.Log.Info("copying files to the mirror", "write", ours.Seq, "mirror_write", theirs.Seq, "damage", theirs.Damage)
-		l.update(func(s *Status) { s.Problem = away(errors.New("copying to the mirror")) })
+		l.update(func(s *Status) { s.Problem = away(ErrCopying) })
 		send(s.conn, message{Fetch: true})
 		return nil
 	}

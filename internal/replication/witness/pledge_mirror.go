@@ -87,6 +87,8 @@ func (w *Witness) stepDrop(now clock.Instant) {
 	case s.Dropped == 0:
 	case w.phase == checked && w.mirrorsInUse()[2] == 0: // the check has shown the roster to be current
 		s.Dropped, w.dirty = 0, true
+	case w.dropsPair && w.logged.Dismissed:
+		s.Dropped, w.dirty, w.dropsPair = 0, true, false
 	case w.phase != checked || !w.admitted() || !w.trusted():
 		w.dropEnds = 0
 	case w.dropEnds == 0 && w.shown.standing.Own != s.Own.p:

@@ -73,6 +73,9 @@ func TestNoOperatorIsCalledForWhatTheNodesCanSettle(t *testing.T) {
 			"found size=6; admit n0 count=1; cut n6 / n4 n5; mute n6; ready n6; write n6 id=a text=erosion; kill n6 n0 n1; advance by=60s; search n4 text=erosion of=a0006",
 			"acknowledged\nsearch n4: partial",
 		},
+		"a reset whose former witnesses close the register": {
+			"found size=8 mirrors=1; reset n0 / n0; advance by=10s; write n0 id=a text=erosion", "acknowledged",
+		},
 		"a reset of a node that once had a mirror": {
 			"found size=8 mirrors=1; unmirror n0; restart n0; advance by=60s; reset n0 / n0; advance by=10s; write n0 id=a text=erosion", "acknowledged",
 		},
