@@ -143,12 +143,24 @@ func (f *folder) hasLeft() bool {
 	if err != nil {
 		return false
 	}
-	if f.isMirror {
-		m, err := config.LoadMirror(f.dir)
-		return err == nil && members.Removed(m.NodeKey.Key())
+	key, err := nodeKeyIn(f.dir)
+	return err == nil && members.Removed(key)
+}
+
+// nodeKeyIn returns the key of the node in a folder, or that of a mirror's node.
+func nodeKeyIn(dir string) (ed25519.PublicKey, error) {
+	if config.IsMirror(dir) {
+		m, err := config.LoadMirror(dir)
+		if err != nil {
+			return nil, err
+		}
+		return m.NodeKey.Key(), nil
 	}
-	key, err := config.ReadKey(config.KeyPath(f.dir))
-	return err == nil && members.Removed(key.Public().(ed25519.PublicKey))
+	key, err := config.ReadKey(config.KeyPath(dir))
+	if err != nil {
+		return nil, err
+	}
+	return key.Public().(ed25519.PublicKey), nil
 }
 
 func (f *folder) hasOpenRegister() bool {

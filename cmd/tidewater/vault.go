@@ -93,5 +93,14 @@ func (o restoreOptions) fill(ctx context.Context, data vfs.FS, disk func(dir str
 	if err != nil {
 		return backup.Label{}, err
 	}
+	if o.name == "" {
+		key, err := nodeKeyIn(o.dir)
+		if err == nil {
+			o.name, err = vault.Latest(ctx, archive, key)
+		}
+		if err != nil {
+			return backup.Label{}, err
+		}
+	}
 	return vault.Restore(ctx, data, archive, o.name, shelves)
 }

@@ -12,4 +12,4 @@
 
 **Test.** `remedies.TestRestoreTakesTheLatestBackupOfTheLatestHistory`.
 
-**What remains.** A snapshot counts as a new history if the later data lacks the era that began its own, as after `accept-loss` of a damaged log. One that has an epoch is compared only with `--allow-stale`.
+This missed [three other pasts](snapshot-of-another-past.md).

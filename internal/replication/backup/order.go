@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"slices"
@@ -21,13 +22,17 @@ type progress struct {
 func (p *progress) lags(before *progress) bool {
 	paired := p.Epoch != 0
 	switch {
-	case !p.Stale && (paired || !before.Passed(p.Wrote)): // the register has vouched for it, or it has writes of its own
+	case p.InStep:
 		return false
 	case p.Began == 0 || before.Began == 0: // only the numbers can tell
+		if !p.Stale {
+			return false
+		}
+	case paired && p.Began == before.Began: // a register's entries belong to no era
+	case !before.Passed(p.Wrote):
+		return p.WroteBefore(before.Descent)
 	case p.Began != before.Began:
-		return before.Passed(p.Began)
-	case !paired && !before.Passed(p.Wrote):
-		return false
+		return true
 	}
 	if paired && before.Epoch != 0 && p.Epoch != before.Epoch {
 		return p.Epoch < before.Epoch
@@ -51,13 +56,17 @@ func (v Vault) progressOf(ctx context.Context, archive, name string) (p progress
 }
 
 // byProgress is Backups, with each before those that it lags behind. One whose contents are damaged moves before none.
-func (v Vault) byProgress(ctx context.Context, archive string) (names []string, _ error) {
+// It leaves out those that were written under another key, since archives of different alliances can have one name.
+func (v Vault) byProgress(ctx context.Context, archive string, key ed25519.PublicKey) (names []string, _ error) {
 	made, err := v.Backups(ctx, archive)
 	var all []*progress
 	for _, name := range made {
 		p, err := v.progressOf(ctx, archive, name)
 		if err != nil {
 			return nil, err
+		}
+		if p.Writer != nil && !p.Writer.Equal(key) {
+			continue
 		}
 		at := len(all)
 		for i, before := range slices.Backward(all) {

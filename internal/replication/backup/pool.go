@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"strings"
 	"sync"
+	"syscall"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/store"
@@ -43,7 +46,11 @@ func (p *pool) add(ctx context.Context, name string, size int64, fill func(io.Wr
 	p.mu.Lock()
 	stored, there := p.sizes[name]
 	p.mu.Unlock()
-	sound := there && stored == size && readPooled(ctx, p.place, name, io.Discard) == nil
+	sound, damaged := false, there
+	if there && stored == size {
+		err := readPooled(ctx, p.place, name, io.Discard)
+		sound, damaged = err == nil, isDamage(err)
+	}
 	if !sound {
 		if err := p.place.Put(ctx, path.Join(poolDir, name), size, func(w io.Writer) error { return checked(name, w, fill) }); err != nil {
 			return err
@@ -53,7 +60,7 @@ func (p *pool) add(ctx context.Context, name string, size int64, fill func(io.Wr
 	defer p.mu.Unlock()
 	if p.sizes[name] = size; sound {
 		p.Shared, p.SharedBytes = p.Shared+1, p.SharedBytes+size
-	} else if p.Copied, p.CopiedBytes = p.Copied+1, p.CopiedBytes+size; there {
+	} else if p.Copied, p.CopiedBytes = p.Copied+1, p.CopiedBytes+size; damaged {
 		p.Mended++
 	}
 	return nil
@@ -86,6 +93,11 @@ func checked(name string, w io.Writer, fill func(io.Writer) error) (err error) {
 // readPooled writes a file of a pool to w. What it has written counts only if it returns no error.
 func readPooled(ctx context.Context, from Place, name string, w io.Writer) error {
 	return checked(name, w, func(w io.Writer) error { return from.Get(ctx, path.Join(poolDir, name), w) })
+}
+
+// isDamage reports whether a read failed for the file's own sake, and not for that of the way to it.
+func isDamage(err error) bool {
+	return errors.Is(err, vfs.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
 // stillHas returns an error unless some files are all there now.

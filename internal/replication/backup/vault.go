@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/datadir"
+	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
 
@@ -42,8 +45,9 @@ type contents struct {
 	// Files gives the name in the pool of each file of the data folder. Shelved has those of the shelved segments.
 	Files   map[string]string
 	Shelved []string
-	// Stale is as in Word, and Epoch as in entry.Mark.
-	Stale bool
+	// Stale is as in Word. InStep says that the machine was running, and was heard to have every write.
+	Stale, InStep bool
+	// Epoch is as in entry.Mark, or zero if the log has no open register.
 	Epoch uint64
 }
 
@@ -80,7 +84,10 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 		return added, err
 	}
 	mark, _ := store.LastMark(vfs.Sub(from.Data, datadir.StoreDir)) // the copy says what is wrong
-	c, small := contents{Files: map[string]string{}, Stale: from.Word.Stale, Epoch: mark.Epoch}, vfs.NewMem()
+	c, small := contents{Files: map[string]string{}, Stale: from.Word.Stale, InStep: from.Word.Given && !from.Word.Stale}, vfs.NewMem()
+	if open, _ := register.Inspect(mark); open {
+		c.Epoch = mark.Epoch
+	}
 	// A segment is known by its checksums, so the node's disk need not give one that the vault has.
 	c.Label, c.Shelved, err = from.copyTo(ctx, small, files, store.Copier{Segment: func(name string, digest store.Digest, fill func(io.Writer) error) error {
 		stored := ownName(digest)
@@ -102,6 +109,10 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 	if err != nil {
 		return added, err
 	}
+	descent, err := witness.DescentOf(small, c.Seq)
+	if err != nil {
+		return added, err
+	}
 	name, err := v.save(ctx, c)
 	if err != nil {
 		return added, err
@@ -110,7 +121,7 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 		return added, errors.Join(err, held.Place.Remove(context.WithoutCancel(ctx), contentsPath(c.Archive, name)))
 	}
 	if added = (Added{Label: c.Label, Tally: files.Tally, Name: name}); o.Keep > 0 {
-		if added.Removed, err = v.prune(ctx, c.Archive, name, o.Keep); err != nil {
+		if added.Removed, err = v.prune(ctx, c.Archive, descent.Writer, name, o.Keep); err != nil {
 			err = fmt.Errorf("not all that --keep lets go is removed: %w", err)
 		}
 	}
@@ -133,10 +144,14 @@ func (v Vault) verify(ctx context.Context, sound contents) error {
 			if _, known := read[file]; !known {
 				read[file] = readPooled(ctx, v, file, io.Discard)
 			}
-			err = cmp.Or(err, read[file])
+			if !isDamage(err) {
+				err = cmp.Or(read[file], err)
+			}
 		}
-		if err != nil {
+		if isDamage(err) {
 			failure = errors.Join(failure, fmt.Errorf("the backup %s cannot be restored: %w", name, err))
+		} else if err != nil {
+			failure = errors.Join(failure, fmt.Errorf("the backup %s could not be checked, and may be sound: %w", name, err))
 		}
 	}
 	return failure
@@ -191,8 +206,8 @@ func (v Vault) load(ctx context.Context, file string) (c contents, _ error) {
 var poolFile = regexp.MustCompile(`^([0-9a-f]{64}(\.seg)?|[0-9a-f]{32}-\d+\.seg)(\.tmp)?$`)
 
 // prune returns how many backups it has removed. It spares the one just made, and removes no file unless it can read the contents of all that stay.
-func (v Vault) prune(ctx context.Context, archive, made string, keep int) (removed int, _ error) {
-	names, err := v.byProgress(ctx, archive)
+func (v Vault) prune(ctx context.Context, archive string, key ed25519.PublicKey, made string, keep int) (removed int, _ error) {
+	names, err := v.byProgress(ctx, archive, key)
 	names = slices.DeleteFunc(names[:max(len(names)-keep, 0)], func(name string) bool { return name == made })
 	for ; removed < len(names) && err == nil; removed++ {
 		err = v.Remove(ctx, contentsPath(archive, names[removed]))
@@ -217,22 +232,35 @@ func (v Vault) prune(ctx context.Context, archive, made string, keep int) (remov
 	return removed, err
 }
 
-// Restore is that function for one of a vault's backups, or for the one with the latest write if name is empty.
-func (v Vault) Restore(ctx context.Context, data vfs.FS, archive, name string, shelves Shelves) (Label, error) {
-	list := v.Backups
-	if name == "" {
-		list = v.byProgress
+// Latest returns the name of the backup with the latest write of the archive whose node has a key.
+func (v Vault) Latest(ctx context.Context, archive string, key ed25519.PublicKey) (string, error) {
+	names, err := v.byProgress(ctx, archive, key)
+	if err != nil {
+		return "", err
+	} else if len(names) > 0 {
+		return names[len(names)-1], nil
 	}
-	names, err := list(ctx, archive)
+	if names, err = v.Backups(ctx, archive); len(names) == 0 {
+		return "", cmp.Or(err, noBackup(archive))
+	}
+	return "", fmt.Errorf("its backups of %s were made under another key, and so may be of another archive with that name. "+
+		"If this archive has a new key, choose one with --backup: %s", archive, strings.Join(names, ", "))
+}
+
+func noBackup(archive string) error { return fmt.Errorf("it has no finished backup of %s", archive) }
+
+// Restore is that function for one of a vault's backups.
+func (v Vault) Restore(ctx context.Context, data vfs.FS, archive, name string, shelves Shelves) (Label, error) {
+	names, err := v.Backups(ctx, archive)
 	switch {
 	case err != nil:
 		return Label{}, err
 	case len(names) == 0:
-		return Label{}, fmt.Errorf("it has no finished backup of %s", archive)
-	case name != "" && !slices.Contains(names, name):
+		return Label{}, noBackup(archive)
+	case !slices.Contains(names, name):
 		return Label{}, fmt.Errorf("it has no backup %q of %s, but only %s", name, archive, strings.Join(names, ", "))
 	}
-	c, err := v.load(ctx, contentsPath(archive, cmp.Or(name, names[len(names)-1])))
+	c, err := v.load(ctx, contentsPath(archive, name))
 	if err = cmp.Or(err, c.isOf(archive)); err != nil {
 		return c.Label, err
 	}

@@ -49,8 +49,14 @@ func (a archive) addTo(disk vfs.FS, o Options) Added {
 }
 
 func (a archive) recordsIn(disk vfs.FS, name string) (int64, error) {
-	data := vfs.NewMem()
-	if _, err := (Vault{Folder{readOnly{disk}}}).Restore(a.t.Context(), data, a.Archive, name, Shelves{}); err != nil {
+	data, vault := vfs.NewMem(), Vault{Folder{readOnly{disk}}}
+	if name == "" {
+		var err error
+		if name, err = vault.Latest(a.t.Context(), a.Archive, nil); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := vault.Restore(a.t.Context(), data, a.Archive, name, Shelves{}); err != nil {
 		return 0, err
 	}
 	s, err := store.Open(store.Config{FS: vfs.Sub(data.Crash(1), datadir.StoreDir)})

@@ -125,13 +125,11 @@ func (h *holdingBack) Write(data []byte) (int, error) {
 	return len(data), err
 }
 
-// Get implements backup.Place.
+// Get implements backup.Place. A download that is cut off goes on where it was, unless that keeps bringing nothing.
 func (b *Bucket) Get(ctx context.Context, name string, w io.Writer) error {
-	object, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
-	if err == nil {
-		defer object.Close()
-		_, err = io.Copy(w, object)
-	}
+	d := &download{bucket: b, ctx: ctx, name: name}
+	defer d.hangUp()
+	_, err := io.Copy(w, d)
 	return b.failure(name, err)
 }
 

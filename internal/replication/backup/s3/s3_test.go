@@ -1,10 +1,13 @@
 package s3
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -25,5 +28,40 @@ func TestATransferEndsOnceTheServerFallsSilent(t *testing.T) {
 	defer cancel()
 	if err := bucket.Get(ctx, "file", io.Discard); err == nil || ctx.Err() != nil {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+// cutting drops the connection after half of the first write.
+type cutting struct{ http.ResponseWriter }
+
+func (c cutting) Write(b []byte) (int, error) {
+	_, _ = c.ResponseWriter.Write(b[:len(b)/2])
+	_ = http.NewResponseController(c.ResponseWriter).Flush()
+	panic(http.ErrAbortHandler)
+}
+
+func TestADownloadThatIsCutOffGoesOn(t *testing.T) {
+	content := make([]byte, 300_000)
+	_, _ = rand.Read(content)
+	for ranges, cuts := range map[bool]int32{true: 10, false: 2} {
+		var requests atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !ranges {
+				r.Header.Del("Range")
+			}
+			if requests.Add(1) <= cuts {
+				w = cutting{w}
+			}
+			http.ServeContent(w, r, "", time.Now(), bytes.NewReader(content))
+		}))
+		t.Cleanup(server.Close)
+		bucket, err := Open("s3://bucket", Access{Endpoint: server.URL, AccessKey: "key", SecretKey: "secret"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got bytes.Buffer
+		if err := bucket.Get(t.Context(), "file", &got); err != nil || !bytes.Equal(got.Bytes(), content) {
+			t.Errorf("ranges %t: got %d bytes: %v", ranges, got.Len(), err)
+		}
 	}
 }

@@ -1,0 +1,70 @@
+package remedies
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"testing"
+
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/clustertest"
+)
+
+var lastWriteIn = regexp.MustCompile(`write \d+`).FindString
+
+// restores checks that restore takes the backup of which a command has told.
+func (a *archive) restores(made string) {
+	a.t.Helper()
+	if got := a.run("restore", "--from", a.vault); lastWriteIn(got) != lastWriteIn(made) {
+		a.t.Errorf("after %q, restore says %q", made, got)
+	}
+}
+
+// snapshot stops the node, and returns a copy of its folder.
+func (a *archive) snapshot() string {
+	a.Stop(0)
+	dir := a.t.TempDir()
+	a.must(errors.Join(os.CopyFS(dir, os.DirFS(a.Folder(0))), os.Chmod(config.KeyPath(dir), 0o600), os.Chmod(dir+"/write.token", 0o600)))
+	return dir
+}
+
+func (a *archive) add(writes int) {
+	for range writes {
+		a.send("POST", "/bulk", `{"type":"Feature","id":"x","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","name":"x","title":"x"}}`)
+	}
+	a.want["x"] = "x"
+}
+
+func TestASnapshotOfAnAbandonedHistoryPushesOutNoBackup(t *testing.T) {
+	t.Parallel()
+	a, early := newArchive(t, 1, false), t.TempDir()
+	a.run("backup", "--to", early)
+	goBack := func(writes int) {
+		a.run("restore", "--from", early)
+		a.run("accept-loss")
+		a.Up()
+		a.add(writes)
+	}
+	a.Stop(0)
+	goBack(1)
+	snapshot := a.snapshot()
+	goBack(20)
+	a.Stop(0)
+	latest := a.run("backup", "--into", a.vault)
+	clustertest.MustRun(t, "backup", "--dir", snapshot, "--into", a.vault, "--keep", "1")
+	a.restores(latest)
+}
+
+func TestNamesakesKeepTheirOwnBackups(t *testing.T) {
+	t.Parallel()
+	a, b := newArchive(t, 1, false), newArchive(t, 2, false)
+	b.vault = a.vault
+	b.add(20)
+	a.Stop(0)
+	b.Stop(0)
+	ofA := a.run("backup", "--into", a.vault, "--keep", "1")
+	b.refused("--backup", "restore", "--dir", b.Folder(0), "--from", a.vault)
+	ofB := b.run("backup", "--into", a.vault, "--keep", "1")
+	a.restores(ofA)
+	b.restores(ofB)
+}
