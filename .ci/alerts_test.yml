@@ -14,6 +14,9 @@ tests:
       - { series: 'tidewater_roster_forks_merged{instance="n"}', values: 1x9 2x13 }
       - { series: 'tidewater_disk_free_bytes{instance="n"}', values: 1e11x9 1e8x13 }
       - { series: 'tidewater_certificate_expiry_timestamp_seconds{instance="n"}', values: 1e7x9 1e6x13 }
+      - { series: 'tidewater_shelved_segments_unavailable{instance="n"}', values: 0x9 1x13 }
+      - { series: 'tidewater_shelved_segments_short{instance="n"}', values: 0 1 1 0x6 1x13 }
+      - { series: 'tidewater_shelves_down{instance="down"}', values: 0 0 1 0x6 1x13 }
       - { series: 'tidewater_source_failing{instance="n"}', values: 0 0 1 0x6 1x13 }
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[9m])
@@ -27,6 +30,9 @@ tests:
           - { labels: '{alertname="TidewaterMemberSilent",instance="n",archive="harbor"}', value: 1 }
           - { labels: '{alertname="TidewaterMirrorLost",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterDamage",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterShelvedRecordsMissing",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterShelvesShort",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterShelvesShort",instance="down"}', value: 1 }
           - { labels: '{alertname="TidewaterRosterFork",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterRosterForkMerged",instance="n"}', value: 1 }
           - { labels: '{alertname="TidewaterDiskFilling",instance="n"}', value: 1 }

@@ -22,6 +22,16 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $labels.instance }} cannot read some of its records. Its log names the file."
+      - alert: TidewaterShelvedRecordsMissing
+        expr: tidewater_shelved_segments_unavailable > 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} has records that no running shelf holds, and refuses searches that need them."
+      - alert: TidewaterShelvesShort
+        expr: tidewater_shelves_down > 0 or tidewater_shelved_segments_short > 0
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has a shelf that is down, or records with too few copies. tidewater status says which."
       - alert: TidewaterRosterFork
         expr: tidewater_members_forked > 0
         for: 5m
