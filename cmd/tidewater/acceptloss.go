@@ -34,7 +34,7 @@ as lacking. So start it first, and run this once it asks for it.`,
 		},
 	}
 	dirFlag(cmd, &dir, "the node's folder")
-	cmd.Flags().BoolVar(&withoutMirror, "without-mirror", false, "for data from under another key or charter: also give up whatever only its mirror has")
+	cmd.Flags().BoolVar(&withoutMirror, "without-mirror", false, "if no witness can tell, as under a new key or charter: also give up whatever only its mirror has")
 	return cmd
 }
 

@@ -35,12 +35,13 @@ A node also purges its shelves, for which it must be running.
 Purge the node first and then its mirror. Backups keep what they held.`,
 		Example: "  tidewater purge --dir harbor",
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			upTo := lastToForget(cmd.Context(), dir)
 			if !giveUpDeletes {
 				if err := checkDeletesForwarded(cmd.Context(), dir); err != nil {
 					return err
 				}
 			}
-			return runPurge(cmd.Context(), dir, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			return runPurge(cmd.Context(), dir, upTo, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	dirFlag(cmd, &dir, "the folder of the node or its mirror")
@@ -50,7 +51,7 @@ Purge the node first and then its mirror. Backups keep what they held.`,
 
 const checkPair = "Check that the node is ready and can reach the mirror, and run this again"
 
-func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
+func runPurge(ctx context.Context, dir string, upTo uint64, out, notes io.Writer) error {
 	f, err := openFolder(dir, toHoldIfStopped)
 	if err != nil {
 		return err
@@ -75,7 +76,7 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := purge(ctx, f); err != nil {
+	if err := purge(ctx, f, upTo); err != nil {
 		return err
 	}
 	if !f.isMirror {
@@ -132,33 +133,33 @@ func (s folderStanding) holdsDeletes() error {
 }
 
 // purgeMirror leaves the work to the mirror, at its next start if need be. It closes the folder.
-func purgeMirror(ctx context.Context, f *folder) error {
+func purgeMirror(ctx context.Context, f *folder, upTo uint64) error {
 	inStep := func() error { return f.standing(ctx).holdsDeletes() }
 	if f.close(); !f.held() {
 		if err := inStep(); err != nil {
 			return err
 		}
 	}
-	return awaitPurge(ctx, f.dir, inStep)
+	return awaitPurge(ctx, f.dir, upTo, inStep)
 }
 
 // purgeNode closes the folder.
-func purgeNode(ctx context.Context, f *folder) error {
+func purgeNode(ctx context.Context, f *folder, upTo uint64) error {
 	defer f.close()
 	if f.held() {
-		return purgeStopped(ctx, f)
+		return purgeStopped(ctx, f, upTo)
 	}
 	if err := f.standing(ctx).holdsDeletes(); err != nil {
 		return err
 	}
-	if err := awaitPurge(ctx, f.dir, func() error { return nil }); err != nil {
+	if err := awaitPurge(ctx, f.dir, upTo, func() error { return nil }); err != nil {
 		return err
 	}
 	return f.byOwnMark().holdsDeletes() // a node that had just started may have heard from its witnesses by now
 }
 
 // purgeStopped purges a node that may be one that can never start again. So it does its work even if the mirror may have later deletes.
-func purgeStopped(ctx context.Context, f *folder) error {
+func purgeStopped(ctx context.Context, f *folder, upTo uint64) error {
 	if err := cmp.Or(mirror.FinishCopy(dataOf(f.dir)), f.byOwnMark().holdsDeletes()); err != nil {
 		return err
 	}
@@ -166,12 +167,12 @@ func purgeStopped(ctx context.Context, f *folder) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.Purge(func() bool { return ctx.Err() != nil }), s.Close(), f.standing(ctx).holdsDeletes())
+	return errors.Join(s.Purge(upTo, func() bool { return ctx.Err() != nil }), s.Close(), f.standing(ctx).holdsDeletes())
 }
 
 // purgeAfterLeaving purges either machine of a pair that has left its alliance, and closes the folder. Only a leader lets
 // go of entries, and there will be none again, so the log is taken as it stands.
-func purgeAfterLeaving(ctx context.Context, f *folder) error {
+func purgeAfterLeaving(ctx context.Context, f *folder, upTo uint64) error {
 	defer f.close()
 	if !f.held() {
 		return errors.New("this machine's member has left the alliance: stop it, and run this again")
@@ -184,18 +185,18 @@ func purgeAfterLeaving(ctx context.Context, f *folder) error {
 		err = errors.Join(s.Add(register.KeepAll, nil, entry.Mark{Floor: s.Last()}), s.Sync())
 	}
 	if err == nil {
-		err = s.Purge(func() bool { return ctx.Err() != nil })
+		err = s.Purge(upTo, func() bool { return ctx.Err() != nil })
 	}
 	return errors.Join(err, s.Close())
 }
 
 // awaitPurge asks the process in dir for a purge, and waits for its end for as long as going returns nil.
-func awaitPurge(ctx context.Context, dir string, going func() error) error {
-	if err := store.RequestPurge(storeOf(dir)); err != nil {
+func awaitPurge(ctx context.Context, dir string, upTo uint64, going func() error) error {
+	if err := store.RequestPurge(storeOf(dir), upTo); err != nil {
 		return fmt.Errorf("ask for a purge: %w", err)
 	}
 	return awaitRunning(ctx, dir, ownFiles(dir), func() (bool, error) {
-		if done, err := store.Purged(storeOf(dir)); done || err != nil {
+		if done, err := store.Purged(storeOf(dir), upTo); done || err != nil {
 			return done, err
 		}
 		return false, going()

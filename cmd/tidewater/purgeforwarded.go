@@ -15,6 +15,23 @@ import (
 	"tidewater/internal/storage/store"
 )
 
+// lastToForget returns the last write whose deletes a purge may erase. In a folder that forwards, nobody checks those that
+// come after this call. Whatever it cannot read, the purge reports.
+func lastToForget(ctx context.Context, dir string) uint64 {
+	f, err := openFolder(dir, toRead)
+	if cursors, _ := sender.Cursors(vfs.OS(dir)); err != nil || len(cursors) == 0 {
+		return store.AllChanges
+	}
+	if pid, _ := config.Running(dir); pid != 0 && f.hasOpenRegister() {
+		awaitInStep(ctx, dir) // so that it has the deletes which the other machine has taken
+	}
+	last, err := store.LastWrite(storeOf(dir))
+	if err != nil {
+		return store.AllChanges
+	}
+	return last
+}
+
 // checkDeletesForwarded refuses a purge that would erase a delete which forward has yet to send.
 func checkDeletesForwarded(ctx context.Context, dir string) error {
 	f, err := openFolder(dir, toHoldIfStopped)

@@ -105,7 +105,7 @@ func restoreData(ctx context.Context, disk func(dir string) vfs.FS, o restoreOpt
 	if label, err = o.fill(ctx, disk(filepath.Join(place, restoringDir)), disk, archive); err != nil {
 		return label, unchanged(err)
 	}
-	if err := cmp.Or(refuseBesideMirror(ctx, dir, label.Seq), store.NoteGoingBack(vfs.Sub(disk(filepath.Join(place, restoringDir)), datadir.StoreDir))); err != nil {
+	if err := cmp.Or(refuseBesideMirror(ctx, dir, label.Seq), store.NoteRestore(vfs.Sub(disk(filepath.Join(place, restoringDir)), datadir.StoreDir))); err != nil {
 		return label, unchanged(err)
 	}
 	// The loss that was accepted is that of the former data, and the backup may lack more.

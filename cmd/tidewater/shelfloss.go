@@ -112,12 +112,13 @@ func refuseBesideMirror(ctx context.Context, dir string, lastWrite uint64) error
 	if f, err := openFolder(dir, toRead); err != nil || !f.hasPartner {
 		return err
 	}
-	if loss, _ := store.LastLoss(storeOf(dir)); loss > lastWrite { // damaged data is no reason to refuse
+	placed, _ := placementIn(dir) // without the node's log, the shelves know what a running mirror needs and has lost
+	s, err := takeStock(ctx, dir, cmp.Or(placed, layout.None.Placement))
+	own, _ := store.LastLoss(storeOf(dir)) // damaged data is no reason to refuse
+	if loss := max(own, s.Loss); loss > lastWrite {
 		return fmt.Errorf("records were given up at write %d, after the backup was made, and the node would give them up again as it catches up with its mirror. %s. "+
 			"To keep the later writes instead, start the node, without its data folder if that is damaged", loss, restoreWithoutMirror)
 	}
-	placed, _ := placementIn(dir) // without the node's log, the shelves know what a mirror that leads needs
-	s, err := takeStock(ctx, dir, cmp.Or(placed, layout.None.Placement))
 	lost := len(s.unsound)
 	if s.Led { // which knows better, but for shelves that are down
 		answered := func(at int) bool { return s.Problems[at] == nil }

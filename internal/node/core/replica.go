@@ -119,6 +119,11 @@ func (r *replica) holdsEntry(name, seq uint64) bool {
 	return run.Epoch != 0 && witness.RunName(run.Epoch, run.Process) == name && seq <= r.Store.Last()
 }
 
+func (r *replica) acceptsLoss() bool {
+	acknowledged, _ := witness.ReadAcknowledged(r.cfg.Home) // the Witness has read the same files
+	return acknowledged.Accepting()
+}
+
 // replicaLog is the store as the register's log.
 type replicaLog struct {
 	*store.Store
@@ -126,6 +131,9 @@ type replicaLog struct {
 }
 
 func (l replicaLog) Add(keep uint64, entries []entry.Entry, mark entry.Mark) error {
+	if l.UndoesRestore(entries, l.at.acceptsLoss) {
+		return register.ErrUnfit
+	}
 	err := l.Store.Add(keep, entries, mark)
 	if errors.Is(err, store.ErrNotStaged) {
 		return fmt.Errorf("%w: %w", register.ErrUnfit, err)

@@ -289,7 +289,7 @@ func (f *Follower) welcome(now clock.Instant) error {
 		return err
 	}
 	if f.store != nil {
-		f.found.Seq, f.found.Log = f.store.Last(), surveyLog(f.store.Mark())
+		f.found.Seq, f.found.Log, f.found.Loss = f.store.Last(), surveyLog(f.store.Mark()), f.store.LastLoss()
 		f.store.PeerReads(f.format)
 	}
 	f.found.Current = f.Current()

@@ -13,7 +13,9 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/storage/store"
 )
 
 // mirrorWait is how long a node that can do without it waits for its mirror at a start.
@@ -232,6 +234,11 @@ var ErrForeign = errors.New("this data is from under another charter or key, whe
 	"if the old key is already removed, take the data of the later machine, as `tidewater export --dir` shows it. " +
 	"If this is that data, or the mirror's is gone, stop the node and run `tidewater accept-loss --without-mirror`")
 
+// errUndoesRestore keeps a restored node from a log that gives its records up again.
+var errUndoesRestore = errors.New("the mirror has given up records since the restored backup was made, so neither was changed. " +
+	"To go back to the backup, which loses every write since, stop both, move the mirror's data folder away, and run `tidewater accept-loss` in the node's. " +
+	"To keep the later writes instead, stop the node, and move its data folder away")
+
 // errOldRoster keeps a node with a foreign register waiting for a mirror that does not take its roster, as one of release 0.4.0 does not.
 var errOldRoster = errors.New("the mirror could still take writes under its old roster. Stop it, copy this node's roster.pem into its folder, " +
 	"delete the file `roster` there if there is one, and start it")
@@ -281,10 +288,14 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, theirRoster uint64
 		return err
 	}
 	behind, err := mirrorLeads(ours, theirs, r.cfg.Acknowledged)
-	if theirs.reaches(r.cfg.Outrun) {
+	outrun := theirs.reaches(r.cfg.Outrun) && theirs.outruns(ours)
+	if outrun {
 		behind = true
 	} else if err != nil {
 		return err
+	}
+	if theirs.Loss > ours.Seq && store.AsRestored(vfs.Sub(r.cfg.Data, datadir.StoreDir), ours.Seq) {
+		return errUndoesRestore
 	}
 	if r.cfg.Foreign && (theirs.blank() || theirs.Damage != "") {
 		return ErrForeign
@@ -313,7 +324,7 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, theirRoster uint64
 		}
 	}
 	stateOnly := ours.Damage == "" && !theirs.Log.Open && ours.holds(theirs) && theirs.holds(ours)
-	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && (!stateOnly && !knownEmpty || theirs.reaches(r.cfg.Outrun)) {
+	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && (!stateOnly && !knownEmpty || outrun) {
 		if err := r.cfg.Replacing(); err != nil {
 			return err
 		}

@@ -25,6 +25,8 @@ type survey struct {
 	// Current is set by a mirror that has held every acknowledged write since some moment of its present process.
 	Current bool
 	Log     logSurvey
+	// Loss is, from a mirror, the sequence at which it last gave up records.
+	Loss uint64
 }
 
 // surveyMending has mend, unless it is nil, try any damage first. That spares a copy of every file. It returns no survey with an error.

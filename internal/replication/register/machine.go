@@ -78,6 +78,8 @@ type Mandate struct {
 	// GivenUp is the last entry that the machine had reported as lacking by then. No later one may be lost.
 	GivesUp uint64
 	GivenUp Point
+	// GivesUpSecond adds whatever only the second machine has, though nobody has reported that.
+	GivesUpSecond bool
 }
 
 // Machine is one machine's part in its archive's register. It is safe for concurrent use, but for two runs of one job.

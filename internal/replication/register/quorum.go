@@ -129,14 +129,15 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 	if second, _ := quorum(false, toAppend, len(s.Witnesses)); len(s.Witnesses)-len(counted) < second {
 		at = min(at, all)
 	}
+	onWord := m.vouchedAt != never || m.lossAccepted()
 	switch {
 	case why >= toRead:
 		return at
-	case m.vouchedAt != never && m.mandate.Want.Second == Key{} || m.lossAccepted(): // the operator has dropped the second machine, or its writes
+	case onWord && (m.mandate.Want.Second == Key{} || m.mandate.GivesUpSecond): // the operator has dropped the second machine, or its writes
 		return longAgo
 	}
 	// A second machine that has had no lease may be an old copy, unless the operator vouches.
-	if byOther, standing := of(&m.other); standing == Voting || standing == Abstaining && m.vouchedAt != never {
+	if byOther, standing := of(&m.other); standing == Voting || standing == Abstaining && onWord {
 		return min(at, byOther)
 	}
 	return at

@@ -20,6 +20,8 @@ func (w *Witness) unproven() string {
 	case w.leftCharter:
 		return "its witnesses are those of another charter. They go on vouching for what it held there, " +
 			"so first have that alliance remove it, or see that none of its members still runs under that charter"
+	case w.mayHaveLeftCharter():
+		return "this folder has never run, and other founders have come from an earlier charter. If this node had records under that, restore them first"
 	case w.copied && !w.vetted && !w.writesKnownElsewhere():
 		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
 	case w.roamed():

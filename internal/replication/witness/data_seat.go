@@ -34,12 +34,26 @@ func (w *Witness) takeSeat() {
 // noteCharter keeps for takeSeat what the data folder may lose.
 func (w *Witness) noteCharter(n *notes) {
 	switch n.LeftCharter = w.leftCharter; {
+	case w.leftCharter:
+		n.MovedTo = w.roster.Alliance()
 	case w.phase != checked:
 	case len(w.witnessing()) > 0:
 		n.WitnessedIn = w.roster.Alliance()
 	default:
 		n.WitnessedIn = roster.Digest{}
 	}
+}
+
+// rechartered reports whether this node is a founder that came from another charter.
+func (w *Witness) rechartered() bool {
+	return (w.leftCharter || w.notes.MovedTo == w.roster.Alliance()) && w.self().Admitted == 1
+}
+
+// mayHaveLeftCharter reports whether a folder with no past is that of a founder whose fellows came from another charter.
+// It may have been set up again from the key of one that was there too, of whose writes no present witness knows.
+func (w *Witness) mayHaveLeftCharter() bool {
+	return !w.vetted && w.neverRan() && w.self().Admitted == 1 && !w.newest.exists() &&
+		slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.last.rechartered })
 }
 
 // inherited reports whether the store holds writes that were made under another key. Neither this key's

@@ -31,7 +31,7 @@ type acceptance struct {
 	// entries is the last entry of a register that is given up: the last that the node had acknowledged, or had reported as
 	// lacking. The mirror may go on acknowledging others after the request, and no clock can say which those are.
 	entries register.Point
-	// withoutMirror also gives up whatever a mirror took under another key or charter, which nobody can report.
+	// withoutMirror also gives up the writes of a mirror that nobody can report: under another key or charter, or with witnesses that are gone.
 	withoutMirror bool
 }
 
@@ -54,6 +54,14 @@ func (a acceptance) outrunBy(lacks register.Point) register.Point {
 		return register.Point{}
 	}
 	return lacks
+}
+
+// unreported is outrunBy for a node that can learn what it lacks only from its mirror. It returns the first entry that is not given up.
+func (a acceptance) unreported() register.Point {
+	if a.withoutMirror {
+		return register.Point{}
+	}
+	return a.outrunBy(register.Point{Epoch: a.entries.Epoch, Seq: a.entries.Seq + 1})
 }
 
 // A process's nonce tells at which tick it started: the top leadBits say how far its incarnation is ahead of that. They

@@ -22,6 +22,8 @@ type notes struct {
 	Removals int
 	// LeftCharter says that the data had witnesses under another charter, and has passed no check since.
 	LeftCharter bool
+	// MovedTo is the alliance that it last came into in that way.
+	MovedTo roster.Digest
 	// WitnessedIn is the alliance in which the node last passed a check, if it has witnesses there. It shows a move with an emptied data folder.
 	WitnessedIn roster.Digest
 	// ForgotUpTo is the number of the first roster that was confirmed after the data was found old; see ward_amnesia.go.

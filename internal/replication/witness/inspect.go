@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 	a.generation, a.withoutMirror = v.generation, request.withoutMirror
 	a.known = v.passed > 0 || v.written != position{}
 	n, err := readNotes(home)
-	a.mirrored, a.outrun = n.Behind.seq(v), request.outrunBy(n.Lacks)
+	a.mirrored, a.outrun = n.Behind.seq(v), cmp.Or(request.outrunBy(n.Lacks), request.unreported())
 	return a, err
 }
 

@@ -165,6 +165,8 @@ type message struct {
 	leases  leases   // in a receipt, those that it has lately given to the owner's mirror
 	// dropped has, in an echo, the keys whose admission the sender knows to have been dropped.
 	dropped []ed25519.PublicKey
+	// rechartered says in an echo that the sender is a founder which had witnesses under another charter.
+	rechartered bool
 }
 
 // The fields of a message. A stamp is as stamp.append gives it.
@@ -194,6 +196,7 @@ const (
 	tagCurrent   = 25*wire.Field | wire.Number
 	tagLeases    = 30*wire.Field | wire.Blob
 	tagDropped   = 31*wire.Field | wire.Blob // one for each
+	tagRecharter = 44*wire.Field | wire.Number
 )
 
 // maxSteps bounds the roster steps in one testimony.
@@ -213,6 +216,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagUnsure, m.unsure), tagBeside, m.beside)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagCurrent, m.current), tagRegisters, true)
+	dst = wire.AppendFlag(dst, tagRecharter, m.rechartered)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -255,6 +259,8 @@ func decode(body []byte) (m message, err error) {
 			m.roster = f.Uint()
 		case tagConfirmed:
 			m.confirmed = f.Flag()
+		case tagRecharter:
+			m.rechartered = f.Flag()
 		case tagDoubt:
 			m.doubt = f.Flag()
 		case tagSent:

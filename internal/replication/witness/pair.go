@@ -210,7 +210,7 @@ func (w *Witness) mandate(t *terms) register.Mandate {
 	}
 	m.Governs, m.MayLead, m.MayBegin, m.LeastEpoch, m.LeastSeq = true, t.mayLead, t.mayBegin, t.incarnation+1, t.leastSeq
 	m.Fresh, m.Unasked, m.SawEnd, m.GivesUp, m.GivenUp, m.Shown = t.isFresh, t.isFresh && w.unasked, t.sawEnd, t.givesUp, t.givenUp, t.shown
-	m.Holder = w.claim.name()
+	m.Holder, m.GivesUpSecond = w.claim.name(), t.givesUp > 0 && w.withoutMirror
 	for _, p := range []*pledge.Pledge{t.own, t.pending} {
 		if p != nil {
 			m.Pledged = append(m.Pledged, &register.Setup{Number: p.Number, Witnesses: keysOf(t.roster, p.Witnesses)})

@@ -14,6 +14,8 @@ import (
 func (w *Witness) describe(state register.State) string {
 	if state == register.Rivalled && w.phase == lost { // which no vouch would mend
 		state = register.Lost
+	} else if state == register.Confirming && w.accepting && w.phase == checked && w.logged.State == register.Stranded {
+		state = register.Stranded
 	}
 	switch state {
 	case register.Removed:
@@ -50,6 +52,10 @@ func (w *Witness) describe(state register.State) string {
 			"If the mirror's copy is lost too, stop the node and restore a newer one, or run `tidewater accept-loss` to go on with what is there: " +
 			"later records then stay lost, and records deleted since come back"
 	case register.Stranded:
+		if w.accepting {
+			return "recovering: too few of this node's witnesses are left to say whether its mirror has taken writes, which `tidewater accept-loss` does not give up. " +
+				"Start the mirror. Only if its copy is lost, stop the node and run `tidewater accept-loss --without-mirror`"
+		}
 		if w.logged.Unheard {
 			return "recovering: this node's witnesses were reset, and it goes on once enough of the former ones answer, or its mirror if that has not restarted. " +
 				"If they are gone for good, connect the mirror and run `tidewater vouch --dir NODE_DIR`. If that is gone too, drop it first: any writes that it took alone are then lost"

@@ -56,7 +56,9 @@ func (w *Witness) judge() (Status, error) {
 	s := Status{State: state, Answers: state.Answers(), Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack, Paired: w.paired()}
 	s.Writes = state.Writing() >= register.Holds
 	s.Defers, s.Yields = state.MayBeACopy(), w.accepting && !w.sole
-	s.Outrun = w.outrunBy(w.notes.Lacks)
+	if s.Outrun = w.outrunBy(w.notes.Lacks); s.Outrun == (register.Point{}) && w.logged.State == register.Stranded {
+		s.Outrun = w.unreported()
+	}
 	s.Second = w.rivalled() || w.phase == checking && !w.Claimed()
 	if w.judgeMirror(&s); w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +

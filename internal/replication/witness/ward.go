@@ -276,7 +276,7 @@ func (w *Witness) sendReplies(now clock.Instant) {
 	current := w.Status().Answers && w.hasLease(now) && w.roster == w.cfg.Chain.Current()
 	for _, due := range w.wardship.owed {
 		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version(), current: current, beside: w.takingOver}
-		m.dropped = w.cfg.Chain.DroppedKeys()
+		m.dropped, m.rechartered = w.cfg.Chain.DroppedKeys(), w.rechartered()
 		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(due.owner) != nil {
 			m.extent = w.extent()
 		}

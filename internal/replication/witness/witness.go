@@ -126,6 +126,11 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.Origin, err = ReadOrigin(cfg.Home, len(w.roster.Members) == 1); err != nil {
 		return nil, err
 	}
+	if w.copied { // the folder that it was copied from may have gone on
+		if err = cfg.Store.NoteGoingBack(); err != nil {
+			return nil, err
+		}
+	}
 	if w.notes, err = readNotes(cfg.Home); err != nil {
 		return nil, err
 	}

@@ -26,16 +26,19 @@ type Census struct {
 	// Lacking is the segments that a running leader needs, and of which no shelf has a sound copy.
 	Lacking map[layout.Name]bool
 	Led     bool // some shelf has told of such a leader
+	// Loss is the highest of any Inventory.
+	Loss uint64
 }
 
 // TakeCensus asks each shelf in turn, but for those that are retired.
 func TakeCensus(host Host, shelves []layout.Shelf, stop func() bool) Census {
-	census, client := Census{map[layout.Digest][]int{}, map[layout.Digest][]int{}, make([]error, len(shelves)), map[layout.Name]bool{}, false}, NewClient(host)
+	census, client := Census{map[layout.Digest][]int{}, map[layout.Digest][]int{}, make([]error, len(shelves)), map[layout.Name]bool{}, false, 0}, NewClient(host)
 	for at := range shelves {
 		var v Inventory
 		if census.Problems[at] = ErrUnreachable; shelves[at].Service != layout.Retired {
 			v, census.Problems[at] = client.Survey(&shelves[at], &Request{Op: OpSurvey, Within: SurveyWithin}, stop)
 		}
+		census.Loss = max(census.Loss, v.Loss)
 		for _, name := range v.Wanted {
 			census.Lacking[name], census.Led = true, true
 		}

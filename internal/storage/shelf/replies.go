@@ -90,6 +90,8 @@ type Inventory struct {
 	Drafts int
 	// Wanted is the segments that a leader which is still connected wants the shelf to have. Only a survey with no epoch is told.
 	Wanted []layout.Name
+	// Loss is the sequence at which a node or mirror that is still connected last gave up records. Only a command is told.
+	Loss uint64
 }
 
 // The fields of an Inventory. A digest begins a file, and the fields up to the next belong to that.
@@ -102,11 +104,13 @@ const (
 	tagOutdated = 6*wire.Field | number
 	tagLoad     = 7*wire.Field | blob
 	tagWanted   = 8*wire.Field | wire.Blob
+	tagLoss     = 9*wire.Field | wire.Number
 )
 
 // Append appends v for ParseInventory.
 func (v *Inventory) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagRoom, v.Room), tagDrafts, v.Drafts)
+	dst = wire.AppendUint(dst, tagLoss, v.Loss)
 	if len(v.Wanted) > 0 {
 		dst = wire.AppendBlob(dst, tagWanted, layout.AppendNames(nil, v.Wanted))
 	}
@@ -126,6 +130,8 @@ func ParseInventory(payload []byte) (v Inventory, _ error) {
 			v.Room = int64(f.Bounded(math.MaxInt))
 		case tagDrafts:
 			v.Drafts = f.Bounded(math.MaxInt32)
+		case tagLoss:
+			v.Loss = f.Uint()
 		case tagWanted:
 			v.Wanted = layout.ReadNames(&f)
 		case tagHeld:

@@ -22,7 +22,7 @@ const (
 	OpFind                 // Parts, Data (ids); for each live one: its index uvarint | place
 	OpStats                // Parts, Data (words); the length of the live docs, and how many have each word, as uvarints
 	OpPing                 // nothing; nothing. It waits for a worker, as a search does
-	OpSurvey               // Epoch, Keys, Names, Afresh; an Inventory. With no Epoch it tells the shelf nothing
+	OpSurvey               // Epoch, Keys, Names, Afresh, At; an Inventory. With no Epoch it tells the shelf only At
 
 	OpRead // Digest, At; the piece of the file with that number
 	// OpEntries: Transfer, Names, At (how many bytes it has had); the next piece of one run with the entries of the first
@@ -70,9 +70,10 @@ type Request struct {
 	Page  []byte // a query.Page
 	Fetch index.Fetch
 	// Keys are all who may call the shelf, and Names the segments that it is to have.
-	Keys         []layout.Key
-	Names        []layout.Name
-	Digest       layout.Digest
+	Keys   []layout.Key
+	Names  []layout.Name
+	Digest layout.Digest
+	// In the survey of a node or mirror, At is the sequence after the last at which it has given up records.
 	Transfer, At uint64
 	Sources      []layout.Shelf
 	// Written is the index.Part.Written of each of Parts.

@@ -198,30 +198,56 @@ func (s *Store) flushGone(p past, until uint64) (f flushedGone, err error) {
 		return seq <= until
 	})
 	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest), until: until}
-	if last <= p.horizon {
-		return f, nil
+	if s.retireUpTo.Load() != 0 {
+		err = s.trimGone(&f, p.horizon)
 	}
-	list, stay := p.recent[:f.taken], len(p.lists)
-	for ; stay > 0 && int(p.lists[stay-1].size) <= min(2*len(list), joinedGone-len(list)); stay-- {
-		earlier, err := s.readGone(p.lists[stay-1])
+	if last <= p.horizon || err != nil {
+		return f, err
+	}
+	list, stay := p.recent[:f.taken], len(f.lists)
+	for ; stay > 0 && int(f.lists[stay-1].size) <= min(2*len(list), joinedGone-len(list)); stay-- {
+		earlier, err := s.readGone(f.lists[stay-1])
 		if err != nil {
 			break
 		}
 		list = append(earlier, list...)
 	}
-	list = eachGone(list, func(seq uint64, _ property.Audience, _ []byte) bool { return seq <= p.horizon })
+	err = s.replaceGone(&f, stay, len(f.lists), goneSince(list, p.horizon), last)
+	return f, err
+}
+
+func goneSince(list []byte, after uint64) []byte {
+	return eachGone(list, func(seq uint64, _ property.Audience, _ []byte) bool { return seq <= after })
+}
+
+// trimGone is for a purge, whose horizon may lie within a list. It replaces that by its later part.
+func (s *Store) trimGone(f *flushedGone, horizon uint64) error {
+	at := slices.IndexFunc(f.lists, func(l goneList) bool { return l.last > horizon })
+	if at < 0 {
+		return nil
+	}
+	list, err := s.readGone(f.lists[at])
+	if later := goneSince(list, horizon); err == nil && len(later) < len(list) {
+		return s.replaceGone(f, at, at+1, later, f.lists[at].last)
+	}
+	return err
+}
+
+// replaceGone saves a list that ends at last, in place of f.lists[from:to].
+func (s *Store) replaceGone(f *flushedGone, from, to int, list []byte, last uint64) error {
 	made := []goneList{{s.lastFile.Add(1), uint64(len(list)), last}}
 	name := goneNames(made)[0]
 	switch err := vfs.Save(s.cfg.FS, name, goneFormat, list); {
 	case err == nil:
-		f.lists, f.replaced, f.made = slices.Concat(p.lists[:stay], made), goneNames(p.lists[stay:]), []string{name}
+		f.replaced, f.made = append(f.replaced, goneNames(f.lists[from:to])...), append(f.made, name)
+		f.lists = slices.Concat(f.lists[:from], made, f.lists[to:])
 	case vfs.NoRoom(err): // this flush may be what frees some
 		s.raiseHorizon(last)
 	default:
-		s.discard(name)
-		return f, err
+		s.discard(append(f.made, name)...)
+		return err
 	}
-	return f, nil
+	return nil
 }
 
 // applyTo puts the lists into a draft, and returns the files that it does not need any more.

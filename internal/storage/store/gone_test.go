@@ -106,7 +106,7 @@ func TestAPurgeOrALostListRaisesTheHorizon(t *testing.T) {
 	}
 
 	d.open(t, sound)
-	must(t, d.Purge(func() bool { return false }))
+	must(t, d.Purge(AllChanges, func() bool { return false }))
 	d.open(t, sound.Crash(1))
 	last := d.seq
 	for d.gone[last] == nil {

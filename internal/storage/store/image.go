@@ -102,7 +102,8 @@ func (image *Image) Close() (err error) {
 
 // IsMarker reports whether a file in a store's directory only says how a purge or a salvage stands there.
 func IsMarker(name string) bool {
-	return name == purgeAsked || name == purgeBegun || name == purgeDone || name == salvaging || slices.Contains(wishes, Wish(strings.TrimSuffix(name, vfs.DraftSuffix)))
+	name = strings.TrimSuffix(name, vfs.DraftSuffix)
+	return name == purgeAsked || name == purgeBegun || name == purgeDone || name == salvaging || slices.Contains(wishes, Wish(name))
 }
 
 // Digest identifies the content of a file that passes CheckFile.

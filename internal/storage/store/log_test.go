@@ -181,7 +181,7 @@ func TestTwoMachinesKeepOneLogThroughDropsAndCrashes(t *testing.T) {
 			level()
 			for _, m := range []*machine{leader, other} {
 				must(t, errors.Join(m.Show(decided), m.Add(decided, nil, entry.Mark{Floor: decided})))
-				must(t, m.Purge(func() bool { return false }))
+				must(t, m.Purge(AllChanges, func() bool { return false }))
 				must(t, m.Close())
 				wantState(t, mustOpen(t, m.disk), m.log[decided])
 				if names := strings.Join(m.disk.Names(), " ") + " "; strings.Contains(names, stagedSuffix) || strings.Count(names, logSuffix+" ") != 1 {

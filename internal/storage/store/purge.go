@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
+	"strconv"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/storage/index"
@@ -16,7 +18,7 @@ import (
 // A purge leaves none of that. It starts a new era, and then replaces every log and segment of an earlier one.
 // A segment of the new era is made from live records alone, and borrows a book only from another such.
 //
-// Another process asks for a purge with an empty file, which the store renames as the purge goes on.
+// Another process asks for a purge with a file, which the store renames as the purge goes on.
 // A purge that a restart cuts short begins again.
 const (
 	purgeAsked = "purge"
@@ -25,7 +27,25 @@ const (
 )
 
 // RequestPurge asks the store in dir, whether it is open or not, to rid its files of all that has been deleted or replaced so far.
-func RequestPurge(dir vfs.FS) error { return createMarker(dir, purgeAsked) }
+// The store goes on remembering the changes after the sequence upTo, however late or often the purge begins.
+func RequestPurge(dir vfs.FS, upTo uint64) error {
+	if upTo == AllChanges { // which needs no room on the disk
+		return createMarker(dir, purgeAsked)
+	}
+	return vfs.WriteFile(dir, purgeAsked, strconv.AppendUint(nil, upTo, 10))
+}
+
+// AllChanges has a purge forget every change that comes before it begins.
+const AllChanges = math.MaxUint64
+
+// purgeLimit returns the upTo of the purge that has begun.
+func purgeLimit(dir vfs.FS) (uint64, error) {
+	text, err := vfs.ReadFile(dir, purgeBegun)
+	if upTo, none := strconv.ParseUint(string(text), 10, 64); none == nil {
+		return upTo, err
+	}
+	return AllChanges, err
+}
 
 func createMarker(dir vfs.FS, name string) error {
 	f, err := dir.Create(name)
@@ -36,14 +56,14 @@ func createMarker(dir vfs.FS, name string) error {
 }
 
 // Purged reports whether the last request has been met. If the request was lost, as when a mirror's files are replaced, it asks again.
-func Purged(dir vfs.FS) (bool, error) {
+func Purged(dir vfs.FS, upTo uint64) (bool, error) {
 	// A request moves through the names in this order, so it cannot slip between two looks.
 	for _, name := range []string{purgeAsked, purgeBegun, purgeDone} {
 		if found, err := exists(dir, name); found || err != nil {
 			return found && name == purgeDone, err
 		}
 	}
-	return false, RequestPurge(dir)
+	return false, RequestPurge(dir, upTo)
 }
 
 // NeverPurged reports whether the store's folder is sure to have no mark of a purge, finished or not.
@@ -70,8 +90,8 @@ func unlessAbsent(err error) error {
 }
 
 // Purge does a whole purge of a store that nothing else is using or maintaining, unless stop ends it early.
-func (s *Store) Purge(stop func() bool) error {
-	if err := RequestPurge(s.cfg.FS); err != nil {
+func (s *Store) Purge(upTo uint64, stop func() bool) error {
+	if err := RequestPurge(s.cfg.FS, upTo); err != nil {
 		return err
 	}
 	if s.Last() > min(s.Mark().Floor, s.Seq()) {
@@ -106,7 +126,11 @@ func (s *Store) followPurge(p *patrol) error {
 	case err != nil:
 		return err
 	case asked:
-		p.purging, p.resumed, p.lastOldFile = true, true, s.beginEra()
+		upTo, err := purgeLimit(dir)
+		if p.resumed = err == nil; err != nil {
+			return err
+		}
+		p.purging, p.lastOldFile = true, s.beginEra(upTo)
 		p.ruinedFor, p.retryAt = 0, 0
 	case p.purging:
 		if done, err := s.finishPurge(p.lastOldFile); !done {
@@ -118,14 +142,14 @@ func (s *Store) followPurge(p *patrol) error {
 }
 
 // beginEra returns the number of the last file that was begun in an earlier era.
-func (s *Store) beginEra() (lastOldFile uint64) {
+func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
 	s.bulking.Lock() // every batch that has borrowed an old book is then staged
 	defer s.bulking.Unlock()
 	s.lock()
 	defer s.unlock()
 	next := s.draft()
 	next.era++
-	next.past.horizon = max(next.past.horizon, next.past.lastGone()) // so the next flush removes them all
+	next.past.horizon = max(next.past.horizon, min(next.past.lastGone(), upTo)) // so the next flush removes them
 	s.publish(next)
 	s.retireLogsLocked()
 	return s.lastFile.Load()

@@ -55,7 +55,7 @@ func awaitPurge(t *testing.T, s *Store, disk vfs.FS, clock *patrolClock) {
 	t.Helper()
 	for range 10_000 {
 		must(t, s.Patrol(clock.next()))
-		done, err := Purged(disk)
+		done, err := Purged(disk, AllChanges)
 		if must(t, err); done {
 			return
 		}
@@ -94,7 +94,7 @@ func TestAPurgeLeavesNoTrace(t *testing.T) {
 		for _, name := range traces(t, disk) {
 			kinds[path.Ext(name)] = true
 		}
-		must(t, RequestPurge(disk))
+		must(t, RequestPurge(disk, AllChanges))
 		must(t, s.Patrol(clock.next()))
 		for range r.IntN(6) { // the process dies on the way
 			_, err := s.Maintain()
@@ -123,7 +123,7 @@ func TestAPurgeRemovesWhatNothingNames(t *testing.T) {
 	m.seq++
 	m.apply(t, s, upserts(r, "later", 1))
 	must(t, vfs.WriteFile(disk, "incoming-00000099.seg", []byte("ZQNAME")))
-	must(t, RequestPurge(disk))
+	must(t, RequestPurge(disk, AllChanges))
 	awaitPurge(t, s, disk, new(patrolClock))
 	if names := traces(t, disk); names != nil {
 		t.Errorf("traces are left in %v", names)
@@ -134,7 +134,7 @@ func TestAPurgeRemovesWhatNothingNames(t *testing.T) {
 func TestAPurgeMayBeCutShortAtAnyStep(t *testing.T) {
 	clock := new(patrolClock)
 	s, disk, m := withDeletedSecrets(t, rand.New(rand.NewPCG(1, 0)))
-	must(t, RequestPurge(disk))
+	must(t, RequestPurge(disk, AllChanges))
 	var cutShort []*vfs.Mem
 	disk.SetHook(func(vfs.Op, string) error {
 		cutShort = append(cutShort, disk.Crash(uint64(len(cutShort))))
@@ -167,7 +167,7 @@ func TestAPhraseBookOutlivesItsRecordsUntilAPurge(t *testing.T) {
 	if names := traces(t, disk); len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return path.Ext(originalOf(name)) != segmentSuffix }) {
 		t.Fatalf("traces in %v; want some in segments alone", names)
 	}
-	must(t, RequestPurge(disk))
+	must(t, RequestPurge(disk, AllChanges))
 	awaitPurge(t, s, disk, new(patrolClock))
 	if names := traces(t, disk); names != nil {
 		t.Fatalf("traces are left in %v", names)
@@ -189,12 +189,12 @@ func TestAPurgeRacesWritesAndMerges(t *testing.T) {
 				}
 			})
 		}
-		must(t, RequestPurge(disk))
+		must(t, RequestPurge(disk, AllChanges))
 		clock := new(patrolClock)
 		for done := false; !done && !t.Failed(); {
 			err := s.Patrol(clock.next())
 			if err == nil {
-				done, err = Purged(disk)
+				done, err = Purged(disk, AllChanges)
 			}
 			if err != nil {
 				t.Error(err)

@@ -15,12 +15,13 @@ type Wish string
 
 // The wishes.
 const (
-	PurgeShelves Wish = "shelves-purge" // a purge that begins after the request
-	LoseSegments Wish = "shelves-lose"  // give up what no shelf has of some segments
-	KeepFiles    Wish = "shelves-keep"  // the data may have gone back, so drop nothing that another history could need
+	PurgeShelves Wish = "shelves-purge"    // a purge that begins after the request
+	LoseSegments Wish = "shelves-lose"     // give up what no shelf has of some segments
+	KeepFiles    Wish = "shelves-keep"     // the data may have gone back, so drop nothing that another history could need
+	KeepRestored Wish = "shelves-restored" // the data is a backup's, whose segments the shelves have been given; see restored.go
 )
 
-var wishes = []Wish{PurgeShelves, LoseSegments, KeepFiles}
+var wishes = []Wish{PurgeShelves, LoseSegments, KeepFiles, KeepRestored}
 
 const requestFormat = 1
 

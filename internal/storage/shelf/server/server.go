@@ -65,6 +65,8 @@ type Server struct {
 	// wanted is the segments that the leader last said this shelf is to have, on the session told.
 	wanted []layout.Name
 	told   *Session
+	// wholeFrom is the At of the leader's last survey, or of a later one that is higher.
+	wholeFrom uint64
 }
 
 // orders is what a shelf remembers of its leaders. It is stored beside the key, so that it outlasts the data.
@@ -207,6 +209,12 @@ func (s *Server) survey(from *Session, req *shelf.Request) ([]byte, error) {
 	defer s.mu.Unlock()
 	if req.Epoch == 0 && slices.Contains(s.sessions, s.told) {
 		v.Wanted = s.wanted
+	}
+	if from.ofHead = from.ofHead || req.At > 0; req.Epoch != 0 || req.At > s.wholeFrom {
+		s.wholeFrom = req.At
+	}
+	if req.At == 0 && slices.ContainsFunc(s.sessions, func(c *Session) bool { return c.ofHead }) {
+		v.Loss = max(s.wholeFrom, 1) - 1
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.files)) {
 		f := s.files[name]

@@ -19,6 +19,7 @@ type Session struct {
 	*Server
 	mu        sync.Mutex
 	transfers map[uint64]transfer // nil once the session is closed; one that is in use is not in it
+	ofHead    bool                // a node or mirror surveys the shelf on it; Server.mu guards this
 }
 
 // transfer is what lasts from one request to the next: an upload, or a stream of entries.

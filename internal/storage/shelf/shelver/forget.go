@@ -56,6 +56,9 @@ func (p *plan) forget() {
 // keepFiles logs that the head may have gone back. The history that it has left may name any file, even one that this
 // history replaces. The log tells the other machine too, which may come to lead.
 func (p *plan) keepFiles() {
+	if _, asked := p.requests[store.KeepRestored]; asked { // a leader takes no other's entries
+		p.dismiss(store.KeepRestored)
+	}
 	switch _, asked := p.requests[store.KeepFiles]; {
 	case !asked:
 	case len(p.Shelves) == 0 || p.KeepUntil > p.after(strayTime-time.Minute):

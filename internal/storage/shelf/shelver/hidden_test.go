@@ -45,7 +45,7 @@ func (r *rig) tellsOfNests(s *store.Store) bool {
 
 func (r *rig) purgeHead() {
 	r.eventually("the head is purged", func() bool {
-		done, err := store.Purged(r.disks[0])
+		done, err := store.Purged(r.disks[0], store.AllChanges)
 		r.must(errors.Join(err, r.head.Patrol(r.Now())))
 		return done
 	})

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/storage/store"
 )
 
 const (
@@ -70,6 +71,14 @@ func (p *plan) emptied(at int) bool {
 	return p.Shelves[at].Service == layout.Retired && p.seen[at].state == up && len(p.seen[at].files) == 0
 }
 
+// wholeFrom returns the sequence after the last loss. A loss that is about to be logged counts, so the shelves hear of each first.
+func (p *plan) wholeFrom() uint64 {
+	if _, losing := p.requests[store.LoseSegments]; losing && p.epoch != 0 {
+		return p.cfg.Store.Seq() + 2
+	}
+	return p.cfg.Store.LastLoss() + 1
+}
+
 // survey asks each shelf that is due what it has. A leader also tells it who may call it, and what it is to have.
 func (p *plan) survey() {
 	callers := slices.Clone(p.cfg.Heads)
@@ -83,7 +92,7 @@ func (p *plan) survey() {
 		if p.emptied(at) || p.now < w.surveyAt {
 			continue
 		}
-		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.rank}
+		req := &shelf.Request{Op: shelf.OpSurvey, Within: shelf.SurveyWithin, Epoch: p.rank, At: p.wholeFrom()}
 		if w.surveyAt = never; p.epoch != 0 {
 			req.Keys, req.Names = callers, placedOn(p.Table, at)
 			req.Afresh = w.sweep.drafted && p.PurgeDone < p.PurgeBegun && !p.busy(at)

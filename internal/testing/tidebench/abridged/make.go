@@ -110,7 +110,7 @@ func (c *Corpus) fill(number int, st *store.Store) (err error) {
 			return err
 		}
 	}
-	err = st.Purge(func() bool { return false }) // which turns the log into a segment
+	err = st.Purge(store.AllChanges, func() bool { return false }) // which turns the log into a segment
 	for more := true; more && err == nil; {
 		more, err = st.Tidy()
 	}
