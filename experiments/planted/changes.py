@@ -8,7 +8,7 @@ TESTS = (STORE,)
 
 FAULTS = [
     Fault("Changes: a window ends with its first page", "storage/store/changes.go", "len(gone) > 0 || r.More || ", "len(gone) > 0 || "),
-    Fault("Changes: a purge keeps the deletes", "storage/store/purge.go", "next.past.lastGone())", "0)"),
+    Fault("Changes: a purge keeps the deletes", "storage/store/purge.go", "min(next.past.lastGone(), upTo)", "0"),
     Fault("Changes: the delete of a hidden record is told", "storage/store/changes.go", "audience <= reader && ", "", COMMANDS),
     Fault("Changes: a lost history is taken for this one", "storage/store/changes.go", "(p.Maker == 0 ||", "(true ||", COMMANDS),
     Fault("Changes: a manifest with later writes rules out", "summary/manifest/changes.go", "m.Seq == at.Seq", "m.Seq >= at.Seq", COMMANDS),

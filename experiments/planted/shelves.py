@@ -35,6 +35,6 @@ FAULTS = [
     Fault("A sketch lists a zone without all its docs", "storage/index/sketch.go", "z.listed && n < len(z.docs)", "z.listed && n < 1", SKETCH),
     Fault("A sketch needs every word of a choice", "storage/index/sketch.go", "return slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return k.mayMeet(kid, zone) })", "return k.mayMeetAll(q.Kids, zone)", SKETCH),
     Fault("A sketch gives the times of one zone", "storage/index/sketch.go", "\t\t\t\tsorts = sorts.Union(z.sorts)\n", "", SKETCH),
-    Fault("A vault's damage goes unseen", "replication/backup/pool.go", " && readPooled(ctx, p.place, name, io.Discard) == nil", "", VAULT),
+    Fault("A vault's damage goes unseen", "replication/backup/pool.go", "err == nil, isDamage(err)", "true, isDamage(err)", VAULT),
     Fault("Two commands change a vault", "replication/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),
 ]
