@@ -81,7 +81,7 @@ func (n *Node) ShowMembers(ctx context.Context) ([]Member, error) {
 	const poll = 20 * time.Millisecond
 	for !n.member.Witness.ShowsVersion(n.clock()) && clock.Sleep(ctx, poll) {
 	}
-	return n.settled(n.Members, n.member.Self.Archive, n.member.Witness.ShowsVersion(n.clock()) && n.member.Witness.Status().Answers), nil
+	return n.settled(n.Members, n.member.Self.Archive, n.member.Witness.VersionConfirmed(n.clock())), nil
 }
 
 func (n *host) settled(list func() []Member, self string, checked bool) []Member {

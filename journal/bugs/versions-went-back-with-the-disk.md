@@ -13,7 +13,5 @@
 **Considered, and left out.** A 503, which would blind `status` just when it is needed.
 
 **What remains.** A lone node, or one that is vouched for, whose disk and clock both went back. It reads what it read at that earlier start.
-The independent tester of witnesses showed that quick restarts do the same with a right clock (witnesses-3): each start takes a new 4 s tick, and `ShowsVersion` waits for only one.
-Leaving the version out until its tick begins would cure that, but would also hide it for as long as a clock had once been ahead. That cure has not been tried.
 
 **Test.** `TestNoVersionFallsOverARestart` and `TestANodeSaysWhenItsMirrorMayHaveALaterVersion` in `cmd/tidewater`.
