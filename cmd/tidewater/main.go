@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newVersionCommand(),
 		newJanitorCommand(),
+		newWardenCommand(),
 	)
 	return root
 }
@@ -64,6 +65,8 @@ func newRootCommand() *cobra.Command {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	useWarden()
 
 	// An error from before this hook is about the command line, and so is a usageError.
 	root, understood := newRootCommand(), false

@@ -55,7 +55,8 @@ func TestNoByteOfAReplyIsSentAgainAfterTheDeleteOfItsRecord(t *testing.T) {
 		"an echo":          {request: "PATCH" + item, body: "{}"},
 		"a listing":        {request: "POST /collections/a0000/list", body: `{"all":true}`},
 		"a trickle":        {node: 1, request: "GET" + item, trickles: true},
-		"known issue":      {node: 1, request: "GET" + item, fault: pause, trickles: true},
+		"a paused trickle": {node: 1, request: "GET" + item, fault: pause, trickles: true},
+		"known issue":      {node: 1, request: "GET" + item, fault: func(t *testing.T, c *clustertest.Cluster) { pause(t, c); c.PauseChildren(1) }, trickles: true},
 	} {
 		all.Go(func() {
 			t.Run(name, func(t *testing.T) {
@@ -68,6 +69,12 @@ func TestNoByteOfAReplyIsSentAgainAfterTheDeleteOfItsRecord(t *testing.T) {
 				hear := client.deafen()
 				client.send(r.request, at.Token, r.body)
 				clustertest.Eventually(t, "the reply is on its way", client.hasDropped)
+				if r.trickles { // another client's reply must not end the watch of this one
+					other := dialNarrow(t, at)
+					other.send(r.request, at.Token, r.body)
+					_, err := io.ReadAll(other)
+					check(t, err)
+				}
 				if r.fault != nil {
 					r.fault(t, c)
 				}
@@ -84,7 +91,7 @@ func TestNoByteOfAReplyIsSentAgainAfterTheDeleteOfItsRecord(t *testing.T) {
 				text, _ := io.ReadAll(client)
 				switch late := text[min(len(had), len(text)):]; {
 				case len(late) == 0:
-				case r.fault != nil && r.trickles: // a known issue: a kernel gives up only on a connection that makes no progress
+				case name == "known issue": // the warden is paused too, and a kernel gives up only on a connection that makes no progress
 					t.Logf("fails as expected: %d bytes came after the delete was acknowledged", len(late))
 				default:
 					t.Errorf("after the delete was acknowledged came %q", late)

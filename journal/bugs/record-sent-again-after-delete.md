@@ -25,8 +25,7 @@ stops reading, and an idle connection that loses one keep-alive. And no more is 
 **What is left.**
 
 - A packet that a queue really holds for 9 s.
-- A node that is paused while its client acknowledges a trickle. We expected the kernel to count from the first retransmission of a recovery, but it gives up only at two timeouts in a row. No socket option sets an absolute deadline.
-  A timer that kills the paused process would, at too high a price. A filter that drops late acknowledgements by their timestamps fails for clients that send none.
+- A trickle from a node that is frozen together with [its warden](a-paused-planner-trickled-a-deleted-record.md).
 
 **Not built.** Asking the owners again while bytes are unacknowledged would carry a reply over a longer outage. It needs a map from bytes in flight back to records, for a client that can simply ask again.
 

@@ -42,7 +42,7 @@ func (k *timekeeper) begin(cs *calls, state *view.State) {
 	*k = timekeeper{calls: cs, startedBy: state.Date(j.start) + (promisedAge - cs.plan.oldest).Microseconds(), askAt: j.start.Mono + j.Deadline/4}
 	for i := 0; i < len(state.Entries) && !k.distant; i++ {
 		e := &state.Entries[i]
-		k.distant = e.Fresh(j.start) && j.roster.Apart(cs.cfg.Self, e.Manifest.Owner.Machine(int(e.Manifest.Machine)))
+		k.distant = e.Fresh(j.start) && j.roster.Apart(cs.cfg.Self, e.Manifest.Owner.Machine(e.Manifest.Machine))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/node/port/socket"
+	"tidewater/internal/node/port/warden"
 )
 
 const (
@@ -28,13 +29,14 @@ const (
 )
 
 // outbound tracks the records that were written to a connection until the client's machine acknowledges them. Until then
-// the kernel may send them again. Each write is due by a time, after which its records may be deleted. Three things end it by then:
+// the kernel may send them again. Each write is due by a time, after which its records may be deleted. Four things end it by then:
 //
 //   - A process that runs resets the connection (settleLocked).
-//   - The kernel resets it for a process that is paused, by a limit on retransmission.
+//   - The Warden resets it for a process that is paused.
+//   - The kernel resets it if both are paused, by a limit on retransmission.
 //   - The kernel resets it when the process dies, since it is set not to linger.
 //
-// The last two hold only while records are unacknowledged, so a client may stop reading for as long as it likes.
+// All hold only while records are unacknowledged, so a client may stop reading for as long as it likes.
 type outbound struct {
 	far     bool         // the client is on another machine
 	written atomic.Int64 // bytes, counted once the kernel has them
@@ -44,6 +46,8 @@ type outbound struct {
 	delivered int64     // bytes, at least
 	recordEnd int64     // the bytes up to the last that was part of a record
 	lastDue   time.Time // of any flight
+	watched   time.Time // the due time that the Warden has, or zero
+	serial    uint64    // by which the Warden knows the connection
 	followers int
 	closed    bool // by the server. The socket stays open while there are followers.
 }
@@ -52,6 +56,42 @@ type outbound struct {
 type flight struct {
 	end       int64 // of the connection's bytes
 	sent, due time.Time
+}
+
+// Warden serves all connections of this process. It is nil, or set before the first.
+var Warden *warden.Warden
+
+var serials atomic.Uint64
+
+// watchLocked tells the Warden when the first flight is due, if that has changed. next is that of one about to leave, or zero.
+func (out *outbound) watchLocked(fd int, next time.Time) {
+	for _, f := range out.flights {
+		if next.IsZero() || f.due.Before(next) {
+			next = f.due
+		}
+	}
+	switch {
+	case Warden == nil || next.Equal(out.watched):
+	case next.IsZero():
+		Warden.Forget(out.serial)
+	default:
+		if out.serial == 0 {
+			out.serial = serials.Add(1)
+		}
+		Warden.Watch(out.serial, fd, next.Add(-resetAhead))
+	}
+	out.watched = next
+}
+
+// closeLocked closes the socket. With flights that is a reset, which cannot wait for the Warden to close its copy.
+func (w *Writer) closeLocked() error {
+	if len(w.out.flights) > 0 {
+		w.out.flights = nil
+		w.group.inFlight.Add(-1)
+		_ = w.raw.Control(func(fd uintptr) { socket.Reset(int(fd)) })
+		w.out.watchLocked(-1, time.Time{})
+	}
+	return w.conn.Close()
 }
 
 func isFar(conn *net.TCPConn) bool {
@@ -96,7 +136,7 @@ func (w *Writer) dropFollower() {
 	w.out.mu.Lock()
 	defer w.out.mu.Unlock()
 	if w.out.followers--; w.out.followers == 0 && w.out.closed {
-		_ = w.conn.Close()
+		_ = w.closeLocked()
 	}
 }
 
@@ -105,7 +145,7 @@ func (w *Writer) Close() error {
 	w.out.mu.Lock()
 	defer w.out.mu.Unlock()
 	if w.out.closed = true; w.out.followers == 0 {
-		return w.conn.Close()
+		return w.closeLocked()
 	}
 	_, _ = w.conn.CloseWrite(), w.conn.CloseRead() // each fails only if the client has left
 	return nil
@@ -136,6 +176,7 @@ func (w *Writer) transmit(p []byte, due time.Time, resendAfter time.Duration) (n
 		if out.far {
 			// The kernel counts from its first retransmission, which follows a probe and a timeout.
 			socket.LimitSending(int(fd), out.patienceLocked(due.Sub(now))-resetAhead-2*resendAfter)
+			out.watchLocked(int(fd), due)
 		}
 		n, err = socket.Write(int(fd), p)
 	})
@@ -175,16 +216,14 @@ func (w *Writer) settleLocked() (state socket.SendState, err error) {
 		out.flights = slices.DeleteFunc(out.flights, func(f flight) bool { return f.end <= out.delivered })
 		if flying && len(out.flights) == 0 {
 			socket.UnlimitSending(int(fd))
+			w.group.inFlight.Add(-1)
 		}
+		out.watchLocked(int(fd), time.Time{})
 	})
 	overdue := slices.ContainsFunc(out.flights, func(f flight) bool { return time.Until(f.due) < resetAhead })
 	// A broken socket will acknowledge no more, and many clients that give up must not use up the files.
 	if err != nil || overdue || state.Broken && out.closed {
-		_ = w.conn.Close() // with flights, that is a reset
-		out.flights, err = nil, net.ErrClosed
-	}
-	if flying && len(out.flights) == 0 {
-		w.group.inFlight.Add(-1)
+		_, err = w.closeLocked(), net.ErrClosed
 	}
 	return state, err
 }

@@ -65,3 +65,6 @@ func pollNow(sockets []unix.PollFd) error {
 	_, err := unix.Poll(sockets, 0)
 	return err
 }
+
+// Reset ends a connection once its socket is closed.
+func Reset(fd int) { setLinger(fd, unix.Linger{Onoff: 1}) }

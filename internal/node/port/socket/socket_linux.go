@@ -110,3 +110,9 @@ func pollNow(sockets []unix.PollFd) error {
 	}
 	return nil
 }
+
+// Reset ends a connection and drops what it has yet to deliver, whoever else holds its socket.
+func Reset(fd int) {
+	nowhere := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	_, _, _ = unix.RawSyscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&nowhere)), unsafe.Sizeof(nowhere))
+}
