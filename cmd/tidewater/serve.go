@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"runtime"
@@ -96,10 +97,18 @@ func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Write
 		runHosted(ctx, dir, logTo)
 		return nil
 	}, func(ctx context.Context) error {
+		var former func(context.Context) error
 		for {
-			if err := run(ctx); !errors.Is(err, errOtherMirror) {
+			err := run(ctx)
+			if refused, _ := errors.AsType[*net.OpError](err); former != nil && refused != nil && refused.Op == "listen" {
+				slog.New(slog.NewTextHandler(logTo, nil)).Error("going back to the former settings, so the mirror stays as it was", "error", err)
+				run, former = former, nil
+				continue
+			}
+			if !errors.Is(err, errOtherMirror) {
 				return err
 			}
+			former = run
 			if run, err = load(dir, limits, hangUps, logTo); err != nil {
 				return err
 			}
@@ -198,8 +207,11 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 		process.Close(serveOver(ctx, n.Run, func(serving context.Context) error {
 			clients.Serve(n)
 			n.NoteInStep(serving, func(lastWrite uint64) { noteInStep(dir, lastWrite) })
-			if errors.Is(context.Cause(serving), core.ErrRestart) {
+			if cause := context.Cause(serving); errors.Is(cause, core.ErrRestart) {
 				clients.Withdraw(n)
+			} else if errors.Is(cause, errOtherMirror) {
+				clients.Withdraw(n)
+				n.Finish()
 			} else if _ = clients.Close(); ctx.Err() != nil { // its error is returned above
 				n.Finish()
 			}

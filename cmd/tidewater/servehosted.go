@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -118,12 +119,28 @@ func whileHosted(ctx context.Context, dir string, input io.Reader) context.Conte
 		defer stop()
 		_, _ = io.Copy(io.Discard, input) // an error ends the input too
 	}()
+	own, _ := config.ReadKey(config.KeyPath(dir)) // the start says what is wrong
 	go func() {
 		defer stop()
 		for clock.Sleep(ctx, hostedPoll) && config.IsMirror(dir) {
+			if key, err := config.ReadKey(config.KeyPath(dir)); err == nil && !key.Equal(own) { // another has taken its place
+				return
+			}
 		}
 	}()
 	return ctx
+}
+
+// listenAsHost has a mirror that is hosted, and has no port of its own, use its host's present address.
+func listenAsHost(dir string, m *config.Mirror) {
+	hosted := filepath.Dir(filepath.Clean(dir))
+	if _, port, _ := net.SplitHostPort(m.Listen); port != "0" || filepath.Base(hosted) != config.HostedDir {
+		return
+	}
+	if host, err := config.LoadSettings(filepath.Dir(hosted)); err == nil {
+		ip, _, _ := net.SplitHostPort(host.PeerListen) // LoadSettings has checked it
+		m.Listen = net.JoinHostPort(ip, "0")
+	}
 }
 
 // learnFromHost gives the mirror in dir the rosters of its host, if it has one, until one admits it. Before that

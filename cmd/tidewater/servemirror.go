@@ -24,6 +24,7 @@ func loadMirror(dir string, limits memory.Limits, hangUps <-chan os.Signal, logT
 	if err != nil {
 		return nil, err
 	}
+	listenAsHost(dir, cfg)
 	clients, err := cfg.ForClients(dir)
 	if err != nil {
 		return nil, err
