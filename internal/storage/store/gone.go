@@ -227,6 +227,9 @@ func (s *Store) trimGone(f *flushedGone, horizon uint64) error {
 		return nil
 	}
 	list, err := s.readGone(f.lists[at])
+	if errors.Is(err, ErrForgotten) { // the horizon has now passed it
+		return nil
+	}
 	if later := goneSince(list, horizon); err == nil && len(later) < len(list) {
 		return s.replaceGone(f, at, at+1, later, f.lists[at].last)
 	}
