@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/replication/register"
 )
 
 func failing(cause error, prefix string) func(vfs.Op, string) error {
@@ -63,5 +64,20 @@ func TestADoubtStaysOnTheDiskUntilTheLogHasWhatEndedIt(t *testing.T) {
 			t.Fatalf("want a saved doubt: %v; the ward is %+v", want, w.ward(0))
 		}
 		w.data.SetHook(nil)
+	}
+}
+
+func TestAWitnessTakesOnlyTheEntriesThatFitItsDiskTwice(t *testing.T) {
+	net, _ := witnessedNet(t, 3)
+	w := net.nodes[1]
+	for _, c := range []struct {
+		room, bytes int
+		takes       bool
+	}{{0, 1000, true}, {0, 200_000, false}, {300_000, 200_000, false}, {500_000, 200_000, true}} {
+		w.data.SetCapacity(w.data.Used() + int64(c.room))
+		m := &register.Message{Kind: register.Append, Tail: &register.Tail{Position: register.Position{Seq: 1}}, From: 1, Entries: [][]byte{make([]byte, c.bytes)}}
+		if w.hasRoomFor(w.registerOf(register.Key{1}), m) != c.takes {
+			t.Errorf("want %+v", c)
+		}
 	}
 }

@@ -29,3 +29,18 @@ func TestLittleMemoryMakesSmallerMerges(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail.
+func TestKnownRewriteOfASegmentFromMoreMemory(t *testing.T) {
+	disk, s, _ := withLargeSegment(t, rand.New(rand.NewPCG(1, 0)))
+	l := s.limits
+	l.segment = 4000
+	must(t, s.Close())
+	s, err := open(Config{FS: disk, Archive: "a"}, l.within(mergeMemory/4))
+	must(t, err)
+	must(t, s.Purge(func() bool { return false }))
+	if s.Stats().Segments > 1 {
+		t.Fatal("this known bug no longer shows: make it an ordinary test")
+	}
+	t.Log("fails as expected: one merge took three times its share")
+}
