@@ -118,7 +118,7 @@ func (w *Write) refuse(err error) time.Duration {
 		passes = w.now()-w.began < WriteWait
 	}
 	if !passes || w.queued || !w.mayWait() {
-		if w.registered && w.member != nil {
+		if w.member != nil && w.member.paired() {
 			err = w.member.offerLead(err, w.bytes)
 		}
 		w.end(err)
