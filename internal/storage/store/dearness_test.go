@@ -38,7 +38,7 @@ func TestKnownRewriteOfASegmentFromMoreMemory(t *testing.T) {
 	must(t, s.Close())
 	s, err := open(Config{FS: disk, Archive: "a"}, l.within(mergeMemory/4))
 	must(t, err)
-	must(t, s.Purge(func() bool { return false }))
+	must(t, s.Purge(0, func() bool { return false }))
 	if s.Stats().Segments > 1 {
 		t.Fatal("this known bug no longer shows: make it an ordinary test")
 	}
