@@ -136,7 +136,10 @@ func (r *replica) newWrite(ops []store.Op, lined time.Duration, wake func()) *Wr
 // noteRestricted has the write of a hidden record wait as its delete would, whatever it replaces. An earlier attempt may have
 // hidden it already, while searches still hold the record that was there before.
 func (w *Write) noteRestricted(r *record.Record) {
-	earliest := min(record.Time(w.at.cfg.Clock().Wall), w.at.Store.Clock()) // that the archive's clock can be at this write
+	earliest := record.Time(w.at.cfg.Clock().Wall) // that the archive's clock can be at this write
+	if w.at.Store != nil {
+		earliest = min(earliest, w.at.Store.Clock())
+	}
 	if w.restricts = true; r != nil && property.AccessOf(r).At(earliest) != property.Public {
 		w.deleted = append(w.deleted, r.ID)
 	}
