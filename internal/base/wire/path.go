@@ -88,6 +88,7 @@ const (
 	OffersPlanning                          // if it is a mirror, runs the searches that its node hands over
 
 	OffersSubstitutes Offers = 1 << 12 // reads a register's setup in which the mirror has replaced a witness
+	OffersLongLane    Offers = 1 << 13 // reads long asks and answers in a lane of their own, where they can be abandoned
 )
 
 // Offered is what every machine of this build offers above the link, which adds its own.

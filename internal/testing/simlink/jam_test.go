@@ -113,7 +113,7 @@ func TestAServerWhoseDatagramsAreBlockedGoesOnByStreams(t *testing.T) {
 	t.Parallel()
 	f, _ := busyFarm(t)
 	f.network.Hosts[0].DropsDatagrams = true
-	f.watch(6 * step) // in which each process finds that it is no queue that loses its soundings
+	f.watch(3 * step) // in which each process finds that it is no queue that loses its soundings
 	if got := f.watch(2 * step); got.answered < 0.99 || got.down > 0 {
 		t.Error(got)
 	}

@@ -69,7 +69,7 @@ func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 
 // push queues a copy of a message, and returns its cost.
 func (b *backlog) push(now time.Duration, out message) int {
-	lane, cost := &b.lanes[laneOf(out.kind)], len(out.body)+messageCost
+	lane, cost := &b.lanes[out.lane()], len(out.body)+messageCost
 	out.body = bytes.Clone(out.body)
 	*lane = append(*lane, waiting{out, now, cost})
 	b.held[account(out.kind)] += cost
@@ -93,12 +93,13 @@ func (b *backlog) remove(lane uint8, i int) int {
 
 // abandon removes a request if it is there, and returns its cost.
 func (b *backlog) abandon(r wire.Request) int {
-	lane := laneOf(r.Purpose.Kind())
-	i := slices.IndexFunc(b.lanes[lane], func(w waiting) bool { return w.role == isRequest && w.use == use(r.Purpose) && w.name == r.ID })
-	if i < 0 {
-		return 0
+	for _, lane := range [...]uint8{laneOf(r.Purpose.Kind()), longLane} {
+		i := slices.IndexFunc(b.lanes[lane], func(w waiting) bool { return w.role == isRequest && w.use == use(r.Purpose) && w.name == r.ID })
+		if i >= 0 {
+			return b.remove(lane, i)
+		}
 	}
-	return b.remove(lane, i)
+	return 0
 }
 
 func (b *backlog) size() (total int) {

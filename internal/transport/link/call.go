@@ -54,6 +54,7 @@ func (k call) openLocked(s *session, others []*link) *Circuit {
 		switch timeout.Stop(); {
 		case k.eager:
 		case err == nil:
+			s.core.homes.noteWay(s.link)
 			k.done(c, nil)
 		case errors.Is(err, errNoAnswer):
 			k.done(nil, err)

@@ -19,7 +19,7 @@ const (
 	letterChunk                       // a piece
 	againChunk                        // number v | try u8 | a bit for each piece of the reply that has come
 	statusChunk                       // number v | status u8
-	pingChunk                         // the sender's time v
+	pingChunk                         // the sender's time v | any padding
 	pongChunk                         // that time v | its arrival, by this end's clock v | held v | 1 if it came from a strange address
 	loadChunk                         // the uplink's bytes a second v | the percentage used u8
 
@@ -35,6 +35,8 @@ const (
 	dataChunk    // circuit v | bytes
 	creditChunk  // circuit v | bytes v
 	closeChunk   // circuit v
+
+	missedChunk // the number v of a request that was given up with none of its reply
 )
 
 // The link's own kinds of message. Each falls in the lane that laneOf gives any unknown kind.

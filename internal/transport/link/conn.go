@@ -31,6 +31,7 @@ type Conn struct {
 	since      time.Duration // when it became the link's
 	turn       time.Duration // when its backlog is due in the pacer, or zero if it has no turn there
 	said       *standing     // what the peer has been told
+	saidRate   uint32        // in the greeting
 	straighten Timer         // see straightenLocked
 	exchanges  *exchanges    // of version 3; nil before the first, and once it is given up
 
@@ -52,7 +53,8 @@ func (c *Conn) endLocked(cause error) {
 func (c *Conn) breakLocked(cause error) {
 	if l := c.link; l.conn == c {
 		l.disconnectLocked(cause)
-		l.markDownLocked(false)
+		l.stopStraighteningLocked()
+		l.markDownLocked(broke)
 		l.core.breaks.Add(1)
 	} else {
 		c.endLocked(cause)

@@ -88,6 +88,7 @@ type Core struct {
 	herald      herald
 	standing    atomic.Pointer[standing] // as last announced
 	relayBudget relayBudget
+	surveys     surveyBudget
 	alarms      []*alarm
 
 	lag ratelimit.Mean
@@ -237,7 +238,7 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 
 // offers returns what this machine's greetings say.
 func (m *Core) offers() wire.Offers {
-	offers := wire.Offered | wire.OffersRetries | wire.OffersCircuits
+	offers := wire.Offered | wire.OffersRetries | wire.OffersCircuits | wire.OffersLongLane
 	if m.cfg.RelayLimit != NoRelay {
 		offers |= wire.OffersRelay
 	}

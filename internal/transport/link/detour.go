@@ -43,7 +43,7 @@ func (l *link) planLocked() []approach {
 	switch {
 	case roster.IsNoAddr(l.addr), l.relayed.Load() && l.outboundOnly.Load() && l.failuresLocked() <= patientFailures:
 		return onlyDetour
-	case l.relayed.Load() && l.outboundOnly.Load():
+	case l.relayed.Load() && (l.outboundOnly.Load() || l.failuresLocked() <= patientFailures):
 		return detourFirst
 	}
 	return straightFirst
@@ -60,11 +60,14 @@ func (d *Dial) approachLocked() {
 	switch d.greeted = false; {
 	case d.plan[0] == detour:
 		relays := 1
-		if l.expectsDetourLocked() || l.connections == 0 && d.swallowedLocked() {
-			relays = maxHomes + int(bit(l.failuresLocked() > patientFailures))
+		switch expected := l.expectsDetourLocked(); {
+		case l.failuresLocked() > patientFailures, !expected && (l.relayed.Load() || l.failuresLocked() > 1 && d.swallowedLocked()):
+			relays = allRelays
+		case expected, l.connections == 0 && d.swallowedLocked():
+			relays = maxHomes
 		}
 		d.stopLocked = func() {}
-		m.call(call{to: l.id, service: LinkService, eager: l.relayed.Load() && l.failuresLocked() == 1, done: d.called}, relays)
+		m.call(call{to: l.id, service: LinkService, eager: l.relayed.Load() && l.expectsDetourLocked() && l.failuresLocked() == 1, done: d.called}, relays)
 	case roster.IsNoAddr(l.addr):
 		d.failSoonLocked(errNoAddr)
 	default:
@@ -122,6 +125,13 @@ func (d *Dial) nextApproachLocked() bool {
 	d.plan = d.plan[1:]
 	d.approachLocked()
 	return true
+}
+
+// stopStraighteningLocked follows the loss of a relayed connection. A straight dial that has had no answer would hold up the detour.
+func (l *link) stopStraighteningLocked() {
+	if d := l.dial; d != nil && d.reached == 0 {
+		l.stopDialingLocked()
+	}
 }
 
 // straightenLocked has a relayed link dialled straight after a while, unless the peer says that it cannot be. The wait grows with the connection's age.

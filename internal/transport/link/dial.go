@@ -159,8 +159,18 @@ func (d *Dial) fail(cause error) (ended, down bool) {
 		return true, false
 	}
 	l.dropBacklogLocked()
-	l.markDownLocked(d.unanswered)
+	l.markDownLocked(d.setbackLocked())
 	return true, true
+}
+
+func (d *Dial) setbackLocked() setback {
+	switch {
+	case d.unanswered:
+		return noAnswer
+	case d.reached != 0 && d.link.core.now()-d.reached >= HandshakeTimeout:
+		return noHandshake
+	}
+	return broke
 }
 
 // retryLocked dials again after crossedWait, unless the peer's own connection has come by then.

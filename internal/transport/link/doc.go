@@ -2,9 +2,9 @@
 // it those, so that the real network and a simulated one run the same code.
 //
 // Each pair of machines has one link, which outlives its connections. A connection is a [Stream] of records, and
-// begins with a greeting each way. After that each record is a frame of a message, and three lanes let urgent
+// begins with a greeting each way. After that each record is a frame of a message, and four lanes let urgent
 // messages pass long ones. Short requests and their replies go as datagrams instead, where those get through.
-// An idle link has no timer and no buffer. All links share one paced queue. Two machines that cannot dial each other
+// An idle link has no buffer, and no timer unless its peer seems weak. All links share one paced queue. Two machines that cannot dial each other
 // connect through a third, their relay.
 //
 //	host.go, alarm.go                                 what the core needs of its machine
@@ -17,6 +17,7 @@
 //	session.go, chunk.go, datagram.go, window.go      what the two ends say to each other, and its encryption
 //	request.go, retry.go, reply.go, kept.go           requests and replies as datagrams
 //	parcel.go, pieces.go, route.go, ping.go           how those are cut up, and which way they go
+//	review.go, width.go                               how what is known of a peer and its path is tested again
 //	pacer.go, gauge.go, sounding.go, history.go, noise.go  the queue in front of the uplink, and its rate
 //	reach.go, homes.go                                whether this machine can be dialled, and which relays it uses
 //	halts.go, herald.go                               whether it often stands still, and who is told of that

@@ -27,9 +27,23 @@ const (
 const (
 	controlLane = iota
 	searchLane
+	longLane
 	bulkLane
 	laneCount
 )
+
+// An ask or an answer of over longFrom bytes goes in the long lane, if the peer reads that. Short ones then pass it, and it can be
+// abandoned once it has begun, by an empty frame that says more. Its frames have the kind firstLongKind plus its own place in longKinds.
+const (
+	longFrom                = 32 << 10
+	firstLongKind wire.Kind = 117
+)
+
+var longKinds = []wire.Kind{wire.Ask, wire.Answer, exchangeKind}
+
+func isLongKind(kind wire.Kind) bool {
+	return kind >= firstLongKind && int(kind-firstLongKind) < len(longKinds)
+}
 
 var lanes = [...]uint8{
 	wire.Gossip: controlLane, wire.Witness: controlLane, wire.Register: controlLane,
@@ -44,7 +58,10 @@ func laneOf(kind wire.Kind) uint8 {
 	if knownKind(kind) {
 		return lanes[kind]
 	}
-	return uint8(kind) % laneCount
+	if isLongKind(kind) {
+		return longLane
+	}
+	return [...]uint8{controlLane, searchLane, bulkLane}[kind%3]
 }
 
 // appendFrame appends the first frame of body, and returns what is left of it.
@@ -65,7 +82,7 @@ type assembly struct {
 		kind wire.Kind // zero when no message is unfinished
 		body []byte
 	}
-	size int // of all three
+	size int // of all of them
 }
 
 var assemblies = sync.Pool{New: func() any { return new(assembly) }}
@@ -92,6 +109,14 @@ func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, 
 		lane.body = nil
 	}
 	return body, nil
+}
+
+// abandon drops the unfinished message of a lane, and returns its size.
+func (a *assembly) abandon(kind wire.Kind) int {
+	lane := &a.lanes[laneOf(kind)]
+	size := len(lane.body)
+	lane.kind, lane.body, a.size = 0, nil, a.size-size
+	return size
 }
 
 func (a *assembly) unfinished(kind wire.Kind) bool {

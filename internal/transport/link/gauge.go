@@ -92,7 +92,9 @@ func (g *gauge) judge(now time.Duration, s *sounding) {
 	allowed := g.noise.allowance(now)
 	wait, longest := s.wait-s.took-allowed, min(s.at-g.emptyAt, lookBack)
 	g.uneasy = wait >= queuedWait || lost.last
-	switch {
+	switch held := g.heldUp(s); {
+	case held-allowed >= queuedWait && lost.answered > drain*drain && now >= g.noise.undoFrom:
+		g.found, g.cutAt, g.cutFor = g.noise.undo(now, held, g.found), now, 0
 	case s.at <= g.cutAt:
 	case wait >= calmWait && lost.answered > drain*drain && g.noise.explains(now, s, g.found):
 		g.found, g.cutAt, g.cutFor = g.noise.undo(now, s.wait, g.found), now, 0

@@ -102,9 +102,9 @@ func (c *Conn) nextGreetingLocked() greeting {
 	m := c.link.core
 	_, seen := c.stream.Addrs()
 	c.said = m.standing.Load()
-	rate, _ := m.pacer.load(m.now())
+	c.saidRate, _ = m.pacer.load(m.now())
 	return greeting{
-		process: m.process, ticket: m.tickets.Add(1), offers: m.offers(), seen: seen.Unmap(), uplink: rate,
+		process: m.process, ticket: m.tickets.Add(1), offers: m.offers(), seen: seen.Unmap(), uplink: c.saidRate,
 		defers: m.cfg.Defers != nil && m.cfg.Defers(), yields: m.cfg.Yields != nil && m.cfg.Yields(), standing: *c.said,
 	}
 }

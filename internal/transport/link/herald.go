@@ -40,9 +40,16 @@ func poorRate(announced uint32, rate int64) uint32 {
 
 func (h *herald) ring(now time.Duration) {
 	for _, l := range h.step(now) {
-		l.withSession((*session).noticeLocked)
+		l.withSession(func(s *session) {
+			s.noticeLocked()
+			if !isPoor(s.core.pacer.rate.Load()) && l.toldPoor.Swap(false) {
+				s.writeLocked(controlKind, forHandshake, s.appendLoadLocked(nil, now))
+			}
+		})
 	}
 }
+
+func isPoor(rate int64) bool { return rate != 0 && rate < wire.PoorRate }
 
 // step changes the machine's standing if that is due, and returns the next peers to tell.
 func (h *herald) step(now time.Duration) (tell []*link) {
@@ -59,8 +66,11 @@ func (h *herald) step(now time.Duration) (tell []*link) {
 		h.untold = fromNext(m.linksThat((*link).heralded), h.untold)
 		h.nextChange = now + changeEvery
 	}
+	if len(h.untold) == 0 && !isPoor(m.pacer.rate.Load()) { // a peer that avoids this machine would get no datagram that says so
+		h.untold = m.linksThat(func(l *link) bool { return l.toldPoor.Load() && l.state() == wire.Up })
+	}
 	n := min(len(h.untold), divideUp(tellAtOnce, m.table.Load().neighbours))
-	if tell, h.untold = h.untold[:n], h.untold[n:]; len(h.untold) > 0 {
+	if tell, h.untold = h.untold[:n], h.untold[n:]; n > 0 {
 		h.alarm.by(now, now+tellEvery)
 	} else if halting {
 		h.alarm.by(now, now+changeEvery)

@@ -14,6 +14,9 @@ const (
 	// maxHomes is how many near relays a machine calls through. One that cannot be dialled also tells its peers
 	// to send envelopes through them, and so keeps its router open to them.
 	maxHomes = 3
+	// A call that may need more goes on to the last other relay that had a way, and then to drawnRelays at random.
+	drawnRelays = 2
+	allRelays   = maxHomes + 1 + drawnRelays
 	// A relay in use is pinged every other watchEvery, and at each while any is silent. One is lost once it
 	// has been silent at maxStrikes of those at which another answered. If none answers, the fault is likelier to be here.
 	watchEvery = 400 * time.Millisecond
@@ -32,7 +35,8 @@ type homes struct {
 	mu       sync.Mutex
 	chosen   []*link
 	reviewed time.Duration
-	calls    int // so far, which take the homes in turn
+	calls    int   // so far, which take the homes in turn
+	helper   *link // the last relay that had a way where the homes had none, or nil
 	watched  []*watched
 }
 
@@ -96,7 +100,7 @@ func (h *homes) chooseLocked(now time.Duration) {
 	}
 }
 
-// relaysFor returns the relays through which to call a machine, in order. After the homes comes any other, in case none of them has a way.
+// relaysFor returns the relays through which to call a machine, in order. After the homes come others, since a cut may part all that is near from that machine.
 func (h *homes) relaysFor(to wire.MachineID, most int) (relays []*link) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -109,9 +113,22 @@ func (h *homes) relaysFor(to wire.MachineID, most int) (relays []*link) {
 	}
 	slices.SortStableFunc(relays, func(a, b *link) int { return h.strikesLocked(a) - h.strikesLocked(b) })
 	if most > maxHomes {
-		relays = append(relays, h.core.anyOf(1, h.isSpareLocked)...)
+		suits := func(l *link) bool { return l.id != to && l.isRelay() && !slices.Contains(relays, l) }
+		if h.helper != nil && suits(h.helper) {
+			relays = append(relays, h.helper)
+		}
+		relays = append(relays, h.core.anyOf(drawnRelays, suits)...)
 	}
 	return relays[:min(most, len(relays))]
+}
+
+// noteWay takes a relay through which a call has been accepted.
+func (h *homes) noteWay(l *link) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.isSpareLocked(l) {
+		h.helper = l
+	}
 }
 
 func (h *homes) strikesLocked(l *link) int {
@@ -174,7 +191,7 @@ func (h *homes) ring(now time.Duration) {
 // pingLocked uses the stream too if datagrams may not get through. TCP then gives up on a relay that has gone, whatever the others do.
 func (w *watched) pingLocked(s *session, now time.Duration) {
 	if s.pingLocked(now); w.asked != 0 || !s.link.proven.Load() {
-		s.writeLocked(controlKind, forTrial, appendChunk(nil, pingChunk, nil, micros(now)))
+		s.pingByStreamLocked(now)
 	}
 	w.asked, w.pinged = cmp.Or(w.asked, now), now
 }

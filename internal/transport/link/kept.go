@@ -38,6 +38,7 @@ type keptReply struct {
 	start, end int32
 	kind       wire.Kind
 	form       chunkType
+	dropped    bool // some of it never left
 }
 
 // keep reports false if there is no room.
@@ -68,8 +69,8 @@ func (r *replies) find(to *Conn, number uint64) (found keptReply, body []byte, o
 	return found, body, ok
 }
 
-func (r *replies) noteSent(to *Conn, number uint64, now time.Duration) {
-	r.visit(to, number, func(k *keptReply, _ []byte) { k.sent = now })
+func (r *replies) noteSent(to *Conn, number uint64, now time.Duration, dropped bool) {
+	r.visit(to, number, func(k *keptReply, _ []byte) { k.sent, k.dropped = now, dropped })
 }
 
 func (r *replies) visit(to *Conn, number uint64, f func(k *keptReply, body []byte)) {

@@ -33,6 +33,8 @@ type link struct {
 	// relayed, outboundOnly and halting are as in wire.Path, for the last connection. reachable says
 	// that the link has a session that is neither.
 	relayed, outboundOnly, halting, reachable atomic.Bool
+	// toldPoor says that the peer may believe this machine's uplink to be poor.
+	toldPoor atomic.Bool
 	// proven says that datagrams get through; see trials.
 	proven atomic.Bool
 	// server is nil unless the peer shares one. spared says that the link has itself gone unanswered there, or been held back.
@@ -79,11 +81,11 @@ func (l *link) installLocked(c *Conn) {
 	if c.since = now; c.version > 3 {
 		c.session = newSession(c)
 	} else {
-		c.peer.offers &^= wire.OffersRetries | wire.OffersCircuits | wire.OffersRelay
+		c.peer.offers &^= wire.OffersRetries | wire.OffersCircuits | wire.OffersRelay | wire.OffersLongLane
 	}
 	l.offers.Store(uint32(c.peer.offers))
 	l.uplink.Store(uint64(newLoad(c.peer.uplink, 0, now)))
-	l.rtt.Store(int64(c.stream.RoundTrip()))
+	c.setTripLocked(c.stream.RoundTrip(), now)
 	l.publishLocked(now)
 	l.status.Store(uint32(wire.Up))
 	m.connected.Add(1)
@@ -119,7 +121,7 @@ func (c *Conn) beginLocked(now time.Duration) {
 	if m.reach.connectedLocked(c, now); m.reach.verdict() == Dialable {
 		s.keepAliveLocked()
 	}
-	if s.told = now * time.Duration(bit(m.pacer.rate.Load() != 0)); c.dialled {
+	if s.noteToldLocked(int64(c.saidRate), now); c.dialled {
 		s.tryLocked(now)
 	}
 	s.noticeLocked()
@@ -133,6 +135,9 @@ func (l *link) publishLocked(now time.Duration) {
 	l.halting.Store(c.peer.halting)
 	l.reachable.Store(c.session != nil && c.circuit == nil && !c.peer.outboundOnly)
 	l.straightenLocked(now)
+	if c.session != nil {
+		c.session.planReviewLocked()
+	}
 }
 
 // disconnectLocked gives up the connection and all that waits for it. LinkDown follows once its stream has closed.
@@ -152,6 +157,7 @@ func (l *link) disconnectLocked(cause error) {
 	l.reachable.Store(false)
 	l.proven.Store(false)
 	l.spared.Store(false)
+	l.toldPoor.Store(false)
 	l.conn = nil
 	l.dropBacklogLocked()
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -73,6 +74,21 @@ func (n *noise) explains(now time.Duration, s *sounding, rate float64) bool {
 	return now >= n.undoFrom && (uncured || belied && s.wait < maxAllowance)
 }
 
+// heldUp returns the wait of the sounding before one, if the two show that it met no queue, and otherwise zero.
+// A queue keeps two pings as far apart as the bytes between them take. A host that has held packets back lets them go all at once.
+func (g *gauge) heldUp(s *sounding) time.Duration {
+	const bunching = 8
+	i := slices.IndexFunc(g.soundings[:], func(other sounding) bool { return other.at < s.at })
+	if i < 0 || g.soundings[i].wait == never || !g.soundings[i].complete() {
+		return 0
+	}
+	before := &g.soundings[i]
+	if apart := s.at + s.wait - before.at - before.wait; bunching*apart.Abs() >= timeAt(int64(g.found), int(s.total-before.total)) {
+		return 0
+	}
+	return before.wait
+}
+
 // undo allows for a wait, and returns the rate to go on with.
 func (n *noise) undo(now, wait time.Duration, rate float64) float64 {
 	rate = undoFactor * max(rate, n.cutTo, n.proven)
@@ -83,7 +99,12 @@ func (n *noise) undo(now, wait time.Duration, rate float64) float64 {
 // stoodStill takes a timer that was late by as much as a queue's wait. The machine may have held up its packets for as long, and it
 // sends far less than its rate, so each such halt raises that.
 func (g *gauge) stoodStill(now time.Duration) {
-	if g.found, g.noise.trustAt = undoFactor*g.found, now+distrust; g.found > maxRate {
+	g.noise.trustAt = now + distrust
+	g.loosen()
+}
+
+func (g *gauge) loosen() {
+	if g.found *= undoFactor; g.found > maxRate {
 		g.found = 0
 	}
 }

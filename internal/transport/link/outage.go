@@ -10,6 +10,7 @@ import (
 type outage struct {
 	since    time.Duration
 	failures int
+	stalls   int // those of them that were noHandshake
 	// quietUntil is the earliest that a message may cause a dial.
 	quietUntil time.Duration
 	redial     Timer
@@ -29,8 +30,21 @@ const (
 	crowd               = 64
 )
 
+// setback is how a link came to be down, or stays so.
+type setback uint8
+
+const (
+	broke       setback = iota // its connection ended, or a dial failed in any other way than these
+	noAnswer                   // a dial had none at all
+	noHandshake                // a dial connected, and then ran out of time
+)
+
+// freeStalls is how many handshakes of an outage may run out of time at no cost, as they do at a busy start.
+// After that, in a crowd, the peer is left alone for twice the longest wait, since each handshake adds to its work.
+const freeStalls = 2
+
 // markDownLocked follows a break or a failed dial.
-func (l *link) markDownLocked(unanswered bool) {
+func (l *link) markDownLocked(how setback) {
 	l.status.Store(uint32(wire.Down))
 	o, now := l.outage, l.core.now()
 	if o == nil {
@@ -40,13 +54,17 @@ func (l *link) markDownLocked(unanswered bool) {
 		o.redial.Stop()
 	}
 	members, doublings := time.Duration(l.core.table.Load().roster.Slots()), min(o.failures, mostDoublings)
-	if o.failures++; unanswered && members >= crowd {
+	if o.failures++; how == noAnswer && members >= crowd {
 		doublings += unansweredDoublings
 	}
 	if doublings > 0 {
 		o.quietUntil = now + min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond))
 	}
-	l.redialLocked(o, min(firstIdleWait<<doublings, l.core.longestIdleWait()))
+	wait := min(firstIdleWait<<doublings, l.core.longestIdleWait())
+	if o.stalls += int(bit(how == noHandshake)); how == noHandshake && o.stalls > freeStalls && members >= crowd {
+		wait = 2 * l.core.longestIdleWait()
+	}
+	l.redialLocked(o, wait)
 }
 
 func (m *Core) longestIdleWait() time.Duration {

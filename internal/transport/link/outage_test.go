@@ -7,17 +7,19 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-func TestInACrowdADialWithNoAnswerIsNotSoonRepeated(t *testing.T) {
-	const members = 250 // so the longest wait is 7.5 s
-	w := newWorld(t, members, 1)
-	w.absent = unanswered
-	m := w.start(0, func(m *Core) { m.warmer.congestion.Store(0) })
-	w.until("all are down", func() bool { return m.Stats().Down == members-1 })
-	w.run(m.longestIdleWait() + HandshakeTimeout) // in which each fails again
-	before := m.dials
-	w.run(30 * time.Second)
-	if each := float64(m.dials-before) / (members - 1); each > 4.5 || each < 1 {
-		t.Errorf("each member was dialled %.1f times in 30 s", each)
+func TestInACrowdADialThatTimesOutIsNotSoonRepeated(t *testing.T) {
+	const members = 250 // so the longest waits are 7.5 and 30 s
+	for how, most := range map[failure]float64{unanswered: 4.5, stalled: 2} {
+		w := newWorld(t, members, 1)
+		w.absent = how
+		m := w.start(0, func(m *Core) { m.warmer.congestion.Store(0) })
+		w.until("all are down", func() bool { return m.Stats().Down == members-1 })
+		w.run(m.longestIdleWait() + HandshakeTimeout) // in which each fails again
+		before := m.dials
+		w.run(30 * time.Second)
+		if each := float64(m.dials-before) / (members - 1); each > most || each < 1 {
+			t.Errorf("after failure %d, each member was dialled %.1f times in 30 s", how, each)
+		}
 	}
 }
 

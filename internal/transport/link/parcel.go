@@ -132,11 +132,11 @@ func (s *session) postLocked(p *parcel, now time.Duration) (queued bool) {
 func (s *session) emitLocked(p *parcel, allowance int, now time.Duration) {
 	via, ok := s.routeLocked(now)
 	for ok && allowance > 0 && !p.pending.empty() {
-		b, room := newBatch(), s.roomLocked()
+		b, room := newBatch(), s.roomLocked(now)
 		for allowance > 0 && !p.pending.empty() && !b.full() {
 			isParity := p.pending.first() >= p.count
 			b.begin()
-			b.bytes = p.appendNext(s.appendLoadLocked(b.bytes, now), room, now)
+			b.bytes = p.appendNext(s.appendDueLoadLocked(b.bytes, now), room, now)
 			b.end()
 			size := len(b.bytes) - b.start
 			if allowance -= size + datagramHeaders; isParity {
@@ -165,13 +165,18 @@ func (s *session) takeTurnLocked(p *parcel, allowance int, now time.Duration) (m
 	if p.form == requestChunk { // its reply must come by then too
 		needs += s.link.roundTrip()
 	}
-	if now+needs > p.expires {
+	late := now+needs > p.expires
+	if late {
 		s.core.late.Add(1)
 	} else if s.emitLocked(p, allowance, now); !p.pending.empty() {
 		return true
 	}
 	if s.unqueueLocked(p); p.form != requestChunk {
-		s.core.replies.noteSent(s.conn, p.number, now)
+		s.core.replies.noteSent(s.conn, p.number, now, late)
+		if late {
+			s.doubtTripLocked(p, now)
+			s.core.pacer.doubtRate(now)
+		}
 	} else if r := s.find(p.number); r != nil {
 		s.awaitLocked(r, now)
 	}

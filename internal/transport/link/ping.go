@@ -46,6 +46,10 @@ func (s *session) pingLocked(now time.Duration) {
 	s.sayLocked(now, forTrial, pingChunk, nil, micros(now))
 }
 
+func (s *session) pingByStreamLocked(now time.Duration) {
+	s.writeLocked(controlKind, forTrial, appendChunk(nil, pingChunk, nil, micros(now)))
+}
+
 // proveLocked notes that something has been answered.
 func (s *session) proveLocked(in *arrival) {
 	if in.way == byStream {
@@ -58,7 +62,12 @@ func (s *session) proveLocked(in *arrival) {
 
 // measureLocked takes a reading of the round trip, since the stream may be too quiet to. The lesser of
 // the last two counts, because a process may be preempted between reading its clock and sending.
-func (s *session) measureLocked(trip, now time.Duration) {
+// The peer has held the request for some of the time that has passed. One that was paused for AckTimeout does not say for how much longer.
+func (s *session) measureLocked(passed, held, now time.Duration) {
+	if held >= AckTimeout {
+		return
+	}
+	trip := passed - held
 	if server := s.watcher(); server != nil {
 		if server.heard(trip, now, byDatagram); server.is(jammed) {
 			return // the queue will be gone by the time that the link is used again
@@ -66,7 +75,7 @@ func (s *session) measureLocked(trip, now time.Duration) {
 		s.link.spared.Store(false)
 	}
 	trip = min(max(trip, time.Microsecond), AckTimeout)
-	s.link.rtt.Store(int64(min(trip, cmp.Or(s.trip, s.link.roundTrip()))))
+	s.conn.setTripLocked(min(trip, cmp.Or(s.trip, s.link.roundTrip())), now)
 	s.trip = trip
 }
 
@@ -83,6 +92,10 @@ func (s *session) receiveOfPath(t chunkType, value []byte, in *arrival) bool {
 	case t == pongChunk:
 		if sent, arrived, held, strange := readTime(&r), readTime(&r), readTime(&r), r.Bool(); r.Err() == nil {
 			s.takePongLocked(sent, arrived, held, strange, in)
+		}
+	case t == missedChunk:
+		if number := r.Uvarint(); r.Err() == nil {
+			s.takeMissedLocked(number, in)
 		}
 	default:
 		if rate, used := r.Int(math.MaxUint32), r.Int(100); r.Err() == nil {
@@ -109,18 +122,30 @@ func (s *session) takePingLocked(sent time.Duration, in *arrival) {
 		s.sayLocked(in.now, forTrial, pongChunk, nil, pong...)
 		s.tryLocked(in.now)
 	}
+	if s.conn.said.halting && !s.core.standing.Load().halting {
+		s.noticeLocked()
+	}
 }
 
 func (s *session) takePongLocked(sent, arrived, held time.Duration, strange bool, in *arrival) {
 	switch s.ponged = in.now; {
-	case in.way == byStream:
+	case in.way == byStream: // it may have waited at either end, so it shows only the most that the round trip can be
+		trip := max(in.at-sent, time.Microsecond)
+		if trip < s.leastTrip+queuedWait {
+			s.core.pacer.takeCalmStream(sent)
+		}
+		if trip < s.link.roundTrip() {
+			s.conn.setTripLocked(trip, in.now)
+		}
 	case strange:
 		if s.link.proven.Swap(false) {
 			s.core.reach.suspectMove(in.now)
 		}
+	case s.width.takePong(sent):
+		s.proveLocked(in)
 	default:
 		s.proveLocked(in)
-		s.measureLocked(in.at-sent-held, in.now)
+		s.measureLocked(in.at-sent, held, in.now)
 		if in.way == byDatagram && s.conn.reachable() {
 			if wait, known := s.least.excess(in.now, arrived-sent); known {
 				s.core.pacer.takeReading(in.now, s.link, sent, wait)
@@ -129,15 +154,25 @@ func (s *session) takePongLocked(sent, arrived, held time.Duration, strange bool
 	}
 }
 
-// appendLoadLocked appends a load chunk if one is due. A machine that knows no limit says so once.
-func (s *session) appendLoadLocked(dst []byte, now time.Duration) []byte {
+// appendDueLoadLocked appends a load chunk if one is due. A machine that knows no limit says so once.
+func (s *session) appendDueLoadLocked(dst []byte, now time.Duration) []byte {
 	p := &s.core.pacer
 	if s.told == 0 && p.rate.Load() == 0 || s.told != 0 && now-s.told < loadEvery {
 		return dst
 	}
-	rate, used := p.load(now)
-	s.told = now * time.Duration(bit(rate != 0))
+	return s.appendLoadLocked(dst, now)
+}
+
+func (s *session) appendLoadLocked(dst []byte, now time.Duration) []byte {
+	rate, used := s.core.pacer.load(now)
+	s.noteToldLocked(int64(rate), now)
 	return appendChunk(dst, loadChunk, nil, uint64(rate), uint64(used))
+}
+
+func (s *session) noteToldLocked(rate int64, now time.Duration) {
+	if s.told = now * time.Duration(bit(rate != 0)); isPoor(rate) {
+		s.link.toldPoor.Store(true)
+	}
 }
 
 // load is what a peer has said of its uplink, in one word.

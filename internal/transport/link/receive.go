@@ -22,6 +22,10 @@ func (c *Conn) receiveFrame(frame []byte) error {
 		return ErrBadFrame
 	}
 	kind, more, body := wire.Kind(frame[0]&^moreFlag), frame[0]&moreFlag != 0, frame[1:]
+	if more && len(body) == 0 && isLongKind(kind) && c.partial.unfinished(kind) {
+		c.link.core.assembling.Add(-int64(c.partial.abandon(kind)))
+		return nil
+	}
 	if kind == 0 || more && len(body) == 0 {
 		return ErrBadFrame
 	}
@@ -43,6 +47,9 @@ func (c *Conn) receiveFrame(frame []byte) error {
 
 func (c *Conn) receiveMessage(kind wire.Kind, body []byte) error {
 	m := c.link.core
+	if isLongKind(kind) {
+		kind = longKinds[kind-firstLongKind]
+	}
 	switch {
 	case c.session != nil && holdsChunks(kind):
 		now := m.now()

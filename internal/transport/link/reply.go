@@ -39,7 +39,7 @@ func (l *link) exchangeName(number uint64) uint64 {
 func (s *session) takeRequestLocked(p *piece, in *arrival) (got delivery) {
 	name, expires := label{number: p.number}, never
 	if p.time != 0 {
-		expires = in.at + p.time - s.link.roundTrip()
+		expires = in.at + p.time - s.sureTripLocked(in.now)
 	}
 	if p.number == 0 && in.way == byStream {
 		return delivery{kind: p.kind, body: p.bytes, exchange: timedName | uint64(max(expires, 0))}
@@ -91,7 +91,7 @@ func (s *session) replyLocked(out *message) bool {
 	if out.role == isLetters {
 		p.form = letterChunk
 	}
-	if _, ok := s.routeLocked(now); !ok || !p.divide(s.roomLocked()) || !m.pacer.takesParcels() ||
+	if _, ok := s.routeLocked(now); !ok || !s.divideLocked(&p, now) || !m.pacer.takesParcels() ||
 		!m.replies.keep(keptReply{to: s.conn, number: d.number, sent: now, expires: d.expires, kind: p.kind, form: p.form}, p.body) {
 		s.settleLocked(d.number, streamed)
 		out.within = until(p.expires, now)
@@ -136,19 +136,27 @@ func (s *session) repeatLocked(number uint64, try uint8, got set, in *arrival) {
 }
 
 // keptLocked returns a reply that has been sent, as an answer to another try.
-func (s *session) keptLocked(number uint64, try uint8, in *arrival) (p parcel, sent time.Duration, ok bool) {
+func (s *session) keptLocked(number uint64, try uint8, in *arrival) (p parcel, k keptReply, ok bool) {
 	k, body, ok := s.core.replies.find(s.conn, number)
-	return parcel{form: k.form, kind: k.kind, use: forRetry, try: try, number: number, arrived: in.at, expires: k.expires, body: body}, k.sent, ok
+	return parcel{form: k.form, kind: k.kind, use: forRetry, try: try, number: number, arrived: in.at, expires: k.expires, body: body}, k, ok
+}
+
+// crossedLocked reports whether something left the peer before a reply that was sent at some time could be there.
+func (s *session) crossedLocked(sent time.Duration, in *arrival) bool {
+	return in.at-sent < s.sureTripLocked(in.now)*7/8
 }
 
 // resendLocked reports whether it has sent what the asker lacks, without a wait.
 func (s *session) resendLocked(number uint64, try uint8, got set, in *arrival) bool {
-	p, sent, ok := s.keptLocked(number, try, in)
-	if !ok || in.now > p.expires || !p.divide(s.roomLocked()) || !s.core.pacer.takesParcels() {
+	p, k, ok := s.keptLocked(number, try, in)
+	if ok && (got.empty() || p.form == letterChunk) { // letters differ in size
+		s.noteLossLocked(k, in)
+	}
+	if !ok || in.now > p.expires || !s.divideLocked(&p, in.now) || !s.core.pacer.takesParcels() {
 		return false
 	}
 	// A try that has crossed the reply shows no loss. Only a short reply is worth repeating on the chance of one.
-	if crossed := in.at-sent < s.link.roundTrip()*7/8; crossed && (p.count > 1 || !s.guardsLocked()) {
+	if s.crossedLocked(k.sent, in) && (p.count > 1 || !s.guardsLocked()) {
 		return false
 	}
 	if p.pending.removeAll(got); p.pending.empty() { // the asker has pieces of another cut
@@ -157,7 +165,7 @@ func (s *session) resendLocked(number uint64, try uint8, got set, in *arrival) b
 	if s.postLocked(&p, in.now) {
 		return false
 	}
-	s.core.replies.noteSent(s.conn, number, in.now)
+	s.core.replies.noteSent(s.conn, number, in.now, false)
 	return true
 }
 

@@ -74,7 +74,7 @@ func (s *session) requestLocked(out *message) bool {
 	if out.within != 0 {
 		p.expires = now + out.within
 	}
-	if !p.divide(s.roomLocked()) {
+	if !s.divideLocked(&p, now) {
 		return false
 	}
 	s.last++
@@ -140,7 +140,7 @@ func (s *session) closeLocked(r *request, now time.Duration) {
 // abandonLocked costs no message. The peer finds out by the deadline.
 func (s *session) abandonLocked(gone wire.Request) {
 	if i := slices.IndexFunc(s.open, func(r *request) bool { return r.id == gone.ID && r.use == use(gone.Purpose) }); i >= 0 {
-		s.closeLocked(s.open[i], s.core.now())
+		s.giveUpLocked(s.open[i], s.core.now())
 	}
 }
 
@@ -192,7 +192,7 @@ func (s *session) replyBeginsLocked(r *request, p *piece, in *arrival) {
 	}
 	if in.way != byStream && int(p.try) < min(r.tries, maxTry) {
 		s.held = min(p.time, minPatience)
-		s.measureLocked(in.at-r.sent[p.try]-p.time, in.now)
+		s.measureLocked(in.at-r.sent[p.try], p.time, in.now)
 	}
 }
 

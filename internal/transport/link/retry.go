@@ -91,7 +91,7 @@ func (s *session) overdueLocked(r *request, now time.Duration) {
 			s.missedLocked(r, now) // a queue may have lengthened the round trip so much that it was never overdue
 		}
 		suspect := r.stage == unheard && r.tries >= silentTries && s.unanswered > 0 && !s.watcher().slow()
-		if s.closeLocked(r, now); suspect {
+		if s.giveUpLocked(r, now); suspect {
 			s.nudgeLocked()
 		}
 	case r.deadline-now < s.link.roundTrip():
@@ -119,6 +119,9 @@ func (s *session) missedLocked(r *request, now time.Duration) (mayRetry, mayStre
 // pursueLocked chases a request, tries it again, or goes on waiting.
 func (s *session) pursueLocked(r *request, now time.Duration) {
 	mayRetry, mayStream := s.missedLocked(r, now)
+	if r.stage == unheard && r.wait != lastChance && isLong(len(r.body)) {
+		s.surveyLocked(now)
+	}
 	switch m := s.core; {
 	case mayStream && r.silent >= silentTries, r.deadline == never && r.tries >= silentTries:
 		s.chaseLocked(r, now)
@@ -146,7 +149,7 @@ func (s *session) retryLocked(r *request, now time.Duration) {
 		}
 		s.sayLocked(now, forRetry, againChunk, bytes.TrimRight(bits, "\x00"), r.number, uint64(r.try()))
 		s.awaitLocked(r, now)
-	} else if p := r.parcel(); !p.divide(s.roomLocked()) {
+	} else if p := r.parcel(); !s.divideLocked(&p, now) {
 		s.chaseLocked(r, now)
 	} else if !s.postLocked(&p, now) {
 		s.awaitLocked(r, now)

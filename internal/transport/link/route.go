@@ -2,13 +2,8 @@ package link
 
 import "time"
 
-// relayedLimit is the longest datagram for a peer that may need an envelope. The relay's own path to it is not known.
-const relayedLimit = 1360
-
 // route is what a session knows of the ways for its datagrams.
 type route struct {
-	// room is the most that a piece may have, or zero if that must be read again.
-	room int
 	// back is the relay by which the peer's last datagram came, or nil if it came straight. That way is open until backUntil.
 	back      *link
 	backUntil time.Duration
@@ -69,17 +64,6 @@ func (l *link) provenOutlet() *outlet {
 // rerouteLocked has the next datagram take another way, if there is one.
 func (s *session) rerouteLocked() { s.backUntil, s.turn = 0, s.turn+1 }
 
-// roomLocked returns the most that a piece may have. It allows for an envelope, so a retry can change its route and keep its pieces.
-func (s *session) roomLocked() int {
-	if s.room == 0 {
-		s.room = min(max(s.conn.stream.SegmentSize()-pieceOverhead, 1), maxPiece)
-	}
-	if !s.conn.reachable() {
-		return min(s.room, relayedLimit-pieceOverhead)
-	}
-	return s.room
-}
-
 // transmitLocked sends a batch by a route, and reports whether the socket took it all.
 func (s *session) transmitLocked(b *batch, via *outlet, now time.Duration) (ok bool) {
 	if via == nil {
@@ -94,7 +78,7 @@ func (s *session) transmitLocked(b *batch, via *outlet, now time.Duration) (ok b
 		ok = via.send(envelopes, now)
 	}
 	if !ok {
-		s.room = 0 // the path may have narrowed
+		s.width.segment = 0 // the path may have narrowed
 	}
 	return ok
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,6 +14,9 @@ type message struct {
 	use  use
 	role role
 	nth  uint16 // as in wire.Request
+	// longKind is that of its frames if it goes in the long lane, and otherwise zero. begun says that some have left.
+	longKind wire.Kind
+	begun    bool
 	// counted says that the body is frames of a relayed connection, which has paced and counted them.
 	counted bool
 	// name is a request's ID, or the Exchange of a reply's return address.
@@ -20,6 +24,9 @@ type message struct {
 	within time.Duration // as in wire.Request
 	body   []byte        // in a backlog, what is left of it
 }
+
+func (m *message) frameKind() wire.Kind { return cmp.Or(m.longKind, m.kind) }
+func (m *message) lane() uint8          { return laneOf(m.frameKind()) }
 
 type role uint8
 

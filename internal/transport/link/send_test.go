@@ -46,14 +46,20 @@ func TestAReplyToARequestOfAnEarlierConnectionTakesTheStream(t *testing.T) {
 
 func TestARequestThatIsAbandonedOrLateIsDroppedUnlessItHasBegun(t *testing.T) {
 	for name, c := range map[string]struct {
-		cold bool
-		want []byte
-	}{"while the link is dialled": {true, []byte{3, 4}}, "behind a full socket": {false, []byte{0, 3, 4}}} {
+		cold  bool
+		lacks wire.Offers
+		want  []byte
+	}{
+		"while the link is dialled":        {true, 0, []byte{3, 4}},
+		"behind a full socket":             {false, wire.OffersLongLane, []byte{0, 3, 4}},
+		"in the long lane, even if it has": {false, 0, []byte{3, 4}},
+	} {
 		w := newWorld(t, 2, 1)
 		w.oneWay = 100 * time.Millisecond
 		asker, owner := w.start(0), w.start(1)
 		if !c.cold {
 			w.run(5 * time.Second)
+			asker.linkTo(1).conn.peer.offers &^= c.lacks
 		}
 		var sent []wire.Request
 		for id, within := range []time.Duration{w.oneWay, 0, w.oneWay, time.Minute, 0} {

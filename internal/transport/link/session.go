@@ -18,7 +18,9 @@ type session struct {
 	out *outlet // nil if there can be no datagrams
 	in  inlet
 	route
+	width width
 	trials
+	review
 	asking
 	answering
 	queued []*parcel // in the pacer
@@ -41,7 +43,7 @@ func newSession(c *Conn) *session {
 	if first, err := deriveKey(c.stream, 0); err == nil {
 		s.out, s.in.keys, s.open, s.owed = &s.storage.out, append(s.storage.keys[:0], first), s.storage.open[:0], s.storage.owed[:0]
 		s.out.conn, s.out.key = c, first
-		s.roomLocked()
+		s.widestLocked(c.since)
 		s.out.from, s.out.listed = c.datagramAddrsLocked()
 	}
 	return s
@@ -87,6 +89,7 @@ func (s *session) endLocked() {
 		s.unqueueLocked(s.queued[0])
 	}
 	s.owed, s.drafts = nil, nil
+	s.planReviewLocked()
 }
 
 // way is how chunks came.
@@ -153,10 +156,10 @@ func (s *session) receive(chunks []byte, in *arrival) error {
 		t, value := chunkType(r.Byte()), r.Bytes()
 		ok := r.Err() == nil
 		switch {
-		case !ok || t == 0 || t > closeChunk:
+		case !ok || t == 0 || t > missedChunk:
 		case t <= statusChunk:
 			ok = s.receiveExchange(t, value, in)
-		case t <= loadChunk:
+		case t <= loadChunk, t == missedChunk:
 			ok = s.receiveOfPath(t, value, in)
 		case t <= forwardedChunk:
 			ok = in.way == byDatagram && s.receiveEnvelope(t, value, in)
@@ -196,7 +199,7 @@ func (s *session) receiveExchange(t chunkType, value []byte, in *arrival) (ok bo
 	return ok
 }
 
-// sayLocked sends one short chunk as a datagram. It does not wait for the pacer.
+// sayLocked sends one chunk as a datagram. It does not wait for the pacer.
 func (s *session) sayLocked(now time.Duration, u use, t chunkType, tail []byte, numbers ...uint64) {
 	if via, ok := s.routeLocked(now); ok {
 		b := newBatch()

@@ -12,6 +12,7 @@ type sounding struct {
 	total    int64         // of the history, then
 	awaited  [2]*link      // whose pongs have yet to come
 	wait     time.Duration // the least so far
+	doubled  bool          // its pings went on the streams too
 	heldTo   float64       // the rate that was found, if that had been holding bytes back for burstTime
 }
 
@@ -39,7 +40,8 @@ func (p *pacer) sound(now time.Duration) {
 		g.uneasy = true
 	}
 	blind := g.isBlind(now)
-	if blind && now >= g.noise.trustAt && !g.blocked {
+	doubled := blind && !g.blocked
+	if doubled && now >= g.noise.trustAt {
 		g.cutBlindly(now)
 		p.applyLocked()
 	}
@@ -51,7 +53,7 @@ func (p *pacer) sound(now time.Duration) {
 	}
 	now = p.core.now().Truncate(time.Microsecond)
 	copy(g.soundings[1:], g.soundings[:])
-	g.soundings[0] = sounding{at: now, took: never, total: g.sent.total, wait: never}
+	g.soundings[0] = sounding{at: now, took: never, total: g.sent.total, wait: never, doubled: doubled}
 	if g.heldSince != 0 && now-max(g.heldSince, g.emptyAt, g.changedAt) >= burstTime {
 		g.soundings[0].heldTo = g.found
 	}
@@ -63,7 +65,11 @@ func (p *pacer) sound(now time.Duration) {
 	p.mu.Unlock()
 
 	for _, l := range references {
-		l.withSession(func(s *session) { s.pingLocked(now) })
+		l.withSession(func(s *session) {
+			if s.pingLocked(now); doubled {
+				s.pingByStreamLocked(now)
+			}
+		})
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -81,6 +87,26 @@ func (g *gauge) cutBlindly(now time.Duration) {
 	sent := g.sent.within(now, time.Second)
 	g.floor = 0
 	g.lower(now, 0, float64(sent), sent, deepestCut)
+}
+
+// takeCalmStream takes the time of a ping that met no queue on a stream. If its datagrams were lost beside it, they are blocked.
+func (p *pacer) takeCalmStream(sent time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := p.gauge.soundingAt(sent); s != nil && s.doubled && s.unanswered() {
+		p.gauge.found, p.gauge.blocked = 0, true
+		p.applyLocked()
+	}
+}
+
+// doubtRate follows a reply that was dropped as late. What is dropped causes no sounding, so a rate that none has lately tested is raised until one does.
+func (p *pacer) doubtRate(now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if g := &p.gauge; g.found != 0 && now-max(g.aged, g.cutAt) >= activeFor {
+		g.loosen()
+		p.applyLocked()
+	}
 }
 
 func (l *link) isReference() bool {
@@ -127,8 +153,9 @@ func (p *pacer) takeReading(now time.Duration, from *link, sent, wait time.Durat
 
 func (p *pacer) applyLocked() {
 	limit, found := p.core.cfg.Uplink, int64(p.gauge.found)
-	p.rate.Store(min(cmp.Or(limit, found), cmp.Or(found, limit)))
-	if announced := p.core.standing.Load().poorRate; poorRate(announced, p.rate.Load()) != announced {
+	rate := min(cmp.Or(limit, found), cmp.Or(found, limit))
+	mended := isPoor(p.rate.Swap(rate)) && !isPoor(rate)
+	if announced := p.core.standing.Load().poorRate; mended || poorRate(announced, rate) != announced {
 		now := p.core.now()
 		p.core.herald.alarm.by(now, now+routineEvery) // by when the rate has settled
 	}

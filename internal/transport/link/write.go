@@ -2,8 +2,11 @@ package link
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
+
+	"tidewater/internal/base/wire"
 )
 
 const (
@@ -37,13 +40,15 @@ func (b *burst) size() int  { return len(b.bytes) + len(b.frames)*RecordOverhead
 func (b *burst) full() bool { return b.size() >= b.limit }
 
 // fill takes frames from a message until it is full, and reports whether the message has more.
-// The message is then no longer a request, since one that has begun must be finished.
+// The message is then no longer a request, and has no deadline unless it is in the long lane: any other that has begun must be finished.
 func (b *burst) fill(out *message, sent *traffic) (more bool) {
 	before, length, whole := b.size()-b.counted, len(out.body), 0
-	out.role, out.within = oneWay, 0
+	if out.role, out.begun = oneWay, true; out.longKind == 0 {
+		out.within = 0
+	}
 	for more = true; more && !b.full(); more = len(out.body) > 0 {
 		start := len(b.bytes)
-		b.bytes, out.body = appendFrame(b.bytes, out.kind, out.body)
+		b.bytes, out.body = appendFrame(b.bytes, out.frameKind(), out.body)
 		b.frames = append(b.frames, b.bytes[start:])
 	}
 	if !more {
@@ -56,10 +61,21 @@ func (b *burst) fill(out *message, sent *traffic) (more bool) {
 	return more
 }
 
+// abandon tells the peer to drop what it has of a message.
+func (b *burst) abandon(out *message) {
+	if out.begun {
+		b.bytes = append(b.bytes, byte(out.longKind)|moreFlag)
+		b.frames = append(b.frames, b.bytes[len(b.bytes)-1:])
+	}
+}
+
 // streamLocked sends a message over the connection, and reports false if that broke it.
 // The common case is one write, on the caller's goroutine. Refill takes whatever that leaves.
 func (c *Conn) streamLocked(out message) bool {
 	l := c.link
+	if i := slices.Index(longKinds, out.kind); i >= 0 && len(out.body) > longFrom && c.peer.offers.Has(wire.OffersLongLane) {
+		out.longKind = firstLongKind + wire.Kind(i)
+	}
 	now, allowance := l.core.now(), 0
 	if !c.busy && l.backlog == nil {
 		allowance = c.roomLocked(now)
@@ -78,8 +94,8 @@ func (c *Conn) streamLocked(out message) bool {
 	if more {
 		l.queueLocked(out)
 	}
-	if c.sends++; c.sends%sendsPerRoundTripReading == 0 && !l.proven.Load() && (c.exchanges == nil || !c.exchanges.proven) {
-		l.rtt.Store(int64(c.stream.RoundTrip()))
+	if c.sends++; c.sends%sendsPerRoundTripReading == 0 && c.circuit == nil && !l.proven.Load() && (c.exchanges == nil || !c.exchanges.proven) {
+		c.setTripLocked(c.stream.RoundTrip(), now)
 	}
 	return true
 }
@@ -172,9 +188,12 @@ func (c *Conn) Refill(err error, take func(records [][]byte) error) bool {
 func (l *link) nextBurstLocked(b *burst, now time.Duration) [][]byte {
 	for l.backlog != nil && !b.full() {
 		first := l.backlog.first()
-		if first.late(now) || !b.fill(&first.message, &l.core.sent) {
-			l.freeLocked(l.backlog.remove(laneOf(first.kind), 0))
+		if first.late(now) {
+			b.abandon(&first.message)
+		} else if b.fill(&first.message, &l.core.sent) {
+			continue
 		}
+		l.freeLocked(l.backlog.remove(first.lane(), 0))
 	}
 	l.spend(b, now)
 	return b.frames
