@@ -75,7 +75,7 @@ Neither gave a wrong answer. Both had late replies, since clients shared the lin
 | Keeping the datagram keys of a broken stream | Not built. Both ends must change, and it leaves what TCP sends again. A stream that is not written keeps its keys anyway |
 | Shedding handshakes | Not built: the jam was of SYNs |
 
-The test of a host whose datagrams become blocked found another fault. The gauge took the lost soundings for a full queue, and paced the line at 16 KB/s for good. It now lifts the limit once the least rate has not helped, after about 10 s.
+The test of a host whose datagrams become blocked found another fault. The gauge took the lost soundings for a full queue, and paced the line at 16 KB/s for good. It now lifts the limit once a ping on the stream meets no queue, or the least rate has not helped.
 
 ## What remains
 

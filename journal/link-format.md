@@ -32,7 +32,7 @@ A `notice` repeats 9 and 11 when they change. Support is not put in the manifest
 
 ## Frames, datagrams and chunks
 
-**Frames are as in version 3.** All that is new is said in chunks, `type u8 | length v | value`, where `v` is a uvarint. An unknown type is skipped.
+**Frames are as in version 3,** but for [a lane for long asks and answers](bugs/late-reply-blocked-its-link.md) between ends that offer it. All else that is new is said in chunks, `type u8 | length v | value`, where `v` is a uvarint. An unknown type is skipped.
 A datagram holds a run of them, and so does a message of kind 121 (circuits), 123 (control) or 124 (exchanges). So one parser serves both.
 
 ```
@@ -43,13 +43,14 @@ A datagram holds a run of them, and so does a message of kind 121 (circuits), 12
 3 letter     kind u8 | number v | try u8 | held v   | count v | index v | bytes
 4 again      number v | try u8 | a bit for each piece or letter that has come
 5 status     number v | working, streamed, recovered or forgotten
-6 ping       the sender's time v
+6 ping       the sender's time v | any padding
 7 pong       that time v | its arrival v | held v | whether it came from a strange address
 8 load       bytes a second v | percentage used u8
 9 forward    to v | datagram                    10 forwarded  datagram
 11 notice    fields                             12 dial me                  13 dialled  whether it got through
 14 open      circuit v | machine v | service u8 | whether it is from the relay
 15 data      circuit v | bytes                  16 credit  circuit v | bytes v          17 close  circuit v
+18 missed    number v, of a request that was given up with none of its reply
 ```
 
 Times are in microseconds. The nonce is the first nine bytes and three zeros. The packet number counts datagrams, so a retry is a new one, and a window of 256 refuses replays.

@@ -10,8 +10,8 @@ With relays all were ready after 25 s, and 90.5% were good with the old planner,
 | Question | Answer | Why |
 | --- | --- | --- |
 | Who can be dialled? | A machine asks three members to dial its address in the roster, and most of them decide | One may be behind the same router. A machine that a distant member has dialled skips the test |
-| When is a relay tried? | After a straight dial fails. At once if the peer has no address, or was relayed and cannot be dialled | Any address may work. The price is 4 s at a start, where a router swallows the dial |
-| What if the peer is simply dead? | A detour to a member that could be dialled waits up to 30 s among 1,000, and tries one relay | Otherwise 20 deaths would cause 80,000 calls at once (calculated) |
+| When is a relay tried? | After a straight dial fails. At once if the peer has no address, or was relayed | Any address may work. The price is 4 s at a start, where a router swallows the dial |
+| What if the peer is simply dead? | A detour to a member that could be dialled waits up to 30 s among 1,000, and at first tries one relay. [Later ones try six](bugs/relays-of-a-cut-pair.md) | Otherwise 20 deaths would cause 80,000 calls at once (calculated) |
 | Which relays? | Three near ones, by round trip and known rate, with some chance. Mirrors count | The detour is short, and neighbours do not all choose one |
 | How is a silent relay found? | A ping every 0.8 s. Three misses, 0.4 s apart, while another relay answers | TCP takes 6 s, and never notices a paused process. If none answers, the fault is likelier our own |
 | How is a new address found? | A relay's pong says that the ping came from elsewhere, or a greeting sees another address. Every connection then sends an empty frame | The far kernel resets the dead ones within a round trip, and sound ones lose nothing |
