@@ -21,7 +21,7 @@ While there is a backlog, 16 archives are asked first. The first design stayed w
 
 ## Proof of no change
 
-A head has a 16-bit hash of the process that made its last write, the **maker**, in 5 bytes. With 32 bits, a cursor of 1,000 archives would pass the 8 KB that proxies allow.
+A head has a 40-bit hash of the process that made its last write, the **maker**. A cursor has 16 bits of each, and the rest as far as there is room: with 32 bits, one of 1,000 archives would pass the 8 KB that proxies allow.
 
 - **Wrong guess:** that a live beat proves its sequence the last. `sim.TestFollowing` refuted it at its 8th seed. After a loss of power a pair's acknowledged write is pending again, and the new leader signs before showing it. Searches are safe, since the summary covers it. Such a version now has no maker.
 - **Wrong cure:** no maker while *any* entry is pending. 100 spaced writes then made 143 versions, not 112. Only entries of other processes count now, and it is 112 again.

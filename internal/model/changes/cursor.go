@@ -7,9 +7,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 )
 
 const cursorVersion = 1
+
+// roomyBytes is the size up to which a cursor takes the rests of its makers. It then has 7,000 characters, and so fits in a URL of 8 KB.
+const roomyBytes = 5250
 
 // Cursor is a reader's place in every archive. It grants nothing, and any member can go on from it.
 type Cursor struct {
@@ -60,23 +65,55 @@ func (p Place) isShort() bool { return p.Open == nil && p.Lapsed == 0 }
 //	short:       | sequence uvarint | and unless that is 0: maker u16 |      it is 0 for a place that follows in full
 //
 // The reader is the sequence of a first full place that could have been short. Its member's true place follows, so 0.4.0 passes over it.
+// It also passes over the open places between those two, whose matches' ids have the rests of the makers, in order, as far as there is room.
 func (c *Cursor) Encode(alliance []byte) string {
 	b := append(make([]byte, 8, 64+6*len(c.Places)), cursorVersion)
 	b = binary.AppendUvarint(wire.AppendBool(binary.AppendUvarint(b, uint64(c.First)), c.Backlog), uint64(len(c.Places)))
 	var full []byte
-	if c.Reader != 0 && len(c.Places) > 0 {
-		full = Place{Point: Point{Seq: uint64(c.Reader)}}.Append([]byte{0})
-	}
 	for id, p := range c.Places {
 		if !p.isShort() || id == 0 && c.Reader != 0 {
 			b, full = append(b, 0), p.Append(binary.AppendUvarint(full, uint64(id)))
 		} else if b = binary.AppendUvarint(b, p.Seq); p.Seq != 0 {
-			b = binary.LittleEndian.AppendUint16(b, uint16(p.Maker))
+			b = binary.LittleEndian.AppendUint16(b, p.Maker.Low())
 		}
+	}
+	if c.Reader != 0 && len(c.Places) > 0 {
+		b = Place{Point: Point{Seq: uint64(c.Reader)}}.Append(append(b, 0))
+		b = c.appendRests(b, roomyBytes-len(full))
 	}
 	b = append(b, full...)
 	binary.LittleEndian.PutUint64(b, xxh3.HashSeed(b[8:], xxh3.Hash(alliance)))
 	return base64.RawURLEncoding.EncodeToString(b)
+}
+
+// makers returns those of the points that have had a write.
+func (c *Cursor) makers() (all []*Maker) {
+	for i := range c.Places {
+		p := &c.Places[i]
+		if p.Seq != 0 {
+			all = append(all, &p.Maker)
+		}
+		if p.Open != nil {
+			all = append(all, &p.Open.End.Maker)
+		}
+	}
+	return all
+}
+
+// appendRests stops before b would pass a size.
+func (c *Cursor) appendRests(b []byte, size int) []byte {
+	const wrapping = 10 // the other bytes of a place that has some
+	var rests []byte
+	for _, m := range c.makers() {
+		rests = binary.LittleEndian.AppendUint64(rests, m.Rest())[:len(rests)+restBytes]
+	}
+	for {
+		n := min(len(rests), record.MaxIDSize, size-len(b)-wrapping)
+		if n <= 0 {
+			return b
+		}
+		b, rests = Place{Open: &Open{Match: query.Position{ID: string(rests[:n])}}}.Append(append(b, 0)), rests[n:]
+	}
 }
 
 // ParseCursor reads what Encode wrote for the same alliance, and reports whether text is that.
@@ -113,11 +150,22 @@ func decodeCursor(b []byte) (c Cursor, ok bool) {
 			p.Maker = Maker(r.Byte()) | Maker(r.Byte())<<8
 		}
 	}
+	var rests []byte
 	for first := true; r.Len() > 0 && len(c.Places) > 0; first = false {
 		id := r.Int(len(c.Places) - 1)
+		if passed := c.Places[id].Open; passed != nil {
+			rests = append(rests, passed.Match.ID...)
+		}
 		if c.Places[id] = ReadPlace(&r); first && c.Places[id].isShort() {
 			c.Reader = Reader(c.Places[id].Seq)
 		}
+	}
+	for _, m := range c.makers() {
+		var rest [8]byte
+		if copy(rest[:restBytes], rests) < restBytes {
+			break
+		}
+		*m, rests = m.WithRest(binary.LittleEndian.Uint64(rest[:])), rests[restBytes:]
 	}
 	return c, r.Done() == nil
 }

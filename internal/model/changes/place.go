@@ -15,7 +15,28 @@ import (
 
 // Maker is a hash of the process that made a write. After a loss of data an archive uses the same sequences again, under
 // other makers. Zero is unknown, and is not checked.
-type Maker uint16
+//
+// 0.4.0 knows only its low 16 bits. The Rest travels apart from those, and is zero where it was not passed on.
+type Maker uint64
+
+const restBytes = 3
+
+// MaxRest is the largest Rest.
+const MaxRest = 1<<(8*restBytes) - 1
+
+// Low returns the bits that every release knows.
+func (m Maker) Low() uint16 { return uint16(m) }
+
+// Rest returns the others.
+func (m Maker) Rest() uint64 { return uint64(m) >> 16 }
+
+// WithRest returns m with the low bits of a number as its Rest.
+func (m Maker) WithRest(rest uint64) Maker { return Maker(m.Low()) | Maker(rest&MaxRest)<<16 }
+
+// Agrees reports whether two makers are equal as far as both are known.
+func (m Maker) Agrees(other Maker) bool {
+	return m == other || m.Low() == other.Low() && (m.Rest() == 0 || other.Rest() == 0)
+}
 
 // Point is a moment in an archive's history. The zero value is its start.
 type Point struct {
@@ -59,14 +80,29 @@ type Gone struct {
 }
 
 func (p Point) append(dst []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, p.Seq), uint64(p.Maker)), uint64(p.Lapsed))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, p.Seq), uint64(p.Maker.Low())), uint64(p.Lapsed))
 }
 
 func readPoint(r *wire.Reader) Point {
 	return Point{r.Uvarint(), Maker(r.Int(math.MaxUint16)), record.Time(r.Int(math.MaxInt64))}
 }
 
-// Append appends p for ReadPlace.
+// Rests returns those of p's makers, for SetRests.
+func (p Place) Rests() uint64 {
+	if p.Open == nil {
+		return p.Maker.Rest()
+	}
+	return p.Maker.Rest() | p.Open.End.Maker.Rest()<<(8*restBytes)
+}
+
+// SetRests completes a place that was just read.
+func (p *Place) SetRests(rests uint64) {
+	if p.Maker = p.Maker.WithRest(rests); p.Open != nil {
+		p.Open.End.Maker = p.Open.End.Maker.WithRest(rests >> (8 * restBytes))
+	}
+}
+
+// Append appends p, but for its Rests, for ReadPlace.
 //
 //	place: | point | open u8 | and if it is: point | rank varint | length, id | sequence uvarint | length, id |
 //	point: | sequence uvarint | maker uvarint | lapsed uvarint |

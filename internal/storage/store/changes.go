@@ -47,7 +47,8 @@ func (snap *Snapshot) Maker() changes.Maker {
 
 func makerOf(p Position) changes.Maker {
 	const makers = 1<<16 - 1 - uint64(migratedMaker)
-	return migratedMaker + 1 + changes.Maker((p.Process>>1+p.Epoch)%makers) // a process is a random odd number
+	n := p.Process>>1 + p.Epoch // a process is a random odd number
+	return (migratedMaker + 1 + changes.Maker(n%makers)).WithRest(1 + n/makers%changes.MaxRest)
 }
 
 func (snap *Snapshot) migratedAt(seq uint64) bool {
@@ -57,7 +58,7 @@ func (snap *Snapshot) migratedAt(seq uint64) bool {
 
 // passed reports whether the snapshot's history went through a point, and has had no loss since.
 func (snap *Snapshot) passed(p changes.Point) bool {
-	return p.Seq == 0 || snap.past.loss <= p.Seq && p.Seq <= snap.seq && (p.Maker == 0 || p.Maker == makerOf(snap.PositionOf(p.Seq)) || p.Maker == migratedMaker && snap.migratedAt(p.Seq))
+	return p.Seq == 0 || snap.past.loss <= p.Seq && p.Seq <= snap.seq && (p.Maker == 0 || p.Maker.Agrees(makerOf(snap.PositionOf(p.Seq))) || p.Maker == migratedMaker && snap.migratedAt(p.Seq))
 }
 
 // Point returns the place of a reader who has had all the snapshot's changes.

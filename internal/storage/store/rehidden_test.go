@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/changes"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -96,7 +98,8 @@ func TestNoChangeIsForgottenBeforeItIsForwarded(t *testing.T) {
 	}
 }
 
-func TestKnownLossThatACursorsHashMisses(t *testing.T) {
+// missesALoss reports whether the last of a cursor's archives takes its point from another history.
+func missesALoss(t *testing.T, archives int) bool {
 	historyOf := func(process uint64) *Snapshot {
 		d := new(diary)
 		d.now.Wall = 1e12
@@ -108,7 +111,25 @@ func TestKnownLossThatACursorsHashMisses(t *testing.T) {
 		return d.current.Load()
 	}
 	point, err := historyOf(1).Point(property.Public)
-	if must(t, err); !historyOf(1 + 2*65534).passed(point) {
+	must(t, err)
+	c := changes.Cursor{Places: slices.Repeat([]changes.Place{{Point: changes.Point{Seq: 1e6, Maker: 9}}}, archives), Reader: changes.PublicReader}
+	c.Places[archives-1].Point = point
+	c, _ = changes.ParseCursor(c.Encode(nil), nil)
+	point = c.Places[archives-1].Point
+	if same := historyOf(1); !same.passed(point) || !same.passed(changes.Point{Seq: point.Seq, Maker: point.Maker.WithRest(0)}) {
+		t.Fatal("a point does not pass in its own history")
+	}
+	return historyOf(1 + 2*65534).passed(point)
+}
+
+func TestACursorTellsHistoriesApartWhoseLowBitsAgree(t *testing.T) {
+	if missesALoss(t, 600) {
+		t.Error("a point of one history passes in another")
+	}
+}
+
+func TestKnownLossThatACursorsHashMisses(t *testing.T) {
+	if !missesALoss(t, 1000) {
 		t.Fatal("this known bug no longer shows: make it an ordinary test")
 	}
 	t.Log("fails as expected: a point of one history passes in another")

@@ -21,6 +21,6 @@ func (p *Publisher) measureToSign() storeSize {
 // EndsAt reports whether a version's last write is that of a point, and no embargo is overdue. A beat of that version then
 // proves that nothing has changed since.
 func (p *Pruner) EndsAt(m *Manifest, at changes.Point) bool {
-	return !m.later && m.Addendum == 0 && m.Maker != 0 && m.Seq == at.Seq && (m.Maker == at.Maker || at.Seq == 0) &&
+	return !m.later && m.Addendum == 0 && m.Maker != 0 && m.Seq == at.Seq && (m.Maker.Agrees(at.Maker) || at.Seq == 0) &&
 		(m.hidden == nil || !m.hidden.until.Lapsed(min(p.reader, property.Members), p.lapsedBy))
 }

@@ -108,12 +108,14 @@ const (
 	headCap      = 25*wire.Field | wire.Blob
 
 	headNodeRoster = 27 * wire.Field
+	headMakerRest  = 28 * wire.Field
 )
 
 func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendUint(b, headAddendum, h.Addendum)
 	b = wire.AppendUint(b, headSeq, h.Seq)
-	b = wire.AppendUint(b, headMaker, uint32(h.Maker))
+	b = wire.AppendUint(b, headMaker, uint32(h.Maker.Low()))
+	b = wire.AppendUint(b, headMakerRest, h.Maker.Rest())
 	b = wire.AppendUint(b, headRoster, h.Roster)
 	b = wire.AppendUint(b, headNodeRoster, h.nodeRoster)
 	b = wire.AppendUint(b, headRecords, h.Records)
@@ -142,7 +144,9 @@ func (h *Head) readFields(fields []byte) error {
 		case headSeq:
 			h.Seq = f.Uint()
 		case headMaker:
-			h.Maker = changes.Maker(f.Bounded(math.MaxUint16))
+			h.Maker = changes.Maker(f.Bounded(math.MaxUint16)).WithRest(h.Maker.Rest())
+		case headMakerRest:
+			h.Maker = h.Maker.WithRest(f.Uint())
 		case headRoster:
 			h.Roster = f.Uint()
 		case headNodeRoster:

@@ -42,6 +42,7 @@ const (
 	tagNext    = 23*wire.Field | wire.Blob
 	tagUnended = 24*wire.Field | wire.Number
 	tagBehind  = 25*wire.Field | wire.Number
+	tagRests   = 26*wire.Field | wire.Number // follows tagNext
 )
 
 // Append encodes c but for its Matches, which AppendHit adds.
@@ -51,7 +52,7 @@ func (c *Changes) Append(dst []byte) []byte {
 	for _, id := range c.Deleted {
 		dst = wire.AppendBlob(dst, tagDeleted, id)
 	}
-	return wire.AppendNested(dst, tagNext, c.Next.Append)
+	return wire.AppendUint(wire.AppendNested(dst, tagNext, c.Next.Append), tagRests, c.Next.Rests())
 }
 
 // ParseChanges decodes an archive's reply to a request for up to limit changes. The matches alias payload.
@@ -75,6 +76,8 @@ func ParseChanges(payload []byte, archive string, limit int) (c Changes, _ error
 		case tagNext:
 			c.Next, err = changes.ParsePlace(f.Blob())
 			f.Check(err)
+		case tagRests:
+			c.Next.SetRests(f.Uint())
 		case tagDeleted:
 			id := f.Blob()
 			if c.Deleted = append(c.Deleted, string(id)); len(c.Deleted) > limit || len(id) == 0 || len(id) > record.MaxIDSize || !utf8.Valid(id) {

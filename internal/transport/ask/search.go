@@ -63,9 +63,10 @@ const (
 	tagBytes   = 4*wire.Field | wire.Number
 	tagResumes = 5*wire.Field | wire.Number
 
-	tagUndeleted = 20*wire.Field | wire.Number | wire.Required // in milliseconds
-	tagETags     = 21*wire.Field | wire.Number
-	tagSince     = 22*wire.Field | wire.Blob | wire.Required
+	tagUndeleted  = 20*wire.Field | wire.Number | wire.Required // in milliseconds
+	tagETags      = 21*wire.Field | wire.Number
+	tagSince      = 22*wire.Field | wire.Blob | wire.Required
+	tagSinceRests = 23*wire.Field | wire.Number // follows tagSince
 )
 
 // Append encodes s.
@@ -74,7 +75,7 @@ func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagBytes, s.Bytes), tagResumes, s.Resumes)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagUndeleted, s.Undeleted.Milliseconds()), tagETags, s.ETags)
 	if s.Since != nil {
-		dst = wire.AppendNested(dst, tagSince, s.Since.Append)
+		dst = wire.AppendUint(wire.AppendNested(dst, tagSince, s.Since.Append), tagSinceRests, s.Since.Rests())
 	}
 	if len(s.Query) == 0 {
 		return dst
@@ -112,6 +113,10 @@ func ParseSearch(payload []byte) (s Search, err error) {
 			s.Since = new(changes.Place)
 			*s.Since, err = changes.ParsePlace(f.Blob())
 			f.Check(err)
+		case tagSinceRests:
+			if rests := f.Uint(); s.Since != nil {
+				s.Since.SetRests(rests)
+			}
 		case tagResumes:
 			s.Resumes = f.Uint()
 		case tagPage:

@@ -1,0 +1,13 @@
+# A cursor missed one loss of data in 65,000
+
+**Found by** the review of the manual's limits (K136).
+
+**How it showed.** A point of one history passed in another whose process had the same 16-bit hash.
+
+**Cause.** The hash was kept short so that a cursor of 1,000 archives fits in a URL.
+
+**Fix.** It has 24 more bits, in fields that 0.4.0 passes over. A cursor takes them until it has 7,000 characters, which covers about 600 archives. Past that the bug remains for the later ones.
+
+**Cost.** Four characters for each archive in a cursor, and six bytes in each manifest's head.
+
+**Test.** `store.TestACursorTellsHistoriesApartWhoseLowBitsAgree` and `ask.TestAPlaceTravelsWithTheWholeOfItsMakers`. `store.TestKnownLossThatACursorsHashMisses` shows what is left.
