@@ -126,6 +126,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	if err := o.restrict(ctx, out, errOut); err != nil {
 		return err
 	}
+	if err := o.greet(ctx, errOut); err != nil {
+		return err
+	}
 	im, err := o.open(ctx, path)
 	if err != nil {
 		return printableError{err}

@@ -109,6 +109,17 @@ func (o *loadFlags) restrict(ctx context.Context, out, errOut io.Writer) error {
 	return nil
 }
 
+// greet lets a sync tell later whether the node has run all the while.
+func (o *loadFlags) greet(ctx context.Context, errOut io.Writer) error {
+	if !o.load.Sync || o.load.DryRun {
+		return nil
+	}
+	if err := o.node.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
+		return err
+	}
+	return o.load.Greet(ctx, &o.node.Uploader)
+}
+
 // run loads a file. It takes Reject and Progress from output.
 func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importer.Output, out io.Writer, warn func(string)) (importer.Report, error) {
 	if err := o.node.connect(ctx, warn); err != nil {

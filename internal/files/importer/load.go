@@ -67,9 +67,10 @@ type Load struct {
 	// sign is the file that Begin made for a sync, or else errSign says why there is none.
 	sign    *os.File
 	errSign error
-	// began is the time of Begin, and overtaken is set if the node has taken an import of the source since.
+	// began is the time of Begin, and reign the node's at Greet. Overtaken is set if the node may have taken an import of the source since.
 	began     time.Time
-	overtaken bool
+	reign     string
+	overtaken error
 }
 
 func (l *Load) isPart() bool { return l.Append || l.Edits }

@@ -13,6 +13,8 @@ import (
 
 var errRival = errors.New("another import of this source has run since this one began, perhaps with newer rows")
 
+var errNewReign = errors.New("the node has restarted or the lead has changed since this sync began, so it cannot tell whether another import of the source has run; sync it again")
+
 // Begin is called before the file is opened, and end once the load is over. A sync that has been held up may know
 // older rows than an import that began later, and must not take that one's records for rows that are gone. So a sync keeps an empty
 // file in the temporary folder, each later import of that source to that node removes it, and the sync deletes or replaces only while it is there.
@@ -37,6 +39,13 @@ func (l *Load) Begin(url string) (end func()) {
 	}
 }
 
+// Greet follows Begin for a sync, before the file is opened.
+func (l *Load) Greet(ctx context.Context, to *Uploader) error {
+	reply, err := to.Import(ctx, nil, sources.Intent{DryRun: true})
+	l.reign = reply.Reign
+	return err
+}
+
 // askForRivals learns from the node of any import of the source since Begin, such as one from another machine. It comes before this one's own writes.
 func (p *plan) askForRivals(ctx context.Context) error {
 	if !p.load.Sync || p.load.began.IsZero() || p.rows.first == nil {
@@ -44,16 +53,20 @@ func (p *plan) askForRivals(ctx context.Context) error {
 	}
 	running := time.Since(p.load.began)
 	reply, err := p.to.Import(ctx, p.rows.first, sources.Intent{DryRun: true})
-	p.load.overtaken = reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds()
+	if reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds() {
+		p.load.overtaken = errRival
+	} else if reply.Reign != p.load.reign {
+		p.load.overtaken = errNewReign
+	}
 	return err
 }
 
 // rivalled returns an error if an import may have begun since Begin. A temporary folder that cannot be written shows nothing.
 func (l *Load) rivalled() error {
-	if l.overtaken || errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
+	if errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
 		return errRival
 	}
-	return nil
+	return l.overtaken
 }
 
 // isAt reports whether a path still names an open file.

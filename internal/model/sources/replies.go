@@ -19,6 +19,8 @@ type Imported struct {
 	Kept []string `json:"kept"`
 	// IdleMS is how long before a dry run its first record's source was last imported, if the node knows.
 	IdleMS *int64 `json:"idle_ms,omitzero"`
+	// Reign is given to a dry run. If it has changed since an earlier one, the node may not know of imports between the two.
+	Reign string `json:"reign,omitzero"`
 }
 
 // Add counts the reply to a later request too.
@@ -26,6 +28,7 @@ func (i *Imported) Add(later Imported) {
 	i.Added, i.Replaced, i.Unchanged = i.Added+later.Added, i.Replaced+later.Replaced, i.Unchanged+later.Unchanged
 	i.Adopted, i.Foreign, i.Conflicts = i.Adopted+later.Adopted, i.Foreign+later.Foreign, append(i.Conflicts, later.Conflicts...)
 	i.Left, i.Kept, i.IdleMS = append(i.Left, later.Left...), append(i.Kept, later.Kept...), later.IdleMS
+	i.Reign = later.Reign
 }
 
 // Conflict is a record that was not written, since its id is that of one of another source or of none.

@@ -52,6 +52,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if dryRun {
+		result.Reign = s.imported.reign(s.epoch())
+	}
 	if dryRun && len(rows) > 0 {
 		result.IdleMS = s.imported.idle(rows[0].Record.Source())
 	}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"crypto/rand"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -13,6 +15,18 @@ const mostImportTimes = 1 << 14
 type importTimes struct {
 	mu   sync.Mutex
 	last map[string]time.Time
+	// process is a random name.
+	process string
+}
+
+// reign names the unbroken time in which this process has taken all of the archive's imports.
+func (t *importTimes) reign(epoch uint64) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.process == "" {
+		t.process = rand.Text()
+	}
+	return fmt.Sprint(t.process, ".", epoch)
 }
 
 // idle returns the milliseconds since then, or nil.
