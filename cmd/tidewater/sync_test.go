@@ -110,13 +110,13 @@ func TestSyncOfALargeShareMustBeConfirmed(t *testing.T) {
 	o.expect(0, "79 deleted", "import", "--source", "s", "--sync", "--no-backup", "--delete-many", table(1))
 }
 
-// meddled returns an owner whose requests pass through a proxy. That calls meddle before it passes on the first one whose path has an ending.
+// meddled returns an owner whose requests pass through a proxy. That calls meddle before it passes on the first one with a body whose path has an ending.
 func (o *owner) meddled(ending string, meddle func(through *owner)) *owner {
 	node, err := url.Parse(o.node.URL)
 	check(o.t, err)
 	through, done := *o, new(atomic.Bool)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, ending) && !done.Swap(true) {
+		if strings.HasSuffix(r.URL.Path, ending) && r.ContentLength != 0 && !done.Swap(true) {
 			meddle(&through)
 		}
 		httputil.NewSingleHostReverseProxy(node).ServeHTTP(w, r)
