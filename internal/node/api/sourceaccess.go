@@ -110,13 +110,14 @@ type sourceSetting struct {
 	err        error
 }
 
-// Remembered passes over embargoes that have ended. A forwarded source keeps its setting while it has no records, since its sender decides that.
+// Remembered has an embargo that has ended too, since that holds again if a fast clock is set right.
+// A forwarded source keeps its setting while it has no records, since its sender decides that.
 func (s *sourceSetting) Remembered() sources.Access {
 	if s.remembered != nil {
 		return *s.remembered
 	}
 	s.remembered = &sources.Access{Visibility: cmp.Or(s.find(sources.VisibilityMark, "= 'own'"), s.find(sources.VisibilityMark, "= 'members'"))}
-	for after := s.snap.Clock(); ; {
+	for after := record.Time(0); ; {
 		later := s.find(sources.EmbargoMark, fmt.Sprintf("> TIMESTAMP('%v')", after))
 		until, _ := property.ParseTime(later)
 		if until <= after {
@@ -125,7 +126,7 @@ func (s *sourceSetting) Remembered() sources.Access {
 		s.remembered.Embargo, after = later, until
 	}
 	if last := s.snap.LastSetting(s.source); *s.remembered == (sources.Access{}) && last != (sources.Access{}) && s.IsNew() {
-		*s.remembered = last.Hiding(s.snap.Clock())
+		*s.remembered = last
 	}
 	return *s.remembered
 }

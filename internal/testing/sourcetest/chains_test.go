@@ -182,3 +182,12 @@ func TestStatusAsJSONHasNoControlsOfABadRow(t *testing.T) {
 		t.Errorf("%+q", out)
 	}
 }
+
+// Only a fast clock may have ended it.
+func TestNewRowsTakeTheirSourcesEmbargoThatHasEnded(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("log", 0, "", withWishes+"1,2024,old,\n", "--embargo-until", "2020-01-01")
+	a.loadAs("log", 0, "", withWishes+"1,2024,old,\n2,2024,new,\n")
+	a.hides("log", "new", "old")
+}
