@@ -67,7 +67,7 @@ func (d *Watchdog) sync(name string, bytes int64, sync func() error) error {
 	}
 	d.hung.Add(1)
 	go func() {
-		_ = <-ended // its caller has been told that it failed
+		<-ended //nolint:errcheck // its caller has been told that it failed
 		d.hung.Add(-1)
 		d.slow.Add(-1)
 	}()
