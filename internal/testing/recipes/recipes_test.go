@@ -225,6 +225,23 @@ func TestAcceptingALossBesideAMirrorThatCannotBeDialled(t *testing.T) {
 	a.failOverAndRestore()
 	a.hideMirror()
 	a.run(0, "accept-loss", "--dir", a.Folder(0))
+	log := filepath.Join(a.Folder(0), config.LogFile)
+	check(t, os.Truncate(log, 0))
+	a.Launch(0)
+	awaitLog(t, a.Folder(0), "msg=started", 1)
+	text, err := os.ReadFile(log)
+	if before, _, _ := bytes.Cut(text, []byte("msg=started")); !bytes.Contains(before, []byte("caught up from the mirror")) {
+		t.Errorf("the node opened its data without its mirror's unreported writes: %v", err)
+	}
+	a.awaitSaves(a.node.URL)
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestGivingUpAMirrorThatRunsAndCannotBeDialled(t *testing.T) {
+	a := start(t)
+	a.failOverAndRestore()
+	a.hideMirror()
+	a.run(0, "accept-loss", "--dir", a.Folder(0), "--without-mirror")
 	a.Launch(0)
 	a.awaitStatus("different histories")
 	if !config.Opening(a.Folder(0)) {
