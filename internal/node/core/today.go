@@ -41,7 +41,7 @@ func (r *replica) soleClock() bool { return r.today().Steady != 0 }
 func (r *replica) nextClock(from record.Time) record.Time {
 	today := r.today()
 	switch latest := max(today.Latest, record.Time(r.cfg.Clock().Wall)); {
-	case !today.Confirmed:
+	case !today.Confirmed || r.Store == nil: // a mirror may be closing its store
 		return from
 	case from <= latest+aheadSlack:
 		return max(from, today.Earliest)
