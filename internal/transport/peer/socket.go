@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/link"
 )
 
@@ -31,6 +32,7 @@ type socket struct {
 
 	unread []byte // arrived, and not yet cut into records
 	record []byte // what is left of the record being read
+	gaps   dial.Gaps
 	// encrypted is where the next Write appends, and that Write clears it. crypto/tls also writes from inside a read, to
 	// send an alert or a key update. That then fails, or takes the place of a record whose own Write fails.
 	encrypted atomic.Pointer[[]byte]

@@ -56,3 +56,6 @@ func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
 	}
 	return time.Duration(info.Srtt) * time.Millisecond, time.Duration(info.Srtt+4*info.Rttvar) * time.Millisecond
 }
+
+// kernelArrivals is never called, since readNow gives no timestamps.
+func kernelArrivals(uintptr) (early uint32, quiet time.Duration) { return 0, 0 }

@@ -86,12 +86,23 @@ func limitResendWait(fd uintptr, limit time.Duration) {
 	setOption(fd, unix.IPPROTO_TCP, tcpRTOMaxMS, int32(limit.Milliseconds()))
 }
 
-// kernelRoundTrip also returns the longest that an acknowledgement is expected to take (RFC 6298).
-func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
-	var info unix.TCPInfo
+func tcpInfo(fd uintptr) (info unix.TCPInfo) {
 	size := uint32(unsafe.Sizeof(info))
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
+}
+
+// kernelArrivals returns how many packets have come out of order, and for how long, at least, none has come in order.
+func kernelArrivals(fd uintptr) (early uint32, quiet time.Duration) {
+	const tick = 10 * time.Millisecond // the coarsest step in which the kernel counts that
+	info := tcpInfo(fd)
+	return info.Rcv_ooopack, max(time.Duration(info.Last_data_recv)*time.Millisecond-tick, 0)
+}
+
+// kernelRoundTrip also returns the longest that an acknowledgement is expected to take (RFC 6298).
+func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
+	info := tcpInfo(fd)
 	// The minimum is exact but takes minutes to rise; the smoothed figure follows a slower path sooner.
 	smoothed := time.Duration(info.Rtt) * time.Microsecond
 	return max(min(time.Duration(info.Min_rtt)*time.Microsecond, smoothed), smoothed-ackDelay), smoothed + 4*time.Duration(info.Rttvar)*time.Microsecond

@@ -62,7 +62,7 @@ func (s *stream) drain(r *reader) error {
 			return err
 		}
 		if arrived != 0 {
-			s.conn.Arrived(waitedSince(arrived))
+			s.conn.Arrived(socket.readableFor(r.fd, arrived))
 		}
 		socket.unread = r.raw[:held+n]
 		if err := s.handleRecords(r); err != nil {
@@ -84,6 +84,21 @@ func (s *stream) drain(r *reader) error {
 
 // waitedSince takes a timestamp of the kernel, in microseconds since 1970.
 func waitedSince(timestamp int64) time.Duration { return time.Since(time.UnixMicro(timestamp)) }
+
+// trifle is a wait too short to be worth a question to the kernel.
+const trifle = time.Millisecond
+
+// readableFor returns for how long the data that has just been read, with some timestamp, has waited for this process.
+func (s *socket) readableFor(fd uintptr, timestamp int64) time.Duration {
+	waited := waitedSince(timestamp)
+	if waited <= trifle {
+		return waited
+	}
+	if early, quiet := kernelArrivals(fd); !s.gaps.Believes(time.UnixMicro(timestamp), early) {
+		return min(waited, quiet)
+	}
+	return waited
+}
 
 // detach copies b. Unlike a clone, it lets go of the array when b is empty.
 func detach(b []byte) []byte {

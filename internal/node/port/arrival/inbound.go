@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/node/port/socket"
+	"tidewater/internal/transport/dial"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,7 @@ type inbound struct {
 	packets uint32    // how many had come when all were last known to be read
 	counted milestone // the bytes that the kernel had at an earlier read, and when
 	ahead   readAhead
+	gaps    dial.Gaps
 
 	records *tlsRecords // nil without TLS
 
@@ -103,7 +105,7 @@ func (in *inbound) dateLocked(askKernel func() socket.State, n int, stamp time.T
 	if state.Quiet > 0 { // measured from a later moment than now, by as much as has passed
 		by = clock.Sooner(now, time.Now().Add(-state.Quiet))
 	}
-	if stepped := now.Round(0).Sub(in.looked.Round(0)) - now.Sub(in.looked); !stamp.IsZero() && stepped.Abs() < clockSlack {
+	if stepped := now.Round(0).Sub(in.looked.Round(0)) - now.Sub(in.looked); in.gaps.Believes(stamp, state.Early) && stepped.Abs() < clockSlack {
 		by = clock.Sooner(by, now.Add(stamp.Sub(now)))
 		if state.Packets == in.packets+1 && !state.HungUp { // the packet that hangs up is not counted, but gives its stamp
 			a.Earliest = by

@@ -33,3 +33,16 @@ func TestBytesThatTheKernelLackedAtOneReadCameAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestBytesBehindALostPacketArriveWhenItDoes(t *testing.T) {
+	in := inbound{looked: time.Now()}
+	stamp := time.Now().Add(-time.Minute).Round(0)
+	// The first read ends at the gap, when the packet behind it has already been counted.
+	for _, quiet := range []time.Duration{time.Second, 0} {
+		filled := time.Now().Add(-quiet)
+		in.dateLocked(func() socket.State { return socket.State{Packets: 3, Early: 1, Quiet: quiet} }, 1, stamp)
+		if in.last.Before(filled) {
+			t.Errorf("the request is dated %v before it was whole", filled.Sub(in.last))
+		}
+	}
+}

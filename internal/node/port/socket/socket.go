@@ -22,6 +22,7 @@ type State struct {
 	// A connection has received so many bytes, in so many packets.
 	Bytes   uint64
 	Packets uint32
+	Early   uint32 // those of them that came out of order
 	Window  uint32 // the bytes that the other end has offered to take
 	HungUp  bool   // the other end has stopped sending
 	Closed  bool   // nor can anything be sent to it

@@ -35,7 +35,7 @@ func StateOf(fd int) (state State) {
 		if info.Data_segs_in > 0 { // a kernel that keeps no counts keeps no times either
 			state.Age = time.Duration(info.Last_data_sent)*time.Millisecond + Tick
 		}
-		state.Bytes, state.Packets, state.Window = info.Bytes_received, info.Data_segs_in, info.Snd_wnd
+		state.Bytes, state.Packets, state.Early, state.Window = info.Bytes_received, info.Data_segs_in, info.Rcv_ooopack, info.Snd_wnd
 		state.HungUp = info.State != unix.BPF_TCP_ESTABLISHED
 		state.Closed = info.State == unix.BPF_TCP_CLOSE
 	}
