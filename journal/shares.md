@@ -23,6 +23,7 @@ A turn costs 250 ns and no allocation.
 - *A lane for large pages.* Their work queues at the owners, in the planner's one line, where the planner sees no wait. Alone, the lane took the visitor's p50 from 30 to 17 ms, and the p99 from 145 to 34.
 - *A rest after a large page* took the p50 to between 4 and 12 ms, and left the p99 as it was.
 - *A window for the others,* halved when a light client waits for a core.
+- *Rounds,* without which [a node with one core](bugs/light-client-lay-unread.md) sees one search at a time.
 - *Holding a 429 for 100 ms,* or a client that retries at once would spend the node on refusals.
 
 **Not built.** A fixed limit for each client, as ERDDAP has, would throttle a portal whose searches only wait for long links. Halving on any refusal would let one busy archive do the same.

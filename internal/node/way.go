@@ -21,3 +21,6 @@ func (n *front) mustGiveWay() (now time.Duration, must bool) {
 	now = n.clock().Mono
 	return now, n.plans.Admission.MustGiveWay(now, n.mesh.Lag(), n.share.At)
 }
+
+// GoToTheBack returns once all that can run, or waits in a socket, has had a turn.
+func (n *host) GoToTheBack() { n.line.GoToTheBack() }

@@ -34,6 +34,7 @@ import (
 // Node is what the API needs of a running node.
 type Node interface {
 	Search(context.Context, planner.Request) planner.Result
+	GoToTheBack()
 	AdmitWrite(bytes int64, arrived time.Time) (held func() error, _ error)
 	Write(context.Context, []store.Op) (core.Ack, error)
 	AwaitLeader() (here bool, _ error)
@@ -69,6 +70,7 @@ type server struct {
 	rewrites rewrites
 	imported importTimes
 	shares   *shares.Gate
+	rounds   shares.Rounds
 
 	sources      func() []schema.Source
 	gdalAliases  *aliases

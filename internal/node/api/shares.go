@@ -38,7 +38,12 @@ func (s *server) inTurn(r *http.Request, received arrival.Receipt, req *planner.
 		return planner.Result{Refusal: overShare, Coverage: coverage.NoneAsked(s.node.Chain().Current().Archives(), req.Archives, coverage.OverBudget, req.Explain)}
 	}
 	defer func() { turn.End(req.Waited > noticeableWait) }()
-	req.Favoured = turn.Favoured
+	defer s.rounds.Leave()
+	if req.Favoured = turn.Favoured; !turn.Favoured {
+		joined := time.Now()
+		s.rounds.Join(s.node.GoToTheBack)
+		req.Waited = time.Since(joined)
+	}
 	return run()
 }
 

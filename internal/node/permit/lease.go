@@ -252,7 +252,7 @@ func countFrom(received arrival.Receipt, req *planner.Request) (expires time.Tim
 	if received.Wrote.After(from.Add(req.Deadline)) {
 		from = received.Wrote
 	}
-	req.Waited = max(received.Read.Sub(received.Ready), 0)
+	req.Waited += max(received.Read.Sub(received.Ready), 0)
 	req.Deadline = max(req.Deadline-now.Sub(from), 0)
 	return now.Add(req.Deadline + LeaveWithin)
 }

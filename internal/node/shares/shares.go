@@ -99,9 +99,9 @@ type Turn struct {
 
 // Enter waits for a search's turn, for at most patience. If it gets one, the caller must End it.
 func (g *Gate) Enter(c Client, kind Kind, patience time.Duration) (_ Turn, ok bool) {
-	now := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	now := time.Now() // under the lock, since a window of one has no place before it was set
 	a := g.open(now, c)
 	l, places := &a.lanes[kind], g.places(now, c, kind)
 	l.advance(places)
@@ -132,9 +132,10 @@ func (g *Gate) Enter(c Client, kind Kind, patience time.Duration) (_ Turn, ok bo
 
 // End ends a turn. Delayed says that the search was held up, or refused, for lack of CPU.
 func (t Turn) End(delayed bool) {
-	g, now := t.gate, time.Now()
+	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	now := time.Now()
 	if t.Favoured {
 		g.favoured--
 	}

@@ -27,7 +27,7 @@ func (t *ticket) quote(now time.Duration) { t.budget = t.chance.Budget(t.control
 // admit sets the budget and the bid of a search that may need n members, and reports whether the search may go on. It
 // may be called again once fewer are left.
 func (j *job) admit(n int) bool {
-	if n > 0 && !j.habit.halts && j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline) {
+	if n > 0 && !j.habit.halts && !j.Favoured && j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline) {
 		return false
 	}
 	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer.
