@@ -74,3 +74,44 @@ func TestAPageThatExpiresWhileItIsMadeIsRefused(t *testing.T) {
 		t.Errorf("%d %s", w.Code, body)
 	}
 }
+
+func TestAPageThatExpiresJustBeforeItLeavesIsRefusedWithItsCoverage(t *testing.T) {
+	for _, size := range []int{1, delivery.MaxGathered} {
+		srv := expiring(t, size)
+		srv.Start()
+		reply, err := srv.Client().Get(srv.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, err := io.ReadAll(reply.Body)
+		if err != nil || reply.StatusCode != http.StatusServiceUnavailable || reply.Header.Get("Retry-After") == "" ||
+			bytes.Contains(body, []byte("gone")) || !bytes.Contains(body, []byte(`"status":"refused"`)) {
+			t.Errorf("%d %v %s: %v", reply.StatusCode, reply.Header, body, err)
+		}
+		_ = reply.Body.Close()
+		srv.Close()
+	}
+}
+
+// expiring returns a server whose pages expire just before they leave.
+func expiring(t *testing.T, size int) *httptest.Server {
+	return unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s := &search{http: r, lease: leaseOf(r, -time.Millisecond)}
+		defer s.lease.Close()
+		s.Memory = memory.NewBudget(transitBudget).Open()
+		s.sendUnlessExpired(w, &planner.Result{Hits: make([]planner.Hit, 1)}, nil, func() {
+			sendCompressed(w, r, s.Memory, geoJSONType, bytes.Repeat([]byte("gone"), size))
+		})
+	}), memory.NewBudget(transitBudget))
+}
+
+func TestKnownHangUpUnderTLS(t *testing.T) {
+	srv := expiring(t, 1)
+	srv.StartTLS()
+	defer srv.Close()
+	if reply, err := srv.Client().Get(srv.URL); err == nil {
+		_ = reply.Body.Close()
+		t.Fatalf("the reply is a %d, so docs/known-issues.md should not say that the node hangs up", reply.StatusCode)
+	}
+	t.Log("fails as expected")
+}

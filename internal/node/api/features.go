@@ -51,9 +51,17 @@ func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result
 		} else {
 			s.lease.Cover(result.Hits)
 			s.lease.Advance(s.ends, len(rest))
-			port.SendRecords(w, s.http, s.lease, write)
+			port.SendRecords(w, s.http, port.OrElse(w, s.http, s.lease, func() (int, []byte) { return s.emptyPage(result.Withheld()) }), write)
 		}
 	})
+}
+
+// emptyPage returns the reply for a result that has no records.
+func (s *search) emptyPage(result *planner.Result) (status int, page []byte) {
+	if status = http.StatusOK; result.Coverage.Status == coverage.Refused {
+		status = refusalStatus(result)
+	}
+	return status, s.appendPage(nil, result)
 }
 
 // stream sends the start of a page, and then the hits that it lacks.

@@ -44,6 +44,12 @@ type Permit interface {
 	Use(send func(due time.Time) int) bool
 }
 
+// Replaceable is a Permit with another reply, which is sent in place of its own if it ends before any of that has left.
+type Replaceable struct {
+	Permit
+	Other func() []byte
+}
+
 // Group is the writers of one server. The zero value has none.
 type Group struct {
 	writes   atomic.Uint64
@@ -73,6 +79,8 @@ type Writer struct {
 	gathered *bytes.Buffer // nil unless a reply is being gathered
 	permit   Permit        // nil unless the reply has records
 	begun    bool          // the first byte of the next reply has been sent
+	ahead    int           // how many bytes of the reply under the permit were sent in that way
+	other    func() []byte // of a Replaceable permit, until a byte has left under it
 }
 
 // NewWriter takes a connection that has just been accepted, and its state.
@@ -87,13 +95,14 @@ func (g *Group) NewWriter(conn *net.TCPConn, state socket.State) *Writer {
 // the first Flush. Left to itself, net/http writes a page in pieces, and a starved process can wait seconds between them.
 func (w *Writer) Under(p Permit, write func()) {
 	w.mu.Lock()
-	w.gathered, w.permit = memory.TakeBuffer(), p
+	replaceable, _ := p.(Replaceable)
+	w.gathered, w.permit, w.other, w.ahead = memory.TakeBuffer(), p, replaceable.Other, 0
 	w.mu.Unlock()
 	defer func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		_ = w.releaseLocked() // a client that has left cannot be told
-		w.permit = nil
+		w.permit, w.other = nil, nil
 	}()
 	write()
 }
@@ -121,7 +130,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.begun && len(p) > 0 {
-		w.begun = false
+		w.begun, w.ahead = false, 1
 		n, err := w.writeLocked(p[1:])
 		return n + 1, err
 	}
@@ -173,7 +182,7 @@ func (w *Writer) passLocked(p []byte) (sent int, err error) {
 	for since := time.Now(); sent < len(p) && err == nil; {
 		var n int
 		if n, err = w.offerLocked(p[sent:]); n > 0 {
-			sent, since = sent+n, time.Now()
+			sent, since, w.other = sent+n, time.Now(), nil
 			w.group.writes.Add(1)
 		} else if err == nil {
 			if !stalled && time.Since(since) > windowProbes.Idle/2 {
@@ -189,6 +198,9 @@ func (w *Writer) passLocked(p []byte) (sent int, err error) {
 	if err != nil {
 		if state, _ := w.sendState(); state.Queued > 0 { // a reset drops them, but may keep the client from reading the reply's status
 			_ = w.conn.SetLinger(0)
+		} else if w.other != nil && errors.Is(err, ErrWithdrawn) {
+			n, _ := w.writeFreely(w.other()[w.ahead:]) // a client that has left cannot be told
+			w.out.written.Add(int64(n))
 		}
 		_ = w.Close()
 	}
