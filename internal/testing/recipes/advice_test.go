@@ -21,9 +21,10 @@ func TestAnExportOfAMirrorsFolderHasTheCredit(t *testing.T) {
 }
 
 func TestAPairedNodeWithNoLeaseDoesNotAdviseVouch(t *testing.T) {
-	a := startAmong(t, 2)
+	a := start(t)
 	a.quiet()
 	a.Kill(1)
+	a.Kill(2)
 	a.awaitStatus("witnesses for 10 s")
 	if err := (client.Client{URL: a.node.URL}).Ready(t.Context()); err == nil || strings.Contains(err.Error(), "vouch") {
 		t.Errorf("the node says: %v", err)
