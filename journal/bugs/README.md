@@ -20,26 +20,23 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A row whose id a spreadsheet has respelled is stored again | [twins-by-respelled-ids](twins-by-respelled-ids.md) |
 | A record can follow its delete if the client's node is paused for 9 s | [record-sent-again-after-delete](record-sent-again-after-delete.md) |
 | A record can follow its delete if the network holds a packet for over 9 s | [record-waits-in-the-uplink](record-waits-in-the-uplink.md) |
-| Under QGIS's name, GDAL gets one row for `id = 'a' OR id = 'b'` | [gdal-got-too-few-rows](gdal-got-too-few-rows.md) |
 | A failed write can show and then vanish, if the mirror is not paired | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
 | False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
+| One liar gave a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
+| Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 
 | Costs time, memory or a refusal | Entry |
 | --- | --- |
 | A stall of most of a large alliance refuses broad searches | [a-burst-is-priced](a-burst-is-priced.md) |
 | A node without the CPU to refuse its requests is late | [late-in-an-overload](late-in-an-overload.md) |
-| Honest proofs about a refilled node are rejected | [honest-proofs-rejected](honest-proofs-rejected.md) |
 | A first ask over a cold link can miss its deadline | [cold-links](cold-links.md) |
 | Round trips of several seconds break links | [long-round-trips-broke-links](long-round-trips-broke-links.md) |
 | A copy behind NAT does not exit, and a restart there is noticed late | [copies-behind-nat](copies-behind-nat.md) |
 | A node that is killed during a bulk load spoils searches for words | [down-node-spoiled-words](down-node-spoiled-words.md) |
 | A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
-| Tags or names that never repeat take more memory than they are charged | [distinct-words-memory](distinct-words-memory.md) |
-| So some bulks pass their budget | [writes-passed-their-budget](writes-passed-their-budget.md) |
-| Some forks do not merge unaided | [fork-stranded-a-member](fork-stranded-a-member.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
 | After a reset, a node with a mirror takes no writes for 40 s | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
@@ -48,6 +45,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
+| Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
 
 ## Matching and ranking
 
@@ -70,6 +68,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Keys of an order were dropped](keys-of-an-order-dropped.md)
 - [A tag with a comma was cut in two, and a space spoiled a list](lists-cut-at-commas.md)
 - [Signs of a search were dropped, and so reversed it](signs-of-a-search-dropped.md)
+- [Distances to long edges and near the poles were too great](distances-to-edges.md)
+- [Large whole numbers tied in orders, and long strings were no numbers](long-numbers.md)
+- [Radicals were taken for spaces](radicals-were-spaces.md)
 
 ## Planning and coverage
 
@@ -93,6 +94,13 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A record that was shelved right after its embargo was never found](shelved-before-its-lapse-was-covered.md)
 - [Short notices slowed the repair of a lost version](short-notices-slowed-repair.md)
 - [Versions fell when a node restarted, or reopened its folder](versions-fell-at-a-reopening.md)
+- [An overtaken echo cost a start a retry](an-overtaken-echo-cost-a-retry.md)
+- [A node that was killed at 400 records a second spoiled searches for words](killed-below-the-keyed-rate.md)
+- [A member of 0.3.0 that started while a mirror led refused every search](old-member-lacked-a-manifest.md)
+- [Quick restarts took a lone node's version ahead of its clock](quick-restarts-ran-ahead-of-the-clock.md)
+- [Nobody could get the last manifest of a removed mirror](removed-mirrors-manifest.md)
+- [Stopped or wrong clocks kept old beats young](stopped-clocks-kept-beats-young.md)
+- [A leading mirror that stopped after a load spoiled searches for words](stopped-mirror-spoiled-words.md)
 
 ## Faulty members
 
@@ -114,6 +122,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Writes resumed late after a cut that dropped packets](writes-resumed-late.md)
 - [A long letter from a member of 0.3.0 could cause a panic](old-links-parity-groups.md)
 - [A paired node crashed at each start beside a witness behind NAT](link-called-a-member-that-was-not-open.md)
+- [One large page took a thin archive out of a member's searches](late-reply-blocked-its-link.md)
+- [A path that dropped long datagrams was used for them again and again](long-datagrams-lost.md)
+- [After a pause or congestion, an archive dropped its replies for good](old-round-trip.md)
+- [Members whose path was cut found no relay, or left a lost one slowly](relays-of-a-cut-pair.md)
 
 ## Witnesses and pledges
 
@@ -133,6 +145,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A witness that had to wait was asked without pause](waiting-witness-asked-without-pause.md)
 - [After a removal, one witness with an old disk made a node drop its mirror's writes](all-who-remain-lost-a-write.md)
 - [Under the setting `anything` a node lost writes unseen, and ran beside its clone](anything-lost-writes.md)
+- [Planners blamed keepers for honest proofs](honest-proofs-rejected.md)
+- [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
+- [Among three members, a node took no writes if a witness stopped as it paired](witness-stopped-during-a-pairing.md)
 
 ## Old disks, copies and clones
 
@@ -155,6 +170,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A copy of a node behind NAT advised `accept-loss`, and then took over](copy-behind-nat-took-over.md)
 - [Old disks passed for current where nobody could check them](old-disks-that-nobody-could-check.md)
 - [`/network` showed versions that had gone back with the disk](versions-went-back-with-the-disk.md)
+- [Without witnesses, `accept-loss` gave up a mirror's unreported writes](accept-loss-passed-over-the-mirror.md)
+- [The old copy of a moved node did not exit if it had a mirror](old-copy-of-a-paired-node-stayed.md)
+- [An `accept-loss` that could not take effect kept a node from catching up](spent-accept-loss-blocked-the-refill.md)
 
 ## Rosters, stewards and newcomers
 
@@ -174,6 +192,11 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A third member that had never started spoiled every search](third-member-never-started.md)
 - [A machine proved an absence by a roster that nobody had confirmed to it](absence-by-an-unconfirmed-roster.md)
 - [A steward was told of only one of the steps that were dropped](dropped-steps-unnamed.md)
+- [`join` said that a removed key had joined](join-of-a-removed-key.md)
+- [A leading mirror named no roster](mirror-named-no-roster.md)
+- [Under a new charter, a lost folder passed for an empty archive](new-charter-passed-an-empty-folder.md)
+- [A newcomer that did not start got searches refused, if two of its witnesses were down](newcomer-with-two-witnesses-down.md)
+- [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
 
 ## Mirrors and fail-over
 
@@ -225,6 +248,12 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A start never met a mirror that only dials out](start-did-not-wait-for-a-mirror-that-dials-out.md)
 - [An upgrade revived a removal that the alliance had given up](upgrade-revived-a-removal.md)
 - [`vouch` at a paired node brought a deleted record back](vouch-revived-the-mirrors-delete.md)
+- [A bulk waited a minute at a machine that had lost the lead](bulk-waited-for-a-lost-lead.md)
+- [A bulk at the mirror always got a 503 on a slow line](forwarded-bulk-silenced-the-leader.md)
+- [A hosted mirror missed its host's move, and its own replacement](hosted-mirror-missed-changes.md)
+- [A mirror kept the side of a fork that its node had given up](mirror-kept-a-given-up-side.md)
+- [A mirror that led could not replace a witness](mirror-replaced-no-witness.md)
+- [A node reported the loss of a write that it had](register-closed-twice.md)
 
 ## Refilling a node from its mirror
 
@@ -259,6 +288,12 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A page that the disk could not read was not taken for damage](unreadable-pages.md)
 - [`vouch` failed on a full disk](vouch-on-a-full-disk.md)
 - [Zeroed pages passed for sound](zeroed-pages-passed-for-sound.md)
+- [One bad page in `mark` or `data/witness` stopped a node](bad-page-in-small-files.md)
+- [A sync that hung left writes and `/network` without a reply](hung-sync-gave-no-reply.md)
+- [Another member's writes ended the searches and deletes of a full or failing node](others-writes-stopped-a-full-node.md)
+- [Read errors that had passed still counted as damage](passing-read-errors-lasted.md)
+- [A paired node with a full or failed disk kept the lead, or its lease](unfit-node-kept-the-lead.md)
+- [A full node took 841 deletes, where 1,500 are promised](zeros-took-the-reserve.md)
 
 ## Backups, restores and purges
 
@@ -288,6 +323,14 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Backups were ordered by numbers of different histories](backups-were-ordered-across-histories.md)
 - [Spares were missing after a restore, and after a power cut](spares-were-missing-or-unsynced.md)
 - [Two backups both succeeded in one place](two-backups-succeeded-in-one-place.md)
+- [A dropped connection counted as a damaged backup](cut-download-counted-as-damage.md)
+- [A mirror's log gave up restored records again](mirror-repeated-a-loss.md)
+- [Archives of one name removed and restored each other's backups](namesakes-shared-their-backups.md)
+- [`purge` waited without limit](purge-waited-for-ever.md)
+- [A restarted purge erased a delete that was not forwarded](restarted-purge-erased-a-delete.md)
+- [A restore that just fitted left a node that could not start](restore-left-no-reserve.md)
+- [An old snapshot still pushed out later backups](snapshot-of-another-past.md)
+- [Witnesses undid the way back to a backup](witnesses-undid-a-restore.md)
 
 ## Followed sources, forwards and `/changes`
 
@@ -304,6 +347,11 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A table that was reloaded in PostgreSQL was read as empty](reloaded-table-read-as-empty.md)
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
 - [A read from the web passed for a whole snapshot](web-reads-passed-for-whole.md)
+- [A cursor missed one loss of data in 65,000](cursors-hash-was-short.md)
+- [A boat forgot a refused record if the link dropped as it offered that again](cut-offer-forgot-a-refused-record.md)
+- [A mended row was still counted as bad](mended-row-stayed-bad.md)
+- [A boat's delete waited for another boat's record](namesake-boats-delete.md)
+- [A setting on shore dropped an interrupted batch](setting-overtook-a-batch.md)
 
 ## Shelves
 
@@ -321,6 +369,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Readers were not told of lost shelves](readers-were-not-told-of-lost-shelves.md)
 - [Shelves gave up records that could be read](shelves-gave-up-readable-records.md)
 - [Shelves refused a restored node as deposed](shelves-refused-a-restored-node.md)
+- [A head that ran from an old copy destroyed the right folder's segments](copied-head-dropped-segments.md)
+- [No alert noticed lost shelves](no-alert-for-lost-shelves.md)
+- [For a day after a restore, a shelf could not finish retiring](retiring-waited-a-day.md)
 
 ## Hidden records
 
@@ -347,6 +398,24 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
 - [A mirror's wait for news of its tokens passed the deadline](token-wait-passed-the-deadline.md)
 - [One wrong clock ended an embargo, or brought one back](wrong-clock-moved-embargoes.md)
+- [A node with a fast clock hid a record without waiting for searches](a-fast-clock-hid-without-waiting.md)
+- [A lone node's slow clock brought an embargo back](a-lone-slow-clock-hid-records.md)
+- [Members that shared a wrong clock ended another's embargo](a-shared-clock-ended-embargoes.md)
+- [A proxy that adds no header opened a private node](bare-proxy-opened-a-private-node.md)
+- [A boat's deletes lifted what the shore had hidden](boat-lifted-the-shores-hiding.md)
+- [A large export hid its own public records](export-restored-its-setting-midway.md)
+- [Rows that were imported under a fast clock lacked their source's embargo](fast-clock-dropped-an-embargo.md)
+- [`forward --from now` was tied to a token](from-now-was-tied-to-a-token.md)
+- [The write of a hidden record crashed a mirror whose store was closed](hiding-crashed-a-closed-mirror.md)
+- [A hiding stayed behind when a row or its source got another name](hiding-stayed-with-the-old-name.md)
+- [A new mirror was ready before it had its node's tokens](mirror-ready-without-tokens.md)
+- [Segments that never had a hidden record told of its properties](pieces-told-of-a-hidden-record.md)
+- [Shelves kept an embargo ended for good](shelves-kept-an-embargo-ended.md)
+- [A reader with a token could get the public view](signed-in-reader-got-the-public-view.md)
+- [The undo of a sync left a record public](undo-left-a-record-public.md)
+- [A row that was not loaded did not hide its record](unloaded-row-hid-nothing.md)
+- [A typing error in the settings left the mirror without tokens](unreadable-settings-withheld-tokens.md)
+- [Visitors read a node's metrics and the members' addresses](visitors-read-metrics-and-addresses.md)
 
 ## The order of writes
 
@@ -357,6 +426,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Over HTTPS a write that was given up undid a later one](write-dated-by-its-tls-record.md)
 - [Writes to one record waited for their 503 in turn](writes-queued-for-503.md)
 - [A failed write undid a later one that had changed nothing](no-op-writes-were-not-ordered.md)
+- [A mirror refused a lone client's writes](mirror-refused-writes-in-turn.md)
+- [A write could add a record behind a listing](write-passed-a-listing.md)
 
 ## Deletes and the replies that they wait for
 
@@ -371,6 +442,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A read that was pipelined behind a delete was refused](pipelined-behind-a-delete.md)
 - [A record was sent after its delete was acknowledged](record-sent-after-delete.md)
 - [A slowly read record was fetched whole again every 0.8 s](slow-readers-refetched-records.md)
+- [A paused planner's kernel trickled out a deleted record](a-paused-planner-trickled-a-deleted-record.md)
+- [Five records seemed to arrive after their deletes](records-seemed-to-follow-their-deletes.md)
 
 ## Overload and lateness
 
@@ -394,6 +467,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A start could need more memory than the process that had been killed](replay-took-more-memory.md)
 - [Small requests took gigabytes](small-requests-took-gigabytes.md)
 - [A write passed a small limit on memory](write-passes-the-memory-limit.md)
+- [A witness held 64 MiB for each absent machine, whatever its memory](backlogs-had-no-budget.md)
+- [Shipping to a mirror looped without end](shipping-looped.md)
 
 ## The HTTP API and its clients
 
@@ -416,6 +491,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A PATCH got round the check of its times, or kept an old box](patch-slips.md)
 - [SIGTERM cut off requests in progress](stop-cut-requests.md)
 - [Two slashes in an id led to another record](id-cleaned-into-another.md)
+- [GDAL lost columns, digits and times](gdal-lost-values.md)
+- [Idle connections shut other clients out](idle-clients-shut-others-out.md)
+- [A transfer that kept moving was cut off after five minutes](slow-transfers-were-cut-off.md)
 
 ## Reading files
 
@@ -443,6 +521,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [PostGIS shapes lost their area](postgis-shapes-lost-their-area.md)
 - [Numbers with separators or exponents were misread](separators-and-exponents.md)
 - [What a server said of its values was lost](what-a-server-said-was-lost.md)
+- [Open ends, counted hours and a spaced `all` were misread](open-ends-and-counted-hours.md)
+- [Exports, saved pages and whole files did not load as they were](own-files-did-not-load-again.md)
 
 ## Ids of rows, and `--sync`
 
@@ -465,6 +545,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A reload behind a foreign table deleted records](reload-behind-a-foreign-table.md)
 - [A sync followed a file that had lost its last one or two rows](sync-followed-a-lost-last-row.md)
 - [A file's later versions were loaded as its pages](versions-taken-for-pages.md)
+- [The guards of imports refused ordinary tables](guards-refused-ordinary-logs.md)
+- [Half a row of a growing log was stored](half-a-row-was-appended.md)
+- [The advice for a renamed column published or doubled records](renamed-column-had-no-safe-way.md)
+- [After a fail-over, an older sync undid a newer import](sync-spanned-a-fail-over.md)
 
 ## Exports
 
@@ -498,6 +582,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Of a flag that was given twice, only the last counted](repeated-flag-dropped.md)
 - [Commands that root ran spoilt another user's folder](root-spoilt-other-users-folders.md)
 - [SIGHUP ended a node whose new settings were unfit](sighup-ended-a-node.md)
+- [A change of mirror closed the client port](change-of-mirror-closed-the-port.md)
+- [`status --json` printed a row's control characters](status-json-printed-controls.md)
 
 ## The map
 
@@ -517,8 +603,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Listing a tile dropped the search's area](map-tile-dropped-area.md)
 - [Matches with no position went unmentioned once zoomed in](map-undrawn-matches.md)
 - [A bad Until marked Since, and a mistyped property passed unremarked](map-wrong-field-marked.md)
+- [The map showed a save's status under another search, or none](status-under-another-search.md)
 
 ## The simulation's judge
 
 - [The simulation's judge excused more than the manual](judge-excused-too-much.md)
 - [The simulation takes a refill that lost power for done](model-assumed-a-refill.md)
+- [Three faults that the tests of links let through](weakened-tests-of-links.md)
