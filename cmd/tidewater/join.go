@@ -157,6 +157,6 @@ func (j *joiner) create(dir string, offer invite.Offer) error {
 	}
 	m := config.Mirror{Archive: j.code.Archive, Listen: o.settings.PeerListen, ClientListen: o.settings.Listen, Places: o.settings.Places}
 	copy(m.NodeKey[:], offer.NodeKey)
-	_, err := createMirror(dir, m, o.addr)
+	_, err := createMirror(dir, m, o.addr, roster.NoAddr)
 	return err
 }

@@ -66,14 +66,14 @@ func writeMirrorCard(dir, addr string) error {
 	return card.Write(filepath.Join(dir, steward.CardFile))
 }
 
-// createMirror makes a mirror's folder and its card. One with no addr is outbound-only. m.Listen may be left to follow from addr.
-func createMirror(dir string, m config.Mirror, addr string) (config.PublicKey, error) {
+// createMirror makes a mirror's folder and its card. One with no addr is outbound-only, and gets noAddr of its key. m.Listen may be left to follow from addr.
+func createMirror(dir string, m config.Mirror, addr string, noAddr func(ed25519.PublicKey) string) (config.PublicKey, error) {
 	m.Listen = cmp.Or(m.Listen, config.ListenFor(cmp.Or(addr, fmt.Sprint(":", config.DefaultPort+2))))
 	key, err := config.CreateMirror(dir, m)
 	if err != nil {
 		return key, err
 	}
-	return key, writeMirrorCard(dir, cmp.Or(addr, roster.NoAddr(key.Key())))
+	return key, writeMirrorCard(dir, cmp.Or(addr, noAddr(key.Key())))
 }
 
 func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
@@ -84,7 +84,7 @@ func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	key, err := createMirror(o.dir, config.Mirror{Archive: card.Archive, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)}, o.addr)
+	key, err := createMirror(o.dir, config.Mirror{Archive: card.Archive, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)}, o.addr, roster.NoAddr)
 	if err != nil {
 		return err
 	}

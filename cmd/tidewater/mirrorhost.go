@@ -84,7 +84,7 @@ func hostMirror(dir, archive, addr string, out io.Writer) error {
 	}
 	folder := filepath.Join(dir, config.HostedDir, archive)
 	if !config.IsMirror(folder) {
-		if err := makeHosted(folder, config.Mirror{Archive: archive, Listen: listen, NodeKey: config.PublicKey(guest.Key)}, addr, members); err != nil {
+		if err := makeHosted(folder, config.Mirror{Archive: archive, Listen: listen, NodeKey: config.PublicKey(guest.Key)}, addr, host.Key.Public().(ed25519.PublicKey), members); err != nil {
 			return err
 		}
 	}
@@ -106,7 +106,7 @@ tidewater mirror use %[6]s --dir NODE_DIR
 }
 
 // makeHosted makes a mirror's folder whole before it gives it its name, since the node may start it at once.
-func makeHosted(folder string, m config.Mirror, addr string, members *roster.Roster) error {
+func makeHosted(folder string, m config.Mirror, addr string, host ed25519.PublicKey, members *roster.Roster) error {
 	hosted := filepath.Dir(folder)
 	if err := vfs.MakeDir(hosted); err != nil {
 		return err
@@ -116,7 +116,7 @@ func makeHosted(folder string, m config.Mirror, addr string, members *roster.Ros
 		return err
 	}
 	defer os.RemoveAll(draft)
-	if _, err := createMirror(draft, m, addr); err != nil {
+	if _, err := createMirror(draft, m, addr, func(key ed25519.PublicKey) string { return roster.HostedAddr(key, host) }); err != nil {
 		return err
 	}
 	if err := vfs.WriteFile(vfs.OS(draft), config.RosterFile, members.File()); err != nil {

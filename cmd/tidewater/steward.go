@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -145,7 +146,26 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 	if err != nil {
 		return err
 	}
-	return o.sign(ctx, book, step, out)
+	guests := book.Roster.GuestsOf(step.Archive)
+	err = o.sign(ctx, book, step, out)
+	if _, stays := book.Roster.ByArchive(step.Archive); stays {
+		return err
+	}
+	return o.removeMirrors(ctx, book, guests, err, out)
+}
+
+// removeMirrors follows the removal of their host, whose operator has their keys. It names those that it cannot remove, after any error so far.
+func (o *stewardOptions) removeMirrors(ctx context.Context, book *steward.Book, guests []string, err error, out io.Writer) error {
+	for _, guest := range guests {
+		fmt.Fprintf(out, "It hosted the mirror of %s, which must drop that to take writes again, and change its tokens.\n", guest)
+		if err == nil {
+			err = o.sign(ctx, book, roster.Step{Action: roster.SetMirror, Archive: guest}, out)
+		}
+		if m, _ := book.Roster.ByArchive(guest); err != nil && m != nil && m.Mirror().Key != nil {
+			err = errors.Join(err, fmt.Errorf("the removed member can search through that mirror until you run: tidewater steward remove-mirror %s", guest))
+		}
+	}
+	return err
 }
 
 func (o *stewardOptions) admit(ctx context.Context, args []string, out io.Writer) error {
@@ -214,6 +234,10 @@ func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step rost
 		err = checkReset(ctx, o.node, book.Roster, step.Archive)
 	}
 	if err != nil {
+		return err
+	}
+	if m, ok := book.Roster.ByArchive(step.Archive); ok && step.Action == roster.SetMirror && step.Key == nil && m.EverMirrored && m.Mirror().Key == nil {
+		_, err = fmt.Fprintf(out, "The mirror of %s has been removed already.\n", step.Archive)
 		return err
 	}
 	takeover := step.Action == roster.SetStewards && !book.Roster.IsSteward(step.Stewards[0])

@@ -6,10 +6,11 @@
 
 **Cause.** The node ran its hosted mirrors whatever its roster said.
 
-**Fix.** A node that knows of its removal stops them within 3 s, and starts none. The stewards' rules now include `remove-mirror`.
+**Fix.** A node that knows of its removal stops them within 3 s, and starts none. Its operator still has their keys, so `steward remove` goes on to remove them from the roster.
+A step has no room for another field that 0.4.0 would accept. So the stand-in address of a mirror that only dials out names its host's key, and any other is known by its host name.
 
-**Cost.** The guest loses its mirror at once.
+**Cost.** The guest loses its mirror at once, and takes no writes until it has dropped it.
 
-**Test.** `hiddentest.TestARemovedMemberHostsNoMirror`.
+**Test.** `hiddentest.TestARemovedMemberHostsNoMirror`, `hiddentest.TestAHostedMirrorIsRemovedWithItsHost`.
 
-**What is left.** The operator still has the mirror's key, and can run it by hand until `remove-mirror`. Ending that with the removal needs the host in the roster.
+**What is left.** The roster does not show the host of a mirror that 0.4.0 made with no address, or of one under another host name.

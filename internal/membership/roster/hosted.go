@@ -1,0 +1,33 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"net"
+	"slices"
+)
+
+// HostedAddr is NoAddr for a mirror that the member with a key hosts.
+func HostedAddr(mirror, host ed25519.PublicKey) string {
+	return hex.EncodeToString(mirror[:8]) + ".at." + NoAddr(host)
+}
+
+// GuestsOf returns the archives whose mirrors a member is known to host: by HostedAddr, or as the only member at their host.
+func (r *Roster) GuestsOf(archive string) (guests []string) {
+	host, member := r.ByArchive(archive)
+	if !member {
+		return nil
+	}
+	atHost := func(addr string) bool {
+		name, _, _ := net.SplitHostPort(addr)
+		own, _, _ := net.SplitHostPort(host.Addr())
+		return name == own
+	}
+	shared := slices.ContainsFunc(r.Members, func(m Member) bool { return m.ID != host.ID && atHost(m.Addr()) })
+	for _, m := range r.Members {
+		if mirror := m.Mirror(); m.ID != host.ID && mirror.Key != nil && (mirror.Addr() == HostedAddr(mirror.Key, host.Key) || !shared && atHost(mirror.Addr())) {
+			guests = append(guests, m.Archive)
+		}
+	}
+	return guests
+}
