@@ -82,7 +82,7 @@ The test of a host whose datagrams become blocked found another fault. The gauge
 - A host within a third of its capacity answers only part of its asks once it has been upset, and its traffic then rises to that capacity.
 - Streams that have data in flight when the trouble begins still break, and the first seconds after it have twice the usual traffic.
 - After 8 minutes of stall, keep-alives had ended most connections, and it took 40 s to make them again (first version).
-- Two such hosts that are cut only from each other use relays only for links whose connections have ended, which takes up to 7 minutes.
+- Two such hosts that are cut only from each other [use relays](bugs/cut-hosts-kept-their-links.md) only after the first test dial.
 - If only datagrams to such a host become blocked, asks fail until the first test dial: within 1 s of the jam in a small alliance, and 30 s among 1,000.
 - Members of 0.3.0 still send as they did.
 - A restart of 1,000 real nodes was not measured again. `link.TestALinkWhoseHandshakesStalledAtABusyStartIsSoonBack` shows only that the wait is gone.

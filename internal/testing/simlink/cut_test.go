@@ -48,3 +48,28 @@ func TestTwoMembersThatAreCutApartLeaveALostRelayWithinFiveSeconds(t *testing.T)
 		}
 	}
 }
+
+func TestTwoServersThatAreCutApartUseRelaysUntilTheCutHeals(t *testing.T) {
+	t.Parallel()
+	f, _ := busyFarm(t)
+	for _, p := range f.tenants { // the farm leaves out most links that do not reach server 0
+		for _, other := range f.tenants {
+			if p.server == 1 {
+				p.Connect(other.Self())
+			}
+		}
+	}
+	f.watch(2 * step)
+	f.network.Blocks = func(from, to int) bool { return from+to == 1 }
+	f.watch(4 * step)
+	if got := f.watch(step); got.answered < 0.99 || got.down > 0 {
+		t.Error("during the cut:", got)
+	}
+	f.network.Blocks = nil
+	f.watch(4 * step)
+	for _, p := range f.tenants {
+		if s := p.Stats(); s.Relayed > 0 {
+			t.Fatalf("after the cut, %d links of a machine are relayed", s.Relayed)
+		}
+	}
+}

@@ -61,7 +61,7 @@ func (d *Dial) approachLocked() {
 	case d.plan[0] == detour:
 		relays := 1
 		switch expected := l.expectsDetourLocked(); {
-		case l.failuresLocked() > patientFailures, !expected && (l.relayed.Load() || l.failuresLocked() > 1 && d.swallowedLocked()):
+		case d.bypass, l.failuresLocked() > patientFailures, !expected && (l.relayed.Load() || l.failuresLocked() > 1 && d.swallowedLocked()):
 			relays = allRelays
 		case expected, l.connections == 0 && d.swallowedLocked():
 			relays = maxHomes

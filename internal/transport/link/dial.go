@@ -30,6 +30,7 @@ const (
 type Dial struct {
 	link    *link
 	resolve resolve
+	bypass  bool       // it goes round a cut; see seekWayRound
 	errand  *errand    // nil if it is to connect the link
 	plan    []approach // those that are left, with the one under way first
 

@@ -79,7 +79,7 @@ func (m *Core) anyOf(n int, suits func(*link) bool) []*link {
 }
 
 func (l *link) isRelay() bool {
-	return l.reachable.Load() && wire.Offers(l.offers.Load()).Has(wire.OffersRelay)
+	return l.reachable.Load() && !l.server.Load().is(jammed) && wire.Offers(l.offers.Load()).Has(wire.OffersRelay)
 }
 
 func (h *homes) isSpareLocked(l *link) bool { return l.isRelay() && !slices.Contains(h.chosen, l) }

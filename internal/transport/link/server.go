@@ -59,6 +59,7 @@ type server struct {
 	mu      sync.Mutex
 	least   time.Duration // round trip
 	heardAt time.Duration // of the last prompt answer
+	lastAt  time.Duration // of the last answer, however late
 	misses  int           // the tries that were overdue since then, and the answers that were late
 	timer   Timer         // of step; nil until it is first needed
 	testAt  time.Duration // when a jammed server is next dialled
@@ -176,6 +177,7 @@ func (s *server) heard(trip, now time.Duration, by way) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.lastAt = now
 	if s.least = min(s.least, max(trip, 0)); trip <= s.least+promptWithin {
 		s.heardAt, s.misses = now, 0
 	} else {
@@ -201,7 +203,7 @@ func (s *server) step() {
 		return
 	}
 	if machine, ok := s.core.table.Load().roster.Machine(test.id); ok {
-		s.core.runErrand(machine, &errand{test: true, server: s, done: func(uint64, error) {}})
+		s.core.runErrand(machine, &errand{test: true, server: s, done: func(uint64, error) { s.seekWayRound(test) }})
 	}
 }
 

@@ -107,3 +107,39 @@ func (l *link) awaitsTurn() bool {
 	defer l.mu.Unlock()
 	return l.dial != nil && l.dial.admission == queued && l.state() == wire.Cold
 }
+
+// seekWayRound follows a test dial. A server that has long answered nothing, and yet takes a call through a relay in passable time,
+// is not jammed but cut from this machine. Its streams are not written, so they would not break for minutes.
+func (s *server) seekWayRound(to *link) {
+	if !s.isMute() {
+		return
+	}
+	s.core.Call(to.id, LinkService, func(c *Circuit, err error) {
+		if err != nil {
+			return
+		}
+		if c.Close(); c.RoundTrip() < assumedTrip+passableWithin && s.isMute() {
+			for _, l := range s.links {
+				l.bypass()
+			}
+		}
+	})
+}
+
+func (s *server) isMute() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.is(jammed) && s.core.now()-s.lastAt >= AckTimeout
+}
+
+// bypass moves a link to a relay, unless it is on its way there.
+func (l *link) bypass() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.reachable.Load() {
+		l.conn.breakLocked(errJammed)
+	}
+	if !l.retired && l.conn == nil && l.dial == nil {
+		l.startLocked(&Dial{plan: onlyDetour, bypass: true})
+	}
+}
