@@ -45,13 +45,19 @@ func (m *Member) offerLead(refusal error, bytes int64) error {
 	default:
 		return refusal
 	}
-	if !m.Register.Offer() {
+	if !m.standAside(next, "until this node's disk can take writes", refusal) {
 		return refusal
 	}
-	if m.unfit.CompareAndSwap(nil, &next) {
-		m.cfg.Log.Warn("leaving the lead to the mirror, until this node's disk can take writes", "error", refusal)
-	}
 	return fmt.Errorf("%w; the archive's mirror is taking the lead", refusal)
+}
+
+// standAside reports whether the lead is on offer.
+func (m *Member) standAside(next fitAgain, howLong string, cause error) bool {
+	offered := m.Register.Offer()
+	if offered && m.unfit.CompareAndSwap(nil, &next) {
+		m.cfg.Log.Warn("leaving the lead to the mirror, "+howLong, "error", cause)
+	}
+	return offered
 }
 
 func (m *Member) mirrorCouldTake(bytes int64) bool {

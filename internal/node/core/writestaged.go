@@ -30,6 +30,8 @@ type prepared struct {
 	// staging is nil unless the batch has a segment, which may be proposed only in stagedIn.
 	staging  *mirror.Staging
 	stagedIn uint64
+	inStepAt time.Duration // when the other machine was last seen to keep up, or to be taking the segment
+	upload   upload
 	unstaged error // why the other machine has not taken one
 }
 
@@ -58,11 +60,25 @@ func (w *Write) prepare() (ready bool, err error) {
 // staysForStaging reports whether a large write waits for the other machine. It does while that keeps up with the log, however
 // slow the link is. One that is connected and slow is waited for too, for a while, or a load would outrun it and fill the witnesses.
 func (w *Write) staysForStaging(s *register.Status) bool {
-	return s.InStep || s.Linked && w.now() < w.arrived+expectedWait && (s.Backlog >= slowBacklog || store.SizeOf(w.ops) > LoneWrite)
+	if s.InStep || w.upload.waiting { // the upload itself may keep the log from passing
+		w.inStepAt = w.now()
+	}
+	if w.upload.justMoved(w.now()) {
+		return true
+	}
+	linked := s.Linked || w.staging != nil // which has a connection of its own, and ends with that
+	return s.InStep || linked && w.now() < max(w.arrived, w.inStepAt)+expectedWait && (s.Backlog >= slowBacklog || store.SizeOf(w.ops) > LoneWrite)
 }
 
 func (w *Write) awaitStaging() time.Duration {
 	done, err := w.staging.Outcome()
+	delivered, more := w.at.errands.Upload()
+	if w.upload.crawls(w.now(), delivered, more) && !done && w.member != nil && w.member.offerForThinLine() {
+		w.at.errands.HangUp()
+		w.discardBatch()
+		w.end(errThinLine)
+		return 0
+	}
 	if status := w.at.Register.Status(); !done && w.staysForStaging(status) && status.State == register.Leading {
 		return linkPoll
 	}
@@ -81,5 +97,5 @@ func (w *Write) discardBatch() {
 		w.staging.GiveUp()
 	}
 	w.batch.Release()
-	w.batch, w.staging = nil, nil
+	w.batch, w.staging, w.upload = nil, nil, upload{}
 }

@@ -154,7 +154,7 @@ func (k *Link) hangUpIfStale(ctx context.Context, conn *tls.Conn, dial Dialer, h
 		probing, end := context.WithCancel(ctx)
 		_, err := k.connect(probing, way, label{newLabel().Link, true}) // a lane of no link
 		// A machine that was only paused sends on the old connection too.
-		if end(); err == nil && clock.Sleep(ctx, grace) && w.waitingSince.Load() == since {
+		if end(); err == nil && clock.Sleep(ctx, grace) && w.silentSince() == since {
 			hangUp()
 		}
 	}
@@ -167,7 +167,7 @@ func (k *Link) hangUpIfStale(ctx context.Context, conn *tls.Conn, dial Dialer, h
 	defer func() { _ = dialling.Wait() }()
 	var calling sync.Mutex // a relay takes only so many circuits
 	for pause := overdue; clock.Sleep(ctx, pause); {
-		since := w.waitingSince.Load()
+		since := w.silentSince()
 		if pause = overdue; since != nil {
 			pause -= time.Since(*since)
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 
@@ -66,6 +67,29 @@ func (e *Errands) Link() uint64 {
 		return 0
 	}
 	return e.links
+}
+
+// socket returns that of the present connection, or nil.
+func (e *Errands) socket() net.Conn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if out, ok := e.conn.(*outbox); ok {
+		return out.socket
+	}
+	return nil
+}
+
+// Upload returns the bytes that the connection has delivered, and whether more are known to wait for the line.
+func (e *Errands) Upload() (delivered uint64, more bool) {
+	up := uploadOf(e.socket())
+	return up.acked, up.unsent > 0
+}
+
+// HangUp ends the connection without sending all that waits. Another is soon made.
+func (e *Errands) HangUp() {
+	if socket := e.socket(); socket != nil {
+		_ = socket.Close()
+	}
 }
 
 // Call sends the parts of a request. Done is called once, with the reply or when the connection ends, and must not block.

@@ -60,26 +60,6 @@ func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls
 
 func hasLanes(conn *tls.Conn) bool { return conn.ConnectionState().NegotiatedProtocol != laneless }
 
-// watched fails a read once nothing has come for silence. So no message needs a time limit, however large.
-type watched struct {
-	net.Conn
-	// reads is set for a lane, which may be idle. It then only counts the reads.
-	reads *atomic.Uint64
-	// waitingSince is when the read that is under way began, or nil.
-	waitingSince atomic.Pointer[time.Time]
-}
-
-func (w *watched) Read(p []byte) (int, error) {
-	if w.reads != nil {
-		defer w.reads.Add(1)
-	} else if err := w.SetReadDeadline(time.Now().Add(silence)); err != nil {
-		return 0, err
-	}
-	w.waitingSince.Store(new(time.Now()))
-	defer w.waitingSince.Store(nil)
-	return w.Conn.Read(p)
-}
-
 // Endpoint is told of a link's connections and their messages. No method may block.
 type Endpoint interface {
 	// Opened says that a connection has been made, and that the other end has the right key.
@@ -116,13 +96,13 @@ type carried struct {
 // Up reports whether the link has a connection.
 func (k *Link) Up() bool { return k.open.Load() > 0 }
 
-// Silence returns how long the link has been waiting for the other machine's next byte.
+// Silence returns how long the link has been waiting for a sign of the other machine.
 func (k *Link) Silence() time.Duration {
 	present := k.present.Load()
 	if present == nil {
 		return silence
 	}
-	if since := present.Conn.(*watched).waitingSince.Load(); since != nil {
+	if since := present.Conn.(*watched).silentSince(); since != nil {
 		return time.Since(*since)
 	}
 	return 0
@@ -202,6 +182,7 @@ type outbox struct {
 	queue   [][]byte
 	closing bool
 	due     chan struct{}
+	socket  net.Conn
 }
 
 func (o *outbox) Send(body []byte) { o.change(func() { o.queue = append(o.queue, body) }) }
@@ -237,7 +218,7 @@ func (k *Link) carry(conn *tls.Conn, ls *lanes) {
 		_ = old.Close()
 	}
 	defer k.open.Add(-1)
-	out := &outbox{due: make(chan struct{}, 1)}
+	out := &outbox{due: make(chan struct{}, 1), socket: conn.NetConn().(*watched).Conn}
 	var writing sync.WaitGroup
 	writing.Go(func() {
 		writeAll(conn, ls, out)

@@ -20,6 +20,7 @@ const (
 type fitness struct {
 	failing   bool // the last sync of the log failed
 	unfit     bool // from Offer to Fit
+	urgent    bool // from Urge to Fit
 	offeredAt time.Duration
 }
 
@@ -45,9 +46,14 @@ func (m *Machine) Offer() (offered bool) {
 	return offered
 }
 
+// Urge has the second machine take offers at once. On a thin line, the write that it would wait for takes longer than an offer lasts.
+func (m *Machine) Urge() {
+	m.update(func(clock.Instant) { m.fitness.urgent = true })
+}
+
 // Fit ends what Offer has begun.
 func (m *Machine) Fit() {
-	m.update(func(clock.Instant) { m.fitness.unfit, m.fitness.offeredAt = false, longAgo })
+	m.update(func(clock.Instant) { m.fitness.unfit, m.fitness.urgent, m.fitness.offeredAt = false, false, longAgo })
 }
 
 func (m *Machine) secondCouldLead(now clock.Instant) bool {

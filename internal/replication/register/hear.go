@@ -163,6 +163,10 @@ func (m *Machine) HearOther(body []byte) error {
 }
 
 func (m *Machine) hearRequest(now clock.Instant, r *Message) {
+	if r.has(urges) && m.heeds(r.Epoch) {
+		m.wantedAt = now.Mono
+		m.cfg.Wake(Talking)
+	}
 	if r.has(sound) && m.heeds(r.Epoch) {
 		if m.leaderHeard, m.leaderFlags = now.Mono, r.Flags; r.has(yields) {
 			m.yieldedAt = now.Mono

@@ -261,6 +261,7 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	if m.address(now, p, r); p == &m.other {
 		p.yieldSent = m.yielded()
 		r.set(yields, p.yieldSent)
+		r.set(urges, m.fitness.urgent && m.offers(now))
 		m.cfg.Link.Send(r.Encode())
 		return
 	}

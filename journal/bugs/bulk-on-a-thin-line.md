@@ -1,0 +1,22 @@
+# On a thin line, a paired node's bulk was never acknowledged
+
+**Found by** the independent tester of failing seeds (seeds-8), and by measurement (K222).
+
+**How it showed.** With an uplink of 0.4 Mbit/s, every try of a bulk of 1.4 MB got a 503 for 150 s.
+
+**Causes.**
+
+- The leader sent a segment of 2.6 MB, and then 400 KB to the witnesses and filters to the keepers, all at once. The line dropped nearly half of its packets, and the lease lapsed.
+- A staging was given up at the first moment at which the log's link fell behind, which the upload itself caused.
+- A forwarded bulk was given up after 2 s with no ping from the mirror. A full uplink loses the pings' acknowledgements, and we infer that TCP then held them back.
+
+**Fix.** A node whose staging moves at under 1 Mbit/s, while most peers answer through a queue, hands the lead to its mirror for ten minutes. The repeat then crosses the line once.
+A staging goes on while its bytes move, and bytes that are acknowledged end a link's silence.
+
+**Cost.** The first such write in ten minutes gets a 503. A write of 256 KiB to 1 MiB waits up to about 5 s longer for a mirror that stops during its upload.
+None of this works on macOS or through a relay, and there is no hand-over if the mirror's line is thin too. A mirror of 0.4.0 takes the lead only if a write reaches it within the offer.
+
+**Tests.** `thinline_test.go` in package `core`, `register.TestAnUrgedOfferIsTakenWithNoWrite`, `mirror.TestAnUploadThatMovesEndsASilence` and `link.TestOnlyAQueueOnTheWayToMostPeersIsTheUplinks`. Each has one part. The whole was run only on real processes.
+
+**What failed.** Giving the upload's rate to the pacer lost the lead all the same, in three runs of three. An ordinary offer lapsed before the forwarded bulk had arrived.
+Prolonging it took three tries and over two minutes, since a write that arrives before the take-over is refused.
