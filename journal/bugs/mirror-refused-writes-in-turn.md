@@ -6,10 +6,10 @@
 
 **Cause.** Such a request is dated loosely. The leader lets it follow an overlapping one only if its client is still connected, which it cannot see for a forwarded one. Nor did the mirror learn that it should date requests more closely.
 
-**Fix.** The reply says what the write met. The mirror then dates more closely, and sends the write again with the time at which it last saw the client.
+**Fix.** The leader asks the mirror whether the client is connected. Its reply has the mirror date requests more closely.
 
 **Cost.** One more round trip in that case. Over a round trip of more than 50 ms the first such write is still refused.
 
 **Test.** `forward.TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne`.
 
-**What failed.** Sending it only once more left 1% refused on busy cores, whenever the second journey took longer than the first round trip.
+**What failed.** The mirror at first sent the write again, with the time at which it had last seen the client. See [listings-starved-a-forwarded-bulk](listings-starved-a-forwarded-bulk.md).

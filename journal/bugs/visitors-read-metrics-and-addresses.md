@@ -12,4 +12,4 @@
 
 **Test.** `hiddentest.TestVisitorsOfAPublicNodeNeedATokenForMetricsAndAddresses`.
 
-**What remains.** Versions of manifests, cursors and timing still show that an archive has had writes. Every reader needs those.
+**What remains.** A proxy that adds no header passes `/metrics` on, since Prometheus on the same machine looks the same (numbers-7). Versions of manifests, cursors and timing still show that an archive has had writes. Every reader needs those.

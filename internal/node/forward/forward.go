@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,6 @@ import (
 // quiet is how long the other machine may send nothing, not even its ping of each second, before a write stops waiting for it.
 const quiet = 2 * time.Second
 
-// attempts is how often a write is sent, if only fresher word of its client is wanted.
-const attempts = 4
-
 var errSilent = errors.New("the archive's other machine, which has the lead, has stopped answering")
 
 // Request is a client's write.
@@ -41,32 +39,26 @@ type Request struct {
 	Serial uint64
 	// It arrived no earlier than NotBefore on the receiver's clock, and at least Waited before it was sent.
 	NotBefore, Waited time.Duration
-	// Connected is a time on that clock at which the client had not hung up, or zero.
-	Connected time.Duration
+	// Number is by what the receiver can ask after the client. 0.4.0 gives none.
+	Number uint64
 	// Clock names the process whose clock that is.
 	Clock uint64
 
 	// At the receiver:
-	arrived arrival.Window
-	rivalry Rivalry
+	arrived   arrival.Window
+	receiver  *Forwarder
+	connected time.Time // the client had not hung up by then
+	contended bool
 }
 
 // Reply is the leader's.
 type Reply struct {
-	Status  int
-	Header  http.Header
-	Body    []byte
-	Rivalry Rivalry
+	Status int
+	Header http.Header
+	Body   []byte
+	// Contended is as for a writeorder.Origin.
+	Contended bool
 }
-
-// Rivalry is what a write found of other connections' writes to its records.
-type Rivalry uint8
-
-const (
-	contended Rivalry = iota + 1 // one arrived at about the same time
-	// One has gone first that may have arrived later, and the client was not known to have been connected since.
-	unconfirmed
-)
 
 // Forwarder is one machine's end. It is safe for concurrent use.
 type Forwarder struct {
@@ -76,6 +68,7 @@ type Forwarder struct {
 	silence func() time.Duration
 	givenUp atomic.Uint64
 	other   otherClock
+	clients sync.Map // the writeorder.Origin of each request that awaits its reply, by Number
 }
 
 // New returns a Forwarder that serves no request yet. Silence says how long nothing has come from the other machine.
@@ -84,6 +77,7 @@ func New(errands *mirror.Errands, silence func() time.Duration) *Forwarder {
 	errands.Handle(mirror.TellTime, func(_ []byte, reply func([]byte, error)) {
 		reply(cbor.Marshal(reading{Clock: f.name, Time: time.Since(f.began)}))
 	})
+	errands.Handle(mirror.AskOfClient, f.tellOfClient)
 	return f
 }
 
@@ -92,27 +86,14 @@ func (f *Forwarder) Linked() bool { return f.errands.Link() != 0 }
 
 // Send has the other machine serve a request. After an error it may have been written.
 func (f *Forwarder) Send(req Request, arrived arrival.Window, from writeorder.Origin) (*Reply, error) {
-	for attempt := 1; ; attempt++ {
-		reply, err := f.sendOnce(req, arrived, from)
-		if err != nil || reply.Rivalry == 0 {
-			return reply, err
-		}
-		from.Contended()
-		if reply.Rivalry != unconfirmed || reply.Status != http.StatusServiceUnavailable || attempt == attempts || from.HungUpBy(time.Now()) {
-			return reply, nil
-		}
-	}
-}
-
-func (f *Forwarder) sendOnce(req Request, arrived arrival.Window, from writeorder.Origin) (*Reply, error) {
 	theirs, err := f.readClock()
 	if err != nil {
 		return nil, err
 	}
 	req.Clock, req.NotBefore, req.Waited = theirs.Clock, theirs.atLeast(arrived.Earliest), time.Since(arrived.Latest)
-	if now := time.Now(); !from.HungUpBy(now) {
-		req.Connected = theirs.atLeast(now)
-	}
+	req.Number = rand.Uint64()
+	f.clients.Store(req.Number, from)
+	defer f.clients.Delete(req.Number)
 	if req.Serial = from.Serial(); req.Serial != 0 {
 		// The receiver takes requests with one serial to be served one after the other. That ends with any that is given up.
 		req.Serial = (req.Serial ^ f.name ^ f.givenUp.Load()<<32) | 1<<63
@@ -120,6 +101,8 @@ func (f *Forwarder) sendOnce(req Request, arrived arrival.Window, from writeorde
 	reply := new(Reply)
 	if err = f.call(mirror.Forward, req, reply); err != nil {
 		f.givenUp.Add(1)
+	} else if reply.Contended {
+		from.Contended()
 	}
 	return reply, err
 }
@@ -170,15 +153,28 @@ type origin struct {
 }
 
 func (o origin) Serial() uint64 { return o.req.Serial }
-func (o origin) Contended()     { o.req.rivalry = max(o.req.rivalry, contended) }
+func (o origin) Contended()     { o.req.contended = true }
 
 // HungUpBy is true unless the sender has seen the client since.
-func (o origin) HungUpBy(t time.Time) bool {
-	seen := o.req.Connected != 0 && o.req.Connected-o.req.NotBefore >= t.Sub(o.req.arrived.Earliest)
-	if !seen {
-		o.req.rivalry = unconfirmed
+func (o origin) HungUpBy(t time.Time) bool { return o.req.connected.Before(t) }
+
+func (o origin) Recheck() bool {
+	asked, connected := time.Now(), false
+	if o.req.receiver.call(mirror.AskOfClient, o.req.Number, &connected) != nil || !connected {
+		return false
 	}
-	return !seen
+	o.req.connected = asked
+	return true
+}
+
+func (f *Forwarder) tellOfClient(body []byte, reply func([]byte, error)) {
+	var number uint64
+	if err := decoding.Unmarshal(body, &number); err != nil {
+		reply(nil, err)
+		return
+	}
+	from, waits := f.clients.Load(number)
+	reply(cbor.Marshal(waits && !from.(writeorder.Origin).HungUpBy(time.Now())))
 }
 
 // Serve gives the other machine's requests to a handler.
@@ -191,7 +187,7 @@ func (f *Forwarder) Serve(h http.Handler) {
 
 func (f *Forwarder) serve(h http.Handler, body []byte, received time.Time) (_ []byte, err error) {
 	defer bug.Contain(&err)
-	req := new(Request)
+	req := &Request{receiver: f}
 	if err := decoding.Unmarshal(body, req); err != nil {
 		return nil, err
 	}
@@ -206,7 +202,7 @@ func (f *Forwarder) serve(h http.Handler, body []byte, received time.Time) (_ []
 	r.Header, r.Body, r.ContentLength = req.Header, io.NopCloser(bytes.NewReader(req.Body)), int64(len(req.Body))
 	w := &recorder{Reply{Status: http.StatusOK, Header: http.Header{}}}
 	h.ServeHTTP(w, r)
-	w.reply.Rivalry = req.rivalry
+	w.reply.Contended = req.contended
 	return cbor.Marshal(w.reply)
 }
 

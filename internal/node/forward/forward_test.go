@@ -60,6 +60,12 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 		leader.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
 			place := order.Join(Of(r).Origin())
+			if string(body) == "listed meanwhile" {
+				time.Sleep(time.Second)
+				listing := order.Join(arrival.Window{Latest: time.Now()}, writeorder.Unknown{})
+				listing.Fence()
+				listing.Leave()
+			}
 			if string(body) == "slow" {
 				time.Sleep(5 * time.Second)
 			}
@@ -105,6 +111,10 @@ func TestAForwardedWriteThatWasGivenUpCannotUndoALaterOne(t *testing.T) {
 			if _, err := forward("in turn", vague); err != nil || (stored.Load() == "in turn") == from.hungUp || !from.contended {
 				t.Errorf("a write that is dated loosely, from %+v, left %q: %v", from, stored.Load(), err)
 			}
+		}
+
+		if _, err := forward("listed meanwhile", now()); err != nil || stored.Load() != "listed meanwhile" {
+			t.Errorf("a write that a listing passes on each of its journeys left %q: %v", stored.Load(), err)
 		}
 
 		there.delay.Store(int64(10 * time.Second))

@@ -23,6 +23,8 @@ const (
 	// maxRemembered bounds the ids of finished writes, at 8 bytes each. A write counts for entryCost more.
 	maxRemembered = 32 << 20
 	entryCost     = 16
+	// rechecks is how often a write asks after its client, since a fence may pass while it does.
+	rechecks = 8
 )
 
 // ErrOvertaken refuses a write that might undo a later one.
@@ -72,6 +74,8 @@ type Origin interface {
 	Serial() uint64
 	// HungUpBy reports whether the client may have hung up by a past time.
 	HungUpBy(time.Time) bool
+	// Recheck gets later word of a client that this machine cannot see, and reports whether it is connected. It may wait.
+	Recheck() bool
 	// AwaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
 	AwaitEarlier(time.Time)
 	// Contended says that the request shares an id with a write that came by another connection at about the same time.
@@ -86,6 +90,9 @@ func (Unknown) Serial() uint64 { return 0 }
 
 // HungUpBy is false.
 func (Unknown) HungUpBy(time.Time) bool { return false }
+
+// Recheck is false.
+func (Unknown) Recheck() bool { return false }
 
 // AwaitEarlier returns at once.
 func (Unknown) AwaitEarlier(time.Time) {}
@@ -147,10 +154,13 @@ func (p *Place) InTurn(ids idset.Set, reads bool, write func(queued func()) erro
 		}
 	}
 	found := p.await(t)
+	for left := rechecks; found == abandoned && left > 0 && p.from.Recheck(); left-- {
+		found = p.await(t)
+	}
 	if found != alone {
 		p.from.Contended()
 	}
-	if found == overtaken {
+	if found >= abandoned {
 		return ErrOvertaken
 	}
 	return write(func() {
@@ -180,6 +190,7 @@ type standing uint8
 const (
 	alone     standing = iota // none arrived within a Glance of it
 	contended                 // some did, and it may run
+	abandoned                 // it could run only if its client were known to be connected
 	overtaken                 // one that may have arrived later has gone first
 )
 
@@ -193,7 +204,7 @@ func (p *Place) await(t *turn) standing {
 		o.awaitChangeLocked(ahead)
 	}
 	found := p.standingLocked(t)
-	t.running = found != overtaken
+	t.running = found < abandoned
 	return found
 }
 
@@ -250,7 +261,7 @@ func (o *Order) aheadLocked(t *turn) (ahead *turn) {
 }
 
 func (p *Place) standingLocked(t *turn) standing {
-	if len(t.ids) > 0 && (t.earliest.Before(p.order.forgotten) || p.fencedLocked()) {
+	if len(t.ids) > 0 && t.earliest.Before(p.order.forgotten) {
 		return overtaken
 	}
 	found, unsure := alone, false
@@ -269,8 +280,11 @@ func (p *Place) standingLocked(t *turn) standing {
 		}
 		unsure = true
 	}
-	if unsure && (clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance || p.from.HungUpBy(t.arrived)) {
+	if unsure && clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance {
 		return overtaken
+	}
+	if len(t.ids) > 0 && p.fencedLocked() || unsure && p.from.HungUpBy(t.arrived) {
+		return abandoned
 	}
 	return found
 }

@@ -31,6 +31,8 @@ const (
 	ShareTokens
 	// ShareTiers reads the word filters of the machine that signs the manifests.
 	ShareTiers
+	// AskOfClient asks whether the client of a forwarded write is still connected.
+	AskOfClient
 	errandKinds
 )
 

@@ -52,5 +52,5 @@ func TestAServiceThatHasAClientNeedsATokenAtAPrivateNode(t *testing.T) {
 	asService(listener.Accept)
 	want(http.StatusForbidden, "/collections", "")
 	want(http.StatusOK, "/collections", n.Token)
-	want(http.StatusOK, "/metrics", "")
+	want(http.StatusOK, "/metrics", "") // a known issue, since a monitor looks the same
 }

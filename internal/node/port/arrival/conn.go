@@ -41,6 +41,9 @@ func (c *Conn) Serial() uint64 { return c.number }
 // HungUpBy reports whether the client has stopped sending, since the kernel does not say when it did.
 func (c *Conn) HungUpBy(time.Time) bool { return socket.Inspect(c).HungUp }
 
+// Recheck is false, since HungUpBy is always current.
+func (c *Conn) Recheck() bool { return false }
+
 // NoWrite says that the request being served is no write, so that none waits for it.
 func (c *Conn) NoWrite() { c.in.declare() }
 
