@@ -9,7 +9,7 @@ TESTS = (
 
 FAULTS = [
     Fault("An overtaken write runs", "node/writeorder/order.go", "if other.arrived.After(t.arrived) {", "if false {"),
-    Fault("A write goes second however long the node looked away", "node/writeorder/order.go", ".Sub(t.earliest) > Glance ||", ".Sub(t.earliest) > time.Hour ||"),
+    Fault("A write goes second however long the node looked away", "node/writeorder/order.go", ".Sub(t.earliest) > Glance {", ".Sub(t.earliest) > time.Hour {"),
     Fault("A write goes second after its client has left", "node/writeorder/order.go", " || unsure && p.from.HungUpBy(t.arrived)", ""),
     Fault("An abandoned write passes a listing", "node/writeorder/order.go", "len(t.ids) > 0 && p.fencedLocked() || ", ""),
     Fault("What is forgotten overtook nothing", "node/writeorder/order.go", "t.earliest.Before(p.order.forgotten)", "false"),
