@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
-	"tidewater/internal/summary/tier"
 )
 
 var seeds = flag.Int("seeds", 32, "how many histories TestNoMatchIsEliminated tries")
@@ -289,25 +288,6 @@ func (h *history) tick() {
 	}
 	if h.d.IntN(3) > 0 {
 		h.keeper.fetch(release.Manifest, h.Publisher)
-		h.dropOldStacks()
-	}
-}
-
-// dropOldStacks has the keeper drop the stacks that no copy names any more, but for the latest few. A serial has 16 bits
-// and each start draws its own, so it tells only recent stacks apart.
-func (h *history) dropOldStacks() {
-	const recent = 4
-	named := map[tier.Name]bool{}
-	for _, held := range h.copies {
-		if m := held.Manifest; m != nil {
-			for _, listed := range slices.Concat(m.Stack(), m.NextStack()) {
-				named[listed.Name] = true
-			}
-		}
-	}
-	for at, held := range h.keeper {
-		old := max(len(held)-recent, 0)
-		h.keeper[at] = append(slices.DeleteFunc(held[:old], func(s *tier.Slice) bool { return !named[s.Name] }), held[old:]...)
 	}
 }
 
