@@ -143,6 +143,16 @@ func (v Value) Rest() int32 {
 	return int32(binary.BigEndian.Uint16(whole[9:]))
 }
 
+// MayHaveRest reports whether an Ordinal is that of numbers from 2⁵³ in size, which only their Rest puts in order.
+func MayHaveRest(ordinal int64) bool {
+	within := func(from, to Value) bool {
+		low, _ := from.Ordinal()
+		high, _ := to.Ordinal()
+		return low <= ordinal && ordinal <= high
+	}
+	return within(leastNumber, OfNumber("-9007199254740992")) || within(OfNumber("9007199254740992"), greatestNumber)
+}
+
 // Nearest returns the float64 that is nearest to a Number.
 func (v Value) Nearest() float64 {
 	f := v.Float()

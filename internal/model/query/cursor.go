@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/model/property"
 )
 
 const cursorVersion = 1
@@ -30,7 +31,7 @@ type Cursor struct {
 //
 //	base64url of | checksum u64 | version u8 | order u8 | basis u16 | Weights | ranks u8 | rank varint | archive bytes | id bytes | rest varint |
 //
-// 0.4.0 refuses a cursor with a rest, so that is left out where that release has the same position for the record.
+// 0.4.0 refuses a cursor with a rest, so that is left out where that release has the same records after the position.
 func (c Cursor) String() string {
 	ranks := byte(coarseRanks)
 	if c.Order.HasBasis() && !c.Coarse {
@@ -38,11 +39,19 @@ func (c Cursor) String() string {
 	}
 	b := c.Weights.Append(append(make([]byte, 8, 128), cursorVersion, byte(c.Order), byte(c.Basis), byte(c.Basis>>8)))
 	b = wire.AppendBytes(wire.AppendBytes(binary.AppendVarint(append(b, ranks), c.After.Rank), c.After.Archive), c.After.ID)
-	if c.After.Rest != 0 || c.Order == Nearest && !c.Coarse {
+	if c.After.Rest != 0 || ranks == fineRanks && c.needsFineRanks() {
 		b = binary.AppendVarint(b, int64(c.After.Rest))
 	}
 	binary.LittleEndian.PutUint64(b, xxh3.Hash(b[8:]))
 	return base64.RawURLEncoding.EncodeToString(b)
+}
+
+func (c Cursor) needsFineRanks() bool {
+	ordinal := c.After.Rank
+	if c.Order == Least {
+		ordinal = -ordinal
+	}
+	return c.Order == Nearest || property.MayHaveRest(ordinal)
 }
 
 // ParseCursor reads what Cursor.String wrote, and reports whether text is that.
