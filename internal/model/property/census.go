@@ -139,6 +139,11 @@ func CensusOf(records []*record.Record) Census {
 	return c.cut()
 }
 
+// MayOmit reports whether some record may have a property of that name, though c does not list it.
+func (c Census) MayOmit(name string) bool {
+	return len(name) > maxListedName || c.More && len(c.Listed) == MaxListed && compareNames(name, c.Listed[MaxListed-1].Name) > 0
+}
+
 func (c Census) cut() Census {
 	if len(c.Listed) > MaxListed {
 		return Census{slices.Clone(c.Listed[:MaxListed]), true}

@@ -44,7 +44,7 @@ var coreTypes = map[string]property.Type{
 type described struct {
 	types   map[string]property.Type
 	holders map[string]int
-	cut     []string // the archives whose manifests leave some out
+	cut     map[string]property.Census // of the archives whose manifests leave some out
 }
 
 // describe returns what manifests say of the properties of the archive that a path names, or else of every archive.
@@ -57,7 +57,7 @@ func (s *server) describe(r *http.Request) (*described, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &described{types: map[string]property.Type{}, holders: map[string]int{}}
+	d := &described{types: map[string]property.Type{}, holders: map[string]int{}, cut: map[string]property.Census{}}
 	for _, m := range members {
 		if archive != m.Archive && archive != everyArchive {
 			continue
@@ -71,7 +71,7 @@ func (s *server) describe(r *http.Request) (*described, error) {
 			d.holders[e.Name]++
 		}
 		if census.More {
-			d.cut = append(d.cut, m.Archive)
+			d.cut[m.Archive] = census
 		}
 	}
 	return d, nil
@@ -85,14 +85,24 @@ func (d *described) keepCommonest() {
 	}
 }
 
+// mayOmit reports whether some archive may have a property that its manifest does not list.
+func (d *described) mayOmit(name string) bool {
+	for _, census := range d.cut {
+		if census.MayOmit(name) {
+			return true
+		}
+	}
+	return d.holders[name] == 0
+}
+
 // askForTheRest adds the properties that manifests leave out, which their archives find by reading every record. It
 // reports whether it has them all.
 func (s *server) askForTheRest(r *http.Request, d *described) bool {
-	if d.cut == nil {
+	if len(d.cut) == 0 {
 		return true
 	}
 	req := planner.Request{
-		Query: query.All(), Archives: query.Archives{Only: slices.Sorted(slices.Values(d.cut))}, Aggregate: true,
+		Query: query.All(), Archives: query.Archives{Only: slices.Sorted(maps.Keys(d.cut))}, Aggregate: true,
 		Page:     query.Page{Count: true, Groupings: []bucket.Grouping{{Kind: bucket.Names, Limit: bucket.Names.Most()}}},
 		Deadline: ask.MaxDeadline, MaxFanout: -1, Memory: s.transit.Open(), HasToken: s.hasToken(r),
 	}
@@ -106,7 +116,7 @@ func (s *server) askForTheRest(r *http.Request, d *described) bool {
 	for _, table := range result.Counts.Tables {
 		for _, b := range table.Buckets {
 			name, t := b.Key.Property()
-			if t&property.Long != 0 && d.holders[name] == 0 { // its size is not known
+			if t&property.Long != 0 && d.mayOmit(name) { // its size is not known
 				t |= property.Huge
 			}
 			d.types[name] |= t

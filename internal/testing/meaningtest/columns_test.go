@@ -77,3 +77,22 @@ func TestAnExportedHeaderGivesItsNamesBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOneArchivesSmallNumberDoesNotRoundAnothersLongOne(t *testing.T) {
+	t.Parallel()
+	c, wide := clustertest.Start(t, 2), `"millis":1700000000123,"serial":1234567890123457`
+	for i := range 140 {
+		wide += fmt.Sprintf(`,"p%03d":4`, i)
+	}
+	write(t, c.Nodes[0], feature("wide", wide))
+	write(t, c.Nodes[1], feature("small", `"marker":1,"serial":5`))
+	c.Settle()
+	var columns map[string]gjson.Result
+	clustertest.Eventually(t, "the schema has both archives' columns", func() bool {
+		columns = get(t, c.Nodes[1].URL+"/collections/all/schema").Get("properties.properties.properties").Map()
+		return columns["p139"].Exists() && columns["marker"].Exists()
+	})
+	if columns["serial"].Raw != `{}` || columns["millis"].Raw != `{"type":"number"}` {
+		t.Errorf("serial is %s, and millis %s", columns["serial"], columns["millis"])
+	}
+}
