@@ -29,12 +29,12 @@ func TestAServedRecordWithADatetimeOutsideItsSpanImportsAgain(t *testing.T) {
 	o.expect(0, "1 unchanged", "import", o.file("page", string(served)))
 }
 
-// A page that names its successor in a rare way gets the wrong exit code. This is expected to fail.
+// A page that names its successor in words that are not known gets the wrong exit code. This is expected to fail.
 func TestKnownFilesThatAreMisread(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	collection := func(member string) string {
 		return `{"type":"FeatureCollection",` + member + `,"features":[{"type":"Feature","id":"a","geometry":null,"properties":{"date":"2024"}}]}`
 	}
-	o.expect(0, "1 added", "import", o.file("page", collection(`"resume_from":"b"`)))
+	o.expect(0, "1 added", "import", o.file("page", collection(`"weiter":"b"`)))
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A header's guard was not removed. Only `export` marked such a time as stored. Any value of `next` meant a page.
 
-**Fix.** Headers lose their guard, and those of an export keep their inner spaces. The node puts the mark in the record's link to itself. Prose under `next`, `previous` or `more` is an unknown member, beside which a sync is as careful as beside any other.
+**Fix.** Headers lose their guard, and those of an export keep the spaces within their quotes. The node puts the mark in the record's link to itself. Prose under `next`, `previous` or `more` gives exit code 0, but [keeps a sync from deleting](cursors-that-read-like-prose.md).
 
-**Cost.** A cursor that is one plain word passes for prose. Spaces at the ends of a name are still lost in CSV.
+**Cost.** A cursor that is one plain word passes for prose if nothing else speaks of pages.
 
 **Test.** `meaningtest.TestAnExportedHeaderGivesItsNamesBack`, `TestAServedRecordWithADatetimeOutsideItsSpanImportsAgain`, and the whole files of `cmd/tidewater/wholefile_test.go`.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -29,8 +30,12 @@ const (
 	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink hydranext continuationtoken resumptiontoken " +
 		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults truncated istruncated partial incomplete incompleteresults"
 	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage"
-	// Of those, these are everyday words too, which say nothing of pages if their value is prose.
+	// Of those, these are everyday words too, whose value may be prose.
 	everydayNames = "next prev previous more"
+	// An unknown name speaks of another page if it has a word of cursorWords, or one of onwardWords and another, and no word but those and placeWords.
+	cursorWords = "cursor bookmark scroll resume resumption continue continuation"
+	onwardWords = "next after more remaining evaluated following"
+	placeWords  = "from at with token key marker mark page batch chunk url uri href link offset index position start starting end search last record records results items rows features has is available"
 	// Each of these says where the page begins. Some servers count from 0, and others from 1.
 	startNames = "offset startindex page"
 	// Each of these is false on any page but the last.
@@ -48,6 +53,11 @@ type paging struct {
 	counted bool
 	// strange is a member that has a value, and none of these names.
 	strange string
+	// onward is such a member whose words speak of another page, and ended is set if another member denies that there is one.
+	onward string
+	ended  bool
+	// worded is a member of everydayNames with words for a value, which may be prose or the cursor of a server that pages by name.
+	worded string
 }
 
 // read takes the members of an object, which lies at a depth and under a name, or is the collection.
@@ -68,27 +78,53 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 		case name == "properties" && k != "exceededtransferlimit":
 		case isOneOf(k, pageCountNames):
 			p.pages = max(p.pages, value.Int())
-		case isOneOf(k, everydayNames) && isSet && isWording(value.Str):
-			p.strange = member.Str
+		case isOneOf(k, everydayNames) && isSet && depth == 0 && isWording(value.Str) && !speaksOfPages(object):
+			p.worded = member.Str
 		case isOneOf(k, nextNames):
-			p.next = p.next || isSet
+			p.next, p.ended = p.next || isSet, !isSet
 		case isOneOf(k, previousNames):
 			p.previous = p.previous || isSet
 		case isOneOf(k, startNames):
 			p.previous = p.previous || value.Int() > 1
 		case isOneOf(k, lastNames):
-			p.next = p.next || value.Type == gjson.False
+			p.next, p.ended = p.next || value.Type == gjson.False, isSet
 		case isSet && !isOneOf(k, plainNames):
-			p.strange = member.Str
+			if p.strange = member.Str; leadsOnward(member.Str, value) {
+				p.onward = member.Str
+			}
 		}
 	}
+}
+
+// speaksOfPages holds for a collection with a member that only a server of pages would write. A cursor beside that is no prose.
+func speaksOfPages(collection gjson.Result) bool {
+	for member, value := range collection.ForEach {
+		if isOneOf(key(member.Str), totalNames+" "+pageCountNames+" "+nextNames+" "+previousNames+" "+startNames+" limit") && !isWording(value.Str) {
+			return true
+		}
+	}
+	return false
+}
+
+// leadsOnward holds for resume_from, _scroll_id and search_after, but not for next_update, nextId or a cursor that is a pointer.
+func leadsOnward(name string, value gjson.Result) bool {
+	words, others := wordsOf(name), onwardWords+" "+placeWords
+	if hasWord(name, cursorWords) {
+		others += " id " + cursorWords
+	} else if len(words) == 1 || !hasWord(name, onwardWords) {
+		return false
+	}
+	if len(words) == 1 && (isWording(value.Str) || strings.Contains(value.Str, " ") || value.IsObject() || value.IsBool()) {
+		return false
+	}
+	return !slices.ContainsFunc(words, func(word string) bool { return !isOneOf(word, others) })
 }
 
 var proseStart = regexp.MustCompile(`^\pL\p{Ll}{2,}([ ,]|$)`)
 
 // isWording holds for words, and not for an address, a cursor or a way to say true.
 func isWording(text string) bool {
-	return proseStart.MatchString(text) && !isOneOf(strings.ToLower(text), "true yes") && !strings.Contains(strings.ToLower(text), "page")
+	return proseStart.MatchString(text) && !isOneOf(strings.ToLower(text), "true yes available remaining") && !strings.Contains(strings.ToLower(text), "page")
 }
 
 // readLink takes one of a collection's links. Its relation may be a list, or a URI that ends in the name.
@@ -116,9 +152,9 @@ type claims struct {
 func (c *claims) add(e *envelope) {
 	members := gjson.Parse(e.json)
 	c.collections, c.records, c.next = c.collections+1, c.records+int64(e.records), false
-	c.strange = ""
+	c.strange, c.onward, c.ended = "", "", false
 	if c.read(members, "", 0); c.counted || members.Get("coverage.status").Exists() { // either says whether it is whole
-		c.strange = ""
+		c.strange, c.onward = "", ""
 	}
 	switch status := members.Get("coverage.status").Str; {
 	case status != "" && status != "complete":
@@ -159,6 +195,8 @@ func (c *claims) partial(f format) error {
 		said = fmt.Errorf("the file says that it has only %d of %d records", c.records, c.total)
 	case c.pages > c.collections:
 		said = fmt.Errorf("the file says that it has only %d of %d pages", c.collections, c.pages)
+	case c.onward != "" && !c.ended && c.pages == 0:
+		said = fmt.Errorf("its member %.60q may lead to another page", c.onward)
 	}
 	return cmp.Or(c.lacking, said)
 }

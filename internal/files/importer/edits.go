@@ -102,12 +102,13 @@ const (
 	anyShortDate  = "\x00date"
 )
 
-var idForms = sync.OnceValue(func() (forms struct{ parts, scientific, mayBeDate, madeDate *regexp.Regexp }) {
+var idForms = sync.OnceValue(func() (forms struct{ parts, scientific, mayBeDate, madeDate, clock *regexp.Regexp }) {
 	const month = `(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*`
 	forms.parts = regexp.MustCompile(`\d+|[\pL\pM]+`)
 	forms.scientific = regexp.MustCompile(`(?i)^\d(?:[.,]\d+)?e\+\d+$`)
 	forms.mayBeDate = regexp.MustCompile(`(?i)^(?:\d{1,4}[-/.]\d{1,4}|` + month + `[- ]?\d{1,4})$`)
 	forms.madeDate = regexp.MustCompile(`(?i)^(?:\d\d?[-. ]+` + month + `|` + month + `[-. ]\d\d|\d\d?[/.]\d\d?[/.]\d{4})$`)
+	forms.clock = regexp.MustCompile(`(?i)^(\d+):(\d\d?)(?::(\d\d?))? ?([ap]m)?$`)
 	return forms
 })
 
@@ -136,7 +137,7 @@ func newSpellings(id string) []string {
 	return plainSpellings(id)
 }
 
-// plainSpellings writes an id without case, punctuation and leading zeros, and by its value if it is a number or a date.
+// plainSpellings writes an id without case, punctuation and leading zeros, and by its value if it is a number, a percentage, a time or a date.
 func plainSpellings(id string) []string {
 	parts := idForms().parts.FindAllString(strings.ToLower(id), -1)
 	for i, part := range parts {
@@ -147,6 +148,21 @@ func plainSpellings(id string) []string {
 		if number, err := strconv.ParseFloat(strings.ReplaceAll(id, ",", comma), 64); err == nil && (len(id) <= maxDigits || !allDigits(id)) {
 			keys = append(keys, strconv.FormatFloat(number, 'f', -1, 64))
 		}
+		if percent, ok := strings.CutSuffix(strings.ReplaceAll(id, ",", comma), "%"); ok {
+			if number, err := strconv.ParseFloat(strings.TrimSpace(percent)+"e-2", 64); err == nil {
+				keys = append(keys, strconv.FormatFloat(number, 'f', -1, 64))
+			}
+		}
+	}
+	if clock := idForms().clock.FindStringSubmatch(id); clock != nil {
+		hour, _ := strconv.Atoi(clock[1])
+		if clock[4] != "" {
+			hour %= 12
+		}
+		if isPM(clock[4]) {
+			hour += 12
+		}
+		keys = append(keys, fmt.Sprintf("%d:%02s:%02s", hour, clock[2], clock[3]))
 	}
 	if isTimestamp(id) {
 		for _, order := range []dates.Order{dates.DayFirst, dates.MonthFirst} {

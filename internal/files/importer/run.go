@@ -63,6 +63,8 @@ type Summary struct {
 	Part error
 	// strange is a member of its last collection that may say so in a way of its own, or "".
 	strange string
+	// worded is a member such as next with words for a value, or "". It may be prose, so it only keeps a sync from deleting.
+	worded string
 }
 
 type chunk struct {
@@ -145,7 +147,8 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 			}
 		}
 	}
-	if summary.Part, summary.strange = p.claims.partial(im.format), p.claims.strange; p.err != nil {
+	summary.Part = p.claims.partial(im.format)
+	if summary.strange, summary.worded = p.claims.strange, p.claims.worded; p.err != nil {
 		return p.err
 	}
 	return flush()

@@ -88,6 +88,8 @@ func (p *plan) doubt() error {
 		return fmt.Errorf("the bad row on line %d may be stored under a derived id", p.unmatched)
 	case c.summary.Part != nil:
 		return c.summary.Part
+	case c.summary.worded != "":
+		return fmt.Errorf("its member %q may lead to another page; rename that member if the file is whole", c.summary.worded)
 	case p.Fetched.Anonymous && !p.load.Whole:
 		return errors.New("a redirect led to an address that is not given the password or the whole query, and so may show fewer rows. If it shows all, add --whole")
 	case c.summary.Records+c.summary.Bad == 0:

@@ -118,7 +118,7 @@ func TestACollectionWithAStrangeMemberDoesNotShowItsEnd(t *testing.T) {
 	t.Parallel()
 	a := start(t)
 	a.load(0, "20 added", "--sync", a.file("page", collection("", numbered(feature, 0, 20))))
-	for _, member := range []string{`"resume_from":"r19",`, `"meta":{"bookmark":19},`, `"count":19,"scroll":{"at":"x"},`} {
+	for _, member := range []string{`"weiter":"r19",`, `"resume_from":"r19",`, `"meta":{"bookmark":19},`, `"count":19,"scroll":{"at":"x"},`} {
 		a.load(1, "may lead to another page", "--sync", a.file("page", collection(member, numbered(feature, 0, 19))))
 	}
 	a.load(1, "has an error", "--sync", a.file("page", collection(`"error":"timed out",`, numbered(feature, 1, 20))))

@@ -13,8 +13,8 @@ func TestKnownRowsThatAreMiscounted(t *testing.T) {
 	load := func(source string, args ...string) {
 		a.load(0, "", append(args, "--source", source, "--id-prefix", source)...)
 	}
-	load("respelled", a.file("log", "id,date\n5%,2024\n"))
-	load("respelled", a.file("log", "id,date\n0.05,2025\n"))
+	load("respelled", a.file("log", "id,date\nA17,2024\n"))
+	load("respelled", a.file("log", "id,date\nsite-A17,2025\n"))
 
 	s, rows := newSite(t, ""), strings.Fields(numbered(feature, 0, 20))
 	s.set(func(w http.ResponseWriter, r *http.Request) {
