@@ -106,7 +106,7 @@ func runningNodes(dir string) ([]cluster.Node, error) {
 
 func newNoteCommand() *cobra.Command {
 	var copied, killed int64
-	kinds := []string{history.Down, history.Up, history.Killed, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back}
+	kinds := []string{history.Down, history.Up, history.Killed, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back, history.Visit}
 	cmd := &cobra.Command{
 		Use:   "note KIND ARCHIVE... >>NOTES",
 		Short: "Print a note of a fault, for judge",

@@ -46,7 +46,7 @@ type Call struct {
 	// recorder stood still. They are Sent and Done where that is unknown.
 	Left, Arrived Time
 	Status        int     `json:",omitzero"`
-	Omits         string  `json:",omitzero"` // what a 503 must have and lacks
+	Omits         string  `json:",omitzero"` // what a 503 or a 429 must have and lacks
 	Failure       Failure `json:",omitzero"`
 	Problem       string  `json:",omitzero"` // the start of a reply that is an error or cannot be read
 	Date          Time    `json:",omitzero"` // the reply's Date header: the node's own clock, in whole seconds
@@ -171,6 +171,7 @@ const (
 	Remove     = "remove"      // a steward is about to remove the nodes
 	Removed    = "removed"     // that has settled
 	Admit      = "admit"       // they have stopped, and a steward is about to admit new keys for their names and records
+	Visit      = "visit"       // a client other than the recorder is about to search at the machines
 )
 
 // Fault is something done to the cluster from outside.

@@ -30,8 +30,3 @@ func (k *key) mayHide(call *history.Call) bool {
 
 // removes reports whether a change is a delete, or hides its record from a call.
 func (c *change) removes(call *history.Call) bool { return c.write != nil && !mayShow(call, c.to[0]) }
-
-// overShare reports whether a read was turned away for its client's fair share. That takes a second client, and only reads with no token make one.
-func (j *judge) overShare(call *history.Call) bool {
-	return call.Status == 429 && slices.ContainsFunc(j.Searches, func(s *history.Search) bool { return s.Anonymous })
-}

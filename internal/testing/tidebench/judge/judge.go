@@ -46,8 +46,8 @@ func Judge(h *history.History, ownClocks bool) (*Report, error) {
 		j.clocks = readClocks(h)
 	}
 	for _, call := range calls(h) {
-		if call.Status == 503 && call.Done > j.faults.upgraded {
-			j.expect(Errors, call, call.Omits == "", "a 503 lacks %s: %s", call.Omits, call.Problem)
+		if (call.Status == 503 || call.Status == 429) && call.Done > j.faults.upgraded {
+			j.expect(Errors, call, call.Omits == "", "a %d lacks %s: %s", call.Status, call.Omits, call.Problem)
 		}
 	}
 	for _, f := range h.Faults {
@@ -167,7 +167,11 @@ func (j *judge) write(w *history.Write) {
 
 func (j *judge) get(g *history.Get) {
 	j.count("gets", &g.Call)
-	if g.Failure != "" || j.overShare(&g.Call) {
+	if g.Status == 429 {
+		j.overShare(&g.Call, getDeadlineMS)
+		return
+	}
+	if g.Failure != "" {
 		return
 	}
 	if g.Status == 404 && j.rekeyed(g.Archive, g.Sent, g.Done) {

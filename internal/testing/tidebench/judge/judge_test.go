@@ -190,6 +190,18 @@ func (s *story) search(sent float64, ids ...string) *history.Search {
 	return search
 }
 
+// turnAway returns a search that gets a 429 from b at 300, beside some others of its client. Another client has searched there before.
+func (s *story) turnAway(others int, rivalSent float64) (search *history.Search) {
+	rival := s.search(rivalSent)
+	rival.Node, rival.Anonymous, rival.Query.IDs = 1, true, []string{"none"}
+	for range others + 1 {
+		search = s.search(300)
+		search.Node, search.Query.IDs = 1, rival.Query.IDs
+	}
+	search.Status, search.Coverage = 429, &history.Coverage{Status: "refused"}
+	return search
+}
+
 func (s *story) note(when float64, kind string) {
 	s.Faults = append(s.Faults, &history.Fault{At: at(when), Kind: kind, Archives: []string{"b"}, Copied: at(10)})
 }
@@ -242,6 +254,13 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		want   []Check
 	}{
 		"a write in doubt that is seen, and then not": {func(s *story) { s.inDoubt(200, 404) }, []Check{Linearizable}},
+		"a 429 behind a full line":                    {func(s *story) { s.turnAway(4, 295) }, nil},
+		"a 429 after half of the deadline":            {func(s *story) { s.turnAway(1, 295).Done = at(300.4) }, nil},
+		"a 429 after a noted visit":                   {func(s *story) { s.turnAway(4, 280); s.note(295, history.Visit) }, nil},
+		"a 429 with room in the line":                 {func(s *story) { s.turnAway(3, 295) }, []Check{Errors}},
+		"a 429 for a light client":                    {func(s *story) { s.turnAway(0, 295).Done = at(300.4) }, []Check{Errors}},
+		"a 429 for a lone client":                     {func(s *story) { s.turnAway(4, 280) }, []Check{Errors}},
+		"a 429 with no coverage":                      {func(s *story) { s.turnAway(4, 295).Coverage = nil }, []Check{TrueCoverage}},
 		"a write in doubt that is seen late":          {func(s *story) { s.inDoubt(404, 200) }, nil},
 		"a mirror that has not heard of a seal":       {func(s *story) { s.note(190, history.Seal); s.takeOver(4, 14) }, nil},
 		"a mirror that ignores a seal":                {func(s *story) { s.note(190, history.Seal); s.poll(0, 195, 8).Sealed = []int{1}; s.takeOver(4, 14) }, []Check{Writes}},

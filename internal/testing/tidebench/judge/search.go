@@ -28,7 +28,9 @@ func (j *judge) search(s *history.Search) {
 		}
 		return
 	}
-	if j.onTime(s); j.overShare(&s.Call) && s.Items == nil {
+	if j.onTime(s); s.Status == 429 && s.Items == nil {
+		j.overShare(&s.Call, s.Options.DeadlineMS)
+		j.expect(TrueCoverage, &s.Call, s.Coverage != nil && s.Coverage.Status == "refused" && s.Coverage.Asked == 0, "a 429 has the coverage %+v", s.Coverage)
 		j.count("searches", &s.Call)
 		return
 	}

@@ -50,7 +50,7 @@ func (r *recorder) send(ctx context.Context, client *http.Client, call *history.
 		if !call.OK() {
 			call.Problem = excerpt(reply)
 		}
-		if status == http.StatusServiceUnavailable {
+		if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 			call.Omits = omits(header, reply)
 		}
 		return header, reply
