@@ -18,6 +18,9 @@ const (
 	lapsePoll = 10 * time.Second
 )
 
+// ErrMarkWouldDrop refuses a record that an import at the other machine would leave with only its source's hiding.
+var ErrMarkWouldDrop = errors.New("a record can be hidden both by itself and by its source only once the archive's other machine runs this release, so upgrade that first")
+
 // ErrOldMirror refuses a record with a visibility or an embargo, since a mirror of an earlier release would show it to anyone.
 var ErrOldMirror = errors.New("a record can have a visibility or an embargo, or be forwarded, only once the archive's mirror runs this release, and has connected")
 

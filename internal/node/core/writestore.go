@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
@@ -41,6 +43,10 @@ func (w *Write) admit() time.Duration {
 			return w.refuse(err)
 		}
 	}
+	if w.markWouldDrop() {
+		w.end(ErrMarkWouldDrop)
+		return 0
+	}
 	if w.registered = m == nil || m.paired(); w.registered {
 		return w.admitToRegister()
 	}
@@ -67,6 +73,11 @@ func (w *Write) admit() time.Duration {
 	w.token = planner.Token{Archive: m.Self.Archive, Incarnation: m.Witness.EraName()}
 	w.widened, w.state = m.Publisher.Widen(w.records), Storing
 	return 0
+}
+
+func (w *Write) markWouldDrop() bool {
+	s := w.at.Store
+	return s != nil && s.PeerDropsMarks() && slices.ContainsFunc(w.records, func(r *record.Record) bool { return sources.HidesByMark(r, s.Clock()) })
 }
 
 // leave gives up the write's admission.

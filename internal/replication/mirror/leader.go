@@ -204,6 +204,7 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 		return e.err
 	case m.Welcome != nil && !s.shipping:
 		l.cfg.Store.PeerReads(m.Format)
+		l.cfg.Store.PeerKeepsMarks(m.KeepsMarks)
 		l.update(func(s *Status) { s.Pairs, s.Released = m.Pairs, m.Format <= store.ReleasedFormat })
 		return l.compare(m.Welcome)
 	case m.Stored != nil:

@@ -32,6 +32,8 @@ type message struct {
 	// Pairs, beside a Hello or a Welcome, says that the sender can keep a register. Register is a message of that.
 	Pairs    bool   `cbor:"21,keyasint,omitempty"`
 	Register []byte `cbor:"22,keyasint,omitempty"`
+	// KeepsMarks, beside a Hello or a Welcome, says that the sender's imports keep a record's own hiding under its source's. Those of 0.4.0 do not.
+	KeepsMarks bool `cbor:"41,keyasint,omitempty"`
 }
 
 type hello struct {

@@ -106,7 +106,7 @@ var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UT
 
 func send(conn Conn, m message) {
 	if m.Hello != nil || m.Welcome != nil {
-		m.Format, m.Pairs = store.Format, true
+		m.Format, m.Pairs, m.KeepsMarks = store.Format, true, true
 	}
 	body, _ := cbor.Marshal(m) // fails only for a type that it cannot encode
 	conn.Send(body)

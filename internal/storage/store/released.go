@@ -82,6 +82,12 @@ func (s *Store) PeerReads(format int) {
 // PeerFormat returns the latest format that the other machine is known to read, or Format if there is no such machine.
 func (s *Store) PeerFormat() int { return int(s.peerFormat.Load()) }
 
+// PeerKeepsMarks notes whether the other machine has announced that its imports keep a record's own hiding under its source's.
+func (s *Store) PeerKeepsMarks(keeps bool) { s.dropsMarks.Store(!keeps) }
+
+// PeerDropsMarks reports whether it has connected, and has not announced that.
+func (s *Store) PeerDropsMarks() bool { return s.dropsMarks.Load() }
+
 var errTooNew = errors.New("the other machine runs a release that cannot read these records: upgrade it")
 
 func appendReleasedEntry(frame []byte, e logged) ([]byte, error) {

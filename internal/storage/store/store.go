@@ -111,6 +111,7 @@ type Store struct {
 	retireFrom atomic.Uint64 // a flush helps with that once this entry is shown
 	released   atomic.Bool   // the catalogue on disk is of ReleasedFormat
 	peerFormat atomic.Int64
+	dropsMarks atomic.Bool // the other machine does
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex

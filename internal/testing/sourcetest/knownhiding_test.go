@@ -1,8 +1,11 @@
 package sourcetest
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
-// This is expected to fail. It ends in an error once either bug no longer shows.
+// This is expected to fail. It ends in an error once any of its bugs no longer shows.
 func TestKnownRowsThatLoseTheirHiding(t *testing.T) {
 	t.Parallel()
 	boat, shore := start(t), start(t)
@@ -15,10 +18,46 @@ func TestKnownRowsThatLoseTheirHiding(t *testing.T) {
 	}
 	shore.hides(sync("2023,turtle nest"))
 
+	// The time is corrected, and the new record is forwarded before the old one is deleted.
+	for id := range shore.records("") {
+		shore.hide(id)
+	}
+	boat.loadAs("log", 0, "1 added", "date,title\n2022,turtle nest\n", "--append")
+	boat.forward(shore, 0, "1 record")
+	boat.loadAs("log", 0, "1 deleted", "date,title\n2022,turtle nest\n", "--sync", "--whole")
+	shore.hides(boat.forward(shore, 0, "1 delete"))
+
 	shore.loadAs("open", 0, "", table(0, 2))
 	shore.hide("openr0")
 	shore.loadAs("open", 0, "1 deleted", table(1, 2), "--sync")
 	shore.dir = t.TempDir()
 	shore.loadAs("closed", 0, "1 added", table(0, 1), "--id-prefix", "open")
 	shore.hides("closed")
+}
+
+// This is expected to fail, as are the next two. Each ends in an error once its bug no longer shows.
+func TestKnownEditThatAHidingOnShoreOvertakes(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	boat.put(numbered(feature, 0, 1))
+	boat.forward(shore, 0, "")
+	boat.patch("r0", `"title":"Gull"`)
+	boat.forward(shore.behind(func(body string) bool { return !strings.Contains(body, "Gull") }), 1, "", "--retry-for", "0")
+	shore.hide("r0")
+	shore.hides(boat.forward(shore, 0, "stays so"), "Tern")
+}
+
+func TestKnownRestoreThatHidesPublicRecordsAtItsSecondRun(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	public := strings.Replace(feature, `"Tern"`, `"Tern","tidewater:source":"cores"`, 1)
+	first := numbered(strings.Replace(public, `"Tern"`, `"Gull","tidewater:visibility":"own","tidewater:source_visibility":"own"`, 1), 0, 1)
+	a.load(0, "", "--source", "cores", a.file("export", first))
+	a.load(0, "", "--source", "cores", a.file("export", first+numbered(public, 1, 2)))
+	a.hides("cores", "Gull", "Tern")
+}
+
+func TestKnownHalfRowOfACopyThatIsLoaded(t *testing.T) {
+	t.Parallel()
+	start(t).loadAs("gauge", 0, "2 added", "date,depth\n2023,1234\n2024,12", "--append")
 }
