@@ -200,19 +200,20 @@ func (j *job) adopt(at int, held shelf.Held) error {
 }
 
 // expectMore has merges and moves wait for the next piece of a load, after one with so many docs. If the load names its
-// size, folds wait too, and all wait longer, but only until it is whole.
+// size they wait longer, but only until it is whole. Folds then wait too, but only for the next piece.
 func (j *job) expectMore(piece string, docs int) {
+	const slack = time.Minute
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	now := j.cfg.Host.Now()
+	now, wait := j.cfg.Host.Now(), time.Duration(docs)*buildTime
 	switch t, size := j.table(), layout.SizeOfLoad(piece); {
 	case size == 0:
-		j.loadingUntil = max(j.loadingUntil, now+time.Duration(docs)*buildTime)
-		return
+		j.loadingUntil = max(j.loadingUntil, now+wait)
 	case t.Records+t.Dead < size:
 		j.loadingUntil = max(j.loadingUntil, now+LoadPatience)
+		j.cfg.Store.Shelves().ExpectSegments(now + 2*wait + slack)
 	default:
 		j.loadingUntil = 0
+		j.cfg.Store.Shelves().ExpectSegments(0)
 	}
-	j.cfg.Store.Shelves().ExpectSegments(j.loadingUntil)
 }

@@ -81,7 +81,7 @@ func TestAFoldWaitsForTheRestOfALoadButNotForGood(t *testing.T) {
 			if _, err := r.folded(func() {}); !errors.Is(err, want) {
 				r.Errorf("after piece %d: %v", piece, err)
 			}
-			time.Sleep(LoadPatience)
+			time.Sleep(2 * time.Minute)
 			_, err := r.folded(func() {})
 			r.must(err)
 		}
