@@ -20,8 +20,12 @@ const takeOverWait = 2 * time.Second
 
 func (w *Write) admitToRegister() time.Duration {
 	r := w.at
-	if len(w.records) > 0 && (r.cfg.Sealed || w.member == nil && r.Register.Status().DeletesOnly) {
+	switch {
+	case len(w.records) == 0:
+	case r.Register.Status().DeletesOnly && (r.cfg.Sealed || w.member == nil):
 		return w.refuse(witness.ErrSealed)
+	case r.cfg.Sealed: // until the register has the seal, the mirror could still take records
+		return w.refuse(witness.ErrPending)
 	}
 	if w.member != nil && !w.member.Witness.Status().Writes {
 		return w.refuse(witness.ErrRecovering)

@@ -49,6 +49,11 @@ func TestKnownIssues(t *testing.T) {
 				"advance by=3s; search n1 text=survey of=a0000; wipe n0; start m0 n0; advance by=60s; search n1 text=survey of=a0000",
 			"[n0/a n0/first]\nsearch n1: complete, 1 eligible, 1 asked; found [n0/first]",
 		},
+		"a write that no witness got, and then a snapshot of a node with no mirror": {
+			"found size=7; copy n0; stall n0; write n0 id=a text=survey unheard; advance by=100ms; search n1 text=survey of=a0000; " +
+				"rollback n0 machine; start n0; ready n0; advance by=3s; search n1 text=survey of=a0000",
+			"[n0/a n0/first]\nsearch n1: complete, 1 eligible, 1 asked; found [n0/first]",
+		},
 		"the mirror of one of two members": {
 			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
 			"n0 unreachable; found []\nsearch n1: complete",

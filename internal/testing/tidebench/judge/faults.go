@@ -51,20 +51,20 @@ type faults struct {
 	old        map[int]spans // it has no mirror, and its disk lacks an acknowledged write
 	sealed     map[int]spans
 	// A mirror knows of a seal only through its node. It must refuse records once a manifest has newly shown
-	// the seal, and may do so until the archive has taken one again.
+	// the seal or a reply has told of it, and may do so until the archive has taken one again.
 	mirrorSealed, mirrorMayRefuse map[int]spans
 	away                          map[int]spans // from before its removal until its new key acknowledged a write
 	gone                          map[int]spans // from a lease after its removal had settled until its admission
 	upgraded                      history.Time  // an earlier release need not word its errors as this one does
 	losses                        []loss
 	outages                       []outage
-	swapped                       map[int]bool // it has had an old disk
+	swapped                       map[int]spans // from each copy of either machine's disk until that was put back
 }
 
 func readFaults(h *history.History) *faults {
 	f := &faults{down: map[int]spans{}, old: map[int]spans{}, sealed: map[int]spans{}, away: map[int]spans{}, gone: map[int]spans{}}
 	f.mirrorDown, f.dropped, f.mirrored = map[int]spans{}, map[int]history.Time{}, h.Mirrors
-	f.swapped, f.mirrorSealed, f.mirrorMayRefuse = map[int]bool{}, map[int]spans{}, map[int]spans{}
+	f.swapped, f.mirrorSealed, f.mirrorMayRefuse = map[int]spans{}, map[int]spans{}, map[int]spans{}
 	f.dying = map[string]spans{}
 	swapped := map[int]history.Fault{}
 	for _, note := range h.Faults {
@@ -96,7 +96,7 @@ func readFaults(h *history.History) *faults {
 			case history.Seal:
 				f.sealed[a] = append(f.sealed[a], span{note.At, never})
 				f.mirrorMayRefuse[a] = append(f.mirrorMayRefuse[a], span{note.At, never})
-				f.mirrorSealed[a] = append(f.mirrorSealed[a], span{sealShown(h, a, note.At), never})
+				f.mirrorSealed[a] = append(f.mirrorSealed[a], span{min(sealShown(h, a, note.At), sealSaid(h, a, note.At)), never})
 			case history.Unseal:
 				f.mirrorSealed[a].end(note.At)
 				for _, w := range h.Writes {
@@ -117,7 +117,7 @@ func readFaults(h *history.History) *faults {
 					}
 				}
 			case history.OldDisk:
-				swapped[a], f.swapped[a] = *note, true
+				swapped[a], f.swapped[a] = *note, append(f.swapped[a], span{note.Copied, note.At})
 				lacked := func(w *history.Write) bool { return w.Node == a && w.OK() && w.Sent > note.Copied && w.Done < note.At }
 				if !h.Mirrors && slices.ContainsFunc(h.Writes, lacked) {
 					f.old[a] = append(f.old[a], span{note.At, never})
@@ -159,6 +159,22 @@ func sealShown(h *history.History, archive int, after history.Time) history.Time
 		}
 	}
 	return never
+}
+
+// sealSaid returns when, after a moment, an archive first refused a record as sealed. An earlier release may say so too soon.
+func sealSaid(h *history.History, archive int, after history.Time) history.Time {
+	for _, note := range h.Faults {
+		if note.Kind == history.Upgrade {
+			after = max(after, note.At)
+		}
+	}
+	first := never
+	for _, w := range h.Writes {
+		if w.Node == archive && w.Status == 403 && w.Sent > after {
+			first = min(first, w.Done)
+		}
+	}
+	return first
 }
 
 // stopped returns when the machine that a call went to was dead or frozen.

@@ -147,10 +147,9 @@ func (j *judge) linearizable() {
 }
 
 // mayBeTakenBack reports whether a read may show a write that is never acknowledged, and a later one lack it. That takes
-// a second copy of the archive, which no register keeps in step: an old disk, or a mirror that cannot take over.
+// release 0.3.0 with a mirror, or a disk that goes back to before the write, where no register keeps it in step.
 func (j *judge) mayBeTakenBack(w *history.Write) bool {
-	if !j.Mirrors {
-		return j.faults.swapped[w.Node]
-	}
-	return !j.TakesOver(w.Node) || w.Sent < j.faults.upgraded || j.faults.dropped[w.Node] != 0
+	unpaired := !j.TakesOver(w.Node) || j.faults.dropped[w.Node] != 0
+	stored := &history.Call{Sent: w.Sent, Done: w.Done + lease} // its client may have given up first
+	return j.Mirrors && w.Sent < j.faults.upgraded || unpaired && j.faults.swapped[w.Node].touch(stored)
 }
