@@ -48,16 +48,8 @@ One fault was dropped: a delete's review that trusts another process of the mirr
 
 ## The limit on events
 
-A seed is given up after 150,000 events, and proportionally more above 32 nodes. That had been changed to 16 nodes when two seeds passed it.
-
-| | Runs | Over 16 nodes | Highest share of the limit at 32 |
-| --- | --- | --- | --- |
-| Seeds that once failed, in four kinds, and 250 of `TestMixed` | 557 | 6 | 84% |
-| Seeds that start with the most members, in five kinds | 417 | 3 | 81% |
-| Most of the same at 0.3.0 | 379 | 3 | 88% |
-
-So nothing needs the change any more, and it is undone. The check that every run ends quiet stays.
-The limit is still crude: sound runs of `TestMirrors` have reached it in 2 of 22,000 seeds ([last-check](last-check.md)), with a mirror for most nodes, which it does not count. A limit for each machine and second would suit both ends better.
+A seed fails once it has made 75,000 events more than 30 a second for each machine, and proportionally more above 32 nodes. Every run must also end quiet.
+[The earlier limit](bugs/sound-seeds-ran-out-of-events.md) was 150,000 events in all. It grew from 16 nodes for a while, which nothing needed: the highest share of it in 974 runs was 84%, and 88% at 0.3.0.
 
 ## The two seeds that were expected to fail
 

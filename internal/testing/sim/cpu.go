@@ -143,6 +143,9 @@ func (m *Machine) hold(p *process, left time.Duration) {
 // runTask runs a step of a task. On a Machine, a worker goes on answering for as long as Go would let it,
 // or until it must give way.
 func (p *process) runTask(task core.Task) (next time.Duration) {
+	if task == core.Lapsing {
+		defer p.noteLapse(p.logEnd())
+	}
 	for {
 		p.spend(cost.Task)
 		if next = p.role.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn || p.mustGiveWay() {

@@ -4,9 +4,7 @@ import "time"
 
 // after schedules do. If it belongs to a process, it dies and pauses with it.
 func (w *World) after(d time.Duration, p *process, do func()) {
-	if w.scheduled++; w.maxEvents > 0 && w.scheduled >= w.maxEvents*uint64(max(len(w.Nodes), smallNodes)+w.shelfCount())/smallNodes {
-		w.violate("the run was given up after %d events, with %d nodes and %d rosters", w.scheduled, len(w.Nodes), w.alliance.Roster.Number)
-	}
+	w.countEvent()
 	w.events.push(event{at: w.now + d, order: w.scheduled, process: p, do: do})
 }
 

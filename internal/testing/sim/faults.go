@@ -67,8 +67,8 @@ const maxMeddledRosters = 64
 func (f *faults) meddle(n *Node) {
 	switch {
 	case f.calm || f.alliance.Roster.Number > maxMeddledRosters:
-	case f.maxEvents > 0 && f.scheduled > f.maxEvents/2:
-		// Leaps breed likewise. Stopping them lets the run end and be judged, in place of being given up.
+	case f.maxExcess > 0 && f.scheduled > f.maxExcess:
+		// Leaps breed likewise. Stopping them lets the run end and be judged, in place of being taken for a storm.
 	case f.chance(0.8):
 		f.clients.leap(n)
 	default:
@@ -90,8 +90,12 @@ func (f *faults) crash(n *Node) { n.Crash(); f.later(n.Start) }
 func (f *faults) pause(n *Node) { n.Pause(); f.later(n.Resume) }
 func (f *faults) skew(n *Node) {
 	n.Skew = f.upTo(10*time.Minute) - 5*time.Minute
+	f.logf("the clock of %s is wrong by %v", n.Archive, n.Skew)
 	f.leastSkew, f.mostSkew = min(f.leastSkew, n.Skew), max(f.mostSkew, n.Skew)
-	f.later(func() { n.Skew = 0 })
+	f.later(func() {
+		n.Skew = 0
+		f.logf("the clock of %s is right", n.Archive)
+	})
 }
 func (f *faults) failDisk(n *Node) {
 	n.FailDisk(pick(f.World, []float64{0.1, 1}))
@@ -224,7 +228,7 @@ func (f *faults) attend(n *Node) {
 	switch lost := strings.Contains(problem, "accept-loss"); {
 	case lost && n.process.Register.Status().State == register.Behind && n.Mirror != nil && !n.bothWentBack(): // it must refill by itself
 		return
-	case lost && !n.behind() && !n.lacksNote():
+	case lost && !n.behind() && !n.lacksNote() && !n.lacksLapse():
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
 		n.Restore(taken.Disk, false)
@@ -253,7 +257,7 @@ func (f *faults) vouchIfTrue(n *Node, problem string) {
 		f.violate("%s needs its operator, though its machine was never rolled back, no member removed and no reset missed: %s", n.Archive, problem)
 	case !slices.ContainsFunc(n.writes, n.lacks):
 		n.Vouch()
-	case n.Mirror == nil || n.bothWentBack():
+	case n.Mirror == nil || n.bothWentBack() || slices.ContainsFunc(n.writes, n.lostWithWitnesses):
 		n.AcceptLoss()
 		delete(f.current, n)
 		n.Start()

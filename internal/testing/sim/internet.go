@@ -41,7 +41,7 @@ func (w *World) connect(seed uint64) {
 		_, cut := w.cuts[direction{machineIDOf(from), machineIDOf(to)}]
 		return cut || w.chance(w.Weather.Loss)
 	}
-	w.maxEvents *= w.eventsAMessage()
+	w.maxExcess *= w.eventsAMessage()
 	w.logf("the links are %v", profile)
 	w.refound(func(i int) bool { return i%3 == 1 })
 }

@@ -17,6 +17,7 @@ type ledger struct {
 	ids    []string
 	values map[string][]value
 	writes []*Write // all that reached a store
+	lapses []lapse
 
 	restored   bool          // its data folder was replaced at some time
 	rolledBack bool          // so was its whole machine

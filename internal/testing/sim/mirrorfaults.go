@@ -121,7 +121,7 @@ func (w *World) checkMirrors() {
 	}
 	reason := w.poll(healLimit, time.Second, func() string {
 		for _, n := range mirrored {
-			if !n.level() || answering(n) && !n.process.Witness.Status().MirrorNamed {
+			if !n.level() || answering(n) && !n.namesMirror() {
 				return n.Archive
 			}
 		}
@@ -137,6 +137,12 @@ func (w *World) checkMirrors() {
 	n := pick(w, mirrored)
 	pick(w, []func(){n.Kill, n.Pause})()
 	w.checkMirrorAnswers(n)
+}
+
+// namesMirror reports whether the node is paired, or its present pledge names its mirror. An earlier one that is being dropped does not count.
+func (n *Node) namesMirror() bool {
+	own, _ := n.process.Witness.Pledges()
+	return n.process.Witness.Status().Paired || own != nil && own.Mirror == pledge.NameOf(n.Mirror.public())
 }
 
 // checkMirrorAnswers requires that searches of a node which has just stopped are complete.

@@ -51,6 +51,13 @@ func (n *Node) bothWentBack() bool {
 	return n.lostBoth || n.doubled && slices.ContainsFunc(n.mirrors, func(m *Node) bool { return m.restored })
 }
 
+// lostWithWitnesses reports whether an entry that the node lacks never reached its mirror, which runs, and a steward has
+// reset the witnesses that held it.
+func (n *Node) lostWithWitnesses(write *Write) bool {
+	return write.registered && n.lacks(write) && n.Mirror.Running() && n.Mirror.process.mirror.Store() != nil &&
+		n.Mirror.process.logEnd() < write.Token.Seq && n.process.awayAtReset()
+}
+
 // pairLevel reports whether a node is not paired, or leads a mirror that has every entry.
 func (p *process) pairLevel() bool {
 	s := p.Register.Status()

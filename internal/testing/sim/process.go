@@ -277,6 +277,10 @@ func (p *process) changed() {
 	if w.logf("%s: %+v", p.node.Archive, status); status.Answers && p.node.original == nil {
 		p.node.pledged = p.witnesses()
 	}
+	// An accepted loss takes effect before the node answers, and again whenever a snapshot brings the command back.
+	if n := p.node; n.disk.accepting && status.Loss.Accepted && n.notedAt < p.started {
+		n.notedAt, n.disk.notedAt = w.now, w.now
+	}
 	if status.Answers && !p.answered && (!status.Paired || p.Register.Status().Answers) {
 		p.answered, p.answeredAt = true, w.now
 		p.node.auditCurrent(status.Incarnation)

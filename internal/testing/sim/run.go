@@ -8,16 +8,7 @@ import (
 	"tidewater/internal/membership/pledge"
 )
 
-const (
-	maxMembers = 10
-	// maxSmallEvents is about four times what the busiest runs of a small alliance need.
-	maxSmallEvents = 150_000
-	// smallNodes is the most nodes for which that limit holds. Faults can admit many more, and it then grows in proportion,
-	// so that the run is judged to its end.
-	smallNodes = 32
-	// maxIdleEvents is the most a second for each machine of an alliance that has healed, and has no clients. The busiest need 20.
-	maxIdleEvents = 50
-)
+const maxMembers = 10
 
 // Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
 // suffers faults under load, and must then heal. The world's Err says whether it kept its promises.
@@ -96,16 +87,16 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	// The kinds that RunUnpaired leaves out play one seed in five that way.
 	released := kind&unpaired != 0 || seed%5 == 0 && kind != mirrored && kind != copying && kind != mixed
 	kind &^= unpaired
-	var maxEvents uint64
+	var maxExcess uint64
 	if members == 0 {
-		maxEvents = maxSmallEvents
+		maxExcess = maxSmallExcess
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || (kind == copying || kind == shelved) && i%2 == 0
 	})
 	w.Unpaired = released
-	if w.Log, w.maxEvents = log, maxEvents; kind == packets {
+	if w.Log, w.maxExcess = log, maxExcess; kind == packets {
 		w.connect(seed)
 	}
 	c := newClients(w)
@@ -201,17 +192,6 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	}
 	w.checkQuiet()
 	return w
-}
-
-// checkQuiet requires that no storm of messages or steps outlasts the faults.
-func (w *World) checkQuiet() {
-	const seconds = 5
-	before := w.scheduled
-	w.Advance(seconds * time.Second)
-	rate := (w.scheduled - before) / seconds / uint64(len(w.Machines())+w.shelfCount())
-	if rate > maxIdleEvents*w.eventsAMessage() {
-		w.violate("each idle machine causes %d events a second", rate)
-	}
 }
 
 // members returns the nodes that have not been removed.

@@ -45,7 +45,6 @@ type World struct {
 	now       time.Duration
 	events    events
 	scheduled uint64
-	maxEvents uint64                         // if set, turns a run that would never end into a failure
 	cuts      map[direction]time.Duration    // since when, by sender and receiver
 	heads     map[string]*manifest.Head      // those verified, by key and bytes
 	blur      func(a, b *Node) time.Duration // if set, is added to what a link takes for its round trip
@@ -55,6 +54,7 @@ type World struct {
 	violation error
 	routines  routines
 	outages
+	storms
 }
 
 // New founds an alliance whose members pledge their manifests. None is running yet.

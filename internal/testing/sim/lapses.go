@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// lapse is an entry by which an archive ended an embargo. No client sent it, but a disk that lacks it is old all the same.
+type lapse struct {
+	seq uint64
+	at  time.Duration
+}
+
+// logEnd returns the last entry in the store of a node or a mirror, even if that is pending.
+func (p *process) logEnd() uint64 {
+	switch {
+	case p.Member != nil:
+		return p.Store.Last()
+	case p.mirror != nil && p.mirror.Store() != nil:
+		return p.mirror.Store().Last()
+	}
+	return 0
+}
+
+// noteLapse follows a step of the Lapsing task, before which the log ended at an entry.
+func (p *process) noteLapse(before uint64) {
+	if seq := p.logEnd(); seq > before {
+		archive := cmp.Or(p.node.of, p.node.original, p.node)
+		archive.lapses = append(archive.lapses, lapse{seq, archive.world.now})
+	}
+}
+
+// lacksLapse reports whether the running node's data went back to before a lapse that was not given up.
+func (n *Node) lacksLapse() bool {
+	return n.restored && slices.ContainsFunc(n.lapses, func(l lapse) bool { return l.at >= n.acceptedAt && l.seq > n.process.logEnd() })
+}

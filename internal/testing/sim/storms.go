@@ -1,0 +1,47 @@
+package sim
+
+import "time"
+
+const (
+	// Events beyond usualEvents a second for each machine are an excess, which quieter seconds make up for, but never in advance.
+	usualEvents = 30
+	// maxSmallExcess is the excess that makes a storm in a small alliance.
+	maxSmallExcess = 75_000
+	// smallNodes is the most nodes for which that limit holds. Faults can admit many more, and it then grows in proportion,
+	// so that the run is judged to its end.
+	smallNodes = 32
+	// maxIdleEvents is the most a second for each machine of an alliance that has healed, and has no clients. The busiest need 20.
+	maxIdleEvents = 50
+)
+
+// storms ends a run whose messages or steps breed.
+type storms struct {
+	excess    uint64
+	maxExcess uint64        // or zero for no limit
+	allowedTo time.Duration // the last whole second that excess allows for
+}
+
+func (w *World) countEvent() {
+	if w.scheduled++; w.maxExcess == 0 {
+		return
+	}
+	for ; w.now >= w.allowedTo+time.Second; w.allowedTo += time.Second {
+		w.excess -= min(w.excess, usualEvents*w.eventsAMessage()*w.machineCount())
+	}
+	if w.excess++; w.excess >= w.maxExcess*uint64(max(len(w.Nodes), smallNodes))/smallNodes {
+		w.violate("a storm has made %d more events than usual, with %d machines and %d rosters", w.excess, w.machineCount(), w.alliance.Roster.Number)
+	}
+}
+
+func (w *World) machineCount() uint64 { return uint64(len(w.Machines()) + w.shelfCount()) }
+
+// checkQuiet requires that no storm of messages or steps outlasts the faults.
+func (w *World) checkQuiet() {
+	const seconds = 5
+	before := w.scheduled
+	w.Advance(seconds * time.Second)
+	rate := (w.scheduled - before) / seconds / w.machineCount()
+	if rate > maxIdleEvents*w.eventsAMessage() {
+		w.violate("each idle machine causes %d events a second", rate)
+	}
+}
