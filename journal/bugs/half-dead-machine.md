@@ -11,7 +11,7 @@ The logs do not record changes of the lead, but three mirrors refused writes wit
 Most of the refused writes had another cause. The driver turns to a mirror only if the node refuses the connection, so it went on writing to nodes that could reach nobody. No change to the register helps those.
 
 **Fix.** `register/health.go`. A machine *lapses* when a quorum of its witnesses give no reply for 3 s, and a node also when the lead is taken from it. One lapse costs nothing, and a restart forgets all.
-Another within a minute brings *probation*, for a third of the time since the first, between 15 s and 2 minutes. Its requests say so, and witnesses pass that on.
+Another within a minute brings *probation*, for a third of the time from the first to its own end, between 15 s and 2 minutes. Its requests say so, and witnesses pass that on.
 
 | On probation | Unless |
 | --- | --- |
@@ -54,3 +54,21 @@ Coverage said `unreachable` because it gives the node's reason when both machine
 
 An independent test on real processes found no lost write and no stale read, in 26 pauses and 25 kills. But each restart of a mirror deposed a node that was on probation, which counted as another lapse.
 Ten kills left 270 of 5,329 searches incomplete, against none before probation existed. A lead that is lost during a probation is now no lapse, which left 52 of 4,422. `register.TestASecondMachineThatKeepsCrashingDoesNotProlongAProbation` fails without that.
+
+## A node that came back too soon
+
+A developer played 32 seeds of the test above, and one to three missed its limits. Of 96 with a jammed node, six did, for four causes.
+
+| Cause | Fix |
+| --- | --- |
+| Any reply within 3 s counted as health. A node that was still jammed deposed its mirror, with a claim that it could not finish | For a minute after a lapse or its probation, a node claims beside a live leader only while a quorum answer within twice their best time and 250 ms |
+| A probation was set when a lapse began, so a long lapse earned a short one | It is set when the lapse ends |
+| A hand-back that failed taught nothing | After one, all of the series beyond its first minute is added, up to the same 2 minutes |
+| Its own jam made a node want other witnesses, for which it waited only 15 s | Not after a hand-back has failed, or while it is slow |
+
+`register.TestAMachineThatIsStillSlowAfterALapseLeavesTheLeadAlone` and `TestAProbationGrowsWithALongLapseAndAfterOneThatWasTooShort` fail without the first three, and seed 1 of the test above without the last.
+
+**Still open.** Two of the 96 still miss a limit, seeds 9 and 5. In one, a node that had the lead back was slow for 14 s without a lapse. In the other it was sound for a whole early probation.
+Counting slow replies as a lapse made it worse, at 7 of 128: the node more often came back after 15 s, probably to change its witnesses.
+
+**Cost.** A node whose round trips have grown for good gets the lead back a minute later. After a failed hand-back, a change of its pledge can wait 2 minutes.

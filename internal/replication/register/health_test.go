@@ -95,3 +95,33 @@ func TestASecondMachineThatKeepsCrashingDoesNotProlongAProbation(t *testing.T) {
 	}
 	w.must("the end of the probation", !a.health.onProbation(w.clock()) && a.Status().State == Leading)
 }
+
+func TestAMachineThatIsStillSlowAfterALapseLeavesTheLeadAlone(t *testing.T) {
+	for _, recovers := range []bool{true, false} {
+		w, a, _ := calm(t, 6, 0)
+		claims := func() bool { return a.Status().State >= Claiming }
+		a.lapse()
+		w.lag = 200 * time.Millisecond
+		w.must("no claim while replies are slow", !w.until(30*time.Second, claims))
+		if recovers {
+			w.lag = 0
+			w.must("a claim once they are prompt", w.until(5*time.Second, claims))
+		} else {
+			w.must("a claim once the lapse is forgotten", w.until(forgetAfter, claims))
+		}
+	}
+}
+
+func TestAProbationGrowsWithALongLapseAndAfterOneThatWasTooShort(t *testing.T) {
+	w, a, _ := calm(t, 6, 0)
+	leads := func() bool { return a.Status().State == Leading }
+	a.lapse()
+	w.must("the lead", w.until(5*time.Second, leads))
+	a.lapse()
+	w.isolate(a, w.witnesses...)
+	w.run(90 * time.Second)
+	clear(w.cut)
+	w.must("a third of the long lapse", !w.until(25*time.Second, leads) && w.until(15*time.Second, leads))
+	a.lapse()
+	w.must("far longer after the next", !w.until(70*time.Second, leads) && w.until(55*time.Second, leads))
+}

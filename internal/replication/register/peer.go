@@ -26,6 +26,7 @@ type peer struct {
 	owes      bool // a Report is outstanding, and the wait for it began at owedSince
 	owedSince time.Duration
 	usual     time.Duration // how long it takes to answer, smoothed
+	least     time.Duration // the shortest time that it has taken, or zero
 	retry     time.Duration // how much longer than that the next repeat waits
 
 	grants [2]grants
@@ -72,6 +73,8 @@ func (r *reply) exists() bool { return r.standing != Refusing }
 
 func (r *reply) age(now clock.Instant) time.Duration { return ageOf(now, r.asked) }
 
+func (r *reply) took() time.Duration { return r.cameAt - r.asked.Mono }
+
 // fresh reports whether the reply still counts toward a quorum.
 func (r *reply) fresh(now clock.Instant) bool { return r.exists() && r.age(now) < replyTime }
 
@@ -85,6 +88,12 @@ func ageOf(now, at clock.Instant) time.Duration {
 func (p *peer) overdueAt() time.Duration { return p.owedSince + 2*p.usual + overdueSlack }
 
 func (p *peer) late(now clock.Instant) bool { return p.owes && now.Mono >= p.overdueAt() }
+
+// prompt reports whether its last Report took about as long as its quickest, and none has been outstanding for longer.
+func (p *peer) prompt(now clock.Instant) bool {
+	limit := 2*p.least + retryLeast
+	return p.heard.fresh(now) && p.heard.took() <= limit && (!p.owes || now.Mono < p.owedSince+limit)
+}
 
 func (p *peer) retryAt() time.Duration { return p.sentAt + p.usual + max(p.retry, retryLeast) }
 

@@ -37,7 +37,8 @@ type world struct {
 	session      int
 	cut          map[[2]any]bool // from one host or witness to another
 	loss         float64
-	straggle     float64 // the share of messages and jobs that take seconds
+	lag          time.Duration // is added to each message
+	straggle     float64       // the share of messages and jobs that take seconds
 	uplink       uplink
 
 	seen     []entry.Entry // the most that has been shown anywhere
@@ -150,7 +151,7 @@ func (w *world) delay() time.Duration {
 	if w.rand.Float64() < w.straggle {
 		return w.under(5 * time.Second)
 	}
-	return time.Millisecond + w.under(20*time.Millisecond)
+	return w.lag + time.Millisecond + w.under(20*time.Millisecond)
 }
 
 // until runs the world until done reports true, and reports whether it did in time.
