@@ -67,6 +67,14 @@ func (m *Machine) leaderGone(now clock.Instant, why purpose) bool {
 	})
 }
 
+// startedAlone reports whether the process has yet to get a lease, and neither it nor a quorum of the witnesses have heard a leader
+// lately, or since just after it began to follow.
+func (m *Machine) startedAlone(now clock.Instant) bool {
+	return !m.wasLeased && !m.cfg.Link.Up() && m.agree(m.judged(), toRead, func(p *peer) (bool, Standing) {
+		return p.heard.age(now) < retryLeast+p.usual && p.quiet >= max(p.heard.asked.Mono-m.since-retryLeast, retryLeast), p.heard.standing
+	})
+}
+
 // follow is a step of a machine that does not lead.
 func (m *Machine) follow(now clock.Instant) {
 	if m.hearsLeader(now) && (m.first || m.wantsLead(now)) {
@@ -78,7 +86,7 @@ func (m *Machine) follow(now clock.Instant) {
 		}
 	}
 	// A second machine that fetched beside a leader would get a lease again, for which each write must then wait.
-	if m.own().older(m.best.Position) && (m.state == Claiming || m.first && !m.hearsLeader(now) && !m.aside || m.leaderGone(now, toRead)) {
+	if m.own().older(m.best.Position) && (m.state == Claiming || m.first && !m.hearsLeader(now) && !m.aside || m.leaderGone(now, toRead) || m.startedAlone(now)) {
 		m.fetch(now)
 	}
 	source := m.hearsLeader(now) || m.other.heard.fresh(now) && m.other.holds.Seq >= max(m.best.Floor, m.shown, 1)

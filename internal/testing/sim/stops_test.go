@@ -74,12 +74,12 @@ func TestAJointRestartNeedsNoRetry(t *testing.T) {
 	}
 }
 
-// Both machines lose power in the middle of a write. Whether the mirror answers before it takes the lead, after 1.5 s, is chance.
+// Both machines lose power in the middle of a write. The mirror must answer a search that comes before it takes the lead, after 1.5 s.
 func TestAMirrorThatStartsAloneAnswersInTime(t *testing.T) {
 	t.Parallel()
 	for i := range 20 {
 		s := tell(t, fmt.Sprintf("found size=7 mirrors=1; advance by=%dms; write n0 id=second text=survey at=0,50; write n0 id=third text=erosion at=0,50 unheard; "+
-			"crash n0 m0; start m0; advance by=1600ms; search n1 text=survey of=a0000 after", i*137))
+			"crash n0 m0; start m0; advance by=1s; search n1 text=survey of=a0000 after", i*137))
 		if !strings.Contains(s.out.String(), "search n1: complete") || s.Err() != nil {
 			t.Errorf("restart %d: %s%v", i, &s.out, s.Err())
 		}
