@@ -68,7 +68,7 @@ A developer played 32 seeds of the test above, and one to three missed its limit
 
 `register.TestAMachineThatIsStillSlowAfterALapseLeavesTheLeadAlone` and `TestAProbationGrowsWithALongLapseAndAfterOneThatWasTooShort` fail without the first three, and seed 1 of the test above without the last.
 
-**Still open.** Two of the 96 still miss a limit, seeds 9 and 5. In one, a node that had the lead back was slow for 14 s without a lapse. In the other it was sound for a whole early probation.
+**Still open.** One of the 96 still misses a limit. In seed 9 a node that had the lead back was slow for 14 s without a lapse, and 95.3% of searches were complete.
 Counting slow replies as a lapse made it worse, at 7 of 128: the node more often came back after 15 s, probably to change its witnesses.
 
 **Cost.** A node whose round trips have grown for good gets the lead back a minute later. After a failed hand-back, a change of its pledge can wait 2 minutes.
