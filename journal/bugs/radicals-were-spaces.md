@@ -8,7 +8,7 @@
 
 **Fix.** Tokenizer 4 reads the 214 Kangxi radicals, and the whole characters of their supplement, as those characters. It is handled as [Cherokee](cherokee-case.md) was. Earlier terms serve every other search, and summaries and sketches rule nothing out by such a character. The other words of its phrase still count.
 
-**Cost.** A search for only such characters asks every archive. For a search with one, members on the other side of the upgrade are missing as `unsupported`. Until a segment is rebuilt, a phrase there can still skip a radical.
+**Cost.** A search for only such characters asks every archive. For a search with one, members on the other side of the upgrade are missing as `unsupported`.
 
 **Test.** `words.TestARadicalIsTheCharacterThatItStandsFor`, `index.TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease`, `manifest.TestNothingIsRuledOutByARadicalThatTheLastReleaseDropped`.
 

@@ -118,7 +118,7 @@ func (w Weights) RankRecord(r *record.Record, scored []string, tf []uint32) int6
 		}
 		length++
 	}
-	return w.Rank(tf, length)
+	return w.Rank(tf, length-r.Radicals)
 }
 
 // Position is the place of a record in an order.

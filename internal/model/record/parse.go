@@ -21,9 +21,10 @@ import (
 type parser struct {
 	feature
 	scanner
-	heights geo.Heights
-	buffer  []byte
-	others  []string // keys and values, as written, of members that we do not read
+	heights  geo.Heights
+	buffer   []byte
+	radicals uint32   // in the text so far
+	others   []string // keys and values, as written, of members that we do not read
 }
 
 type feature struct {

@@ -52,6 +52,9 @@ type Record struct {
 	HasAccess bool
 	// HasMarks says that it may have a property that tells where one of those came from.
 	HasMarks bool
+	// Radicals is how many words of Text were written as radicals. Relevance leaves them out of a record's length, so that
+	// its rank is the same in every release, and before and after its segment is rebuilt.
+	Radicals uint32
 }
 
 // The properties that say who may see a record. Package property reads them.

@@ -16,7 +16,7 @@ import (
 var instrumentMark, keywordMark = InstrumentTerm(""), KeywordTerm("")
 
 func (p *parser) readText(r *Record) error {
-	p.buffer = p.buffer[:0]
+	p.buffer, p.radicals = p.buffer[:0], 0
 	for i, field := range [...]*gjson.Result{&p.title, &p.description} {
 		if field.Type != gjson.Null && field.Type != gjson.String {
 			return fmt.Errorf("%s must be a string", [...]string{"title", "description"}[i])
@@ -36,6 +36,7 @@ func (p *parser) readText(r *Record) error {
 		p.addField(keyword)
 	}
 	p.addMarked()
+	r.Radicals = p.radicals
 	// The text and the terms of the tags share one allocation.
 	p.buffer = bytes.TrimSuffix(p.buffer, []byte{'\n'})
 	starts := append(make([]int, 0, len(room)+1), len(p.buffer))
@@ -86,6 +87,17 @@ func (p *parser) addField(text string) {
 	if p.buffer = words.Append(p.buffer, text); len(p.buffer) > before {
 		p.buffer = append(p.buffer, '\n')
 	}
+	if words.HasRadical(text) {
+		p.radicals += uint32(max(countWords(text)-countWords(words.WithoutRadicals(text)), 0))
+	}
+}
+
+func countWords(text string) (n int) {
+	r := Record{Text: string(words.Append(nil, text))}
+	for range r.Words() {
+		n++
+	}
+	return n
 }
 
 // appendStrings takes a list of strings, or a lone string as a list of one.

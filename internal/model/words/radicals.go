@@ -39,8 +39,19 @@ func characterOf(r rune) rune {
 
 // HasRadical reports whether text may have other words than it had in version BeforeRadicals.
 func HasRadical(text string) bool {
-	return strings.ContainsFunc(text, func(r rune) bool { return firstRadical <= r && r <= lastRadical })
+	const firstByte = 0xe2 // of each
+	return strings.IndexByte(text, firstByte) >= 0 && strings.ContainsFunc(text, isRadical)
 }
+
+func isRadical(r rune) bool { return firstRadical <= r && r <= lastRadical }
+
+// WithoutRadicals returns text as version BeforeRadicals saw it.
+func WithoutRadicals(text string) string {
+	return strings.Join(strings.FieldsFunc(text, isRadical), " ")
+}
+
+// The words that radicals stand for lie from FirstIdeograph up to AfterIdeographs.
+const FirstIdeograph, AfterIdeographs = "\u4e00", "\ua000"
 
 // HasRadicalForm reports whether a folded word can be written with a radical. Terms and summaries that were made by
 // version BeforeRadicals then lack it, though a record has it.

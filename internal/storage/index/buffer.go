@@ -52,7 +52,7 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	for _, term := range terms {
 		v.terms = v.terms.add(term, doc)
 	}
-	words := len(terms) - len(r.Tags)
+	words := len(terms) - len(r.Tags) - int(r.Radicals)
 	v.ids, v.words = v.ids.add(id[0], doc), v.words+int64(words)
 
 	sum := envelopeOf(&row{shape: r.Shape, sort: r.Sort, span: r.Span})

@@ -73,7 +73,7 @@ func asOfLastRelease(t *testing.T, records []*record.Record) *archive {
 	var misread []*record.Record
 	for _, r := range records {
 		other := *r
-		other.Text = must(record.Parse(bytes.ReplaceAll(r.JSON, []byte("\u2f54"), []byte(" ")))).Text
+		other.Text, other.Radicals = must(record.Parse(bytes.ReplaceAll(r.JSON, []byte("\u2f54"), []byte(" ")))).Text, 0
 		misread = append(misread, &other)
 	}
 	columns := &derived[slices.IndexFunc(derived, func(d Section) bool { return d.Name == columnsName })]
@@ -118,6 +118,35 @@ func TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease(t *testing.T) 
 		deepest := query.Page{Limit: 1, Order: query.Greatest, By: &query.Basis{Property: "depth"}}
 		if got := must(Search(a.parts, ownArchive, query.All(), deepest, nil)).Hits[0].ID; got != "r1" {
 			t.Errorf("outdated %v: the deepest is %s", outdated, got)
+		}
+		a.merge(nil)
+	}
+}
+
+func TestRadicalsChangeNoRankAndNoPhraseSkipsOne(t *testing.T) {
+	var records []*record.Record
+	for i := range 3000 {
+		title := []string{"salinity 海岸", "salinity 海\u2f54岸"}[i%2]
+		if i%600 == 599 { // the shortest, though its word comes late
+			title = strings.Repeat("\u2f54", 30) + " salinity"
+		}
+		records = append(records, must(record.Parse(fmt.Appendf(nil,
+			`{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"%d-01-01T00:00:00Z","title":"%s"}}`, i, 1000+i, title))))
+	}
+	q, page := must(query.ParseText("salinity")), query.Page{Limit: 5, Order: query.Relevance, Weights: query.Weights{IDF: []float32{1}, MeanWords: 3}}
+	want := page.Weights.Rank([]uint32{1}, 1) // as in 0.4.0
+	if got := page.Rank(records[599], q.ScoredWords()); got != want {
+		t.Errorf("a planner expects rank %d, not %d", got, want)
+	}
+	a := asOfLastRelease(t, records)
+	for _, outdated := range []bool{true, false} {
+		for _, hit := range must(Search(a.parts, ownArchive, q, page, nil)).Hits[:page.Limit] {
+			if hit.Rank != want {
+				t.Errorf("outdated %v: %s has rank %d, not %d", outdated, hit.ID, hit.Rank, want)
+			}
+		}
+		if got := must(Search(a.parts, ownArchive, must(query.ParseText("海岸")), query.Page{Limit: 1, Count: true}, nil)).Count; got != 1500 {
+			t.Errorf("outdated %v: the phrase is in %d", outdated, got)
 		}
 		a.merge(nil)
 	}

@@ -110,7 +110,7 @@ func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
 		}
 	}
 	v.occurrences = occurrences
-	return length
+	return length - r.Radicals
 }
 
 // cutWords sets words to the next few of text, from an offset, and prefetches their slots. It returns the offset after them.

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/words"
 )
 
 // manyWords is the number of scored words from which a doc has only a few of them. It is then scored by those alone,
@@ -27,6 +28,8 @@ type ranking struct {
 	// position tooLate[n], ranks below tooLateFor. 0 means that no position is too late.
 	tooLate    [8]uint32
 	tooLateFor int64
+	// mayHaveRadicals is about the segment. Those take up positions, and no length.
+	mayHaveRadicals bool
 }
 
 func (r *ranking) start(q *query.Query, p query.Page) {
@@ -36,12 +39,27 @@ func (r *ranking) start(q *query.Query, p query.Page) {
 }
 
 func (r *ranking) bindScorers(seg *reader) {
-	r.heldIn = exhausted
+	r.heldIn, r.mayHaveRadicals = exhausted, len(r.scored) > 0 && seg.hasIdeographs()
 	for i, word := range r.scored {
 		l := seg.findTerm(NewKey(word))
 		r.scorers[i].reset(seg, l)
 		r.ahead[i].reset(seg, l)
 	}
+}
+
+func (seg *reader) hasIdeographs() bool {
+	if known := seg.ideographs.Load(); known != nil {
+		return *known
+	}
+	found := false
+	for terms := seg.termsFrom(seg.blockOf(words.FirstIdeograph), nil); terms.next(); {
+		if string(terms.term) >= words.FirstIdeograph {
+			found = string(terms.term) < words.AfterIdeographs
+			break
+		}
+	}
+	seg.ideographs.Store(&found)
+	return found
 }
 
 func (s *searcher) score(doc, words uint32) int64 {
@@ -80,7 +98,7 @@ func (s *searcher) scoreSparsely(doc, words uint32) (rank int64) {
 // which is stored in its entry. To avoid reading that, the last position of a scored word gives a lower bound on the
 // length: positions rise by at most two from one word to the next.
 func (r *ranking) hopeful(leaf uint32, mask uint64, rank int64) uint64 {
-	if len(r.scorers) >= manyWords {
+	if len(r.scorers) >= manyWords || r.mayHaveRadicals {
 		return mask
 	}
 	if rank != r.tooLateFor {

@@ -22,7 +22,8 @@ type Segment struct {
 	mapping      vfs.Mapping
 	body         body
 	layout       layout
-	staleTerms   bool // see stale.go
+	staleTerms   bool                 // see stale.go
+	ideographs   atomic.Pointer[bool] // see hasIdeographs
 	plain        plainDocs
 	levels       levels
 	idFilter     idFilter
