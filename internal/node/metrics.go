@@ -6,6 +6,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"tidewater/internal/model/schema"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/store"
@@ -158,8 +159,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 }
 
 func (n *Node) writeStoreMetrics(s exposition) {
-	s.store(n.member.Store)
-	s.shelves(n.Shelves(), &n.member.Store.Shelves().Stats)
+	s.store(n.member.Store, n.Shelves())
 	if leader := n.member.Leader; leader != nil {
 		_, unshipped := n.member.Store.Unshipped()
 		s.flag("mirror_connected", leader.Status().Problem == nil)
@@ -167,19 +167,23 @@ func (n *Node) writeStoreMetrics(s exposition) {
 	}
 }
 
-func (s exposition) store(records *store.Store) {
-	st := records.Stats()
+func (s exposition) store(records *store.Store, shelves *schema.Shelves) {
+	st, outdated := records.Stats(), records.Outdated()
+	if shelves != nil {
+		outdated += shelves.Outdated
+	}
 	s.gauge("records", float64(st.Public))
 	s.gauge("segments", float64(st.Segments))
 	s.gauge("segments_damaged", float64(st.Damaged))
 	s.gauge("segments_unpurged", float64(st.Unpurged))
-	s.gauge("records_outdated", float64(records.Outdated()))
+	s.gauge("records_outdated", float64(outdated))
 	s.gauge("segment_bytes", float64(st.SegmentBytes))
 	s.gauge("write_sequence", float64(records.Seq()))
 	s.counter("log_syncs_total", st.Commits)
 	s.counter("merged_records_total", st.MergedRecords)
 	s.counter("scrubbed_pieces_total", st.Scrubbed)
 	s.counter("write_stalls_total", st.Stalls)
+	s.shelves(shelves, &records.Shelves().Stats)
 }
 
 // sent takes two passes, since the lines of one metric must stand together.

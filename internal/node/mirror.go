@@ -235,8 +235,7 @@ func (m *Mirror) writeMetrics(w io.Writer) {
 	s.pairing(m.Pairing())
 	s.answerer(m.core.Answerer())
 	if store := m.core.Store(); store != nil {
-		s.store(store)
-		s.shelves(m.Shelves(), &store.Shelves().Stats)
+		s.store(store, m.Shelves())
 	}
 	if f := m.front.Load(); f != nil {
 		f.writeSearchMetrics(s)

@@ -14,6 +14,8 @@ type Shelves struct {
 	Offered int `json:"offered"`
 	// Unsketched counts the segments whose sketches this machine has yet to fetch. Searches call their shelves more often.
 	Unsketched int `json:"unsketched"`
+	// Outdated is the shelves' part of the metric records_outdated.
+	Outdated int64 `json:"-"`
 	// AnyWord says that the archive matches any word until its node has ended a fold, as after a load.
 	AnyWord  bool     `json:"matches_any_word"`
 	Purging  bool     `json:"purging"`

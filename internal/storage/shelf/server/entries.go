@@ -19,7 +19,12 @@ func outlineOf(seg *index.Segment) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return shelf.EncodeOutline(s)
+	const anyFormat = 0
+	outline, err := shelf.EncodeOutline(s)
+	if !seg.Outdated(anyFormat) {
+		outline = shelf.AsCurrent(outline)
+	}
+	return outline, err
 }
 
 // runShare is the share of a shelf's memory that the entries for one run may take. Joining them takes up to as much again.

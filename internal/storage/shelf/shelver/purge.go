@@ -31,9 +31,7 @@ func (p *plan) purge() {
 	case asked && !keeping && len(p.Shelves) > 0:
 		p.start(name, nil, func(j *job) error { return j.logAsIs(layout.Change{Step: layout.BeginPurge}) })
 	case p.PurgeDone == p.PurgeBegun:
-		if len(p.Segments) > 0 && !shelf.Readable(p.Outline) {
-			p.start("reading the outlines", nil, func(j *job) error { return j.outline(layout.Change{Step: layout.Outline}) })
-		}
+		p.renewOutline()
 	case slices.ContainsFunc(p.Segments, unpurged) || p.running(func(j *job) bool { return j.base.PurgeBegun < p.PurgeBegun || j.claimsAny(unpurged) }):
 	case p.sweptPurge != p.PurgeBegun:
 		p.sweptPurge, p.swept = p.PurgeBegun, p.now

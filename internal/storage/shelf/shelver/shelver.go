@@ -73,6 +73,7 @@ type Shelver struct {
 	swept      time.Duration
 	sweptPurge uint64
 	narrowing  narrowing
+	renewAt    time.Duration     // when renewOutline may next ask the shelves
 	uncut      *layout.Placement // the last in which no cut was due
 	// balanced is the last in which no copy was worth moving, as of balancedAt.
 	balanced   *layout.Placement

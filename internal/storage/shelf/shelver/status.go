@@ -19,7 +19,7 @@ func (s *Shelver) Status() *schema.Shelves {
 	p := s.newPlan()
 	st := &schema.Shelves{HeadRecords: s.cfg.Store.MayLeave(), ShelvedRecords: p.Records, Segments: len(p.Segments), Copies: p.Copies, Purging: p.PurgeDone < p.PurgeBegun}
 	st.Shelves, st.Work, st.Problems = []schema.Shelf{}, []string{}, p.problems()
-	st.Unsketched = len(p.unsketched())
+	st.Unsketched, st.Outdated = len(p.unsketched()), p.outdatedRecords()
 	for at, known := range p.Shelves {
 		st.Shelves = append(st.Shelves, schema.Shelf{Addr: known.Addr, Site: known.Site, State: p.stateOf(at), FreeBytes: p.seen[at].room})
 		if p.seen[at].state == down && known.Service != layout.Retired {
