@@ -22,7 +22,9 @@ var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, wo
 })
 
 // vagueZones are words of a header that rule out UTC, and name no one zone.
-const vagueZones = " LOCAL LT LST LDT BST IST MSK BRT ET CT MT PT EASTERN CENTRAL MOUNTAIN PACIFIC ATLANTIC ALASKA HAWAII SOLAR DAYLIGHT "
+const vagueZones = " LOCAL LT LST LDT BST IST MSK BRT ET CT MT PT EASTERN CENTRAL MOUNTAIN PACIFIC ATLANTIC ALASKA HAWAII SOLAR DAYLIGHT " +
+	"WIB WITA MEZ MESZ HNE MYT IRST IRDT BRST CLST UYT PYT FJT PGT CHST CHAST AWDT NZT AKT HAST HADT WGST FKST UZT " +
+	"ORTSZEIT LOKAL LOKALE LOCALE "
 
 // ZoneIn returns the words of a header that speak of a zone, or "". Zone may
 // not know them, as with "local" and "EST/EDT".

@@ -36,6 +36,7 @@ var systemForms = sync.OnceValue(func() (forms struct{ code, like, wkt, other *r
 		`(?:epsg ?)?(?:` + strings.ReplaceAll(likeWGS84, " ", "|") + `))\b`)
 	forms.wkt = regexp.MustCompile(`(?i)^GEO(?:GCS|GCRS|DCRS)\["([^"]*)"`)
 	forms.other = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:(?:nad|crs|ed|agd|nzgd|p?sad|twd|wgs|osgb|ch|sk)[ _-]?(?:19)?(?:[0-79]\d|8[0-25-9])(?:$|\D)|(?:agd|north[ _]american[ _]\D*1927|european[ _]\D*19\d\d|` +
+		`aratu|(?:lisbon|korean|bermuda|guam|hong[ _]?kong)[ _]?19\d\d|tananarive|palestine[ _]?1923|datum[ _]?73|bd[ _]?72|ngo[ _]?1948|hjorsey|qornoq|nzmg|nztm|bng|ain[ _]el[ _]abd|kandawala|` +
 		`kertau|timbalai|kalianpur|everest|bessel|clarke|krass?o[vw]sky|hayford|adindan|minna|corrego|campo[ _]?inchauspe|monte[ _]?mario|roma[ _]?40|amersfoort|rt[ _]?90|kkj|` +
 		`ch1903|lv[ _]?(?:03|95)|tm[ _]?(?:65|75)|beijing|xian[ _]?(?:19)?80|hu[ _]?tzu|luzon[ _]?1911|indian[ _]?19\d\d|hartebeesthoek|merchich|nahrwan|ggrs|hd[ _]?72|jtsk|bd[ _]?09|` +
 		`osgb|dhdn|mgi|arc[ _]19\d\d|tokyo|pulkovo|potsdam|ntf|old[ _]hawaiian|gcj|utm|mercator|lambert|state ?plane|rad(?:ians?)?|grads|gon)(?:$|[^a-z]))`)

@@ -132,10 +132,18 @@ func TestAColumnNamedIDNeedNotGiveIDs(t *testing.T) {
 	})
 }
 
+func TestARareZoneOrDatumInAColumnsNameIsAQuestion(t *testing.T) {
+	checkReadings(t, showTime, []reading{
+		{"id,date_time_wib\na,2023-01-02 09:30\n", Options{}, "", "--timezone"},
+		{"id,date_time_mesz\na,2023-07-02 09:30\n", Options{}, "", "--timezone"},
+		{"date,Aratu_lat,Aratu_lon\n2023-01-02,-12,-38\n", Options{}, "", "Aratu"},
+	})
+}
+
 // Each of these names a datum or a zone that is not known, in a way that any other word could stand. They are expected to fail.
 func TestKnownWordsInAColumnsNameThatArePassedOver(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return showTime(r) + r.Get("geometry.coordinates").Raw }, []reading{
 		{"date,Bogota_lat,Bogota_lon\n2023-01-02,4,-74\n", Options{}, "2023-01-02[-74,4]", ""},
-		{"id,date_time_wib\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
+		{"id,date_time_jakarta\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
 	})
 }
