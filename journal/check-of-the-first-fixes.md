@@ -50,4 +50,3 @@ Most are known only by reading.
 
 **Files and queries**
 - An oddly named end beside a plain `date`, and a query's column named `properties`, can be misread. The question about `"101,102"` offers no way to keep it as a list.
-- `x;=1+1` is not guarded in CSV for spreadsheets that split at `;`.

@@ -121,10 +121,10 @@ func propertyCell(name string, value gjson.Result) string {
 	return spreadsheet.Guard(spreadsheet.JoinList(tags))
 }
 
-// cell leaves numbers, lists and objects as JSON, which no spreadsheet runs.
+// cell leaves numbers, lists and objects as JSON.
 func cell(value gjson.Result) string {
 	if value.Type == gjson.String || value.Type == gjson.Null {
 		return spreadsheet.Guard(value.Str)
 	}
-	return value.Raw
+	return spreadsheet.GuardJSON(value.Raw)
 }

@@ -15,6 +15,32 @@ func isExportHeader(names []string) bool {
 	return len(names) > n && slices.Equal(names[:n], spreadsheet.FeatureColumns)
 }
 
+// isSavedHeader holds for a table that the map page has saved.
+func isSavedHeader(names []string) bool {
+	own := []string{"archive", "id", "longitude", "latitude", "geometry"}
+	return len(names) > len(own) && slices.Equal(names[:len(own)], own)
+}
+
+func (t *table) unguard(cell string) string {
+	if t.isOurs {
+		return spreadsheet.UnguardAll(cell)
+	}
+	return spreadsheet.Unguard(cell)
+}
+
+// keepSpacesOfNames reads an export's header again, and takes each quoted name as it stands.
+func (t *table) keepSpacesOfNames(head string) {
+	c := splitter{delimiter: t.delimiter, untrimmed: true}
+	for line := range strings.Lines(head) {
+		if c.feed(line); !c.open {
+			break
+		}
+	}
+	if isExportHeader(c.cells) && len(c.cells) == len(t.header) {
+		t.nameColumns(c.cells)
+	}
+}
+
 // restoreExported turns the cells of an exported row back into a Feature's
 // assets and properties, once its id and its geometry have been read.
 func (it *item) restoreExported() {

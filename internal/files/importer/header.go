@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"tidewater/internal/files/spreadsheet"
 )
 
 const (
@@ -36,6 +34,9 @@ func detectTable(head string, o *Options) *table {
 		best.notes, header = append(best.notes, header), readLine(text)
 	}
 	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)
+	if isExportHeader(best.header) {
+		best.keepSpacesOfNames(head)
+	}
 	best.findUnits(head)
 	best.findStrays(readings)
 	return best
@@ -104,7 +105,7 @@ func isData(cells []string, below pattern) bool {
 }
 
 func newTable(delimiter byte, header row, below []row, usual int) *table {
-	t := &table{delimiter: delimiter, headerLine: header.lastLine, header: header.cells}
+	t := &table{delimiter: delimiter, headerLine: header.lastLine, header: header.cells, isOurs: isExportHeader(header.cells) || isSavedHeader(header.cells)}
 	t.least, t.most = len(t.header), max(1, len(t.header))
 	for t.least > 0 && t.header[t.least-1] == "" {
 		t.least--
@@ -119,13 +120,19 @@ func newTable(delimiter byte, header row, below []row, usual int) *table {
 	if padded*2 > len(below) {
 		t.most = usual
 	}
+	t.nameColumns(t.header)
+	return t
+}
+
+func (t *table) nameColumns(header []string) {
 	taken := map[string]bool{}
+	t.names = nil
 	for i := range t.most {
 		name := ""
-		if i < len(t.header) && isExportHeader(t.header) {
-			name = spreadsheet.Unguard(t.header[i])
-		} else if i < len(t.header) {
-			name = strings.Join(strings.Fields(spreadsheet.Unguard(t.header[i])), " ")
+		if i < len(header) && isExportHeader(header) {
+			name = t.unguard(header[i])
+		} else if i < len(header) {
+			name = strings.Join(strings.Fields(t.unguard(header[i])), " ")
 		}
 		name = cmp.Or(name, fmt.Sprint("column_", i+1))
 		for taken[name] {
@@ -133,7 +140,6 @@ func newTable(delimiter byte, header row, below []row, usual int) *table {
 		}
 		t.names, taken[name] = append(t.names, name), true
 	}
-	return t
 }
 
 // checkHeader refuses a table whose header is a row of data, which would be lost. It has a date

@@ -70,7 +70,7 @@ func (it *item) read(r *row, f format) error {
 				return errNotUTF8
 			}
 			if !spreadsheet.Missing(cell) {
-				it.columns = append(it.columns, field{name: t.names[i], text: spreadsheet.Unguard(cell)})
+				it.columns = append(it.columns, field{name: t.names[i], text: t.unguard(cell)})
 			}
 		}
 		return nil

@@ -34,6 +34,8 @@ type table struct {
 	multilineCells bool
 	// mayNotQuote is set for tabs and bars under a header with no quotes. Many programs write those with no quoting at all.
 	mayNotQuote bool
+	// isOurs is set for the header of an export, or of a table that the map page has saved.
+	isOurs bool
 }
 
 func (t *table) String() string {
@@ -235,6 +237,7 @@ type splitter struct {
 	open      bool   // inside a quoted cell
 	quoted    []byte // that cell so far
 	stray     bool   // a lone quote inside a quoted cell was taken as text
+	untrimmed bool   // quoted cells keep their spaces
 }
 
 func (c *splitter) feed(line string) {
@@ -266,7 +269,10 @@ func (c *splitter) feedQuoted(line string) (rest string, more bool) {
 		if len(c.quoted) > 0 {
 			text, c.quoted = string(append(c.quoted, text...)), c.quoted[:0]
 		}
-		c.cells, c.open = append(c.cells, strings.TrimSpace(text)), false
+		if !c.untrimmed {
+			text = strings.TrimSpace(text)
+		}
+		c.cells, c.open = append(c.cells, text), false
 		return after[min(1, len(after)):], after != ""
 	case rest[0] == '"':
 		rest = rest[1:]

@@ -49,15 +49,15 @@ func isReserved(name string) bool {
 func Missing(cell string) bool { return cell == "" || cell == "NA" }
 
 // Guard puts an apostrophe before text that a spreadsheet would run as a
-// formula, or that would be read back as missing.
+// formula, or that would be read back as missing. It does so within the text too, wherever a spreadsheet might cut it.
 func Guard(text string) string {
-	if needsGuard(text) {
+	if text = guardWithin(text); needsGuard(text) {
 		return "'" + text
 	}
 	return text
 }
 
-// Unguard undoes Guard.
+// Unguard removes the guard at the start of a cell, which other programs write too.
 func Unguard(cell string) string {
 	if text, ok := strings.CutPrefix(cell, "'"); ok && needsGuard(text) {
 		return text

@@ -8,12 +8,12 @@ import (
 )
 
 func FuzzCellsReadBack(f *testing.F) {
-	for _, text := range []string{"=1+1", "\t@SUM(A1)", "'=a", "NA", "'tis", "-", "oil, crude", "[", `["a"]`, ""} {
+	for _, text := range []string{"=1+1", "x;=1+1", "x;'=1", "a\r\n@b\t-c", `x; "=1`, "\t@SUM(A1)", "'=a", "NA", "'tis", "-", "oil, crude", "[", `["a"]`, ""} {
 		f.Add(text, "b")
 	}
 	f.Fuzz(func(t *testing.T, a, b string) {
 		cell := Guard(a)
-		if Unguard(cell) != a || strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 || cell == "NA" {
+		if UnguardAll(cell) != a || strings.Contains(cell, ";=") || strings.Contains(cell, "\n@") || strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 || cell == "NA" {
 			t.Errorf("%q is written as %q", a, cell)
 		}
 		for _, tags := range [][]string{{a}, {a, b}} {

@@ -14,11 +14,12 @@ const overLimit = `The page saves up to ${number(mostRecords)} records. ${tooMan
 
 type Format = "csv" | "geojson";
 
-/** Quotes a cell, and keeps a spreadsheet from running its text as a formula. */
+/** Quotes a cell, and keeps a spreadsheet from running its text as a formula, even one that cuts it at semicolons. */
 function cell(value: unknown): string {
   if (value === null || value === undefined) return "";
   if (typeof value === "number" || typeof value === "boolean" || isExactNumber(value)) return JSON.stringify(value);
-  const text = typeof value === "string" ? value : JSON.stringify(value);
+  const cut = /[;\t\r\n](?=['"]*[-+@＋－＠]|['" ]*[=＝])/gu;
+  const text = typeof value === "string" ? value.replace(cut, "$&'") : JSON.stringify(value).replace(cut, "\\u003b");
   return `"${/^['\s\p{Cc}]*[=+\-@＝＋－＠]/u.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 

@@ -542,11 +542,11 @@ scenario("a partial save says so inside, and hides no formula behind a space", a
   await page.route("**/search", async (route) => {
     const json = await (await route.fetch()).json();
     json.coverage.status = "partial"; // as when the roster is in doubt
-    Object.assign(json.features[0].properties, { a: " =1+1", b: "\n=1+1", c: "＝1+1" });
+    Object.assign(json.features[0].properties, { a: " =1+1", b: "\n=1+1", c: "＝1+1", d: "x;=1" });
     await route.fulfill({ json });
   });
   assert.equal(JSON.parse(await saved(page, "GeoJSON")).coverage.status, "partial");
-  assert.match(await saved(page, "CSV"), /"' =1\+1","'\n=1\+1","'＝1\+1"/);
+  assert.match(await saved(page, "CSV"), /"' =1\+1","'\n=1\+1","'＝1\+1","x;'=1"/);
 });
 
 scenario("a timeline of too many months is drawn by year, and is whole", async (page) => {
