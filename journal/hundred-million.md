@@ -36,7 +36,7 @@ There were 11,000 to 18,000 major faults a second. A node of a crowd has one thr
 That is our reading. We had no machine with more memory to prove it on.
 
 The overload then feeds itself. In two of the long runs the processes grew to 81 and 89 GB, and the kernel took half of the CPU.
-In the other, the planner's `account` took a tenth. It judges the manifest of each silent member to fill in `stale`, even for a search that it refuses. That is not cured.
+In the other, the planner's `account` took a tenth. It judged the manifest of each silent member to fill in `stale`, even for a search that it refused. It [no longer does](bugs/overload-outlasted-its-cause.md).
 
 ### The second try: two guesses, and no gain shown
 

@@ -32,7 +32,8 @@ func ratio(covered, eligible int) float64 {
 }
 
 // account builds the Result: the outcome and its coverage report, or a refusal if the coverage is less than the request
-// allows. rulesOut reports whether a manifest would rule its owner out, if somebody vouched for it.
+// allows. rulesOut reports whether a manifest would rule its owner out, if somebody vouched for it. That is too dear for a
+// search that admission has refused.
 func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
 	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Changes: o.changes, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage
@@ -57,7 +58,7 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 			}
 		}
 		t.reason = cmp.Or(t.reason, coverage.TimedOut)
-		*list = append(*list, coverage.Missing{Archive: t.archive, Reason: t.reason, Stale: t.silent && (t.manifest == nil || rulesOut(t.manifest))})
+		*list = append(*list, coverage.Missing{Archive: t.archive, Reason: t.reason, Stale: t.silent && (t.manifest == nil || (!p.refused || j.Explain) && rulesOut(t.manifest))})
 	}
 	for _, archive := range p.strangers {
 		c.Missing = append(c.Missing, coverage.Missing{Archive: archive, Reason: coverage.Unreachable})

@@ -14,6 +14,8 @@ const (
 	loadMemory = 5 * time.Second
 	// heardMemory is how long a reply shows that a silent node is running.
 	heardMemory = 30 * time.Second
+	// restTime is how long a swamped machine is left to reply to its last request.
+	restTime = 3 * time.Second
 )
 
 // peer is what past requests have shown of one machine. Each reply from it resets every field.
@@ -48,6 +50,11 @@ func (p peer) heardLately(now time.Duration) bool {
 	return p.heardAt > 0 && now-p.heardAt < heardMemory
 }
 
+// swamped reports whether the machine has stalled on more than a single request, which may have been lost.
+func (p peer) swamped(now time.Duration) bool {
+	return p.stalled && p.owedSince > 0 && (p.refused || p.askedAt-p.owedSince >= stallAfter) && now-p.askedAt < restTime
+}
+
 // peers holds the peer of each machine, for all searches. It is safe for concurrent use.
 type peers struct {
 	mu   sync.Mutex
@@ -75,14 +82,12 @@ func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) {
 	*p = peer{heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK, recalls: reply.Recalls}
 }
 
-// asking notes a request to a peer, and returns what was known of it before.
-func (ps *peers) asking(id wire.MachineID, now time.Duration) peer {
+// asking notes a request to a peer.
+func (ps *peers) asking(id wire.MachineID, now time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
-	before := *p
 	p.owedSince, p.askedAt = cmp.Or(p.owedSince, now), now
-	return before
 }
 
 // linkBroke stops counting a peer's requests as unanswered, since they may never have reached it.

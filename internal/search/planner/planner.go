@@ -139,6 +139,8 @@ func (p *Planner) Receive(now clock.Instant, from wire.MachineID, body []byte) e
 	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
 		p.cfg.Admission.Heard(now.Mono, from.Member(), reply.Report) // a member's machines count as one
+	} else {
+		p.cfg.Admission.HeardLate(now.Mono, from.Member(), reply.Report)
 	}
 	return nil
 }

@@ -100,7 +100,9 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		s.job.prober.own = e.run(groups.ids)
 		s.calls.timekeeper.begin(&s.calls, state)
 	})
-	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets))
+	if s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets)); s.plan.refused {
+		s.calls.timekeeper = timekeeper{} // a refusal must cost no message, and wait for none
+	}
 	s.screener = newScreener(&s.job, &s.plan)
 	if s.stage = &s.screener; req.Since != nil { // a deputy is sent no cursor
 		return s

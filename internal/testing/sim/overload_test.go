@@ -280,11 +280,11 @@ func (r *overloadRun) overload(times, peak float64) {
 	easing := r.offer(0.8*r.passing, 5*time.Second)
 	after := r.offer(0.8*r.passing, 4*time.Second)
 	r.Advance(3 * time.Second)
-	r.t.Logf("%v times\nonset %v\nover  %v\nafter %v", times, onset, over, after)
+	r.t.Logf("%v times\nonset %v\nover  %v\neases %v\nafter %v", times, onset, over, easing, after)
 	if min(onset.goodput(), over.goodput()) < 0.9*peak {
 		r.t.Errorf("at %v times, goodput fell", times)
 	}
-	if n := onset.count(late) + over.count(late); n > r.mostLate {
+	if n := onset.count(late) + over.count(late) + easing.count(late) + after.count(late); n > r.mostLate {
 		r.t.Errorf("at %v times, %d replies were late", times, n)
 	} else if n > 0 {
 		r.faults = append(r.faults, fmt.Sprintf("at %v times, %d replies were late", times, n))

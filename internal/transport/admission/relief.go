@@ -39,3 +39,19 @@ func (r relief) price(now time.Duration, members int) Price {
 	}
 	return Price((slices.Sorted(maps.Values(r))[len(r)-several] - now).Seconds() * reliefFall)
 }
+
+// HeardLate takes the report in a reply that came after its search had ended, as do all of a member that is far behind.
+func (c *Controller) HeardLate(now time.Duration, from wire.NodeID, r Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if from != c.self {
+		c.relief.hear(now, from, r.Lag)
+	}
+}
+
+// OthersAreBehind reports whether two members or more have lately said that they are.
+func (c *Controller) OthersAreBehind(now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.relief.price(now, 0) > 0
+}

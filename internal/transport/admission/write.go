@@ -6,6 +6,8 @@ const (
 	// RetryAfter is how often a write whose bid is below the price tries again, for up to holdTime.
 	// So a burst of load delays writes. Once an overload has lasted that long, one below the price's lasting part is refused at once.
 	RetryAfter, holdTime = 250 * time.Millisecond, 2 * time.Second
+	// fleeting is a lasting part that can be gone by the next try, and so refuses no write at once. Bursts below capacity leave such a one.
+	fleeting = integral * mostExcess * Price(RetryAfter) / Price(time.Second)
 	// maxHeld is how many writes may be held at once. Each takes one of its client's connections.
 	maxHeld = 128
 	// A write of over loadBytes is part of a load, whose client waits for it before sending
@@ -79,7 +81,7 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 			c.loanEnds = now + LoanTime
 		}
 		return Admitted
-	case now < w.holdEnds && (w.load || c.held < maxHeld && (now-c.free < holdTime || w.bid.Meets(c.lasting))):
+	case now < w.holdEnds && (w.load || c.held < maxHeld && (now-c.free < holdTime || c.lasting <= fleeting || w.bid.Meets(c.lasting))):
 		c.held, w.held, w.due = c.held+1, true, now+RetryAfter
 		return Held
 	case w.load:
