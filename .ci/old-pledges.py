@@ -148,7 +148,7 @@ def boot(root):
 
 def old_members_cut_off(root):
     """Old nodes write while cut off. New planners rule out the sealed one and never the other, and new witnesses still serve an old planner."""
-    area, sealed, old_planner, *new = nodes = found(root, [OLD, OLD, OLD, NEW, NEW], ["area", "sealed"])
+    area, sealed, old_planner, *new = nodes = found(root, [OLD, OLD, OLD, NEW, NEW, NEW], ["area", "sealed"])
     for step in range(40):  # so that its manifest has the pledge as a list of changes
         area.must_put(record(f"wider{step}", "survey", (step * 2.0, 20.0)))
         time.sleep(1.3 if step > 30 else 0)
