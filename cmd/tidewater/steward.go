@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -146,24 +147,27 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 	if err != nil {
 		return err
 	}
-	guests := book.Roster.GuestsOf(step.Archive)
-	err = o.sign(ctx, book, step, out)
-	if _, stays := book.Roster.ByArchive(step.Archive); stays {
+	if err := o.refresh(ctx, book, step); err != nil {
 		return err
 	}
-	return o.removeMirrors(ctx, book, guests, err, out)
+	member, was := book.Roster.ByArchive(step.Archive)
+	err = o.signRefreshed(ctx, book, step, out)
+	if was && book.Roster.Removed(member.Key) {
+		return o.removeMirrors(ctx, book, member, err, out)
+	}
+	return err
 }
 
-// removeMirrors follows the removal of their host, whose operator has their keys. It names those that it cannot remove, after any error so far.
-func (o *stewardOptions) removeMirrors(ctx context.Context, book *steward.Book, guests []string, err error, out io.Writer) error {
-	for _, guest := range guests {
+// removeMirrors follows the removal of their host, whose operator has their keys. After any error so far, it only names them.
+func (o *stewardOptions) removeMirrors(ctx context.Context, book *steward.Book, host *roster.Member, err error, out io.Writer) error {
+	for _, guest := range book.Roster.GuestsOf(host) {
 		fmt.Fprintf(out, "It hosted the mirror of %s, which must drop that to take writes again, and change its tokens.\n", guest)
-		if err == nil {
-			err = o.sign(ctx, book, roster.Step{Action: roster.SetMirror, Archive: guest}, out)
+		if err == nil && slices.Contains(book.Roster.GuestsOf(host), guest) { // each step fetches the roster again
+			err = o.signRefreshed(ctx, book, roster.Step{Action: roster.SetMirror, Archive: guest}, out)
 		}
-		if m, _ := book.Roster.ByArchive(guest); err != nil && m != nil && m.Mirror().Key != nil {
-			err = errors.Join(err, fmt.Errorf("the removed member can search through that mirror until you run: tidewater steward remove-mirror %s", guest))
-		}
+	}
+	for _, guest := range book.Roster.GuestsOf(host) {
+		err = errors.Join(err, fmt.Errorf("the removed member can search through a mirror until you run: tidewater steward remove-mirror %s", guest))
 	}
 	return err
 }
@@ -222,8 +226,16 @@ func (o *stewardOptions) setStewards(ctx context.Context, texts []string, out io
 	return o.sign(ctx, book, roster.Step{Action: roster.SetStewards, Stewards: append([]ed25519.PublicKey{own}, others...)}, out)
 }
 
-func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step roster.Step, out io.Writer) (err error) {
-	switch { // another steward may have signed since
+func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step roster.Step, out io.Writer) error {
+	if err := o.refresh(ctx, book, step); err != nil {
+		return err
+	}
+	return o.signRefreshed(ctx, book, step, out)
+}
+
+// refresh readies the book for a step, since another steward may have signed since it was saved.
+func (o *stewardOptions) refresh(ctx context.Context, book *steward.Book, step roster.Step) (err error) {
+	switch {
 	case o.node.URL == "":
 	case step.Action.Waits():
 		err = book.Submit(ctx, o.node, o.patience)
@@ -233,9 +245,10 @@ func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step rost
 	if err == nil && o.node.URL != "" && step.Action == roster.ResetWitnesses {
 		err = checkReset(ctx, o.node, book.Roster, step.Archive)
 	}
-	if err != nil {
-		return err
-	}
+	return err
+}
+
+func (o *stewardOptions) signRefreshed(ctx context.Context, book *steward.Book, step roster.Step, out io.Writer) (err error) {
 	if m, ok := book.Roster.ByArchive(step.Archive); ok && step.Action == roster.SetMirror && step.Key == nil && m.EverMirrored && m.Mirror().Key == nil {
 		_, err = fmt.Fprintf(out, "The mirror of %s has been removed already.\n", step.Archive)
 		return err

@@ -12,12 +12,8 @@ func HostedAddr(mirror, host ed25519.PublicKey) string {
 	return hex.EncodeToString(mirror[:8]) + ".at." + NoAddr(host)
 }
 
-// GuestsOf returns the archives whose mirrors a member is known to host: by HostedAddr, or as the only member at their host.
-func (r *Roster) GuestsOf(archive string) (guests []string) {
-	host, member := r.ByArchive(archive)
-	if !member {
-		return nil
-	}
+// GuestsOf returns the archives whose mirrors a present or former member is known to host: by HostedAddr, or as the only member at their host.
+func (r *Roster) GuestsOf(host *Member) (guests []string) {
 	atHost := func(addr string) bool {
 		name, _, _ := net.SplitHostPort(addr)
 		own, _, _ := net.SplitHostPort(host.Addr())

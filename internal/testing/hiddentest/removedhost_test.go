@@ -24,7 +24,10 @@ func outlastsItsHost(t *testing.T, flags ...string) bool {
 	guest, host := nodeOf(t, c, 0), nodeOf(t, c, 1)
 	c.Stop(1)
 	clustertest.MustRun(t, append([]string{"mirror", "host", guest.Archive, "--dir", host.folder}, flags...)...)
+	earlier, err := vfs.ReadFile(vfs.OS(c.Dir), config.RosterFile)
+	check(t, err)
 	clustertest.MustRun(t, "steward", "admit-mirror", filepath.Join(host.folder, config.HostedDir, guest.Archive, "card.json"), "--dir", c.Dir, "--url", guest.URL)
+	check(t, vfs.WriteFile(vfs.OS(c.Dir), config.RosterFile, earlier)) // as another steward has it
 	clustertest.MustRun(t, "steward", "remove", host.Archive, "--dir", c.Dir, "--url", guest.URL)
 	var file string
 	clustertest.Eventually(t, "the node serves its roster", func() bool {
