@@ -162,8 +162,12 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 func (o *stewardOptions) removeMirrors(ctx context.Context, book *steward.Book, host *roster.Member, err error, out io.Writer) error {
 	for _, guest := range book.Roster.GuestsOf(host) {
 		fmt.Fprintf(out, "It hosted the mirror of %s, which must drop that to take writes again, and change its tokens.\n", guest)
-		if err == nil && slices.Contains(book.Roster.GuestsOf(host), guest) { // each step fetches the roster again
-			err = o.signRefreshed(ctx, book, roster.Step{Action: roster.SetMirror, Archive: guest}, out)
+		step := roster.Step{Action: roster.SetMirror, Archive: guest}
+		if err == nil {
+			err = o.refresh(ctx, book, step)
+		}
+		if err == nil && slices.Contains(book.Roster.GuestsOf(host), guest) {
+			err = o.signRefreshed(ctx, book, step, out)
 		}
 	}
 	for _, guest := range book.Roster.GuestsOf(host) {
