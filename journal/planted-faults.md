@@ -48,7 +48,7 @@ One fault was dropped: a delete's review that trusts another process of the mirr
 
 ## The limit on events
 
-A seed fails once it has made 75,000 events more than 30 a second for each machine, and proportionally more above 32 nodes. Every run must also end quiet.
+A seed fails once it has made 150,000 events, and is 75,000 ahead of 30 a second for each machine, and proportionally more above 32 nodes. Every run must also end quiet.
 [The earlier limit](bugs/sound-seeds-ran-out-of-events.md) was 150,000 events in all. It grew from 16 nodes for a while, which nothing needed: the highest share of it in 974 runs was 84%, and 88% at 0.3.0.
 
 ## The two seeds that were expected to fail

@@ -16,7 +16,9 @@ We first suspected the latest fixes, and counted the events of 80 seeds by task 
 The busiest runs had 124,109 and 129,185 events. No task or large class of message grew by more than a fifth. Only one kind is new, and is under 1% of all: a replaced mirror with an old roster offers its steps whenever it is refused, in case it is across a fork.
 The simulation does that for each message, and a real link for each dial.
 
-**Fix.** `sim/storms.go` allows 30 events a second for each machine, and fails a run that gets 75,000 ahead of that. Quiet time earns nothing in advance.
-A run of under 2,500 machine-seconds so gets fewer events than before, and a longer one more. The highest excess in 1,800 runs was 47,577. Faults and load are unchanged.
+**Fix.** `sim/storms.go` still fails a run from 150,000 events on, but only if it is 75,000 ahead of 30 events a second for each machine. Quiet time earns nothing in advance.
+A run of under 2,500 machine-seconds so has the same limit as before, and a longer one more. Seed 110 is at most 47,577 ahead. Faults and load are unchanged.
+
+**What failed.** The excess alone as the limit. Faults may breed for the first 75,000 events, and seed 1001664 of `TestSeeds` gets 84,725 ahead by 650 kills, with 135,576 in all.
 
 **Test.** `sim.TestAStormEndsARun`.

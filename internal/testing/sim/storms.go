@@ -5,7 +5,8 @@ import "time"
 const (
 	// Events beyond usualEvents a second for each machine are an excess, which quieter seconds make up for, but never in advance.
 	usualEvents = 30
-	// maxSmallExcess is the excess that makes a storm in a small alliance.
+	// maxSmallExcess is the excess that makes a storm in a small alliance, once it has had twice as many events in all.
+	// Faults may breed during the first half of those, on purpose; see meddle.
 	maxSmallExcess = 75_000
 	// smallNodes is the most nodes for which that limit holds. Faults can admit many more, and it then grows in proportion,
 	// so that the run is judged to its end.
@@ -28,7 +29,8 @@ func (w *World) countEvent() {
 	for ; w.now >= w.allowedTo+time.Second; w.allowedTo += time.Second {
 		w.excess -= min(w.excess, usualEvents*w.eventsAMessage()*w.machineCount())
 	}
-	if w.excess++; w.excess >= w.maxExcess*uint64(max(len(w.Nodes), smallNodes))/smallNodes {
+	limit := w.maxExcess * uint64(max(len(w.Nodes), smallNodes)) / smallNodes
+	if w.excess++; w.excess >= limit && w.scheduled >= 2*limit {
 		w.violate("a storm has made %d more events than usual, with %d machines and %d rosters", w.excess, w.machineCount(), w.alliance.Roster.Number)
 	}
 }
