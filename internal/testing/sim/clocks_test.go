@@ -72,7 +72,7 @@ func TestAPlannerWhoseClocksStoodStillRulesNobodyOutByOldBeats(t *testing.T) {
 	planner.process.started, planner.Skew = planner.process.started+stood, -stood
 	w.Heal()
 	planner.Resume()
-	if s := findNests(planner, false); len(s.Hits) == 0 && !s.Coverage.RosterInDoubt {
+	if s := findNests(planner, false); len(s.Hits) == 0 && (!s.Coverage.RosterInDoubt || !s.lacks(owner.Archive)) {
 		t.Error(s)
 	}
 	w.Advance(20 * time.Second)

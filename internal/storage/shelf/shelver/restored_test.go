@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +54,37 @@ func TestAShelfThatKeepsEarlierFilesRetiresOnceOthersHaveThem(t *testing.T) {
 				r.Fatalf("of %v the others have %v and %v", had, segments(1), segments(2))
 			}
 		}
+	})
+}
+
+func TestAShelfWhoseEarlierFilesCannotBeCopiedSaysSoAndRetiresByAPurge(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(100)
+		r.stop()
+		r.goBackTo(r.disks[0])
+		ops := make([]store.Op, 100)
+		for i := range ops {
+			ops[i].Record = r.record(fmt.Sprint("r", i), "again")
+		}
+		r.apply(ops...)
+		r.settle()
+		r.addShelf("")
+		var room atomic.Int64 // for the present segments alone
+		room.Store(int64(len(r.head.Shelved().Segments)))
+		r.shelves[2].data.SetHook(func(op vfs.Op, _ string) error {
+			if op == vfs.OpRename && room.Add(-1) < 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		r.settings.Shelves[0].Retired = true
+		r.must(r.settings.Save(r.home))
+		time.Sleep(5 * time.Minute)
+		if s := r.shelver.Status(); s.Shelves[0].State != "retiring" || !strings.Contains(fmt.Sprint(s.Problems), "stays retiring until 20") {
+			r.Errorf("%+v", s)
+		}
+		r.must(store.PurgeShelves.Ask(r.disks[0]))
+		r.eventually("the shelf is retired", func() bool { return r.shelver.Status().Shelves[0].State == "retired" })
 	})
 }
 
