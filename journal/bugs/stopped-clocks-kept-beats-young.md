@@ -12,8 +12,10 @@
 - A beat that has come through a relay is judged by at least the second lowest clock. Until two clocks have been read it is hearsay, and not fresh.
 - No beat is judged by a time that all other machines have passed.
 
+[A later fix](one-other-machine-stopped-a-server.md) excepts the members on the planner's own machine.
+
 **Cost.** About eight bytes in each reply. One round trip for a search that needs no other machine, which fails if the deadline is shorter than that. A planner that is cut off refuses at once, where it answered for 29 s.
-So do members that share a machine, for up to 29 s after the last other machine has gone. After a restart among three with one member just stopped, that member is silent up to 15 s before its witnesses list it.
+After a restart among three with one member just stopped, that member is silent up to 15 s before its witnesses list it.
 
 **What failed.** Marking only the roster as in doubt left a partial answer that did not name what it lacked. Taking relayed beats for old whenever a node has one neighbour silenced the members behind a weak relay.
 

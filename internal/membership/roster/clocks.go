@@ -2,6 +2,7 @@ package roster
 
 import (
 	"net"
+	"slices"
 
 	"tidewater/internal/base/wire"
 )
@@ -37,6 +38,12 @@ func (r *Roster) Apart(a, b wire.MachineID) bool {
 	first, _ := r.Machine(a)
 	second, _ := r.Machine(b)
 	return hostOf(first.Addr()) != hostOf(second.Addr())
+}
+
+// Beside reports whether all of a member's machines have self's host. Self is not beside itself, nor is anyone beside a machine with no address.
+func (r *Roster) Beside(self wire.MachineID, m *Member) bool {
+	own, _ := r.Machine(self)
+	return own.Addr() != "" && m.ID.FirstMachine() != self && !slices.ContainsFunc(m.Machines, func(its Machine) bool { return r.Apart(self, its.ID) })
 }
 
 func hostOf(addr string) string {

@@ -130,6 +130,11 @@ func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 		}
 	}
 	el.plan.confirmed++
+	if e.Beside {
+		el.plan.confirmedBeside++
+	} else if id.FirstMachine() != el.cfg.Self {
+		el.plan.confirmedApart++
+	}
 	return true
 }
 

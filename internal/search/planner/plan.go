@@ -26,7 +26,10 @@ type plan struct {
 
 	// confirmed counts the members whose beats show no roster newer than ours.
 	confirmed int
-	disputed  bool // the roster may be one side of a fork
+	// confirmedBeside and confirmedApart are those of them on this machine and elsewhere. This node is in neither.
+	confirmedBeside, confirmedApart int
+	unproved                        unproved
+	disputed                        bool // the roster may be one side of a fork
 	// closed says that the search names only this node's own archive. Any other may have a new node in a later roster.
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.

@@ -20,8 +20,11 @@ const dateSlack = 400 * time.Millisecond
 
 // floors are lower bounds of the time of day, as in a reading.
 type floors struct {
-	floor time.Duration // the least of the clocks that agree, or zero
-	// relayFloor is for a beat that has come through a relay. It is at least the second lowest clock, since the relay may lie about its own.
+	// besideFloor is the least of the clocks that agree, or zero. It is for the members on this machine, whose clocks stop or err with its own.
+	besideFloor time.Duration
+	// floor is for all others. It is also no earlier than a time that all other machines have passed.
+	floor time.Duration
+	// relayFloor also holds for a beat that has come through a relay. It is the second lowest clock, since the relay may lie about its own.
 	// It is zero until two have been read, and such a beat is then hearsay.
 	relayFloor time.Duration
 }
@@ -29,7 +32,8 @@ type floors struct {
 // dates is what this node makes of other members' clocks.
 type dates struct {
 	readings          readings
-	members, machines says // the readings: all of them, and one for each other machine
+	members, machines says   // the readings: all of them, and one for each other machine
+	beside            []bool // by NodeID, as in a view.Entry
 	floors
 	shown floors        // by which the view has its ages
 	ahead time.Duration // how much earlier than its own clock this node dates its beats
@@ -67,21 +71,22 @@ func (g *Gossip) weighClocks() {
 	g.members.set(g.readings.list, func(int) bool { return true })
 	g.machines.set(g.readings.list, g.readings.speaksForMachine)
 	g.noteClocks(&g.machines)
-	g.floor, _, _ = g.members.agreed()
+	g.besideFloor, _, _ = g.members.agreed()
+	g.floor = g.besideFloor
 	if len(g.machines.least) > 0 { // members that share this machine's clock cannot keep it from falling behind all others
 		g.floor = max(g.floor, g.machines.least[0])
 	}
 	if len(g.members.least) > 1 {
-		g.relayFloor = max(g.floor, g.members.least[1])
+		g.relayFloor = g.members.least[1]
 	}
-	if (g.floor-g.shown.floor).Abs() >= dateSlack || (g.relayFloor-g.shown.relayFloor).Abs() >= dateSlack {
+	if max((g.floor-g.shown.floor).Abs(), (g.besideFloor-g.shown.besideFloor).Abs(), (g.relayFloor-g.shown.relayFloor).Abs()) >= dateSlack {
 		g.shown = g.floors
 		g.cfg.View.Write(g.showFloors)
 	}
 }
 
 func (g *Gossip) showFloors(s *view.State) {
-	s.SetFloor(g.shown.floor)
+	s.SetFloors(g.shown.floor, g.shown.besideFloor)
 	for _, m := range g.roster.Members {
 		if e := &s.Entries[m.ID]; e.Manifest != nil {
 			e.Vouched.Mono, e.Hearsay = g.vouchedAt(m.ID, e.Vouched.Wall, e.Vouched.Mono).Mono, g.hearsay(m.ID)
@@ -94,8 +99,12 @@ func (g *Gossip) vouchedAt(id wire.NodeID, date int64, relayed time.Duration) cl
 	if id == g.cfg.Self && !g.second() {
 		return clock.Instant{Wall: date + g.ahead.Microseconds(), Mono: relayed}
 	}
-	if g.floor > 0 {
-		relayed = min(relayed, sinceEpoch(date)-g.shown.floor)
+	floor := g.shown.floor
+	if g.beside[id] {
+		floor = g.shown.besideFloor
+	}
+	if floor > 0 {
+		relayed = min(relayed, sinceEpoch(date)-floor)
 	}
 	if g.relayFloor > 0 {
 		relayed = min(relayed, max(g.origins[id].firstHand, sinceEpoch(date)-g.shown.relayFloor))

@@ -43,6 +43,10 @@ func (g *Gossip) Submit(entries ...[]byte) error {
 // setRoster makes room for r's members and forgets the others.
 func (g *Gossip) setRoster(r *roster.Roster) {
 	g.roster, g.readings.clockOf = r, r.Clocks(g.cfg.Self.Machine(g.cfg.Ordinal))
+	g.beside = make([]bool, r.Slots())
+	for i := range r.Members {
+		g.beside[r.Members[i].ID] = r.Beside(g.cfg.Self.Machine(g.cfg.Ordinal), &r.Members[i])
+	}
 	g.origins = append(g.origins, make([]origin, r.Slots()-len(g.origins))...)
 	g.peers = append(g.peers, make([]peer, r.Slots()-len(g.peers))...)
 	g.based.grow(r.Slots())
@@ -66,7 +70,12 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 		g.rings[i] = newRing(r, g.cfg.Self, i)
 	}
 	g.nextRound = 0
-	g.cfg.View.Write(func(s *view.State) { s.SetRoster(r) })
+	g.cfg.View.Write(func(s *view.State) {
+		s.SetRoster(r)
+		for i := range r.Members {
+			s.Entries[r.Members[i].ID].Beside = g.beside[r.Members[i].ID]
+		}
+	})
 	if len(r.Members) == 1 {
 		g.heard.Store(true)
 	}

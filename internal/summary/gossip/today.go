@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -17,6 +18,8 @@ type Today struct {
 	Steady record.Time
 	// Confirmed is false until another machine has been heard. Both bounds are then this one's time.
 	Confirmed bool
+	// Elsewhere says that a machine at another host has been heard. Where all members have one host, they confirm each other's time without that.
+	Elsewhere bool
 }
 
 // Unconfirmed returns what a machine's own clock says.
@@ -26,7 +29,8 @@ func Unconfirmed(now clock.Instant) Today {
 
 // otherClocks is what other machines last said, as in a reading. It outlasts their links, since it goes by the monotonic clock.
 type otherClocks struct {
-	count int
+	count     int
+	elsewhere bool
 	// Half of them have reached byHalf. Half and two, or the only one, may have reached byTwo. None has passed highest.
 	byHalf, byTwo, highest time.Duration
 }
@@ -38,7 +42,9 @@ func (g *Gossip) noteClocks(machines *says) {
 		g.startedAt = sinceEpoch(g.now.Wall) - g.now.Mono
 	}
 	if n := len(machines.least); n > 0 {
-		g.clocks = otherClocks{n, machines.least[n/2], machines.most[max(min(n/2, n-2), 0)], machines.most[n-1]}
+		self := g.cfg.Self.Machine(g.cfg.Ordinal)
+		elsewhere := slices.ContainsFunc(g.readings.list, func(r reading) bool { return g.roster.Apart(self, r.of.FirstMachine()) && g.member(r.of) })
+		g.clocks = otherClocks{n, elsewhere, machines.least[n/2], machines.most[max(min(n/2, n-2), 0)], machines.most[n-1]}
 	}
 }
 
@@ -53,6 +59,7 @@ func (g *Gossip) Today(now clock.Instant) Today {
 		today.Steady = at(startedAt)
 		return today
 	}
+	today.Elsewhere = others.elsewhere
 	today.Earliest, today.Latest = min(today.Earliest, at(others.byHalf+dateSlack)), max(today.Latest, at(others.byTwo-dateSlack))
 	if others.count > 1 {
 		today.Latest = min(today.Latest, at(others.highest+dateSlack))

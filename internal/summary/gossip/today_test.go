@@ -43,3 +43,14 @@ func TestMembersOnOneMachineDoNotConfirmItsClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAllianceOnOneMachineHearsNoClockElsewhere(t *testing.T) {
+	for shared := 2; shared <= 3; shared++ {
+		n := sharing(t, shared, 3)
+		n.startAll()
+		n.run(5 * time.Second)
+		if today := n.nodes[0].Today(n.nodes[0].clock()); !today.Confirmed || today.Elsewhere != (shared < 3) {
+			t.Errorf("with %d of 3 on one machine: %+v", shared, today)
+		}
+	}
+}

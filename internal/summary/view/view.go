@@ -36,6 +36,8 @@ type Entry struct {
 	Synced bool
 	// Hearsay says that Vouched rests on a relay's word, which too few clocks are known to check.
 	Hearsay bool
+	// Beside says that the member runs wholly on this machine, to go by its addresses.
+	Beside bool
 	// Echoed is nil unless too few beats were fresh to confirm the roster, and the member was asked.
 	Echoed *Echo
 }
@@ -67,9 +69,9 @@ type State struct {
 	// AdmitsOnce says that the node has checked that no member can have run before the step that admits it.
 	AdmitsOnce bool
 
-	floor   time.Duration                 // see SetFloor
-	settled atomic.Pointer[roster.Roster] // the last that was found settled
-	firsts  *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
+	floor, besideFloor time.Duration                 // see SetFloors
+	settled            atomic.Pointer[roster.Roster] // the last that was found settled
+	firsts             *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
 }
 
 // FirstWitnesses returns the witnesses that a member starts with. It calls find once for each roster.
@@ -95,9 +97,10 @@ func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 	e.Newest = max(e.Newest, m.Version)
 }
 
-// SetFloor notes what the time of day was at least, by other machines' clocks, when the monotonic one read zero. Echoes and EmptyAsOf age by it.
-func (s *State) SetFloor(floor time.Duration) {
-	s.floor = floor
+// SetFloors notes what the time of day was at least, by other machines' clocks, when the monotonic one read zero. Echoes and EmptyAsOf age by it.
+// The second is for the beats of members that are Beside.
+func (s *State) SetFloors(floor, besideFloor time.Duration) {
+	s.floor, s.besideFloor = floor, besideFloor
 	aged := func(at clock.Instant) clock.Instant {
 		return clock.Instant{Wall: at.Wall, Mono: min(at.Mono, time.Duration(at.Wall)*time.Microsecond-floor)}
 	}
@@ -111,9 +114,9 @@ func (s *State) SetFloor(floor time.Duration) {
 	}
 }
 
-// Date returns the time of day by which ages are judged, as in an Instant.
-func (s *State) Date(now clock.Instant) int64 {
-	return max(now.Wall, (s.floor + now.Mono).Microseconds())
+// Dates returns the times of day by which ages are judged, as in an Instant. The second is for members that are Beside.
+func (s *State) Dates(now clock.Instant) (others, beside int64) {
+	return max(now.Wall, (s.floor + now.Mono).Microseconds()), max(now.Wall, (s.besideFloor + now.Mono).Microseconds())
 }
 
 // SetRoster makes room for the members of r and forgets all others.
