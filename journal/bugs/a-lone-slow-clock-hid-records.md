@@ -6,7 +6,7 @@
 
 **Cause.** The node took each step back for the correction of a fast clock.
 
-**Fix.** It takes back only a jump forward that it has seen. If the clock goes back further, past the end of an embargo, either time may be the right one. So the archive's clock stays, and the archive is missing to all but its own readers.
+**Fix.** It takes back only a jump forward that it has seen. If the clock goes back further, past the end of an embargo, either time may be the right one. So the archive's clock stays [until the next hidden record](a-doubted-clock-ended-new-embargoes.md), and the archive is missing to all but its own readers.
 
 **Cost.** A lone node that started with a fast clock, which ended an embargo, needs a restart once the clock is right.
 

@@ -60,6 +60,14 @@ func (m *Member) standAside(next fitAgain, howLong string, cause error) bool {
 	return offered
 }
 
+// startUnfit has a node that starts on a full disk leave the lead with its mirror, if that has it.
+func (m *Member) startUnfit() {
+	if m.cfg.Mirror != nil {
+		m.unfit.Store(&fitAgain{room: moreRoom})
+		m.Register.Unfit()
+	}
+}
+
 func (m *Member) mirrorCouldTake(bytes int64) bool {
 	return m.Leader != nil && !m.cfg.Sealed && m.Leader.TakesWrites() && m.Leader.AdmitPaired(max(bytes, 1), 0) == nil
 }

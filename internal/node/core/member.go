@@ -125,6 +125,8 @@ type Member struct {
 	answeredAt atomic.Int64 // see pairReady
 	wasReady   atomic.Bool
 	unfit      atomic.Pointer[fitAgain] // nil unless it has offered the lead
+	// doubtedUntil is the latest time from which entryClock has taken the archive's clock back.
+	doubtedUntil atomic.Int64
 
 	toldOfOldMirror atomic.Bool
 }
@@ -150,7 +152,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare, Shelves: cfg.Shelves,
-		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, NextClock: m.nextClock, SoleClock: m.soleClock, Forwarded: cfg.Forwarded,
+		Process: xxh3.Hash(drawn.Bytes()) | 1, Clock: cfg.Clock, NextClock: m.entryClock, SoleClock: m.soleClock, Forwarded: cfg.Forwarded,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
@@ -163,7 +165,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	if err := m.checkForeignLog(); err != nil {
 		return nil, err
 	}
-	_ = m.keepReserve() // a full disk is no reason not to start
+	full := vfs.NoRoom(m.keepReserve()) // which is no reason not to start
 	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
@@ -181,6 +183,9 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	if err := m.openRegister(self, newRand().Uint64()|1, memberLink{m}, cfg.Chain.Current, func(era, seq uint64) bool { return m.Witness.Holds(era, seq) }); err != nil {
 		return nil, err
+	}
+	if full {
+		m.startUnfit()
 	}
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
@@ -207,7 +212,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
-		Disowned: m.disowned, Today: m.latestToday,
+		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
@@ -309,6 +314,9 @@ func (m *Member) holds(req *ask.Request) bool {
 func (m *Member) judgeSelf(p *manifest.Pruner) (manifest.Judgement, bool) {
 	if m.Reads() != nil {
 		return manifest.Judgement{}, false
+	}
+	if set := m.Store.Clock(); set != 0 && set > m.latestToday()+aheadSlack || m.doubtsTime() { // the summary may have records that are under embargo, or lack some that are not
+		return manifest.Judgement{}, true
 	}
 	return m.Publisher.JudgeSelf(p), true
 }

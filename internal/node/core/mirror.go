@@ -79,6 +79,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) }, Unseated: m.unseated, Described: m.takeAbout, RanWith: m.nodeRanWith,
 		TakesWrites: func() bool { return !m.NoClients },
 		NextClock:   func(from record.Time) record.Time { return m.serving.Load().nextClock(from) },
+		SoleClock:   func() bool { return m.serving.Load().soleClock() },
 	})
 	m.recallAbout()
 	m.recallNodeRoster()

@@ -13,7 +13,8 @@ import (
 // it is ahead of both. So one machine's wrong clock neither ends an embargo nor brings one back.
 //
 // A lone node whose clock goes back to before its start cannot tell which of the two times was wrong. If an embargo ends between them,
-// the archive's clock stays, and the answerer finds it Overdue.
+// it doubts the time, and answers only its own readers. The archive's clock then stays, so that a passing fault hides nothing from followers.
+// But the next entry that has a clock takes it back, or a new record's embargo would end at once.
 
 // aheadSlack is how far ahead the archive's clock may stay, since its other machine may have set it.
 const aheadSlack = record.Time(10 * time.Second / time.Microsecond)
@@ -35,9 +36,32 @@ func (m *Mirror) today() gossip.Today {
 
 func (r *replica) latestToday() record.Time { return r.today().Latest }
 
-func (r *replica) soleClock() bool { return r.today().Steady != 0 }
+// soleClock is as in a store.Config.
+func (r *replica) soleClock() bool {
+	today := r.today()
+	return !today.Elsewhere || r.Store == nil || r.Store.Clock() > today.Earliest+aheadSlack
+}
 
-// nextClock is as in a store.Config.
+// doubtsTime reports whether a lone node's clock has gone back past the end of an embargo, and is still there.
+func (m *Member) doubtsTime() bool {
+	until := m.doubtedUntil.Load()
+	return until != 0 && m.cfg.Clock().Wall < until && m.today().Steady != 0
+}
+
+// entryClock is a member's store.Config.NextClock.
+func (m *Member) entryClock(from record.Time) record.Time {
+	next, now := m.nextClock(from), record.Time(m.cfg.Clock().Wall)
+	if next <= now+aheadSlack {
+		return next
+	}
+	if today := m.today(); !today.Confirmed || today.Steady == 0 {
+		return next
+	}
+	m.doubtedUntil.Store(max(m.doubtedUntil.Load(), int64(next)))
+	return now
+}
+
+// nextClock returns the time to which the archive's clock is to be moved.
 func (r *replica) nextClock(from record.Time) record.Time {
 	today := r.today()
 	switch latest := max(today.Latest, record.Time(r.cfg.Clock().Wall)); {
@@ -53,8 +77,12 @@ func (r *replica) nextClock(from record.Time) record.Time {
 }
 
 // archiveClock gives the time by which a write would now be decided.
-func (r *replica) archiveClock() clock.Instant {
+func (r *replica) archiveClock() clock.Instant { return r.clockBy(r.nextClock) }
+
+func (m *Member) archiveClock() clock.Instant { return m.clockBy(m.entryClock) }
+
+func (r *replica) clockBy(next func(record.Time) record.Time) clock.Instant {
 	now := r.cfg.Clock()
-	now.Wall = int64(r.nextClock(r.Store.Clock()))
+	now.Wall = int64(next(r.Store.Clock()))
 	return now
 }

@@ -42,8 +42,9 @@ type FollowerConfig struct {
 	// Process tells this process from any other with the mirror's key.
 	Process uint64
 	Clock   clock.Clock // for the store
-	// NextClock is as in a store.Config.
+	// NextClock and SoleClock are as in a store.Config.
 	NextClock func(record.Time) record.Time
+	SoleClock func() bool
 	// Described, if set, stores the archive's description.
 	Described func(about.About)
 	// RanWith, if set, is told the version of the roster of a node that is current.
@@ -196,7 +197,7 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if f.store != nil {
 		return nil
 	}
-	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Clock: f.cfg.Clock, NextClock: f.cfg.NextClock, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
+	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare, Clock: f.cfg.Clock, NextClock: f.cfg.NextClock, SoleClock: f.cfg.SoleClock, Process: f.cfg.Process, Shelves: f.cfg.Shelves})
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 // fitness is what a machine knows of its disk.
 type fitness struct {
 	failing   bool // the last sync of the log failed
-	unfit     bool // from Offer to Fit
+	unfit     bool // from Offer or Unfit to Fit
 	urgent    bool // from Urge to Fit
 	offeredAt time.Duration
 }
@@ -51,7 +51,14 @@ func (m *Machine) Urge() {
 	m.update(func(clock.Instant) { m.fitness.urgent = true })
 }
 
-// Fit ends what Offer has begun.
+// Unfit has the first machine take no lead from a sound second one.
+func (m *Machine) Unfit() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.fitness.unfit = true
+}
+
+// Fit ends what Offer or Unfit has begun.
 func (m *Machine) Fit() {
 	m.update(func(clock.Instant) { m.fitness.unfit, m.fitness.urgent, m.fitness.offeredAt = false, false, longAgo })
 }

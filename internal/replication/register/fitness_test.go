@@ -73,3 +73,15 @@ func TestAnUrgedOfferIsTakenWithNoWrite(t *testing.T) {
 	a.Fit()
 	w.must("the lead once it is fit", a.becomes(Leading))
 }
+
+func TestAFirstMachineThatStartsUnfitLeavesTheLeadWithTheSecond(t *testing.T) {
+	w, a, b := calm(t, 3, 0)
+	a.Machine = nil
+	w.must("a take-over", b.writes(10*time.Second))
+	a.start()
+	a.Unfit()
+	w.run(5 * time.Minute)
+	w.must("a first machine that follows", a.Status().State == Following && b.writes(time.Second))
+	b.Machine = nil
+	w.must("a delete once the second machine is gone", a.writes(10*time.Second))
+}

@@ -41,6 +41,8 @@ type Config struct {
 	Disowned func(wire.MachineID) bool
 	// Today, if not nil, returns the latest time of day that it can be. Otherwise that is the Clock's.
 	Today func() record.Time
+	// DoubtsTime, if not nil, reports whether it cannot be told which embargoes have ended.
+	DoubtsTime func() bool
 	// Showable, if not nil, returns the last write that a reply may show. The archive's other machine could answer a later
 	// ask without any after it. A reply that shows more is parked, and WakeRelease then asks for a call of Release. Neither may block.
 	Showable    func() uint64

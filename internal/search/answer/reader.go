@@ -24,6 +24,9 @@ func (a *Answerer) readerOf(j *job) property.Audience {
 // Overdue reports whether the store hides a record that a reader should have seen for some time, or has a clock so far
 // ahead that it may show one too soon.
 func (a *Answerer) Overdue(reader property.Audience) bool {
+	if reader != property.Own && a.cfg.DoubtsTime != nil && a.cfg.DoubtsTime() {
+		return true
+	}
 	first, set := a.cfg.Store.Embargoes().For(reader), a.cfg.Store.Clock()
 	if first == 0 && (set == 0 || reader == property.Own) {
 		return false
