@@ -51,7 +51,10 @@ func WithoutRadicals(text string) string {
 }
 
 // The words that radicals stand for lie from FirstIdeograph up to AfterIdeographs.
-const FirstIdeograph, AfterIdeographs = "\u4e00", "\ua000"
+const (
+	FirstIdeograph  = "\u4e00"
+	AfterIdeographs = "\ua000"
+)
 
 // HasRadicalForm reports whether a folded word can be written with a radical. Terms and summaries that were made by
 // version BeforeRadicals then lack it, though a record has it.
