@@ -546,7 +546,7 @@ scenario("a partial save says so inside, and hides no formula behind a space", a
     await route.fulfill({ json });
   });
   assert.equal(JSON.parse(await saved(page, "GeoJSON")).coverage.status, "partial");
-  assert.match(await saved(page, "CSV"), /"' =1\+1","'\n=1\+1","'＝1\+1","x;'=1"/);
+  assert.match(await saved(page, "CSV"), /"' =1\+1","'\n'=1\+1","'＝1\+1","x;'=1"/);
 });
 
 scenario("a timeline of too many months is drawn by year, and is whole", async (page) => {
