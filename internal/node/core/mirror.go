@@ -250,7 +250,7 @@ func (m *Mirror) holds(s *serving, req *ask.Request) bool {
 // holdsWrite reports whether the store has a write that the node made outside a register.
 func (m *Mirror) holdsWrite(s *serving, era, seq uint64) bool {
 	reached := s.Store.Seq()
-	return m.lineage.Load().Holds(era, seq, reached)
+	return witness.IsOfEra(s.Store.RunOf(seq), seq, func(seq uint64) bool { return m.lineage.Load().Holds(era, seq, reached) })
 }
 
 // host is a Mirror as its Follower sees it.

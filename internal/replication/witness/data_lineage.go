@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tidewater/internal/storage/entry"
 	"tidewater/internal/summary/manifest"
 )
 
@@ -107,5 +108,11 @@ func (l lineage) firstEra() manifest.Era {
 func (w *Witness) Holds(name, seq uint64) bool {
 	// The store is read first: any write that it shows was made in an era saved by then.
 	reached := w.cfg.Store.Seq()
-	return w.lineage.Load().holds(name, seq, reached)
+	return IsOfEra(w.cfg.Store.RunOf(seq), seq, func(seq uint64) bool { return w.lineage.Load().holds(name, seq, reached) })
+}
+
+// IsOfEra reports whether the entry at seq, which is of some run, is an era's, given which sequences that spans. A register's
+// entry is none of its writes, and may have taken the number of one that was lost. But an era may start from one.
+func IsOfEra(run entry.Run, seq uint64, spans func(seq uint64) bool) bool {
+	return spans(seq) && (run.Epoch == 0 || !spans(seq-1))
 }
