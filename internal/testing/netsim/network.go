@@ -47,6 +47,8 @@ type Host struct {
 	Tunnel Tunnel
 	// DropsDatagrams says that a firewall lets none in.
 	DropsDatagrams bool
+	// DropsSegments is the same for TCP.
+	DropsSegments bool
 	// Sent is the bytes of its packets, with their headers, by use.
 	Sent [Uses]int64
 
@@ -183,7 +185,7 @@ func (h *Host) enter(p *packet) {
 
 func (h *Host) receive(p *packet, port uint16) {
 	switch {
-	case h.off:
+	case h.off, p.protocol == links.TCP && h.DropsSegments:
 	case p.protocol == links.TCP:
 		h.receiveSegment(p, port)
 	case !h.DropsDatagrams:
