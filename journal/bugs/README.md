@@ -70,6 +70,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Signs of a search were dropped, and so reversed it](signs-of-a-search-dropped.md)
 - [Distances to long edges and near the poles were too great](distances-to-edges.md)
 - [Large whole numbers tied in orders, and long strings were no numbers](long-numbers.md)
+- [One radical got searches by relevance refused during an upgrade](radicals-spoiled-relevance.md)
 - [Radicals were taken for spaces](radicals-were-spaces.md)
 
 ## Planning and coverage
@@ -97,6 +98,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [An overtaken echo cost a start a retry](an-overtaken-echo-cost-a-retry.md)
 - [A node that was killed at 400 records a second spoiled searches for words](killed-below-the-keyed-rate.md)
 - [A member of 0.3.0 that started while a mirror led refused every search](old-member-lacked-a-manifest.md)
+- [Members on one machine confirmed its fast clock for the shelves](one-machine-confirmed-its-own-clock.md)
 - [Quick restarts took a lone node's version ahead of its clock](quick-restarts-ran-ahead-of-the-clock.md)
 - [Nobody could get the last manifest of a removed mirror](removed-mirrors-manifest.md)
 - [Stopped or wrong clocks kept old beats young](stopped-clocks-kept-beats-young.md)
@@ -122,6 +124,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Writes resumed late after a cut that dropped packets](writes-resumed-late.md)
 - [A long letter from a member of 0.3.0 could cause a panic](old-links-parity-groups.md)
 - [A paired node crashed at each start beside a witness behind NAT](link-called-a-member-that-was-not-open.md)
+- [On a thin line, a paired node's bulk was never acknowledged](bulk-on-a-thin-line.md)
+- [A CSV had formulas within cells, and lost the spaces around names](csv-formulas-within-cells.md)
+- [Two hosts of many members that were cut apart took minutes to use relays](cut-hosts-kept-their-links.md)
 - [One large page took a thin archive out of a member's searches](late-reply-blocked-its-link.md)
 - [A path that dropped long datagrams was used for them again and again](long-datagrams-lost.md)
 - [After a pause or congestion, an archive dropped its replies for good](old-round-trip.md)
@@ -145,7 +150,15 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A witness that had to wait was asked without pause](waiting-witness-asked-without-pause.md)
 - [After a removal, one witness with an old disk made a node drop its mirror's writes](all-who-remain-lost-a-write.md)
 - [Under the setting `anything` a node lost writes unseen, and ran beside its clone](anything-lost-writes.md)
+- [Folds waited half an hour for a load that was given up](folds-waited-for-a-load-that-was-given-up.md)
+- [A late planner hung up with no coverage](hang-up-with-no-coverage.md)
 - [Planners blamed keepers for honest proofs](honest-proofs-rejected.md)
+- [An edited row was doubled if its id was a respelled percentage or time](ids-respelled-as-percentages.md)
+- [GDAL's layer of all archives rounded a long number](layer-of-all-rounded.md)
+- [On one core, a heavy client got a light one refused](light-client-lay-unread.md)
+- [Frequent listings kept a bulk at the mirror from being written](listings-starved-a-forwarded-bulk.md)
+- [One member elsewhere got a whole server's searches refused](one-other-machine-stopped-a-server.md)
+- [A rare zone or datum in a column's name was passed over](rare-zones-in-names.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
 - [Among three members, a node took no writes if a witness stopped as it paired](witness-stopped-during-a-pairing.md)
 
@@ -196,6 +209,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A leading mirror named no roster](mirror-named-no-roster.md)
 - [Under a new charter, a lost folder passed for an empty archive](new-charter-passed-an-empty-folder.md)
 - [A newcomer that did not start got searches refused, if two of its witnesses were down](newcomer-with-two-witnesses-down.md)
+- [`steward remove` chose the hosted mirrors from an old roster](removal-read-an-old-roster.md)
 - [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
 
 ## Mirrors and fail-over
@@ -253,6 +267,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A hosted mirror missed its host's move, and its own replacement](hosted-mirror-missed-changes.md)
 - [A mirror kept the side of a fork that its node had given up](mirror-kept-a-given-up-side.md)
 - [A mirror that led could not replace a witness](mirror-replaced-no-witness.md)
+- [A mirror that started alone waited 1.5 s to fetch a pending entry](mirror-that-started-alone-waited.md)
+- [A mirror took records after its node had said that the archive was sealed](mirror-took-records-after-a-seal.md)
 - [A node reported the loss of a write that it had](register-closed-twice.md)
 
 ## Refilling a node from its mirror
@@ -288,6 +304,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A page that the disk could not read was not taken for damage](unreadable-pages.md)
 - [`vouch` failed on a full disk](vouch-on-a-full-disk.md)
 - [Zeroed pages passed for sound](zeroed-pages-passed-for-sound.md)
+- [A full node took the lead at its start, and could not use it](a-full-node-took-the-lead-at-its-start.md)
 - [One bad page in `mark` or `data/witness` stopped a node](bad-page-in-small-files.md)
 - [A sync that hung left writes and `/network` without a reply](hung-sync-gave-no-reply.md)
 - [Another member's writes ended the searches and deletes of a full or failing node](others-writes-stopped-a-full-node.md)
@@ -348,6 +365,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
 - [A read from the web passed for a whole snapshot](web-reads-passed-for-whole.md)
 - [A cursor missed one loss of data in 65,000](cursors-hash-was-short.md)
+- [A page whose cursor read like prose deleted the other pages](cursors-that-read-like-prose.md)
 - [A boat forgot a refused record if the link dropped as it offered that again](cut-offer-forgot-a-refused-record.md)
 - [A mended row was still counted as bad](mended-row-stayed-bad.md)
 - [A boat's delete waited for another boat's record](namesake-boats-delete.md)
@@ -372,6 +390,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A head that ran from an old copy destroyed the right folder's segments](copied-head-dropped-segments.md)
 - [No alert noticed lost shelves](no-alert-for-lost-shelves.md)
 - [For a day after a restore, a shelf could not finish retiring](retiring-waited-a-day.md)
+- [Long names on shelves stayed out of GDAL after an upgrade](shelved-outline-stayed-old.md)
 
 ## Hidden records
 
@@ -398,20 +417,24 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
 - [A mirror's wait for news of its tokens passed the deadline](token-wait-passed-the-deadline.md)
 - [One wrong clock ended an embargo, or brought one back](wrong-clock-moved-embargoes.md)
+- [A lone node's doubted clock ended new embargoes](a-doubted-clock-ended-new-embargoes.md)
 - [A node with a fast clock hid a record without waiting for searches](a-fast-clock-hid-without-waiting.md)
 - [A lone node's slow clock brought an embargo back](a-lone-slow-clock-hid-records.md)
 - [Members that shared a wrong clock ended another's embargo](a-shared-clock-ended-embargoes.md)
 - [A proxy that adds no header opened a private node](bare-proxy-opened-a-private-node.md)
 - [A boat's deletes lifted what the shore had hidden](boat-lifted-the-shores-hiding.md)
+- [The entry that closed a lost register met the token of a lost write](closing-entry-met-a-lost-token.md)
 - [A large export hid its own public records](export-restored-its-setting-midway.md)
 - [Rows that were imported under a fast clock lacked their source's embargo](fast-clock-dropped-an-embargo.md)
 - [`forward --from now` was tied to a token](from-now-was-tied-to-a-token.md)
 - [The write of a hidden record crashed a mirror whose store was closed](hiding-crashed-a-closed-mirror.md)
 - [A hiding stayed behind when a row or its source got another name](hiding-stayed-with-the-old-name.md)
 - [A new mirror was ready before it had its node's tokens](mirror-ready-without-tokens.md)
+- [An import at a machine of 0.4.0 dropped a record's own hiding](old-leader-dropped-a-hiding.md)
 - [Segments that never had a hidden record told of its properties](pieces-told-of-a-hidden-record.md)
 - [Shelves kept an embargo ended for good](shelves-kept-an-embargo-ended.md)
 - [A reader with a token could get the public view](signed-in-reader-got-the-public-view.md)
+- [A page token skipped records at a node of 0.4.0](tokens-among-tied-numbers.md)
 - [The undo of a sync left a record public](undo-left-a-record-public.md)
 - [A row that was not loaded did not hide its record](unloaded-row-hid-nothing.md)
 - [A typing error in the settings left the mirror without tokens](unreadable-settings-withheld-tokens.md)
@@ -457,6 +480,8 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A write's 503 took over 5 s](slow-refusals-of-writes.md)
 - [A client that did not read its reply held up all large writes](stalled-reader-held-large-writes.md)
 - [Giving way delayed writes](writes-give-way.md)
+- [A lost packet counted as an overload](lost-packet-as-overload.md)
+- [An overload of a few slow machines outlasted its cause](overload-outlasted-its-cause.md)
 
 ## Memory
 
@@ -609,4 +634,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 
 - [The simulation's judge excused more than the manual](judge-excused-too-much.md)
 - [The simulation takes a refill that lost power for done](model-assumed-a-refill.md)
+- [The simulation's judge blamed four sound seeds](judge-blamed-four-sound-seeds.md)
+- [The judge excused every 429](judge-excused-every-429.md)
+- [Sound seeds of the simulation ran out of events](sound-seeds-ran-out-of-events.md)
 - [Three faults that the tests of links let through](weakened-tests-of-links.md)
