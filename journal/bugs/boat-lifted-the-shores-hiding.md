@@ -6,7 +6,7 @@
 
 **Cause.** Both were stored only in records, which the boat deletes.
 
-**Fix.** Before a forwarded delete, the shore logs the source's setting beside its last batch. The boat asks which of a batch's deleted records the shore hides, and sends those deletes after all writes. A new record that is like a hidden one takes its own values.
+**Fix.** The shore logs the source's setting beside its last batch. The boat asks which of a batch's deleted records the shore hides, and sends those deletes after all writes. A new record that is like a hidden one takes its own values.
 
 **Cost.** The ids of deletes cross the link twice if writes may follow. A neighbour of a hidden record can be hidden too, and is listed. A row that changes in over half of its values is not known again.
 

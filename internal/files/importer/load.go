@@ -248,7 +248,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		}
 		return nil
 	})
-	if err == nil {
+	if err == nil && l.Append && report.Kept > 0 {
+		report.Hidden, err = p.obeyOwnRows(ctx, report.Added)
+	} else if err == nil {
 		report.Hidden, err = p.obey(ctx)
 	}
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {

@@ -213,7 +213,7 @@ func (p *plan) note(r *row, f *feature) {
 	switch {
 	case p.stored.has(f.id):
 		if p.shared++; len(p.compared) < comparedRows {
-			p.compared[f.id] = f.parsed().Get("properties")
+			p.compared[f.id] = f.parsed()
 			p.hashesAreGiven = p.hashesAreGiven || !f.derived && isDerived(f.id, p.options.IDPrefix)
 		}
 	case f.derived:

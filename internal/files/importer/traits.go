@@ -42,16 +42,22 @@ func (t traits) add(rec gjson.Result, prefix string, nulls bool) {
 	}
 	properties := rec.Get("properties")
 	for name, value := range properties.ForEach {
-		made := strings.HasPrefix(name.Str, "tidewater:") || isOneOf(name.Str, "datetime start_datetime end_datetime keywords instruments")
-		if name.Str == "title" || name.Str == "description" {
-			for other, part := range properties.ForEach {
-				made = made || other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, part.String())
-			}
-		}
-		if trait := traitOf(name.Str); !made && (nulls || value.Type != gjson.Null) && (len(t) < maxTraits || t[trait] > 0) {
+		if trait := traitOf(name.Str); !isMade(name.Str, value, properties) && (nulls || value.Type != gjson.Null) && (len(t) < maxTraits || t[trait] > 0) {
 			t[trait]++
 		}
 	}
+}
+
+// isMade reports whether an import may have made one of some properties from the others.
+func isMade(name string, value, properties gjson.Result) bool {
+	if name == "title" || name == "description" {
+		for other, part := range properties.ForEach {
+			if other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, part.String()) {
+				return true
+			}
+		}
+	}
+	return strings.HasPrefix(name, "tidewater:") || isOneOf(name, "datetime start_datetime end_datetime keywords instruments")
 }
 
 // otherLayout says how the file differs from the table that some records came from, or returns "". If it lacks a record, it must have all that nearly
@@ -122,11 +128,11 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 // comparedRows is how many rows are compared with their records.
 const comparedRows = 200
 
-// compare visits the properties of some rows, each with those of the record that has its id.
+// compare visits some rows, each with the record that has its id.
 func (p *plan) compare(ctx context.Context, visit func(row, stored gjson.Result)) error {
 	return p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, slices.Collect(maps.Keys(p.compared)), func(part []sources.Listed) {
 		for _, held := range part {
-			visit(p.compared[held.ID], gjson.GetBytes(held.Record, "properties"))
+			visit(p.compared[held.ID], gjson.ParseBytes(held.Record))
 		}
 	})
 }
@@ -135,27 +141,47 @@ func (p *plan) compare(ctx context.Context, visit func(row, stored gjson.Result)
 func (p *plan) keepsTimes(ctx context.Context) (bool, error) {
 	other := 0
 	err := p.compare(ctx, func(row, stored gjson.Result) {
-		if stored.Get("datetime").Str != row.Get("datetime").Str {
+		if !sameTime(row, stored) {
 			other++
 		}
 	})
 	return other*2 <= len(p.compared), err
 }
 
+func sameTime(row, stored gjson.Result) bool {
+	return !slices.ContainsFunc([]string{"properties.datetime", "properties.start_datetime"}, func(path string) bool { return row.Get(path).Str != stored.Get(path).Str })
+}
+
+// agrees reports whether a row has its record's time and position, and its value in each column that both have, but for other times.
+func agrees(row, stored gjson.Result) bool {
+	columns, properties := row.Get("properties").Map(), stored.Get("properties")
+	for name, was := range properties.ForEach {
+		if is, has := columns[name.Str]; has && is.String() != was.String() && !sources.MayBeTime(was.String()) && !isMade(name.Str, was, properties) {
+			return false
+		}
+	}
+	return sameTime(row, stored) && row.Get("geometry.coordinates").Raw == stored.Get("geometry.coordinates").Raw
+}
+
 // withoutRenamed takes out each lost column whose values a gained one has, in nine of ten rows, and that one too.
+// Columns of two tables may both be nearly all zeros, so most rows must otherwise agree with their records.
 func (p *plan) withoutRenamed(ctx context.Context, lost, gained []string) (_, _ []string, _ error) {
 	if len(lost) == 0 || len(gained) == 0 {
 		return lost, gained, nil
 	}
 	filled, same := map[string]int{}, map[[2]string]int{}
+	agreeing := 0
 	err := p.compare(ctx, func(row, stored gjson.Result) {
+		if agrees(row, stored) {
+			agreeing++
+		}
 		holders := map[string][]string{}
-		for name, value := range row.ForEach {
+		for name, value := range row.Get("properties").ForEach {
 			if trait := traitOf(name.Str); slices.Contains(gained, trait) {
 				holders[value.String()] = append(holders[value.String()], trait)
 			}
 		}
-		for name, value := range stored.ForEach {
+		for name, value := range stored.Get("properties").ForEach {
 			if trait := traitOf(name.Str); value.String() != "" && slices.Contains(lost, trait) {
 				filled[trait]++
 				for _, holder := range holders[value.String()] {
@@ -164,6 +190,9 @@ func (p *plan) withoutRenamed(ctx context.Context, lost, gained []string) (_, _ 
 			}
 		}
 	})
+	if agreeing*2 <= len(p.compared) {
+		return lost, gained, err
+	}
 	for pair, n := range same {
 		if n*10 >= filled[pair[0]]*9 {
 			inPair := func(trait string) bool { return slices.Contains(pair[:], trait) }

@@ -1,12 +1,15 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
@@ -67,5 +70,51 @@ func (p *plan) obeyAll(ctx context.Context) (int, error) {
 	if err = cmp.Or(err, c.ids.close()); err != nil {
 		return 0, err
 	}
-	return p.obey(ctx)
+	return p.obeyOwnRows(ctx, 0)
+}
+
+// obeyOwnRows is obey for a file that may only number its rows as the source does. It does if most of the rows with a record's id, and
+// more than two, are unlike that record. Then only those that are like theirs are obeyed. Added is how many records are from this load.
+func (p *plan) obeyOwnRows(ctx context.Context, added int) (int, error) {
+	if len(p.unloaded) == 0 || p.load.DryRun {
+		return 0, nil
+	}
+	var own wishes
+	like, unlike := -added, 0
+	c := p.newCollector(Output{Writers: 1, Reject: func(BadRow) {}, Progress: func(int64) {}})
+	c.mark, c.renamed, c.namesakes = p.load.mark(), p.renamed, p.namesakes
+	errRead := p.run(ctx, c, func(ctx context.Context, b *batch) error {
+		return p.judgeRows(ctx, b, func(id string, isLike bool) {
+			if isLike {
+				like++
+				own.add(id, p.unloaded[id])
+			} else {
+				unlike++
+			}
+		})
+	})
+	if errRead = cmp.Or(errRead, c.ids.close()); errRead == nil && unlike > max(like, 2) {
+		p.unloaded = own
+	}
+	hidden, err := p.obey(ctx)
+	return hidden, cmp.Or(err, errRead)
+}
+
+// judgeRows tells, for each row of a batch whose id the source has, whether it is like that record.
+func (p *plan) judgeRows(ctx context.Context, b *batch, tell func(id string, isLike bool)) error {
+	lines := map[string][]byte{}
+	for i, line := range slices.Collect(bytes.Lines(b.lines)) {
+		lines[b.rows[i].Label] = line
+	}
+	return p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, slices.Sorted(maps.Keys(lines)), func(part []sources.Listed) {
+		stored := make([]sources.Facts, len(part))
+		for i, held := range part {
+			stored[i] = sources.FactsOf(held.ID, held.Record)
+		}
+		crowd := sources.NewCrowd(stored, nil)
+		for i, held := range part {
+			row := sources.FactsOf(held.ID, lines[held.ID])
+			tell(held.ID, row.HasInstantOf(stored[i]) || row.Resembles(stored[i], crowd))
+		}
+	})
 }

@@ -25,6 +25,9 @@ type Position struct {
 	Seq     uint64 `json:"sequence,string"`
 }
 
+// MostLeaving is the length at which a sender cuts Forward.Leaving short.
+const MostLeaving = 1000
+
 // Forward is a request of a sender. With no Batch it only asks for the last. With no changes it begins the batch.
 // Otherwise it has some of that batch's changes: either Features or Deleted.
 type Forward struct {
@@ -38,6 +41,7 @@ type Forward struct {
 	// DryRun only asks which of the changes would be refused. Batch is then the last. 0.4.0 refuses such a request.
 	DryRun bool `json:"dry_run,omitzero"`
 	// Leaving lists records whose deletes are still to come. A new Feature may be one of them. With no changes, it asks which are Hidden.
+	// Beside Features, a list of MostLeaving stands for all of the source's records, so that a request stays small enough for a poor line.
 	Leaving []string `json:"leaving,omitempty"`
 }
 

@@ -44,7 +44,7 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 	written := f.rows
 	if f.DryRun {
 		written = nil
-	} else if err := s.noteSetting(r, &f); err != nil {
+	} else if err := s.noteSetting(r, f.Source, sources.Access{}); err != nil {
 		return err
 	}
 	if err := s.commitChosen(w, r, idsOf(written), f.plan); err != nil {

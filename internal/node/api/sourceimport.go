@@ -49,6 +49,12 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	} else if _, err = s.choose(plan); err == nil {
 		err = s.awaitSafe(w, r)
 	}
+	noted := map[string]bool{}
+	for i := 0; i < len(rows) && err == nil && !dryRun && access != (sources.Access{}); i++ {
+		if source := rows[i].Record.Source(); !noted[source] {
+			noted[source], err = true, s.noteSetting(r, source, sources.Access{})
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -13,15 +13,17 @@ import (
 
 // What an archive hides of a forwarded source stays hidden, whatever its sender deletes.
 
-// noteSetting keeps a source's setting apart from its records, before a request that may delete the last of them.
-func (s *server) noteSetting(r *http.Request, f *forwarded) error {
-	if len(f.Deleted) == 0 {
-		return nil
-	}
+// noteSetting keeps a forwarded source's setting apart from its records, all of which may go. It follows each change of that
+// setting, and precedes each forward. The setting is that of the records, or a given one if that is stricter.
+func (s *server) noteSetting(r *http.Request, source string, given sources.Access) error {
 	ops, err := s.choose(func(snap *store.Snapshot) ([]store.Op, error) {
-		setting := sourceSetting{snap: snap, source: f.Source}
-		if is := setting.Remembered().Parsed(); setting.err == nil && is != snap.LastSetting(f.Source).Parsed() {
-			return []store.Op{store.SettingOp(f.Source, is)}, nil
+		noted := snap.LastSetting(source)
+		if _, begunAt := snap.LastBatch(source); begunAt == 0 && noted == (sources.Access{}) {
+			return nil, nil
+		}
+		setting := sourceSetting{snap: snap, source: source}
+		if is := setting.Remembered().Stricter(given).Parsed(); setting.err == nil && is != noted.Parsed() {
+			return []store.Op{store.SettingOp(source, is)}, nil
 		}
 		return nil, setting.err
 	})
@@ -60,49 +62,97 @@ func (f *forwarded) coverSuccessors(snap *store.Snapshot) error {
 	if len(added) == 0 {
 		return nil
 	}
-	leaving, err := f.hiddenAmong(snap, f.Leaving)
+	leaving, err := f.hiddenLeaving(snap)
 	if err != nil {
 		return err
 	}
-	byTime, err := f.hiddenDuring(snap, span)
+	during, err := f.hiddenIn(snap, query.Overlapping(span))
+	if err != nil || len(leaving)+len(during) == 0 {
+		return err
+	}
+	rows := make([]sources.Facts, len(added))
+	for i, row := range added {
+		rows[i] = sources.FactsOf(row.ID, row.Record.JSON)
+	}
+	var crowd sources.Crowd
+	if len(leaving) > 0 {
+		crowd, err = f.crowd(snap, rows)
+	}
+	byTime, byKey := map[uint64][]*hiddenRecord{}, map[uint64][]*hiddenRecord{}
+	for _, old := range during {
+		byTime[old.facts.Time] = append(byTime[old.facts.Time], old)
+	}
+	for _, old := range leaving {
+		for _, key := range crowd.Keys(old.facts) {
+			byKey[key] = append(byKey[key], old)
+		}
+	}
 	for i := 0; i < len(added) && err == nil; i++ {
-		row, own := added[i], sources.Access{}
-		facts := sources.FactsOf(row.ID, row.Record.JSON)
-		cover := func(records []hiddenRecord, mayBe func(sources.Facts) bool) {
+		row, facts, own := added[i], rows[i], sources.Access{}
+		cover := func(records []*hiddenRecord, mayBe func(sources.Facts) bool) {
 			for _, old := range records {
+				if old.own == own {
+					continue
+				}
 				if stricter := own.Stricter(old.own); stricter != own && mayBe(old.facts) {
 					own, f.reply.Covered[row.ID] = stricter, old.id
 				}
 			}
 		}
 		cover(byTime[facts.Time], facts.MayCorrect)
-		if cover(leaving, facts.MaySucceed); own != (sources.Access{}) {
+		for _, key := range facts.Values() {
+			cover(byKey[key], func(old sources.Facts) bool { return facts.MaySucceed(old, crowd) })
+		}
+		if own != (sources.Access{}) {
 			err = patchRow(row, sources.Write{Row: row.Record.JSON, Stored: row.Record.JSON}.Hidden(own))
 		}
 	}
 	return err
 }
 
-func (f *forwarded) hiddenAmong(snap *store.Snapshot, ids []string) (hidden []hiddenRecord, _ error) {
+// crowd has some new rows, and the newest of the source's records that have no value of their own here, and so are no hidden one.
+func (f *forwarded) crowd(snap *store.Snapshot, rows []sources.Facts) (sources.Crowd, error) {
+	var found store.Result
+	if err := snap.SearchHead(&found, ofSource(f.Source), query.Page{Limit: query.MaxLimit}, store.Fetch{Hits: query.MaxLimit, Bytes: 4 * record.MaxSize}); err != nil {
+		return sources.Crowd{}, notAcknowledged(err)
+	}
+	var others []sources.Facts
+	for _, hit := range found.Hits {
+		if len(hit.Body) > 0 && sources.Own(hit.Body).Hiding(snap.Clock()) == (sources.Access{}) {
+			others = append(others, sources.FactsOf(hit.ID, hit.Body))
+		}
+	}
+	return sources.NewCrowd(others, rows), nil
+}
+
+// hiddenLeaving returns those that the sender may have deleted.
+func (f *forwarded) hiddenLeaving(snap *store.Snapshot) ([]*hiddenRecord, error) {
+	if len(f.Leaving) >= sources.MostLeaving {
+		return f.hiddenIn(snap)
+	}
+	return f.hiddenAmong(snap, f.Leaving)
+}
+
+func (f *forwarded) hiddenAmong(snap *store.Snapshot, ids []string) (hidden []*hiddenRecord, _ error) {
 	if len(ids) == 0 || !snap.Restricts() {
 		return nil, nil
 	}
 	named := naming(ids)
 	err := snap.GetAll(named, func(i int, stored []byte) {
 		if own := sources.Own(stored).Hiding(snap.Clock()); own != (sources.Access{}) && sources.Of(stored) == f.Source {
-			hidden = append(hidden, hiddenRecord{named[i].ID, own, sources.FactsOf(named[i].ID, stored)})
+			hidden = append(hidden, &hiddenRecord{named[i].ID, own, sources.FactsOf(named[i].ID, stored)})
 		}
 	})
 	return hidden, err
 }
 
-// hiddenDuring returns those of a span, by the Time of their facts.
-func (f *forwarded) hiddenDuring(snap *store.Snapshot, span record.Span) (map[uint64][]hiddenRecord, error) {
+// hiddenIn returns all that meet some conditions.
+func (f *forwarded) hiddenIn(snap *store.Snapshot, conditions ...*query.Query) (all []*hiddenRecord, _ error) {
 	filter, err := cql2.Text(sources.MayHideItself)
 	if err != nil {
 		return nil, err
 	}
-	byTime, q := map[uint64][]hiddenRecord{}, query.All(ofSource(f.Source), query.Overlapping(span), filter)
+	q := query.All(append(conditions, ofSource(f.Source), filter)...)
 	for page := (query.Page{Limit: query.MaxLimit}); ; {
 		var found store.Result
 		if err := snap.SearchHead(&found, q, page, store.Fetch{}); err != nil {
@@ -114,11 +164,8 @@ func (f *forwarded) hiddenDuring(snap *store.Snapshot, span record.Span) (map[ui
 			page.After = &query.Position{Rank: hit.Rank, Archive: f.archive, ID: ids[i]}
 		}
 		hidden, err := f.hiddenAmong(snap, ids)
-		for _, h := range hidden {
-			byTime[h.facts.Time] = append(byTime[h.facts.Time], h)
-		}
-		if err != nil || !found.More {
-			return byTime, err
+		if all = append(all, hidden...); err != nil || !found.More {
+			return all, err
 		}
 	}
 }

@@ -58,6 +58,9 @@ func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
 		reply.Restricted = len(ops)
 		return ops, err
 	})
+	if err == nil {
+		err = s.noteSetting(r, asked.Source, given)
+	}
 	if err != nil {
 		return err
 	}

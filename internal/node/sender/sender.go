@@ -254,7 +254,7 @@ func (s *Sender) piece(unsent []change) (req sources.Forward) {
 func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forwarded, error) {
 	if req.Source, req.Batch = s.Source, s.state.Batch; s.tellsPosition {
 		if req.Reached = s.state.Reached; len(req.Features) > 0 {
-			for _, c := range s.state.Leaving[:min(len(s.state.Leaving), query.MaxLimit)] {
+			for _, c := range s.state.Leaving[:min(len(s.state.Leaving), sources.MostLeaving)] {
 				req.Leaving = append(req.Leaving, c.ID)
 			}
 		}

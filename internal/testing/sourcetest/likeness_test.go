@@ -1,0 +1,146 @@
+package sourcetest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/model/sources"
+)
+
+// hideTitled hides, each by a value of its own, the records of a source whose title begins with a text.
+func (a *archive) hideTitled(source, title string) {
+	var ids []string
+	for id, rec := range a.records(source) {
+		if strings.HasPrefix(rec.Get("properties.title").Str, title) {
+			ids = append(ids, id)
+		}
+	}
+	for part := range slices.Chunk(ids, 1000) {
+		a.restrict(sources.Restriction{Source: source, Visibility: "own", IDs: part})
+	}
+}
+
+func (a *archive) syncAndForward(shore *archive, log string) (source string) {
+	a.loadAs("log", 0, "", log, "--sync", "--delete-many")
+	return a.forward(shore, 0, "")
+}
+
+func TestAnotherTableIsNoRenamedColumn(t *testing.T) {
+	t.Parallel()
+	tests := map[string]func(*archive){}
+	for name, row := range map[string]string{"unlike": "#,2019,12,44,tow #,0", "as old": "#,2024,12,44,tow #,0", "as near": "#,2019,37.50,-76.0,cast #,0"} {
+		tests[name] = func(a *archive) {
+			a.loadAs(name, 0, "", "id,date,lat,lon,title,fault\n"+numbered("#,2024,37.50,-76.0,cast #,0", 0, 9))
+			a.loadAs(name, 1, "another table", "id,date,lat,lon,title,turtles\n"+numbered(row, 1, 9), "--sync")
+			a.loadAs(name, 0, "8 replaced", "id,date,lat,lon,title,flag\n"+numbered("#,2024,37.50,-76.0,cast #,0", 1, 9), "--sync")
+		}
+	}
+	onOneNode(t, tests)
+}
+
+func TestAnotherTablesRowsHideNoRecordsOfTheirIDs(t *testing.T) {
+	t.Parallel()
+	const head = "id,date,title,vessel,gear,tidewater:visibility\n"
+	casts, nests := numbered("#,2024,cast #,Petrel,CTD,", 0, 20), "0,,nest,Petrel,CTD,own\n"+numbered("#,2025,nest #,Petrel,CTD,own", 1, 4)
+	tests := map[string]func(*archive){}
+	for name, c := range map[string]struct {
+		flag, text string
+		hidden     []string
+	}{
+		"other columns":   {"--sync", strings.Replace(head, "gear", "beach", 1) + nests, nil},
+		"a large delete":  {"--sync", head + nests, nil},
+		"a longer part":   {"--append", head + nests + numbered("#,2025,nest #,Petrel,CTD,", 20, 40), nil},
+		"one of its own":  {"--append", head + nests + "4,2024,withheld,,,own\n", []string{"cast 4"}},
+		"corrected times": {"--append", head + numbered("#,2025,cast #,Petrel,CTD,own", 0, 3), []string{"cast 0", "cast 1", "cast 2"}},
+		"blanked rows":    {"--append", head + numbered("#,2000,withheld,,,own", 0, 3) + casts[strings.Index(casts, "3,2024"):], []string{"cast 0", "cast 1", "cast 2"}},
+	} {
+		tests[name] = func(a *archive) {
+			a.loadAs(name, 0, "", head+casts)
+			a.loadAs(name, 1, "", c.text, c.flag)
+			a.hides(name, c.hidden...)
+		}
+	}
+	onOneNode(t, tests)
+}
+
+func TestAHiddenRecordThatAgesOutHidesNoNewRows(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	const head, row = "date,lat,lon,title,vessel,gear,observer\n", "20#-06-01,37.#,-76,cast #,Petrel,CTD,"
+	log := func(first int) string {
+		return head + numbered(row+"Ann", first, first+2) + numbered(row+"Bob", first+2, first+4)
+	}
+	source := boat.syncAndForward(shore, log(10))
+	shore.hideTitled(source, "cast 10")
+	shore.hides(boat.syncAndForward(shore, strings.Replace(log(10), "2010-06-01,37.10", "2009-06-01,38", 1)), "cast 10")
+	shore.hides(boat.syncAndForward(shore, log(14)))
+
+	// No public record is left to show which values tell nothing.
+	shore.hideTitled(source, "cast")
+	shore.hides(boat.syncAndForward(shore, head+numbered(row+"Ann", 18, 21)))
+}
+
+func TestACorrectionCountsOnceWhereverAnImportRepeatsIt(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	const log = "date,title,notes,remarks,tags\n2024,nest,turtel eggs behind the dune,marked with two stakes and some tape,sand;beech\n"
+	shore.hideTitled(boat.syncAndForward(shore, log), "nest")
+	boat.loadAs("log", 0, "1 added", strings.Replace(log, "turtel", "turtle", 1), "--append")
+	shore.hides(boat.forward(shore, 0, ""), "nest", "nest")
+	boat.loadAs("log", 0, "1 added", strings.Replace(log, "beech", "beach", 1), "--append")
+	shore.hides(boat.forward(shore, 0, ""), "nest", "nest", "nest")
+}
+
+func TestACorrectionOfManyHiddenRecordsPublishesNone(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	const nests = 1200
+	log := "date,lat,lon,title\n" + numbered("2024-06-01,37.#1,-76,nest #", 0, nests) + numbered("2024-06-01,38.#1,-76,buoy #", 0, 9)
+	shore.hideTitled(boat.syncAndForward(shore, log), "nest")
+	hidden := shore.hidden(boat.syncAndForward(shore, strings.ReplaceAll(log, "06-01", "06-02")))
+	if len(hidden) != nests || hidden[0] != "nest 0" {
+		t.Errorf("%d records are hidden, and not the %d nests", len(hidden), nests)
+	}
+}
+
+func TestABoatsSourceKeepsItsSettingWhenTheShoreEmptiesIt(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	voyage := func(n int) string {
+		shore.run("delete", "--all")
+		shore.holds("", 0)
+		boat.put(numbered(feature, n, n+1))
+		return boat.forward(shore, 0, "")
+	}
+	source := voyage(0)
+	shore.restrict(sources.Restriction{Source: source, Visibility: "own"})
+	shore.hides(voyage(1), "Tern")
+	shore.load(0, "", "--source", source, "--visibility", "public", shore.file("row", numbered(feature, 1, 2)))
+	shore.hides(voyage(2))
+	shore.expect(0, "", "delete", "--all")
+	shore.restrict(sources.Restriction{Source: source, Embargo: "2090-01-01"})
+	shore.hides(voyage(3), "Tern")
+}
+
+// This is expected to fail. It ends in an error once its bug no longer shows.
+func TestKnownNewRowThatPassesForACorrectedTime(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	log := func(first int) string { return "date,title,vessel\n" + numbered("20#,ping,Petrel", first, first+3) }
+	for id, rec := range shore.records(boat.syncAndForward(shore, log(10))) {
+		if strings.Contains(rec.Raw, `"2010-`) {
+			shore.hide(id)
+		}
+	}
+	shore.hides(boat.syncAndForward(shore, log(11)), "ping")
+}
+
+// This is expected to fail. It ends in an error once its bug no longer shows.
+func TestKnownStrayRowThatHidesItsNamesake(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("survey", 0, "", withWishes+numbered("#,2024,cast #,", 0, 9))
+	a.loadAs("survey", 1, "", withWishes+"1,2025,nest,own\n", "--append")
+	a.hides("survey", "cast 1")
+}
