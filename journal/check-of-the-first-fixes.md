@@ -16,11 +16,12 @@ They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAS
 | operator-2, 2b, 7, 8, 8b | `charter_empty.py`, `charter_mirror.py`, `upgrade_reimport.py` | These need `vouch`. The second also hands the mirror its roster, which its reader found needless |
 | operator-3, 11 | `takeover_stuck.py`, `takeover_reset.py` | A node that stops before it has new stewards' file needs `vouch` |
 | members-9 | `old_settings_start_without_mirror.py` | Only 0.4.0 still writes unwitnessed |
+| leads-6 | `fork_two_steps_hide_newcomer.py` | A newcomer cannot write with two of five witnesses off. Its reader found that neither script fails without `Unrivalled` |
 | triage-6, history-6, K8 | `version_falls_over_a_restart.py`, `versions-fall-in-process.py`, `known_K8.py K8` | A version may be left out |
 
 ## Limits and leads that have no test yet
 
-Most are known only by reading.
+Most are known only by reading. Later testers confirmed several, which now have entries of their own.
 
 **Pairs and witnesses**
 - After witnesses are reset or removed, `accept-loss`, or dropping the mirror and vouching, can give up what the mirror took alone.
@@ -29,7 +30,7 @@ Most are known only by reading.
 - `peer.Visit` draws dead addresses too, so a refill took 73 s with one dialable member of 24.
 - `mirror host` and `mirror use` signal whatever holds the folder's lock. The steps for a new key delete `hosted`.
 - Two planted faults of `AwaitingWitnesses` are missed, as at 0.4.0.
-- `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores, and `TestAnImportGoesOnAtAMirrorThatNobodyCanDial` a 401.
+- `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores. 48 reruns did not repeat it.
 
 **Shelves and backups**
 - `restore` beside a mirror can bring nothing back, if the node's data is gone or only the mirror logged the loss.
@@ -50,3 +51,14 @@ Most are known only by reading.
 
 **Files and queries**
 - An oddly named end beside a plain `date`, and a query's column named `properties`, can be misread. The question about `"101,102"` offers no way to keep it as a list.
+
+**From the check of the second fixes**
+
+Three testers found 38 bugs. Five more each tried a group of fixes, and found 23.
+
+- No test shows a stall during the first fold of billions (K159), refusals after a restart of 1,000 (K199), lateness below capacity (K193), or a copy of a mirror behind NAT that does not exit.
+- Nor does one show a hang-up with no coverage when memory is short (K195), a planner of 0.3.0 that sends a deleted record (K128), or two heads of one version (K151).
+- Seed 9 of `TestTheSoundMachineServesBesideAJammedOne` misses its limits. `TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` misses one in 47 of 100 other worlds. The overload `8` passes narrowly.
+- `/schema` says `x-complete` without 0.4.0's long names until the node restarts.
+- Under a new charter, a lost folder that is admitted after the founding does not wait for `vouch`.
+- One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.

@@ -24,6 +24,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
+| Bulks wait in vain between thin lines | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
 | One liar gave a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 
@@ -150,6 +151,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A witness that had to wait was asked without pause](waiting-witness-asked-without-pause.md)
 - [After a removal, one witness with an old disk made a node drop its mirror's writes](all-who-remain-lost-a-write.md)
 - [Under the setting `anything` a node lost writes unseen, and ran beside its clone](anything-lost-writes.md)
+- [A mended typo counted as two differences](correction-counted-twice.md)
 - [Folds waited half an hour for a load that was given up](folds-waited-for-a-load-that-was-given-up.md)
 - [A late planner hung up with no coverage](hang-up-with-no-coverage.md)
 - [Planners blamed keepers for honest proofs](honest-proofs-rejected.md)
@@ -158,6 +160,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [On one core, a heavy client got a light one refused](light-client-lay-unread.md)
 - [Frequent listings kept a bulk at the mirror from being written](listings-starved-a-forwarded-bulk.md)
 - [One member elsewhere got a whole server's searches refused](one-other-machine-stopped-a-server.md)
+- [Another table passed for a renamed column](other-table-passed-for-a-rename.md)
 - [A rare zone or datum in a column's name was passed over](rare-zones-in-names.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
 - [Among three members, a node took no writes if a witness stopped as it paired](witness-stopped-during-a-pairing.md)
@@ -370,6 +373,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A mended row was still counted as bad](mended-row-stayed-bad.md)
 - [A boat's delete waited for another boat's record](namesake-boats-delete.md)
 - [A setting on shore dropped an interrupted batch](setting-overtook-a-batch.md)
+- [A boat's source lost its setting when the shore emptied it](shore-emptied-a-boats-source.md)
 
 ## Shelves
 
@@ -428,9 +432,12 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [Rows that were imported under a fast clock lacked their source's embargo](fast-clock-dropped-an-embargo.md)
 - [`forward --from now` was tied to a token](from-now-was-tied-to-a-token.md)
 - [The write of a hidden record crashed a mirror whose store was closed](hiding-crashed-a-closed-mirror.md)
+- [One hidden record went on hiding a boat's new rows](hiding-spread-along-a-log.md)
 - [A hiding stayed behind when a row or its source got another name](hiding-stayed-with-the-old-name.md)
+- [Only 1,000 hidden records stayed so through a boat's correction](hidings-past-a-thousand.md)
 - [A new mirror was ready before it had its node's tokens](mirror-ready-without-tokens.md)
 - [An import at a machine of 0.4.0 dropped a record's own hiding](old-leader-dropped-a-hiding.md)
+- [Another table's rows hid the records of their ids](other-tables-rows-hid-records.md)
 - [Segments that never had a hidden record told of its properties](pieces-told-of-a-hidden-record.md)
 - [Shelves kept an embargo ended for good](shelves-kept-an-embargo-ended.md)
 - [A reader with a token could get the public view](signed-in-reader-got-the-public-view.md)

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""A paired node among eight members has an uplink of 0.8 Mbit/s with 100 ms of queue, and nothing fails. It is sent a bulk of 0.7 MB,
+again 3 s after each 503, which must be acknowledged within 90 s. CONTROL=1 gives each line 20 Mbit/s.
+    both     the mirror's uplink is as thin
+    earlier  the mirror has a fast line, and runs 0.4.0 ($LAST)
+Further arguments, if any: the members, the Mbit/s and the records. Run it in a network namespace of its own; it needs `tc` with htb."""
+from lib import *
+import random
+
+CASE = (sys.argv[1:] or ["both"])[0]
+MEMBERS, MBIT, RECORDS = map(float, sys.argv[2:] or (8, 0.8, 2000))
+
+
+def scene(root):
+    nodes = alliance(root, int(MEMBERS))
+    node, mbit = nodes[0], 20 if CONTROL else MBIT
+    if CASE == "earlier":
+        node.mirror.program = os.environ["LAST"]
+    sh = lambda line: subprocess.run(line, shell=True, check=True)
+    sh("ip link set lo mtu 1500 gso_max_segs 1 && tc qdisc add dev lo root handle 1: htb")
+    for i, m in enumerate([node, node.mirror] if CASE == "both" else [node], 1):
+        sh(f"tc class add dev lo parent 1: classid 1:{i} htb rate {mbit}mbit quantum 1500 && tc qdisc add dev lo parent 1:{i} bfifo limit {int(mbit * 12500)} && "
+           f"tc filter add dev lo parent 1: protocol ip u32 match ip src {m.addr.split(':')[0]} flowid 1:{i}")
+    up(nodes)
+    node.must_put(record("small"))
+    time.sleep(5)
+    draw = random.Random(1)
+    records = [record("r%d" % i, " ".join("%x" % draw.getrandbits(32) for _ in range(20))) for i in range(int(RECORDS))]
+    began, tries = time.time(), 0
+    handed = lambda: "; the node %s the lead" % ("offered" if "too thin" in open(node.log).read() else "did not offer")
+    while time.time() < began + 87:
+        reply, tries = node.put(*records, timeout=began + 90 - time.time()), tries + 1
+        say(brief(reply), node.pair())
+        if reply[0] == 200:
+            return False, "try %d was acknowledged after %.0f s" % (tries, time.time() - began) + handed()
+        time.sleep(3)
+    return True, "%d tries in 90 s all failed" % tries + handed()
+
+
+main(scene)
