@@ -6,7 +6,7 @@ Those that are fixed have entries under [bugs](bugs/README.md), and the rest are
 ## Scripts that were replaced
 
 A fix made their set-up impossible, or changed the manual's steps. The replacements are in [experiments/replaced](../experiments/replaced).
-They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAST`. That for a new key needs `PYTHONPATH=bugs/recipes`.
+They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAST`. That for a new key needs `bugs/recipes/lib.py` of 4334e797 on its path.
 
 | Original | Replacement | Why |
 | --- | --- | --- |
