@@ -39,3 +39,13 @@ func TestAWitnessThatWasReplacedLetsGoOfItsEntries(t *testing.T) {
 	old[0].start()
 	w.must("its tail after a restart", old[0].Position().Seq > 0)
 }
+
+func TestAWardKeepsTheRoomThatItHasFilledButNotItsOverrun(t *testing.T) {
+	var w Ward
+	for i, step := range []struct{ held, spared, want int }{{60, 8, 60}, {63, 8, 60}, {20, 8, 20}, {30, 40, 40}, {45, 40, 40}, {50, 8, 40}, {0, 8, 8}} {
+		w.held.bytes = step.held
+		if got := w.Room(step.spared); got != step.want {
+			t.Errorf("step %d: a room of %d, want %d", i, got, step.want)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -31,6 +32,8 @@ type Ward struct {
 	// coming is the entries so far of a higher tail. The ward holds that only once it is whole, so its tail never falls.
 	coming window
 	saved  record
+	// granted is how many of the held bytes were taken within the room of their time.
+	granted int
 
 	// caughtUp says that the ward has all that any earlier process of this witness has stored (rule 13).
 	// led says that it has taken an Append since.
@@ -55,6 +58,14 @@ func (w *Ward) Position() Position { return w.held.tail.Position }
 
 // Bytes returns how many its entries take.
 func (w *Ward) Bytes() int { return w.held.bytes }
+
+// Room returns how many bytes of entries the ward may hold, if the witness can now spare it so many. Room that it has filled, in
+// this process or an earlier one, is never taken back. So the Overrun stays free for deletes, and for the entry that ends a backlog.
+func (w *Ward) Room(spared int) int {
+	room := max(spared, min(cmp.Or(w.granted, w.held.bytes), w.held.bytes))
+	w.granted = min(room, w.held.bytes)
+	return room
+}
 
 // Growth returns by how much, at most, Bytes would rise with the entries of a message and those that came before them.
 func (w *Ward) Growth(m *Message) int {

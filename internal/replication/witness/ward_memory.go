@@ -20,7 +20,7 @@ const (
 // memoryFor returns how many bytes of entries a ward may hold.
 func (w *Witness) memoryFor(r *register.Ward) int {
 	budget := int(cmp.Or(w.cfg.Memory, memory.DefaultTarget) / backlogShare)
-	return max(budget-w.heldBytes()+r.Bytes(), budget/leastShare)
+	return r.Room(max(budget-w.heldBytes()+r.Bytes(), budget/leastShare))
 }
 
 // hasMemoryFor reports whether a ward may take a message's entries. If not, the witness is as good as away for that archive.

@@ -50,3 +50,30 @@ func TestTheBacklogsOfAWitnessShareOneBudget(t *testing.T) {
 		t.Errorf("with the mirrors back: %v", err)
 	}
 }
+
+func TestAnArchiveWhoseBacklogIsOverItsShareDeletesAndDropsItsMirror(t *testing.T) {
+	t.Parallel()
+	s := tell(t, "found size=4 mirrors=1; kill m0; advance by=20s")
+	n, text := s.Nodes[0], "erosion"+strings.Repeat(" ", 900_000)
+	for n.process.Register.Status().Backlog < register.Overrun+2<<20 {
+		s.serial++
+		w := n.Write(Put("big", text, nil, s.serial))
+		if s.Await(time.Minute, func() bool { return w.Done }); w.Err != nil || s.serial > 100 {
+			t.Fatal("no backlog: ", w.Err)
+		}
+	}
+	for i := 1; i < 4; i++ {
+		s.Nodes[i].Memory = 6 << 20
+		s.do(s.parse(fmt.Sprint("restart n", i)))
+		s.Advance(20 * time.Second)
+	}
+	if write, del := n.process.Register.Admit(1), n.process.Register.Admit(0); !errors.Is(write, register.ErrFull) || del != nil {
+		t.Errorf("a write: %v; a delete: %v", write, del)
+	}
+	for line := range strings.SplitSeq("unmirror n0; restart n0; advance by=60s; write n0 id=a text=survey", ";") {
+		s.do(s.parse(line))
+	}
+	if !strings.Contains(s.out.String(), "write n0: acknowledged") || s.Err() != nil {
+		t.Errorf("%s%v", &s.out, s.Err())
+	}
+}
