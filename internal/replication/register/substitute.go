@@ -12,6 +12,7 @@ import (
 // A second machine that leads replaces a witness that is gone, by a change like any other (rule 15). It cannot sign the member's
 // pledge, so the substitute serves only the register: the manifest names just the pledge's witnesses that remain, and a read quorum
 // of those meets every quorum of the setup. The first machine changes back to its pledge before it takes a write.
+// Planners need such a read quorum to judge a silent archive, so the second machine takes back each of the pledge's that returns.
 //
 // A dropped witness still testifies to the pledge's others, and has missed every write since. Only six bear that beside a liar.
 
@@ -24,7 +25,8 @@ type substitution struct {
 	from, next *Setup
 	spare      Key
 	until      time.Duration
-	tries      int
+	// tries counts the spares that were tried for a witness that is gone, and recalls the tries of dropped ones.
+	tries, recalls int
 }
 
 // seekSubstitute chooses the setup that a second machine wants.
@@ -51,9 +53,22 @@ func (m *Machine) seekSubstitute(now clock.Instant) {
 	}
 	if s.next == nil {
 		s.tries = 0
+		m.recall()
 	}
 	if s.next != was {
 		m.meet()
+	}
+}
+
+// recall wants a dropped witness of the pledge in the place of a substitute, if there is one that may be running.
+func (m *Machine) recall() {
+	s := &m.reign.substitution
+	dropped := slices.DeleteFunc(slices.Clone(s.from.pledged), func(key Key) bool {
+		return slices.Contains(s.from.Witnesses, key) || !m.mandate.IsMember(key) || m.cfg.Witnesses.Path(key).State == wire.Down
+	})
+	if i := slices.Index(s.from.Named(), Key{}); i >= 0 && len(dropped) > 0 && s.from.takesSubstitutes() {
+		s.spare, s.recalls = dropped[s.recalls%len(dropped)], s.recalls+1
+		s.next = s.from.substituted(slices.Replace(slices.Clone(s.from.Witnesses), i, i+1, s.spare))
 	}
 }
 
