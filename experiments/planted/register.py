@@ -10,7 +10,7 @@ def rule(name: str, file: str, old: str, new: str) -> Fault:
 
 FAULTS = [
     rule("1: The second machine claims like the first", "quorum", "case !first && why <= toAppend:", "case !first && why == toAppend:"),
-    rule("1: The second machine appends like the first", "quorum", "\tswitch {\n\tcase !first &&", "\tswitch {\n\tcase why == toAppend:\n\t\treturn write, true\n\tcase !first &&"),
+    rule("1: The second machine appends like the first", "quorum", "\tswitch {\n\tcase !first &&", "\tswitch {\n\tcase why == toAppend:\n\t\treturn pledge.WriteQuorum(witnesses), true\n\tcase !first &&"),
     rule("1: The second machine counts abstainers", "quorum", "return pledge.ReadQuorum(witnesses), true", "return pledge.ReadQuorum(witnesses), false"),
     rule("1: A reply counts for ever", "round", "return by.fresh(now) &&", "return by.exists() &&"),
     rule("2: A witness promises an epoch twice", "ward", "m.Claim.Epoch > w.promised(): // rule 2", "m.Claim.Epoch >= w.promised():"),

@@ -125,11 +125,16 @@ func TestKnownWaitsOfWitnesses(t *testing.T) {
 }
 
 func TestANodeCatchesUpFromAMirrorThatHasWrittenSinceAcceptLoss(t *testing.T) {
+	catchesUpAfterAcceptLoss(t, "advance by=10s; write m0 id=b text=erosion; kill m0; start n0; advance by=30s; start m0; advance by=30s; kill m0; search n0 text=erosion of=a0000")
+	catchesUpAfterAcceptLoss(t, "advance by=10s; write m0 id=b text=erosion; start n0; advance by=60s; kill m0; search n0 text=erosion of=a0000")
+}
+
+func catchesUpAfterAcceptLoss(t *testing.T, rest string) {
+	t.Helper()
 	s := tell(t, "found size=4 mirrors=1; copy n0; write n0 id=a text=erosion; advance by=15s; rollback n0; accept-loss n0")
 	if err := mirror.AcceptLoss(s.Nodes[0].disk.data, rand.NewChaCha8([32]byte{})); err != nil {
 		t.Fatal(err)
 	}
-	const rest = "advance by=10s; write m0 id=b text=erosion; kill m0; start n0; advance by=30s; start m0; advance by=30s; kill m0; search n0 text=erosion of=a0000"
 	for line := range strings.SplitSeq(rest, ";") {
 		s.do(s.parse(line))
 	}
