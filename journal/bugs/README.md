@@ -151,6 +151,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A witness that had to wait was asked without pause](waiting-witness-asked-without-pause.md)
 - [After a removal, one witness with an old disk made a node drop its mirror's writes](all-who-remain-lost-a-write.md)
 - [Under the setting `anything` a node lost writes unseen, and ran beside its clone](anything-lost-writes.md)
+- [An archive whose backlog was over its room could neither delete nor drop its mirror](backlog-over-its-room.md)
 - [A mended typo counted as two differences](correction-counted-twice.md)
 - [Folds waited half an hour for a load that was given up](folds-waited-for-a-load-that-was-given-up.md)
 - [A late planner hung up with no coverage](hang-up-with-no-coverage.md)
@@ -162,6 +163,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [One member elsewhere got a whole server's searches refused](one-other-machine-stopped-a-server.md)
 - [Another table passed for a renamed column](other-table-passed-for-a-rename.md)
 - [A rare zone or datum in a column's name was passed over](rare-zones-in-names.md)
+- [A mirror did not take back the witnesses that it had replaced](returned-witnesses-not-named.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
 - [Among three members, a node took no writes if a witness stopped as it paired](witness-stopped-during-a-pairing.md)
 
