@@ -146,9 +146,9 @@ def boot(root):
     return ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0/boot" /proc/sys/kernel/random/boot_id; mount --bind "$0" /etc; exec "$@"', etc]
 
 
-def old_members_cut_off(root):
+def old_members_cut_off(root, size):
     """Old nodes write while cut off. New planners rule out the sealed one and never the other, and new witnesses still serve an old planner."""
-    area, sealed, old_planner, *new = nodes = found(root, [OLD, OLD, OLD, NEW, NEW, NEW], ["area", "sealed"])
+    area, sealed, old_planner, *new = nodes = found(root, [OLD, OLD, OLD, NEW, NEW, NEW][:int(size)], ["area", "sealed"])
     for step in range(40):  # so that its manifest has the pledge as a list of changes
         area.must_put(record(f"wider{step}", "survey", (step * 2.0, 20.0)))
         time.sleep(1.3 if step > 30 else 0)
@@ -161,14 +161,15 @@ def old_members_cut_off(root):
     need(area.put(record("outside", "erosion", FAR))[0] == 503, "the old node takes a write outside its area")
     need(deletes(sealed, "first"), "the old sealed node takes no delete")
     never_hidden([old_planner, *new], area, written, q="erosion")
-    for planner in new:
-        expect(planner, [area], [], instruments="sonar")
-        expect(planner, [area, sealed], [], instruments="lidar")
-        expect(planner, [area, sealed], [], q="erosion")  # neither release reads the other's words
-        expect(planner, [area], [], bbox=around(SEA))
-        expect(planner, [area, sealed], [], q="survey", bbox=around(HOME))
-    expect(old_planner, [], [], bbox=around(SEA))
-    expect(old_planner, [area], [], bbox=around((78.0, 20.0)))
+    if size == "6":  # among five the upgraded nodes lose their leases, and are missing too
+        for planner in new:
+            expect(planner, [area], [], instruments="sonar")
+            expect(planner, [area, sealed], [], instruments="lidar")
+            expect(planner, [area, sealed], [], q="erosion")  # neither release reads the other's words
+            expect(planner, [area], [], bbox=around(SEA))
+            expect(planner, [area, sealed], [], q="survey", bbox=around(HOME))
+        expect(old_planner, [], [], bbox=around(SEA))
+        expect(old_planner, [area], [], bbox=around((78.0, 20.0)))
     heal()
     time.sleep(10)
     for planner in nodes:
