@@ -191,6 +191,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		w.checkMirrors()
 	}
 	w.checkQuiet()
+	w.checkBudget()
 	return w
 }
 

@@ -37,6 +37,14 @@ func (w *World) countEvent() {
 
 func (w *World) machineCount() uint64 { return uint64(len(w.Machines()) + w.shelfCount()) }
 
+// checkBudget bounds the events of a whole run, and so catches waste that is too thin to be a storm. A mirror counts as a shelf does.
+func (w *World) checkBudget() {
+	machines := w.machineCount() + uint64(max(smallNodes-len(w.Nodes), 0))
+	if budget := 2 * w.maxExcess * machines / smallNodes; budget > 0 && w.scheduled >= budget {
+		w.violate("the run took %d events, over its budget of %d", w.scheduled, budget)
+	}
+}
+
 // checkQuiet requires that no storm of messages or steps outlasts the faults.
 func (w *World) checkQuiet() {
 	const seconds = 5
