@@ -54,7 +54,7 @@ Most are known only by reading. Later testers confirmed several, which now have 
 
 **From the check of the second fixes**
 
-Three testers found 38 bugs. Five more each tried a group of fixes, and found 23.
+Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 
 - No test shows a stall during the first fold of billions (K159), refusals after a restart of 1,000 (K199), lateness below capacity (K193), or a copy of a mirror behind NAT that does not exit.
 - Nor does one show a hang-up with no coverage when memory is short (K195), a planner of 0.3.0 that sends a deleted record (K128), or two heads of one version (K151).
@@ -62,3 +62,6 @@ Three testers found 38 bugs. Five more each tried a group of fixes, and found 23
 - `/schema` says `x-complete` without 0.4.0's long names until the node restarts.
 - Under a new charter, a lost folder that is admitted after the founding does not wait for `vouch`.
 - One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.
+- No story reaches the judge's `lostWithWitnesses`, which does not check that the reset followed the write.
+- A witness that lacks a backlog takes none beyond its room. A leader of 0.4.0 can fill the room that is kept for deletes.
+- A column `date et heure` is refused.

@@ -24,8 +24,10 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
-| Bulks wait in vain between thin lines | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
 | One liar gave a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
+| `"truncated": false` cancels a cursor | [flag-cancelled-a-cursor](flag-cancelled-a-cursor.md) |
+| A row that hid itself left its record public, if all rows had moved | [moving-row-stayed-public](moving-row-stayed-public.md) |
+| A removal through the host's own node leaves its mirrors admitted | [removal-through-the-host](removal-through-the-host.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 
 | Costs time, memory or a refusal | Entry |
@@ -46,6 +48,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
+| Bulks wait in vain between thin lines | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
 
 ## Matching and ranking
