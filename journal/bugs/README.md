@@ -166,6 +166,9 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [One member elsewhere got a whole server's searches refused](one-other-machine-stopped-a-server.md)
 - [Another table passed for a renamed column](other-table-passed-for-a-rename.md)
 - [A rare zone or datum in a column's name was passed over](rare-zones-in-names.md)
+- [A city or a rare word for an end in a column's name was passed over](places-and-ends-in-names.md)
+- [A column named `properties` kept the others out of searches](column-named-properties-displaced-others.md)
+- [A list of two codes could be loaded only as a number](tags-were-asked-about-as-numbers.md)
 - [A mirror did not take back the witnesses that it had replaced](returned-witnesses-not-named.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
 - [Among three members, a node took no writes if a witness stopped as it paired](witness-stopped-during-a-pairing.md)
@@ -374,6 +377,7 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 - [A read from the web passed for a whole snapshot](web-reads-passed-for-whole.md)
 - [A cursor missed one loss of data in 65,000](cursors-hash-was-short.md)
 - [A page whose cursor read like prose deleted the other pages](cursors-that-read-like-prose.md)
+- [A first page, or a collection that had failed, passed for whole](parts-and-failures-passed-for-whole.md)
 - [A boat forgot a refused record if the link dropped as it offered that again](cut-offer-forgot-a-refused-record.md)
 - [A mended row was still counted as bad](mended-row-stayed-bad.md)
 - [A boat's delete waited for another boat's record](namesake-boats-delete.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Outside brackets and capitals, only listed words count.
 
-**Fix.** The lists have more of the words that mean nothing else. This is a part of a fix: a place, as in `Bogota_lat`, is still passed over, and so is an unknown stand-in day.
+**Fix.** The lists have more of the words that mean nothing else. [Places](places-and-ends-in-names.md) have a rule of their own.
 
 **Cost.** Such a file needs `--timezone`, or converting.
 

@@ -9,10 +9,11 @@ import (
 	"unicode"
 )
 
-var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, word, named, noPlace, epoch, capitals *regexp.Regexp }) {
+var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, and, word, named, noPlace, epoch, capitals *regexp.Regexp }) {
 	forms.offset = regexp.MustCompile(`(?i)(?:utc|gmt)[ ._]*(?:[+-] ?|minus.?|plus.?)?\d[\d:.]*|[ (\[,][+-]\d\d:?\d\d`)
 	forms.place = regexp.MustCompile(`[A-Z][A-Za-z]+(?:/[A-Z][\w+-]+)+`)
 	forms.joined = regexp.MustCompile(`(?i)(date|time|stamp)(utc|gmt|local|[ecmp][sd]t)\b`)
+	forms.and = regexp.MustCompile(`(?i)(dates?|jours?|heures?)[ _.-]*et[ _.-]*(date|jour|heure|horaire)`) // French, and not Eastern Time
 	forms.named = regexp.MustCompile(`\(((?:[A-Z][a-z]+ )+[Tt]ime)\)`)
 	forms.capitals = regexp.MustCompile(`(?:(?i:time|stamp)[ _.,-]+|[Tt]ime|stamp|[Dd]ate[ _]?)([A-Z]{3,4}|[A-Z][a-z][SD]T)(?: *[(\[]|$)`)
 	forms.noPlace = regexp.MustCompile(`Date|Universal|Start|Begin|End|Sampl|Event|Observ|Collect`)
@@ -40,7 +41,7 @@ func ZoneIn(header string) string {
 		return strings.Trim(strings.ReplaceAll(offset, " ", ""), "([,")
 	}
 	var known, vague []string
-	for _, word := range forms.word.FindAllString(forms.joined.ReplaceAllString(header, "$1 $2"), -1) {
+	for _, word := range forms.word.FindAllString(forms.joined.ReplaceAllString(forms.and.ReplaceAllString(header, "$1 $2"), "$1 $2"), -1) {
 		upper := strings.ToUpper(word)
 		switch _, ok := abbreviations[upper]; {
 		case upper == "ZULU" || ok && abbreviations[upper] == 0 && upper != "WET":

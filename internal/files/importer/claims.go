@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -28,7 +30,9 @@ const (
 	pageCountNames  = "totalpages pagecount pages numpages lastpage"
 	// Each of these holds the way to another page, or true.
 	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink hydranext continuationtoken resumptiontoken " +
-		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults truncated istruncated partial incomplete incompleteresults"
+		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults " + cutNames
+	// These may speak of this page alone, so they never deny that another follows.
+	cutNames      = "truncated istruncated partial incomplete incompleteresults"
 	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage"
 	// Of those, these are everyday words too, whose value may be prose.
 	everydayNames = "next prev previous more"
@@ -81,15 +85,15 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 		case isOneOf(k, everydayNames) && isSet && depth == 0 && isWording(value.Str) && !speaksOfPages(object):
 			p.worded = member.Str
 		case isOneOf(k, nextNames):
-			p.next, p.ended = p.next || isSet, !isSet
+			p.next, p.ended = p.next || isSet, p.ended || !isSet && !isOneOf(k, cutNames)
 		case isOneOf(k, previousNames):
 			p.previous = p.previous || isSet
 		case isOneOf(k, startNames):
 			p.previous = p.previous || value.Int() > 1
 		case isOneOf(k, lastNames):
-			p.next, p.ended = p.next || value.Type == gjson.False, isSet
+			p.next, p.ended = p.next || value.Type == gjson.False, p.ended || value.Type == gjson.True && k != "complete"
 		case isSet && !isOneOf(k, plainNames):
-			if p.strange = member.Str; leadsOnward(member.Str, value) {
+			if p.strange = member.Str; leadsOnward(member.Str, value) || isLaterPage(cmp.Or(value.Str, value.Get("href").Str)) {
 				p.onward = member.Str
 			}
 		}
@@ -118,6 +122,48 @@ func leadsOnward(name string, value gjson.Result) bool {
 		return false
 	}
 	return !slices.ContainsFunc(words, func(word string) bool { return !isOneOf(word, others) })
+}
+
+// isLaterPage holds for an address that asks for any page but the first, whatever its member is named.
+func isLaterPage(text string) bool {
+	address, err := url.Parse(text)
+	if err != nil {
+		return false
+	}
+	var numbered, sized bool // page=12 alone is also how many sites name an article
+	for name, values := range address.Query() {
+		n, _ := strconv.Atoi(values[0])
+		switch k := key(name); {
+		case isOneOf(k, "offset resultoffset skip startindex") && n > 1,
+			isOneOf(k, "cursor cursormark pagetoken skiptoken nexttoken continuationtoken resumptiontoken") && !slices.Contains([]string{"", "*", "0", "-1"}, values[0]):
+			return true
+		case k == "page":
+			numbered = n > 1
+		case isOneOf(k, "limit perpage pagesize size"):
+			sized = true
+		}
+	}
+	return numbered && sized
+}
+
+// reportsFailure holds for a collection with a member by which its server says that it failed. One that streams can say so only after its records.
+func reportsFailure(collection gjson.Result) bool {
+	const failures = "error errors exception exceptions"
+	for member, value := range collection.ForEach {
+		k, said := key(member.Str), strings.ToLower(value.String())
+		named := k == "timedout" || hasWord(member.Str, failures) &&
+			!slices.ContainsFunc(wordsOf(member.Str), func(word string) bool {
+				return !isOneOf(word, failures+" has is message messages msg text code report")
+			})
+		isSet := said != "" && !isOneOf(said, "false no none null 0 200 ok success")
+		if value.Type == gjson.JSON { // JavaScript writes an Error as {}
+			isSet = value.Get("0").Exists() || value.IsObject() && (len(value.Map()) > 0 || k == "error")
+		}
+		if named && isSet || k == "success" && said == "false" || k == "status" && isOneOf(said, "error failed failure") {
+			return true
+		}
+	}
+	return false
 }
 
 var proseStart = regexp.MustCompile(`^\pL\p{Ll}{2,}([ ,]|$)`)
@@ -161,7 +207,7 @@ func (c *claims) add(e *envelope) {
 		c.lacking = fmt.Errorf("the file says that its coverage is %.20q", status)
 	case members.Get("missing_archives.0").Exists(): // the map page writes it
 		c.lacking = errors.New("the file says that archives are missing from it")
-	case members.Get("error").Str != "" || members.Get("error").IsObject() || members.Get("errors.0").Exists():
+	case reportsFailure(members):
 		c.lacking = errors.New("the file has an error beside its records")
 	case members.Get("numberReturned").Int() > int64(e.records):
 		c.lacking = fmt.Errorf("the file says that it has %d records where it has %d", members.Get("numberReturned").Int(), e.records)

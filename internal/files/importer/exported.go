@@ -21,6 +21,8 @@ func isSavedHeader(names []string) bool {
 	return len(names) > len(own) && slices.Equal(names[:len(own)], own)
 }
 
+func isOurHeader(names []string) bool { return isExportHeader(names) || isSavedHeader(names) }
+
 func (t *table) unguard(cell string) string {
 	if t.isOurs {
 		return spreadsheet.UnguardAll(cell)
@@ -28,7 +30,7 @@ func (t *table) unguard(cell string) string {
 	return spreadsheet.Unguard(cell)
 }
 
-// keepSpacesOfNames reads an export's header again, and takes each quoted name as it stands.
+// keepSpacesOfNames reads a header of ours again, and takes each quoted name as it stands.
 func (t *table) keepSpacesOfNames(head string) {
 	c := splitter{delimiter: t.delimiter, untrimmed: true}
 	for line := range strings.Lines(head) {
@@ -36,7 +38,7 @@ func (t *table) keepSpacesOfNames(head string) {
 			break
 		}
 	}
-	if isExportHeader(c.cells) && len(c.cells) == len(t.header) {
+	if isOurHeader(c.cells) && len(c.cells) == len(t.header) {
 		t.nameColumns(c.cells)
 	}
 }

@@ -34,7 +34,7 @@ func detectTable(head string, o *Options) *table {
 		best.notes, header = append(best.notes, header), readLine(text)
 	}
 	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)
-	if isExportHeader(best.header) {
+	if best.isOurs {
 		best.keepSpacesOfNames(head)
 	}
 	best.findUnits(head)
@@ -105,7 +105,7 @@ func isData(cells []string, below pattern) bool {
 }
 
 func newTable(delimiter byte, header row, below []row, usual int) *table {
-	t := &table{delimiter: delimiter, headerLine: header.lastLine, header: header.cells, isOurs: isExportHeader(header.cells) || isSavedHeader(header.cells)}
+	t := &table{delimiter: delimiter, headerLine: header.lastLine, header: header.cells, isOurs: isOurHeader(header.cells)}
 	t.least, t.most = len(t.header), max(1, len(t.header))
 	for t.least > 0 && t.header[t.least-1] == "" {
 		t.least--
@@ -129,7 +129,7 @@ func (t *table) nameColumns(header []string) {
 	t.names = nil
 	for i := range t.most {
 		name := ""
-		if i < len(header) && isExportHeader(header) {
+		if i < len(header) && isOurHeader(header) {
 			name = t.unguard(header[i])
 		} else if i < len(header) {
 			name = strings.Join(strings.Fields(t.unguard(header[i])), " ")

@@ -169,7 +169,8 @@ func (n *numberLayout) read(f field, amongWords bool) (string, error) {
 	case amongWords:
 		return plain, nil
 	}
-	return "", dates.Question(fmt.Sprintf("%s: is %q %s or %s? Give --decimal-mark comma for the first, or --decimal-mark point", f.name, f.text, comma, cmp.Or(point, "text")))
+	return "", dates.Question(fmt.Sprintf("%s: is %q %s or %s? Give --decimal-mark comma for the first, or --decimal-mark point. "+
+		"If it is a list, name the column in --keywords or --text", f.name, f.text, comma, cmp.Or(point, "text")))
 }
 
 // usualMark returns the decimal mark that the table suggests for a column, or "".
@@ -236,5 +237,6 @@ func (l *layout) numberIn(f field) (string, error) {
 	if f.json != "" || f.name == l.id {
 		return "", nil
 	}
-	return l.numbers.read(f, l.wordColumns[f.name])
+	isText := f.name == l.keywords || f.name == l.instruments || f.name == l.title || slices.Contains(l.text, f.name)
+	return l.numbers.read(f, isText || l.wordColumns[f.name])
 }

@@ -4,19 +4,38 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
 )
 
-// readOuterMembers makes columns of the time and the position that an object has beside its properties, unless those have STAC's times.
+// isOuter holds for a member with a value that has no place in a Feature.
+func isOuter(m field) bool {
+	return !isOneOf(m.name, "id type geometry properties bbox links assets collection stac_version stac_extensions "+savedMember) && m.text != ""
+}
+
+// readOuterMembers makes columns of what an object has beside its properties: a Feature's time and position, and the rest of any other object,
+// such as the row of a query. What would change the row's id stays a member: a column of ids, and one whose name is taken.
 func (it *item) readOuterMembers(isFeature bool) {
-	isOuter := func(m field) bool {
-		return !isOneOf(m.name, "id type geometry properties bbox links assets collection stac_version stac_extensions "+savedMember) && m.text != ""
+	if slices.ContainsFunc(it.members, isOuter) {
+		it.readOuterTimeAndPlace(isFeature)
 	}
-	if !slices.ContainsFunc(it.members, isOuter) {
+	if strings.EqualFold(it.members.get("type").text, "Feature") {
 		return
 	}
+	it.members = slices.DeleteFunc(it.members, func(m field) bool {
+		moves := (isOuter(m) || m.name == "type") && !bearsOnAccess(m.name) && !strings.HasPrefix(m.name, "tidewater:") &&
+			!isOneOf(key(m.name), idNames) && it.columns.get(m.name).name == ""
+		if moves {
+			it.columns = append(it.columns, m)
+		}
+		return moves
+	})
+}
+
+// readOuterTimeAndPlace leaves a time alone if the properties have STAC's times.
+func (it *item) readOuterTimeAndPlace(isFeature bool) {
 	times, _ := stacTimes(it.columns)
 	timed, placed := times != [3]string{}, it.members.get("geometry").text != ""
 	if timed && isFeature {

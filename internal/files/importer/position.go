@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -115,7 +116,7 @@ func (p *positionLayout) chooseSystem(s *sample, plain bool) error {
 	}
 	if (p.shape != "" || len(headers) > 1) && (p.pointNamed || !s.hasMember("geometry")) {
 		for i, header := range headers {
-			if said := unknownInHeader(header); said != "" && (i > 0 || !isOneOf(said, "wkt geojson json")) {
+			if said := cmp.Or(unknownInHeader(header), cityInHeader(header)); said != "" && (i > 0 || !isOneOf(said, "wkt geojson json")) {
 				return dates.Question(fmt.Sprintf("%q in the header %.80q is not known to mean degrees of WGS 84. If it means west or south, write that; if it names another system, "+
 					"convert the file with ogr2ogr -t_srs EPSG:4326; or give --assume-wgs84 to take the numbers as they are", said, header))
 			}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"tidewater/internal/files/dates"
 )
 
 // likeWGS84 has the EPSG codes of WGS 84, and of the systems in degrees that lie within about 2 m of it:
@@ -98,4 +100,13 @@ func unknownInHeader(header string) string {
 	}
 	rest, _ := beyondWGS84(header[at:], partWords+" "+systemWords+" "+coordinateWords)
 	return strings.Join(slices.DeleteFunc(rest, func(word string) bool { return strings.Trim(word, "dmsxº") == "" || len(word) < 4 && allDigits(word) }), " ")
+}
+
+// cityInHeader returns a city that the header of a coordinate has in place of WGS 84, or "". Many datums are named for one.
+func cityInHeader(header string) string {
+	if _, named := beyondWGS84(header, ""); named {
+		return ""
+	}
+	_, city, _ := strings.Cut(dates.PlaceIn(wordsOf(header)), "/")
+	return city
 }

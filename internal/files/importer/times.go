@@ -141,6 +141,9 @@ func (t *timeLayout) choose(s *sample, o *Options, id string, survey func() *dat
 		if t.starts.zoneName == "" && t.starts.Unzoned == nil {
 			t.starts = t.starts.zonedByMention(s.notes)
 		}
+		if t.starts.zoneName == "" && t.starts.Unzoned == nil {
+			t.starts.Unzoned = askAboutPlace(t.start, t.startClock)
+		}
 	}
 	if t.starts.Uncounted == nil && t.starts.Format == "" && !t.inParts {
 		t.starts.Epoch = t.starts.WithHeader(s.notes.epoch()).Epoch

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,6 +33,11 @@ func saysEnd(name string) bool {
 	at := slices.Index(words, "to")
 	return hasWord(name, strings.TrimSuffix(endWords, " to")) || at >= 0 && saysOnly(strings.Join(words[at+1:], " "), "date time year month day", "")
 }
+
+var otherEnds = regexp.MustCompile(`^(?:(?:dat[aeo]|datum|fecha|valid)(?:de|di)?)?(?:thru|through|till|fin|fine|fim|ende?|einde?|slutt?|bis|hasta)(?:dat[eo]|datum)?$`)
+
+// maySayEnd holds for a name that is nothing but a rarer word for an end, and one for a date: date_de_fin, but not fin_clip_date.
+func maySayEnd(name string) bool { return otherEnds.MatchString(key(name)) }
 
 // saysAmount holds for a name under which 1:10 is no time of day.
 func saysAmount(name string) bool {
@@ -129,7 +135,7 @@ func (t *timeLayout) isOfOtherDate(s *sample, clock string) bool {
 func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
 	ends := t.unused(s, func(name string) bool {
 		if !saysEnd(name) && !isOneOf(key(name), endNames) {
-			return saysStart(t.start) && !saysStart(name) && !slices.ContainsFunc(wordsOf(name), isBookkeeping) && s.mostly(name, isDate) && follows(s, t.start, name, "")
+			return (saysStart(t.start) || maySayEnd(name)) && !saysStart(name) && !slices.ContainsFunc(wordsOf(name), isBookkeeping) && s.mostly(name, isDate) && follows(s, t.start, name, "")
 		}
 		return s.mostly(name, func(v string) bool { return isDate(v) || v == endless || isTime(v) && hasWord(name, "date "+yearNames) })
 	})

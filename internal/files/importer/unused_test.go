@@ -140,10 +140,72 @@ func TestARareZoneOrDatumInAColumnsNameIsAQuestion(t *testing.T) {
 	})
 }
 
-// Each of these names a datum or a zone that is not known, in a way that any other word could stand. They are expected to fail.
+func TestAPlaceInAColumnsNameIsAQuestion(t *testing.T) {
+	const row = "\na,2023-01-02 09:30\n"
+	checkReadings(t, showTime, []reading{
+		{"id,date_time_jakarta" + row, Options{}, "", "--timezone Asia/Jakarta"},
+		{"id,timestampNewYork" + row, Options{}, "", "--timezone America/New_York"},
+		{"id,date_time_jakarta" + row, Options{Zone: "Asia/Jakarta"}, "2023-01-02T02:30", ""},
+		{"id,jakarta_time_utc" + row, Options{}, "2023-01-02T09:30", ""},
+		{"# All times are UTC\nid,date_time_jakarta" + row, Options{}, "2023-01-02T09:30", ""},
+		{"id,date_time_jakarta\na,2023-01-02T09:30Z\n", Options{}, "2023-01-02T09:30", ""},
+		{"id,date_jakarta\na,2023-01-02\n", Options{}, "2023-01-02", ""},
+		{"id,wake_time" + row, Options{}, "2023-01-02T09:30", ""},
+		{"date,Bogota_lat,Bogota_lon\n2023-01-02,4,-74\n", Options{}, "", "Bogota"},
+		{"date,Bogota_lat,Bogota_lon\n2023-01-02,4,-74\n", Options{AssumeWGS84: true}, "2023-01-02", ""},
+		{"date,Bogota_lat_wgs84,Bogota_lon_wgs84\n2023-01-02,4,-74\n", Options{}, "2023-01-02", ""},
+		{"date,lat_south,lon_west\n2023-01-02,4,74\n", Options{}, "2023-01-02", ""},
+	})
+}
+
+func TestTheFrenchAndIsNoZone(t *testing.T) {
+	const row = "\na,2023-01-02 09:30\n"
+	checkReadings(t, showTime, []reading{
+		{"id,date et heure" + row, Options{}, "2023-01-02T09:30", ""},
+		{"id,DATE_ET_HEURE" + row, Options{}, "2023-01-02T09:30", ""},
+		{"id,Date et heure (ET)" + row, Options{}, "", "--timezone"},
+		{"id,Date et heure locale" + row, Options{}, "", "--timezone"},
+		{"id,time_et_start" + row, Options{}, "", "--timezone"},
+	})
+}
+
+func TestAnEndThatIsNamedInOtherWordsIsAQuestion(t *testing.T) {
+	const row = "\n2015-03-01,2019-06-30\n"
+	checkReadings(t, showTime, []reading{
+		{"date,date_de_fin" + row, Options{}, "", `--end "date_de_fin"`},
+		{"date,Enddatum" + row, Options{}, "", `--end "Enddatum"`},
+		{"date,thru" + row, Options{}, "", `--end "thru"`},
+		{"date,thru" + row, Options{End: "thru"}, "2015-03-01..2019-06-30", ""},
+		{"date,fin_clip_date" + row, Options{}, "2015-03-01", ""},
+	})
+}
+
+func TestAColumnOfTagsOrTextIsNoDoubtfulNumber(t *testing.T) {
+	const rows = "\n2023,\"101,102\"\n2023,\"103,104\"\n"
+	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.nets").Raw + r.Get("properties.keywords").Raw }, []reading{
+		{"date,nets" + rows, Options{}, "", "--keywords"},
+		{"date,nets" + rows, Options{Keywords: "nets"}, `"101,102"["101","102"]|"103,104"["103","104"]`, ""},
+		{"date,nets" + rows, Options{Text: []string{"nets"}}, `"101,102"|"103,104"`, ""},
+		{"date,tags" + rows, Options{}, `["101","102"]|["103","104"]`, ""},
+	})
+}
+
+func TestAColumnNamedPropertiesDisplacesNoOther(t *testing.T) {
+	const row = `{"date":"2020-01-01","title":"x","depth":3,"notes":"oil","properties":{"a":1}}` + "\n"
+	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.[title,depth,description,a,type]").Raw }, []reading{
+		{row, Options{}, `["x",3,"oil",1]`, ""},
+		{`{"id":"a","type":"buoy","date":"2020-01-01","properties":{"a":1}}` + "\n", Options{}, `[1,"buoy"]`, ""},
+	})
+	// The id is the one that it had while those columns stood outside its properties.
+	checkReadings(t, func(r gjson.Result) string { return r.Get("id").Str }, []reading{{row, Options{}, "e2775a7e3b642021b679f152", ""}})
+}
+
+// Each of these has a datum, a zone, an end or a stand-in day that is not known, where any other word or day could stand. They are expected to fail.
 func TestKnownWordsInAColumnsNameThatArePassedOver(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return showTime(r) + r.Get("geometry.coordinates").Raw }, []reading{
-		{"date,Bogota_lat,Bogota_lon\n2023-01-02,4,-74\n", Options{}, "2023-01-02[-74,4]", ""},
-		{"id,date_time_jakarta\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
+		{"date,Cape_lat,Cape_lon\n2023-01-02,-34,18\n", Options{}, "2023-01-02[18,-34]", ""},
+		{"id,date_time_ship\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
+		{"date,recovered\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01", ""},
+		{"time\n2024-06-05 09:30\n2024-06-05 10:30\n", Options{}, "2024-06-05T09:30|2024-06-05T10:30", ""},
 	})
 }

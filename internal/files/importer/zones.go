@@ -30,6 +30,16 @@ func (c timeColumn) zonedBy(header string) timeColumn {
 	return c
 }
 
+// askAboutPlace returns the question about a column such as date_time_jakarta, or nil.
+func askAboutPlace(columns ...string) error {
+	for _, name := range columns {
+		if zone := dates.PlaceIn(wordsOf(name)); zone != "" {
+			return dates.Question(fmt.Sprintf("does %.80q name its time zone? Give --timezone %s if so, or else the zone, such as UTC", name, zone))
+		}
+	}
+	return nil
+}
+
 func isCertainZone(name string) bool { return name == "UTC" || strings.ContainsAny(name, "+-/") }
 
 func hasColon(text string) bool { return strings.Contains(text, ":") }

@@ -96,3 +96,18 @@ func TestOneArchivesSmallNumberDoesNotRoundAnothersLongOne(t *testing.T) {
 		t.Errorf("serial is %s, and millis %s", columns["serial"], columns["millis"])
 	}
 }
+
+func TestATableThatTheMapSavedKeepsTheSpacesOfNames(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "tidewater.csv")
+	const table = "\ufeff" + `"archive","id","longitude","latitude","geometry","datetime","b","b ","a  b"` + "\r\n" + `"a","r",,,,"2020-01-01T00:00:00Z",1,2,3` + "\r\n"
+	if err := os.WriteFile(file, []byte(table), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	properties := gjson.Get(clustertest.MustRun(t, "import", "--print", file), "properties").Map()
+	for i, name := range []string{"b", "b ", "a  b"} {
+		if properties[name].Int() != int64(i+1) {
+			t.Errorf("%q is not among %v", name, properties)
+		}
+	}
+}
