@@ -58,7 +58,7 @@ func TestAcceptLossDoesNotCoverDataThatComesFromTheMirror(t *testing.T) {
 	l, mirrorData := newLedger(t, c.Nodes[0]), filepath.Join(c.Folder(c.MirrorOf(0)), config.DataDir)
 	l.write("early", 1)
 	c.Pause(c.MirrorOf(0))
-	old := copyOfFolder(t, mirrorData)
+	old := clustertest.CopyOfFolder(t, mirrorData)
 	c.Resume(c.MirrorOf(0))
 	l.write("late", 1)
 	c.Stop(0)
@@ -103,7 +103,7 @@ func TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently(t *testing.T) 
 		t.Errorf("the command came to its end: %v", err)
 	})
 	command.Wait()
-	if out := clustertest.Run(t, "export", "--dir", copyOfFolder(t, dir), "--format", "ndjson").Stdout; out == "" || strings.Count(out, "\n") >= records {
+	if out := clustertest.Run(t, "export", "--dir", clustertest.CopyOfFolder(t, dir), "--format", "ndjson").Stdout; out == "" || strings.Count(out, "\n") >= records {
 		t.Fatalf("%d records are left", strings.Count(out, "\n"))
 	}
 

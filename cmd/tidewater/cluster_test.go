@@ -14,19 +14,7 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func wantFailure(t *testing.T, code int, text string, args ...string) {
-	t.Helper()
-	if r := clustertest.Run(t, args...); r.Code != code || !strings.Contains(r.Stderr, text) {
-		t.Errorf("tidewater %s: got %+v, want code %d and %q", strings.Join(args, " "), r, code, text)
-	}
-}
+var check, wantFailure = clustertest.Check, clustertest.WantFailure
 
 func runningIn(t *testing.T, dir string) int {
 	t.Helper()

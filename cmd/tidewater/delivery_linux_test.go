@@ -133,10 +133,10 @@ func TestADeleteWaitsUntilAClientOnAnotherMachineHasItsRecord(t *testing.T) {
 
 	t.Run("from the mirror", func(t *testing.T) {
 		clustertest.Eventually(t, "the mirror is named", func() bool {
-			return gjson.Get(textAt(c.Nodes[1].URL+"/network"), "members.0.mirror.named").Bool()
+			return gjson.Get(clustertest.TextAt(c.Nodes[1].URL+"/network"), "members.0.mirror.named").Bool()
 		})
 		c.Pause(0)
-		clustertest.Eventually(t, "the mirror answers", func() bool { return strings.Contains(textAt(c.Nodes[1].URL+items+"r4"), "erosion") })
+		clustertest.Eventually(t, "the mirror answers", func() bool { return strings.Contains(clustertest.TextAt(c.Nodes[1].URL+items+"r4"), "erosion") })
 		if took := wantBeforeItsDelete(t, owner, c.Nodes[1], "r4", "GET "+items+"r4"+patient, "", func() { c.Resume(0) }); took >= ask.Linger {
 			t.Errorf("the delete took %v, though the client had the record long before", took)
 		}

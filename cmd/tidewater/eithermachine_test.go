@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tidewater/internal/client"
-	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/config"
 	"tidewater/internal/replication/datadir"
@@ -23,23 +22,10 @@ import (
 
 // startPairs returns four archives with mirrors, and a ledger that writes through the first one's mirror.
 func startPairs(t *testing.T, adjust func(*config.Settings)) (*clustertest.Cluster, *ledger) {
-	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
-	settings, err := config.LoadSettings(c.Folder(0))
-	check(t, err)
-	adjust(&settings)
-	check(t, config.SaveSettings(c.Folder(0), settings))
-	roster, err := os.ReadFile(filepath.Join(c.Folder(0), config.RosterFile))
-	check(t, errors.Join(err, os.WriteFile(filepath.Join(c.Folder(c.MirrorOf(0)), config.RosterFile), roster, 0o600)))
-	c.Up()
+	c := clustertest.StartPairs(t, adjust)
 	l := newLedger(t, c.Nodes[0])
 	l.node.URL = c.Nodes[0].MirrorURL
-	awaitStatus(t, l.node.URL, "The node leads a0000")
 	return c, l
-}
-
-func awaitStatus(t *testing.T, url, want string) {
-	t.Helper()
-	clustertest.Eventually(t, "status says: "+want, func() bool { return strings.Contains(clustertest.Run(t, "status", "--url", url).Stdout, want) })
 }
 
 func TestAMirrorServesEveryKindOfWriteWithItsNodesToken(t *testing.T) {
@@ -107,14 +93,14 @@ func TestAnImportGoesOnAtAMirrorThatNobodyCanDial(t *testing.T) {
 	if refusal, ok := errors.AsType[*client.Error](l.tryWrite("large", 20_000)); !ok || refusal.MaxBytes != 1<<20 {
 		t.Errorf("a large write to a lone machine: %v", refusal)
 	}
-	awaitStatus(t, l.node.URL, "This mirror leads a0000 WITHOUT its node")
+	clustertest.AwaitStatus(t, l.node.URL, "This mirror leads a0000 WITHOUT its node")
 	if network, err := (client.Client{URL: c.Nodes[1].URL}).Network(t.Context()); err != nil || network.Members[0].About.Title != "Harbour surveys" {
 		t.Errorf("while the mirror signs, the members see %+v: %v", network.Members, err)
 	}
 
 	check(t, os.RemoveAll(filepath.Join(c.Folder(0), config.DataDir)))
 	c.Launch(0)
-	awaitStatus(t, c.Nodes[0].URL, "This node leads a0000, and its mirror is in step")
+	clustertest.AwaitStatus(t, c.Nodes[0].URL, "This node leads a0000, and its mirror is in step")
 	if out := clustertest.MustRun(t, append([]string{"delete"}, both...)...); !strings.Contains(strings.ReplaceAll(out, ",", ""), "30000") {
 		t.Errorf("the refilled node deleted: %s", out)
 	}

@@ -43,7 +43,7 @@ func TestAnOwnerCanExportAfterItsRemoval(t *testing.T) {
 	o.expect(exitFailure, "--archive a0002", "export")
 	// It cannot know whether the archive has another node by now.
 	for _, path := range []string{"/search?collections=a0002", "/collections/a0002/items/r1"} {
-		if text := textAt(o.node.URL + path); strings.Contains(text, "spill") {
+		if text := clustertest.TextAt(o.node.URL + path); strings.Contains(text, "spill") {
 			t.Errorf("%s gives %.200s", path, text)
 		}
 	}

@@ -83,7 +83,7 @@ func TestANodeFollowsAnAddressAndACommand(t *testing.T) {
 	stac.broken.Store(5)
 	script(`printf 'id,date\na,2020-01-02\n'; echo secret-host is gone >&2; exit 1`)
 	await(12, 2)
-	if text := textAt(o.node.URL+"/network") + textAt(o.node.URL+"/metrics"); strings.Contains(text, "secret-host") || !strings.Contains(text, `source_failing{source="log"} 1`) {
+	if text := clustertest.TextAt(o.node.URL+"/network") + clustertest.TextAt(o.node.URL+"/metrics"); strings.Contains(text, "secret-host") || !strings.Contains(text, `source_failing{source="log"} 1`) {
 		t.Errorf("a visitor gets %s", text)
 	}
 	stac.items.Store(3)

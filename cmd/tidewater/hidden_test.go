@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,51 +19,8 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-func request(t *testing.T, method, url, token, body string) (status int, reply string) {
-	t.Helper()
-	req, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	check(t, err)
-	if token != "" {
-		req.Header.Set("Authorization", "Bearer "+token)
-	}
-	resp, err := http.DefaultClient.Do(req)
-	check(t, err)
-	defer resp.Body.Close()
-	text, err := io.ReadAll(resp.Body)
-	check(t, err)
-	return resp.StatusCode, string(text)
-}
-
-// sites returns records whose id, word, keyword and property are named after their kind. The first is at a place and in a
-// year of that kind's own, and the rest are where and when all kinds are.
-func sites(kind string, lon, count int, access string) (lines string) {
-	for i := range count {
-		lines += fmt.Sprintf(`{"type":"Feature","id":"%s%d","geometry":{"type":"Point","coordinates":[%d,10]},"properties":`+
-			`{"datetime":"%d-01-01T00:00:00Z","title":"%[1]s %[5]s","keywords":["%[1]s"],"%[1]s_count":1%[6]s}}`+"\n", kind, i, lon, 1900+lon, strings.Repeat("survey ", 1+i%3), access)
-		lon = 50 + i%5
-	}
-	return lines
-}
-
-func writeSites(t *testing.T, n cluster.Node, lines string) {
-	t.Helper()
-	if status, reply := request(t, "POST", n.URL+"/collections/"+n.Archive+"/bulk", n.Token, lines); status != http.StatusOK {
-		t.Fatal(reply)
-	}
-}
-
-const forMembers, forOwn = `,"tidewater:visibility":"members"`, `,"tidewater:visibility":"own"`
-
 func embargoed(d time.Duration) string {
 	return fmt.Sprintf(`,"tidewater:embargo_until":%q`, time.Now().Add(d).Format(time.RFC3339))
-}
-
-// matchesAt returns how many matches of some words a reader finds, or -1 for a refusal.
-func matchesAt(t *testing.T, url, token, words string) int64 {
-	if status, reply := request(t, "GET", url+"/search?count=true&deadline_ms=5000&q="+words, token, ""); status == http.StatusOK {
-		return gjson.Get(reply, "numberMatched").Int()
-	}
-	return -1
 }
 
 func TestAnAllianceWithHiddenRecordsAnswersAsOneWithoutThem(t *testing.T) {
@@ -72,16 +28,16 @@ func TestAnAllianceWithHiddenRecordsAnswersAsOneWithoutThem(t *testing.T) {
 	var alliances [3]*clustertest.Cluster // with what the public sees, with what members see too, and with all
 	for i := range alliances {
 		c := clustertest.Start(t, 3)
-		lines := sites("dune", 20, 40, "") + sites("reef", 25, 5, `,"tidewater:embargo_until":"2001-01-01"`)
+		lines := clustertest.Sites("dune", 20, 40, "") + clustertest.Sites("reef", 25, 5, `,"tidewater:embargo_until":"2001-01-01"`)
 		if i > 0 {
-			lines += sites("wreck", 10, 7, forMembers)
+			lines += clustertest.Sites("wreck", 10, 7, clustertest.ForMembers)
 		}
 		if i > 1 {
-			lines += sites("nest", 100, 2000, forOwn) + sites("core", 0, 9, embargoed(time.Hour))
-			writeSites(t, c.Nodes[2], sites("nest", 100, 3, forOwn))
+			lines += clustertest.Sites("nest", 100, 2000, clustertest.ForOwn) + clustertest.Sites("core", 0, 9, embargoed(time.Hour))
+			clustertest.WriteSites(t, c.Nodes[2], clustertest.Sites("nest", 100, 3, clustertest.ForOwn))
 		}
-		writeSites(t, c.Nodes[0], lines)
-		writeSites(t, c.Nodes[1], sites("pier", 30, 10, ""))
+		clustertest.WriteSites(t, c.Nodes[0], lines)
+		clustertest.WriteSites(t, c.Nodes[1], clustertest.Sites("pier", 30, 10, ""))
 		alliances[i] = c
 	}
 	paths := []string{"/collections", "/collections/all", "/collections/a0002", "/queryables", "/collections/a0000/queryables", "/collections/a0000/schema", "/network",
@@ -97,7 +53,7 @@ func TestAnAllianceWithHiddenRecordsAnswersAsOneWithoutThem(t *testing.T) {
 	}
 	// view leaves out what differs between any two alliances: addresses, times, and the numbers of versions.
 	view := func(n cluster.Node, token, path string) string {
-		status, reply := request(t, "GET", n.URL+path, token, "")
+		status, reply := clustertest.Request(t, "GET", n.URL+path, token, "")
 		if path == "/network" {
 			reply = gjson.Get(reply, "members.#.[archive,records,bbox,interval]").Raw
 		}
@@ -137,7 +93,7 @@ func TestAnAllianceWithHiddenRecordsAnswersAsOneWithoutThem(t *testing.T) {
 		}
 	}
 	for node, want := range []int64{2016, 7, 10} {
-		if n := all.Nodes[node]; matchesAt(t, n.URL, n.Token, "wreck,nest,core") != want {
+		if n := all.Nodes[node]; clustertest.MatchesAt(t, n.URL, n.Token, "wreck,nest,core") != want {
 			t.Errorf("a reader with a token of node %d does not find %d hidden records", node, want)
 		}
 	}
@@ -151,26 +107,26 @@ func TestHiddenRecordsStayAtTheHeadAndAMirrorEndsTheirEmbargo(t *testing.T) {
 	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true, Shelving: cluster.Shelving{Shelves: []int{2}, HeadRecords: new(int64(5))}})
 	c.Up()
 	own, other := c.Nodes[0], c.Nodes[1]
-	writeSites(t, own, sites("dune", 20, 300, "")+sites("nest", 10, 100, forOwn)+sites("wreck", 5, 10, forMembers))
+	clustertest.WriteSites(t, own, clustertest.Sites("dune", 20, 300, "")+clustertest.Sites("nest", 10, 100, clustertest.ForOwn)+clustertest.Sites("wreck", 5, 10, clustertest.ForMembers))
 	clustertest.Eventually(t, "the public records are shelved", func() bool {
-		_, reply := request(t, "GET", own.URL+"/network", "", "")
+		_, reply := clustertest.Request(t, "GET", own.URL+"/network", "", "")
 		return gjson.Get(reply, "shelves.shelved_records").Int() > 200
 	})
-	if status, reply := request(t, "PATCH", own.MirrorURL+"/collections/a0000/items/dune0", own.Token, `{"properties":{`+forOwn[1:]+`}}`); status != http.StatusOK || !strings.Contains(reply, "dune0") {
+	if status, reply := clustertest.Request(t, "PATCH", own.MirrorURL+"/collections/a0000/items/dune0", own.Token, `{"properties":{`+clustertest.ForOwn[1:]+`}}`); status != http.StatusOK || !strings.Contains(reply, "dune0") {
 		t.Fatal(status, reply)
 	}
-	writeSites(t, own, sites("core", 0, 1, embargoed(8*time.Second)))
+	clustertest.WriteSites(t, own, clustertest.Sites("core", 0, 1, embargoed(8*time.Second)))
 	c.Kill(0)
-	clustertest.Eventually(t, "the embargo ends", func() bool { return matchesAt(t, other.URL, "", "core") == 1 })
+	clustertest.Eventually(t, "the embargo ends", func() bool { return clustertest.MatchesAt(t, other.URL, "", "core") == 1 })
 	for _, reader := range []struct {
 		url, token string
 		want       int64
 	}{{own.MirrorURL, own.Token, 411}, {own.MirrorURL, "", 300}, {other.URL, other.Token, 310}, {other.URL, own.Token, 300}} {
-		if got := matchesAt(t, reader.url, reader.token, "survey"); got != reader.want {
+		if got := clustertest.MatchesAt(t, reader.url, reader.token, "survey"); got != reader.want {
 			t.Errorf("%+v finds %d", reader, got)
 		}
 	}
-	if got := matchesAt(t, own.MirrorURL, own.Token, "nest&keywords=nest"); got != 100 {
+	if got := clustertest.MatchesAt(t, own.MirrorURL, own.Token, "nest&keywords=nest"); got != 100 {
 		t.Errorf("the mirror finds %d of its own records", got)
 	}
 }
@@ -182,8 +138,8 @@ func TestVisibilitySticksToASource(t *testing.T) {
 	rows := "id,time,title,tidewater:visibility\na,2020-01-01,plover nest,\nb,2020-01-02,tern nest,own\n"
 	load := func(code int, says string, public int64, flags ...string) {
 		t.Helper()
-		if o.expect(code, says, append([]string{"import", "--source", "birds", o.file("nests.csv", rows)}, flags...)...); matchesAt(t, o.node.URL, "", "nest") != public {
-			t.Fatalf("after %v, %d records are public", flags, matchesAt(t, o.node.URL, "", "nest"))
+		if o.expect(code, says, append([]string{"import", "--source", "birds", o.file("nests.csv", rows)}, flags...)...); clustertest.MatchesAt(t, o.node.URL, "", "nest") != public {
+			t.Fatalf("after %v, %d records are public", flags, clustertest.MatchesAt(t, o.node.URL, "", "nest"))
 		}
 	}
 	load(0, "2 added", 1)
@@ -199,7 +155,7 @@ func TestVisibilitySticksToASource(t *testing.T) {
 		path := filepath.Join(o.dir, name)
 		o.expect(0, "", "export", "--output", path)
 		o.expect(0, "", "delete", "--source", "birds")
-		if o.expect(0, "4 added", "import", "--source", "birds", path); matchesAt(t, o.node.URL, "", "nest") != 0 {
+		if o.expect(0, "4 added", "import", "--source", "birds", path); clustertest.MatchesAt(t, o.node.URL, "", "nest") != 0 {
 			t.Fatal(name, "has made records public")
 		}
 	}
@@ -210,10 +166,10 @@ func TestVisibilitySticksToASource(t *testing.T) {
 	rows = "id,time,title,tidewater:visibility\ne,2020-01-01,auk nest,secret\nf,2020-01-01,eider nest,public\n"
 	load(1, `and is "secret"`, 4)
 	for path, line := range map[string]string{
-		"/bulk": sites("x", 0, 1, `,"tidewater:visibility":"Own"`), "/items": sites("x", 0, 1, `,"tidewater:embargo_until":2031`),
-		"/import?visibility=secret": sites("x", 0, 1, `,"tidewater:source":"s"`),
+		"/bulk": clustertest.Sites("x", 0, 1, `,"tidewater:visibility":"Own"`), "/items": clustertest.Sites("x", 0, 1, `,"tidewater:embargo_until":2031`),
+		"/import?visibility=secret": clustertest.Sites("x", 0, 1, `,"tidewater:source":"s"`),
 	} {
-		if status, reply := request(t, "POST", o.node.URL+"/collections/a0000"+path, o.node.Token, line); status != http.StatusBadRequest || !strings.Contains(reply, "must be") {
+		if status, reply := clustertest.Request(t, "POST", o.node.URL+"/collections/a0000"+path, o.node.Token, line); status != http.StatusBadRequest || !strings.Contains(reply, "must be") {
 			t.Errorf("%s gives %d %s", path, status, reply)
 		}
 	}
@@ -223,11 +179,11 @@ func TestHidingARecordWaitsForTheSearchesThatHoldIt(t *testing.T) {
 	t.Parallel()
 	n := clustertest.Start(t, 1).Nodes[0]
 	const source, deadline = `,"tidewater:source":"birds"`, 2 * time.Second
-	writeSites(t, n, sites("nest", 0, 1, source))
+	clustertest.WriteSites(t, n, clustertest.Sites("nest", 0, 1, source))
 	for _, attempt := range []string{`"replaced":1`, `"unchanged":1`} {
 		began := time.Now()
-		request(t, "GET", fmt.Sprint(n.URL, "/search?deadline_ms=", deadline.Milliseconds()), n.Token, "")
-		_, reply := request(t, "POST", n.URL+"/collections/a0000/import?visibility=own", n.Token, sites("nest", 0, 1, source))
+		clustertest.Request(t, "GET", fmt.Sprint(n.URL, "/search?deadline_ms=", deadline.Milliseconds()), n.Token, "")
+		_, reply := clustertest.Request(t, "POST", n.URL+"/collections/a0000/import?visibility=own", n.Token, clustertest.Sites("nest", 0, 1, source))
 		if took := time.Since(began); !strings.Contains(reply, attempt) || took < deadline {
 			t.Errorf("%s came after %v", reply, took)
 		}
@@ -239,12 +195,12 @@ func TestAFollowedSourceHasTheVisibilityOfItsSettings(t *testing.T) {
 	c := clustertest.New(t, cluster.Spec{Nodes: 1})
 	path := filepath.Join(c.Folder(0), "tidewater.toml")
 	settings, err := os.ReadFile(path)
-	settings = fmt.Appendf(settings, "[[source]]\nname = 'birds'\nevery = '1h'\nvisibility = 'own'\ncommand = ['printf', %q]\n", sites("nest", 0, 3, ""))
+	settings = fmt.Appendf(settings, "[[source]]\nname = 'birds'\nevery = '1h'\nvisibility = 'own'\ncommand = ['printf', %q]\n", clustertest.Sites("nest", 0, 3, ""))
 	check(t, errors.Join(err, os.WriteFile(path, settings, 0o600)))
 	c.Up()
 	n := c.Nodes[0]
-	clustertest.Eventually(t, "the source is read", func() bool { return matchesAt(t, n.URL, n.Token, "nest") == 3 })
-	if public := matchesAt(t, n.URL, "", "nest"); public != 0 {
+	clustertest.Eventually(t, "the source is read", func() bool { return clustertest.MatchesAt(t, n.URL, n.Token, "nest") == 3 })
+	if public := clustertest.MatchesAt(t, n.URL, "", "nest"); public != 0 {
 		t.Errorf("%d of its records are public", public)
 	}
 }

@@ -114,7 +114,7 @@ func TestMembersAndAMirrorJoinAtOnce(t *testing.T) {
 	}
 	serveFolder(t, home+"/mirror")
 	clustertest.MustRun(t, "mirror", "use", regexp.MustCompile(`mirror use (\S+)`).FindStringSubmatch(said[2])[1], "--dir", c.Folder(1))
-	awaitStatus(t, c.Nodes[1].URL, "its mirror is in step")
+	clustertest.AwaitStatus(t, c.Nodes[1].URL, "its mirror is in step")
 }
 
 func TestAJoinThatWasCutShortIsFinishedByAnotherCode(t *testing.T) {

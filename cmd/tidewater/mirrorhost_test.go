@@ -52,7 +52,7 @@ func TestAMemberBehindNATHostsTheMirrorOfAnother(t *testing.T) {
 		}
 	}
 	const paired = "This node leads a0000, and its mirror is in step"
-	awaitStatus(t, l.node.URL, paired)
+	clustertest.AwaitStatus(t, l.node.URL, paired)
 	l.write("staged", 20_000)
 	l.outlastWitnesses()
 
@@ -63,7 +63,7 @@ func TestAMemberBehindNATHostsTheMirrorOfAnother(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(c.Folder(guest), config.DataDir)))
 	c.Launch(guest)
 	l.node.URL = c.Nodes[guest].URL
-	awaitStatus(t, l.node.URL, paired)
+	clustertest.AwaitStatus(t, l.node.URL, paired)
 	l.verify("a refill through a relay")
 
 	runs := func(want bool) {

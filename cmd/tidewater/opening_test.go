@@ -30,7 +30,7 @@ func TestANodeHangsUpOnNoClientAsItStartsAndReopens(t *testing.T) {
 	check(t, errors.Join(os.RemoveAll(c.Folder(0)), os.CopyFS(c.Folder(0), os.DirFS(old))))
 	c.Launch(0)
 	url := c.Nodes[0].URL
-	clustertest.Eventually(t, "the port is open", func() bool { return textAt(url+"/readyz") != "" })
+	clustertest.Eventually(t, "the port is open", func() bool { return clustertest.TextAt(url+"/readyz") != "" })
 
 	var clients sync.WaitGroup
 	var done atomic.Bool
@@ -51,9 +51,9 @@ func TestANodeHangsUpOnNoClientAsItStartsAndReopens(t *testing.T) {
 			}
 		})
 	}
-	clustertest.Eventually(t, "the node has opened", func() bool { return strings.Contains(textAt(url+"/network"), "members") })
+	clustertest.Eventually(t, "the node has opened", func() bool { return strings.Contains(clustertest.TextAt(url+"/network"), "members") })
 	c.Launch(c.MirrorOf(0))
 	clustertest.Eventually(t, "it has opened again, with the later write", func() bool {
-		return strings.Contains(textAt(url+"/metrics"), "tidewater_records 2\n")
+		return strings.Contains(clustertest.TextAt(url+"/metrics"), "tidewater_records 2\n")
 	})
 }

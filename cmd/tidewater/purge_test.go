@@ -121,7 +121,7 @@ func TestAPurgeLeavesNoEarlierSummary(t *testing.T) {
 		t.Errorf("%s is still there", tiers[0])
 	}
 	c.Up()
-	if found := titlesOf(t, node.URL, client.Search{Q: "plot7 OR plot8"}); len(found) != 1 {
+	if found := clustertest.TitlesOf(t, node.URL, client.Search{Q: "plot7 OR plot8"}); len(found) != 1 {
 		t.Errorf("found %v", found)
 	}
 }

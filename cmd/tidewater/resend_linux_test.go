@@ -64,7 +64,7 @@ func TestNoByteOfAReplyIsSentAgainAfterTheDeleteOfItsRecord(t *testing.T) {
 				owner, at := newLedger(t, c.Nodes[0]), c.Nodes[r.node]
 				owner.write("r", 2)
 				owner.delete("r1") // which waits out the start
-				clustertest.Eventually(t, "the record is found", func() bool { return strings.Contains(textAt(at.URL+"/search"), `"id":"r0"`) })
+				clustertest.Eventually(t, "the record is found", func() bool { return strings.Contains(clustertest.TextAt(at.URL+"/search"), `"id":"r0"`) })
 				client := dialNarrow(t, at)
 				hear := client.deafen()
 				client.send(r.request, at.Token, r.body)
@@ -110,7 +110,7 @@ func TestTheLongestSearchEndsWithinTheWaitOfAnOwnerThatRestarts(t *testing.T) {
 	owner.write("r", 1)
 	newLedger(t, c.Nodes[2]).write("s", 1)
 	clustertest.Eventually(t, "both records are found", func() bool {
-		text := textAt(planner.URL + "/search")
+		text := clustertest.TextAt(planner.URL + "/search")
 		return strings.Contains(text, `"id":"r0"`) && strings.Contains(text, `"id":"s0"`)
 	})
 	c.Pause(2)
@@ -122,7 +122,7 @@ func TestTheLongestSearchEndsWithinTheWaitOfAnOwnerThatRestarts(t *testing.T) {
 	c.Kill(0)
 	c.Launch(0)
 	clustertest.Eventually(t, "the owner is back", func() bool {
-		return strings.Contains(textAt(c.Nodes[0].URL+"/collections/a0000/items/r0"), `"id":"r0"`)
+		return strings.Contains(clustertest.TextAt(c.Nodes[0].URL+"/collections/a0000/items/r0"), `"id":"r0"`)
 	})
 	if status := owner.item(http.MethodDelete, "r0"); status != http.StatusNoContent {
 		t.Fatalf("the delete got %d", status)

@@ -21,7 +21,7 @@ func TestAResetThatWouldDrawTheDeadIsRefused(t *testing.T) {
 	kill := func(i int) {
 		c.Kill(i)
 		clustertest.Eventually(t, "the link is down", func() bool {
-			m := gjson.Get(textAt(url+"/network"), "members").Array()[i]
+			m := gjson.Get(clustertest.TextAt(url+"/network"), "members").Array()[i]
 			return m.Get("link").String() == "down" && !m.Get("unreachable").Bool()
 		})
 	}

@@ -30,12 +30,6 @@ func (w watchedFS) Rename(from, to string) error         { w.step(); return w.FS
 func (w watchedFS) Remove(name string) error             { w.step(); return w.FS.Remove(name) }
 func (w watchedFS) SyncDir(dir string) error             { w.step(); return w.FS.SyncDir(dir) }
 
-func copyOfFolder(t *testing.T, dir string) string {
-	to := filepath.Join(t.TempDir(), "copy")
-	check(t, os.CopyFS(to, os.DirFS(dir)))
-	return to
-}
-
 // mountedData is a node's folder in which data is a mount point, which no rename can move or cross.
 type mountedData struct{ vfs.FS }
 
@@ -83,7 +77,7 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 		return vfs.OS(path)
 	}
 	disk := func(path string) vfs.FS {
-		return watchedFS{unwatched(path), func() { killed = append(killed, copyOfFolder(t, dir)) }}
+		return watchedFS{unwatched(path), func() { killed = append(killed, clustertest.CopyOfFolder(t, dir)) }}
 	}
 	_, err := restoreData(t.Context(), disk, restoreOptions{dir: dir, from: saved}, c.Nodes[0].Archive, io.Discard)
 	check(t, err)
@@ -98,7 +92,7 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 	}
 	for step, dir := range killed {
 		// A start claims the folder as accept-loss does.
-		accepted := copyOfFolder(t, dir)
+		accepted := clustertest.CopyOfFolder(t, dir)
 		check(t, runAcceptLoss(accepted, false, io.Discard))
 		if seq := lastWrite(filepath.Join(accepted, config.DataDir)); seq != before && seq != after {
 			t.Errorf("step %d: the data ends at write %d, which is neither %d nor %d", step, seq, before, after)
@@ -154,7 +148,7 @@ func TestWithoutAMarkADamagedNodeIsNotRepairedFromAnOlderMirror(t *testing.T) {
 	l, mirrorData := newLedger(t, c.Nodes[0]), filepath.Join(c.Folder(c.MirrorOf(0)), config.DataDir)
 	l.write("early", 1)
 	c.Pause(c.MirrorOf(0))
-	old := copyOfFolder(t, mirrorData)
+	old := clustertest.CopyOfFolder(t, mirrorData)
 	c.Resume(c.MirrorOf(0))
 	l.write("late", 1)
 	c.Stop(0)

@@ -50,7 +50,7 @@ func TestANodeRemovedWhileDownLearnsOfIt(t *testing.T) {
 		err := node.Ready(t.Context())
 		return err != nil && strings.Contains(err.Error(), "a steward has removed")
 	})
-	if page := textAt(node.URL + "/search"); gjson.Get(page, "coverage.missing.#").Int() != 3 {
+	if page := clustertest.TextAt(node.URL + "/search"); gjson.Get(page, "coverage.missing.#").Int() != 3 {
 		t.Errorf("its refusal does not name every archive as missing: %s", page)
 	}
 	c.Stop(2)

@@ -59,7 +59,7 @@ func (a *shelvedArchive) await(what string, holds func(*schema.Shelves) bool) {
 func (a *shelvedArchive) wantRecordsAt(node int) {
 	a.t.Helper()
 	got := map[string]string{}
-	for key, title := range titlesOf(a.t, a.Nodes[node].URL, client.Search{Limit: 1000}) {
+	for key, title := range clustertest.TitlesOf(a.t, a.Nodes[node].URL, client.Search{Limit: 1000}) {
 		got[key[strings.LastIndex(key, "r"):]] = title
 	}
 	if !maps.Equal(got, a.want) {
@@ -123,7 +123,7 @@ func TestAShelvedArchiveIsRestoredOntoEmptyMachines(t *testing.T) {
 		for _, shelf := range a.Shelves("") {
 			_, err := a.Launcher.Start(a.NodeDir(shelf))
 			check(t, err)
-			clustertest.Eventually(t, "the shelf runs", func() bool { return strings.Contains(textAt(shelf.URL+"/readyz"), "waiting to hear") })
+			clustertest.Eventually(t, "the shelf runs", func() bool { return strings.Contains(clustertest.TextAt(shelf.URL+"/readyz"), "waiting to hear") })
 		}
 		clustertest.MustRun(t, "restore", "--dir", a.Folder(0), "--from", saved)
 		clustertest.MustRun(t, "accept-loss", "--dir", a.Folder(0)) // of any entry that has moved a segment since

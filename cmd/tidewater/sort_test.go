@@ -40,14 +40,14 @@ func startSoundings(t *testing.T) (c *clustertest.Cluster, all []sounding) {
 			case 1:
 				s.depth = math.NaN()
 			case 2, 3: // beyond the bounds of the public records
-				s.access, s.depth, s.lon = []string{forMembers, forOwn}[i%2], float64(1000-a), 179-random.Float64()
+				s.access, s.depth, s.lon = []string{clustertest.ForMembers, clustertest.ForOwn}[i%2], float64(1000-a), 179-random.Float64()
 			}
 			lines.WriteString(strings.NewReplacer(fmt.Sprintf(`{"type":"Point","coordinates":[NaN,%v]}`, s.lat), "null", "NaN", "null").Replace(fmt.Sprintf(
 				`{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%v,%v]},"properties":{"datetime":"%d-01-01T00:00:00Z","checked":"%[4]d-05-01","depth":%v,"bed":%q%s}}`+"\n",
 				s.id, s.lon, s.lat, s.year, s.depth, s.bed, s.access)))
 			all = append(all, s)
 		}
-		writeSites(t, n, lines.String())
+		clustertest.WriteSites(t, n, lines.String())
 	}
 	clustertest.Eventually(t, "records are shelved", func() bool {
 		network, err := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}.Network(t.Context())
@@ -60,7 +60,7 @@ func startSoundings(t *testing.T) (c *clustertest.Cluster, all []sounding) {
 // seenAt returns the soundings that a reader at a node may see.
 func seenAt(all []sounding, n cluster.Node, token string) []sounding {
 	return slices.DeleteFunc(slices.Clone(all), func(s sounding) bool {
-		return s.access != "" && token == "" || s.access == forOwn && s.archive != n.Archive
+		return s.access != "" && token == "" || s.access == clustertest.ForOwn && s.archive != n.Archive
 	})
 }
 
@@ -87,12 +87,12 @@ func TestOrdersAndFiguresAgreeWithAScan(t *testing.T) {
 	first, err := client.Client{URL: n.URL}.Search(t.Context(), client.Search{SortBy: "-depth", DeadlineMS: 10_000})
 	check(t, err)
 	for _, bad := range []string{"sortby=-checked&token=" + first.Next, "sortby=distance", "near=1,2", "sortby=distance&near=NaN,2", "sortby=-distance&near=1,2", "sortby=-", "sortby=id"} {
-		if status, reply := request(t, "GET", n.URL+"/search?"+bad, "", ""); status != 400 {
+		if status, reply := clustertest.Request(t, "GET", n.URL+"/search?"+bad, "", ""); status != 400 {
 			t.Errorf("%s: %d %.200s", bad, status, reply)
 		}
 	}
 	c.Kill(2)
-	clustertest.Eventually(t, "the mirror answers", func() bool { return matchesAt(t, n.URL, "", "") == 828 })
+	clustertest.Eventually(t, "the mirror answers", func() bool { return clustertest.MatchesAt(t, n.URL, "", "") == 828 })
 	compare()
 }
 

@@ -28,9 +28,9 @@ func TestTheMetricsShowABackup(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 1)
 	const name = "\ntidewater_last_backup_timestamp_seconds "
-	before := textAt(c.Nodes[0].URL + "/metrics")
+	before := clustertest.TextAt(c.Nodes[0].URL + "/metrics")
 	clustertest.MustRun(t, "backup", "--dir", c.Folder(0), "--to", t.TempDir())
-	if after := textAt(c.Nodes[0].URL + "/metrics"); !strings.Contains(before, name+"0") || strings.Contains(after, name+"0") {
+	if after := clustertest.TextAt(c.Nodes[0].URL + "/metrics"); !strings.Contains(before, name+"0") || strings.Contains(after, name+"0") {
 		t.Errorf("before:\n%s\nafter:\n%s", before, after)
 	}
 }

@@ -18,7 +18,7 @@ func TestAFailedWriteThatWasReadStaysVisible(t *testing.T) {
 	reader.archive = owner.archive
 	owner.write("saved", 1)
 	clustertest.Eventually(t, "the mirror is named", func() bool {
-		return gjson.Get(textAt(c.Nodes[1].URL+"/network"), "members.0.mirror.named").Bool()
+		return gjson.Get(clustertest.TextAt(c.Nodes[1].URL+"/network"), "members.0.mirror.named").Bool()
 	})
 	c.Pause(c.MirrorOf(0))
 	c.Pause(1)

@@ -32,7 +32,7 @@ func (f *feed) read(url string) (changes []string) {
 		var status int
 		var reply string
 		clustertest.Eventually(f.t, "a page of changes", func() bool {
-			status, reply = request(f.t, "GET", url+"/changes?deadline_ms=3000&cursor="+f.cursor+f.params, f.token, "")
+			status, reply = clustertest.Request(f.t, "GET", url+"/changes?deadline_ms=3000&cursor="+f.cursor+f.params, f.token, "")
 			return status != http.StatusServiceUnavailable
 		})
 		if status != http.StatusOK {
@@ -68,28 +68,21 @@ func series(prefix string, n int) (names []string) {
 	return names
 }
 
-func deleteSite(t *testing.T, n cluster.Node, id string) {
-	t.Helper()
-	if status, reply := request(t, "DELETE", n.URL+"/collections/"+n.Archive+"/items/"+id, n.Token, ""); status/100 != 2 {
-		t.Fatal(reply)
-	}
-}
-
 func TestChangesSkipNothingOfAnArchiveThatWasDown(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 4)
 	n := c.Nodes
-	writeSites(t, n[0], sites("old", 1, 3, ""))
+	clustertest.WriteSites(t, n[0], clustertest.Sites("old", 1, 3, ""))
 	public, member := feed{t: t, params: "&q=survey&limit=7&min_coverage=0"}, feed{t: t, token: n[1].Token}
 	public.want(n[1].URL)
 	member.want(n[1].URL)
 
-	writeSites(t, n[0], sites("dune", 2, 30, "")+sites("nest", 3, 2, forOwn)+sites("old", 1, 1, forMembers))
-	writeSites(t, n[0], strings.ReplaceAll(strings.SplitAfter(sites("old", 1, 2, ""), "\n")[1], "survey", "note"))
-	deleteSite(t, n[0], "old2")
-	deleteSite(t, n[0], "nest0")
-	writeSites(t, n[2], sites("pier", 4, 20, ""))
-	writeSites(t, n[3], sites("reef", 5, 9, ""))
+	clustertest.WriteSites(t, n[0], clustertest.Sites("dune", 2, 30, "")+clustertest.Sites("nest", 3, 2, clustertest.ForOwn)+clustertest.Sites("old", 1, 1, clustertest.ForMembers))
+	clustertest.WriteSites(t, n[0], strings.ReplaceAll(strings.SplitAfter(clustertest.Sites("old", 1, 2, ""), "\n")[1], "survey", "note"))
+	clustertest.DeleteSite(t, n[0], "old2")
+	clustertest.DeleteSite(t, n[0], "nest0")
+	clustertest.WriteSites(t, n[2], clustertest.Sites("pier", 4, 20, ""))
+	clustertest.WriteSites(t, n[3], clustertest.Sites("reef", 5, 9, ""))
 	c.Kill(0)
 	others := slices.Concat(series("+a0002/pier", 20), series("+a0003/reef", 9))
 	public.want(n[2].URL, others...)
@@ -99,14 +92,14 @@ func TestChangesSkipNothingOfAnArchiveThatWasDown(t *testing.T) {
 	member.want(n[1].URL, slices.Concat(others, series("+a0000/dune", 30), []string{"+a0000/old0", "+a0000/old1", "-a0000/old2"})...)
 
 	clustertest.Eventually(t, "archives with no write are not asked", func() bool {
-		_, reply := request(t, "POST", n[1].URL+"/changes", "", `{"explain":true,"cursor":"`+public.cursor+`"}`)
+		_, reply := clustertest.Request(t, "POST", n[1].URL+"/changes", "", `{"explain":true,"cursor":"`+public.cursor+`"}`)
 		return public.read(n[1].URL) == nil && gjson.Get(reply, "coverage.[status,asked,ruled_out.unchanged]").Raw == `["complete",1,3]`
 	})
-	if status, reply := request(t, "GET", n[1].URL+"/changes?cursor="+member.cursor, "replaced", ""); status != http.StatusUnauthorized {
+	if status, reply := clustertest.Request(t, "GET", n[1].URL+"/changes?cursor="+member.cursor, "replaced", ""); status != http.StatusUnauthorized {
 		t.Error("a wrong token was taken for none:", reply)
 	}
 	for _, bad := range []string{"/changes?cursor=" + public.cursor[:20], "/changes?sortby=datetime", "/search?cursor=start"} {
-		if status, reply := request(t, "GET", n[1].URL+bad, "", ""); status != http.StatusBadRequest {
+		if status, reply := clustertest.Request(t, "GET", n[1].URL+bad, "", ""); status != http.StatusBadRequest {
 			t.Error(bad, reply)
 		}
 	}
@@ -116,24 +109,24 @@ func TestChangesGoOnFromShelvesAndAfterATakeOver(t *testing.T) {
 	t.Parallel()
 	a := newShelvedArchive(t, cluster.Spec{Nodes: 4, Mirrors: true})
 	head, url := a.Nodes[0], a.Nodes[1].URL
-	awaitStatus(t, head.MirrorURL, "The node leads a0000")
-	writeSites(t, head, sites("core", 0, 3, embargoed(20*time.Second)))
+	clustertest.AwaitStatus(t, head.MirrorURL, "The node leads a0000")
+	clustertest.WriteSites(t, head, clustertest.Sites("core", 0, 3, embargoed(20*time.Second)))
 	f, all := feed{t: t, params: "&limit=40"}, feed{t: t, params: "&limit=40", cursor: schema.FromStart}
 	f.want(url)
 
 	delete(a.want, "r5")
 	a.want["r6"] = "corrected"
 	a.sync()
-	clustertest.Eventually(t, "the embargo ends", func() bool { return matchesAt(t, url, "", "core") == 3 })
-	writeSites(t, head, sites("dune", 20, 200, ""))
+	clustertest.Eventually(t, "the embargo ends", func() bool { return clustertest.MatchesAt(t, url, "", "core") == 3 })
+	clustertest.WriteSites(t, head, clustertest.Sites("dune", 20, 200, ""))
 	a.await("the changes are shelved", func(s *schema.Shelves) bool { return s.ShelvedRecords > 490 })
 	f.want(url, slices.Concat(series("+a0000/dune", 200), series("+a0000/core", 3), []string{"-a0000/r5", "+a0000/r6"})...)
 
-	deleteSite(t, head, "dune0")
+	clustertest.DeleteSite(t, head, "dune0")
 	a.Kill(0)
 	head.URL = head.MirrorURL
 	clustertest.Eventually(t, "the mirror takes over", func() bool {
-		status, _ := request(t, "POST", head.URL+"/collections/a0000/bulk", head.Token, sites("pier", 30, 2, ""))
+		status, _ := clustertest.Request(t, "POST", head.URL+"/collections/a0000/bulk", head.Token, clustertest.Sites("pier", 30, 2, ""))
 		return status == http.StatusOK
 	})
 	f.want(url, "-a0000/dune0", "+a0000/pier0", "+a0000/pier1")
@@ -160,12 +153,12 @@ func TestWatchRepeatsWhatItsCommandFailedAndStopsAtAPurgeOrALoss(t *testing.T) {
 		}
 	}
 	prints("")
-	writeSites(t, n, sites("zqdune", 2, 2, ""))
+	clustertest.WriteSites(t, n, clustertest.Sites("zqdune", 2, 2, ""))
 	wantFailure(t, exitFailure, "the command failed", watch("--exec", "false")...)
 	prints("2", "--exec", `grep -c '"change":"written"'`)
 	prints("")
 
-	deleteSite(t, n, "zqdune1")
+	clustertest.DeleteSite(t, n, "zqdune1")
 	clustertest.MustRun(t, "purge", "--dir", c.Folder(0))
 	if left := filesWith(t, c.Folder(0), "zqdune1"); left != nil {
 		t.Error("the id is still in", left)
@@ -175,9 +168,9 @@ func TestWatchRepeatsWhatItsCommandFailedAndStopsAtAPurgeOrALoss(t *testing.T) {
 
 	c.Stop(0)
 	data := filepath.Join(c.Folder(0), "data")
-	earlier := copyOfFolder(t, data)
+	earlier := clustertest.CopyOfFolder(t, data)
 	c.Up()
-	writeSites(t, n, sites("lost", 3, 1, ""))
+	clustertest.WriteSites(t, n, clustertest.Sites("lost", 3, 1, ""))
 	prints("written a0000 lost0 lost survey")
 	c.Stop(0)
 	check(t, os.RemoveAll(data))
@@ -185,7 +178,7 @@ func TestWatchRepeatsWhatItsCommandFailedAndStopsAtAPurgeOrALoss(t *testing.T) {
 	clustertest.MustRun(t, "accept-loss", "--dir", c.Folder(0))
 	c.Up()
 	for range 3 { // past the sequence that was lost
-		writeSites(t, n, sites("reef", 4, 1, ""))
+		clustertest.WriteSites(t, n, clustertest.Sites("reef", 4, 1, ""))
 	}
 	wantFailure(t, exitFailure, "loss of data", watch()...)
 }

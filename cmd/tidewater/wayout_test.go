@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,7 +36,7 @@ func (o outsider) card() string { return filepath.Join(o.dir, "card.json") }
 
 func (o outsider) vouchForNewCharter(t *testing.T) {
 	t.Helper()
-	clustertest.Eventually(t, "it waits for its operator", func() bool { return strings.Contains(textAt(o.node.URL+"/readyz"), "another charter") })
+	clustertest.Eventually(t, "it waits for its operator", func() bool { return strings.Contains(clustertest.TextAt(o.node.URL+"/readyz"), "another charter") })
 	clustertest.MustRun(t, "vouch", "--dir", o.dir)
 }
 
@@ -75,21 +73,11 @@ func copySteward(t *testing.T, c *clustertest.Cluster) string {
 	return dir
 }
 
-func textAt(url string) string {
-	reply, err := http.Get(url)
-	if err != nil {
-		return ""
-	}
-	defer reply.Body.Close()
-	body, _ := io.ReadAll(reply.Body)
-	return string(body)
-}
-
 // wantComplete waits until a search at url is complete, and has a record of each archive.
 func wantComplete(t *testing.T, url string, archives ...string) {
 	t.Helper()
 	clustertest.Eventually(t, fmt.Sprint(url, " finds ", archives), func() bool {
-		page := textAt(url + "/search?q=erosion")
+		page := clustertest.TextAt(url + "/search?q=erosion")
 		found := strings.Contains(page, `"status":"complete"`)
 		for _, archive := range archives {
 			found = found && strings.Contains(page, `"collection":"`+archive+`"`)
@@ -108,7 +96,7 @@ func TestTwoStewardsStepsUnderOneNumberAreMerged(t *testing.T) {
 	c.Pause(1)
 	c.Pause(2)
 	c.Launch(0)
-	clustertest.Eventually(t, "the node serves its roster", func() bool { return strings.Contains(textAt(c.Nodes[0].URL+"/roster"), "BEGIN") })
+	clustertest.Eventually(t, "the node serves its roster", func() bool { return strings.Contains(clustertest.TextAt(c.Nodes[0].URL+"/roster"), "BEGIN") })
 	wantFailure(t, exitFailure, "is not yet known", "steward", "admit", "--dir", rival, y.card(), "--url", c.Nodes[0].URL, "--wait", "0s")
 	copyRoster(t, c.Dir, x.dir)
 	copyRoster(t, rival, y.dir)
@@ -127,7 +115,7 @@ func TestTwoStewardsStepsUnderOneNumberAreMerged(t *testing.T) {
 			t.Errorf("submit printed %q", out)
 		}
 	}
-	status, metrics := clustertest.MustRun(t, "status", "--url", c.Nodes[0].URL), textAt(c.Nodes[0].URL+"/metrics")
+	status, metrics := clustertest.MustRun(t, "status", "--url", c.Nodes[0].URL), clustertest.TextAt(c.Nodes[0].URL+"/metrics")
 	if !strings.Contains(status, "forks merged: 1") || !strings.Contains(metrics, "tidewater_roster_forks_merged 1") {
 		t.Errorf("the fork does not show in the metrics, or in:\n%s", status)
 	}

@@ -11,7 +11,7 @@ func TestNoCommandTakesAWrongTokenForNone(t *testing.T) {
 	t.Parallel()
 	nodes := clustertest.Start(t, 2).Nodes
 	n, follower := nodes[0], nodes[1]
-	writeSites(t, n, sites("dune", 20, 1, "")+sites("nest", 30, 1, forOwn))
+	clustertest.WriteSites(t, n, clustertest.Sites("dune", 20, 1, "")+clustertest.Sites("nest", 30, 1, clustertest.ForOwn))
 	refused := func(args ...string) {
 		t.Helper()
 		if r := clustertest.Run(t, args...); r.Code == 0 || strings.Contains(r.Stdout, "dune0") || !strings.Contains(r.Stderr, "token") && !strings.Contains(r.Stderr, "401") {
@@ -34,11 +34,11 @@ func TestNoCommandTakesAWrongTokenForNone(t *testing.T) {
 	}
 	refused(follow("mistyped", follower.Token)...)
 	refused(follow(n.Token, "mistyped")...)
-	if found := matchesAt(t, follower.URL, follower.Token, "nest"); found != 1 {
+	if found := clustertest.MatchesAt(t, follower.URL, follower.Token, "nest"); found != 1 {
 		t.Errorf("the follower has %d copies of the hidden record", found)
 	}
 
-	if found := matchesAt(t, n.URL, "of-another-member", "nest"); found != 0 {
+	if found := clustertest.MatchesAt(t, n.URL, "of-another-member", "nest"); found != 0 {
 		t.Errorf("a program of release 0.3.0 is answered as the public is, but it found %d", found)
 	}
 }

@@ -3,7 +3,7 @@ from fault import Fault, Tests, sim
 
 STORE = Tests("storage/store", "TestACopyThatFollows|TestAPurgeOrALostList")
 COMMANDS = (Tests("../cmd/tidewater", "TestChangesSkipNothing|TestWatchRepeats"),)
-FORWARD = (Tests("../cmd/tidewater", "TestForwardingUndoesNothing"),)
+FORWARD = (Tests("testing/forwardtest", "TestForwardingUndoesNothing"),)
 TESTS = (STORE,)
 
 FAULTS = [

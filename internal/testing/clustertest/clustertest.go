@@ -89,6 +89,14 @@ func MustRun(t testing.TB, args ...string) string {
 	return r.Stdout
 }
 
+// WantFailure is Run for a command that must end with an exit code and a complaint.
+func WantFailure(t *testing.T, code int, text string, args ...string) {
+	t.Helper()
+	if r := Run(t, args...); r.Code != code || !strings.Contains(r.Stderr, text) {
+		t.Errorf("tidewater %s: got %+v, want code %d and %q", strings.Join(args, " "), r, code, text)
+	}
+}
+
 // Cluster is a cluster that ends with its test. Its methods name nodes by their index in Nodes,
 // and mirrors by the number that MirrorOf gives.
 type Cluster struct {
@@ -197,8 +205,14 @@ func (c *Cluster) pid(i int) int {
 
 func (c *Cluster) check(err error) {
 	c.t.Helper()
+	Check(c.t, err)
+}
+
+// Check ends a test at an error.
+func Check(t testing.TB, err error) {
+	t.Helper()
 	if err != nil {
-		c.t.Fatal(err)
+		t.Fatal(err)
 	}
 }
 

@@ -3,6 +3,7 @@ package clustertest
 import (
 	"io/fs"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"tidewater/internal/local/cluster"
@@ -34,4 +35,11 @@ func Copy(t testing.TB, files fs.FS, spec cluster.Spec) *Cluster {
 	c.check(err)
 	c.Cluster = copied
 	return c
+}
+
+// CopyOfFolder returns the path of a copy that ends with the test.
+func CopyOfFolder(t *testing.T, dir string) string {
+	to := filepath.Join(t.TempDir(), "copy")
+	Check(t, os.CopyFS(to, os.DirFS(dir)))
+	return to
 }

@@ -1,9 +1,8 @@
-package main
+package releasetest
 
 import (
 	"archive/zip"
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,10 +21,10 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-// Each file in testdata/releases is a cluster as that version left it after a
+// Each file in releases is a cluster as that version left it after a
 // crash, with a backup of its first node. None may ever be changed or removed.
 // The keys and tokens in them were made for this test, and guard nothing.
-const releases = "testdata/releases"
+const releases = "../../../cmd/tidewater/testdata/releases"
 
 // crashedElsewhere lists those whose folders name the machine of their last processes. The others must start unaided.
 var crashedElsewhere = []string{"0.3.0-dev.2.zip", "0.3.0-dev.3.zip", "0.4.0.zip"}
@@ -56,7 +55,7 @@ func (b batch) write(t *testing.T, c *clustertest.Cluster) {
 	var lines []byte
 	for i := b.first; i < b.end; i++ {
 		if b.title == "" {
-			newLedger(t, n).delete(fmt.Sprint("r", i))
+			clustertest.DeleteSite(t, n, fmt.Sprint("r", i))
 			continue
 		}
 		lines = fmt.Appendf(lines, `{"type":"Feature","id":"r%d","geometry":{"type":"Point","coordinates":[%d,37]},`+
@@ -73,7 +72,7 @@ func (b batch) write(t *testing.T, c *clustertest.Cluster) {
 
 // wipeFirstMirror keeps it from making up for what its node cannot read.
 func wipeFirstMirror(t *testing.T, c *clustertest.Cluster) {
-	check(t, os.RemoveAll(filepath.Join(c.NodeDir(c.Mirrors("")[0]), config.DataDir)))
+	clustertest.Check(t, os.RemoveAll(filepath.Join(c.NodeDir(c.Mirrors("")[0]), config.DataDir)))
 }
 
 func addRelease(t *testing.T, path string) {
@@ -98,18 +97,18 @@ func addRelease(t *testing.T, path string) {
 		c.Kill(i)
 	}
 	_, err := c.Down(c.Processes())
-	check(t, err)
+	clustertest.Check(t, err)
 	clustertest.MustRun(t, "backup", "--allow-stale", "--dir", c.Folder(0), "--to", filepath.Join(c.Dir, "backup"))
 	wipeFirstMirror(t, c)
 	for _, n := range c.Processes() {
-		check(t, os.Remove(filepath.Join(c.NodeDir(n), config.LogFile)))
+		clustertest.Check(t, os.Remove(filepath.Join(c.NodeDir(n), config.LogFile)))
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	check(t, err)
+	clustertest.Check(t, err)
 	archive := zip.NewWriter(file)
-	check(t, archive.AddFS(os.DirFS(c.Dir)))
-	check(t, archive.Close())
-	check(t, file.Close())
+	clustertest.Check(t, archive.AddFS(os.DirFS(c.Dir)))
+	clustertest.Check(t, archive.Close())
+	clustertest.Check(t, file.Close())
 }
 
 func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
@@ -118,11 +117,11 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		t.Run("add", func(t *testing.T) { addRelease(t, filepath.Join(releases, *newRelease+".zip")) })
 	}
 	entries, err := os.ReadDir(releases)
-	check(t, err)
+	clustertest.Check(t, err)
 	for _, entry := range entries {
 		t.Run(entry.Name(), func(t *testing.T) {
 			archive, err := zip.OpenReader(filepath.Join(releases, entry.Name()))
-			check(t, err)
+			clustertest.Check(t, err)
 			defer archive.Close()
 			c := clustertest.Copy(t, archive, releasedSpec)
 			if slices.Contains(crashedElsewhere, entry.Name()) {
@@ -133,7 +132,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			wantReleasedRecords(t, c)
 
 			_, err = c.Down([]cluster.Node{c.Nodes[0], c.Mirrors("")[0]})
-			check(t, err)
+			clustertest.Check(t, err)
 			wipeFirstMirror(t, c)
 			clustertest.MustRun(t, "restore", "--dir", c.Folder(0), "--from", filepath.Join(c.Dir, "backup"))
 			c.Up()
@@ -152,7 +151,7 @@ func upAfterCrashElsewhere(t *testing.T, c *clustertest.Cluster) {
 	operator.Go(func() {
 		for clock.Sleep(ctx, 100*time.Millisecond) {
 			for i, n := range c.Nodes {
-				if strings.Contains(textAt(n.URL+"/readyz"), "may still be running") {
+				if strings.Contains(clustertest.TextAt(n.URL+"/readyz"), "may still be running") {
 					clustertest.Run(t, "vouch", "--dir", c.Folder(i))
 				}
 			}
@@ -185,34 +184,8 @@ func wantReleasedRecords(t *testing.T, c *clustertest.Cluster) {
 				want[fmt.Sprint("r", i)] = title
 			}
 		}
-		if got := titlesOf(t, c.Nodes[2].URL, probe.Search); !maps.Equal(got, want) {
+		if got := clustertest.TitlesOf(t, c.Nodes[2].URL, probe.Search); !maps.Equal(got, want) {
 			t.Errorf("%+v finds %d records that are not the %d written", probe.Search, len(got), len(want))
-		}
-	}
-}
-
-// titlesOf pages through a search, and returns the titles by id.
-func titlesOf(t *testing.T, url string, s client.Search) map[string]string {
-	s.Limit, s.MinCoverage = 1000, 1
-	titles := map[string]string{}
-	for {
-		var page *client.Page
-		clustertest.Eventually(t, "a page is complete", func() bool {
-			var err error
-			page, err = client.Client{URL: url}.Search(t.Context(), s)
-			check(t, err)
-			return page.Refusal == ""
-		})
-		for _, raw := range page.Features {
-			var item struct {
-				ID         string
-				Properties struct{ Title string }
-			}
-			check(t, json.Unmarshal(raw, &item))
-			titles[item.ID] = item.Properties.Title
-		}
-		if s.Cursor = page.Next; s.Cursor == "" {
-			return titles
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package guidetest
 
 import (
 	"context"
@@ -21,15 +21,15 @@ import (
 // Pairs of old and new text spell out the defaults, which name a port.
 func runGuide(t *testing.T, page string, defaults ...string) (dir, printed string) {
 	t.Helper()
-	guide, err := os.ReadFile("../../docs/" + page)
-	check(t, err)
+	guide, err := os.ReadFile("../../../docs/" + page)
+	clustertest.Check(t, err)
 	var script string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
 		script += string(block[1])
 	}
 	script = strings.NewReplacer(defaults...).Replace(script)
 	ports, err := cluster.ReservePorts(10, 0)
-	check(t, err)
+	clustertest.Check(t, err)
 	defer ports.Release()
 	script = regexp.MustCompile(`\b770\d\b`).ReplaceAllStringFunc(script, func(text string) string {
 		port, _ := strconv.Atoi(text)

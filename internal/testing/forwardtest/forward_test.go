@@ -1,4 +1,4 @@
-package main
+package forwardtest
 
 import (
 	"bytes"
@@ -62,40 +62,40 @@ func TestForwardingUndoesNothingOnShoreAndStopsAfterARestore(t *testing.T) {
 	holds := func(want map[string]int64) {
 		t.Helper()
 		for word, n := range want {
-			if got := matchesAt(t, shore.URL, shore.Token, word); got != n {
+			if got := clustertest.MatchesAt(t, shore.URL, shore.Token, word); got != n {
 				t.Fatalf("the shore has %d records with %q, not %d", got, word, n)
 			}
 		}
 	}
-	writeSites(t, shore, sites("pier", 1, 2, ""))
-	writeSites(t, aboard, sites("pier", 2, 1, "")+sites("nest", 3, 2, forOwn))
-	wantFailure(t, exitFailure, `"pier0" was not taken`, forwardArgs(boat, shore.URL, shore)...)
-	if holds(map[string]int64{"nest": 2}); matchesAt(t, shore.URL, "", "nest") != 0 {
+	clustertest.WriteSites(t, shore, clustertest.Sites("pier", 1, 2, ""))
+	clustertest.WriteSites(t, aboard, clustertest.Sites("pier", 2, 1, "")+clustertest.Sites("nest", 3, 2, clustertest.ForOwn))
+	clustertest.WantFailure(t, 1, `"pier0" was not taken`, forwardArgs(boat, shore.URL, shore)...)
+	if holds(map[string]int64{"nest": 2}); clustertest.MatchesAt(t, shore.URL, "", "nest") != 0 {
 		t.Error("hidden records are public on shore")
 	}
 	boat.Stop(0)
-	earlier := copyOfFolder(t, boat.Folder(0))
+	earlier := clustertest.CopyOfFolder(t, boat.Folder(0))
 	boat.Up()
 
 	// The records arrive, and their acknowledgement is lost.
-	writeSites(t, aboard, sites("dune", 4, 5, ""))
-	deleteSite(t, aboard, "pier0")
-	deleteSite(t, aboard, "nest0")
+	clustertest.WriteSites(t, aboard, clustertest.Sites("dune", 4, 5, ""))
+	clustertest.DeleteSite(t, aboard, "pier0")
+	clustertest.DeleteSite(t, aboard, "nest0")
 	line := newPoorLine(t, shore.URL, func(_ int, body []byte) bool { return bytes.Contains(body, []byte(`"features"`)) })
-	wantFailure(t, exitFailure, "no node answered", forwardArgs(boat, line.url, shore, "--retry-for", "0")...)
-	writeSites(t, shore, strings.ReplaceAll(sites("dune", 4, 1, ""), "survey", "corrected"))
-	deleteSite(t, shore, "dune1")
-	if status, reply := request(t, "PATCH", shore.URL+"/collections/a0000/items/dune2", shore.Token, `{"properties":{"title":"corrected"}}`); status/100 != 2 {
+	clustertest.WantFailure(t, 1, "no node answered", forwardArgs(boat, line.url, shore, "--retry-for", "0")...)
+	clustertest.WriteSites(t, shore, strings.ReplaceAll(clustertest.Sites("dune", 4, 1, ""), "survey", "corrected"))
+	clustertest.DeleteSite(t, shore, "dune1")
+	if status, reply := clustertest.Request(t, "PATCH", shore.URL+"/collections/a0000/items/dune2", shore.Token, `{"properties":{"title":"corrected"}}`); status/100 != 2 {
 		t.Fatal(reply)
 	}
-	deleteSite(t, aboard, "dune4")
+	clustertest.DeleteSite(t, aboard, "dune4")
 	harbor.Kill(0)
 	harbor.Up()
 	clustertest.MustRun(t, forwardArgs(boat, shore.URL, shore)...)
 	want := map[string]int64{"dune": 3, "corrected": 2, "pier": 2, "nest": 1}
 	holds(want)
 	for _, late := range line.bodies {
-		request(t, "POST", shore.URL+"/collections/a0000/forward", shore.Token, late)
+		clustertest.Request(t, "POST", shore.URL+"/collections/a0000/forward", shore.Token, late)
 	}
 	holds(want)
 
@@ -104,14 +104,14 @@ func TestForwardingUndoesNothingOnShoreAndStopsAfterARestore(t *testing.T) {
 	harbor.Up()
 	clustertest.MustRun(t, forwardArgs(boat, shore.URL, shore)...)
 	boat.Stop(0)
-	check(t, os.RemoveAll(boat.Folder(0)))
-	check(t, os.CopyFS(boat.Folder(0), os.DirFS(earlier)))
+	clustertest.Check(t, os.RemoveAll(boat.Folder(0)))
+	clustertest.Check(t, os.CopyFS(boat.Folder(0), os.DirFS(earlier)))
 	clustertest.MustRun(t, "accept-loss", "--dir", boat.Folder(0))
 	boat.Up()
-	writeSites(t, aboard, sites("reef", 5, 1, ""))
-	wantFailure(t, exitFailure, "restored or copied", forwardArgs(boat, shore.URL, shore)...)
+	clustertest.WriteSites(t, aboard, clustertest.Sites("reef", 5, 1, ""))
+	clustertest.WantFailure(t, 1, "restored or copied", forwardArgs(boat, shore.URL, shore)...)
 	clustertest.MustRun(t, forwardArgs(boat, shore.URL, shore, "--from", "now")...)
-	writeSites(t, aboard, sites("core", 5, 1, ""))
+	clustertest.WriteSites(t, aboard, clustertest.Sites("core", 5, 1, ""))
 	clustertest.MustRun(t, forwardArgs(boat, shore.URL, shore)...)
 	want["reef"], want["core"] = 0, 1
 	holds(want)
@@ -120,18 +120,18 @@ func TestForwardingUndoesNothingOnShoreAndStopsAfterARestore(t *testing.T) {
 func TestForwardingOutlastsKillsDroppedLinksAndATakeOver(t *testing.T) {
 	t.Parallel()
 	boat := clustertest.Start(t, 1)
-	harbor, _ := startPairs(t, func(*config.Settings) {})
+	harbor := clustertest.StartPairs(t, func(*config.Settings) {})
 	aboard, shore := boat.Nodes[0], harbor.Nodes[0]
 	everyFourth := func(nth int, _ []byte) bool { return nth%4 == 3 }
 	urls := newPoorLine(t, shore.URL, everyFourth).url + "," + newPoorLine(t, shore.MirrorURL, everyFourth).url
 	for round, kind := range []string{"dune", "pier", "reef"} {
 		follower := exec.CommandContext(t.Context(), clustertest.Binary(t), forwardArgs(boat, urls, shore, "--follow")...)
-		check(t, follower.Start())
-		writeSites(t, aboard, sites(kind, round, 2500, ""))
-		clustertest.Eventually(t, "some records arrive", func() bool { return matchesAt(t, shore.MirrorURL, "", kind) > 0 })
-		check(t, follower.Process.Kill())
+		clustertest.Check(t, follower.Start())
+		clustertest.WriteSites(t, aboard, clustertest.Sites(kind, round, 2500, ""))
+		clustertest.Eventually(t, "some records arrive", func() bool { return clustertest.MatchesAt(t, shore.MirrorURL, "", kind) > 0 })
+		clustertest.Check(t, follower.Process.Kill())
 		_ = follower.Wait()
-		if deleteSite(t, aboard, kind+"1"); round == 0 {
+		if clustertest.DeleteSite(t, aboard, kind+"1"); round == 0 {
 			harbor.Kill(0)
 			boat.Kill(0)
 			boat.Up()
@@ -139,7 +139,7 @@ func TestForwardingOutlastsKillsDroppedLinksAndATakeOver(t *testing.T) {
 	}
 	clustertest.MustRun(t, forwardArgs(boat, urls, shore)...)
 	all := client.Search{Limit: 1000, Collections: []string{"a0000"}, DeadlineMS: 5000}
-	if got := matchesAt(t, shore.MirrorURL, "", "survey"); got != 3*2499 || !maps.Equal(titlesOf(t, shore.MirrorURL, all), titlesOf(t, aboard.URL, all)) {
+	if got := clustertest.MatchesAt(t, shore.MirrorURL, "", "survey"); got != 3*2499 || !maps.Equal(clustertest.TitlesOf(t, shore.MirrorURL, all), clustertest.TitlesOf(t, aboard.URL, all)) {
 		t.Errorf("the shore has %d records, which are not those of the boat", got)
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package guidetest
 
 import (
 	"os/exec"
@@ -24,7 +24,7 @@ func TestJoiningGuide(t *testing.T) {
 		}
 	}
 	again := clustertest.Run(t, "steward", "admit", "--dir", dir+"/steward", dir+"/crew/card.json")
-	if again.Code != exitFailure || !strings.Contains(again.Stderr, "cannot come back") {
+	if again.Code != 1 || !strings.Contains(again.Stderr, "cannot come back") {
 		t.Errorf("admitting a removed key: %+v", again)
 	}
 }

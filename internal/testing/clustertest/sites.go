@@ -1,0 +1,40 @@
+package clustertest
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tidewater/internal/local/cluster"
+)
+
+// ForMembers and ForOwn are values of access for Sites.
+const ForMembers, ForOwn = `,"tidewater:visibility":"members"`, `,"tidewater:visibility":"own"`
+
+// Sites returns records whose id, word, keyword and property are named after their kind. The first is at a place and in a
+// year of that kind's own, and the rest are where and when all kinds are.
+func Sites(kind string, lon, count int, access string) (lines string) {
+	for i := range count {
+		lines += fmt.Sprintf(`{"type":"Feature","id":"%s%d","geometry":{"type":"Point","coordinates":[%d,10]},"properties":`+
+			`{"datetime":"%d-01-01T00:00:00Z","title":"%[1]s %[5]s","keywords":["%[1]s"],"%[1]s_count":1%[6]s}}`+"\n", kind, i, lon, 1900+lon, strings.Repeat("survey ", 1+i%3), access)
+		lon = 50 + i%5
+	}
+	return lines
+}
+
+// WriteSites sends one bulk, which must be acknowledged at the first try.
+func WriteSites(t *testing.T, n cluster.Node, lines string) {
+	t.Helper()
+	if status, reply := Request(t, "POST", n.URL+"/collections/"+n.Archive+"/bulk", n.Token, lines); status != http.StatusOK {
+		t.Fatal(reply)
+	}
+}
+
+// DeleteSite deletes one record likewise.
+func DeleteSite(t *testing.T, n cluster.Node, id string) {
+	t.Helper()
+	if status, reply := Request(t, "DELETE", n.URL+"/collections/"+n.Archive+"/items/"+id, n.Token, ""); status/100 != 2 {
+		t.Fatal(reply)
+	}
+}

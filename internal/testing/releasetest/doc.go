@@ -1,0 +1,2 @@
+// Package releasetest opens and restores the folders that each release wrote. It has only tests.
+package releasetest
