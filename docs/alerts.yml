@@ -16,7 +16,7 @@ groups:
         expr: tidewater_mirror_connected == 0
         for: 1m
         annotations:
-          summary: "{{ $labels.instance }} has lost its mirror, and refuses writes."
+          summary: "{{ $labels.instance }} has lost its mirror. It refuses writes, or if paired only once its witnesses can hold no more."
       - alert: TidewaterDamage
         expr: tidewater_segments_damaged > 0
         for: 1m

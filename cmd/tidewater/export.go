@@ -75,7 +75,7 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	// An export would rather be whole than quick.
 	o.search.MinCoverage, o.deadline = 1, 10*time.Second
 	f.Lookup("min-coverage").DefValue, f.Lookup("deadline").DefValue = "1", "10s"
-	f.Lookup("deadline").Usage = "wait this long for archives to answer each page"
+	f.Lookup("deadline").Usage = "wait this long for archives to answer each page; a node on another machine allows 8s"
 	return cmd
 }
 

@@ -29,7 +29,8 @@ func newPurgeCommand() *cobra.Command {
 has the node or mirror write all its records anew, which takes about 30 s for
 each million, and remove its old files and those set aside as damaged. Searches
 and writes go on. So does the purge if this command is interrupted. A mirror must
-be running. If a node is stopped, the command does the work itself.
+be running. If a node is stopped, the command does the work itself. If it is also
+paired, the command then fails, since the mirror may have later deletes.
 A node also purges its shelves, for which it must be running.
 
 Purge the node first and then its mirror. Backups keep what they held.`,

@@ -5,7 +5,7 @@ An entry that is not listed under [Open](#open) is closed, though it may name a 
 
 ## Open
 
-Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says what to do, and also has the limits that have no entry here.
+Most of these are fixed in part. The [README](../../README.md#known-issues) says what to do, and also has the bugs that have no entry here.
 
 | Can lose a record or give a wrong answer | Entry |
 | --- | --- |
@@ -15,19 +15,26 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | Too many old or lying witnesses can hide a write. Three of six down stop writes | [what-the-quorums-cannot-bear](what-the-quorums-cannot-bear.md) |
 | Damage from before the upgrade can cost a segment | [segment-lost-whole](segment-lost-whole.md) |
 | `--sync` can follow a cut that takes only rows which had moved to the end | [sync-trusted-guesses](sync-trusted-guesses.md) |
-| Some cut or paged JSON files pass for whole | [other-inputs-of-the-same-kinds](other-inputs-of-the-same-kinds.md) |
+| A page of JSON that names the next in unknown words passes for whole | [other-inputs-of-the-same-kinds](other-inputs-of-the-same-kinds.md) |
 | An unlisted stand-in date is stored as a date | [stand-in-dates](stand-in-dates.md) |
-| A row whose id a spreadsheet has respelled is stored again | [twins-by-respelled-ids](twins-by-respelled-ids.md) |
-| A record can follow its delete if the client's node is paused for 9 s | [record-sent-again-after-delete](record-sent-again-after-delete.md) |
+| An edited row whose id was changed too is stored again | [twins-by-respelled-ids](twins-by-respelled-ids.md) |
+| A record can follow its delete if the client's node and its warden are frozen for 9 s | [record-sent-again-after-delete](record-sent-again-after-delete.md) |
 | A record can follow its delete if the network holds a packet for over 9 s | [record-waits-in-the-uplink](record-waits-in-the-uplink.md) |
-| A failed write can show and then vanish, if the mirror is not paired | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
+| A failed write can show and then vanish, with no paired mirror | [failed-write-seen-and-gone](failed-write-seen-and-gone.md) |
 | False statistics can sway the order by relevance | [weights-not-of-one-index](weights-not-of-one-index.md) |
 | A lying relay and a wrong clock can make a silent member seem fresh | [old-beat-made-young](old-beat-made-young.md) |
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
-| One liar gave a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
+| One liar can give a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
 | `"truncated": false` cancels a cursor | [flag-cancelled-a-cursor](flag-cancelled-a-cursor.md) |
 | A row that hid itself left its record public, if all rows had moved | [moving-row-stayed-public](moving-row-stayed-public.md) |
 | A removal through the host's own node leaves its mirrors admitted | [removal-through-the-host](removal-through-the-host.md) |
+| A proxy that adds no header can pass for a local program | [bare-proxy-opened-a-private-node](bare-proxy-opened-a-private-node.md) |
+| A machine whose clocks stood still keeps its lease | [stopped-clocks-kept-beats-young](stopped-clocks-kept-beats-young.md) |
+| A lone node that starts with a slow clock hides records whose embargo has ended | [a-lone-slow-clock-hid-records](a-lone-slow-clock-hid-records.md) |
+| Among over 600 archives, a cursor can miss a loss | [cursors-hash-was-short](cursors-hash-was-short.md) |
+| A part can lose rows that equal another part's | [notes-of-parts-knew-no-rows](notes-of-parts-knew-no-rows.md) |
+| A boat's new row can pass for a hidden one with a corrected time | [hiding-spread-along-a-log](hiding-spread-along-a-log.md) |
+| A stray hidden row can hide its namesake | [other-tables-rows-hid-records](other-tables-rows-hid-records.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 
 | Costs time, memory or a refusal | Entry |
@@ -36,19 +43,23 @@ Most of these are fixed in part. [Known issues](../../docs/known-issues.md) says
 | A node without the CPU to refuse its requests is late | [late-in-an-overload](late-in-an-overload.md) |
 | A first ask over a cold link can miss its deadline | [cold-links](cold-links.md) |
 | Round trips of several seconds break links | [long-round-trips-broke-links](long-round-trips-broke-links.md) |
-| A copy behind NAT does not exit, and a restart there is noticed late | [copies-behind-nat](copies-behind-nat.md) |
+| A mirror's copy behind NAT does not exit, and a restart there is noticed late | [copies-behind-nat](copies-behind-nat.md) |
 | A node that is killed during a bulk load spoils searches for words | [down-node-spoiled-words](down-node-spoiled-words.md) |
 | A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
-| After a reset, a node with a mirror takes no writes for 40 s | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
+| After a reset, a node with a mirror takes no writes for 40 s if too few former witnesses answer | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
 | A refused write can stop a clone | [refused-write-stops-a-clone](refused-write-stops-a-clone.md) |
 | A paired node can wait for `vouch`, or for one witness | [paired-seeds](paired-seeds.md) |
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
 | Bulks wait in vain between thin lines | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
+| A node that is late under its own TLS hangs up with no coverage | [hang-up-with-no-coverage](hang-up-with-no-coverage.md) |
+| A silent archive with three witnesses replaced is not ruled out | [returned-witnesses-not-named](returned-witnesses-not-named.md) |
+| A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
+| The only member on another machine is missing for 29 s after it stops | [one-other-machine-stopped-a-server](one-other-machine-stopped-a-server.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
 
 ## Matching and ranking
