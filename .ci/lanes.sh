@@ -15,13 +15,16 @@ if unshare --net ip link set lo up 2>/dev/null; then
 	apart=(-exec "unshare --net sh -c 'ip link set lo up && exec \"\$@\"' -")
 fi
 
+# stolen prints for how many seconds a hypervisor has kept this machine's cores waiting.
+stolen() { awk '$1 == "cpu" { print int($9 / 100) }' /proc/stat; }
+
 # steps STEP... runs them in turn. The CPU time leaves out nodes that `cluster up` started.
 steps() {
-	local step verdict TIMEFORMAT='%0R s, CPU %0U + %0S s'
+	local step verdict before TIMEFORMAT='%0R s, CPU %0U + %0S s'
 	for step; do
-		verdict=ok
+		verdict=ok before=$(stolen)
 		{ time perform "$step" >"$logs/$step.log" 2>&1 </dev/null || verdict=FAIL; } 2>"$logs/$step.time"
-		printf '%-4s %-15s %s\n' $verdict "$step" "$(<"$logs/$step.time")" | tee -a "$logs/verdicts"
+		printf '%-4s %-15s %s, %d s stolen\n' $verdict "$step" "$(<"$logs/$step.time")" $(($(stolen) - before)) | tee -a "$logs/verdicts"
 	done
 }
 
@@ -61,6 +64,10 @@ report() {
 				grep -Ev '^(ok|\?) +\s' "$logs/$step.log" || true
 			fi
 		done
+	done
+	for step in $(awk '$1 == "FAIL" { print $2 }' "$logs/verdicts"); do # for a reader who is shown only the end
+		printf '\n== %s in short\n' "$step"
+		{ grep -E 'VIOLATED|--- FAIL' "$logs/$step.log" | head -n 5 || true; tail -n 6 "$logs/$step.log"; } | cut -c -200
 	done
 	printf '\n%d passed, %d failed\n' $passed $failed
 	grep ^FAIL "$logs/verdicts" || true
