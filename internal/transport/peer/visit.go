@@ -38,9 +38,10 @@ func Visit(ctx context.Context, cfg Config, to wire.MachineID) (net.Conn, error)
 	return visit{conn, leave}, nil
 }
 
-// linkToRelays dials a few machines, and returns once one of them is up and relays, or none will be.
+// linkToRelays dials a few machines at a time, and returns once one of them is up and relays, or none will be. Each that is up
+// takes this machine for running, so it draws more only in place of those that are down or silent.
 func (m *Mesh) linkToRelays(ctx context.Context, callee wire.MachineID) {
-	const tries, poll = 3, 10 * time.Millisecond
+	const tries, most, drawEvery, poll = 3, 60, time.Second, 10 * time.Millisecond
 	var others []wire.MachineID
 	for _, member := range m.cfg.Chain.Current().Members {
 		for _, machine := range member.Machines {
@@ -50,15 +51,27 @@ func (m *Mesh) linkToRelays(ctx context.Context, callee wire.MachineID) {
 		}
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	others = others[:min(tries, len(others))]
-	for _, id := range others {
-		m.Connect(id)
-	}
+	others = others[:min(most, len(others))]
 	relays := func(id wire.MachineID) bool {
 		return m.Path(id).State == wire.Up && m.Path(id).Offers.Has(wire.OffersRelay)
 	}
-	dialling := func(id wire.MachineID) bool { return m.Path(id).State == wire.Cold }
-	for slices.ContainsFunc(others, dialling) && !slices.ContainsFunc(others, relays) && clock.Sleep(ctx, poll) {
+	var dialled []wire.MachineID
+	var drawnAt time.Time
+	for !slices.ContainsFunc(dialled, relays) {
+		count := map[wire.LinkState]int{}
+		for _, id := range dialled {
+			count[m.Path(id).State]++
+		}
+		next := others[len(dialled):min(len(dialled)+max(tries-count[wire.Up], 0), len(others))]
+		if count[wire.Cold] == 0 || time.Since(drawnAt) >= drawEvery {
+			for _, id := range next {
+				m.Connect(id)
+			}
+			dialled, drawnAt = append(dialled, next...), time.Now()
+		}
+		if count[wire.Cold]+len(next) == 0 || !clock.Sleep(ctx, poll) {
+			return
+		}
 	}
 }
 
