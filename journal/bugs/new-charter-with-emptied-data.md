@@ -10,6 +10,6 @@
 
 **Cost.** Every member writes `notes` once.
 
-**What remains.** A node that is upgraded from 0.4.0, emptied and moved at one start has no such note. Nor has one that lost `notes` too.
+A node with no such note [goes by its fellows](new-charter-passed-a-latecomer.md).
 
 **Test.** `witness.TestANewCharterNeedsVouchEvenWithEmptiedData`.

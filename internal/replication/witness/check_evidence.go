@@ -15,13 +15,15 @@ import (
 // operator has given their word.
 func (w *Witness) unproven() string {
 	switch {
-	case w.vouched || w.waives(w.newest.Minor) && !w.leftCharter: // accept-loss says nothing of the old alliance
+	case w.vouched:
 		return ""
 	case w.leftCharter:
 		return "its witnesses are those of another charter. They go on vouching for what it held there, " +
 			"so first have that alliance remove it, or see that none of its members still runs under that charter"
 	case w.mayHaveLeftCharter():
-		return "this folder has never run, and other founders have come from an earlier charter. If this node had records under that, restore them first"
+		return "this folder has never run here, and other members have come from an earlier charter. If this node had records under that, restore them first"
+	case w.waives(w.newest.Minor): // accept-loss says nothing of the old alliance
+		return ""
 	case w.copied && !w.vetted && !w.writesKnownElsewhere():
 		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
 	case w.roamed():

@@ -44,16 +44,20 @@ func (w *Witness) noteCharter(n *notes) {
 	}
 }
 
-// rechartered reports whether this node is a founder that came from another charter.
+// rechartered reports whether this node came from another charter, as a founder or beside others that did.
 func (w *Witness) rechartered() bool {
-	return (w.leftCharter || w.notes.MovedTo == w.roster.Alliance()) && w.self().Admitted == 1
+	return (w.leftCharter || w.notes.MovedTo == w.roster.Alliance()) && (w.self().Admitted == 1 || w.fellowRechartered())
 }
 
-// mayHaveLeftCharter reports whether a folder with no past is that of a founder whose fellows came from another charter.
-// It may have been set up again from the key of one that was there too, of whose writes no present witness knows.
+func (w *Witness) fellowRechartered() bool {
+	return slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.last.rechartered })
+}
+
+// mayHaveLeftCharter reports whether data with no past is that of a member which may bring records, has yet to run in this alliance,
+// and whose fellows came from another charter. It may have been there too, and no present witness knows of those writes.
 func (w *Witness) mayHaveLeftCharter() bool {
-	return !w.vetted && w.neverRan() && w.self().Admitted == 1 && !w.newest.exists() &&
-		slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.last.rechartered })
+	ranHere := w.vetted || len(w.state.Lineage) > 0 || w.notes.WitnessedIn == w.roster.Alliance() || w.newest.exists()
+	return !ranHere && (w.self().Admitted == 1 || w.self().Used) && w.fellowRechartered()
 }
 
 // inherited reports whether the store holds writes that were made under another key. Neither this key's
