@@ -1,12 +1,16 @@
 package remedies
 
 import (
+	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"tidewater/internal/node/config"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/testing/clustertest"
 )
 
@@ -67,4 +71,27 @@ func TestNamesakesKeepTheirOwnBackups(t *testing.T) {
 	ofB := b.run("backup", "--into", a.vault, "--keep", "1")
 	a.restores(ofA)
 	b.restores(ofB)
+}
+
+func TestASnapshotFromBeforeALossToDamagePushesOutNoBackup(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t, 1, false)
+	a.add(20)
+	snapshot := a.snapshot()
+	logs, err := filepath.Glob(filepath.Join(a.Folder(0), config.DataDir, datadir.StoreDir, "*.log*"))
+	a.must(err)
+	for _, log := range logs {
+		content, err := os.ReadFile(log)
+		a.must(err)
+		a.must(os.WriteFile(log, bytes.Replace(content, []byte(`"title":"x"`), []byte(`"title":"y"`), 1), 0o600))
+	}
+	if said := a.run("accept-loss"); !strings.Contains(said, "Set aside") {
+		t.Fatalf("none of %v was damaged: %s", logs, said)
+	}
+	a.Up()
+	a.add(3)
+	a.Stop(0)
+	latest := a.run("backup", "--into", a.vault)
+	clustertest.MustRun(t, "backup", "--dir", snapshot, "--into", a.vault, "--keep", "1")
+	a.restores(latest)
 }
