@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,9 +32,14 @@ func claim(dir string) (release func(), err error) {
 	return release, err
 }
 
-// claimAtOnce is claim with no wait.
+// strayHangUps is never read.
+var strayHangUps = make(chan os.Signal, 1)
+
+// claimAtOnce is claim with no wait. Whatever holds a folder gets the SIGHUPs that are meant for its node, so none ends it.
 func claimAtOnce(dir string) (release func(), err error) {
+	signal.Notify(strayHangUps, syscall.SIGHUP)
 	if release, err = config.Claim(dir); err != nil {
+		signal.Stop(strayHangUps)
 		return nil, err
 	}
 	if err := finishRestore(dir); err != nil {

@@ -104,3 +104,22 @@ func TestAHostedMirrorFollowsItsFolderAndItsHost(t *testing.T) {
 	c.Launch(0)
 	awaitLog(t, host, started+" listen=127.0.0.1:0", 1)
 }
+
+func TestHostingAMirrorEndsNoCommandThatHoldsTheFolder(t *testing.T) {
+	t.Parallel()
+	c, pipe := clustertest.New(t, cluster.Spec{Nodes: 2}), filepath.Join(t.TempDir(), "s3.toml")
+	check(t, syscall.Mkfifo(pipe, 0o600))
+	restored := make(chan clustertest.Result, 1)
+	go func() {
+		defer close(restored)
+		restored <- clustertest.Run(t, "restore", "--dir", c.Folder(0), "--from", "s3://backups/a", "--s3", pipe)
+	}()
+	access, err := os.OpenFile(pipe, os.O_WRONLY, 0) // by when the restore holds the folder
+	check(t, err)
+	clustertest.MustRun(t, "mirror", "host", c.Nodes[1].Archive, "--dir", c.Folder(0))
+	fmt.Fprintln(access, "unknown = 1")
+	check(t, access.Close())
+	if r := <-restored; !strings.Contains(r.Stderr, "unknown setting") {
+		t.Errorf("the restore did not go on: %+v", r)
+	}
+}
