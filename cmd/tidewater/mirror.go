@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -26,7 +28,8 @@ func newMirrorCommand() *cobra.Command {
 		Long: `A mirror stores each of a node's writes before it is acknowledged, so that the
 loss of either disk loses nothing. That begins once it has been filled, when the
 node logs "the mirror is in step". Until a steward has admitted it, every write
-needs both machines. After that, either answers and takes writes without the other.`,
+needs both machines. After that, either answers and takes writes without the other,
+if the alliance has three members or more, and enough of them are up.`,
 		Example: "  tidewater mirror init --dir harbor-mirror --card card.json --addr spare.example.org:7702",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runMirrorInit(o, cmd.OutOrStdout()) },
 	}
@@ -63,6 +66,11 @@ func writeMirrorCard(dir, addr string) error {
 		return err
 	}
 	card := steward.Card{Archive: m.Archive, Key: m.NodeKey.Key(), Mirror: roster.Mirror{Key: m.Key.Public().(ed25519.PublicKey), Addr: addr}}
+	if host, hosted := hostOf(dir); hosted {
+		if card.Host, err = nodeKeyIn(host); err != nil && !errors.Is(err, fs.ErrNotExist) { // the folder's name may be chance
+			return err
+		}
+	}
 	return card.Write(filepath.Join(dir, steward.CardFile))
 }
 

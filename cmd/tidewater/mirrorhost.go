@@ -95,6 +95,9 @@ func hostMirror(dir, archive, addr string, out io.Writer) error {
 	if !m.NodeKey.Key().Equal(guest.Key) || addr != "" && m.Listen != listen {
 		return fmt.Errorf("%s was made for another key of %s, or another address: move it out of %s first", folder, archive, config.HostedDir)
 	}
+	if err := renewCard(folder, host.Key.Public().(ed25519.PublicKey)); err != nil {
+		return err
+	}
 	_, err = fmt.Fprintf(out, `%s hosts the mirror of %s. The node starts it %[7]s.
 %[3]s
 Next:
@@ -103,6 +106,18 @@ Next:
 tidewater mirror use %[6]s --dir NODE_DIR
 `, host.Archive, archive, hostIsTrusted, filepath.Join(folder, steward.CardFile), admitMirror, config.PublicKey(m.Key.Public().(ed25519.PublicKey)), tellNode(dir))
 	return err
+}
+
+// renewCard has the card of a hosted mirror name its host, as one of release 0.4.0 does not.
+func renewCard(folder string, host ed25519.PublicKey) error {
+	card, err := steward.ReadCard(filepath.Join(folder, steward.CardFile))
+	if err != nil {
+		return err
+	}
+	if roster.IsNoAddr(card.Mirror.Addr) {
+		card.Mirror.Addr = roster.HostedAddr(card.Mirror.Key, host)
+	}
+	return writeMirrorCard(folder, card.Mirror.Addr)
 }
 
 // makeHosted makes a mirror's folder whole before it gives it its name, since the node may start it at once.

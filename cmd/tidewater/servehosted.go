@@ -131,13 +131,19 @@ func whileHosted(ctx context.Context, dir string, input io.Reader) context.Conte
 	return ctx
 }
 
+// hostOf returns the folder of the node that hosts the mirror in dir, if it lies where a hosted one does.
+func hostOf(dir string) (host string, hosted bool) {
+	dir, err := filepath.Abs(dir)
+	return filepath.Dir(filepath.Dir(dir)), err == nil && filepath.Base(filepath.Dir(dir)) == config.HostedDir
+}
+
 // listenAsHost has a mirror that is hosted, and has no port of its own, use its host's present address.
 func listenAsHost(dir string, m *config.Mirror) {
-	hosted := filepath.Dir(filepath.Clean(dir))
-	if _, port, _ := net.SplitHostPort(m.Listen); port != "0" || filepath.Base(hosted) != config.HostedDir {
+	hostDir, hosted := hostOf(dir)
+	if _, port, _ := net.SplitHostPort(m.Listen); port != "0" || !hosted {
 		return
 	}
-	if host, err := config.LoadSettings(filepath.Dir(hosted)); err == nil {
+	if host, err := config.LoadSettings(hostDir); err == nil {
 		ip, _, _ := net.SplitHostPort(host.PeerListen) // LoadSettings has checked it
 		m.Listen = net.JoinHostPort(ip, "0")
 	}
@@ -146,9 +152,9 @@ func listenAsHost(dir string, m *config.Mirror) {
 // learnFromHost gives the mirror in dir the rosters of its host, if it has one, until one admits it. Before that
 // it has no link to any member, and may have none to its node.
 func learnFromHost(ctx context.Context, dir string, m *node.Mirror) {
-	hosted := filepath.Dir(filepath.Clean(dir))
-	for filepath.Base(hosted) == config.HostedDir && !m.Admitted() && clock.Sleep(ctx, hostedPoll) {
-		if members, err := rosterIn(filepath.Dir(hosted)); err == nil {
+	hostDir, hosted := hostOf(dir)
+	for hosted && !m.Admitted() && clock.Sleep(ctx, hostedPoll) {
+		if members, err := rosterIn(hostDir); err == nil {
 			m.CatchUp(members)
 		}
 	}

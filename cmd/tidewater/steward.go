@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +49,7 @@ func newStewardCommand() *cobra.Command {
 			return o.change(ctx, action, args, out)
 		}))
 	}
-	found := command("found CARD...", "Found an alliance of the nodes whose cards are given", cobra.MinimumNArgs(1), o.found)
+	found := command("found CARD...", "Found an alliance of the nodes and mirrors whose cards are given", cobra.MinimumNArgs(1), o.found)
 	requiredFlag(found, &o.name, "name", "the alliance's name")
 	found.Flags().StringSliceVar(&o.others, "steward", nil, "public keys of further stewards")
 	stewards := online(command("set-stewards [PUBLIC_KEY...]", "Make this folder's key, and the keys given, the only stewards", cobra.ArbitraryArgs, o.setStewards))
@@ -99,9 +98,6 @@ func (o *stewardOptions) found(_ context.Context, paths []string, out io.Writer)
 		if cards[i], err = steward.ReadCard(path); err != nil {
 			return err
 		}
-		if cards[i].Mirror.Key != nil {
-			return errMirrorsCard(path)
-		}
 	}
 	others, err := parseKeys(o.others)
 	if err != nil {
@@ -127,10 +123,6 @@ func parseKeys(texts []string) (keys []ed25519.PublicKey, err error) {
 	return keys, nil
 }
 
-func errMirrorsCard(path string) error {
-	return fmt.Errorf("%s is a mirror's card: admit its node's first, and then this one with `tidewater steward admit-mirror`", path)
-}
-
 func readStep(action roster.Action, args []string) (roster.Step, error) {
 	if action == roster.Move {
 		return roster.Step{Action: action, Archive: args[0], Addr: args[1]}, misuse(roster.CheckAddr(args[1]))
@@ -151,29 +143,10 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 		return err
 	}
 	member, was := book.Roster.ByArchive(step.Archive)
-	err = o.signRefreshed(ctx, book, step, out)
-	if was && book.Roster.Removed(member.Key) {
-		return o.removeMirrors(ctx, book, member, err, out)
+	if was && action == roster.Remove {
+		return o.remove(ctx, book, member, out)
 	}
-	return err
-}
-
-// removeMirrors follows the removal of their host, whose operator has their keys. After any error so far, it only names them.
-func (o *stewardOptions) removeMirrors(ctx context.Context, book *steward.Book, host *roster.Member, err error, out io.Writer) error {
-	for _, guest := range book.Roster.GuestsOf(host) {
-		fmt.Fprintf(out, "It hosted the mirror of %s, which must drop that to take writes again, and change its tokens.\n", guest)
-		step := roster.Step{Action: roster.SetMirror, Archive: guest}
-		if err == nil {
-			err = o.refresh(ctx, book, step)
-		}
-		if err == nil && slices.Contains(book.Roster.GuestsOf(host), guest) {
-			err = o.signRefreshed(ctx, book, step, out)
-		}
-	}
-	for _, guest := range book.Roster.GuestsOf(host) {
-		err = errors.Join(err, fmt.Errorf("the removed member can search through a mirror until you run: tidewater steward remove-mirror %s", guest))
-	}
-	return err
+	return o.signRefreshed(ctx, book, step, out)
 }
 
 func (o *stewardOptions) admit(ctx context.Context, args []string, out io.Writer) error {
@@ -182,7 +155,7 @@ func (o *stewardOptions) admit(ctx context.Context, args []string, out io.Writer
 		return err
 	}
 	if card.Mirror.Key != nil {
-		return errMirrorsCard(args[0])
+		return fmt.Errorf("%s is a mirror's card: admit its node's first, and then this one with `tidewater steward admit-mirror`", args[0])
 	}
 	book, err := steward.Open(o.dir)
 	if err != nil {
@@ -210,6 +183,14 @@ func (o *stewardOptions) admitMirror(ctx context.Context, args []string, out io.
 	step, err := card.MirrorAdmission(book.Roster)
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[0], err)
+	}
+	if err := o.refresh(ctx, book, step); err != nil {
+		return err
+	}
+	if first, needed := card.HostStep(book.Roster); needed {
+		if err := o.signRefreshed(ctx, book, first, out); err != nil || o.node.URL == "" {
+			return errors.Join(err, errors.New("a hosted mirror with an address takes two steps: run this again once the first is settled"))
+		}
 	}
 	return o.sign(ctx, book, step, out)
 }

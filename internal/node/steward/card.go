@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
@@ -29,6 +30,8 @@ type Card struct {
 	Alliance roster.AllianceID `json:"alliance,omitzero"`
 	// Mirror is set only in the card of a mirror, which has its node's name and key.
 	Mirror roster.Mirror `json:"mirror,omitzero"`
+	// Host is the key of the member that hosts that mirror, if one does.
+	Host ed25519.PublicKey `json:"host,omitzero"`
 }
 
 // Write stores the card at path, durably.
@@ -74,7 +77,7 @@ func ReadCard(path string) (Card, error) {
 	if err != nil {
 		return c, err
 	}
-	if json.Unmarshal(file, &c) != nil || len(c.Key) != ed25519.PublicKeySize {
+	if json.Unmarshal(file, &c) != nil || len(c.Key) != ed25519.PublicKeySize || c.Host != nil && (len(c.Host) != len(c.Key) || len(c.Mirror.Key) != len(c.Key)) {
 		return c, fmt.Errorf("%s is not a node's %s, as `tidewater node init` writes it", path, CardFile)
 	}
 	return c, nil
@@ -142,4 +145,50 @@ func (c Card) MirrorAdmission(r *roster.Roster) (roster.Step, error) {
 		return roster.Step{}, fmt.Errorf("the node that this mirror was made for is not the member %s", c.Archive)
 	}
 	return roster.Step{Action: roster.SetMirror, Archive: c.Archive, Key: c.Mirror.Key, Addr: c.Mirror.Addr}, nil
+}
+
+// HostStep returns a step that must come before MirrorAdmission, if r would not otherwise show who hosts the card's mirror.
+func (c Card) HostStep(r *roster.Roster) (_ roster.Step, needed bool) {
+	if !c.hidesHost() || r.ShowsHost(c.Mirror.Key, c.Host) {
+		return roster.Step{}, false
+	}
+	return roster.Step{Action: roster.SetMirror, Archive: c.Archive, Key: c.Mirror.Key, Addr: roster.HostedAddr(c.Mirror.Key, c.Host)}, true
+}
+
+// hidesHost reports whether the card is a hosted mirror's whose address does not name its host.
+func (c Card) hidesHost() bool {
+	return c.Host != nil && c.Mirror.Addr != roster.HostedAddr(c.Mirror.Key, c.Host)
+}
+
+// foundersOf gives each node's card the mirror whose card is for it.
+func foundersOf(cards []Card) (founders []roster.Founder, _ error) {
+	var mirrors []Card
+	for _, c := range cards {
+		if err := c.checkFreeFor(""); err != nil {
+			return nil, err
+		}
+		if c.Addr == "" && c.Mirror.Key != nil {
+			mirrors = append(mirrors, c)
+		} else {
+			founders = append(founders, roster.Founder{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror})
+		}
+	}
+	at := func(key ed25519.PublicKey) int {
+		return slices.IndexFunc(founders, func(f roster.Founder) bool { return f.Key.Equal(key) })
+	}
+	for _, c := range mirrors {
+		switch i := at(c.Key); {
+		case i < 0:
+			return nil, fmt.Errorf("the card of the mirror of %s needs that of its node", c.Archive)
+		case founders[i].Mirror.Key != nil:
+			return nil, fmt.Errorf("%s can have only one mirror", c.Archive)
+		case c.Host != nil && at(c.Host) < 0:
+			return nil, fmt.Errorf("the host of the mirror of %s is no founder, and could search through it: leave that card out", c.Archive)
+		case c.hidesHost():
+			return nil, fmt.Errorf("a charter cannot show who hosts the mirror of %s: leave that card out, and then run `tidewater steward admit-mirror` with it", c.Archive)
+		default:
+			founders[i].Mirror = c.Mirror
+		}
+	}
+	return founders, nil
 }

@@ -57,11 +57,8 @@ func Found(dir, name string, otherStewards []ed25519.PublicKey, founders []Card)
 		return nil, fmt.Errorf("%s already holds an alliance: use another folder for a new one", dir)
 	}
 	charter := roster.Charter{Name: name, Stewards: append([]ed25519.PublicKey{ed25519.PublicKey(key[ed25519.SeedSize:])}, otherStewards...)}
-	for _, c := range founders {
-		if err := c.checkFreeFor(""); err != nil {
-			return nil, err
-		}
-		charter.Founders = append(charter.Founders, roster.Founder{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror})
+	if charter.Founders, err = foundersOf(founders); err != nil {
+		return nil, err
 	}
 	entry, err := charter.Sign(key)
 	if err != nil {

@@ -16,8 +16,11 @@ func TestKnownReadsThatNeedNoTokenThroughAProxy(t *testing.T) {
 	}
 }
 
-func TestKnownHostedMirrorStaysAdmittedAfterItsHostsRemoval(t *testing.T) {
-	if !outlastsItsHost(t, "--addr", "another-name.invalid:1") {
+func TestKnownMirrorOfAnUnknownHostStaysAdmitted(t *testing.T) {
+	h := startHosting(t)
+	h.writeReleasedCard()
+	h.admit()
+	if !h.outlastsItsHost(h.guest) {
 		t.Error("the mirror goes with its host, and docs/known-issues.md should say so")
 	}
 }

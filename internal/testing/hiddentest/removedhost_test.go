@@ -8,35 +8,99 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
 	"tidewater/internal/testing/clustertest"
 )
 
 func TestAHostedMirrorIsRemovedWithItsHost(t *testing.T) {
-	if outlastsItsHost(t) {
+	h := startHosting(t)
+	h.admit()
+	if h.outlastsItsHost(h.guest) {
 		t.Error("the mirror is still admitted")
 	}
 }
 
-// outlastsItsHost reports whether a mirror that is hosted with some flags stays admitted once its host is removed.
-func outlastsItsHost(t *testing.T, flags ...string) bool {
+func TestAHostedMirrorIsRemovedThroughItsHostsOwnNode(t *testing.T) {
+	h := startHosting(t)
+	h.admit()
+	if h.outlastsItsHost(h.host) {
+		t.Error("the mirror is still admitted")
+	}
+}
+
+func TestAHostedMirrorUnderAnotherNameIsRemovedWithItsHost(t *testing.T) {
+	const addr = "127.0.0.250:1"
+	h := startHosting(t, "--addr", addr)
+	h.admit()
+	if member, _ := h.rosterAtGuest().ByArchive(h.guest.Archive); member.Mirror().Addr() != addr {
+		t.Errorf("the mirror is at %s", member.Mirror().Addr())
+	}
+	if h.outlastsItsHost(h.guest) {
+		t.Error("the mirror is still admitted")
+	}
+}
+
+func TestAReleasedHostedMirrorThatIsAdmittedAgainIsRemovedWithItsHost(t *testing.T) {
+	h := startHosting(t)
+	h.writeReleasedCard()
+	h.admit()
+	clustertest.MustRun(t, "mirror", "host", h.guest.Archive, "--dir", h.host.folder)
+	h.admit()
+	if h.outlastsItsHost(h.guest) {
+		t.Error("the mirror is still admitted")
+	}
+}
+
+// hosting is three members, of which one has made a mirror for another.
+type hosting struct {
+	t           *testing.T
+	book, card  string
+	guest, host node
+}
+
+func startHosting(t *testing.T, flags ...string) hosting {
 	t.Parallel()
 	c := clustertest.Start(t, 3)
-	guest, host := nodeOf(t, c, 0), nodeOf(t, c, 1)
-	c.Stop(1)
-	clustertest.MustRun(t, append([]string{"mirror", "host", guest.Archive, "--dir", host.folder}, flags...)...)
-	earlier, err := vfs.ReadFile(vfs.OS(c.Dir), config.RosterFile)
-	check(t, err)
-	clustertest.MustRun(t, "steward", "admit-mirror", filepath.Join(host.folder, config.HostedDir, guest.Archive, "card.json"), "--dir", c.Dir, "--url", guest.URL)
-	check(t, vfs.WriteFile(vfs.OS(c.Dir), config.RosterFile, earlier)) // as another steward has it
-	clustertest.MustRun(t, "steward", "remove", host.Archive, "--dir", c.Dir, "--url", guest.URL)
+	h := hosting{t: t, book: c.Dir, guest: nodeOf(t, c, 0), host: nodeOf(t, c, 1)}
+	h.card = filepath.Join(h.host.folder, config.HostedDir, h.guest.Archive, steward.CardFile)
+	clustertest.MustRun(t, append([]string{"mirror", "host", h.guest.Archive, "--dir", h.host.folder}, flags...)...)
+	return h
+}
+
+// writeReleasedCard gives the mirror the card that release 0.4.0 did, which does not name its host.
+func (h hosting) writeReleasedCard() {
+	c, err := steward.ReadCard(h.card)
+	check(h.t, err)
+	check(h.t, steward.Card{Archive: c.Archive, Key: c.Key, Mirror: roster.Mirror{Key: c.Mirror.Key, Addr: roster.NoAddr(c.Mirror.Key)}}.Write(h.card))
+}
+
+// admit leaves the steward's folder as another steward has it.
+func (h hosting) admit() {
+	earlier, err := vfs.ReadFile(vfs.OS(h.book), config.RosterFile)
+	check(h.t, err)
+	clustertest.MustRun(h.t, "steward", "admit-mirror", h.card, "--dir", h.book, "--url", h.guest.URL)
+	check(h.t, vfs.WriteFile(vfs.OS(h.book), config.RosterFile, earlier))
+}
+
+func (h hosting) rosterAtGuest() *roster.Roster {
 	var file string
-	clustertest.Eventually(t, "the node serves its roster", func() bool {
+	clustertest.Eventually(h.t, "the node serves its roster", func() bool {
 		var status int
-		status, file = guest.call(http.MethodGet, "/roster", guest.Token, "")
+		status, file = h.guest.call(http.MethodGet, "/roster", h.guest.Token, "")
 		return status == http.StatusOK
 	})
-	chain, err := roster.OpenChain(vfs.NewMem(), []byte(file))
-	check(t, err)
-	member, _ := chain.Current().ByArchive(guest.Archive)
+	r, err := roster.ParseFile([]byte(file))
+	check(h.t, err)
+	return r
+}
+
+// outlastsItsHost reports whether the mirror stays admitted once its host is removed through a node.
+func (h hosting) outlastsItsHost(through node) bool {
+	clustertest.MustRun(h.t, "steward", "remove", h.host.Archive, "--dir", h.book, "--url", through.URL)
+	clustertest.Eventually(h.t, "the guest knows of the removal", func() bool {
+		_, stays := h.rosterAtGuest().ByArchive(h.host.Archive)
+		return !stays
+	})
+	member, _ := h.rosterAtGuest().ByArchive(h.guest.Archive)
 	return member.Mirror().Key != nil
 }
