@@ -8,6 +8,10 @@
 
 **Fix.** A machine does not refill from a log that ends where its own does. The node now stays up, and asks for `accept-loss`.
 
-**Cost.** It still needs that command, and the mirror then needs an empty `data`.
+`accept-loss` can also be run on the emptied node, before the copy. The two then go on at one start, and the mirror keeps its `data`.
+That failed if the mirror had led: the mark knew nothing of the first loss, so the mirror's entries seemed to outrun the request. Beside a mirror, the mark now takes the era of a loss.
 
-**Test.** `recipes.TestKeepingTheMirrorsSideAfterALoss`.
+**What is left.** The node still needs that command (`bugs/run hosts-13`). Run after the copy, it also needs an empty `data` at the mirror.
+Going on without it would be safe only if the node's side had acknowledged nothing. That side's data is gone by then, and neither the mark nor a witness stores where an era began.
+
+**Test.** `recipes.TestKeepingTheMirrorsSideAfterALoss`, `recipes.TestKeepingTheMirrorsSideAtOneStart`.

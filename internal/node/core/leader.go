@@ -81,6 +81,8 @@ func (m *Member) mirrorLevel() (level bool, saves uint64) {
 	return s.Level, s.Saves
 }
 
+func (m *Member) mirrorStraight() bool { return m.Leader != nil && m.Leader.Straight() }
+
 // wakeLeader has the Leader look at a standing or a roster that has changed. Only the Witnessing task calls it.
 func (m *Member) wakeLeader() {
 	if m.Leader == nil {

@@ -191,7 +191,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
-		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorExposes: m.mirrorExposes,
+		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorExposes: m.mirrorExposes, MirrorStraight: m.mirrorStraight,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },

@@ -29,7 +29,7 @@ var (
 	ErrBehind = errors.New("the mirror has writes that this node's disk lacks")
 	// ErrDiverged means that each side has something that the other lacks, or may have.
 	ErrDiverged = errors.New("the node and its mirror hold different histories, and neither was changed. " +
-		"Stop both, and move away the data folder of the one that you do not want")
+		"Stop both, and move away the data folder of the one that you do not want. If that is the node's, run `tidewater accept-loss` there before you start them")
 
 	errConnecting = errors.New("connecting")
 )

@@ -33,6 +33,16 @@ func (c *carrier) Serve(r Register) { c.register.Store(&r) }
 // Up is as for a register.Link.
 func (c *carrier) Up() bool { return c.conn.Load() != nil }
 
+// Straight is Up for a connection that passes through no relay.
+func (c *carrier) Straight() bool {
+	conn := c.conn.Load()
+	if conn == nil {
+		return false
+	}
+	out, onSocket := (*conn).(*outbox)
+	return !onSocket || !isRelayed(out.socket)
+}
+
 // Send is as for a register.Link.
 func (c *carrier) Send(body []byte) {
 	if conn := c.conn.Load(); conn != nil {

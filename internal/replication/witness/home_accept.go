@@ -176,3 +176,16 @@ func readAcceptance(home vfs.FS) (acceptance, error) {
 }
 
 func clearAcceptance(home vfs.FS) error { return removeFiles(home, acceptFile, acceptAnchor) }
+
+// endAcceptance follows the save of the era in which a request has taken effect. Beside a mirror, the mark takes that era as the
+// witnesses do. A later request then knows that the mirror's earlier entries have been given up, and is not outrun by them.
+func (w *Witness) endAcceptance() error {
+	if w.cfg.Mirror != nil && w.logged.Closed && len(w.witnessing()) > 0 {
+		if err := w.mark.noteWrite(w.reportable(w.cfg.Store.Seq())); err != nil {
+			return err
+		}
+	}
+	err := clearAcceptance(w.cfg.Home)
+	w.accepting = err != nil
+	return err
+}

@@ -125,6 +125,13 @@ func (w *Witness) suitsPair() bool {
 	return w.cfg.Setting == pledge.Manifest && w.mayName() && !w.accepting
 }
 
+// mirrorIsAway reports whether an open register would suit but for the roster, and its mirror has no straight link. Once it is
+// closed each write needs that mirror, which no relay serves any more. So it stays open, as for any mirror that is away.
+func (w *Witness) mirrorIsAway() bool {
+	return w.logged.Open && w.cfg.Setting == pledge.Manifest && !w.forGood && !w.accepting && w.cfg.Mirror != nil &&
+		w.newestPledge().Mirror == pledge.NameOf(w.cfg.Mirror) && !w.mirrorExposes() && !w.cfg.MirrorStraight()
+}
+
 // mayPair reports whether the next pledge may turn the register on.
 func (w *Witness) mayPair() bool {
 	witnesses := w.state.Own.p.Witnesses
@@ -134,7 +141,7 @@ func (w *Witness) mayPair() bool {
 
 // wantsClosing reports whether the register is to be closed.
 func (w *Witness) wantsClosing() bool {
-	return !w.suitsPair() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
+	return !w.suitsPair() && !w.mirrorIsAway() || !w.newestPledge().Paired || w.successors != nil && (len(*w.successors) == 0 || slices.ContainsFunc(*w.successors, w.runsReleased))
 }
 
 func (w *Witness) mayDrain(stored func(*contact) bool) bool {

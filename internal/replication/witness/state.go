@@ -38,7 +38,7 @@ func (w *Witness) standing() register.State {
 		return register.Confirming
 	case !w.admitted():
 		return register.Joining
-	case paired && w.logged.State.Answers() && !w.mayName():
+	case paired && w.logged.State.Answers() && !w.mayName() && !w.mirrorIsAway():
 		return register.Dropping
 	case paired:
 		return max(w.logged.State, register.Following)

@@ -49,6 +49,8 @@ type Config struct {
 	MirrorLevel func() (level bool, saves uint64)
 	// MirrorExposes, if not nil, reports whether that mirror would show hidden records to anyone. No pledge names it then.
 	MirrorExposes func() bool
+	// MirrorStraight reports whether that mirror is connected, and through no relay.
+	MirrorStraight func() bool
 	// MirrorPairs reports whether that mirror can keep a register. Writing reports whether any
 	// write that Admit has let in is still waiting for other machines.
 	MirrorPairs, Writing func() bool
@@ -233,10 +235,9 @@ func (w *Witness) saveState() error {
 	saved := slices.Clip(w.state.Lineage)
 	w.lineage.Store(&saved)
 	if w.accepting && w.begun() {
-		if err := clearAcceptance(w.cfg.Home); err != nil {
+		if err := w.endAcceptance(); err != nil {
 			return err
 		}
-		w.accepting = false
 	}
 	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
 		return err

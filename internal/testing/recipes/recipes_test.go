@@ -250,27 +250,42 @@ func TestGivingUpAMirrorThatRunsAndCannotBeDialled(t *testing.T) {
 	a.judge(a.Nodes[1].URL)
 }
 
-func TestKeepingTheMirrorsSideAfterALoss(t *testing.T) {
-	a := start(t)
+func (a *archive) acceptLossOnceAsked() {
+	a.awaitStatus("older copy")
+	a.Stop(0)
+	a.run(0, "accept-loss", "--dir", a.Folder(0))
+}
+
+// divergeAndEmptyNode has the node give up its stopped mirror's writes, and then takes the node's data away.
+func (a *archive) divergeAndEmptyNode() {
 	a.failOverAndRestore()
 	a.quiet()
 	a.Stop(a.mirror)
-	acceptLoss := func() {
-		a.awaitStatus("older copy")
-		a.Stop(0)
-		a.run(0, "accept-loss", "--dir", a.Folder(0))
-	}
 	a.Launch(0)
-	acceptLoss()
+	a.acceptLossOnceAsked()
 	a.Launch(0)
-	clustertest.Eventually(t, "the node goes on", func() bool { return client.Client{URL: a.node.URL}.Ready(t.Context()) == nil })
+	clustertest.Eventually(a.t, "the node goes on", func() bool { return client.Client{URL: a.node.URL}.Ready(a.t.Context()) == nil })
 	a.Stop(0)
-	check(t, os.RemoveAll(filepath.Join(a.Folder(0), config.DataDir)))
+	check(a.t, os.RemoveAll(filepath.Join(a.Folder(0), config.DataDir)))
+}
+
+func TestKeepingTheMirrorsSideAtOneStart(t *testing.T) {
+	a := start(t)
+	a.divergeAndEmptyNode()
+	a.run(0, "accept-loss", "--dir", a.Folder(0))
+	a.Launch(a.mirror)
+	a.Launch(0)
+	a.judge(a.Nodes[1].URL)
+}
+
+func TestKeepingTheMirrorsSideAfterALoss(t *testing.T) {
+	a := start(t)
+	a.divergeAndEmptyNode()
 	a.Launch(a.mirror)
 	a.Launch(0)
 	a.awaitStatus("older copy")
 	time.Sleep(3 * time.Second)
-	acceptLoss()
+	a.acceptLossOnceAsked()
 	log, err := os.ReadFile(filepath.Join(a.Folder(0), config.LogFile))
 	if copies := bytes.Count(log, []byte("caught up from the mirror")); err != nil || copies > 2 {
 		t.Errorf("the node copied its mirror's data %d times: %v", copies, err)
