@@ -6,11 +6,11 @@ Those that are fixed have entries under [bugs](bugs/README.md), and the rest are
 ## Scripts that were replaced
 
 A fix made their set-up impossible, or changed the manual's steps. The replacements are in [experiments/replaced](../experiments/replaced).
-They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAST`. That for a new key needs `bugs/recipes/lib.py` of 4334e797 on its path.
+They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAST`.
 
 | Original | Replacement | Why |
 | --- | --- | --- |
-| pairs-7, record-2, tools-1 | `new_key_keeps_mirrors_writes.py ID` | The old steps are refused, so the originals' controls show nothing. It still lacks pairs-7's pause of 2 s and its check of titles |
+| pairs-7, record-2, tools-1 | `new_key_keeps_mirrors_writes.py ID` | The old steps are refused, so the originals' controls show nothing |
 | rosters-2 | `new_charter_forgets_mirrors_writes.py` | The mirror refuses the write of the set-up |
 | shelves-14 | `shelves-14.py` | `restore` refuses, and names steps |
 | operator-2, 2b, 7, 8, 8b | `charter_empty.py`, `charter_mirror.py`, `upgrade_reimport.py` | These need `vouch`. The second also hands the mirror its roster, which its reader found needless |
@@ -24,18 +24,9 @@ They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAS
 Most are known only by reading. Later testers confirmed several, which now have entries of their own.
 
 **Pairs and witnesses**
-- After witnesses are reset or removed, `accept-loss`, or dropping the mirror and vouching, can give up what the mirror took alone.
-- A node that is upgraded, emptied and moved to a new charter at one start, or has lost `notes`, does not wait for `vouch`.
 - A clone of a process's memory is not fenced. The judge of linearizability still leaves out failed writes beside an unpaired mirror.
-- `peer.Visit` draws dead addresses too, so a refill took 73 s with one dialable member of 24.
-- `mirror host` and `mirror use` signal whatever holds the folder's lock. The steps for a new key delete `hosted`.
 - Two planted faults of `AwaitingWitnesses` are missed, as at 0.4.0.
 - `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores. 48 reruns did not repeat it.
-
-**Shelves and backups**
-- `restore` beside a mirror can bring nothing back, if the node's data is gone or only the mirror logged the loss.
-- A stale backup can push out a later one across `accept-loss` of a damaged log, or a new key.
-- An only member that goes back by hand gets no day of kept files.
 
 **Hidden records**
 - A row that changes its id and two values at once counts as new, and so as public. So does one with no id whose time is corrected under `--append`.
@@ -60,8 +51,17 @@ Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 - Nor does one show a hang-up with no coverage when memory is short (K195), a planner of 0.3.0 that sends a deleted record (K128), or two heads of one version (K151).
 - Seed 9 of `TestTheSoundMachineServesBesideAJammedOne` misses its limits. `TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` misses one in 47 of 100 other worlds. The overload `8` passes narrowly.
 - `/schema` says `x-complete` without 0.4.0's long names until the node restarts.
-- Under a new charter, a lost folder that is admitted after the founding does not wait for `vouch`.
 - One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.
 - No story reaches the judge's `lostWithWitnesses`, which does not check that the reset followed the write.
 - A witness that lacks a backlog takes none beyond its room. A leader of 0.4.0 can fill the room that is kept for deletes.
 - A column `date et heure` is refused.
+
+## Leads that were struck
+
+| Lead | Why |
+| --- | --- |
+| With no witnesses left, `accept-loss` gives up what the mirror took alone | [Fixed](bugs/accept-loss-passed-over-the-mirror.md). Dropping the mirror and vouching still does, as the node says when it asks for that |
+| `restore` beside a mirror brings nothing back, if only the mirror logged the loss | [Fixed](bugs/mirror-repeated-a-loss.md) |
+| A stale backup pushes out a later one across a damaged log, or a new key | Neither shows on real processes since [histories are ordered](bugs/snapshot-of-another-past.md). `remedies.TestASnapshotFromBeforeALossToDamagePushesOutNoBackup` plays the first |
+| An only member that goes back by hand gets no day of kept files | Each start from a copy keeps them. A snapshot of the whole disk [goes unnoticed](bugs/unwitnessed-rollback.md) |
+| The steps for a new key delete `hosted` | They leave the old folder as it is, and the removal names each mirror that it hosted |

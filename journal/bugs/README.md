@@ -27,7 +27,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | One liar can give a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
 | `"truncated": false` cancels a cursor | [flag-cancelled-a-cursor](flag-cancelled-a-cursor.md) |
 | A row that hid itself left its record public, if all rows had moved | [moving-row-stayed-public](moving-row-stayed-public.md) |
-| A removal through the host's own node leaves its mirrors admitted | [removal-through-the-host](removal-through-the-host.md) |
+| Under a new charter, a pair that cannot be dialled waits for its steward | [new-charter-stranded-a-guest](new-charter-stranded-a-guest.md) |
 | A proxy that adds no header can pass for a local program | [bare-proxy-opened-a-private-node](bare-proxy-opened-a-private-node.md) |
 | A machine whose clocks stood still keeps its lease | [stopped-clocks-kept-beats-young](stopped-clocks-kept-beats-young.md) |
 | A lone node that starts with a slow clock hides records whose embargo has ended | [a-lone-slow-clock-hid-records](a-lone-slow-clock-hid-records.md) |
@@ -230,8 +230,10 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [`join` said that a removed key had joined](join-of-a-removed-key.md)
 - [A leading mirror named no roster](mirror-named-no-roster.md)
 - [Under a new charter, a lost folder passed for an empty archive](new-charter-passed-an-empty-folder.md)
+- [Under a new charter, two more kinds of empty folder needed no `vouch`](new-charter-passed-a-latecomer.md)
 - [A newcomer that did not start got searches refused, if two of its witnesses were down](newcomer-with-two-witnesses-down.md)
 - [`steward remove` chose the hosted mirrors from an old roster](removal-read-an-old-roster.md)
+- [A removal through the host's own node left its mirrors admitted](removal-through-the-host.md)
 - [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
 
 ## Mirrors and fail-over
@@ -287,6 +289,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A bulk waited a minute at a machine that had lost the lead](bulk-waited-for-a-lost-lead.md)
 - [A bulk at the mirror always got a 503 on a slow line](forwarded-bulk-silenced-the-leader.md)
 - [A hosted mirror missed its host's move, and its own replacement](hosted-mirror-missed-changes.md)
+- [Admitting the next mirror stopped writes](next-mirror-stopped-writes.md)
+- [`mirror host` and `mirror use` killed a command that held the folder](hang-up-ended-a-command.md)
 - [A mirror kept the side of a fork that its node had given up](mirror-kept-a-given-up-side.md)
 - [A mirror that led could not replace a witness](mirror-replaced-no-witness.md)
 - [A mirror that started alone waited 1.5 s to fetch a pending entry](mirror-that-started-alone-waited.md)
@@ -302,6 +306,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A node forgot that its mirror had shown it to be behind](note-of-being-behind-was-ignored.md)
 - [An old disk with a failed write outranked the mirror](old-disk-outranked-its-mirror.md)
 - [A node was refilled under the charter that it had left](refilled-under-old-charter.md)
+- [A refill behind NAT was slow to find a relay](refill-drew-dead-relays.md)
 - [Without a mark, a lost last commit passed for a crash](repair-without-a-mark.md)
 - [An unfinished copy from a mirror was carried out over newer records](stale-swap.md)
 - [`vouch` during a refill had no effect, and said nothing](vouch-during-a-refill.md)
