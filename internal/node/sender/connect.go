@@ -1,10 +1,10 @@
 package sender
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"net/url"
 	"slices"
@@ -57,6 +57,11 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 		return saved, err
 	}
 	chosen, err := loadState(s.Dir, s.unmet())
+	if err == nil && chosen.Cursor != schema.FromStart {
+		if chosen = (state{Cursor: chosen.placeFor(receiver, cmp.Or(saved.Cursor, schema.FromStart))}); chosen.Cursor == schema.FromStart {
+			err = s.dropUnmet()
+		}
+	}
 	switch {
 	case s.From == schema.FromStart: // the node may have forgotten the deletes that are noted here
 		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Unsent), change.isWrite), Leaving: saved.Leaving}
@@ -76,12 +81,9 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 			return chosen, err
 		}
 	}
-	chosen.Batch, chosen.Superseded, chosen.Sources = last, false, saved.Sources
+	chosen.Batch, chosen.Sources = last, saved.Sources
 	if err := chosen.save(s.Dir, receiver); err != nil {
 		return chosen, err
 	}
-	if err := s.Dir.Remove(stateName(s.unmet())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return chosen, err
-	}
-	return chosen, s.Dir.SyncDir(".")
+	return chosen, s.dropUnmet()
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -31,50 +32,96 @@ func (s *Sender) FixNow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	earlier := slices.SortedFunc(maps.Values(others), func(a, b string) int { return cmp.Compare(changes.Furthest(a), changes.Furthest(b)) })
+	earlier := slices.SortedFunc(maps.Values(others), func(a, b state) int { return cmp.Compare(changes.Furthest(a.Cursor), changes.Furthest(b.Cursor)) })
 	if own, err := loadState(s.Dir, s.unmet()); err == nil && own.Cursor != schema.FromStart {
-		earlier = slices.Insert(earlier, 0, own.Cursor)
+		earlier = slices.Insert(earlier, 0, own)
 	}
-	cursor, err := s.firstKnownOrNow(ctx, earlier)
+	now, err := s.read(ctx, "")
 	if err != nil {
 		return err
 	}
-	if err := (state{Cursor: cursor}).save(s.Dir, s.unmet()); err != nil {
+	chosen, err := s.choosePlaces(ctx, earlier, now.Next)
+	if err != nil {
+		return err
+	}
+	if len(earlier) > 0 && chosen.Cursor != now.Next {
+		s.Note("An earlier --from now has had no link yet, so only the changes before that one are skipped, unless the archive has been forwarded to since. Its place is in " + statePrefix + unmetPrefix + "*")
+	}
+	if err := chosen.save(s.Dir, s.unmet()); err != nil {
 		return err
 	}
 	return s.supersede(others)
 }
 
-// firstKnownOrNow returns the first of some cursors from which the node can tell its changes, or else one for now.
-func (s *Sender) firstKnownOrNow(ctx context.Context, cursors []string) (string, error) {
-	for _, cursor := range cursors {
-		if _, err := s.read(ctx, cursor); !errors.Is(err, ErrLost) {
-			s.Note("An earlier --from now has had no link yet, so only the changes before that one are skipped. Its place is in " + statePrefix + unmetPrefix + "*")
-			return cursor, err
-		}
+// A jump is what FromNow means for one receiver. It holds only while that receiver's cursor is still From:
+// after any other forward, going to To could send old versions over newer ones.
+type jump struct{ From, To string }
+
+// placeFor returns where a state of FixNow puts a receiver that has a cursor, or else the start.
+func (s state) placeFor(receiver, cursor string) string {
+	if j := cmp.Or(s.Jumps[receiver], jump{schema.FromStart, s.Cursor}); j.From == cursor {
+		return j.To
 	}
-	now, err := s.read(ctx, "")
-	if err != nil {
-		return "", err
-	}
-	return now.Next, nil
+	return schema.FromStart
 }
 
-// othersUnmet returns the cursors that await a link with another token, by what stands for their receivers.
-func (s *Sender) othersUnmet() (map[string]string, error) {
+// choosePlaces returns a place for each receiver that the folder knows, and one for any other, since any may answer.
+func (s *Sender) choosePlaces(ctx context.Context, earlier []state, now string) (state, error) {
+	chosen := state{Jumps: map[string]jump{}}
 	cursors, err := Cursors(s.Dir)
-	others := map[string]string{}
+	if err != nil {
+		return chosen, err
+	}
 	for name, cursor := range cursors {
-		if receiver := strings.TrimPrefix(name, statePrefix); strings.HasPrefix(receiver, unmetPrefix) && receiver != s.unmet() && cursor != schema.FromStart {
-			others[receiver] = cursor
+		if receiver := strings.TrimPrefix(name, statePrefix); !strings.HasPrefix(receiver, unmetPrefix) {
+			place, err := s.firstKnown(ctx, earlier, receiver, cursor)
+			if err != nil {
+				return chosen, err
+			}
+			chosen.Jumps[receiver] = jump{cursor, cmp.Or(place, now)}
+		}
+	}
+	place, err := s.firstKnown(ctx, earlier, "", schema.FromStart)
+	chosen.Cursor = cmp.Or(place, now)
+	return chosen, err
+}
+
+// firstKnown returns the first of a receiver's earlier places from which the node can tell its changes, if there is one.
+func (s *Sender) firstKnown(ctx context.Context, earlier []state, receiver, cursor string) (string, error) {
+	for _, e := range earlier {
+		if place := e.placeFor(receiver, cursor); place != schema.FromStart {
+			if _, err := s.read(ctx, place); !errors.Is(err, ErrLost) {
+				return place, err
+			}
+		}
+	}
+	return "", nil
+}
+
+// othersUnmet returns the places that await a link with another token, by what stands for their receivers.
+func (s *Sender) othersUnmet() (map[string]state, error) {
+	cursors, err := Cursors(s.Dir)
+	others := map[string]state{}
+	for name, cursor := range cursors {
+		if receiver := strings.TrimPrefix(name, statePrefix); err == nil && strings.HasPrefix(receiver, unmetPrefix) && receiver != s.unmet() && cursor != schema.FromStart {
+			others[receiver], err = loadState(s.Dir, receiver)
 		}
 	}
 	return others, err
 }
 
-func (s *Sender) supersede(unmet map[string]string) (err error) {
-	for receiver, cursor := range unmet {
-		err = errors.Join(err, state{Cursor: cursor, Superseded: true}.save(s.Dir, receiver))
+func (s *Sender) supersede(unmet map[string]state) (err error) {
+	for receiver, place := range unmet {
+		place.Superseded = true
+		err = errors.Join(err, place.save(s.Dir, receiver))
 	}
 	return err
+}
+
+// dropUnmet removes the place that was taken with this token, if there is one.
+func (s *Sender) dropUnmet() error {
+	if err := s.Dir.Remove(stateName(s.unmet())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.Dir.SyncDir(".")
 }

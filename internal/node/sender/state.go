@@ -32,6 +32,8 @@ type state struct {
 	Sources []string `json:",omitempty"`
 	// Reached is the receiver's position when it last acknowledged changes.
 	Reached sources.Position `json:",omitzero"`
+	// Jumps has, in a place of FromNow, one for each receiver that was known when it was taken. Cursor is for any other.
+	Jumps map[string]jump `json:",omitempty"`
 	// Superseded marks a place of FromNow that has had no link, once a place has been chosen with another token.
 	// It still serves its own token, but the node keeps no changes for its sake.
 	Superseded bool `json:",omitzero"`

@@ -68,3 +68,19 @@ func TestAPlaceForNowOutlastsItsToken(t *testing.T) {
 		t.Errorf("the node keeps its changes for %v: %v", owed, err)
 	}
 }
+
+func TestAPlaceForNowIsVoidOnceItsArchiveWasForwardedTo(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	boat.put(numbered(feature, 0, 1))
+	boat.forward(shore, 0, "Forwarded 1 record")
+	away := shore.behind(func(string) bool { return false })
+	away.node.Token = "a-mistyped-token-0123456789"
+	boat.forward(away, 1, "", "--from", "now", "--retry-for", "0")
+	boat.put(numbered(feature, 1, 3))
+	boat.forward(shore, 0, "Forwarded 2 records")
+	boat.put(numbered(feature, 3, 4))
+	boat.forward(away, 1, "", "--from", "now", "--retry-for", "0")
+	boat.put(numbered(feature, 4, 5))
+	shore.holds(boat.forward(shore, 0, "Forwarded 1 record", "--from", "now"), 4)
+}
