@@ -52,7 +52,7 @@ Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 - Seed 9 of `TestTheSoundMachineServesBesideAJammedOne` misses its limits. `TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` misses one in 47 of 100 other worlds. The overload `8` passes narrowly.
 - `/schema` says `x-complete` without 0.4.0's long names until the node restarts.
 - One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.
-- No story reaches the judge's `lostWithWitnesses`, which does not check that the reset followed the write.
+- No story reaches the judge's `lostWithWitnesses`.
 - A witness that lacks a backlog takes none beyond its room. A leader of 0.4.0 can fill the room that is kept for deletes.
 - A column `date et heure` is refused.
 

@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
-"""Replaces pairs-7, record-2 and tools-1, which is the argument. It uses the lib.py of the finds `recipes`.
+"""Replaces pairs-7, record-2 and tools-1, which is the argument.
 A paired node gets a new key, and its mirror acknowledges a write and a delete once the node has stopped. The operator leaves out the manual's
 first step, which drops the mirror. The new node must not go on without the two. If accept-loss refuses, the manual's way out must keep them.
 CONTROL=1 follows every step of docs/recovery.md, and none may be refused. With a second argument `late`, its writes too come after the stop.
 Every run must end with a new pair that takes a write, and a complete answer."""
+from os import environ
+import sys; sys.path.insert(0, environ["FINDS"] + "/rosters")
 from lib import *
 
 CASE = sys.argv[1]
@@ -18,6 +20,8 @@ def scene(root):
     at = node if CASE == "record-2" and node.running() else mirror
     at.must_put(record("late"))
     need(until(lambda: at.delete("gone")[0] in (204, 404), 40), "no delete")
+    if CASE == "pairs-7":
+        time.sleep(2)
     node.stop()
     if CONTROL:  # step 1
         node.set(mirror="", mirror_key="")
@@ -42,6 +46,9 @@ def scene(root):
     answer = lambda: ids(need(until(lambda: complete(r := other.search(collections=new.name)) and r, 40), "no complete answer"))
     if (got := answer()) != ["kept", "late"]:
         return True, "after the new key a complete answer has %s" % got
+    replies = {id: need(until(lambda: (r := other.get(new.name, id))[0] in (200, 404) and r, 20), "cannot read " + id) for id in ("kept", "late", "gone")}
+    if (titles := {id: r[1]["properties"]["title"] for id, r in replies.items() if r[0] == 200}) != {"kept": "report", "late": "report"}:
+        return True, "after the new key the titles are %s" % titles
     new.stop()
     new.mirror = new_mirror(root, new)
     new.set(mirror=new.mirror.addr, mirror_key=new.mirror.key)

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""An addition, and no replacement. A pair is stuck at 0.4.0 ($OLD4) by a delete of argv[1] thousand ids of 1,000 bytes. Once upgraded it must take writes, with all or none of the records."""
+"""An addition, and no replacement. A pair is stuck at 0.4.0 ($LAST) by a delete of argv[1] thousand ids of 1,000 bytes. Once upgraded it must take writes, with all or none of the records."""
 from os import environ
 import sys; sys.path.insert(0, environ["FINDS"] + "/pairs")
 from lib import *
 import lib
 N = int(sys.argv[1]) * 1000
 def scene(root):
-    new, lib.BIN = lib.BIN, os.environ["OLD4"]
+    new, lib.BIN = lib.BIN, os.environ["LAST"]
     nodes = alliance(root, 3)
     for m in nodes + [nodes[0].mirror]:
         m.flags = ["--memory-mib", "4000"]
