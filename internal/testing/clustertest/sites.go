@@ -10,7 +10,10 @@ import (
 )
 
 // ForMembers and ForOwn are values of access for Sites.
-const ForMembers, ForOwn = `,"tidewater:visibility":"members"`, `,"tidewater:visibility":"own"`
+const (
+	ForMembers = `,"tidewater:visibility":"members"`
+	ForOwn     = `,"tidewater:visibility":"own"`
+)
 
 // Sites returns records whose id, word, keyword and property are named after their kind. The first is at a place and in a
 // year of that kind's own, and the rest are where and when all kinds are.
