@@ -2,8 +2,10 @@ package main
 
 import (
 	"flag"
+	"os/signal"
 	"runtime"
 	"strconv"
+	"syscall"
 	"testing"
 )
 
@@ -13,5 +15,8 @@ func TestMain(m *testing.M) {
 	if err := flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0)))); err != nil {
 		panic(err)
 	}
+	// The runtime makes its channels for signals at their first use, which is fatal inside a synctest bubble.
+	signal.Notify(strayHangUps, syscall.SIGHUP)
+	signal.Stop(strayHangUps)
 	m.Run()
 }
