@@ -40,7 +40,12 @@ func newStewardCommand() *cobra.Command {
 		o.onlineFlags(cmd)
 		run := cmd.RunE
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
-			return steward.InTurn(cmd.Context(), o.dir, func() error { return run(cmd, args) })
+			return steward.InTurn(cmd.Context(), o.dir, func() error {
+				if err := run(cmd, args); err != nil {
+					return err
+				}
+				return o.finishRemovals(cmd.Context(), cmd.OutOrStdout())
+			})
 		}
 		return cmd
 	}
@@ -142,7 +147,7 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 	if err := o.refresh(ctx, book, step); err != nil {
 		return err
 	}
-	member, was := book.Roster.ByArchive(step.Archive)
+	member, was := book.Roster.LastNamed(step.Archive)
 	if was && action == roster.Remove {
 		return o.remove(ctx, book, member, out)
 	}

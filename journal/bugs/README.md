@@ -234,6 +234,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A newcomer that did not start got searches refused, if two of its witnesses were down](newcomer-with-two-witnesses-down.md)
 - [`steward remove` chose the hosted mirrors from an old roster](removal-read-an-old-roster.md)
 - [A removal through the host's own node left its mirrors admitted](removal-through-the-host.md)
+- [A `steward remove` that was killed and run again left hosted mirrors admitted](killed-removal-left-mirrors.md)
 - [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
 
 ## Mirrors and fail-over

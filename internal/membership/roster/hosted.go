@@ -5,17 +5,44 @@ import (
 	"encoding/hex"
 	"net"
 	"slices"
+	"strings"
 )
+
+const hostedAt = ".at."
 
 // HostedAddr is NoAddr for a mirror that the member with a key hosts.
 func HostedAddr(mirror, host ed25519.PublicKey) string {
-	return hex.EncodeToString(mirror[:8]) + ".at." + NoAddr(host)
+	return hex.EncodeToString(mirror[:8]) + hostedAt + NoAddr(host)
 }
 
-// ShowsHost reports whether any step has given a mirror its HostedAddr, whatever its address is now.
+// hostedAddrs has a HostedAddr for each of some mirrors' keys.
+type hostedAddrs map[string]string
+
+func (h hostedAddrs) shows(mirror, host ed25519.PublicKey) bool {
+	addr, hosted := h[string(mirror)]
+	return hosted && addr == HostedAddr(mirror, host)
+}
+
+// lastHostedAddrs returns the last that each mirror was given, whatever its address is now.
+func (r *Roster) lastHostedAddrs() hostedAddrs {
+	last := hostedAddrs{}
+	note := func(key ed25519.PublicKey, addr string) {
+		if IsNoAddr(addr) && strings.Contains(addr, hostedAt) {
+			last[string(key)] = addr
+		}
+	}
+	for _, e := range r.entries {
+		note(e.step.Key, e.step.Addr)
+	}
+	for _, m := range r.Members { // for those of the charter
+		note(m.Mirror().Key, m.Mirror().Addr())
+	}
+	return last
+}
+
+// ShowsHost reports whether a mirror was last admitted as one that the member with a key hosts.
 func (r *Roster) ShowsHost(mirror, host ed25519.PublicKey) bool {
-	addr := HostedAddr(mirror, host)
-	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.step.Addr == addr })
+	return r.lastHostedAddrs().shows(mirror, host)
 }
 
 // GuestsOf returns the archives whose mirrors a present or former member is known to host: by HostedAddr, or as the only member at their host.
@@ -25,15 +52,37 @@ func (r *Roster) GuestsOf(host *Member) (guests []string) {
 		own, _, _ := net.SplitHostPort(host.Addr())
 		return name == own
 	}
+	last := r.lastHostedAddrs()
 	shared := slices.ContainsFunc(r.Members, func(m Member) bool { return m.ID != host.ID && atHost(m.Addr()) })
 	for _, m := range r.Members {
 		mirror := m.Mirror()
 		if m.ID == host.ID || mirror.Key == nil {
 			continue
 		}
-		if mirror.Addr() == HostedAddr(mirror.Key, host.Key) || r.ShowsHost(mirror.Key, host.Key) || !shared && atHost(mirror.Addr()) {
+		if last.shows(mirror.Key, host.Key) || !shared && atHost(mirror.Addr()) {
 			guests = append(guests, m.Archive)
 		}
 	}
 	return guests
+}
+
+// RemovedHosts returns the removed members that host a mirror which is still admitted, by the last HostedAddr that it was given.
+// They have only their ID, name and key.
+func (r *Roster) RemovedHosts() (hosts []*Member) {
+	last := r.lastHostedAddrs()
+	for _, gone := range r.removed {
+		if slices.ContainsFunc(r.Members, func(m Member) bool { return last.shows(m.Mirror().Key, gone.key) }) {
+			hosts = append(hosts, &Member{ID: gone.id, Archive: gone.archive, Key: gone.key})
+		}
+	}
+	return hosts
+}
+
+// LastNamed returns the member that has an archive's name, or else the last that had it, as it was before its removal.
+func (r *Roster) LastNamed(archive string) (*Member, bool) {
+	m, stays := r.ByArchive(archive)
+	if keys := r.RemovedKeys(archive); !stays && len(keys) > 0 {
+		return r.At(r.removedBy(keys[len(keys)-1]) - 1).ByArchive(archive)
+	}
+	return m, stays
 }

@@ -144,6 +144,9 @@ func (c Card) MirrorAdmission(r *roster.Roster) (roster.Step, error) {
 	if m, ok := r.ByKey(c.Key); !ok || m.Archive != c.Archive {
 		return roster.Step{}, fmt.Errorf("the node that this mirror was made for is not the member %s", c.Archive)
 	}
+	if r.Removed(c.Host) {
+		return roster.Step{}, errors.New("the member that hosts this mirror was removed, and could search through it. If it has a new key, it runs `tidewater mirror host` again")
+	}
 	return roster.Step{Action: roster.SetMirror, Archive: c.Archive, Key: c.Mirror.Key, Addr: c.Mirror.Addr}, nil
 }
 

@@ -51,6 +51,27 @@ func TestAReleasedHostedMirrorThatIsAdmittedAgainIsRemovedWithItsHost(t *testing
 	}
 }
 
+func TestARemovalThatWasCutShortIsFinishedByTheNextCommand(t *testing.T) {
+	t.Parallel()
+	for _, command := range [][]string{{"remove", "a0001"}, {"submit"}} {
+		t.Run(command[0], func(t *testing.T) {
+			h := startHosting(t)
+			online := []string{"steward", "--dir", h.book, "--url", h.guest.URL}
+			clustertest.MustRun(t, append(online, "admit-mirror", h.card)...)
+			book, err := steward.Open(h.book)
+			check(t, err)
+			check(t, book.Sign(roster.Step{Action: roster.Remove, Archive: h.host.Archive}))
+			clustertest.MustRun(t, append(online, command...)...)
+			if r := clustertest.Run(t, append(online, "admit-mirror", h.card)...); r.Code == 0 {
+				t.Error("the mirror of a removed host was admitted again")
+			}
+			if member, _ := h.rosterAtGuest().ByArchive(h.guest.Archive); member.Mirror().Key != nil {
+				t.Error("the mirror is still admitted")
+			}
+		})
+	}
+}
+
 // hosting is three members, of which one has made a mirror for another.
 type hosting struct {
 	t           *testing.T
