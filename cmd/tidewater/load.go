@@ -150,8 +150,9 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Hidden > 0 {
 		fmt.Fprintf(out, "Hid %s, as asked by rows that are not loaded.\n", counted(r.Hidden, "record"))
 	}
+	unobeyed := r.RefusedWishes(len(r.Unobeyed))
 	if r.Refusal != nil {
-		return printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}
+		return errors.Join(printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}, unobeyed)
 	}
 	done := "Loaded"
 	if o.load.DryRun {
@@ -168,7 +169,7 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		fmt.Fprintln(out, printable("  All were hidden under another source, so this one has the setting "+strings.TrimSpace(r.Inherited.Visibility+" "+r.Inherited.Embargo)))
 	}
 	o.printUndo(out, r)
-	errs := []error{printRowNotes(out, r.Summary)}
+	errs := []error{printRowNotes(out, r.Summary), unobeyed}
 	if r.Conflicts > 0 {
 		errs = append(errs, fmt.Errorf("left out %s that would change %w or of none. To keep both, "+
 			"add --id-prefix; to let the file win, add --replace", counted(r.Conflicts, "row"), errOthersRecords))

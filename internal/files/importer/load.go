@@ -95,6 +95,8 @@ type Report struct {
 	Foreign, Conflicts, Kept int
 	// Hidden counts the records that were hidden for rows that are not loaded, and Moved the added ones that are hidden as they were in another source.
 	Hidden, Moved int
+	// Unobeyed has the ids of the records that such rows would hide, were they not taken for another table's.
+	Unobeyed []string
 	// Inherited is the setting that the source has taken from the one that had its records.
 	Inherited sources.Access
 	sources.Deletion
@@ -188,7 +190,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		report.Refusal, err = p.inheritSetting(ctx)
 	}
 	if err == nil && report.Refusal != nil && !l.DryRun {
-		report.Hidden, err = p.obeyAll(ctx)
+		err = p.obeyAll(ctx, &report)
 	}
 	// A dry run goes on to list what a large delete would take.
 	if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {
@@ -249,7 +251,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		return nil
 	})
 	if err == nil && l.Append && report.Kept > 0 {
-		report.Hidden, err = p.obeyOwnRows(ctx, report.Added)
+		err = p.obeyOwnRows(ctx, &report)
 	} else if err == nil {
 		report.Hidden, err = p.obey(ctx)
 	}

@@ -37,12 +37,26 @@ func (c Crowd) hasAllShared(row, old Facts) bool {
 	return hasAll(c.constant) || slices.ContainsFunc(c.others, func(f Facts) bool { return hasAll(f) && !maps.Equal(f.all, old.all) })
 }
 
+// SharesName reports whether a row has a text that only one record of the crowd has, and that is old.
+func (c Crowd) SharesName(row, old Facts) bool {
+	for fact, kind := range old.all {
+		if kind != worded || row.all[fact] == absent {
+			continue
+		}
+		has := func(f Facts) bool { return f.all[fact] != absent }
+		if first := slices.IndexFunc(c.others, has); len(c.others) > 2 && !slices.ContainsFunc(c.others[first+1:], has) {
+			return true
+		}
+	}
+	return false
+}
+
 // Keys returns facts of a record, one of which is among the Values of any that Resembles it.
 func (c Crowd) Keys(old Facts) (keys []uint64) {
 	isPlain := false
 	for fact, kind := range old.all {
 		if kind > repeated && (c.constant.all[fact] == absent || fact == old.Time && !old.undated) {
-			keys, isPlain = append(keys, fact), isPlain || kind == plain
+			keys, isPlain = append(keys, fact), isPlain || kind >= plain
 		}
 	}
 	if len(keys) < 2 || !isPlain {

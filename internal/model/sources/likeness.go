@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -42,6 +43,7 @@ const (
 	repeated          // an import has made it of other values, so it does not count
 	timely
 	plain
+	worded // a text with a letter, other than the id, which may be a name
 )
 
 // FactsOf counts a value once, however many properties have it, and all times as one.
@@ -63,6 +65,8 @@ func FactsOf(id string, feature []byte) Facts {
 			kind = repeated
 		case MayBeTime(text):
 			kind = timely
+		case strings.ContainsFunc(value.Str, unicode.IsLetter) && !strings.HasSuffix(id, text):
+			kind = worded
 		}
 		fact := xxh3.HashString(text)
 		f.all[fact] = max(f.all[fact], kind)

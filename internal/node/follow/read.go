@@ -107,7 +107,8 @@ func (r *reader) load(ctx context.Context, im *importer.Import, to *importer.Upl
 	l.Followed, l.Progress, l.Leaving = true, func(int64) {}, func(sources.Listed) {}
 	report, err := im.Load(ctx, to, l)
 	*done = changes{done.added + report.Added, done.replaced + report.Replaced + report.Hidden, done.deleted + report.Deleted}
-	return cmp.Or(err, shortfall(&report, r.bad))
+	const mostNamed = 100
+	return cmp.Or(err, errors.Join(shortfall(&report, r.bad), report.RefusedWishes(mostNamed)))
 }
 
 // shortfall says why a load has not made the archive follow its source, or returns nil.

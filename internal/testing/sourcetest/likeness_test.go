@@ -64,6 +64,32 @@ func TestAnotherTablesRowsHideNoRecordsOfTheirIDs(t *testing.T) {
 	onOneNode(t, tests)
 }
 
+func TestAWishInARefusedFileIsObeyedOrRefusedByName(t *testing.T) {
+	t.Parallel()
+	const head = "id,date,lat,lon,title,battery,tidewater:visibility\n"
+	tests := map[string]func(*archive){}
+	for _, flag := range []string{"sync", "append"} {
+		nextDay := func(a *archive, source, title string) string {
+			a.loadAs(source, 0, "", head+numbered("#,2024,37.#1,-76,"+title+",9#,", 0, 10))
+			a.hide(source + "1")
+			row := "#,2025,37.#2,-76," + title + ",8#,"
+			return a.loadAs(source, 1, "", head+numbered(row+"own", 0, 2)+numbered(row, 2, 4), "--"+flag)
+		}
+		tests[flag+" with names"] = func(a *archive) {
+			if out := nextDay(a, flag+"named", "Turtle no. #."); strings.Contains(out, "NOT hidden") {
+				a.t.Error(out)
+			}
+			a.hides(flag+"named", "Turtle no. 0.", "Turtle no. 1.")
+		}
+		tests[flag+" with none"] = func(a *archive) {
+			if out := nextDay(a, flag, "turtle"); !strings.Contains(out, `another table's: ["`+flag+`0"]`) {
+				a.t.Error(out)
+			}
+		}
+	}
+	onOneNode(t, tests)
+}
+
 func TestAHiddenRecordThatAgesOutHidesNoNewRows(t *testing.T) {
 	t.Parallel()
 	boat, shore := start(t), start(t)
