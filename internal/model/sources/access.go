@@ -28,7 +28,7 @@ const (
 	senderVisibilityMark = "tidewater:sender_visibility"
 	senderEmbargoMark    = "tidewater:sender_embargo_until"
 
-	// uneditedMark is on a forwarded record that was last written only to take its source's setting. It is a sequence of
+	// uneditedMark is on a forwarded record that was last written only to change who may see it. It is a sequence of
 	// this archive since which nothing else has written the record, so every other write removes it.
 	uneditedMark = "tidewater:source_unedited_since"
 )

@@ -69,7 +69,7 @@ func uneditedIn(feature []byte) gjson.Result {
 	return gjson.GetBytes(feature, "properties."+gjson.Escape(uneditedMark))
 }
 
-// UneditedSince returns a sequence since which a stored record has only taken settings of its source, if it has done that last.
+// UneditedSince returns a sequence since which a stored record has only been hidden or published, if that was its last write.
 func UneditedSince(stored []byte) (seq uint64, ok bool) {
 	mark := uneditedIn(stored)
 	return mark.Uint(), mark.Exists()

@@ -52,8 +52,6 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 	if !own {
 		marks = append([]string{record.SourceProperty, record.TextProperty}, Marks...)
 	}
-	// A stored body may leave out a box that a reader is given, and an export therefore has.
-	served := func(body []byte) gjson.Result { return gjson.ParseBytes(record.AppendItem(nil, body, "", "", "")) }
 	was, is := served(stored), served(rec.JSON)
 	isMark := func(name string) bool { return slices.Contains(marks, name) }
 	switch equal := sameJSON(was, is, isMark); {
@@ -76,6 +74,16 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		return Kept
 	}
 	return Replaced
+}
+
+// served returns a body as a reader is given it, and an export therefore has it. A stored one may leave out its box.
+func served(body []byte) gjson.Result {
+	return gjson.ParseBytes(record.AppendItem(nil, body, "", "", ""))
+}
+
+// ChangesOnlyAccess reports whether a row changes who may see a stored record and nothing else, or repeats a write that did.
+func ChangesOnlyAccess(row, stored []byte) bool {
+	return (uneditedIn(stored).Exists() || !maps.Equal(accessIn(row), accessIn(stored))) && sameJSON(served(row), served(stored), IsAccess)
 }
 
 // repeatsColumns reports whether a record's description, if it has one, only repeats other properties. An import chooses those by all of a file's rows.

@@ -28,7 +28,7 @@ func (s *server) bulk(w http.ResponseWriter, r *http.Request) error {
 	if len(ops) == 0 {
 		return badRequest("the request has no records: send one Feature a line")
 	}
-	if err := s.writeInTurn(w, r, wholeRecords(ops)); err != nil {
+	if err := s.writeInTurn(w, r, s.wholeRecords(ops)); err != nil {
 		return err
 	}
 	return sendWritten(w, http.StatusOK, len(ops))

@@ -32,12 +32,14 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 	}
 	patch = droppingOldBoxes(patch)
 	id := r.PathValue("id")
-	var op store.Op
+	ops := make([]store.Op, 1)
 	plan := func(snap *store.Snapshot) (_ []store.Op, err error) {
-		op, err = s.patched(snap, id, patch, precondition(r))
-		return []store.Op{op}, err
+		if ops[0], err = s.patched(snap, id, patch, precondition(r)); err != nil {
+			return nil, err
+		}
+		return ops, s.markUnedited(snap, ops)
 	}
-	return s.writeAndEcho(w, r, http.StatusOK, batch{ids: idset.Set{idset.Hash(id)}, plan: plan}, &op)
+	return s.writeAndEcho(w, r, http.StatusOK, batch{ids: idset.Set{idset.Hash(id)}, plan: plan}, &ops[0])
 }
 
 // checkPatchNames refuses a doubled name, and a wish to hide that would not be obeyed. The names that the record has already may stay.

@@ -46,7 +46,7 @@ func restrictForwarded(snap *store.Snapshot, source string, rows []store.Op) err
 }
 
 // wholeRecords returns a write of records that keep nothing of those that they replace, but for their sources' settings.
-func wholeRecords(ops []store.Op) batch {
+func (s *server) wholeRecords(ops []store.Op) batch {
 	for i := range ops {
 		ops[i].Uncovers = sources.Uncovers
 	}
@@ -57,7 +57,10 @@ func wholeRecords(ops []store.Op) batch {
 		if allPublic(snap, ops) {
 			return ops, nil
 		}
-		return ops, settleAccess(snap, ops, sources.Write.Replaced)
+		if err := settleAccess(snap, ops, sources.Write.Replaced); err != nil {
+			return nil, err
+		}
+		return ops, s.markUnedited(snap, ops)
 	}}
 }
 

@@ -134,7 +134,7 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 		}
 	})
 	if err == nil { // a record that stays as it is here is still hidden as it is at its sender
-		overtaken, err = rewritten(snap, overtaken, f.Source, func(id string, w sources.Write) [][]byte { return [][]byte{w.HiddenBySender(stated[id])} })
+		overtaken, err = rewritten(snap, overtaken, f.Source, func(id string, w sources.Write) []byte { return w.HiddenBySender(stated[id]) })
 	}
 	f.reply.Conflicts = slices.DeleteFunc(f.reply.Conflicts, func(c sources.Conflict) bool { return changed[c.ID] })
 	f.reply.Overtaken = slices.DeleteFunc(changing, func(id string) bool { return !changed[id] })

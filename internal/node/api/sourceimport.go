@@ -42,6 +42,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 		if err = restrict(snap, rows, access, restores); err == nil {
 			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep, KeepAll: keepAll})
 		}
+		if err == nil && !dryRun {
+			err = s.markUnedited(snap, ops)
+		}
 		return ops, err
 	}
 	if !dryRun {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -51,7 +50,8 @@ func (s *server) restrictSource(w http.ResponseWriter, r *http.Request) error {
 			reply.More = len(ops) > 0
 			return []store.Op{core.EarlierDeletes()}, err
 		}
-		ops, err = s.restricted(snap, laxer, asked.Source, given)
+		ops, err = rewritten(snap, laxer, asked.Source, func(_ string, w sources.Write) []byte { return w.Restricted(given) })
+		err = cmp.Or(err, s.markUnedited(snap, ops))
 		if asked.MaxBytes > 0 {
 			ops = firstBytes(ops, asked.MaxBytes)
 		}
@@ -103,7 +103,8 @@ func (s *server) hideNamed(w http.ResponseWriter, r *http.Request, asked sources
 	named := naming(asked.IDs)
 	var reply sources.Restricted
 	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
-		ops, err := rewritten(snap, named, asked.Source, func(_ string, w sources.Write) [][]byte { return [][]byte{w.Hidden(own)} })
+		ops, err := rewritten(snap, named, asked.Source, func(_ string, w sources.Write) []byte { return w.Hidden(own) })
+		err = cmp.Or(err, s.markUnedited(snap, ops))
 		ops = firstBytes(ops, cmp.Or(asked.MaxBytes, mostRestrictedBytes))
 		if reply = (sources.Restricted{Restricted: len(ops), More: len(ops) > 0}); len(ops) == 0 && err == nil {
 			err = snap.GetAll(named, func(i int, stored []byte) {
@@ -128,52 +129,19 @@ func naming(ids []string) (named []store.Op) {
 	return named
 }
 
-// restricted gives a setting to some of a source's records. A batch of its sender that is under way must not take that for an edit.
-func (s *server) restricted(snap *store.Snapshot, named []store.Op, source string, given sources.Access) (_ []store.Op, err error) {
-	var edited map[string]bool
-	_, begunAt := snap.LastBatch(source)
-	if begunAt != 0 {
-		ids := make([]string, len(named))
-		for i, op := range named {
-			ids[i] = op.ID
-		}
-		if edited, err = s.node.ChangedSince(snap, begunAt, ids); errors.Is(err, store.ErrForgotten) {
-			begunAt = snap.Seq()
-		} else if err != nil {
-			return nil, notAcknowledged(err)
-		}
-	}
-	return rewritten(snap, named, source, func(id string, w sources.Write) [][]byte {
-		since, isMarked := sources.UneditedSince(w.Stored)
-		switch {
-		case begunAt == 0:
-			return [][]byte{w.Restricted(given)}
-		case isMarked:
-		case edited[id]:
-			since = snap.Seq()
-		default:
-			since = begunAt
-		}
-		return [][]byte{w.Restricted(given), sources.UneditedPatch(since)}
-	})
-}
-
-// rewritten returns writes of those of some records that a source still has, and whose first patch is not nil. They are read as
+// rewritten returns writes of those of some records that a source still has, and whose patch is not nil. They are read as
 // stored ones, so that no rule for new records keeps an old one public.
-func rewritten(snap *store.Snapshot, named []store.Op, source string, patchesFor func(id string, w sources.Write) [][]byte) (ops []store.Op, failed error) {
+func rewritten(snap *store.Snapshot, named []store.Op, source string, patchFor func(id string, w sources.Write) []byte) (ops []store.Op, failed error) {
 	err := snap.GetAll(named, func(i int, stored []byte) {
 		if sources.Of(stored) != source || failed != nil {
 			return
 		}
 		row := appendPatched(nil, gjson.ParseBytes(stored), gjson.Parse(sources.EditedPatch)) // which has no name twice
-		patches := patchesFor(named[i].ID, sources.Write{Row: row, Stored: stored})
-		if patches[0] == nil {
+		patch := patchFor(named[i].ID, sources.Write{Row: row, Stored: stored})
+		if patch == nil {
 			return
 		}
-		for _, patch := range patches {
-			row = appendPatched(nil, gjson.ParseBytes(row), gjson.ParseBytes(patch))
-		}
-		rec, err := record.ParseStored(row)
+		rec, err := record.ParseStored(appendPatched(nil, gjson.ParseBytes(row), gjson.ParseBytes(patch)))
 		if ops = append(ops, store.Op{Kind: store.Upsert, ID: named[i].ID, Record: rec}); err != nil {
 			failed = badRequest("%.200q cannot be hidden: %v; nothing was written", named[i].ID, err)
 		}

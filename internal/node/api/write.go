@@ -37,7 +37,7 @@ func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int
 // putAndEcho is writeAndEcho for an op that reads nothing.
 func (s *server) putAndEcho(w http.ResponseWriter, r *http.Request, status int, op store.Op) error {
 	ops := []store.Op{op}
-	return s.writeAndEcho(w, r, status, wholeRecords(ops), &ops[0])
+	return s.writeAndEcho(w, r, status, s.wholeRecords(ops), &ops[0])
 }
 
 func sendWritten(w http.ResponseWriter, status, records int) error {
@@ -88,7 +88,7 @@ func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) 
 	if len(ops) == 0 {
 		return badRequest("the FeatureCollection has no features")
 	}
-	if err := s.writeInTurn(w, r, wholeRecords(ops)); err != nil {
+	if err := s.writeInTurn(w, r, s.wholeRecords(ops)); err != nil {
 		return err
 	}
 	return sendWritten(w, http.StatusCreated, len(ops))

@@ -35,18 +35,7 @@ func TestKnownRowsThatLoseTheirHiding(t *testing.T) {
 	shore.hides("closed")
 }
 
-// This is expected to fail, as are the next two. Each ends in an error once its bug no longer shows.
-func TestKnownEditThatAHidingOnShoreOvertakes(t *testing.T) {
-	t.Parallel()
-	boat, shore := start(t), start(t)
-	boat.put(numbered(feature, 0, 1))
-	boat.forward(shore, 0, "")
-	boat.patch("r0", `"title":"Gull"`)
-	boat.forward(shore.behind(func(body string) bool { return !strings.Contains(body, "Gull") }), 1, "", "--retry-for", "0")
-	shore.hide("r0")
-	shore.hides(boat.forward(shore, 0, "stays so"), "Tern")
-}
-
+// This is expected to fail, as is the next. Each ends in an error once its bug no longer shows.
 func TestKnownRestoreThatHidesPublicRecordsAtItsSecondRun(t *testing.T) {
 	t.Parallel()
 	a := start(t)

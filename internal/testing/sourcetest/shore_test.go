@@ -36,6 +36,35 @@ func TestASettingOnShoreCostsAnInterruptedBatchNothing(t *testing.T) {
 	}
 }
 
+func TestHidingOrPublishingARecordOnShoreCostsAnInterruptedBatchNothing(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), start(t)
+	boat.put(numbered(feature, 0, 8))
+	source := boat.forward(shore, 0, "")
+	shore.hide("r1")
+	boat.put(strings.ReplaceAll(numbered(feature, 0, 8), "Tern", "Gull"))
+	boat.forward(shore.behind(func(body string) bool { return !strings.Contains(body, "Gull") }), 1, "", "--retry-for", "0")
+	hiddenCopy := func(id string) string {
+		return strings.Replace(shore.records(source)[id].Raw, `"Tern"`, `"Tern","tidewater:visibility":"own"`, 1)
+	}
+	shore.hide("r0")
+	shore.hide("r0")
+	shore.patch("r1", `"tidewater:visibility":null`)
+	shore.restrict(sources.Restriction{Source: source, Visibility: "own", IDs: []string{"r2"}})
+	shore.put(hiddenCopy("r3"))
+	shore.load(0, "1 replaced", "--append", "--source", source, shore.file("row", hiddenCopy("r4")))
+	shore.patch("r5", `"title":"before"`)
+	shore.hide("r5")
+	shore.patch("r6", `"title":"with","tidewater:visibility":"own"`)
+	shore.hide("r7")
+	shore.put(strings.Replace(shore.records(source)["r7"].Raw, "Tern", "after", 1))
+	boat.forward(shore, 0, "5 records")
+	shore.hides(source, "Gull", "Gull", "Gull", "Gull", "after", "before", "with")
+	if got := shore.records(source)["r1"]; got.Get("properties.title").Str != "Gull" {
+		t.Errorf("the published record is %s", got)
+	}
+}
+
 func TestTheShoresSettingOutlastsABoatsRecords(t *testing.T) {
 	t.Parallel()
 	boat, shore := start(t), start(t)
