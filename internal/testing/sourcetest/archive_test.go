@@ -43,7 +43,12 @@ func start(t *testing.T) *archive {
 }
 
 func (a *archive) run(args ...string) (code int, output string) {
-	cmd := exec.Command(clustertest.Binary(a.t), append(args, "--url", a.node.URL, "--token", a.node.Token)...)
+	return a.runPlain(append(args, "--url", a.node.URL, "--token", a.node.Token)...)
+}
+
+// runPlain adds no flags.
+func (a *archive) runPlain(args ...string) (code int, output string) {
+	cmd := exec.Command(clustertest.Binary(a.t), args...)
 	cmd.Dir, cmd.Env = a.dir, append(cmd.Environ(), "XDG_STATE_HOME="+a.dir)
 	out, _ := cmd.CombinedOutput()
 	return cmd.ProcessState.ExitCode(), string(out)
