@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
+	"tidewater/internal/files/importer"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/sender"
@@ -80,6 +81,7 @@ func (o *forwardOptions) open() (err error) {
 	}
 	o.Dir, o.Own, o.Archive = vfs.OS(o.dir), client.Own(cfg.Listen, cfg.Certificate != nil), cfg.Archive
 	o.Own.Token, o.Source = cfg.WriteToken, fmt.Sprintf("node:%s:%.6x", cfg.Archive, cfg.Key.Public())
+	o.CopiedFrom = (&importer.Uploader{Node: o.Own, Archive: o.Archive}).CopiedFrom
 	return nil
 }
 

@@ -21,6 +21,8 @@ type batch struct {
 	wishes wishes
 	// exported is set if any row is.
 	exported bool
+	// origins has the originKey of each row that is a copy of another archive's record.
+	origins []string
 }
 
 // collector gathers converted rows into batches. It gives no two records one id, so batches may be written in any order.
@@ -31,6 +33,8 @@ type collector struct {
 	prefix string
 	// mark, if not nil, is a further property and the two braces that end a record.
 	mark []byte
+	// archive and source are where the rows go, if their origins are to be noted.
+	archive, source string
 	// renamed gives the stored ids of rows that have another in the file.
 	renamed map[string]string
 	// namesakes, if not nil, knows which rows the source has as COLLECTION:ID.
@@ -124,6 +128,9 @@ func (c *collector) appendTo(b *batch, r *row, f *feature) error {
 	}
 	b.lines, b.exported = append(lines, '\n'), b.exported || f.exported
 	b.wishes.add(f.id, f.wish)
+	if c.source != "" && f.id == f.servedAs && f.collection != c.archive {
+		b.origins = append(b.origins, originKey(f.collection, c.source, f.id))
+	}
 	b.rows = append(b.rows, BadRow{Line: r.line, LastLine: r.lastLine, Ordinal: r.ordinal, Label: f.id})
 	return nil
 }

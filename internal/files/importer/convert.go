@@ -22,6 +22,7 @@ type feature struct {
 	derived    bool   // the id is a hash of the row
 	guessed    bool   // the id is from a column that was chosen by its values
 	collection string // where an exported record came from
+	servedAs   string // its id there, if it is as a node has served it
 	given      string // the id as the row has it, with the prefix, unless it is derived
 	rest       []byte // the JSON after the id
 	undated    bool
@@ -63,6 +64,7 @@ func (c *converter) convert(r *row) (f feature) {
 		c.item.restore(&f)
 	} else if c.takesAsItIs(&c.item) {
 		c.item.restore(&f)
+		f.servedAs = f.id
 		f.collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
 	} else if f.err = c.readID(&f); f.err == nil {
 		c.dropNaN()

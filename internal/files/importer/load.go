@@ -231,7 +231,13 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 			p.unloaded.add(f.id, f.wish)
 		}
 	}
+	var origins originNote
+	defer origins.close()
+	if !l.DryRun {
+		c.archive, c.source = to.Archive, l.Source
+	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
+		origins.add(to, b.origins)
 		moved, err := p.coverMoved(ctx, b)
 		if err != nil {
 			return err

@@ -40,7 +40,7 @@ func (s *Sender) review(ctx context.Context, earlier []change) error {
 func (s *Sender) offerAgain(ctx context.Context, req sources.Forward, offers []change) error {
 	var refused []string
 	if req.DryRun = true; s.tellsPosition {
-		reply, err := s.request(ctx, req)
+		reply, err := s.offer(ctx, req)
 		if err != nil && s.tellsPosition {
 			return err
 		}

@@ -48,6 +48,8 @@ type Sender struct {
 	Source        string
 	// From, if it is schema.FromStart or FromNow, gives up the saved place for that one.
 	From string
+	// CopiedFrom, if set, is given the sources of some records by id, and returns the ids of those that are copies of an archive's.
+	CopiedFrom func(archive string, sourceOf map[string]string) ([]string, error)
 	// Note is told of each record that the receiver has left as it was.
 	Note func(text string)
 
@@ -209,7 +211,7 @@ func (s *Sender) stillCurrent(ctx context.Context, changes []change) (current []
 // send begins the state's batch, unless it has begun, and sends what is left of it.
 func (s *Sender) send(ctx context.Context, unsent []change) error {
 	for req := (sources.Forward{After: s.state.After}); ; req = s.piece(unsent) {
-		reply, err := s.request(ctx, req)
+		reply, err := s.offer(ctx, req)
 		if err != nil {
 			return err
 		}

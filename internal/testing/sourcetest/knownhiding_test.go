@@ -50,3 +50,11 @@ func TestKnownHalfRowOfACopyThatIsLoaded(t *testing.T) {
 	t.Parallel()
 	start(t).loadAs("gauge", 0, "2 added", "date,depth\n2023,1234\n2024,12", "--append")
 }
+
+// This is expected to fail. It ends in an error once its bug no longer shows.
+func TestKnownCopyThatIsForwardedWithoutItsNote(t *testing.T) {
+	t.Parallel()
+	boat, shore := copyOfADeletedRecord(t)
+	boat.dir = t.TempDir()
+	boat.forwardWithNotes(shore, 0, "Forwarded 1 record ")
+}

@@ -1,6 +1,7 @@
 package sourcetest
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -115,4 +116,39 @@ func TestABoatKeepsNoDeleteOfANamesakesRecord(t *testing.T) {
 	shore.load(0, "", "--replace", "--source", two.forward(shore, 0, ""), shore.file("row", numbered(feature, 0, 1)))
 	two.forward(shore, 0, "")
 	shore.holds("", 1)
+}
+
+// copyOfADeletedRecord returns a boat that has loaded a copy of five records, of which their shore has since deleted r1.
+func copyOfADeletedRecord(t *testing.T) (boat, shore *archive) {
+	boat, shore = start(t), startMembers(t, 2)[1]
+	shore.put(numbered(feature, 0, 5))
+	chart := filepath.Join(boat.dir, "chart.ndjson")
+	shore.expect(0, "", "export", "--archive", "a0001", "-o", chart)
+	boat.load(0, "5 added", "--source", "chart", chart)
+	shore.expect(0, "", "delete", "--id", "r1")
+	return boat, shore
+}
+
+// forwardWithNotes is a forward that has the state folder of the archive's imports.
+func (a *archive) forwardWithNotes(shore *archive, code int, says string, flags ...string) {
+	a.t.Helper()
+	got, out := a.runPlain(append([]string{"forward", "--dir", a.Folder(0), "--to", shore.node.URL, "--token", shore.node.Token}, flags...)...)
+	if got != code || !strings.Contains(out, says) {
+		a.t.Fatalf("want %q and exit code %d, got %d:\n%s", says, code, got, out)
+	}
+}
+
+func TestABoatsCopyBringsBackNothingThatTheShoreHasDeleted(t *testing.T) {
+	t.Parallel()
+	boat, shore := copyOfADeletedRecord(t)
+	boat.load(0, "1 added", "--source", "chart", "--append", boat.file("own", numbered(feature, 5, 6)))
+	boat.forwardWithNotes(shore, 1, "Forwarded 1 record ")
+	boat.patch("r1", `"title":"Gull"`)
+	for range 2 {
+		boat.forwardWithNotes(shore, 1, `"r1" was not taken: it is a copy`)
+	}
+	if back, _ := shore.node.Get(t.Context(), "a0001", "r1"); back != nil {
+		t.Errorf("the deleted record is back: %s", back)
+	}
+	boat.forwardWithNotes(shore, 0, "Forwarded 2 records", "--from", "start")
 }
