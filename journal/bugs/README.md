@@ -26,7 +26,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A node can show a lower version after a snapshot, if its clock is behind | [own-version-dipped](own-version-dipped.md) |
 | One liar can give a node its lease beside its clone | [clone-beside-a-liar](clone-beside-a-liar.md) |
 | `"truncated": false` cancels a cursor | [flag-cancelled-a-cursor](flag-cancelled-a-cursor.md) |
-| A row that hid itself left its record public, if all rows had moved | [moving-row-stayed-public](moving-row-stayed-public.md) |
 | Under a new charter, a pair that cannot be dialled waits for its steward | [new-charter-stranded-a-guest](new-charter-stranded-a-guest.md) |
 | A proxy that adds no header can pass for a local program | [bare-proxy-opened-a-private-node](bare-proxy-opened-a-private-node.md) |
 | A machine whose clocks stood still keeps its lease | [stopped-clocks-kept-beats-young](stopped-clocks-kept-beats-young.md) |
@@ -399,6 +398,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mended row was still counted as bad](mended-row-stayed-bad.md)
 - [A boat's delete waited for another boat's record](namesake-boats-delete.md)
 - [A setting on shore dropped an interrupted batch](setting-overtook-a-batch.md)
+- [Hiding a record on shore dropped a boat's edit](hiding-overtook-a-batch.md)
+- [A boat's copy brought back a record that the shore had deleted](boats-copy-revived-a-record.md)
 - [A boat's source lost its setting when the shore emptied it](shore-emptied-a-boats-source.md)
 
 ## Shelves
@@ -424,6 +425,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Hidden records
 
+- [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
 - [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
