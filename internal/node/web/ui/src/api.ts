@@ -42,6 +42,14 @@ export interface Page {
   links: { rel: string; body?: { token: string } }[];
 }
 
+export type Name = Pick<Item, "collection" | "id">;
+
+export interface Changes extends Page {
+  deleted?: Name[];
+  cursor: string;
+  more: boolean;
+}
+
 export interface Bucket {
   key: string;
   frequency: number;
@@ -150,6 +158,8 @@ async function read<T>(response: Response, init: RequestInit, parse: typeof JSON
           : `${noAnswer} (A server on the way gave error ${response.status}.)`,
       );
     });
+  if (body.resume_cursor)
+    throw new Error(`${body.archives.join(", ")} was purged, lost data or left meanwhile. Try again.`);
   if (!response.ok && !body.coverage) throw new Error(body.description ?? noAnswer);
   return body;
 }
@@ -160,11 +170,14 @@ function post<T>(path: string, body: object, signal?: AbortSignal, parse = JSON.
 }
 
 /** Returns a page with its records as they were written. A refusal is a page too, since it has coverage. */
-export async function searchExactly(body: object, signal?: AbortSignal): Promise<Page> {
+async function exactPage<P extends Page>(path: string, body: object, signal?: AbortSignal): Promise<P> {
   needExactNumbers();
-  const { features = [], ...rest } = await post<Partial<Page>>("../search", body, signal, parseExactly);
-  return { ...(rounded(rest) as Page), features };
+  const { features = [], ...rest } = await post<Partial<Page>>(path, body, signal, parseExactly);
+  return { ...(rounded(rest) as P), features };
 }
+
+export const searchExactly = (body: object, signal?: AbortSignal) => exactPage<Page>("../search", body, signal);
+export const changes = (body: object, signal: AbortSignal) => exactPage<Changes>("../changes", body, signal);
 
 /** Like searchExactly, but the geometries have ordinary numbers, so that they can be drawn. */
 export async function search(body: object, signal: AbortSignal): Promise<Page> {

@@ -1,16 +1,19 @@
 // Fetches the pages of a save, as exporter/pager.go does for “tidewater export”.
 import * as api from "./api";
+import type { Conditions } from "./query";
 
 const [largestPage, briefDeadlineMs, attempts] = [1000, 750, 5];
 
 export class Pager {
   /** The archives that some page has lacked. */
   readonly missing = new Set<string>();
+  /** The archives whose changes are done without: they have no match, or run a release that cannot tell any. */
+  private excused = new Set<string>();
   private limit = largestPage;
   private deadline = briefDeadlineMs;
 
   constructor(
-    private search: object,
+    private search: Conditions,
     private signal: AbortSignal,
   ) {}
 
@@ -32,9 +35,59 @@ export class Pager {
         this.limit = Math.min(2 * this.limit, largestPage);
         return page;
       }
-      if (this.deadline < api.longestDeadlineMs) this.deadline = Math.min(4 * this.deadline, api.longestDeadlineMs);
-      else this.limit = Math.ceil(this.limit / 32);
+      this.ease();
     }
+  }
+
+  /** Returns a cursor of the changes that is no later than now. */
+  async present(): Promise<string> {
+    const { cursor, description } = await this.askChanges({});
+    if (!cursor) throw new Error(description);
+    return cursor;
+  }
+
+  /**
+   * Like page, for the changes. Those cannot rule an archive out, so a search tells whether a missing one has any match.
+   * Held names the archives of which the save has records.
+   */
+  async changes(options: object, held: Set<string>): Promise<api.Changes> {
+    for (let attempt = 1; ; attempt++) {
+      const page = await this.askChanges({ ...options, limit: this.limit, deadline_ms: this.deadline });
+      for (const { archive, reason } of page.coverage.missing) if (reason === "unsupported") this.excused.add(archive);
+      const awaited = () => lacking(page).filter((archive) => this.hasChangesOf(archive));
+      if (awaited().length > 0) {
+        const probe = await this.ask({ collections: awaited(), limit: 1, deadline_ms: api.longestDeadlineMs });
+        if (probe.coverage.status !== "refused") {
+          for (const archive of lacking(probe)) this.missing.add(archive);
+          for (const archive of awaited())
+            if (probe.features.length === 0 && !held.has(archive)) this.excused.add(archive);
+        }
+      }
+      if ((page.coverage.status !== "refused" && awaited().length === 0) || attempt === attempts) {
+        for (const archive of awaited()) this.missing.add(archive);
+        this.limit = Math.min(2 * this.limit, largestPage);
+        return page;
+      }
+      this.ease();
+    }
+  }
+
+  hasChangesOf(archive: string): boolean {
+    return !this.missing.has(archive) && !this.excused.has(archive);
+  }
+
+  searches(archive: string): boolean {
+    const { collections: only, exclude_collections: excluded } = this.search as Record<string, string[]>;
+    return (only.length === 0 || only.includes("all") || only.includes(archive)) && !excluded.includes(archive);
+  }
+
+  private ease(): void {
+    if (this.deadline < api.longestDeadlineMs) this.deadline = Math.min(4 * this.deadline, api.longestDeadlineMs);
+    else this.limit = Math.ceil(this.limit / 32);
+  }
+
+  private askChanges(options: object): Promise<api.Changes> {
+    return api.changes({ ...this.search, sortby: undefined, ...options }, this.signal);
   }
 
   private ask(options: object): Promise<api.Page> {

@@ -1,5 +1,6 @@
 // Saves all the matches of a search as a file.
 import * as api from "./api";
+import { changesSince, Copy, startOf } from "./catchup";
 import { byId, h } from "./dom";
 import { isExactNumber } from "./exact";
 import { counted, messageOf, number } from "./format";
@@ -54,27 +55,41 @@ function geojson(items: api.Item[], partial: boolean, missing: Set<string>): str
 
 async function save(
   format: Format,
-  body: object,
+  body: Conditions,
   matched: number,
   signal: AbortSignal,
   progress: (text: string) => void,
 ): Promise<string> {
   if (matched > mostRecords) throw new Error(overLimit);
-  const [items, pager] = [new Array<api.Item>(), new Pager(body, signal)];
+  const [copy, pager] = [new Copy(), new Pager(body, signal)];
   const { missing } = pager;
-  let [token, partial, characters] = ["", false, 0];
-  do {
-    progress(`Fetched ${number(items.length)} of ${number(Math.max(matched, items.length))}…`);
-    const { features, coverage, links, description } = await pager.page(token);
+  let [partial, characters] = [false, 0];
+  const tell = () => progress(`Fetched ${number(copy.size)} of ${number(Math.max(matched, copy.size))}…`);
+  const take = ({ features, coverage, description }: api.Page, deleted?: api.Name[]): void => {
     if (coverage.status === "refused") throw new Error(description);
-    items.push(...features);
-    if (items.length > mostRecords) throw new Error(overLimit);
+    copy.apply(features, deleted);
+    if (copy.size > mostRecords) throw new Error(overLimit);
     if ((characters += JSON.stringify(features).length) > mostCharacters) {
       throw new Error(`These records are too large for the page to save. ${tooMany}`);
     }
-    partial ||= coverage.status !== "complete";
-    token = api.nextToken(links) ?? "";
-  } while (token);
+    tell();
+  };
+  tell();
+  let page = await pager.page("");
+  const start = api.nextToken(page.links ?? []) ? await startOf(pager) : undefined; // one page is a snapshot
+  if (start) page = await pager.page("");
+  for (;;) {
+    take(page);
+    partial ||= page.coverage.status !== "complete";
+    const token = api.nextToken(page.links);
+    if (!token) break;
+    page = await pager.page(token);
+  }
+  for await (const changes of start ? changesSince(start, pager, copy) : []) {
+    take(changes, changes.deleted);
+    partial ||= missing.size > 0 || changes.coverage.roster_in_doubt === true;
+  }
+  const items = copy.all();
   const href = URL.createObjectURL(new Blob(format === "csv" ? csv(items) : geojson(items, partial, missing)));
   h("a", { href, download: `tidewater${partial ? "-partial" : ""}.${format}` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);

@@ -153,8 +153,14 @@ export class SearchView {
   }
 
   /** Searches the matches that a tile counts. Any area stays, since it may hold only part of the tile. */
-  private narrowTo(tile: api.Box): void {
-    this.control("tile").value = tile.join();
+  private narrowTo([west, south, east, north]: api.Box): void {
+    const hair = 1e-11; // a box holds all its edges, but a tile's east and south ones are its neighbours'
+    this.control("tile").value = [
+      west,
+      south > -90 ? south + hair : south,
+      east < 180 ? east - hair : east,
+      north,
+    ].join();
     this.submit();
   }
 

@@ -535,6 +535,37 @@ scenario("a save asks for fewer records when a page is too large, and outlasts a
   await shows(page, "#saving", /^Saved 1,000 records.$/);
 });
 
+scenario("a save of several pages has the writes that were made between them", async (page) => {
+  const { url, archive, token } = nodes[0];
+  /** @param {string} method @param {string} path @param {string} [body] */
+  const write = async (method, path, body) => {
+    const headers = { Authorization: `Bearer ${token}` };
+    const reply = await fetch(`${url}/collections/${archive}/${path}`, { method, headers, body });
+    assert(reply.ok, await reply.text());
+  };
+  /** @param {string} id @param {number} year */
+  const put = (id, year) => {
+    const properties = { datetime: `${year}-01-01T00:00:00Z`, title: "Drifter" };
+    return write("POST", "bulk", JSON.stringify({ type: "Feature", id, geometry: null, properties }));
+  };
+  await Promise.all([put("sinks", 2010), put("rises", 2000), put("goes", 2010)]); // the buoys are of 2001
+  await open(page, { q: "buoy OR drifter" });
+  await shows(page, "#tally", "of 1,003");
+  /** @type {Promise<unknown> | undefined} */
+  let written;
+  await page.route("**/search", async (route) => {
+    if (route.request().postDataJSON().token) {
+      await (written ??= Promise.all([put("sinks", 2000), put("rises", 2010), write("DELETE", "items/goes")]));
+    }
+    await route.continue();
+  });
+  /** @type {{coverage: {status: string}, features: {id: string, collection: string}[]}} */
+  const { coverage, features } = JSON.parse(await saved(page, "GeoJSON"));
+  await Promise.all(["sinks", "rises"].map((id) => write("DELETE", `items/${id}`)));
+  const drifters = features.filter(({ collection }) => collection === archive).map(({ id }) => id);
+  assert.deepEqual([coverage.status, features.length, drifters.sort()], ["complete", 1002, ["rises", "sinks"]]);
+});
+
 scenario("a partial save says so inside, and hides no formula behind a space", async (page) => {
   await open(page, { q: "reef" });
   await shows(page, "#tally", "1–2 of 2");
@@ -675,6 +706,8 @@ scenario("a tile is searched within the search's area and filter", async (page) 
   await page.mouse.click(...(await onMap(page)));
   await page.getByRole("button", { name: "Search this tile" }).click();
   await page.waitForURL(/bbox=19.*tile=0/);
+  const [, south, east] = (new URLSearchParams(new URL(page.url()).hash).get("tile") ?? "").split(",").map(Number);
+  assert(south > 0 && !Number.isInteger(east * 1024), "the box holds the edges of the tile's neighbours");
   await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
 
   const narrowed = page.waitForResponse((r) =>
@@ -764,6 +797,7 @@ scenario(
     assert.deepEqual(asked, [
       [1000, 750],
       [1, 10000],
+      [1000, 750], // the first page again, once there is a cursor of the changes
       [1000, 750],
     ]);
 
