@@ -4,6 +4,7 @@ package spreadsheet
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -87,6 +88,13 @@ func JoinList(tags []string) string {
 func SplitList(cell string) (tags []string) {
 	if strings.HasPrefix(cell, "[") && json.Unmarshal([]byte(cell), &tags) == nil {
 		return tags
+	}
+	if _, list, ok := strings.Cut(cell, ":"); ok && cell[0] == '(' { // GDAL writes (2:a,b) where a format has no lists
+		list = strings.TrimSuffix(list, ")")
+		tags = strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+		if isScale := len(tags) == 1 && strings.Trim(list, "0123456789 .") == ""; !isScale && cell == fmt.Sprintf("(%d:%s)", len(tags), list) {
+			return tags
+		}
 	}
 	separator := "|"
 	for _, s := range listSeparators {

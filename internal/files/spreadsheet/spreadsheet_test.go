@@ -31,3 +31,11 @@ func TestEachPropertyHasAColumnOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestAListThatGDALWroteAsText(t *testing.T) {
+	for cell, want := range map[string][]string{"(2:oil,sheen)": {"oil", "sheen"}, "(1:oil; crude)": {"oil; crude"}, "(0:)": nil, "(1:5000)": {"(1:5000)"}, "(3:1 mix)": {"(3:1 mix)"}} {
+		if got := SplitList(cell); !slices.Equal(got, want) {
+			t.Errorf("%s is read as %q", cell, got)
+		}
+	}
+}
