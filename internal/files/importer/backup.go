@@ -47,7 +47,7 @@ func (p *plan) save(ctx context.Context, b *backup, s client.Selection, ids []st
 	err := p.to.fetch(ctx, s, ids, func(part []sources.Listed) {
 		for _, held := range part {
 			if visit(held); s.Whole {
-				b.add(held.Record)
+				b.add(held.Record, p.load.Source)
 			}
 		}
 	})
@@ -103,9 +103,9 @@ func (b *backup) create(l *Load) error {
 	return err
 }
 
-func (b *backup) add(body []byte) {
+func (b *backup) add(body []byte, source string) {
 	_, members, _ := bytes.Cut(record.Mended(body), []byte("{"))
-	fmt.Fprintf(b.lines, "{%q:true,%s\n", savedMember, members) // finish has the error
+	fmt.Fprintf(b.lines, "{%q:%s,%s\n", savedMember, savedValue(body, source), members) // finish has the error
 }
 
 // finish returns once the backup would survive a crash.
@@ -117,7 +117,7 @@ func (b *backup) finish() error {
 func (it *item) restore(f *feature) {
 	f.id = gjson.Parse(it.members.get("id").json).String()
 	for i, m := range it.members {
-		if m.name != "id" && m.name != "properties" && (i > 0 || m.name != savedMember) {
+		if m.name != "id" && m.name != "properties" && (i > 0 || m.name != savedMember) && (m.name != "bbox" || !it.hasLeftItsBox()) {
 			f.rest = appendJSON(appendKey(f.rest, m.name), m.json)
 		}
 	}

@@ -103,3 +103,13 @@ func (im *Import) takesAsItIs(it *item) bool {
 
 // servedLinks begin the links of each record that a node serves.
 var servedLinks = []string{"self", "parent", "collection", "root"}
+
+// hasLeftItsBox holds for a point that was moved in an export: its bbox is that of another point. A saved record is taken as it is.
+func (it *item) hasLeftItsBox() bool {
+	box, geometry := gjson.Parse(it.members.get("bbox").json).Array(), gjson.Parse(it.members.get("geometry").json)
+	if geometry.Get("type").Str != "Point" || len(box) < 4 || it.members.get(savedMember).text != "" {
+		return false
+	}
+	isCorner := func(p []gjson.Result) bool { return len(p) >= 2 && p[0].Num == box[0].Num && p[1].Num == box[1].Num }
+	return isCorner(box[len(box)/2:]) && !isCorner(geometry.Get("coordinates").Array())
+}

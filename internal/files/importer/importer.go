@@ -45,6 +45,8 @@ type Import struct {
 	namesColumns bool
 	// isBackup is set for a file that a sync has written. It has no layout.
 	isBackup bool
+	// owners has, by id, the sources of those of its records that the sync took from another, or from none.
+	owners map[string]owner
 	// worksheet is set if the text is a sheet of a workbook.
 	worksheet *spreadsheet.Worksheet
 	// survey reads the whole file once, the first time that a value has two readings.

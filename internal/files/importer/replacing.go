@@ -15,8 +15,17 @@ var (
 	errOtherPart = errors.New("it would change a record of this source, which may be from another part")
 )
 
-// write sends a batch. A part replaces nothing unasked, and a sync only what it has saved, while no newer import has run.
+// write sends a batch, and gives the records of a saved copy back to their owners.
 func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
+	result, err := p.send(ctx, b)
+	if err == nil && len(p.owners) > 0 && !p.load.DryRun {
+		err = p.giveBack(ctx, b, result.Kept)
+	}
+	return result, err
+}
+
+// send imports a batch. A part replaces nothing unasked, and a sync only what it has saved, while no newer import has run.
+func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
 	l := p.load
 	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || l.rivalled() != nil || l.Append && !l.Replace}
 	intent.KeepAll, intent.Restores = !l.Append, p.isFirst && b.exported

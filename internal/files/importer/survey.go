@@ -33,7 +33,8 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	}
 	if im.isBackup = s.hasMember(savedMember); im.isBackup {
 		im.Choices = []Choice{{"format", "records that a sync has saved, taken as they are"}}
-		return nil
+		im.owners, err = im.readOwners()
+		return err
 	}
 	if len(s.items) > 0 { // otherwise its rows will say what is wrong
 		if err := s.resolve(&im.options); err != nil {

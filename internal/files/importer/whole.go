@@ -80,6 +80,8 @@ func (p *plan) doubt() error {
 	_, isTable := p.format.(*table)
 	open := !p.endsInLineBreak()
 	switch {
+	case p.isBackup:
+		return errors.New("it is a saved copy, which has only what one sync replaced or deleted; an undo needs no --sync")
 	case p.cut != nil:
 		return p.cut
 	case c.roll.doubt != nil:

@@ -1,0 +1,39 @@
+package sourcetest
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"tidewater/internal/model/sources"
+)
+
+func savedCopy(output string) string { return regexp.MustCompile(`\S+\.ndjson`).FindString(output) }
+
+func TestTheUndoOfASync(t *testing.T) {
+	t.Parallel()
+	rows := func(prefix, title string, from, to int) string {
+		return numbered(prefix+"#,2024-03-01,"+title, from, to)
+	}
+	const header = "id,date,title\n"
+	onOneNode(t, map[string]func(*archive){
+		"deletes nothing": func(a *archive) {
+			a.load(0, "", "--source", "most", a.file("most.csv", header+rows("m", "Tern", 0, 10)))
+			out := a.load(0, "9 replaced", "--source", "most", "--sync", a.file("most.csv", header+rows("m", "Tern", 0, 1)+rows("m", "Gull", 1, 10)))
+			a.load(1, "a saved copy", "--source", "most", "--sync", "--whole", savedCopy(out))
+			a.holds("most", 10)
+		},
+		"gives records back to their owners": func(a *archive) {
+			a.put(numbered(feature, 0, 1))
+			a.load(0, "", "--source", "log", "--visibility", "own", a.file("log.csv", header+rows("r", "Tern", 1, 3)))
+			out := a.load(0, "3 replaced", "--source", "survey", "--sync", "--replace", "--visibility", "public", a.file("survey.csv", header+rows("r", "Gull", 0, 4)))
+			a.load(0, "3 replaced", "--source", "survey", savedCopy(out))
+			a.holds("survey", 1)
+			a.load(0, "1 added", "--source", "log", a.file("log.csv", header+rows("r", "Tern", 1, 3)+rows("n", "Tern", 0, 1)))
+			a.hides("log", "Tern", "Tern", "Tern")
+			if r := a.records("")["r0"].Raw; sources.Of([]byte(r)) != "" || !strings.Contains(r, "Tern") {
+				a.t.Errorf("the record of no source is now %s", r)
+			}
+		},
+	})
+}
