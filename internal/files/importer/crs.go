@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -16,16 +17,35 @@ func otherSystem(where, name string) error {
 		"ogr2ogr -t_srs EPSG:4326, or give --assume-wgs84 to take its numbers as they are", where, name))
 }
 
-// checkCRS takes the crs member that GeoJSON had before RFC 7946.
-func checkCRS(crs gjson.Result) error {
-	if crs.Type == gjson.Null {
-		return nil
-	}
+// otherCRS returns the name in the crs member that GeoJSON had before RFC 7946, unless it is that of WGS 84.
+func otherCRS(crs gjson.Result) string {
 	name := cmp.Or(crs.Str, crs.Get("properties.name").Str, crs.Get("properties.code").String(), crs.Get("properties.href").Str, crs.Raw)
-	if isWGS84(name) {
+	if crs.Type == gjson.Null || isWGS84(name) {
+		return ""
+	}
+	return name
+}
+
+func checkCRS(crs gjson.Result) error {
+	if name := otherCRS(crs); name != "" {
+		return otherSystem("crs", name)
+	}
+	return nil
+}
+
+// CheckPlaces refuses a GeoJSON file of areas if any part of it names another system than WGS 84.
+func CheckPlaces(geoJSON []byte) error {
+	if !bytes.Contains(geoJSON, []byte(`"crs"`)) {
 		return nil
 	}
-	return otherSystem("crs", name)
+	for _, path := range []string{"crs", "geometry.crs", "features.#.crs", "features.#.geometry.crs"} {
+		for _, crs := range gjson.GetBytes(geoJSON, path).Array() {
+			if name := otherCRS(crs); name != "" {
+				return fmt.Errorf("crs names the coordinate system %.80q, which is not known to be WGS 84; convert the file with ogr2ogr -t_srs EPSG:4326", name)
+			}
+		}
+	}
+	return nil
 }
 
 // checkOuterCRS refuses a whole FeatureCollection by a crs before its features or after them.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/files/importer"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node"
@@ -65,6 +66,9 @@ func (s *server) places(w http.ResponseWriter, r *http.Request) (err error) {
 	if s.cfg.Places != "" {
 		if places, err = os.ReadFile(s.cfg.Places); err != nil {
 			return err
+		}
+		if err = importer.CheckPlaces(places); err != nil {
+			return problemf(http.StatusInternalServerError, "the node's places file: %v", err)
 		}
 	}
 	return s.sendDocument(w, r, geoJSONType, places)

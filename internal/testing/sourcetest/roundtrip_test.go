@@ -1,0 +1,55 @@
+package sourcetest
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var placed = strings.Replace(feature, "null", `{"type":"Point","coordinates":[76.5,37.5]}`, 1)
+
+func TestAnAreaInAnotherDatumIsRefused(t *testing.T) {
+	t.Parallel()
+	berth := func(code string) string {
+		return `{"type":"FeatureCollection","crs":{"type":"name","properties":{"name":"urn:ogc:def:crs:EPSG::` + code + `"}},"features":[` +
+			`{"type":"Feature","properties":{"name":"Berth"},"geometry":{"type":"Polygon","coordinates":[[[76,37],[77,37],[77,38],[76,38],[76,37]]]}}]}`
+	}
+	a, tokyo := newArchive(t), filepath.Join(t.TempDir(), "tokyo.geojson")
+	check(t, os.WriteFile(tokyo, []byte("\ufeff"+berth("4301")), 0o600))
+	settings := filepath.Join(a.Folder(0), "tidewater.toml")
+	text, err := os.ReadFile(settings)
+	check(t, err)
+	check(t, os.WriteFile(settings, []byte(strings.Replace(string(text), `places = ""`, `places = "`+tokyo+`"`, 1)), 0o600))
+	a.Up()
+	a.put(numbered(placed, 0, 1))
+	a.expect(1, "4301", "delete", "--area", tokyo)
+	if _, err := a.node.Places(t.Context()); err == nil || !strings.Contains(err.Error(), "4301") {
+		t.Errorf("the node's places give %v", err)
+	}
+	a.expect(0, "1 record", "delete", "--area", a.file("wgs84.geojson", berth("4326")))
+}
+
+func TestAPointThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.put(numbered(placed, 0, 1))
+	served, err := a.node.Get(t.Context(), a.Nodes[0].Archive, "r0")
+	check(t, err)
+	a.load(0, "1 replaced", "--replace", a.file("mended.json", strings.Replace(string(served), `"coordinates":[76.5`, `"coordinates":[-76.5`, 1)))
+	served, err = a.node.Get(t.Context(), a.Nodes[0].Archive, "r0")
+	if !strings.Contains(string(served), `"bbox":[-76.5`) {
+		t.Errorf("it is served as %s: %v", served, err)
+	}
+}
+
+func TestKnownTextThatACSVExportMakesABoolean(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.load(0, "", "--source", "log", a.file("log.csv", "id,date,checked\na,2026-05-01,true\n"))
+	a.expect(0, "", "export", "-o", "all.csv")
+	a.load(0, "", "--source", "log", "all.csv")
+	if got := a.records("log")["a"].Get("properties.checked").Raw; got != "true" {
+		t.Errorf("the text came back as %s: if that is a fix, make this an ordinary test", got)
+	}
+}
