@@ -65,7 +65,7 @@ func (n *host) folders(home, data vfs.FS) (_, _ vfs.FS, reserve *vfs.Reserve) {
 // blameDisk returns why the machine is not ready, if it is not. No lease is renewed while a sync hangs.
 func (n *host) blameDisk(unready error) error {
 	if unready != nil && n.disk.Slow() {
-		return errors.New("waiting for this machine's disk, which has not finished a sync for seconds")
+		return errors.New("waiting for this machine's disk, which has not finished a write or a sync for seconds")
 	}
 	return unready
 }

@@ -6,20 +6,20 @@ import (
 	"time"
 )
 
-// frozenDisk takes an hour to create a file.
-type frozenDisk struct{ FS }
+// unreadDisk takes an hour to open a file for reading.
+type unreadDisk struct{ FS }
 
-func (d frozenDisk) Create(name string) (File, error) {
+func (d unreadDisk) OpenRead(name string) (File, error) {
 	time.Sleep(time.Hour)
-	return d.FS.Create(name)
+	return d.FS.OpenRead(name)
 }
 
 // This is expected to fail.
-func TestKnownDiskThatHangsOutsideASync(t *testing.T) {
+func TestKnownDiskThatHangsInARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		if err := WriteFile(new(Watchdog).Watch(frozenDisk{NewMem()}), "a", nil); time.Since(began) < time.Hour {
-			t.Fatalf("this known bug no longer shows, since the write ended with %v: make it an ordinary test", err)
+		if _, err := ReadFile(new(Watchdog).Watch(unreadDisk{NewMem()}), "a"); time.Since(began) < time.Hour {
+			t.Fatalf("this known bug no longer shows, since the read ended with %v: make it an ordinary test", err)
 		}
 		t.Log("fails as expected: it waits for the whole hour")
 	})

@@ -117,6 +117,7 @@ func (s *Store) followPurge(p *patrol) error {
 	case asked:
 		if err = unlessAbsent(dir.Remove(purgeDone)); err == nil {
 			err = dir.Rename(purgeAsked, purgeBegun)
+			p.resumed = false // a rename that fails may still take effect
 		}
 	case err == nil && !p.resumed:
 		asked, err = exists(dir, purgeBegun)
@@ -211,7 +212,7 @@ func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 	next.purges++
 	s.publish(next)
 	s.unlock()
-	err = dir.Rename(purgeBegun, purgeDone)
+	err = unlessAbsent(dir.Rename(purgeBegun, purgeDone)) // as after one that failed, and took effect
 	return err == nil, err
 }
 
