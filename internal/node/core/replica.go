@@ -69,6 +69,9 @@ func (r *replica) openRegister(owner *roster.Member, process uint64, link regist
 		Changed: func() { cfg.Wake(Witnessing); r.changed() },
 		Shown:   r.turnedAway.changed, TakesOver: r.Store.RefuseArrivedBy,
 	})
+	if err == nil {
+		r.Publisher.SpareLine(r.thinLine)
+	}
 	return err
 }
 

@@ -1,23 +1,16 @@
 package core
 
 import (
-	"fmt"
 	"time"
 
-	"tidewater/internal/replication/register"
+	"tidewater/internal/summary/manifest"
 )
 
 // A leader sends a large write's segment to the other machine, its manifest to six witnesses, and its filters to the keepers.
-// On a thin line those crowd out its lease, so the write fails however often it is tried. A node that finds its line to be
-// that thin leaves the lead to its mirror, and then sends each write only once.
-const (
-	// thinRate is 1 Mbit/s. An upload is judged once it has waited for the line for thinAfter.
-	thinRate, thinAfter = 125_000, 5 * time.Second
-	// thinTime is how long that verdict counts.
-	thinTime = 10 * time.Minute
-)
+// The first of those shows whether the line is so thin that the others must be held back, or they would crowd out the lease.
 
-var errThinLine = fmt.Errorf("this node's line is too thin to lead large writes, so it is handing over to its mirror: %w", register.ErrNotLeading)
+// thinRate is 2 Mbit/s. An upload is judged once it has waited for the line for thinAfter.
+const thinRate, thinAfter = 250_000, 2 * time.Second
 
 // upload follows a segment on its way to the other machine.
 type upload struct {
@@ -45,13 +38,9 @@ func (u *upload) crawls(now time.Duration, delivered uint64, more bool) bool {
 	return was.waiting && more && delivered > was.from && float64(delivered-was.from) < thinRate*took.Seconds()
 }
 
-// offerForThinLine offers the lead, unless the mirror's line may be the thin one, and reports whether it has.
-func (m *Member) offerForThinLine() bool {
-	mirrorRate := m.cfg.Net.Path(m.Machine.Member().Machine(1)).Rate
-	offered := (mirrorRate == 0 || mirrorRate > 2*thinRate) && m.cfg.UplinkQueued != nil && m.cfg.UplinkQueued() && m.mirrorCouldTake(0) &&
-		m.standAside(fitAgain{at: m.cfg.Clock().Mono + thinTime}, "for ten minutes", errThinLine)
-	if offered {
-		m.Register.Urge()
-	}
-	return offered
+func (r *replica) thinLine() bool { return r.Register.ThinLine(r.cfg.Clock()) }
+
+func (m mirrorPublisher) ThinLine() (thin bool) {
+	m.with(func(p *manifest.Publisher) { thin = p.ThinLine() })
+	return thin
 }

@@ -15,7 +15,7 @@ func TestOnlyAnUploadThatWaitsAndMovesSlowlyShowsAThinLine(t *testing.T) {
 	for _, c := range []struct {
 		rate, drainsEvery uint64
 		thin              bool
-	}{{50_000, 100, true}, {120_000, 100, true}, {130_000, 100, false}, {0, 100, false}, {50_000, 4, false}} {
+	}{{50_000, 100, true}, {240_000, 100, true}, {260_000, 100, false}, {0, 100, false}, {50_000, 2, false}} {
 		var u upload
 		thin := false
 		for second := range uint64(30) {

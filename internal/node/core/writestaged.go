@@ -73,11 +73,8 @@ func (w *Write) staysForStaging(s *register.Status) bool {
 func (w *Write) awaitStaging() time.Duration {
 	done, err := w.staging.Outcome()
 	delivered, more := w.at.errands.Upload()
-	if w.upload.crawls(w.now(), delivered, more) && !done && w.member != nil && w.member.offerForThinLine() {
-		w.at.errands.HangUp()
-		w.discardBatch()
-		w.end(errThinLine)
-		return 0
+	if w.upload.crawls(w.now(), delivered, more) {
+		w.at.Register.NoteThinLine()
 	}
 	if status := w.at.Register.Status(); !done && w.staysForStaging(status) && status.State == register.Leading {
 		return linkPoll

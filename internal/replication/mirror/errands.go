@@ -87,13 +87,6 @@ func (e *Errands) Upload() (delivered uint64, more bool) {
 	return up.acked, up.unsent > 0
 }
 
-// HangUp ends the connection without sending all that waits. Another is soon made.
-func (e *Errands) HangUp() {
-	if socket := e.socket(); socket != nil {
-		_ = socket.Close()
-	}
-}
-
 // Call sends the parts of a request. Done is called once, with the reply or when the connection ends, and must not block.
 func (e *Errands) Call(errand Errand, done func([]byte, error), parts ...[]byte) {
 	e.mu.Lock()

@@ -20,7 +20,6 @@ const (
 type fitness struct {
 	failing   bool // the last sync of the log failed
 	unfit     bool // from Offer or Unfit to Fit
-	urgent    bool // from Urge to Fit
 	offeredAt time.Duration
 }
 
@@ -46,11 +45,6 @@ func (m *Machine) Offer() (offered bool) {
 	return offered
 }
 
-// Urge has the second machine take offers at once. On a thin line, the write that it would wait for takes longer than an offer lasts.
-func (m *Machine) Urge() {
-	m.update(func(clock.Instant) { m.fitness.urgent = true })
-}
-
 // Unfit has the first machine take no lead from a sound second one.
 func (m *Machine) Unfit() {
 	m.mu.Lock()
@@ -60,7 +54,7 @@ func (m *Machine) Unfit() {
 
 // Fit ends what Offer or Unfit has begun.
 func (m *Machine) Fit() {
-	m.update(func(clock.Instant) { m.fitness.unfit, m.fitness.urgent, m.fitness.offeredAt = false, false, longAgo })
+	m.update(func(clock.Instant) { m.fitness.unfit, m.fitness.offeredAt = false, longAgo })
 }
 
 func (m *Machine) secondCouldLead(now clock.Instant) bool {

@@ -63,17 +63,6 @@ func TestAFollowerStoresAFloorThatComesWithNoEntry(t *testing.T) {
 	w.must("the floor on both disks", a.durable.mark.Floor >= written && b.durable.mark.Floor >= written)
 }
 
-func TestAnUrgedOfferIsTakenWithNoWrite(t *testing.T) {
-	w, a, b := calm(t, 3, 0)
-	w.must("an offer", a.Offer())
-	a.Urge()
-	w.must("a take-over", w.until(3*time.Second, func() bool { return b.Status().State == Leading }))
-	w.run(time.Minute)
-	w.must("a first machine that follows and answers", a.Status().State == Following && a.leased())
-	a.Fit()
-	w.must("the lead once it is fit", a.becomes(Leading))
-}
-
 func TestAFirstMachineThatStartsUnfitLeavesTheLeadWithTheSecond(t *testing.T) {
 	w, a, b := calm(t, 3, 0)
 	a.Machine = nil

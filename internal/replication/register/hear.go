@@ -77,7 +77,7 @@ func (m *Machine) hearTail(r *Message, sealed bool) {
 // hear notes what any peer's Report says.
 func (m *Machine) hear(now clock.Instant, p *peer, r *Message) reply {
 	by := reply{now.Add(r.Sent - now.Mono), now.Mono, r.Standing, r.Position, r.Leases}
-	p.endTransit(r)
+	m.endTransit(now, p, r)
 	if r.Sent < p.heard.asked.Mono {
 		return by
 	}
@@ -163,10 +163,6 @@ func (m *Machine) HearOther(body []byte) error {
 }
 
 func (m *Machine) hearRequest(now clock.Instant, r *Message) {
-	if r.has(urges) && m.heeds(r.Epoch) {
-		m.wantedAt = now.Mono
-		m.cfg.Wake(Talking)
-	}
 	if r.has(sound) && m.heeds(r.Epoch) {
 		if m.leaderHeard, m.leaderFlags = now.Mono, r.Flags; r.has(yields) {
 			m.yieldedAt = now.Mono

@@ -120,6 +120,7 @@ type Machine struct {
 	follower
 	health  health
 	fitness fitness
+	line    line
 	reign   reign
 	drains  drains
 }

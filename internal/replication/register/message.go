@@ -57,9 +57,6 @@ const Bare Flags = 1 << 4
 // shaky marks a request of a machine on probation (health.go), and the Report of a witness whose last sound leader was.
 const shaky Flags = 1 << 5
 
-// urges marks a request of a leader that wants the second machine to take over without waiting for a write (fitness.go).
-const urges Flags = 1 << 6
-
 // The flags of a Report.
 const (
 	ripe    Flags = 1 << (iota + 8) // the witness abstains, and may be caught up

@@ -128,7 +128,7 @@ func (m *Machine) serve(now clock.Instant) {
 		m.tally(now) // there may be no witnesses left to wait for
 	}
 	for _, p := range m.witnesses {
-		if p.process != 0 && g.sent.tail != nil && len(g.tickets) > 0 {
+		if p.process != 0 && g.sent.tail != nil && len(g.tickets) > 0 && !m.withholds(now, p) {
 			m.press(now, p)
 		}
 	}
@@ -140,7 +140,7 @@ func (m *Machine) serve(now clock.Instant) {
 		m.dueBy(g.signAfter)
 	}
 	for _, p := range m.witnesses {
-		if p.process != 0 {
+		if p.process != 0 && !m.withholds(now, p) {
 			m.remind(now, p)
 		}
 	}
@@ -231,5 +231,5 @@ func (m *Machine) appendBare(now clock.Instant, p *peer) {
 	m.noteTail(now, p, g.sent.tail)
 	m.counts.appends.Add(1)
 	m.address(now, p, r)
-	m.sendWitness(p, r)
+	m.sendWitness(now, p, r)
 }

@@ -18,7 +18,8 @@ func (m *Machine) talk(now clock.Instant) {
 		told := p.stored && p.sentTail != nil && len(p.sentTail.Setups) == 1 || p.owes && now.Mono >= p.owedSince+refreshEvery
 		return p.former && told
 	})
-	for _, p := range m.witnesses {
+	m.judgeLine(now)
+	for _, p := range m.inTurn(now) {
 		m.tend(now, p)
 	}
 	if m.cfg.Link.Up() {
@@ -37,7 +38,7 @@ func (m *Machine) tend(now clock.Instant, p *peer) {
 	switch t := m.tailFor(p); {
 	case m.wantsPromise(p):
 		fresh, unconfirmed = !p.claimSent, p.promise.age(now) >= replyTime-renewEvery
-	case t != nil:
+	case t != nil && !m.withholds(now, p):
 		midway := p.sentTail != nil && p.next <= p.sentTail.Seq // its reply asks for the next batch
 		fresh, unconfirmed = p.sentTail != t && !midway || !p.nonceSent && m.polled(now, p), m.lacksTail(p)
 	}
@@ -197,7 +198,7 @@ func (m *Machine) eager(now clock.Instant) bool {
 // repeat is ask for a peer that has not confirmed the last request.
 func (m *Machine) repeat(now clock.Instant, p *peer) {
 	p.retry = min(max(2*p.retry, retryLeast), renewEvery)
-	if t := m.tailFor(p); t != nil {
+	if t := m.tailFor(p); t != nil && !m.withholds(now, p) {
 		p.next = t.Seq + 1
 		if from := p.holds.Seq + 1; p.holds.Epoch == t.Epoch && p.retry < renewEvery && !p.awaits(now, from) && sizeOf(m.reign.sent.batch(from)) <= resendSize {
 			p.next = from
@@ -212,7 +213,7 @@ func (m *Machine) ask(now clock.Instant, p *peer) {
 	switch t := m.tailFor(p); {
 	case m.wantsPromise(p):
 		r.Kind, r.Claim, p.claimSent = Promise, m.claim, true
-	case t != nil && (m.lacksTail(p) || m.polled(now, p)):
+	case t != nil && (m.lacksTail(p) || m.polled(now, p)) && !m.withholds(now, p):
 		if p.next == 0 { // it says what it lacks of the adopted log
 			p.next = max(t.Seq, 1)
 		}
@@ -261,7 +262,6 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	if m.address(now, p, r); p == &m.other {
 		p.yieldSent = m.yielded()
 		r.set(yields, p.yieldSent)
-		r.set(urges, m.fitness.urgent && m.offers(now))
 		m.cfg.Link.Send(r.Encode())
 		return
 	}
@@ -273,13 +273,13 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	if p.heard.exists() && p.holds.Epoch == 0 && m.open() && m.terms.names(p.key) {
 		r.Fellows = m.terms.newest().Witnesses
 	}
-	m.noteTransit(p, r)
-	m.sendWitness(p, r)
+	m.sendWitness(now, p, r)
 }
 
-func (m *Machine) sendWitness(p *peer, r *Message) {
+func (m *Machine) sendWitness(now clock.Instant, p *peer, r *Message) {
 	if p.usual == 0 {
 		p.usual = m.cfg.Witnesses.Path(p.key).RTT
 	}
 	m.cfg.Witnesses.Send(p.key, r)
+	m.noteTransit(now, p, r) // with the manifest that Send has added
 }

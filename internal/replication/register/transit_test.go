@@ -29,3 +29,67 @@ func TestALongEntryThatIsLostIsSentAgain(t *testing.T) {
 	clear(w.cut)
 	w.must("its acknowledgement", w.until(transitMost+renewEvery, func() bool { return w.acked > acked }))
 }
+
+// growManifest has the next Append to each witness carry a long delta, and another whenever that has said that it lacks it.
+func (w *world) growManifest(size int) {
+	sent, held := map[*witness]bool{}, map[*witness]bool{}
+	w.cover = func(v *witness, m *Message) func(Key, *Message) *Message {
+		if m.Kind == Append && !sent[v] {
+			m.Delta, sent[v] = make([]byte, size), true
+		}
+		return func(from Key, m *Message) *Message {
+			if held[v] = held[v] || len(m.Delta) > 0; held[v] || m.Kind != Append {
+				return v.hear(from, m)
+			}
+			lacks := m.From
+			m.Kind, m.From, sent[v] = Ask, 0, false
+			reply := v.hear(from, m)
+			reply.Lacks = lacks
+			return reply
+		}
+	}
+}
+
+func TestALongManifestCrossesAThinLineOnceAndKeepsTheLead(t *testing.T) {
+	const size = 130_000
+	w, a, b := calm(t, 6, 0)
+	w.uplink.rate = 350_000
+	w.growManifest(size)
+	acked := w.acked
+	w.must("a write", a.write(1) == nil)
+	w.must("it as soon as the line allows", w.until(w.uplink.timeFor(6*size)+retryLeast, func() bool { return w.acked > acked }))
+	w.run(10 * time.Second)
+	w.must("one copy for each witness", w.uplink.messages == 6)
+	w.must("no take-over", b.Stats().Wins == 0)
+}
+
+func TestWitnessesTakeTurnsOnAThinLine(t *testing.T) {
+	const size = 130_000
+	for _, rate := range []int{30_000, 100_000} {
+		for down := range 3 {
+			w, a, b := calm(t, 6, 0)
+			w.uplink.rate = rate
+			w.isolate(a, w.witnesses[:down]...)
+			a.NoteThinLine()
+			acked := w.acked
+			w.must("a write", a.write(size) == nil)
+			w.must("its acknowledgement", w.until(w.uplink.timeFor(6*size)+2*sweepEvery, func() bool {
+				w.must("one copy on the line", w.uplink.busyTo <= w.now+w.uplink.timeFor(size*3/2))
+				return w.acked > acked
+			}))
+			w.must("no take-over", b.Stats().Wins == 0)
+		}
+	}
+}
+
+func TestALineIsThinFromSlowAppendsToAQuickOne(t *testing.T) {
+	w, a, _ := calm(t, 6, 0)
+	for _, rate := range []int{5_000_000, 150_000, 5_000_000} {
+		w.uplink.rate = rate
+		w.must("a write", a.write(130_000) == nil)
+		w.run(time.Minute)
+		w.must("a verdict by the last write", a.ThinLine(w.clock()) == (rate < wideRate))
+	}
+	a.NoteThinLine()
+	w.must("an end of the verdict", !a.ThinLine(w.clock().Add(thinTime)))
+}

@@ -40,6 +40,8 @@ type world struct {
 	lag          time.Duration // is added to each message
 	straggle     float64       // the share of messages and jobs that take seconds
 	uplink       uplink
+	// cover, if set, plays the manifests. It takes each request as it is sent, and returns what a witness does with it.
+	cover func(*witness, *Message) func(from Key, m *Message) *Message
 
 	seen     []entry.Entry // the most that has been shown anywhere
 	searches []search
@@ -191,7 +193,7 @@ func (w *world) carry(from, to any, m *Message, deliver func(*Message)) {
 	if err != nil {
 		w.failf("%v: %+v", err, m)
 	}
-	w.after(w.delay()+w.uplink.wait(w.now, sizeOf(m.Entries)), func() { deliver(copied) })
+	w.after(w.delay()+w.uplink.wait(w.now, sizeOf(m.Entries)+len(m.Delta)), func() { deliver(copied) })
 }
 
 func (w *world) link(first, second *host) {
@@ -370,8 +372,12 @@ func (h *host) Send(to Key, m *Message) {
 		h.bare[to[0]-1] = m
 		return
 	}
+	hear := v.hear
+	if w.cover != nil {
+		hear = w.cover(v, m)
+	}
 	w.carry(h, v, m, func(m *Message) {
-		if reply := v.hear(publicOf(w.keys[h.machine]), m); reply != nil {
+		if reply := hear(publicOf(w.keys[h.machine]), m); reply != nil {
 			w.carry(v, h, reply, func(reply *Message) {
 				if h.Machine == process {
 					h.do(0, func() { h.HearWitness(to, reply, true) })

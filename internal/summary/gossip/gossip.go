@@ -24,6 +24,7 @@ type Publisher interface {
 	manifest.Layers
 	Tick(clock.Instant) (manifest.Release, time.Duration)
 	SetSpread(time.Duration)
+	ThinLine() bool
 	SetCongested(bool)
 	SetStage(released.Stage)
 	SetRoster(*roster.Roster)
@@ -133,7 +134,7 @@ func New(cfg Config) (*Gossip, error) {
 	r := cfg.Chain.Current()
 	keeper, err := keeper.Open(keeper.Config{
 		Self: cfg.Self, Own: cfg.Publisher, View: cfg.View, Net: cfg.Net, FS: cfg.FS, Budget: cfg.KeptBytes, MaxDuties: keeper.MaxDuties,
-		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake, OwnOnly: cfg.Ordinal != 0,
+		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake, OwnOnly: cfg.Ordinal != 0, ThinLine: cfg.Publisher.ThinLine,
 	})
 	if err != nil {
 		return nil, err

@@ -460,6 +460,25 @@ func TestALayerLeavesAThinUplinkOnceAndFillsNoQueue(t *testing.T) {
 	}
 }
 
+func TestLayersLeaveMostOfAThinLineToWrites(t *testing.T) {
+	t.Parallel()
+	for _, words := range []int{60_000, 400_000} {
+		n := stocked(t, 4, 64<<20, func(int) int { return 0 })
+		owner := n.nodes[0]
+		owner.uplink = 100 << 10
+		owner.pub.SpareLine(func() bool { return true })
+		owner.write(words)
+		var queued time.Duration
+		n.within(20*time.Minute, "the fetch", func() bool {
+			queued = max(queued, owner.queueEnds-n.now)
+			return len(owner.layers()) > 0 && n.nodes[1].keeps(owner) && n.nodes[2].keeps(owner) && n.nodes[3].keeps(owner)
+		})
+		if oneLayer := time.Duration(owner.layerBytes()/entry.Slices) * time.Second / time.Duration(owner.uplink); queued > oneLayer+time.Second/2 {
+			t.Errorf("layers of %d bytes filled the line for %v", owner.layerBytes(), queued)
+		}
+	}
+}
+
 func TestShortRunsLeaveNoDeadLayersBehind(t *testing.T) {
 	n := stocked(t, 4, 16<<20, func(int) int { return 3000 })
 	a := n.nodes[1]

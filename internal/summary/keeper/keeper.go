@@ -36,6 +36,8 @@ type Config struct {
 	Budget, MaxDuties int64
 	// OwnOnly says that this is a member's second machine, which sends and serves its own layers, and keeps no others.
 	OwnOnly bool
+	// ThinLine, if not nil, reports whether layers must leave most of the uplink to writes.
+	ThinLine func() bool
 	// Wake asks for an early Tick. It must not block.
 	Wake func()
 }

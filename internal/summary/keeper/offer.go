@@ -19,6 +19,8 @@ import (
 const (
 	// maxOffer is the largest layer that is taken unasked, as it is stored.
 	maxOffer = 256 << 10
+	// thinOffer is the largest that is sent unasked on a thin line.
+	thinOffer = 1 << 10
 	// offerWait is how long a keeper waits for such a layer, once a manifest has named it, before it asks.
 	offerWait = time.Second
 	// The members of a group take turns as its relay, for relayTurn each, by the owners' clocks.
@@ -96,7 +98,7 @@ func (k *Keeper) offer(m, before *manifest.Manifest) {
 		known.stack = stack[:len(stack)-1] // those are from an earlier run
 	}
 	for t := range tiersOf(m.Stack(), m.NextStack()) {
-		if !known.lists(t.Name) && offered(t, m.Stack()) {
+		if !known.lists(t.Name) && offered(t, m.Stack()) && (t.LayerSize <= thinOffer || !k.thinLine()) {
 			fresh = append(fresh, t)
 		}
 	}

@@ -24,6 +24,11 @@ const (
 	resendAfter = 8 * time.Second
 )
 
+// thinLimit is transferLimit on a thin line, where an answer is small or has one layer. Long ones to several members would crowd out the lease.
+var thinLimit = ratelimit.Limit{PerSecond: 2 * smallAnswer, Burst: smallAnswer}
+
+func (k *Keeper) thinLine() bool { return k.cfg.ThinLine != nil && k.cfg.ThinLine() }
+
 const maxSpeed = 4
 
 // speedOf returns how many bytes of a layer count as one under those limits. So the tiers of the largest archives, which have the
@@ -70,14 +75,17 @@ func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, c chunkID, top *tier.N
 	if last := k.lastSent[member]; len(layers) == 0 && k.fetchesFor(member, id, c.slices) || last.chunkID == c && k.now < last.at+resendAfter {
 		k.out[0], layers = msgLater, nil
 	}
-	limit := k.serveLimit()
+	limit, most := k.serveLimit(), chunkSize
+	if k.thinLine() {
+		limit, most = thinLimit, smallAnswer/2
+	}
 	for _, l := range layers {
 		speed := 1
 		if limit == transferLimit {
 			speed = speedOf(l.Size())
 		}
 		before, n := len(k.out), min(l.SentSize()-c.offset, min(chunks, speed)*chunkSize)
-		if n <= 0 || before > empty && (before+n > chunkSize || c.offset > 0) {
+		if n <= 0 || before > empty && (before+n > most || c.offset > 0) {
 			break
 		}
 		if !k.spend(member, limit, int64(n/speed), before+n > smallAnswer) {
@@ -104,7 +112,7 @@ func (k *Keeper) spend(to wire.NodeID, limit ratelimit.Limit, cost int64, large 
 	if large {
 		needed += chunkSize
 	}
-	if !serveOne.Has(k.served[to], k.now, needed) || !limit.Has(k.serving, k.now, needed) {
+	if !serveOne.Has(k.served[to], k.now, needed) || !limit.Has(k.serving, k.now, min(needed, limit.Burst)) {
 		return false
 	}
 	serveOne.Spend(&k.served[to], k.now, cost)

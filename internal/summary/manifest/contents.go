@@ -95,6 +95,9 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	if earlier := p.words.earlier; h.Addendum > 0 && len(earlier) > 0 && (spills || earlier[0].spill.size() == 0) {
 		words = earlier[0]
 	}
+	if words.spill.size() > 0 && h.Addendum > 0 && p.ThinLine() {
+		words = words.unlisted()
+	}
 	var next []byte
 	if d := p.draft; d.announces() && words == p.words.listing {
 		next = appendTiers([]byte{byte(d.kept)}, d.stack[d.kept:])

@@ -79,6 +79,8 @@ type Config struct {
 type Publisher struct {
 	cfg   Config
 	files files
+	// thinLine is nil, or as given to SpareLine.
+	thinLine func() bool
 
 	// These are written under mu and read without it.
 	live    atomic.Pointer[cover]

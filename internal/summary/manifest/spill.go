@@ -1,6 +1,9 @@
 package manifest
 
-import "tidewater/internal/summary/entry"
+import (
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/entry"
+)
 
 // spill has the keys that a listing has no room for. Only addenda carry it, so it reaches other members only if its owner
 // falls silent. Keys are listed, so that each addendum sends only its own. Once the list is full they move into a Bloom filter,
@@ -15,6 +18,18 @@ const (
 	spillFilterSize = 80 << 10
 	spillHashes     = 4
 )
+
+// SpareLine has addenda match any word, in place of a spill, while thin reports true: six copies would take such a line
+// longer than a lease lasts. It is called before Start, and thin must take no lock.
+func (p *Publisher) SpareLine(thin func() bool) { p.thinLine = thin }
+
+// ThinLine returns what the function given to SpareLine does, or false.
+func (p *Publisher) ThinLine() bool { return p.thinLine != nil && p.thinLine() }
+
+// unlisted returns a listing with the same stack and no keys, which matches any word.
+func (l *listing) unlisted() *listing {
+	return &listing{stack: l.stack, listed: l.listed, gaps: l.gaps | summary.AnyWord}
+}
 
 func (s *spill) size() int { return len(s.list) + len(s.filter) }
 

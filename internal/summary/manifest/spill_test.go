@@ -65,3 +65,27 @@ func TestWitnessesGetNoVersionWhoseLayersMayNotHaveLeft(t *testing.T) {
 		t.Error("the addendum cost another version")
 	}
 }
+
+func TestOnAThinLineAnAddendumMatchesAnyWordInPlaceOfASpill(t *testing.T) {
+	o, m := harbour()
+	keeper := kept{}.fetch(m, o)
+	o.SpareLine(func() bool { return true })
+	o.write(notes("few", 10))
+	if held := must(o.Addendum(o.now)); !ruledOut(t, wordQuery("kelp"), held, keeper) {
+		t.Error("a small write has it match any word")
+	}
+	var records []*record.Record
+	for i := range 1000 {
+		records = append(records, note(fmt.Sprint("many", i), fmt.Sprintf("a%[1]d b%[1]d c%[1]d d%[1]d e%[1]d f%[1]d g%[1]d h%[1]d i%[1]d", i)))
+	}
+	o.write(records)
+	held := must(o.Addendum(o.now))
+	if size := len(held.AppendSince(nil, m)); size > 4<<10 {
+		t.Errorf("each witness is sent %d bytes", size)
+	}
+	for _, word := range []string{"few0", "a0", "i999"} {
+		if ruledOut(t, wordQuery(word), pull(nil, held), keeper) {
+			t.Errorf("%q is ruled out", word)
+		}
+	}
+}
