@@ -11,7 +11,7 @@ func TestKnownTwoMembersThatFloodRaiseThePriceForAll(t *testing.T) {
 	dearest := func(flooders int) (price Price) {
 		o := newOwner()
 		o.run(func(tick int) {
-			for i := 0; tick%250 == 0 && i < 100; i++ {
+			for i := 0; tick%250 == 0 && i < 400; i++ {
 				o.ask(wire.MachineID(1+i%flooders), 24*ms, 0)
 			}
 			price = max(price, o.OwnPrice(o.now))
