@@ -135,8 +135,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Memory: cfg.Memory.Target, Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
-		UplinkQueued: func() bool { shared, ok := n.mesh.(sharedMesh); return ok && shared.UplinkQueued() },
-		StopReading:  n.mesh.StopReading, Background: background, Shelves: n.shelves, Replies: &n.permits,
+		StopReading: n.mesh.StopReading, Background: background, Shelves: n.shelves, Replies: &n.permits,
 		Forwarded: func() uint64 { return sender.Forwarded(home) },
 	})
 	if err != nil {

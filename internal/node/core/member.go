@@ -53,8 +53,6 @@ type Config struct {
 	Clock   clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
-	// UplinkQueued, if set, reports whether what this machine sends is waiting for its own line.
-	UplinkQueued func() bool
 	// StopReading is as for gossip.
 	StopReading func(wire.MachineID, time.Duration)
 	// Entropy seeds hash chains and random choices.

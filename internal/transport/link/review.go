@@ -86,14 +86,3 @@ func (s *session) doubtTripLocked(p *parcel, now time.Duration) {
 		s.reviewLocked(now)
 	}
 }
-
-// UplinkQueued reports whether most of the peers that have just answered did so through a queue. That is then this machine's own.
-func (m *Core) UplinkQueued() bool {
-	now, heard, queued := m.now(), 0, 0
-	m.eachSession(func(s *session) {
-		if now-s.measuredAt < freshTrip {
-			heard, queued = heard+1, queued+int(bit(s.link.roundTrip() >= s.leastTrip+calmWait))
-		}
-	})
-	return 2*queued > heard
-}

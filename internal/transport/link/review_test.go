@@ -83,21 +83,3 @@ func TestAnIdlePeerIsClearedOfAllThatItsGreetingSaid(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAQueueOnTheWayToMostPeersIsTheUplinks(t *testing.T) {
-	for slow, want := range []bool{false, false, true, true} {
-		w := newWorld(t, 4, 1)
-		m := w.start(0)
-		peers := []*machine{w.start(1), w.start(2), w.start(3)}
-		w.run(10 * time.Second)
-		for i, peer := range peers {
-			if m.meddle = nil; i < slow {
-				m.meddle = func(d []byte, forward func([]byte)) { w.AfterFunc(80*time.Millisecond, func() { forward(d) }) }
-			}
-			m.linkTo(peer.self).withSession(func(s *session) { s.pingLocked(w.now); s.pingLocked(w.now) })
-		}
-		if w.run(100 * time.Millisecond); m.UplinkQueued() != want {
-			t.Errorf("with %d of 3 behind a queue, it is not %v", slow, want)
-		}
-	}
-}
