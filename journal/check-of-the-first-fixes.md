@@ -47,8 +47,8 @@ Most are known only by reading. Later testers confirmed several, which now have 
 
 Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 
-- No test shows a stall during the first fold of billions (K159), refusals after a restart of 1,000 (K199), lateness below capacity (K193), or a copy of a mirror behind NAT that does not exit.
-- Nor does one show a hang-up with no coverage when memory is short (K195), a planner of 0.3.0 that sends a deleted record (K128), or two heads of one version (K151).
+- No test shows a stall during the first fold of billions (K159), refusals after a restart of 1,000 (K199), or a copy of a mirror behind NAT that does not exit.
+- Nor does one show a planner of 0.3.0 that sends a deleted record (K128).
 - Seed 9 of `TestTheSoundMachineServesBesideAJammedOne` misses its limits. `TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` misses one in 47 of 100 other worlds. The overload `8` passes narrowly.
 - `/schema` says `x-complete` without 0.4.0's long names until the node restarts.
 - One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.

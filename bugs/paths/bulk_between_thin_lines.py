@@ -3,6 +3,7 @@
 again 3 s after each 503, which must be acknowledged within 90 s. CONTROL=1 gives each line 20 Mbit/s.
     both     the mirror's uplink is as thin
     earlier  the mirror has a fast line, and runs 0.4.0 ($LAST)
+    first    as both, but the first try must pass
 Further arguments, if any: the members, the Mbit/s and the records. Run it in a network namespace of its own; it needs `tc` with htb."""
 from lib import *
 import random
@@ -18,7 +19,7 @@ def scene(root):
         node.mirror.program = os.environ["LAST"]
     sh = lambda line: subprocess.run(line, shell=True, check=True)
     sh("ip link set lo mtu 1500 gso_max_segs 1 && tc qdisc add dev lo root handle 1: htb")
-    for i, m in enumerate([node, node.mirror] if CASE == "both" else [node], 1):
+    for i, m in enumerate([node, node.mirror] if CASE != "earlier" else [node], 1):
         sh(f"tc class add dev lo parent 1: classid 1:{i} htb rate {mbit}mbit quantum 1500 && tc qdisc add dev lo parent 1:{i} bfifo limit {int(mbit * 12500)} && "
            f"tc filter add dev lo parent 1: protocol ip u32 match ip src {m.addr.split(':')[0]} flowid 1:{i}")
     up(nodes)
@@ -27,14 +28,15 @@ def scene(root):
     draw = random.Random(1)
     records = [record("r%d" % i, " ".join("%x" % draw.getrandbits(32) for _ in range(20))) for i in range(int(RECORDS))]
     began, tries = time.time(), 0
-    handed = lambda: "; the node %s the lead" % ("offered" if "too thin" in open(node.log).read() else "did not offer")
     while time.time() < began + 87:
         reply, tries = node.put(*records, timeout=began + 90 - time.time()), tries + 1
         say(brief(reply), node.pair())
         if reply[0] == 200:
-            return False, "try %d was acknowledged after %.0f s" % (tries, time.time() - began) + handed()
+            return False, "try %d was acknowledged after %.0f s" % (tries, time.time() - began)
+        if CASE == "first":
+            return True, "the first try got " + brief(reply)
         time.sleep(3)
-    return True, "%d tries in 90 s all failed" % tries + handed()
+    return True, "%d tries in 90 s all failed" % tries
 
 
 main(scene)

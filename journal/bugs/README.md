@@ -54,7 +54,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A paired node waits if all its witnesses are removed while its mirror is away | [only-witness-removed](only-witness-removed.md) |
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
-| Bulks wait in vain between thin lines | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
+| The first bulk over a thin line can fail | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
+| Outages that stay | [outages-that-stay](outages-that-stay.md) |
 | A node that is late under its own TLS hangs up with no coverage | [hang-up-with-no-coverage](hang-up-with-no-coverage.md) |
 | A silent archive with three witnesses replaced is not ruled out | [returned-witnesses-not-named](returned-witnesses-not-named.md) |
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |

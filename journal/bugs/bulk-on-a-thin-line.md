@@ -10,13 +10,13 @@
 - A staging was given up at the first moment at which the log's link fell behind, which the upload itself caused.
 - A forwarded bulk was given up after 2 s with no ping from the mirror. A full uplink loses the pings' acknowledgements, and we infer that TCP then held them back.
 
-**Fix.** A node whose staging moves at under 1 Mbit/s, while most peers answer through a queue, hands the lead to its mirror for ten minutes. The repeat then crosses the line once.
+**Fix.** The leader now [holds those back](bulk-between-thin-lines.md). A first fix handed the lead to the mirror, which failed if that had a thin line too.
 A staging goes on while its bytes move, and bytes that are acknowledged end a link's silence.
 
-**Cost.** The first such write in ten minutes gets a 503. A write of 256 KiB to 1 MiB waits up to about 5 s longer for a mirror that stops during its upload.
-None of this works on macOS or through a relay, and there is no hand-over if the mirror's line is thin too. A mirror of 0.4.0 takes the lead only if a write reaches it within the offer.
+**Cost.** A write of 256 KiB to 1 MiB waits up to about 5 s longer for a mirror that stops during its upload.
+An upload is not followed on macOS or through a relay.
 
-**Tests.** `thinline_test.go` in package `core`, `register.TestAnUrgedOfferIsTakenWithNoWrite`, `mirror.TestAnUploadThatMovesEndsASilence` and `link.TestOnlyAQueueOnTheWayToMostPeersIsTheUplinks`. Each has one part. The whole was run only on real processes.
+**Tests.** `thinline_test.go` in package `core`, and `mirror.TestAnUploadThatMovesEndsASilence`. The whole was run only on real processes.
 
 **What failed.** Giving the upload's rate to the pacer lost the lead all the same, in three runs of three. An ordinary offer lapsed before the forwarded bulk had arrived.
 Prolonging it took three tries and over two minutes, since a write that arrives before the take-over is refused.

@@ -6,11 +6,11 @@
 
 **Cause.** Nothing limited the wait for a sync, and several locks are held over one.
 
-**Fix.** `vfs.Watchdog` fails a sync after 30 s, and a second more for each MiB being synced. Until that sync ends, every change fails at once. So a hung disk is a failing one, which every caller already bears.
+**Fix.** `vfs.Watchdog` fails a sync, or any other change, after 30 s, and a second more for each MiB being synced. Until that one ends, every other fails at once, so none overtakes it. So a hung disk is a failing one, which every caller already bears.
 A limit on each request would have left its write running, with memory that the request had given back.
 
-**Cost.** Each sync runs on a goroutine of its own. Searches stop between the end of the lease and the limit.
+**Cost.** Each change runs on a goroutine of its own, and written bytes are copied once more. Searches stop between the end of the lease and the limit.
 
-**What is left.** A read, write or rename that hangs is not watched, since it could take effect after later ones. Nor is a shelf's disk.
+**What is left.** A read that hangs is not watched: most are of mapped pages, which cannot be given up. Nor is a shelf's disk.
 
-**Test.** `vfs.TestADiskFailsForAsLongAsASyncHangs`.
+**Tests.** `watchdog_test.go` in package `vfs`, and `TestKnownDiskThatHangsInARead` for what is left.
