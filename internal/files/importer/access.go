@@ -73,3 +73,11 @@ func (it *item) settleAccess(source string) {
 	}
 	it.columns = slices.DeleteFunc(it.columns, isMark)
 }
+
+// checkEmbargo refuses the dates that a year becomes in a spreadsheet's cell with a date format, which counts days from 1900 or 1904.
+func (it *item) checkEmbargo() error {
+	if until := it.columns.get(record.EmbargoProperty).text; until >= "1905" && until < "1932" {
+		return fmt.Errorf("%s is %.80q, which hides nothing, and is what a spreadsheet makes of a year in a cell for dates. Write a whole date, such as 2031-06-01", record.EmbargoProperty, until)
+	}
+	return nil
+}

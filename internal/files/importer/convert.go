@@ -69,7 +69,7 @@ func (c *converter) convert(r *row) (f feature) {
 	} else if f.err = c.readID(&f); f.err == nil {
 		c.dropNaN()
 		c.item.resolveLinks(c.Fetched.PageAt(r.line))
-		f.err = c.writeRest(&f, r)
+		f.err = cmp.Or(c.item.checkEmbargo(), c.writeRest(&f, r))
 	}
 	if f.err != nil || c.surelyValid(r, &f) {
 		return f
