@@ -61,6 +61,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
 | The only member on another machine is missing for 29 s after it stops | [one-other-machine-stopped-a-server](one-other-machine-stopped-a-server.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
+- [A CSV export makes the text `true` a boolean](csv-made-text-a-boolean.md)
 
 ## Matching and ranking
 
@@ -402,6 +403,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Hiding a record on shore dropped a boat's edit](hiding-overtook-a-batch.md)
 - [A boat's copy brought back a record that the shore had deleted](boats-copy-revived-a-record.md)
 - [A boat's source lost its setting when the shore emptied it](shore-emptied-a-boats-source.md)
+- [`forward --from now` went back to a place that it had passed](from-now-took-a-passed-place.md)
 
 ## Shelves
 
@@ -475,6 +477,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A row that was not loaded did not hide its record](unloaded-row-hid-nothing.md)
 - [A typing error in the settings left the mirror without tokens](unreadable-settings-withheld-tokens.md)
 - [Visitors read a node's metrics and the members' addresses](visitors-read-metrics-and-addresses.md)
+- [An embargo of `2031` became a day of 1905](embargo-year-became-1905.md)
 
 ## The order of writes
 
@@ -584,6 +587,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [What a server said of its values was lost](what-a-server-said-was-lost.md)
 - [Open ends, counted hours and a spaced `all` were misread](open-ends-and-counted-hours.md)
 - [Exports, saved pages and whole files did not load as they were](own-files-did-not-load-again.md)
+- [GDAL's lists became odd tags](gdal-lists-became-odd-tags.md)
 
 ## Ids of rows, and `--sync`
 
@@ -610,6 +614,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Half a row of a growing log was stored](half-a-row-was-appended.md)
 - [The advice for a renamed column published or doubled records](renamed-column-had-no-safe-way.md)
 - [After a fail-over, an older sync undid a newer import](sync-spanned-a-fail-over.md)
+- [The undo of `--sync --replace` kept the records of other sources](undo-kept-others-records.md)
+- [An undo with `--sync` deleted the untouched records](undo-with-sync-deleted-the-rest.md)
 
 ## Exports
 
@@ -625,6 +631,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
 - [An export that was killed in a container never ran again](killed-export-blocked-its-container.md)
 - [An export of a mirror's folder had no licence](mirrors-export-lacked-the-licence.md)
+- [A point that was moved in an export kept its `bbox`](moved-point-kept-its-bbox.md)
 
 ## Commands and settings
 
@@ -645,6 +652,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [SIGHUP ended a node whose new settings were unfit](sighup-ended-a-node.md)
 - [A change of mirror closed the client port](change-of-mirror-closed-the-port.md)
 - [`status --json` printed a row's control characters](status-json-printed-controls.md)
+- [`--area` ignored its file's `crs`](area-ignored-its-crs.md)
 
 ## The map
 
@@ -665,6 +673,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Matches with no position went unmentioned once zoomed in](map-undrawn-matches.md)
 - [A bad Until marked Since, and a mistyped property passed unremarked](map-wrong-field-marked.md)
 - [The map showed a save's status under another search, or none](status-under-another-search.md)
+- [The map's save missed the writes between its pages](map-saved-pages-of-many-moments.md)
+- [A tile's search found its neighbour's records](tile-found-its-neighbours-edge.md)
 
 ## The simulation's judge
 
