@@ -588,6 +588,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Open ends, counted hours and a spaced `all` were misread](open-ends-and-counted-hours.md)
 - [Exports, saved pages and whole files did not load as they were](own-files-did-not-load-again.md)
 - [GDAL's lists became odd tags](gdal-lists-became-odd-tags.md)
+- [A time column of which half was unreadable was passed over](half-read-time-column.md)
 
 ## Ids of rows, and `--sync`
 

@@ -77,7 +77,9 @@ func (t *timeLayout) checkUnread(s *sample) error {
 		return nil
 	}
 	isUnread := func(v string) bool { return strings.ContainsAny(v, "0123456789") && !isClock(v) && !isDate(v) }
-	name := s.find(clockNames, func(name string) bool { return name != t.start && s.share(name, isUnread) > 0.5 })
+	name := s.find(clockNames, func(name string) bool {
+		return name != t.start && s.share(name, isUnread) > 0 && s.share(name, func(v string) bool { return isUnread(v) || isClock(v) }) > 0.5
+	})
 	if name == "" || t.start == "" {
 		return nil
 	}
