@@ -21,7 +21,7 @@ A paired machine's line counts as thin for ten minutes once a segment moves at u
 
 The hand-over is gone. Each case now passes at the first try, in 13 s, in three runs of three.
 
-**Cost.** With a fast mirror, each such bulk takes about 18 s, where the hand-over took 9 s after one 503.
+**Cost.** Each further such bulk takes 20 to 25 s. The hand-over to a fast mirror took 9 s, after one 503.
 Layers leave slowly, and the archive is asked for every word meanwhile. A mirror's thin downlink, or a cut during a long write, can cause the same verdict.
 A long manifest that is lost is sent again up to 6 s later, or 20 s on a thin line.
 
