@@ -106,12 +106,12 @@ func runningNodes(dir string) ([]cluster.Node, error) {
 
 func newNoteCommand() *cobra.Command {
 	var copied, killed int64
-	kinds := []string{history.Down, history.Up, history.Killed, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.Lost, history.Back, history.Visit}
+	kinds := []string{history.Down, history.Up, history.Killed, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade, history.NewProgram, history.Lost, history.Back, history.Visit}
 	cmd := &cobra.Command{
 		Use:   "note KIND ARCHIVE... >>NOTES",
 		Short: "Print a note of a fault, for judge",
 		Long: fmt.Sprintf("Print a note of a fault, for judge. Run it on the recorder's machine. KIND is one of %v.\n\n", kinds) +
-			"Note down, killed and old-disk once the nodes have stopped, upgrade once no earlier release runs, and the others before the nodes start.",
+			"Note down, killed, old-disk and new-program once the nodes have stopped, upgrade once no earlier release runs, and the others before the nodes start.",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !slices.Contains(kinds, args[0]) {

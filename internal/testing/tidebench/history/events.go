@@ -168,6 +168,7 @@ const (
 	Unseal     = "unseal"      // they will start open again
 	DropMirror = "drop-mirror" // the node restarts without its mirror, and may get it back later
 	Upgrade    = "upgrade"     // all nodes have stopped, and will start with the program under test
+	NewProgram = "new-program" // the same for these machines alone, which have run release 0.4.0 until now
 	Remove     = "remove"      // a steward is about to remove the nodes
 	Removed    = "removed"     // that has settled
 	Admit      = "admit"       // they have stopped, and a steward is about to admit new keys for their names and records

@@ -340,14 +340,22 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"an owner shows less than a peer did":         {func(s *story) { s.Polls[1].Versions[1], s.Polls[4].Versions[1] = 8, 8 }, []Check{OwnVersion}},
 		"a paired one does after another's fault":     {func(s *story) { s.showLessAfter(history.Up, "a") }, []Check{OwnVersion}},
 		"or after its own":                            {func(s *story) { s.showLessAfter(history.Up, "b") }, []Check{OwnVersion}},
-		"or without saying so":                        {func(s *story) { s.showLessAfter(history.Up, "b"); s.Polls[2].MayLag = false }, []Check{OwnVersion}},
-		"or by a note that is only for searches":      {func(s *story) { s.showLessAfter(history.Killed, "b") }, []Check{OwnVersion}},
-		"or after its mirror's":                       {func(s *story) { s.showLessAfter(history.Up, "b-mirror") }, []Check{OwnVersion}},
-		"or after any partition":                      {func(s *story) { s.showLessAfter(history.Partition, "a") }, []Check{OwnVersion}},
-		"partial lacks nobody":                        {func(s *story) { s.later.Coverage.Status = "partial" }, []Check{TrueCoverage}},
-		"complete is in doubt":                        {func(s *story) { s.later.Coverage.InDoubt = true }, []Check{TrueCoverage}},
-		"a 503 is bare":                               {func(s *story) { s.Polls[2].Omits = "Retry-After" }, []Check{Errors}},
-		"a bad bulk is taken":                         {func(s *story) { s.write(0, 200, "t7", "a3").Spoilt = true }, []Check{Writes}},
+		"or before an upgrade":                        {func(s *story) { s.showLessAfter(history.Killed, "b"); s.note(23, history.Upgrade) }, []Check{OwnVersion}},
+		"but release 0.4.0 may":                       {func(s *story) { s.showLessAfter(history.Killed, "b"); s.note(23, history.NewProgram) }, nil},
+		"only until its upgrade":                      {func(s *story) { s.showLessAfter(history.Killed, "b"); s.note(21, history.NewProgram) }, []Check{OwnVersion}},
+		"and not until its mirror's": {func(s *story) {
+			s.showLessAfter(history.Killed, "b")
+			s.note(23, history.NewProgram)
+			s.Faults[len(s.Faults)-1].Archives[0] = "b-mirror"
+		}, []Check{OwnVersion}},
+		"or without saying so":                   {func(s *story) { s.showLessAfter(history.Up, "b"); s.Polls[2].MayLag = false }, []Check{OwnVersion}},
+		"or by a note that is only for searches": {func(s *story) { s.showLessAfter(history.Killed, "b") }, []Check{OwnVersion}},
+		"or after its mirror's":                  {func(s *story) { s.showLessAfter(history.Up, "b-mirror") }, []Check{OwnVersion}},
+		"or after any partition":                 {func(s *story) { s.showLessAfter(history.Partition, "a") }, []Check{OwnVersion}},
+		"partial lacks nobody":                   {func(s *story) { s.later.Coverage.Status = "partial" }, []Check{TrueCoverage}},
+		"complete is in doubt":                   {func(s *story) { s.later.Coverage.InDoubt = true }, []Check{TrueCoverage}},
+		"a 503 is bare":                          {func(s *story) { s.Polls[2].Omits = "Retry-After" }, []Check{Errors}},
+		"a bad bulk is taken":                    {func(s *story) { s.write(0, 200, "t7", "a3").Spoilt = true }, []Check{Writes}},
 		"a bad bulk leaves a record": {func(s *story) {
 			w := s.write(0, 3, "", "a3")
 			w.Spoilt, w.Status, s.later.Items = true, 400, s.items("b2", "a3", "b1", "a1")

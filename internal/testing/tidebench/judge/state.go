@@ -37,9 +37,9 @@ func (j *judge) polls() {
 		previous[m] = p
 		// A version that any node has shown was the owner's, so the owner may never show less. Release 0.4.0 does while it says that it may lag.
 		var highest int64
+		lags := p.MayLag && j.beforeNewProgram(&p.Call)
 		for _, earlier := range shown {
-			known := !p.MayLag || p.Sent > j.faults.upgraded || machineOf(&earlier.Call) == m
-			if known && earlier.Done <= p.Sent {
+			if earlier.Done <= p.Sent && (!lags || machineOf(&earlier.Call) == m) {
 				highest = max(highest, earlier.Versions[p.Node])
 			}
 		}
@@ -48,6 +48,13 @@ func (j *judge) polls() {
 		}
 		shown = append(shown, p)
 	}
+}
+
+// beforeNewProgram reports whether a call was answered by a machine that still ran release 0.4.0.
+func (j *judge) beforeNewProgram(call *history.Call) bool {
+	return slices.ContainsFunc(j.Faults, func(f *history.Fault) bool {
+		return f.Kind == history.NewProgram && call.Done <= f.At && slices.Contains(f.Archives, j.Machine(call))
+	})
 }
 
 // keptVersions reports whether a node had the same key at two polls, and ran a release that shows no lower version after a restart.
