@@ -224,7 +224,7 @@ def upgraded_while_cut_off(root, pledge):
     lib.run("vouch", "--dir", node.dir)
     time.sleep(SILENT_AFTER)
     expect(others[0], [], [], bbox=around(FAR))
-    need("witnesses" in brief(node.put(record("far", "erosion", FAR))), "it does not wait for its witnesses")
+    need("witnesses can be reached" in brief(node.put(record("far", "erosion", FAR))), "it does not wait for its witnesses")
     heal()
     node.must_put(record("far", "erosion", FAR))
     for planner in others:

@@ -90,3 +90,26 @@ A reviewer who wrote none of the changes read them from `e8f8de0b` to `675973b6`
 | `bench/field.sh` | Waits for links that are down too; warms for at most 15 s | Undeclared. As strict on answers |
 
 After this review, the new lanes and the narrower race step were reverted, since they saved no time. So was the stricter rule in `forward.go`, with the cure that it tested.
+
+## The fourth review: the fixes after 0.4.0
+
+A reviewer who wrote none of the changes read every removed or changed line from `96bfe3b` to `29880d76`. Verdicts rest on reading, unless they name a run. The repairs are that reviewer's own.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `sim/storms.go`, from `events.go` and `run.go` | Each mirror adds 4,687 events to a run's budget | **Weaker.** Under the old budget seed 110 of `TestUnpaired` fails, with 152,389 events of 150,000 |
+| `sim/shelffaults.go` | A purge that vanished was asked for again at any head with a mirror | Was weaker. Now only if a folder was replaced or copied |
+| `sim/paired.go`, `faults.go` | The operator accepts a loss after a reset of witnesses | Was too wide: the reset must now follow the write. It and `lacksLapse` [mend the judge](bugs/judge-blamed-four-sound-seeds.md) |
+| `sim/write.go`, `network.go`, `mirrorfaults.go`, `process.go` | A refusal after a change of the lead; a fork's error; the judge's mistakes | As strict on answers |
+| `sim/bound.go`, `forward.go`, `overload_test.go`, `stops_test.go`, `copy_test.go`; seeds that once failed | Fewer excuses. Every seed is kept, and played in every kind | Stricter |
+| Judge, a node's own version | `may_lag` excused every node before `note upgrade` | Was weaker. Now only a machine that is noted as running 0.4.0. Over restarts it is stricter, though a version may be left out until the audit |
+| Judge, 429s, seals and linearizability; recorder; `simlink/jam_test.go` | Fewer excuses | Stricter |
+| `roster-newcomer-unheard` | Its planner now doubts at once | Had lost its case, which two members that are cut off together play again |
+| Seven `found-*` stories | New set-ups | As strict: each still fails with its planted fault |
+| `race-06-fast-clock-and-paused-planner` | Three members | As strict. It fails if beats are dated by their arrival, which the old one did not |
+| `disk-empty`, `removed-witness-parts`, `stewards-change-in-service`, `snapshot-across-new-stewards`, `pledge-settings`, `race-07-delete-against-searches`; old members' cut among five | 25 s for 5; one member off for two; a partial search; `vouch`; witnesses back first; fewer expectations | **They ask for less availability,** which wider quorums, witnessed writes and the checks after new stewards cost. As strict on answers |
+| Other stories, `known_test.go`, `bound_test.go` | An unwitnessed write is refused; wording; earlier timings are back | As strict or stricter |
+| `.ci/old-pledges.py` | Took any refusal that named witnesses | Was weaker. It names one again |
+| `.ci/upgrade` | A second client; the new run from 0.4.0, in which one of that release's own complaints passes | Stricter |
+| `.ci/sources.py` | Counts full reads in the server's log; a large delete must wait | As strict |
+| The rest of `.ci`; `store/fault_test.go` | More cases; `--allow-stale` for 0.4.0; a signature | As strict or stricter |

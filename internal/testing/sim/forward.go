@@ -61,6 +61,9 @@ func (l *ledger) readForward(id string, since, now time.Duration, fits func(*rec
 // keptDisks reports whether no folder of the archive was ever replaced or copied, and its witnesses were never reset.
 func (n *Node) keptDisks() bool {
 	member, stays := n.world.alliance.Roster.ByArchive(n.Archive)
-	return stays && member.WitnessReset == 0 && !n.restored && !n.doubled && n.acceptedAt == 0 &&
-		!slices.ContainsFunc(n.mirrors, func(m *Node) bool { return m.restored || m.twin != nil })
+	return stays && member.WitnessReset == 0 && !n.restored && !n.doubled && n.acceptedAt == 0 && n.mirrorsKeptDisks()
+}
+
+func (n *Node) mirrorsKeptDisks() bool {
+	return !slices.ContainsFunc(n.mirrors, func(m *Node) bool { return m.restored || m.twin != nil })
 }

@@ -56,11 +56,12 @@ type Write struct {
 	began, acked time.Duration
 	shownAt      time.Duration // when the first search that showed it ended
 	pairing      pairing
-	registered   bool // it is an entry of a register, which either machine may take from the other or drop
-	durable      bool // the store has said so
-	marked       bool // the mark surely holds it, or shows that it is a copy
-	synced       bool // so it does after a loss of power, since no witness had to store the write
-	witnessed    bool // the node's setting has a write quorum store it
+	registered   bool   // it is an entry of a register, which either machine may take from the other or drop
+	reset        uint64 // of an entry: the roster that had last reset its witnesses when it was made
+	durable      bool   // the store has said so
+	marked       bool   // the mark surely holds it, or shows that it is a copy
+	synced       bool   // so it does after a loss of power, since no witness had to store the write
+	witnessed    bool   // the node's setting has a write quorum store it
 	traces       traces
 	forgiven     bool // it is lost, and that broke no promise
 	forgivenAt   time.Duration

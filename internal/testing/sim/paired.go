@@ -34,6 +34,7 @@ func (r *request) noteEntry(archive *Node, token planner.Token) {
 	}
 	write, now := r.write, archive.world.now
 	write.Node, write.Token, write.began, write.traces.madeAt, write.registered, write.witnessed = archive, token, now, now, true, true
+	write.reset = archive.resetIn(r.process.chain.Current())
 	archive.add(write)
 	archive.writes = append(archive.writes, write)
 }
@@ -52,10 +53,10 @@ func (n *Node) bothWentBack() bool {
 }
 
 // lostWithWitnesses reports whether an entry that the node lacks never reached its mirror, which runs, and a steward has
-// reset the witnesses that held it.
+// since reset the witnesses that held it.
 func (n *Node) lostWithWitnesses(write *Write) bool {
 	return write.registered && n.lacks(write) && n.Mirror.Running() && n.Mirror.process.mirror.Store() != nil &&
-		n.Mirror.process.logEnd() < write.Token.Seq && n.process.awayAtReset()
+		n.Mirror.process.logEnd() < write.Token.Seq && n.process.awayAtReset() && write.reset != n.resetIn(n.process.chain.Current())
 }
 
 // pairLevel reports whether a node is not paired, or leads a mirror that has every entry.

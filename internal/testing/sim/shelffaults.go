@@ -128,12 +128,12 @@ func (g *shelving) askForPurge() {
 	}
 }
 
-// keptHistory reports whether the head's log has a position, and neither an operator nor a mirror can have replaced its data.
+// keptHistory reports whether the head's log has a position, and no folder of its archive was ever replaced or copied.
 func (g *shelving) keptHistory(at store.Position) bool {
 	n := g.head
 	snap := n.process.Store.Snapshot()
 	defer snap.Release()
-	return snap.Has(at) && !n.restored && !n.doubled && n.acceptedAt == 0 && n.mirrors == nil
+	return snap.Has(at) && !n.restored && !n.doubled && n.acceptedAt == 0 && n.mirrorsKeptDisks()
 }
 
 // endShelfFaults is the part of end for the victim's shelves.
