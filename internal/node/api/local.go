@@ -28,7 +28,11 @@ func ownAddress(r *http.Request) netip.Addr {
 
 // proxiedBy returns what shows that a request came through a proxy, or "".
 func proxiedBy(r *http.Request) string {
-	if sign := forwardedBy(r); sign != "" || r.URL.Path == "/metrics" || !port.Relayed(r) { // a monitor is a service with clients too
+	relayed := port.Relayed
+	if r.URL.Path == "/metrics" { // a monitor is a service with local clients too
+		relayed = port.RelayedVisitor
+	}
+	if sign := forwardedBy(r); sign != "" || !relayed(r) {
 		return sign
 	}
 	return "its sender, a service with clients of its own,"

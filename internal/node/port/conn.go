@@ -53,6 +53,12 @@ func Relayed(r *http.Request) bool {
 	return c != nil && *c.relays.Load()
 }
 
+// RelayedVisitor is socket.RelaysVisitor for the connection of a request. The kernel is asked each time, since a proxy uses one connection for many clients.
+func RelayedVisitor(r *http.Request) bool {
+	c := connOf(r)
+	return c != nil && socket.RelaysVisitor(c)
+}
+
 func beneathTLS(served net.Conn) net.Conn {
 	if secure, ok := served.(*tls.Conn); ok {
 		return secure.NetConn()

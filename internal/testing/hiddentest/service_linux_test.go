@@ -13,13 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestAServiceThatHasAClientNeedsATokenAtAPrivateNode(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("needs root to open sockets as a system account")
-	}
-	t.Parallel()
+// serviceAt plays a system account beside a node. It can send that a request, and take a client from one address at another.
+func serviceAt(t *testing.T, url string) (want func(status int, path, token string), accept func(from, at string)) {
+	t.Helper()
 	const service = 977
-	n := startPrivate(t)
 	// asService returns a connection that belongs to that account.
 	asService := func(open func() (net.Conn, error)) net.Conn {
 		runtime.LockOSThread()
@@ -31,9 +28,9 @@ func TestAServiceThatHasAClientNeedsATokenAtAPrivateNode(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	want := func(status int, path, token string) {
+	want = func(status int, path, token string) {
 		t.Helper()
-		conn := asService(func() (net.Conn, error) { return net.Dial("tcp", strings.TrimPrefix(n.URL, "http://")) })
+		conn := asService(func() (net.Conn, error) { return net.Dial("tcp", strings.TrimPrefix(url, "http://")) })
 		fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n\r\n", path, token)
 		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		check(t, err)
@@ -41,16 +38,41 @@ func TestAServiceThatHasAClientNeedsATokenAtAPrivateNode(t *testing.T) {
 			t.Errorf("%s with the token %q: %s", path, token, reply.Status)
 		}
 	}
-	want(http.StatusOK, "/collections", "") // as a nightly job would
+	return want, func(from, at string) {
+		listener, err := net.Listen("tcp", at+":0")
+		check(t, err)
+		t.Cleanup(func() { listener.Close() })
+		client, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.ParseIP(from)}, listener.Addr().(*net.TCPAddr))
+		check(t, err)
+		t.Cleanup(func() { client.Close() })
+		asService(listener.Accept)
+	}
+}
 
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer listener.Close()
-	visitor, err := net.Dial("tcp", listener.Addr().String())
-	check(t, err)
-	defer visitor.Close()
-	asService(listener.Accept)
+func TestAServiceThatHasAClientNeedsATokenAtAPrivateNode(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root to open sockets as a system account")
+	}
+	t.Parallel()
+	n := startPrivate(t)
+	want, accept := serviceAt(t, n.URL)
+	want(http.StatusOK, "/collections", "") // as a nightly job would
+	accept("127.0.0.1", "127.0.0.1")
 	want(http.StatusForbidden, "/collections", "")
 	want(http.StatusOK, "/collections", n.Token)
-	want(http.StatusOK, "/metrics", "") // a known issue, since a monitor looks the same
+	want(http.StatusOK, "/metrics", "") // as a monitor with a dashboard beside it would
+}
+
+func TestAServiceThatHasAVisitorNeedsATokenForMetrics(t *testing.T) {
+	t.Parallel()
+	if !inOwnNetwork(t) {
+		return
+	}
+	n := startPrivate(t)
+	want, accept := serviceAt(t, n.URL)
+	accept(ownAddress, ownAddress)
+	want(http.StatusOK, "/metrics", "")
+	accept(visitorsAddress, ownAddress)
+	want(http.StatusForbidden, "/metrics", "")
+	want(http.StatusOK, "/metrics", n.Token)
 }
