@@ -110,6 +110,9 @@ func TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease(t *testing.T) 
 		if got := a.parts[0].Source.(*Segment).Outdated(Version); got != outdated {
 			t.Fatalf("Outdated() = %v", got)
 		}
+		if got := a.parts[0].Source.(*Segment).CensusOutdated(); got != outdated {
+			t.Errorf("CensusOutdated() = %v", got)
+		}
 		for _, q := range []*query.Query{water, query.Negated(water), must(cql2.Text("depth > 10")), must(cql2.Text("NOT depth > 10"))} {
 			if got := must(Search(a.parts, ownArchive, q, query.Page{Limit: 1, Count: true}, nil)).Count; got != 100 {
 				t.Errorf("outdated %v: %v finds %d", outdated, q, got)

@@ -57,6 +57,11 @@ func (s *Segment) Outlines() ([]byte, error) {
 	return readAll(stored)
 }
 
+// CensusOutdated reports whether an earlier release took the segment's census, which may then leave out a long name without saying so.
+func (s *Segment) CensusOutdated() bool {
+	return !s.has(columnsName, columnsVersion) && !s.lacksExtras()
+}
+
 func (s *Segment) readOutlines() (*Outlines, error) {
 	section, err := s.Outlines()
 	if err != nil {

@@ -1,8 +1,11 @@
 package store
 
 import (
+	"slices"
+
 	"tidewater/internal/model/property"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/summary"
 )
 
@@ -20,6 +23,17 @@ func (snap *Snapshot) Summaries() []summary.Source {
 		}
 	}
 	return append(sources, snap.shelves.Summaries(snap.Shelved())...)
+}
+
+// CensusOutdated reports whether a census of Summaries, here or on the shelves, awaits its rebuild after an upgrade.
+func (snap *Snapshot) CensusOutdated() bool {
+	if t := snap.Shelved(); len(t.Segments) > 0 && !shelf.Current(t.Outline) {
+		return true
+	}
+	return slices.ContainsFunc(snap.parts, func(part index.Part) bool {
+		seg, ok := part.Source.(*index.Segment)
+		return ok && seg.CensusOutdated()
+	})
 }
 
 // Purged is Removed, less the deleted records that segments still hold.

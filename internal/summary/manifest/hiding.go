@@ -53,7 +53,9 @@ func (p *Publisher) buildOutlines(snap Snapshot) (public *outline, others hidden
 		}
 	}
 	others.widen(p.cfg.Self, &of)
-	public, err = p.buildOutline(snap.Summaries())
+	if public, err = p.buildOutline(snap.Summaries()); err == nil && snap.CensusOutdated() {
+		public.addProperties(&summary.Outline{Properties: property.Census{More: true}})
+	}
 	return public, others, err
 }
 

@@ -37,6 +37,8 @@ type Snapshot interface {
 	Purges() int
 	// Summaries returns sources that together cover every live record that is public, and no hidden one.
 	Summaries() []summary.Source
+	// CensusOutdated reports whether those may leave out the name of a property without saying so, until they are rebuilt.
+	CensusOutdated() bool
 	Release()
 }
 

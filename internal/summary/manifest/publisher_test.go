@@ -269,6 +269,17 @@ func TestAPurgeDropsTheWordsOfEvenOneRecord(t *testing.T) {
 	}
 }
 
+func TestACensusOfTheLastReleaseIsNotPublishedAsWhole(t *testing.T) {
+	o := among(10)
+	o.write(notes("near", 10))
+	for _, outdated := range []bool{true, false} {
+		o.store.SetCensusOutdated(outdated)
+		if census := must(o.settle().Properties().Unpack()); census.More != outdated {
+			t.Errorf("outdated %v: the census has More %v", outdated, census.More)
+		}
+	}
+}
+
 func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	o, before := harbour()
 	o.open(2)

@@ -35,6 +35,7 @@ type storeSize struct {
 	seq, purged uint64
 	records     int64 // that are public
 	purges      int
+	oldCensus   bool
 
 	forMembers int64
 	hidings    uint64
@@ -46,7 +47,7 @@ func measure(s Snapshot) storeSize {
 	members, own := s.HiddenRecords()
 	return storeSize{
 		seq: s.Seq(), purged: s.Purged(), position: s.Position(), records: s.Records() - members - own, purges: s.Purges(),
-		forMembers: members, hidings: s.Hidings(), clock: s.Clock(), embargoes: s.Embargoes(),
+		forMembers: members, hidings: s.Hidings(), clock: s.Clock(), embargoes: s.Embargoes(), oldCensus: s.CensusOutdated(),
 	}
 }
 
@@ -162,7 +163,7 @@ func (p *Publisher) nextRebuildLocked(now time.Duration, store storeSize) (job, 
 		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
 	case v.stack[p.sharedLocked():].needsFold(largestTier(store.records)):
 		return foldKeys, 0
-	case p.outlineBuilt.narrowingDue(now, pace, store):
+	case p.outlineBuilt.narrowingDue(now, pace, store), store.oldCensus != p.outlineBuilt.store.oldCensus:
 		return buildOutline, 0
 	case p.keysBuilt.narrowingDue(now, pace, store) && p.sharedLocked() == 0:
 		return narrowKeys, 0

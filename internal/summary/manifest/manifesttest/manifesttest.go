@@ -39,6 +39,8 @@ type snapshot struct {
 	history []uint64 // a number for each write, which no other write of any store has
 	purged  uint64
 	purges  int
+
+	oldCensus bool
 }
 
 var writes atomic.Uint64
@@ -122,6 +124,13 @@ func (s *Store) Records() (records []*record.Record) {
 	return records
 }
 
+// SetCensusOutdated has the store play one that awaits its rebuild, or has ended that.
+func (s *Store) SetCensusOutdated(outdated bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now.oldCensus = outdated
+}
+
 // Clone returns a copy, such as a backup is.
 func (s *Store) Clone() *Store { return &Store{now: s.Snapshot().(snapshot)} }
 
@@ -145,6 +154,8 @@ func (s snapshot) Seq() uint64    { return uint64(len(s.history)) }
 func (s snapshot) Purged() uint64 { return s.purged }
 func (s snapshot) Purges() int    { return s.purges }
 func (s snapshot) Release()       {}
+
+func (s snapshot) CensusOutdated() bool { return s.oldCensus }
 
 func (s snapshot) Records() (n int64) {
 	for _, p := range s.parts {
