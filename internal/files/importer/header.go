@@ -157,5 +157,5 @@ func (t *table) checkHeader(s *sample, o *Options) error {
 	if o.knownNames(t.header, t.data) == 0 && isData(t.header, t.data) {
 		return noHeader("is like the rows below it")
 	}
-	return nil
+	return cmp.Or(t.checkAccessAround(), t.checkUpperRow(s, o))
 }

@@ -50,7 +50,8 @@ func (c *converter) dropNaN() {
 		return
 	}
 	isMissing := func(f field) bool {
-		return isNotANumber(f.text) && !c.layout.wordColumns[f.name] && f.name != c.layout.id
+		return isNotANumber(f.text) && !c.layout.wordColumns[f.name] && f.name != c.layout.id &&
+			(!bearsOnAccess(f.name) || isOneOf(strings.ToLower(f.text), `null nan \n`)) // a formula that failed may have been meant to hide
 	}
 	if !slices.ContainsFunc(c.item.columns, isMissing) {
 		return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -104,8 +105,14 @@ func WishIn(name, value string) string {
 	if meant == "" || value == "null" || value == `""` || value == `"public"` {
 		return ""
 	}
-	if meant == EmbargoProperty {
+	switch {
+	case meant == EmbargoProperty:
 		return meant
+	case !isCutName(name):
+	case dateValue.MatchString(value):
+		return EmbargoProperty
+	case value != `"own"` && value != `"members"`: // it was another of our names
+		return ""
 	}
 	name, value = strings.ToLower(name), strings.ToLower(value)
 	words := strings.FieldsFunc(value, func(r rune) bool { return r < 'a' || r > 'z' })
@@ -117,12 +124,23 @@ func WishIn(name, value string) string {
 	return ""
 }
 
+var (
+	cutName   = regexp.MustCompile(`(?i)^tidewate(?:r[_:\d]|[_\d]\d)$`)
+	dateValue = regexp.MustCompile(`^"\d{4}[-/]\d\d[-/]\d\d[T "]`)
+)
+
+// isCutName holds for what a shapefile leaves of any of our names, such as tidewater_ and tidewate_1.
+func isCutName(name string) bool { return len(name) == len("tidewater_") && cutName.MatchString(name) }
+
 var readerWords = strings.Fields("own owner member members alliance private hidden hide secret restricted internal confidential sensitive")
 
 // AccessMeant returns VisibilityProperty or EmbargoProperty for a name that is that one but for case, punctuation, digits,
-// a prefix, an ending or a slip of the keys. Otherwise it returns "".
+// a prefix, an ending or a slip of the keys. One that is cut too short to tell counts as the first. Otherwise it returns "".
 func AccessMeant(name string) string {
 	const ours, slips = "tidewater", 2
+	if isCutName(name) {
+		return VisibilityProperty
+	}
 	if len(name) < len(ours+"vis") {
 		return ""
 	}
