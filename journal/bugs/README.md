@@ -425,6 +425,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [No alert noticed lost shelves](no-alert-for-lost-shelves.md)
 - [For a day after a restore, a shelf could not finish retiring](retiring-waited-a-day.md)
 - [Long names on shelves stayed out of GDAL after an upgrade](shelved-outline-stayed-old.md)
+- [A schema called itself complete by a census of 0.4.0](schema-was-whole-by-an-old-census.md)
 
 ## Hidden records
 
@@ -434,6 +435,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
 - [A stored record with a misnamed visibility could not be hidden](a-misnamed-record-could-not-be-hidden.md)
 - [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)
+- [A wish to hide was lost in a formula's error, or in a shapefile](wishes-mangled-by-other-programs.md)
+- [The upper row of a header was dropped as a title](upper-row-of-a-header-was-dropped.md)
 - [A mirror that had yet to connect held up every hiding](a-new-mirror-held-up-hidings.md)
 - [A PUT that named no source published a record of a hidden one](a-put-left-its-hidden-source.md)
 - [An import that was refused for its dates hid nothing](a-refused-file-hid-nothing.md)

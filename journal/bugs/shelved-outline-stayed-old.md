@@ -8,7 +8,7 @@
 
 **Fix.** An outline has a mark if all its segments were current. Without that, the head reads the outlines again once no segment awaits a rebuild. Until then the shelved records count as outdated.
 
-**Cost.** One call for each segment, once, and one a minute while a shelf runs 0.4.0. The metric can rise for a moment before it falls to 0. Until then `/schema` can lack such names.
+**Cost.** One call for each segment, once, and one a minute while a shelf runs 0.4.0. The metric can rise for a moment before it falls to 0.
 
 **Test.** `shelver.TestAnOutlineOfTheLastReleaseIsReadAgain`.
 
