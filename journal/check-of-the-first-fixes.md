@@ -36,12 +36,9 @@ Most are known only by reading. Later testers confirmed several, which now have 
 
 **Sources, exports and followers**
 - A sync misses another machine's import after its check, or across a restart. A reload behind `dblink` is not seen.
-- A FeatureCollection that ends with an `error` member, and a sheet that Excel cut, pass for whole.
+- A sheet that Excel cut passes for whole.
 - An export can miss a date that was corrected just before it began, and cannot check a member of 0.3.0.
 - A member that is admitted between a follower's cursor and its copy can hide a delete. A delete during a boat's purge can be erased.
-
-**Files and queries**
-- An oddly named end beside a plain `date`, and a query's column named `properties`, can be misread. The question about `"101,102"` offers no way to keep it as a list.
 
 **From the check of the second fixes**
 
@@ -50,11 +47,9 @@ Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 - No test shows a stall during the first fold of billions (K159), refusals after a restart of 1,000 (K199), or a copy of a mirror behind NAT that does not exit.
 - Nor does one show a planner of 0.3.0 that sends a deleted record (K128).
 - Seed 9 of `TestTheSoundMachineServesBesideAJammedOne` misses its limits. `TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` misses one in 47 of 100 other worlds. The overload `8` passes narrowly.
-- `/schema` says `x-complete` without 0.4.0's long names until the node restarts.
 - One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.
 - No story reaches the judge's `lostWithWitnesses`.
 - A witness that lacks a backlog takes none beyond its room. A leader of 0.4.0 can fill the room that is kept for deletes.
-- A column `date et heure` is refused.
 
 ## Leads that were struck
 
