@@ -19,6 +19,6 @@
 ## Where the reasoning did not stand
 
 - K106 and K113 could be narrowed, and were, by wider quorums.
-- K128 also names planners of 0.3.0, which do not say when a client has a record. An owner could refuse their asks. We left that, since it would split an alliance during its upgrade, and the upgrade ends the bug. It has no test of its own.
+- K128 also names planners of 0.3.0, whose kernel sends a lost reply again however late. No wait of the owner's is long enough. It could refuse their asks, but that would split an alliance during its upgrade, which ends the bug. `bugs/run old-planner` shows it.
 - K128's guard needs Linux 5.4, and has never run on macOS. That is untested, and not shown to be incurable.
 - K103 and K104 would shrink to snapshots of memory if a lone node needed `vouch` at every start. The manual promises that a reboot needs no operator, so we kept them.
