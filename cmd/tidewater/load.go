@@ -163,7 +163,7 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		done, counted(r.Saved(), "record"), printable(o.node.Archive), r.Added, r.Replaced, r.Unchanged, r.Deleted)
 	printNotes(out, []note{
 		{r.Adopted, "unchanged, and given this source"},
-		{r.Moved, "hidden, as they were when a sync of another source deleted them"},
+		{r.Moved, "hidden, as they were when a sync deleted them, or as their edited rows are"},
 	})
 	if r.Inherited != (sources.Access{}) && r.Saved() > 0 {
 		fmt.Fprintln(out, printable("  All were hidden under another source, so this one has the setting "+strings.TrimSpace(r.Inherited.Visibility+" "+r.Inherited.Embargo)))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/model/property"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/storage/store"
@@ -83,4 +84,12 @@ func (n *host) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map
 		return nil, err
 	}
 	return records.ChangedSince(snap, seq, ids)
+}
+
+func (n *host) LastAudiences(ids []string) (map[string]property.Audience, error) {
+	records, err := n.awaitShown()
+	if err != nil {
+		return nil, err
+	}
+	return records.LastAudiences(ids)
 }

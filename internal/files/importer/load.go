@@ -164,7 +164,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	if err := p.makeIfNeeded(ctx); err != nil {
 		return report, err
 	}
-	if err := errors.Join(p.notePart(), p.readDeparted()); err != nil {
+	if err := errors.Join(p.notePart(), p.readDeparted(), p.readSuccessors(ctx)); err != nil {
 		return report, err
 	}
 	switch {

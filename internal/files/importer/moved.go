@@ -23,6 +23,7 @@ import (
 
 // A row moves to another source by a delete and an add. So a sync notes in the state folder who might see each hidden record
 // that it deletes, and a row that another source then adds under that id takes those values as its own.
+// A row that returns to the same source takes only those that were its record's own.
 
 // isHidden is a filter for every record that may be.
 const isHidden = `"` + property.VisibilityName + `" IN ('own', 'members') OR "` + property.EmbargoName + `" IS NOT NULL`
@@ -31,6 +32,7 @@ const isHidden = `"` + property.VisibilityName + `" IN ('own', 'members') OR "` 
 type departed struct {
 	Source  uint64
 	Records map[uint64]sources.Access
+	Own     map[uint64]sources.Access
 }
 
 // departedPrefix begins the names of an archive's notes. Lone nodes may share a name, and one node has many addresses.
@@ -40,12 +42,13 @@ func (p *plan) departedPrefix() string {
 
 // noteDeparted returns once the note of the records that the file lacks would survive a crash.
 func (p *plan) noteDeparted(ctx context.Context) error {
-	note, now := departed{xxh3.HashString(p.load.Source), map[uint64]sources.Access{}}, surelyPast()
+	note, now := departed{xxh3.HashString(p.load.Source), map[uint64]sources.Access{}, map[uint64]sources.Access{}}, surelyPast()
 	hidden := client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: isHidden}}
 	err := p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
 		for _, held := range part {
 			if hides := sources.Stated(held.Record).Hiding(now); hides != (sources.Access{}) {
 				note.Records[xxh3.HashString(held.ID)] = hides
+				note.Own[xxh3.HashString(held.ID)] = sources.Own(held.Record).Hiding(now)
 			}
 		}
 	})
@@ -63,7 +66,7 @@ func (p *plan) noteDeparted(ctx context.Context) error {
 	return errors.Join(os.Rename(file.Name(), file.Name()+".json"), vfs.OS(dir).SyncDir("."))
 }
 
-// readDeparted sets p.departed from the notes of other sources.
+// readDeparted sets p.departed from the notes.
 func (p *plan) readDeparted() error {
 	dir := stateDir()
 	expire(dir, p.departedPrefix()+"*")
@@ -80,16 +83,47 @@ func (p *plan) readDeparted() error {
 		}
 		if note.Source != xxh3.HashString(p.load.Source) {
 			maps.Copy(p.departed, note.Records)
+		} else {
+			maps.Copy(p.departed, note.Own)
 		}
 	}
 	return nil
 }
 
-// coverMoved gives the new rows of a batch the values of the departed records with their ids, where they have none.
+// readSuccessors sets p.successors for a saved copy, whose row with no id may have been edited and hidden since.
+func (p *plan) readSuccessors(ctx context.Context) error {
+	if !p.isBackup {
+		return nil
+	}
+	p.successors = map[uint64][]successor{}
+	hidden, now := client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: sources.MayHideItself}}, surelyPast()
+	return p.to.List(ctx, hidden, func(held sources.Listed) {
+		facts := sources.FactsOf(held.ID, held.Record)
+		p.successors[facts.Time] = append(p.successors[facts.Time], successor{facts, sources.Own(held.Record).Hiding(now)})
+	})
+}
+
+// successor is a stored record that may be hidden by values of its own.
+type successor struct {
+	facts sources.Facts
+	own   sources.Access
+}
+
+// coverMoved gives the new rows of a batch the values of their successors, and of the departed records with their ids, where they have none.
 func (p *plan) coverMoved(ctx context.Context, b *batch) (covered int, _ error) {
 	var moved wishes
 	for i := 0; i < len(b.rows) && len(p.departed) > 0; i++ {
 		moved.add(b.rows[i].Label, p.departed[xxh3.HashString(b.rows[i].Label)])
+	}
+	if len(p.successors) > 0 {
+		for i, line := range slices.Collect(bytes.Lines(b.lines)) {
+			row := sources.FactsOf(b.rows[i].Label, line)
+			for _, s := range p.successors[row.Time] {
+				if s.facts.MayCorrect(row) {
+					moved.add(b.rows[i].Label, s.own)
+				}
+			}
+		}
 	}
 	err := p.to.fetch(ctx, client.Selection{IDsOnly: true}, slices.Collect(maps.Keys(moved)), func(part []sources.Listed) {
 		for _, held := range part {

@@ -43,7 +43,9 @@ type plan struct {
 	inherited sources.Access
 	// departed has the values of the hidden records that other sources have deleted, by the hashes of their ids.
 	departed map[uint64]sources.Access
-	unloaded wishes
+	// successors has the source's hidden records by their times, if the file is a saved copy.
+	successors map[uint64][]successor
+	unloaded   wishes
 	findings
 }
 

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
@@ -43,6 +44,8 @@ type Node interface {
 	Pairing() *register.Status
 	Snapshot() (*store.Snapshot, error)
 	ChangedSince(_ *store.Snapshot, seq uint64, ids []string) (map[string]bool, error)
+	// LastAudiences is as for a store.Store.
+	LastAudiences(ids []string) (map[string]property.Audience, error)
 	Ready() error
 	Members() []node.Member
 	ShowMembers(context.Context) ([]node.Member, error)

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/schema"
@@ -275,4 +276,8 @@ func (*fakeNode) Shelves() *schema.Shelves  { return nil }
 
 func (n *fakeNode) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map[string]bool, error) {
 	return n.store.ChangedSince(snap, seq, ids)
+}
+
+func (n *fakeNode) LastAudiences(ids []string) (map[string]property.Audience, error) {
+	return n.store.LastAudiences(ids)
 }

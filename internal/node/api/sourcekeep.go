@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tidewater/internal/model/cql2"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -45,7 +46,7 @@ type hiddenRecord struct {
 
 // coverSuccessors gives each new row the own values of the hidden records that it may be under another id.
 func (f *forwarded) coverSuccessors(snap *store.Snapshot) error {
-	if f.reply.Covered = map[string]string{}; !snap.Restricts() || f.DryRun {
+	if f.reply.Covered = map[string]string{}; allPublic(snap, nil) || f.DryRun {
 		return nil
 	}
 	isStored := make([]bool, len(f.rows))
@@ -61,6 +62,9 @@ func (f *forwarded) coverSuccessors(snap *store.Snapshot) error {
 	}
 	if len(added) == 0 {
 		return nil
+	}
+	if err := f.coverReturning(snap, added); err != nil || !snap.Restricts() {
+		return err
 	}
 	leaving, err := f.hiddenLeaving(snap)
 	if err != nil {
@@ -105,6 +109,25 @@ func (f *forwarded) coverSuccessors(snap *store.Snapshot) error {
 		}
 		if own != (sources.Access{}) {
 			err = patchRow(row, sources.Write{Row: row.Record.JSON, Stored: row.Record.JSON}.Hidden(own))
+		}
+	}
+	return err
+}
+
+// coverReturning hides each new row that more could see than the deleted record of its id.
+func (f *forwarded) coverReturning(snap *store.Snapshot, added []*store.Op) error {
+	ids := make([]string, len(added))
+	for i, row := range added {
+		ids[i] = row.ID
+	}
+	last, err := f.node.LastAudiences(ids)
+	if err != nil {
+		return notAcknowledged(err)
+	}
+	for _, row := range added {
+		if was := last[row.ID]; err == nil && was > property.AccessOf(row.Record).At(snap.Clock()) {
+			f.reply.Covered[row.ID] = row.ID
+			err = patchRow(row, sources.Write{Row: row.Record.JSON, Stored: row.Record.JSON}.Hidden(sources.Access{Visibility: was.String()}))
 		}
 	}
 	return err

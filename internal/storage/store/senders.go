@@ -131,3 +131,14 @@ func (s *Store) ChangedSince(snap *Snapshot, seq uint64, ids []string) (changed 
 	}
 	return changed, err
 }
+
+// LastAudiences returns who could see the last version that has gone of each of some ids, as far as the store remembers.
+func (s *Store) LastAudiences(ids []string) (map[string]property.Audience, error) {
+	audiences, sorted := map[string]property.Audience{}, slices.Sorted(slices.Values(ids))
+	return audiences, s.Gone(s.current.Load().past.horizon, func(_ uint64, audience property.Audience, id []byte) bool {
+		if at, found := slices.BinarySearch(sorted, wire.Lent(id)); found {
+			audiences[sorted[at]] = audience
+		}
+		return true
+	})
+}
