@@ -29,16 +29,15 @@ Most are known only by reading. Later testers confirmed several, which now have 
 - `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores. 48 reruns did not repeat it.
 
 **Hidden records**
-- A row that changes its id and two values at once counts as new, and so as public. So does one with no id whose time is corrected under `--append`.
 - A cursor for now, taken while an archive with no known write is missing, is told the ids of once public records that were hidden earlier.
 - A record that is deleted and then written as hidden is sure to leave the extents only within 32,768 deletes.
 - Ids in `forwarded-to-*` were not looked for after a purge. Emptying `reader.tokens` on an open port is refused, so the last reader stays in.
 
 **Sources, exports and followers**
-- A sync misses another machine's import after its check, or across a restart. A reload behind `dblink` is not seen.
+- A sync misses another machine's import after its check. A reload behind `dblink` is not seen.
 - A sheet that Excel cut passes for whole.
 - An export can miss a date that was corrected just before it began, and cannot check a member of 0.3.0.
-- A member that is admitted between a follower's cursor and its copy can hide a delete. A delete during a boat's purge can be erased.
+- A member that is admitted between a follower's cursor and its copy can hide a delete.
 
 **From the check of the second fixes**
 

@@ -35,6 +35,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A boat's new row can pass for a hidden one with a corrected time | [hiding-spread-along-a-log](hiding-spread-along-a-log.md) |
 | A stray hidden row can hide its namesake | [other-tables-rows-hid-records](other-tables-rows-hid-records.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
+| Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 
 | Costs time, memory or a refusal | Entry |
 | --- | --- |
@@ -429,6 +430,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Hidden records
 
+- [A hidden record was public after its row had been missing](returning-row-was-public.md)
+- [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
 - [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)

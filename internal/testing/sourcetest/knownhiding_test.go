@@ -58,3 +58,18 @@ func TestKnownCopyThatIsForwardedWithoutItsNote(t *testing.T) {
 	boat.dir = t.TempDir()
 	boat.forwardWithNotes(shore, 0, "Forwarded 1 record ")
 }
+
+// This is expected to fail. It ends in an error once either of its bugs no longer shows.
+func TestKnownHiddenRowsThatPassForNewOnes(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("ids", 0, "", "id,date,title\nA17,2024,nest\n")
+	a.hide("idsA17")
+	a.loadAs("ids", 0, "1 added", "id,date,title\nB3,2023,turtle nest\n")
+	a.hides("ids", "nest")
+
+	a.loadAs("parts", 0, "", "date,title\n2024,nest\n")
+	a.hideTitled("parts", "nest")
+	a.loadAs("parts", 0, "1 added", "date,title\n2023,nest\n", "--append")
+	a.hides("parts", "nest")
+}
