@@ -24,15 +24,25 @@ func Vouch(home vfs.FS) error {
 	return vfs.WriteFile(home, vouchFile, strconv.AppendUint(nil, v.incarnation, 10))
 }
 
-// pollVouch is takeVouch, at most once in pollEvery. It has Tick called again by then.
-func (w *Witness) pollVouch(now clock.Instant) (vouched bool) {
-	if now.Mono >= w.nextVouch {
-		vouched, w.nextVouch = w.takeVouch(), now.Mono+pollEvery
+// pollVouch is lookForVouch, and has Tick called again when the next look is due.
+func (w *Witness) pollVouch(now clock.Instant) bool {
+	vouched := w.lookForVouch(now)
+	w.dueBy(w.soughtVouch.Mono + pollEvery)
+	return vouched
+}
+
+// lookForVouch is takeVouch, at most once in pollEvery. The word is true only of its moment, so it does not count
+// if the last look was longer ago than a lease: a successor may have taken over since it was given.
+func (w *Witness) lookForVouch(now clock.Instant) bool {
+	last := w.soughtVouch
+	if last != nil && now.Mono < last.Mono+pollEvery {
+		return false
 	}
+	w.soughtVouch = new(now)
+	vouched := w.takeVouch() && (last == nil || leased(now, last))
 	if vouched && w.paired() {
 		w.cfg.Register.Vouch()
 	}
-	w.dueBy(w.nextVouch)
 	return vouched
 }
 

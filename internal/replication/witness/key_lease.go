@@ -134,6 +134,7 @@ func (w *Witness) stepLease(now clock.Instant) {
 			c.leasedAt = *later(&c.leasedAt, new(w.cfg.Courier.HeldAt(c.id, w.claim.name())))
 		}
 	}
+	vouched := w.lookForVouch(now) // one that is not needed is used up
 	from, needed := w.leaseBegan(now)
 	if !witnessed || needed == 0 {
 		w.leasedFrom.Store(nil)
@@ -143,7 +144,6 @@ func (w *Witness) stepLease(now clock.Instant) {
 		from = proven // so a node that writes sends no renewals
 	}
 	left := ownLeaseRenew - now.Age(from)
-	vouched := left <= 0 && w.pollVouch(now) // one that comes while there is a lease is used up
 	if w.leaseWaived = (w.leaseWaived || vouched) && !leased(now, &from); w.leaseWaived {
 		w.leasedFrom.Store(nil)
 	} else {
@@ -158,7 +158,7 @@ func (w *Witness) stepLease(now clock.Instant) {
 			w.renewing = len(w.contacts)
 		}
 	}
-	w.dueBy(w.nextRenewal)
+	w.dueBy(min(w.nextRenewal, w.soughtVouch.Mono+pollEvery))
 }
 
 // sendRenewals asks witnesses which claim they hold: at first only as many as the lease needs. The tell has no stamp, so none

@@ -43,9 +43,9 @@ type owner struct {
 	// told is the last write that the mark or a witness is known to have been told of. withheld is the disk's last, while
 	// that is later and the mirror may lack it.
 	told, withheld uint64
-	vouched        bool          // the operator has waived this check; see Vouch
-	nextVouch      time.Duration // when to look for the operator's word again
-	stragglersBy   time.Duration // zero until a quorum has answered
+	vouched        bool           // the operator has waived this check; see Vouch
+	soughtVouch    *clock.Instant // when it last looked for the operator's word
+	stragglersBy   time.Duration  // zero until a quorum has answered
 
 	due, nextWatch time.Duration
 	lessee
