@@ -45,7 +45,8 @@ type Node struct {
 	cfg     *config.Config
 	shelves *shelflink.Host
 
-	strain tuning.Strain
+	strain     tuning.Strain
+	mirrorTook atomic.Pointer[config.Credentials] // see tokenSharer
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
@@ -150,7 +151,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if n.member.Leader != nil {
 		port = &n.member.Leader.Port
 	}
-	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands, n.noisy))
+	n.partner = newPartner(mirrorKeys(cfg), port, &n.member.Errands, tokenSharer(cfg, &n.member.Errands, &n.mirrorTook, n.noisy))
 	n.partner.entries.KeepsFirst, n.partner.errands.KeepsFirst = true, true
 	if shared, ok := n.mesh.(sharedMesh); ok {
 		n.partner.entries.Detour = detour(cfg, n.chain.Current, shared.DialCircuit)

@@ -25,8 +25,10 @@ import (
 // the witnesses tell a mirror which it cannot reach. A mirror takes a token only while it hears from one or the other.
 
 const (
-	// firstTokensFile has the digests of the tokens that a node had when it first ran with a mirror. The log need not list those.
+	// firstTokensFile has the digests of the first tokens that a mirror took from this folder. The log need not list those.
 	firstTokensFile = "first-tokens"
+	// firstTokensWait is how long a leading node waits for a mirror to take those, before it logs them after all.
+	firstTokensWait = 3 * time.Second
 	// tokenLease is how long a mirror goes on taking tokens after it last could have heard of a change.
 	tokenLease = 45 * time.Second
 )
@@ -47,8 +49,8 @@ func digestsOf(c *config.Credentials) string {
 }
 
 // tokenSharer returns a function that sends the node's tokens to its mirror, unless that has them. After a reload,
-// a mirror that the settings may no longer name gets an empty body instead.
-func tokenSharer(cfg *config.Config, errands *mirror.Errands, log *slog.Logger) func() {
+// a mirror that the settings may no longer name gets an empty body instead. Taken is set to those that it last took.
+func tokenSharer(cfg *config.Config, errands *mirror.Errands, taken *atomic.Pointer[config.Credentials], log *slog.Logger) func() {
 	type sharing struct {
 		link   uint64
 		tokens *config.Credentials
@@ -71,6 +73,9 @@ func tokenSharer(cfg *config.Config, errands *mirror.Errands, log *slog.Logger) 
 			if err == nil {
 				shared.Store(next)
 			}
+			if err == nil && body != nil {
+				taken.Store(next.tokens)
+			}
 		}, body)
 	}
 }
@@ -81,15 +86,21 @@ func (n *Node) logTokens(ctx context.Context) {
 	home, tokens := vfs.OS(n.cfg.Dir), &n.cfg.Credentials
 	digests := digestsOf(tokens)
 	first, err := vfs.ReadFile(home, firstTokensFile)
-	if errors.Is(err, fs.ErrNotExist) && vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
-		first = []byte(digests)
-	}
+	unshared, waited := errors.Is(err, fs.ErrNotExist), time.Duration(0)
 	for clock.Sleep(ctx, poll) {
 		if now := n.cfg.Current(); now != tokens {
 			tokens, digests = now, digestsOf(now)
 		}
+		if unshared && tokens == &n.cfg.Credentials && n.mirrorTook.Load() == tokens {
+			if unshared = false; vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
+				first = []byte(digests)
+			}
+		}
 		logged, pair := n.member.Store.Tokens(), n.Pairing()
 		if logged == digests || logged == "" && digests == string(first) || pair == nil || pair.State != register.Leading {
+			continue
+		}
+		if waited += poll; unshared && logged == "" && waited < firstTokensWait {
 			continue
 		}
 		if _, err := n.Write(ctx, []store.Op{store.TokensOp(digests)}); err == nil {
@@ -166,12 +177,15 @@ func (m *Mirror) ConfirmTokens(ctx context.Context) error {
 	}
 }
 
-// Revoked reports whether the log says that a token which the mirror has is no longer the node's.
+// Revoked reports whether the log says that a token which the mirror has no longer has that role at the node.
 func (m *Mirror) Revoked(token string) bool {
 	records := m.core.Store()
 	if records == nil || m.nodeSharesTokens() && m.tokens.fresh() {
 		return false
 	}
-	logged := records.Tokens()
-	return logged != "" && !strings.Contains(logged, digestOf(token))
+	logged, lists := records.Tokens(), strings.Contains
+	if token == m.clients.Current().WriteToken {
+		lists = strings.HasPrefix
+	}
+	return logged != "" && !lists(logged, digestOf(token))
 }

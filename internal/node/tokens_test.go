@@ -35,7 +35,7 @@ func TestNewTokensGoOnlyToAMirrorThatTheSettingsStillName(t *testing.T) {
 		must(t, cfg.Reload())
 		errands, conn := new(mirror.Errands), new(tappedConn)
 		errands.Opened(conn)
-		tokenSharer(cfg, errands, slog.New(slog.DiscardHandler))()
+		tokenSharer(cfg, errands, &new(Node).mirrorTook, slog.New(slog.DiscardHandler))()
 		if bytes.Contains(conn.sent, []byte(token)) != (edit == "none") {
 			t.Errorf("%s: the mirror was sent %q", edit, conn.sent)
 		}
@@ -69,7 +69,7 @@ func TestTokensAreSharedOnceUnreadableSettingsAreMended(t *testing.T) {
 		reply(nil, nil)
 	})
 	var logged bytes.Buffer
-	share := tokenSharer(cfg, toNode.end, slog.New(slog.NewTextHandler(&logged, nil)))
+	share := tokenSharer(cfg, toNode.end, &new(Node).mirrorTook, slog.New(slog.NewTextHandler(&logged, nil)))
 	if share(); len(got) > 0 || !bytes.Contains(logged.Bytes(), []byte(config.SettingsFile)) {
 		t.Errorf("the mirror was sent %q, and the log says %q", got, &logged)
 	}

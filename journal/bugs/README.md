@@ -210,6 +210,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Without witnesses, `accept-loss` gave up a mirror's unreported writes](accept-loss-passed-over-the-mirror.md)
 - [The old copy of a moved node did not exit if it had a mirror](old-copy-of-a-paired-node-stayed.md)
 - [An `accept-loss` that could not take effect kept a node from catching up](spent-accept-loss-blocked-the-refill.md)
+- [A `vouch` that was not needed counted much later](needless-vouch-was-kept.md)
 
 ## Rosters, stewards and newcomers
 
@@ -484,6 +485,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A typing error in the settings left the mirror without tokens](unreadable-settings-withheld-tokens.md)
 - [Visitors read a node's metrics and the members' addresses](visitors-read-metrics-and-addresses.md)
 - [An embargo of `2031` became a day of 1905](embargo-year-became-1905.md)
+- [A write token that had become a reader's still wrote at a mirror](demoted-token-wrote-at-a-mirror.md)
+- [A node that was rebuilt with new tokens left the old ones valid at its mirror](rebuilt-node-kept-old-tokens-alive.md)
 
 ## The order of writes
 
