@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/bucket"
-	"tidewater/internal/model/changes"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -105,8 +104,9 @@ func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner
 
 // changesOnDisk is searchDisk for a page of changes.
 func (m *Member) changesOnDisk(snap *store.Snapshot, req planner.Request, patience shelf.Patience) (result planner.Result, err error) {
-	id, _ := m.cfg.Chain.Current().RemovedID(m.Self.Key)
-	c := &planner.Changes{Cursor: req.Since.Cursor}
+	r := m.cfg.Chain.Current()
+	id, _ := r.RemovedID(m.Self.Key)
+	c := &planner.Changes{Cursor: req.Since.Under(r).Cursor}
 	var page store.Changes
 	if !req.Since.Now {
 		page, err = m.Store.Changes(snap, new(store.Result), store.ChangeRequest{
@@ -120,7 +120,6 @@ func (m *Member) changesOnDisk(snap *store.Snapshot, req planner.Request, patien
 	if req.Since.Now || c.Forgotten != nil {
 		page.Next.Point, err = snap.Point(req.Reader())
 	}
-	c.Cursor.Places = slices.Concat(c.Cursor.Places, make([]changes.Place, max(int(id)+1-len(c.Cursor.Places), 0)))
 	c.Cursor.Places[id], result.Changes, result.More = page.Next, c, page.Next.Open != nil
 	for _, gone := range page.Deleted {
 		c.Deleted = append(c.Deleted, planner.Deleted{Archive: m.Self.Archive, ID: gone})

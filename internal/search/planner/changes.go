@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -13,6 +14,33 @@ type Since struct {
 	Cursor changes.Cursor
 	// Now wants no changes, and only a cursor for the present.
 	Now bool
+
+	unplaced []bool // by id: the given cursor had places, and none for this one
+}
+
+// Under returns s with a place for each of a roster's ids.
+func (s Since) Under(r *roster.Roster) *Since {
+	given := s.Cursor.Places
+	places := make([]changes.Place, max(r.Slots(), len(given)))
+	s.unplaced = slices.Repeat([]bool{len(given) > 0}, len(places))
+	ids, known := r.Renumber(roster.Numbering(s.Cursor.Numbering), len(given))
+	for id, place := range given {
+		if known {
+			id = int(ids[id])
+		}
+		places[id], s.unplaced[id] = place, false
+	}
+	s.Cursor.Places, s.Cursor.Numbering = places, int64(r.Numbering())
+
+	// Under an unknown numbering, any place but a founder's may be another member's. An archive refuses one that it has not made,
+	// but the start fits all, and names no deletes. The reader may also have records of members that r lacks, so the doubt lasts.
+	if !known && len(given) > 0 {
+		s.Cursor.Numbering = 0
+		for id := r.Founders(); id < len(places); id++ {
+			places[id].Point = places[id].AsNow()
+		}
+	}
+	return &s
 }
 
 // Changes is what a request with Since gets beside its hits.
@@ -39,7 +67,7 @@ func (el *eliminator) judgeChanges(e *view.Entry, t *target) {
 func firstChanges(j *job, p *plan) *Changes {
 	given := j.Since.Cursor
 	c := &Changes{Cursor: given}
-	c.Cursor.Places = slices.Concat(given.Places, make([]changes.Place, max(j.roster.Slots()-len(given.Places), 0)))
+	c.Cursor.Places = slices.Clone(given.Places)
 	for i := range p.targets {
 		if t := &p.targets[i]; j.Since.Now && t.manifest != nil { // which is no later than the present
 			c.Cursor.Places[t.id].Point = changes.Point{Seq: t.manifest.Seq, Maker: t.manifest.Maker}.AsNow()
@@ -48,13 +76,14 @@ func firstChanges(j *job, p *plan) *Changes {
 		}
 	}
 	for _, m := range j.roster.Members {
-		// An archive that has been admitted anew knows nothing of what its earlier node had.
-		if 0 < len(given.Places) && len(given.Places) <= int(m.ID) && m.EarlierKeys > 0 && j.Archives.Has(m.Archive) {
+		// An archive that has been admitted anew, or on both sides of a fork, knows nothing of what its other node had.
+		if j.Since.unplaced[m.ID] && (m.EarlierKeys > 0 || m.Namesake) && j.Archives.Has(m.Archive) {
 			c.Forgotten = append(c.Forgotten, m.Archive)
 		}
 	}
 	for id, archive := range j.roster.Former { // nobody can list a removed member's records as deleted
-		if place := given.Of(id); (place.Seq != 0 || place.Open != nil) && j.Archives.Has(archive) {
+		underAnotherID := given.Numbering == 0 && j.Since.unplaced[id]
+		if place := given.Of(id); (place.Seq != 0 || place.Open != nil || underAnotherID) && j.Archives.Has(archive) {
 			if c.Cursor.Places[id] = (changes.Place{}); !slices.Contains(c.Forgotten, archive) {
 				c.Forgotten = append(c.Forgotten, archive)
 			}

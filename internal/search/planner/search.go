@@ -84,6 +84,9 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	var groups *groups
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
+		if req.Since != nil {
+			s.job.Since = req.Since.Under(state.Roster)
+		}
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
 		if s.job.line.Halting {
 			s.job.habit = p.habitAt(now.Mono, state.Roster, s.job.line)
