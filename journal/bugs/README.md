@@ -49,6 +49,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
+| A merge can stop the healthy majority, or a leading mirror | [merge-reopens-too-many](merge-reopens-too-many.md) |
 | After a reset, a node with a mirror takes no writes for 40 s if too few former witnesses answer | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
 | A refused write can stop a clone | [refused-write-stops-a-clone](refused-write-stops-a-clone.md) |
 | A paired node can wait for `vouch`, or for one witness | [paired-seeds](paired-seeds.md) |
@@ -218,6 +219,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A merge can repeat a reset of witnesses](merge-repeats-a-reset.md) **(open)**
 - [After a merge, a node with no records answered for its namesake](namesake-answered-after-a-merge.md) **(open)**
 - [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
+- [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md) **(open)**
+- [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md)
 - [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
 - [An archive that changed alliance counted as empty](archive-changed-alliance.md)
 - [Steps that new stewards had dropped stranded nodes](dropped-steps-stranded-nodes.md)
