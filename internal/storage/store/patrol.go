@@ -56,7 +56,7 @@ func (s *Store) Patrol(now time.Duration) error {
 	}
 	p.last = now
 	defer s.retryRuined(p, max(now-from, 0))
-	return errors.Join(s.followPurge(p), s.scrub(from, now), s.weigh(p))
+	return errors.Join(s.carrySetups(), s.followPurge(p), s.scrub(from, now), s.weigh(p))
 }
 
 // scrub checks what is due after one time and by another. A damaged segment is reported when it is mended.

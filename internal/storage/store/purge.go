@@ -94,11 +94,14 @@ func (s *Store) Purge(upTo uint64, stop func() bool) error {
 	if err := RequestPurge(s.cfg.FS, upTo); err != nil {
 		return err
 	}
-	if s.Last() > min(s.Mark().Floor, s.Seq()) {
+	s.lock()
+	settled := s.tail.onlySetupsAboveFloor()
+	s.unlock()
+	if !settled {
 		return errors.New("the log has writes that the archive's other machine may still need: start both, and the purge will go on")
 	}
 	for p := new(patrol); !stop(); {
-		if err := s.followPurge(p); err != nil || !p.purging {
+		if err := errors.Join(s.carrySetups(), s.followPurge(p)); err != nil || !p.purging {
 			return err
 		}
 		if _, err := s.Maintain(); err != nil && !errors.Is(err, errMended) {
