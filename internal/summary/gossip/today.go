@@ -60,7 +60,7 @@ func (g *Gossip) Today(now clock.Instant) Today {
 		return today
 	}
 	today.Elsewhere = others.elsewhere
-	today.Earliest, today.Latest = min(today.Earliest, at(others.byHalf+dateSlack)), max(today.Latest, at(others.byTwo-dateSlack))
+	today.Earliest, today.Latest = min(today.Earliest, at(others.byHalf)), max(today.Latest, at(others.byTwo-dateSlack))
 	if others.count > 1 {
 		today.Latest = min(today.Latest, at(others.highest+dateSlack))
 	}

@@ -54,3 +54,32 @@ func TestAnAllianceOnOneMachineHearsNoClockElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestAFastClockIsConfirmedNoFurtherThanTheTrueTime(t *testing.T) {
+	for _, skew := range []time.Duration{100 * time.Millisecond, 8 * time.Second} {
+		n := sharing(t, 1, 5)
+		fast := n.nodes[0]
+		fast.skew = skew
+		n.startAll()
+		n.run(5 * time.Second)
+		if today, now := fast.Today(fast.clock()), record.Time(epoch+n.now.Microseconds()); !today.Confirmed || today.Earliest > now || today.Earliest < now-1e4 {
+			t.Errorf("a clock that is %v fast has %+v at %v", skew, today, now)
+		}
+	}
+}
+
+// This is expected to fail. A clock at 1970 puts no date in its messages, like the previews of 0.3.0.
+func TestKnownMembersThatSendNoDateConfirmNoTime(t *testing.T) {
+	n := sharing(t, 1, 3)
+	for _, old := range n.nodes[1:] {
+		old.skew = -epoch*time.Microsecond - time.Hour
+	}
+	upgraded, heard := n.nodes[0], false
+	n.expectErrors, n.observe = true, func(a *node) { heard = heard || a == upgraded }
+	n.startAll()
+	n.run(time.Minute)
+	if today := upgraded.Today(upgraded.clock()); !heard || today.Confirmed {
+		t.Fatalf("wanted the others heard (%t), and the time unconfirmed, as the README says: %+v", heard, today)
+	}
+	t.Log("fails as expected")
+}
