@@ -72,6 +72,7 @@ type Gate struct {
 	spare    *account // the last that was closed, so that a lone client makes no garbage
 	searches int      // of all accounts
 	favoured int
+	recent   recent
 	// last is the client that came last, at lastCame. Any other came no later than otherCame.
 	last                Client
 	lastCame, otherCame time.Time
@@ -124,7 +125,7 @@ func (g *Gate) Enter(c Client, kind Kind, patience time.Duration) (_ Turn, ok bo
 		now = time.Now()
 	}
 	t := Turn{gate: g, account: a, kind: kind, began: now, light: a.searches == 1 && g.searches >= 2*len(g.accounts)}
-	if t.Favoured = t.light && g.favoured < mostFavoured; t.Favoured {
+	if t.Favoured = (t.light || a.searches == 1 && g.recent.sendsLittle(c)) && g.favoured < mostFavoured; t.Favoured {
 		g.favoured++
 	}
 	return t, true
@@ -170,6 +171,7 @@ func (g *Gate) open(now time.Time, c Client) *account {
 		g.last, g.otherCame = c, g.lastCame
 	}
 	g.lastCame = now
+	g.recent.add(now, c)
 	a := g.accounts[c]
 	if a == nil {
 		if a, g.spare = g.spare, nil; a == nil {

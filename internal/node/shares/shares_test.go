@@ -57,7 +57,7 @@ func TestAClientIsLimitedOnlyWhileThatHelpsAnother(t *testing.T) {
 		want("a second after delaying the visitor", Ordinary, nobody, 59, 100)
 		time.Sleep(presence)
 		want("alone again", Large, nobody, 100, 100)
-		visit(false, true)()
+		visit(true, true)() // the heavy client has only just gone
 		if len(g.accounts) != 0 || g.searches != 0 || g.favoured != 0 {
 			t.Errorf("%d accounts, %d searches and %d favours are left", len(g.accounts), g.searches, g.favoured)
 		}
@@ -87,4 +87,43 @@ func BenchmarkTurn(b *testing.B) {
 		turn, _ := g.Enter(heavy, Ordinary, time.Second)
 		turn.End(false)
 	}
+}
+
+// refusedAtOnce sends a search that an overload refuses, and reports whether it was favoured.
+func refusedAtOnce(g *Gate, c Client) (favoured bool) {
+	turn, _ := g.Enter(c, Ordinary, 0)
+	turn.End(true)
+	return turn.Favoured
+}
+
+func TestAVisitorIsFavouredBesideAClientWhoseSearchesAreRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(2)
+		for round := range 50 {
+			for range 16 {
+				if refusedAtOnce(g, heavy) {
+					t.Fatalf("round %d: the heavy client is favoured", round)
+				}
+			}
+			if time.Sleep(rebuff); !refusedAtOnce(g, visitor) {
+				t.Fatalf("round %d: the visitor is not favoured", round)
+			}
+		}
+		if time.Sleep(2 * recentSpan); refusedAtOnce(g, visitor) {
+			t.Error("the visitor is favoured after the heavy client has gone")
+		}
+	})
+}
+
+// This is expected to fail.
+func TestKnownLightClientAtANodeThatTheHeavyOneSpares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(2)
+		for range 10 {
+			if time.Sleep(time.Second); refusedAtOnce(g, visitor) {
+				t.Fatal("a node's only client is favoured in an overload, so the README should not say that it is refused")
+			}
+		}
+		t.Log("fails as expected")
+	})
 }
