@@ -60,6 +60,7 @@ type Options struct {
 	// Verify has it then read all the archive's other backups.
 	Verify bool
 	// Keep, unless it is zero, has it then remove all but so many of the archive's backups, and the files that no other has.
+	// If the disk is full, it does that first too.
 	Keep int
 }
 
@@ -79,6 +80,22 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 	}
 	defer held.release()
 	v.Place = held
+	if added, err = v.add(ctx, held, from, o); added.Name != "" || o.Keep == 0 || !vfs.NoRoom(err) {
+		return added, err
+	}
+	removed, roomErr := v.makeRoom(ctx, from, o.Keep)
+	if removed == 0 || roomErr != nil {
+		return added, errors.Join(err, roomErr)
+	}
+	if added, err = v.add(ctx, held, from, o); added.Name == "" {
+		err = fmt.Errorf("even with the %d oldest backups removed, as --keep allows: %w", removed, err)
+	}
+	added.Removed += removed
+	return added, err
+}
+
+// add is one attempt of Add, which has the lock.
+func (v Vault) add(ctx context.Context, held locked, from Source, o Options) (added Added, _ error) {
 	files, err := openPool(ctx, v)
 	if err != nil {
 		return added, err
