@@ -1,19 +1,23 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/steward"
 )
 
 // draftFolder is where fillOnce has a folder's files made. It lies inside, since the folder may be a mount, or its parent another user's.
 const draftFolder = ".draft"
 
-// fillOnce puts the files that create makes into dir, unless that has the one named last. Create must make that file last, and
-// atomically. After a crash at any point, the next call leaves the files of just one call of create. It overwrites none.
+// fillOnce puts the files that create makes into dir, unless that has the one named last, which it puts there last.
+// After a crash at any point, the next call leaves the files of just one call of create. It overwrites none but a card.
 func fillOnce(dir, last string, create func(draft string) error) error {
 	draft, isNew := filepath.Join(dir, draftFolder), isAbsent(dir)
 	if !isAbsent(filepath.Join(dir, last)) {
@@ -27,7 +31,7 @@ func fillOnce(dir, last string, create func(draft string) error) error {
 			return err
 		}
 	}
-	files, err := os.ReadDir(draft)
+	files, err := draftFiles(draft)
 	move := func(name string) {
 		if err == nil {
 			err = errors.Join(os.Rename(filepath.Join(draft, name), filepath.Join(dir, name)), vfs.OS(dir).SyncDir("."))
@@ -44,18 +48,57 @@ func fillOnce(dir, last string, create func(draft string) error) error {
 	return os.Remove(draft)
 }
 
+// makeDraft gives the draft its name only once it is whole.
 func makeDraft(draft string, create func(string) error) error {
-	if err := errors.Join(os.RemoveAll(draft), vfs.MakeDir(draft)); err != nil {
+	dir, partial := filepath.Dir(draft), draft+vfs.DraftSuffix
+	defer os.RemoveAll(partial)
+	if err := errors.Join(os.RemoveAll(draft), os.RemoveAll(partial), vfs.MakeDir(partial)); err != nil {
 		return err
 	}
-	if err := create(draft); err != nil {
+	if err := create(partial); err != nil {
 		return err
 	}
+	if _, err := draftFiles(partial); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(partial, draft), vfs.OS(dir).SyncDir("."))
+}
+
+// draftFiles lists a draft, and fails if one of its files would replace any but a card.
+func draftFiles(draft string) ([]os.DirEntry, error) {
 	files, err := os.ReadDir(draft)
 	for _, f := range files {
-		if path := filepath.Join(filepath.Dir(draft), f.Name()); !isAbsent(path) {
-			return fmt.Errorf("%s exists already, and is never overwritten: give another --dir", path)
+		if path := filepath.Join(filepath.Dir(draft), f.Name()); !isAbsent(path) && f.Name() != steward.CardFile {
+			return nil, fmt.Errorf("%s exists already, and is never overwritten: give another --dir", path)
 		}
 	}
-	return err
+	return files, err
+}
+
+// finalFolder returns the folder in which the files of dir will be, since that may be a draft.
+func finalFolder(dir string) string {
+	if filepath.Base(dir) == draftFolder+vfs.DraftSuffix {
+		return filepath.Dir(dir)
+	}
+	return dir
+}
+
+// initFolder is fillOnce for an init command, which refuses a folder that is whole. It returns the folder's key.
+func initFolder(dir, keyFile, settingsFile string, out io.Writer, create func(draft string) error) (config.PublicKey, error) {
+	settings := filepath.Join(dir, settingsFile)
+	if !isAbsent(settings) {
+		return config.PublicKey{}, fmt.Errorf("%s exists already, and is never overwritten", settings)
+	}
+	resumed := !isAbsent(filepath.Join(dir, draftFolder, settingsFile))
+	if err := fillOnce(dir, settingsFile, create); err != nil {
+		return config.PublicKey{}, err
+	}
+	if resumed {
+		fmt.Fprintf(out, "Finished an init that was cut short. Its flags count, and not this one's: see %s.\n", settings)
+	}
+	key, err := config.ReadKey(filepath.Join(dir, keyFile))
+	if err != nil {
+		return config.PublicKey{}, err
+	}
+	return config.PublicKey(key.Public().(ed25519.PublicKey)), nil
 }

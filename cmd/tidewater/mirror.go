@@ -66,7 +66,7 @@ func writeMirrorCard(dir, addr string) error {
 		return err
 	}
 	card := steward.Card{Archive: m.Archive, Key: m.NodeKey.Key(), Mirror: roster.Mirror{Key: m.Key.Public().(ed25519.PublicKey), Addr: addr}}
-	if host, hosted := hostOf(dir); hosted {
+	if host, hosted := hostOf(finalFolder(dir)); hosted {
 		if card.Host, err = nodeKeyIn(host); err != nil && !errors.Is(err, fs.ErrNotExist) { // the folder's name may be chance
 			return err
 		}
@@ -92,7 +92,13 @@ func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	key, err := createMirror(o.dir, config.Mirror{Archive: card.Archive, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)}, o.addr, roster.NoAddr)
+	if err := config.CheckMirrorFolder(o.dir); err != nil {
+		return err
+	}
+	key, err := initFolder(o.dir, config.MirrorKeyFile, config.MirrorSettingsFile, out, func(draft string) error {
+		_, err := createMirror(draft, config.Mirror{Archive: card.Archive, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)}, o.addr, roster.NoAddr)
+		return err
+	})
 	if err != nil {
 		return err
 	}

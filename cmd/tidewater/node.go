@@ -94,16 +94,17 @@ func runNodeInit(o nodeInitOptions, out io.Writer) error {
 	if o.alliance != "" && err != nil {
 		return misuse(err)
 	}
-	key, _, err := config.Create(o.dir, o.settings)
-	if err != nil {
-		return err
-	}
-	card, path := steward.Card{Archive: o.settings.Archive, Key: key, Addr: cmp.Or(o.addr, roster.NoAddr(key)), Unused: true}, filepath.Join(o.dir, steward.CardFile)
-	if alliance != "" {
-		err = card.Bind(o.dir, alliance)
-	} else {
-		err = card.Write(path)
-	}
+	key, err := initFolder(o.dir, config.KeyFile, config.SettingsFile, out, func(draft string) error {
+		key, _, err := config.Create(draft, o.settings)
+		if err != nil {
+			return err
+		}
+		card := steward.Card{Archive: o.settings.Archive, Key: key, Addr: cmp.Or(o.addr, roster.NoAddr(key)), Unused: true}
+		if alliance != "" {
+			return card.Bind(draft, alliance)
+		}
+		return card.Write(filepath.Join(draft, steward.CardFile))
+	})
 	if err != nil {
 		return err
 	}
@@ -115,6 +116,6 @@ Next:
   1. Send %s to a steward of the alliance. It holds no secret.
   2. Save the roster that they send back as %s
   3. Run: tidewater serve --dir %s
-`, o.settings.Archive, config.PublicKey(key), path, filepath.Join(o.dir, config.RosterFile), o.dir)
+`, o.settings.Archive, key, filepath.Join(o.dir, steward.CardFile), filepath.Join(o.dir, config.RosterFile), o.dir)
 	return err
 }
