@@ -20,6 +20,7 @@ A turn costs 250 ns and no allocation.
 **What each rule is for.**
 
 - *Favour.* A visitor's first search meets the price that a lone client has built up. It gets admission's lucky ticket, at most eight at once.
+- *Counts of the last seconds,* since [searches that are refused at once](bugs/light-client-in-an-empty-gate.md) leave the gate empty.
 - *A lane for large pages.* Their work queues at the owners, in the planner's one line, where the planner sees no wait. Alone, the lane took the visitor's p50 from 30 to 17 ms, and the p99 from 145 to 34.
 - *A rest after a large page* took the p50 to between 4 and 12 ms, and left the p99 as it was.
 - *A window for the others,* halved when a light client waits for a core.

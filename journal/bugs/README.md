@@ -58,6 +58,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
 | The first bulk over a thin line can fail | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
 | Outages that stay | [outages-that-stay](outages-that-stay.md) |
+| A heavy client gets a light one refused at another node | [light-client-in-an-empty-gate](light-client-in-an-empty-gate.md) |
+| Beside previews of 0.3.0, a node stops answering when an embargo ends | [embargo-beside-previews](embargo-beside-previews.md) |
 | A node that is late under its own TLS hangs up with no coverage | [hang-up-with-no-coverage](hang-up-with-no-coverage.md) |
 | A silent archive with three witnesses replaced is not ruled out | [returned-witnesses-not-named](returned-witnesses-not-named.md) |
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
@@ -378,7 +380,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mirror's log gave up restored records again](mirror-repeated-a-loss.md)
 - [Archives of one name removed and restored each other's backups](namesakes-shared-their-backups.md)
 - [`purge` waited without limit](purge-waited-for-ever.md)
+- [A purge at a sound pair waited for a write](purge-waited-for-a-write.md)
 - [A restarted purge erased a delete that was not forwarded](restarted-purge-erased-a-delete.md)
+- [A lower `--keep` could not free a full backup disk](full-vault-stayed-full.md)
 - [A restore that just fitted left a node that could not start](restore-left-no-reserve.md)
 - [An old snapshot still pushed out later backups](snapshot-of-another-past.md)
 - [Witnesses undid the way back to a backup](witnesses-undid-a-restore.md)
@@ -466,6 +470,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A node with a fast clock hid a record without waiting for searches](a-fast-clock-hid-without-waiting.md)
 - [A lone node's slow clock brought an embargo back](a-lone-slow-clock-hid-records.md)
 - [Members that shared a wrong clock ended another's embargo](a-shared-clock-ended-embargoes.md)
+- [A fast clock ended an embargo up to 0.4 s early](embargo-ended-within-the-slack.md)
 - [A proxy that adds no header opened a private node](bare-proxy-opened-a-private-node.md)
 - [A boat's deletes lifted what the shore had hidden](boat-lifted-the-shores-hiding.md)
 - [The entry that closed a lost register met the token of a lost write](closing-entry-met-a-lost-token.md)
@@ -648,6 +653,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Commands and settings
 
+- [An `init` that was cut short could not be run again](init-could-not-be-repeated.md)
 - [Slips of `export` and the command line](command-line-slips.md)
 - [Behind a redirect, commands dropped their conditions](commands-followed-redirects.md)
 - [`delete --all --exclude-archive all` selected everything](delete-excluding-all.md)
