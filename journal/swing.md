@@ -87,7 +87,7 @@ So no one member's reports refuse a search, and a saturated machine costs only t
 | --- | --- |
 | A planner | Gives each search a **bid**, from the size of its first wave and one random draw, and refuses it before it sends anything if the price is higher. So cheap searches go first, but one in 50 runs at any price. One with a low `min_coverage` asks fewer members instead. A running search ends if the price leaps far above its bid. |
 | A saturated owner | Answers `busy` to an ask whose bid is below its own price. All the asks of a search have one bid, so the owners turn away the same searches. A wait that only one other member has raises only that member's price. Its lag does not count while the others have none and its asks take under a tenth of a core. It also turns away an ask whose time ran out unread, or half of it in a standing backlog. |
-| A backlog | Once waits have been over 20 ms for 50 ms, a search that waited over 120 ms to begin, and a seventh of its deadline, is refused if it needs any member. A running search ends early by three to twelve times the lag. Under a price that is at least 60 times the median lag, up to 400 ms. It is at least twice the longest recent wait for a core. But a nearly idle machine that often stands still, among calm and distant members, refuses nothing, and ends early by three times its usual wait. |
+| A backlog | Once waits have been over 20 ms for 50 ms, a search that waited over 120 ms to begin, and a seventh of its deadline, is refused if it needs any member, if only for the date. A running search ends early by three to twelve times the lag. Under a price that is at least 60 times the median lag, up to 400 ms. It is at least twice the longest recent wait for a core. But a nearly idle machine that often stands still, among calm and distant members, refuses nothing, and ends early by three times its usual wait. |
 | A node whose lag is 80 ms, or where a request has waited 120, and that has under half a core | Lets clients' searches go first. Asks, writes, handshakes and background work wait until those have had a turn, and then run for half as long as that took. So do messages, from 120 and 300 ms. After a wait of 20 ms, work also stands back whenever no request has had a turn for 80. A node that gets only writes does so only once a second. |
 | A refusal | If over 128 manifests are left to open, they stay unopened and count as eligible. With `explain` they are always opened. |
 | An owner | Serves planners in order of the time that each has used, and each one's asks by deadline. Replies `busy` at once if an ask would wait half its time. Answers identical costly asks once while nothing is written. |

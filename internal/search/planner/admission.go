@@ -27,7 +27,7 @@ func (t *ticket) quote(now time.Duration) { t.budget = t.chance.Budget(t.control
 // admit sets the budget and the bid of a search that may need n members, and reports whether the search may go on. It
 // may be called again once fewer are left.
 func (j *job) admit(n int) bool {
-	if n > 0 && !j.habit.halts && !j.Favoured && j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline) {
+	if n > 0 && j.tooLate() {
 		return false
 	}
 	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer.
@@ -36,6 +36,11 @@ func (j *job) admit(n int) bool {
 	t.bid = t.chance.Bid(float64(t.cost))
 	t.quote(j.start.Mono)
 	return t.budget >= t.cost
+}
+
+// tooLate reports whether the search has waited so long to begin that it may wait for no reply.
+func (j *job) tooLate() bool {
+	return !j.habit.halts && !j.Favoured && j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline)
 }
 
 // outbid sets the budget anew, and reports whether the price has risen so far that the search must end. What was

@@ -185,3 +185,27 @@ func TestALongSearchThatIsGivenUpCancelsItsOpenAsks(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogRefusesALateSearchThatNeedsOnlyTheDate(t *testing.T) {
+	const long = 400 * time.Millisecond
+	for name, c := range map[string]struct {
+		price   admission.Price
+		waited  time.Duration
+		refused bool
+	}{"late in a backlog": {3, long, true}, "prompt in a backlog": {3, 0, false}, "late after a pause": {0, long, false}} {
+		w := newWorld(t, 8, 1)
+		w.publish()
+		w.now = w.now.Add(time.Second)
+		w.priced(c.price)
+		req := w.request("petrel", 5)
+		req.Waited, req.Deadline = c.waited, req.Deadline-c.waited
+		r, took := w.search(req)
+		want := coverage.Complete
+		if c.refused {
+			want = coverage.Refused
+		}
+		if got := r.Coverage; got.Status != want || got.Eligible > 0 || c.refused != (took == 0) {
+			t.Errorf("%s: after %v, %+v", name, took, got)
+		}
+	}
+}

@@ -97,6 +97,8 @@ func one(counts bool) int {
 // refusal returns why a search is refused, or "" if it is not.
 func refusal(req *Request, c *coverage.Report, o *outcome) string {
 	switch short := c.Ratio < req.MinCoverage; {
+	case o.overloaded && c.Eligible == 0:
+		return "the network is overloaded; try again shortly"
 	case o.overloaded && (short || c.Asked == 0):
 		return fmt.Sprintf("the network is overloaded, and this search may need %d archives; try again shortly, or narrow it", c.Eligible)
 	case short && o.fanoutLimited:

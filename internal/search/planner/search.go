@@ -103,7 +103,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		s.job.prober.own = e.run(groups.ids)
 		s.calls.timekeeper.begin(&s.calls, state)
 	})
-	if s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets)); s.plan.refused {
+	needsDate := !s.calls.timekeeper.proved() // and so a reply, even with no target
+	if s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets)) || needsDate && s.job.tooLate(); s.plan.refused {
 		s.calls.timekeeper = timekeeper{} // a refusal must cost no message, and wait for none
 	}
 	s.screener = newScreener(&s.job, &s.plan)
