@@ -217,33 +217,38 @@ func (d *division) docsOf(a property.Audience) func(leaf uint32) uint64 {
 
 // OutlineOf returns a summary that covers the live docs which have one audience at a time. It may cover deleted docs of
 // that audience too, and that of Own any that were once Own. It covers no others.
-func (p Part) OutlineOf(a property.Audience, clock record.Time) (*summary.Summary, error) {
+func (p Part) OutlineOf(a property.Audience, clock record.Time) (_ *summary.Summary, err error) {
 	if !p.Source.Restricts() {
 		if a != property.Public {
 			return new(summary.Summary), nil
 		}
 		return p.Summary().LoadOutline()
 	}
+	var stored *Outlines
+	if seg, ok := p.Source.(*Segment); ok && seg.has(outlineSection, outlineVersion) && !seg.staleTerms {
+		if stored, err = seg.readOutlines(); err != nil {
+			return nil, err
+		}
+	}
+	return p.OutlineFrom(stored, a, clock)
+}
+
+// OutlineFrom is OutlineOf by some earlier outlines of the part. If those are nil it parses all live docs.
+func (p Part) OutlineFrom(earlier *Outlines, a property.Audience, clock record.Time) (*summary.Summary, error) {
 	d, err := p.Source.divide(clock)
 	if err != nil {
 		return nil, err
 	}
-	stored := new(summary.Summary)
-	if seg, ok := p.Source.(*Segment); ok && seg.has(outlineSection, outlineVersion) && !seg.staleTerms {
-		outlines, err := seg.readOutlines()
-		if err != nil {
+	known := new(summary.Summary)
+	if seg, ok := p.Source.(*Segment); ok && earlier != nil && lapsedBy(seg.audiences.runs, earlier.Clock) <= d.lapsed { // or else the clock has gone back
+		known = cmp.Or(earlier.Of[a], known)
+		if p, err = p.Lapsed(earlier.Clock, clock); err != nil {
 			return nil, err
-		}
-		if lapsedBy(seg.audiences.runs, outlines.Clock) <= d.lapsed { // or else the clock has gone back
-			stored = cmp.Or(outlines.Of[a], stored)
-			if p, err = p.Lapsed(outlines.Clock, clock); err != nil {
-				return nil, err
-			}
 		}
 	}
 	rest := p.only(d.docsOf(a)).Summary()
 	parsed, err := rest.OutlineByParsing()
-	return summary.Union(stored, parsed), err
+	return summary.Union(known, parsed), err
 }
 
 // LapsedSinceOutlined returns how many docs have an embargo that has lapsed by a time, and had not when the segment was

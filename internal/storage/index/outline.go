@@ -71,6 +71,29 @@ func (s *Segment) readOutlines() (*Outlines, error) {
 	return o, ours(err)
 }
 
+// OutlineLive returns outlines that cover only the docs which are not deleted. It parses them, and polls stop as a merge does.
+func (s *Segment) OutlineLive(deleted Bitmap, clock record.Time, stop func() bool) (_ *Outlines, err error) {
+	defer guard(&err, trapFaults())
+	w, records := outlineWriter{Outlines: Outlines{Clock: clock}}, s.scanner()
+	for doc := range s.layout.Docs {
+		if stop() {
+			return nil, ErrStopped
+		}
+		if deleted.Has(doc) {
+			continue
+		}
+		r, err := records.record(doc)
+		if err != nil {
+			return nil, err
+		}
+		a := property.AccessOf(r).At(clock)
+		w.waiting[a] = append(w.waiting[a], r)
+		w.countWaiting(r)
+	}
+	w.takeWaiting()
+	return &Outlines{clock, w.Of}, nil
+}
+
 // outlineWriter makes the sections "outline" and "audience". It needs the record of each restricted doc. The others are
 // outlined by their rows and tags, and by a census of their properties, which a merge may take from its inputs.
 type outlineWriter struct {
@@ -97,6 +120,10 @@ func (w *outlineWriter) addRecord(doc uint32, r *record.Record) {
 		w.runs[access] = append(w.runs[access], doc)
 		w.waiting[access.At(w.Clock)] = append(w.waiting[access.At(w.Clock)], r)
 	}
+	w.countWaiting(r)
+}
+
+func (w *outlineWriter) countWaiting(r *record.Record) {
 	if w.bytes += len(r.JSON); w.bytes > writeBytes {
 		w.takeWaiting()
 	}

@@ -122,7 +122,7 @@ func (s *Store) beginRunLocked(e *decoded) *decoded {
 }
 
 func (s *Store) wakeIfDue() {
-	if s.flushDue() || s.current.Load().wasteful {
+	if now := s.current.Load(); s.flushDue() || now.wasteful || slices.ContainsFunc(now.origins, origin.exposes) {
 		s.wake()
 	}
 }

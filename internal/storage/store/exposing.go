@@ -9,8 +9,8 @@ import (
 )
 
 // A write hides a record if it gives its id a narrower audience than an earlier version had. The outline of each segment with
-// such a version, live or not, still tells the old audience of it. The segment is then exposing, and Maintain writes it anew
-// from its live records.
+// such a version, live or not, still tells the old audience of it. The segment is then exposing, and Maintain outlines its live
+// records in memory. It then writes the segment anew from those, once there is room.
 //
 // Only the shelves know which of their segments have a dead version. So after a hiding the shelver has all those with
 // deletions written anew, and logs their outline.

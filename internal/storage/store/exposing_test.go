@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
@@ -51,6 +52,15 @@ func (n nesting) write(others int, properties string) {
 	n.ok(errors.Join(err, n.flush()))
 }
 
+// census returns that of the public outline.
+func (n nesting) census() string {
+	snap := n.Snapshot()
+	defer snap.Release()
+	outline, err := summary.UnionOfOutlines(snap.Summaries())
+	n.ok(err)
+	return fmt.Sprint(outline.Properties)
+}
+
 const ownNest = `,"clutch_size":3,"tidewater:visibility":"own"`
 
 func TestNoEarlierVersionOfAHiddenRecordStaysInTheOutline(t *testing.T) {
@@ -79,9 +89,7 @@ func TestNoEarlierVersionOfAHiddenRecordStaysInTheOutline(t *testing.T) {
 				}
 				snap := n.Snapshot()
 				defer snap.Release()
-				outline, err := summary.UnionOfOutlines(snap.Summaries())
-				n.ok(err)
-				if census := fmt.Sprint(outline.Properties); strings.Contains(census, "clutch_size") || !strings.Contains(census, "depth") || snap.Hidings() == 0 {
+				if census := n.census(); strings.Contains(census, "clutch_size") || !strings.Contains(census, "depth") || snap.Hidings() == 0 {
 					t.Errorf("after %d hidings the public census is %s", snap.Hidings(), census)
 				}
 			})
@@ -104,17 +112,74 @@ func TestHidingADeletedRecordCountsThoughItsSegmentIsGone(t *testing.T) {
 	}
 }
 
+func TestAHidingAsksForMaintenance(t *testing.T) {
+	n, woken := newNesting(t), false
+	n.cfg.Wake = func() { woken = true }
+	hidden, err := record.Parse([]byte(`{"type":"Feature","id":"nest","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"` + ownNest + `}}`))
+	n.ok(err)
+	if _, err = n.Apply([]Op{{Record: hidden}}); err != nil || !woken {
+		t.Errorf("the outline waits for the next patrol: %v", err)
+	}
+}
+
+func TestANarrowedOutlineCoversARecordWhoseEmbargoEndsLater(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	n := newNesting(t)
+	n.cfg.Clock = func() clock.Instant { return clock.Instant{Wall: now.UnixMicro()} }
+	core, err := record.Parse([]byte(`{"type":"Feature","id":"core","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","varves":1,"tidewater:embargo_until":"2031-01-01"}}`))
+	n.ok(err)
+	_, err = n.Apply([]Op{{Record: core}})
+	n.ok(err)
+	n.write(0, `,"clutch_size":4`)
+	n.write(0, ownNest)
+	for more := true; more; n.ok(err) {
+		more, err = n.narrow()
+	}
+	for _, lapsed := range []bool{false, true} {
+		if census := n.census(); strings.Contains(census, "clutch_size") || strings.Contains(census, "varves") != lapsed {
+			t.Errorf("in %d the public census is %s", now.Year(), census)
+		}
+		now = now.AddDate(2, 0, 0)
+		_, err = n.Apply([]Op{LapseOp()})
+		n.ok(err)
+	}
+}
+
 // This is expected to fail, as docs/known-issues.md says.
 func TestKnownOutlineThatTellsOfARecordJustHidden(t *testing.T) {
 	n := newNesting(t)
 	n.write(0, ownNest)
-	snap := n.Snapshot()
-	defer snap.Release()
-	outline, err := summary.UnionOfOutlines(snap.Summaries())
-	if n.ok(err); !strings.Contains(fmt.Sprint(outline.Properties), "clutch_size") {
+	if !strings.Contains(n.census(), "clutch_size") {
 		t.Fatal("this known bug no longer shows: make it an ordinary test")
 	}
 	t.Log("fails as expected")
+}
+
+// This is expected to fail too. With no hiding counted, the manifest is not rebuilt.
+func TestKnownHidingLongAfterTheDeleteThatDoesNotCount(t *testing.T) {
+	n := newNesting(t)
+	_, err := n.Apply([]Op{{Kind: Delete, ID: "nest"}})
+	n.ok(errors.Join(err, n.flush()))
+	_, err = n.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
+	n.ok(err)
+	for i := range 2 * deletedPerGeneration {
+		n.lately.note(nil, change{id: fmt.Sprint(i), had: publicRecord})
+	}
+	if n.write(0, ownNest); n.current.Load().Hidings() != 0 {
+		t.Fatal("this known bug no longer shows: make it an ordinary test")
+	}
+}
+
+// This is expected to fail too. The place is the one that a cursor for now gives to an archive of which its node knows no write.
+func TestKnownCursorForNowThatIsToldOfAnEarlierHiding(t *testing.T) {
+	n := newNesting(t)
+	n.write(0, ownNest)
+	snap := n.Snapshot()
+	defer snap.Release()
+	c, err := n.Changes(snap, new(Result), ChangeRequest{From: changes.Place{Point: changes.Point{}.AsNow()}, Query: query.AnyID("other"), Limit: 10_000})
+	if n.ok(err); !slices.Contains(c.Deleted, "nest") {
+		t.Fatal("this known bug no longer shows: make it an ordinary test")
+	}
 }
 
 func TestChangesNameAHiddenRecordOnlyToReadersWhoMayHaveIt(t *testing.T) {

@@ -127,9 +127,9 @@ func (s *Store) Embargoes() property.Embargoes { return s.current.Load().Embargo
 // HiddenOutline returns a summary of the records whose audience is Members, or of those whose audience is Own.
 func (snap *Snapshot) HiddenOutline(a property.Audience) (*summary.Summary, error) {
 	var sources []summary.Source
-	for _, part := range snap.parts {
+	for i, part := range snap.parts {
 		if part.Source.Restricts() {
-			sources = append(sources, summary.Source{LoadOutline: func() (*summary.Summary, error) { return part.OutlineOf(a, snap.clock) }})
+			sources = append(sources, summary.Source{LoadOutline: func() (*summary.Summary, error) { return snap.outlineOf(i, a) }})
 		}
 	}
 	return summary.UnionOfOutlines(sources)
@@ -153,18 +153,4 @@ func (snap *Snapshot) Lapsed(from record.Time, reader property.Audience) (source
 		}
 	}
 	return append(sources, snap.shelves.Lapsed(snap.Shelved(), from)...)
-}
-
-// outlineAnew rewrites the smallest segment that is exposing, or in which many embargoes have lapsed, and reports whether it did.
-func (s *Store) outlineAnew() (bool, error) {
-	const manyLapsed, lapsedShare = 4096, 16
-	now := s.current.Load()
-	if !now.Restricts() && !slices.ContainsFunc(now.origins, func(o origin) bool { return o.exposing > 0 }) {
-		return false, nil
-	}
-	return s.mergeOne(func(snap *Snapshot, part int) bool {
-		o := snap.origins[part]
-		due := o.exposing > 0 || o.segment.LapsedSinceOutlined(snap.clock) > max(manyLapsed, o.segment.Len()/lapsedShare)
-		return due && o.segment.Size()/2*3 <= s.cfg.FS.Room()
-	})
 }

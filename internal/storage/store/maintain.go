@@ -52,6 +52,7 @@ func (s *Store) maintain(pick func(idle []candidate) []candidate, leastCut int) 
 		func() (bool, error) { return s.merge(pick) },
 		func() (bool, error) { return s.merge(s.pickWasteful) },
 		s.purge,
+		s.narrow,
 		s.outlineAnew,
 		s.rebuild,
 		func() (bool, error) {

@@ -90,9 +90,9 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 			index.Follow(late, moved[i], deleted.All())
 		}
 		newest = max(newest, next.origins[at].newest)
-		if was := next.origins[at].exposing; was > 1+input.Deleted.Len() { // the outputs have a record that has been hidden since
+		if next.origins[at].exposing > 1+input.Deleted.Len() { // the outputs have a record that has been hidden since
 			exposing = 1
-		} else if was > 0 && next.origins[at].segment != nil {
+		} else if next.origins[at].exposes() {
 			next.hidings++
 		}
 		if old := next.origins[at].segment; old != nil {

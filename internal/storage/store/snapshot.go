@@ -63,8 +63,9 @@ type origin struct {
 	newest  uint64   // no record in the part was written later; not set in the open buffer
 	// A buffer takes the batches that follow after, and once it is frozen none later than until.
 	after, until uint64
-	// exposing is zero, or one more than the part's deletions once the last of its records was hidden. See hidden.go.
+	// exposing is zero, or one more than the part's deletions once the last of its records was hidden. See exposing.go.
 	exposing int
+	narrowed narrowed
 }
 
 // Snapshot returns the current state, which the caller releases.

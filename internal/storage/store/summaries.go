@@ -18,9 +18,8 @@ func (snap *Snapshot) Summaries() []summary.Source {
 	sources := make([]summary.Source, len(snap.parts))
 	for i, part := range public.parts {
 		part.Written = snap.written(i).Written
-		if sources[i] = part.Summary(); part.Source.Restricts() {
-			sources[i].LoadOutline = func() (*summary.Summary, error) { return part.OutlineOf(property.Public, snap.clock) }
-		}
+		sources[i] = part.Summary()
+		sources[i].LoadOutline = func() (*summary.Summary, error) { return snap.outlineOf(i, property.Public) }
 	}
 	return append(sources, snap.shelves.Summaries(snap.Shelved())...)
 }

@@ -227,6 +227,33 @@ func TestHidingARecordRidsTheManifestOfIt(t *testing.T) {
 	}
 }
 
+// cramped is a disk that takes small writes, and has no room to rewrite a segment.
+type cramped struct{ vfs.FS }
+
+func (cramped) Room() int64 { return 0 }
+
+func TestAHiddenRecordLeavesTheManifestThoughItsSegmentCannotBeRewritten(t *testing.T) {
+	v := newVault(t)
+	v.write(append(sites(5000, 1, "", 0), site("nest", 2, "", 0), site("wreck", 3, "members", 0), site("den", 4, "", 0), site("core", 5, "", v.in(5*time.Minute)))...)
+	v.run(30)
+	v.disk = cramped{v.disk}
+	v.open()
+	v.write(site("nest", 2, "own", 0), site("wreck", 3, "own", 0))
+	m := v.run(60)
+	for n, want := range map[int]string{1: everyTrace, 2: "", 3: "", 4: everyTrace, 5: ""} {
+		v.wantTraces(m, n, property.Members, want)
+	}
+	v.run(240)
+	v.write(site("den", 4, "own", 0))
+	for range 2 {
+		m = v.run(60)
+		for n, want := range map[int]string{1: everyTrace, 2: "", 3: "", 4: "", 5: everyTrace} {
+			v.wantTraces(m, n, property.Members, want)
+		}
+		v.open()
+	}
+}
+
 func TestAProofAboutPublicRecordsDoesNotRuleOutThoseForMembers(t *testing.T) {
 	v := newVault(t)
 	hidden := site("wreck", 1, "members", 0)
