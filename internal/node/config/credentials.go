@@ -50,7 +50,7 @@ func (c *Config) readCredentials() (read Credentials, err error) {
 	}
 	if c.OfMirror {
 		c.closeMirror(&read)
-	} else if opening := c.opening(); opening != "" && !c.Public && len(read.ReaderTokens) == 0 {
+	} else if opening := c.opening(); opening != "" && !c.Public && read.ReaderTokens == nil {
 		return read, fmt.Errorf("%s would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
 			opening, readers, SettingsFile)
 	}

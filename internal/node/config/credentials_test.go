@@ -45,6 +45,21 @@ func TestAFileOfNoReaderTokensStillGuardsTheNode(t *testing.T) {
 	}
 }
 
+func TestTheLastReaderTokenOfAnOpenPortCanBeRevoked(t *testing.T) {
+	s := Defaults()
+	s.BaseURL = "https://example.org"
+	dir := newFolder(t, s)
+	write(t, dir, ReaderTokensFile, "0123456789abcdef\n")
+	c, err := Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	write(t, dir, ReaderTokensFile, "")
+	if err := c.Reload(); err != nil || c.Current().ReaderTokens == nil || len(c.Current().ReaderTokens) > 0 {
+		t.Errorf("the readers are %#v: %v", c.Current().ReaderTokens, err)
+	}
+}
+
 func TestAReloadTakesNoCertificateThatClientsWouldRefuse(t *testing.T) {
 	s := Defaults()
 	s.TLSCert, s.TLSKey = "chain.pem", KeyFile
