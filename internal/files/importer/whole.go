@@ -106,12 +106,12 @@ func (p *plan) doubt() error {
 	return nil
 }
 
-// showsItsEnd holds for a workbook, and for JSON whose records are all in one list, or in one for each page that was
+// showsItsEnd holds for a sheet that is not full, and for JSON whose records are all in one list, or in one for each page that was
 // fetched. Neither is valid once it is cut. It also holds for as many rows as their server has said that it has.
 func (p *plan) showsItsEnd() bool {
 	s := p.rows.summary
 	closed := p.last.row.ordinal == s.Records+s.Bad || p.last.row.ordinal > 0 && p.Fetched.Pages > 1
-	return p.worksheet != nil || closed && s.strange == "" || p.Fetched.Total == s.Records+s.Bad
+	return p.worksheet != nil && !p.worksheet.Full() || closed && s.strange == "" || p.Fetched.Total == s.Records+s.Bad
 }
 
 // mayBeCut says why the rows that the file lacks may have been lost with its end, or returns nil. It comes after the load, which notes their order.

@@ -48,6 +48,9 @@ func (s *Worksheet) Row(line int) int {
 	return after
 }
 
+// Full reports whether the last row that a sheet can have has a value. A spreadsheet drops the rows of a table beyond that.
+func (s *Worksheet) Full() bool { return len(s.rows) == maxRows && s.rows[maxRows-1].bytes > 0 }
+
 // Fault returns why the row with a number cannot be read, or nil.
 func (s *Worksheet) Fault(row int) error {
 	if row < 1 || row > len(s.rows) || s.rows[row-1].uncalculated == 0 {
