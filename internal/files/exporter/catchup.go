@@ -30,17 +30,23 @@ func (f *fetcher) changesSearch() client.Search {
 	return s
 }
 
-// present returns a cursor that is no later than now, or none from a node of 0.3.0.
+// present returns a cursor that is no later than now, or none from a node of 0.3.0. Each place is that
+// of the node's manifest. The pages are planned by those, and may miss a record that was written after them.
 func (f *fetcher) present(ctx context.Context) (string, error) {
 	s := f.changesSearch()
-	s.DeadlineMS = 0 // an archive that is late only gets an earlier place
+	s.DeadlineMS, s.MaxFanout = 0, new(0)
 	page, err := f.readChanges(ctx, s, "")
 	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
 		return "", nil
 	} else if err != nil {
 		return "", err
 	}
-	return page.Next, nil
+	s.MaxFanout, s.Limit = nil, 1
+	_, err = f.readChanges(ctx, s, page.Next)
+	if forgotten, ok := errors.AsType[*schema.Forgotten](err); ok { // the node has no manifest of an archive, or one from before a purge
+		return forgotten.Cursor, nil
+	}
+	return page.Next, err
 }
 
 // readChanges returns a page that is not refused. It waits for a node that is away.

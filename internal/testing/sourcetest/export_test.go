@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 const dated = `{"type":"Feature","id":"r#","geometry":{"type":"Point","coordinates":[1.#,2]},"properties":{"datetime":"#-03-01T10:00:00Z","title":"Tern","depth":#}}`
@@ -82,4 +84,46 @@ func TestAnExportLacksADeletedRecordOfAnArchiveThatBeganEmpty(t *testing.T) {
 	}).expect(1, "--resume", append(export, "--retry-for", "2s")...)
 	empty.expect(0, "", "delete", "--id", "r2200")
 	a.expect(0, "1201 records", append(export, "--resume")...)
+}
+
+func TestAnExportHasARecordWhoseDateWasCorrectedJustBeforeItsCursor(t *testing.T) {
+	t.Parallel()
+	members := startMembers(t, 3)
+	a, other := members[0], members[1]
+	a.put(numbered(dated, 1100, 2300))
+	other.put(moved("999", "1000"))
+	export := []string{"export", "-o", "all.geojson"}
+	clustertest.Eventually(t, "the record is found", func() bool {
+		_, out := a.run(export...)
+		return strings.Contains(out, "1201 records")
+	})
+	correct := sync.OnceFunc(func() { // a manifest is signed for the first write, and the next must wait
+		for _, year := range []string{"1001", "1002", "1003", "2500"} {
+			other.put(moved("999", year))
+		}
+	})
+	a.behind(func(body string) bool {
+		if strings.Contains(body, `"min_coverage":0`) && !strings.Contains(body, "sortby") {
+			correct()
+		}
+		return true
+	}).expect(0, "1201 records", export...)
+}
+
+func TestAnExportBeginsAtOnceAfterAPurge(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.put(numbered(dated, 1000, 2200))
+	purge := sync.OnceFunc(func() {
+		a.run("delete", "--id", "r1000")
+		if code, out := a.runPlain("purge", "--dir", a.Folder(0)); code != 0 {
+			t.Error(out)
+		}
+	})
+	a.behind(func(body string) bool {
+		if strings.Contains(body, `"cursor"`) {
+			purge()
+		}
+		return true
+	}).expect(0, "1199 records", "export", "-o", "all.geojson")
 }
