@@ -43,6 +43,18 @@ func TestAPointThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
 	}
 }
 
+func TestKnownLineThatKeepsItsBoxThoughItIsMovedInAnExport(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.put(strings.Replace(numbered(feature, 0, 1), "null", `{"type":"LineString","coordinates":[[1,2],[3,4]]}`, 1))
+	served, err := a.node.Get(t.Context(), a.Nodes[0].Archive, "r0")
+	check(t, err)
+	a.load(0, "1 replaced", "--replace", a.file("mended.json", strings.Replace(string(served), "[[1,2],[3,4]]", "[[5,6],[7,8]]", 1)))
+	if box := a.records("")["r0"].Get("bbox").Raw; box != "[1,2,3,4]" {
+		t.Errorf("its box is %s: if that is a fix, make this an ordinary test", box)
+	}
+}
+
 func TestKnownTextThatACSVExportMakesABoolean(t *testing.T) {
 	t.Parallel()
 	a := start(t)
