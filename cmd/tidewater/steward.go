@@ -185,12 +185,12 @@ func (o *stewardOptions) admitMirror(ctx context.Context, args []string, out io.
 	if err != nil {
 		return err
 	}
+	if err := o.refresh(ctx, book, roster.Step{Action: roster.SetMirror}); err != nil {
+		return err
+	}
 	step, err := card.MirrorAdmission(book.Roster)
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[0], err)
-	}
-	if err := o.refresh(ctx, book, step); err != nil {
-		return err
 	}
 	if first, needed := card.HostStep(book.Roster); needed {
 		if err := o.signRefreshed(ctx, book, first, out); err != nil || o.node.URL == "" {

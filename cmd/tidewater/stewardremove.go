@@ -68,7 +68,7 @@ func (o *stewardOptions) isNodeOf(ctx context.Context, m *roster.Member) bool {
 
 func (o *stewardOptions) removeMirrors(ctx context.Context, book *steward.Book, host *roster.Member, out io.Writer) error {
 	for _, guest := range book.Roster.GuestsOf(host) {
-		fmt.Fprintf(out, "%s hosted the mirror of %s, which must drop that, and change its tokens.\n", host.Archive, guest)
+		fmt.Fprintf(out, "%s hosted the mirror of %s, which must drop that to take writes again, and change its tokens.\n", host.Archive, guest)
 		step := roster.Step{Action: roster.SetMirror, Archive: guest}
 		err := o.refresh(ctx, book, step)
 		if err == nil && slices.Contains(book.Roster.GuestsOf(host), guest) {

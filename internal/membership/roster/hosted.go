@@ -31,11 +31,11 @@ func (r *Roster) lastHostedAddrs() hostedAddrs {
 			last[string(key)] = addr
 		}
 	}
+	for _, m := range r.charter.Members {
+		note(m.Mirror().Key, m.Mirror().Addr())
+	}
 	for _, e := range r.entries {
 		note(e.step.Key, e.step.Addr)
-	}
-	for _, m := range r.Members { // for those of the charter
-		note(m.Mirror().Key, m.Mirror().Addr())
 	}
 	return last
 }

@@ -3,6 +3,7 @@ package steward
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -33,5 +34,12 @@ func TestACharterTakesTheCardsOfMirrors(t *testing.T) {
 	}
 	if r := book.Roster; len(r.Members) != 2 || !mirror.IsIn(r) || len(r.GuestsOf(&r.Members[1])) != 1 {
 		t.Errorf("the members are %+v", r.Members)
+	}
+	step, err := dialled.MirrorAdmission(book.Roster)
+	if err = errors.Join(err, book.Sign(step)); err != nil {
+		t.Fatal(err)
+	}
+	if r := book.Roster; len(r.GuestsOf(&r.Members[1])) != 1 {
+		t.Error("the mirror lost its host when it got an address")
 	}
 }

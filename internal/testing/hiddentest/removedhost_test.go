@@ -3,6 +3,7 @@ package hiddentest
 import (
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/vfs"
@@ -72,6 +73,24 @@ func TestARemovalThatWasCutShortIsFinishedByTheNextCommand(t *testing.T) {
 	}
 }
 
+func TestAStewardWithAnOldRosterRefusesTheMirrorOfARemovedHost(t *testing.T) {
+	h := startHosting(t)
+	h.asAnotherSteward("remove", h.host.Archive)
+	before := h.rosterAtGuest().Number
+	r := clustertest.Run(t, "steward", "admit-mirror", h.card, "--dir", h.book, "--url", h.guest.URL)
+	if r.Code == 0 || !strings.Contains(r.Stderr, "was removed") || h.rosterAtGuest().Number != before {
+		t.Errorf("admit-mirror gave %+v", r)
+	}
+}
+
+func TestARemovalSaysThatItsGuestsTakeNoWrites(t *testing.T) {
+	h := startHosting(t)
+	h.admit()
+	if said := h.asAnotherSteward("remove", h.host.Archive); !strings.Contains(said, "to take writes again") {
+		t.Errorf("remove said %q", said)
+	}
+}
+
 // hosting is three members, of which one has made a mirror for another.
 type hosting struct {
 	t           *testing.T
@@ -95,12 +114,15 @@ func (h hosting) writeReleasedCard() {
 	check(h.t, steward.Card{Archive: c.Archive, Key: c.Key, Mirror: roster.Mirror{Key: c.Mirror.Key, Addr: roster.NoAddr(c.Mirror.Key)}}.Write(h.card))
 }
 
-// admit leaves the steward's folder as another steward has it.
-func (h hosting) admit() {
+func (h hosting) admit() { h.asAnotherSteward("admit-mirror", h.card) }
+
+// asAnotherSteward runs a command, and leaves the steward's folder as it was.
+func (h hosting) asAnotherSteward(command, arg string) (said string) {
 	earlier, err := vfs.ReadFile(vfs.OS(h.book), config.RosterFile)
 	check(h.t, err)
-	clustertest.MustRun(h.t, "steward", "admit-mirror", h.card, "--dir", h.book, "--url", h.guest.URL)
+	said = clustertest.MustRun(h.t, "steward", command, arg, "--dir", h.book, "--url", h.guest.URL)
 	check(h.t, vfs.WriteFile(vfs.OS(h.book), config.RosterFile, earlier))
+	return said
 }
 
 func (h hosting) rosterAtGuest() *roster.Roster {
