@@ -45,8 +45,9 @@ type Node struct {
 	cfg     *config.Config
 	shelves *shelflink.Host
 
-	strain     tuning.Strain
-	mirrorTook atomic.Pointer[config.Credentials] // see tokenSharer
+	strain         tuning.Strain
+	mirrorTook     atomic.Pointer[config.Credentials] // see tokenSharer
+	tokensUnshared atomic.Bool                        // no mirror has taken any from this folder
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end

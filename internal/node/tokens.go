@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
@@ -27,7 +28,7 @@ import (
 const (
 	// firstTokensFile has the digests of the first tokens that a mirror took from this folder. The log need not list those.
 	firstTokensFile = "first-tokens"
-	// firstTokensWait is how long a leading node waits for a mirror to take those, before it logs them after all.
+	// firstTokensWait is how long a leading node waits for a connected mirror to take those, before it logs them after all.
 	firstTokensWait = 3 * time.Second
 	// tokenLease is how long a mirror goes on taking tokens after it last could have heard of a change.
 	tokenLease = 45 * time.Second
@@ -80,19 +81,47 @@ func tokenSharer(cfg *config.Config, errands *mirror.Errands, taken *atomic.Poin
 	}
 }
 
+// mirrorIsAway reports whether neither link to the mirror is up.
+func (n *Node) mirrorIsAway() bool { return !n.partner.entries.Up() && !n.partner.errands.Up() }
+
+// Write is that of a host. But a new folder that leads without its mirror logs its tokens before it acknowledges a write,
+// since that mirror may have those of the folder before.
+func (n *Node) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
+	ack, err := n.host.Write(ctx, ops)
+	if err != nil || len(ops) == 0 || !n.tokensUnshared.Load() || !n.mirrorIsAway() {
+		return ack, err
+	}
+	if digests := digestsOf(n.cfg.Current()); n.Pairing() != nil && n.member.Store.Tokens() != digests {
+		n.writeTokens(ctx, digests)
+	}
+	return ack, nil
+}
+
+// writeTokens reports whether the log took the digests.
+func (n *Node) writeTokens(ctx context.Context, digests string) bool {
+	_, err := n.host.Write(ctx, []store.Op{store.TokensOp(digests)})
+	if err == nil {
+		n.log.Info("the witnesses have stored the change of tokens")
+	} else if ctx.Err() == nil {
+		n.noisy.Warn("the witnesses have not stored the change of tokens, so a mirror that is out of reach may still take the old ones", "error", err)
+	}
+	return err == nil
+}
+
 // logTokens keeps the digests in the log of a paired node current, until ctx ends.
 func (n *Node) logTokens(ctx context.Context) {
 	const poll = 100 * time.Millisecond
 	home, tokens := vfs.OS(n.cfg.Dir), &n.cfg.Credentials
 	digests := digestsOf(tokens)
 	first, err := vfs.ReadFile(home, firstTokensFile)
-	unshared, waited := errors.Is(err, fs.ErrNotExist), time.Duration(0)
+	unshared, waited := &n.tokensUnshared, time.Duration(0)
+	unshared.Store(errors.Is(err, fs.ErrNotExist))
 	for clock.Sleep(ctx, poll) {
 		if now := n.cfg.Current(); now != tokens {
 			tokens, digests = now, digestsOf(now)
 		}
-		if unshared && tokens == &n.cfg.Credentials && n.mirrorTook.Load() == tokens {
-			if unshared = false; vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
+		if unshared.Load() && tokens == &n.cfg.Credentials && n.mirrorTook.Load() == tokens {
+			if unshared.Store(false); vfs.WriteFile(home, firstTokensFile, []byte(digests)) == nil { // after any error, the log gets them
 				first = []byte(digests)
 			}
 		}
@@ -100,13 +129,10 @@ func (n *Node) logTokens(ctx context.Context) {
 		if logged == digests || logged == "" && digests == string(first) || pair == nil || pair.State != register.Leading {
 			continue
 		}
-		if waited += poll; unshared && logged == "" && waited < firstTokensWait {
+		if waited += poll; unshared.Load() && logged == "" && waited < firstTokensWait && !n.mirrorIsAway() {
 			continue
 		}
-		if _, err := n.Write(ctx, []store.Op{store.TokensOp(digests)}); err == nil {
-			n.log.Info("the witnesses have stored the change of tokens")
-		} else if ctx.Err() == nil {
-			n.noisy.Warn("the witnesses have not stored the change of tokens, so a mirror that is out of reach may still take the old ones", "error", err)
+		if !n.writeTokens(ctx, digests) {
 			clock.Sleep(ctx, time.Second)
 		}
 	}

@@ -14,9 +14,26 @@ import (
 
 func TestAFormerWriteTokenDoesNotWriteAtAMirrorThatWasAway(t *testing.T) {
 	t.Parallel()
-	for name, change := range map[string]func(node){
-		"it is now a reader's":           func(n node) { n.setReaders(n.Token) },
-		"the node's folder is made anew": func(n node) { check(n.t, os.RemoveAll(filepath.Join(n.folder, "first-tokens"))) },
+	const next = "the-next-write-token-0123456789"
+	rebuild := func(n node) { check(n.t, os.RemoveAll(filepath.Join(n.folder, "first-tokens"))) }
+	logged := func(n node) bool {
+		log, _ := os.ReadFile(filepath.Join(n.folder, "log"))
+		return strings.Contains(string(log), "the witnesses have stored the change of tokens")
+	}
+	wrote := func(n node) bool {
+		if strings.Contains(clustertest.Run(n.t, "status", "--url", n.URL).Stderr, "no node answered") {
+			return false
+		}
+		status, _ := n.call(http.MethodPost, "/collections/"+n.Archive+"/bulk", next, `{"type":"Feature","id":"later","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z"}}`)
+		return status == http.StatusOK
+	}
+	for name, tc := range map[string]struct {
+		change func(node)
+		done   func(node) bool
+	}{
+		"it is now a reader's":           {func(n node) { n.setReaders(n.Token) }, logged},
+		"the node's folder is made anew": {rebuild, logged},
+		"that node dies after one write": {rebuild, wrote},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,13 +49,10 @@ func TestAFormerWriteTokenDoesNotWriteAtAMirrorThatWasAway(t *testing.T) {
 			})
 			c.Stop(c.MirrorOf(0))
 			c.Stop(0)
-			check(t, os.WriteFile(filepath.Join(n.folder, config.WriteTokenFile), []byte("the-next-write-token-0123456789"), 0o600))
-			change(n)
+			check(t, os.WriteFile(filepath.Join(n.folder, config.WriteTokenFile), []byte(next), 0o600))
+			tc.change(n)
 			c.Launch(0)
-			clustertest.Eventually(t, "the witnesses have the change", func() bool {
-				log, _ := os.ReadFile(filepath.Join(n.folder, "log"))
-				return strings.Contains(string(log), "the witnesses have stored the change of tokens")
-			})
+			clustertest.Eventually(t, "the witnesses have the change", func() bool { return tc.done(n) })
 			c.Kill(0)
 			c.Launch(c.MirrorOf(0))
 			status := http.StatusServiceUnavailable
