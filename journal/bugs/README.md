@@ -39,6 +39,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 | Costs time, memory or a refusal | Entry |
 | --- | --- |
+| Admitting the next mirror stops writes if the old one has just gone silent | [silent-mirror-counted-as-linked](silent-mirror-counted-as-linked.md) |
 | A stall of most of a large alliance refuses broad searches | [a-burst-is-priced](a-burst-is-priced.md) |
 | A node without the CPU to refuse its requests is late | [late-in-an-overload](late-in-an-overload.md) |
 | A first ask over a cold link can miss its deadline | [cold-links](cold-links.md) |
@@ -299,6 +300,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A bulk at the mirror always got a 503 on a slow line](forwarded-bulk-silenced-the-leader.md)
 - [A hosted mirror missed its host's move, and its own replacement](hosted-mirror-missed-changes.md)
 - [Admitting the next mirror stopped writes](next-mirror-stopped-writes.md)
+- [Admitting the next mirror stops writes if the old one has just gone silent](silent-mirror-counted-as-linked.md) **(open)**
+- [A steward with an old roster admitted the mirror of a removed host](old-roster-admitted-a-removed-hosts-mirror.md)
+- [`steward remove` did not say that the guests take no writes](removal-did-not-warn-of-stopped-writes.md)
 - [`mirror host` and `mirror use` killed a command that held the folder](hang-up-ended-a-command.md)
 - [A mirror kept the side of a fork that its node had given up](mirror-kept-a-given-up-side.md)
 - [A mirror that led could not replace a witness](mirror-replaced-no-witness.md)
@@ -462,6 +466,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [One field held a record's own visibility and its source's](one-field-held-two-visibilities.md)
 - [A sync with other ids published a hidden row](other-ids-published-a-hidden-row.md)
 - [A removed member searched through the mirror that it hosted](removed-host-kept-searching.md)
+- [A charter's hosted mirror lost its host when it got an address](charters-mirror-lost-its-host.md)
 - [Shelves got the text of hidden records](shelves-got-hidden-text.md)
 - [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
 - [A mirror's wait for news of its tokens passed the deadline](token-wait-passed-the-deadline.md)
@@ -495,6 +500,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An embargo of `2031` became a day of 1905](embargo-year-became-1905.md)
 - [A write token that had become a reader's still wrote at a mirror](demoted-token-wrote-at-a-mirror.md)
 - [A node that was rebuilt with new tokens left the old ones valid at its mirror](rebuilt-node-kept-old-tokens-alive.md)
+- [A rebuilt node that led for under 3 s left the old tokens valid](brief-run-kept-old-tokens-alive.md)
 
 ## The order of writes
 

@@ -6,7 +6,7 @@
 
 **Cause.** A new folder took its tokens for those that the mirror had, and so did not log them.
 
-**Fix.** The log may leave out only tokens that a mirror has taken from this folder. A node that has led for 3 s without that logs them.
+**Fix.** The log may leave out only tokens that a mirror has taken from this folder. A node that has led for 3 s without that logs them, and [at once](brief-run-kept-old-tokens-alive.md) if its mirror is away.
 
 **Cost.** One entry, if a paired node first starts without its mirror.
 

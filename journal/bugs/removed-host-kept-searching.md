@@ -10,7 +10,7 @@
 A step has no room for another field that 0.4.0 would accept. So the stand-in address of a mirror that only dials out names its host's key. A card names the host too, and `admit-mirror` gives a mirror with a port that address first, in a step of its own.
 One that was admitted otherwise is known by its host name.
 
-**Cost.** The guest loses its mirror at once, and must drop it.
+**Cost.** The guest loses its mirror at once, and takes no writes until it has dropped it.
 
 **Test.** `hiddentest.TestARemovedMemberHostsNoMirror`, `hiddentest.TestAHostedMirrorIsRemovedWithItsHost`, `hiddentest.TestAHostedMirrorUnderAnotherNameIsRemovedWithItsHost`.
 
