@@ -115,6 +115,39 @@ func TestAVisitorIsFavouredBesideAClientWhoseSearchesAreRefusedAtOnce(t *testing
 	})
 }
 
+func TestOnlyAVisitorsSoleSearchIsFavoured(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(2)
+		for range 16 {
+			refusedAtOnce(g, heavy)
+		}
+		first, _ := g.Enter(visitor, Ordinary, 0)
+		if second := refusedAtOnce(g, visitor); !first.Favoured || second {
+			t.Errorf("favoured: the first search %t, and one beside it %t", first.Favoured, second)
+		}
+		first.End(false)
+	})
+}
+
+func TestAVisitorsDelayLimitsNoClientThatRunsFewSearches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(2)
+		for range 16 {
+			refusedAtOnce(g, heavy)
+		}
+		burst(g, Ordinary, 2, func() {
+			if !refusedAtOnce(g, visitor) {
+				t.Error("the visitor is not favoured")
+			}
+			if third, ok := g.Enter(heavy, Ordinary, 0); ok {
+				third.End(false)
+			} else {
+				t.Error("the heavy client may not run a third search")
+			}
+		})
+	})
+}
+
 // This is expected to fail.
 func TestKnownLightClientAtANodeThatTheHeavyOneSpares(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
