@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,4 +33,18 @@ func TestAnInitThatWasCutShortCanBeRunAgain(t *testing.T) {
 			wantFailure(t, exitFailure, "needs its own", c.kind, "init", "--dir", node, "--addr", "other.invalid:1", c.flag)
 		}
 	}
+}
+
+func TestNoOtherCommandHasATurnWhileAFolderIsFilled(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "new")
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := fillOnce(dir, "card", func(draft string) error {
+		if steward.InTurn(impatient, dir, func() error { return nil }) == nil {
+			t.Error("the folder is not locked")
+		}
+		return os.WriteFile(filepath.Join(draft, "card"), nil, 0o600)
+	})
+	check(t, err)
 }

@@ -203,7 +203,7 @@ func TestAFolderIsFilledByOneAttemptWhereverTheLastOneDied(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		check(t, fill(dir, "old", strings.Fields(left)...))
-		err := fillOnce(dir, "card", func(draft string) error { return fill(draft, "new", "key", "card") })
+		_, err := fillOnce(dir, "card", func(draft string) error { return fill(draft, "new", "key", "card") })
 		key, _ := os.ReadFile(dir + "/key")
 		card, _ := os.ReadFile(dir + "/card")
 		if got := fmt.Sprintf("%s %s", key, card); got != want || (err != nil) != (left == "key") || !isAbsent(filepath.Join(dir, draftFolder)) {

@@ -121,7 +121,7 @@ func (j *joiner) hasJoined() (bool, error) {
 
 // prepare makes the folder, unless an earlier run or `node init` has.
 func (j *joiner) prepare(offer invite.Offer) (steward.Card, error) {
-	err := fillOnce(j.dir, steward.CardFile, func(draft string) error { return j.create(draft, offer) })
+	_, err := fillOnce(j.dir, steward.CardFile, func(draft string) error { return j.create(draft, offer) })
 	if err == nil {
 		err = j.readCard(offer)
 	}
