@@ -20,6 +20,12 @@ func (r *Roster) Founders() int { return r.charter.Slots() }
 // Numbering returns that of r.
 func (r *Roster) Numbering() Numbering { return numberingOf(r.newcomers()) }
 
+// MayHaveRenumbered reports whether a member may have had another ID, before a merge or under earlier stewards.
+func (r *Roster) MayHaveRenumbered(id wire.NodeID) bool {
+	m, ok := r.ByID(id)
+	return ok && int(id) >= r.Founders() && (m.Contested || r.StewardsSet != 0)
+}
+
 // newcomers returns the keys of the IDs after the founders'.
 func (r *Roster) newcomers() []ed25519.PublicKey {
 	keys := make([]ed25519.PublicKey, r.Slots())

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/changes"
 	"tidewater/internal/summary/manifest"
@@ -30,6 +31,7 @@ func (s Since) Under(r *roster.Roster) *Since {
 		}
 		places[id], s.unplaced[id] = place, false
 	}
+	ofAnotherRoster := !known && s.Cursor.Numbering != 0
 	s.Cursor.Places, s.Cursor.Numbering = places, int64(r.Numbering())
 
 	// Under an unknown numbering, any place but a founder's may be another member's. An archive refuses one that it has not made,
@@ -37,7 +39,9 @@ func (s Since) Under(r *roster.Roster) *Since {
 	if !known && len(given) > 0 {
 		s.Cursor.Numbering = 0
 		for id := r.Founders(); id < len(places); id++ {
-			places[id].Point = places[id].AsNow()
+			if ofAnotherRoster || r.MayHaveRenumbered(wire.NodeID(id)) { // or any newcomer with a past would be forgotten
+				places[id].Point = places[id].AsNow()
+			}
 		}
 	}
 	return &s

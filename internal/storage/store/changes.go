@@ -86,8 +86,11 @@ func (s *Store) Changes(snap *Snapshot, r *Result, req ChangeRequest) (c Changes
 		return c, err
 	}
 	open.End.Lapsed = min(open.End.Lapsed, snap.clock) // what a clock that was set back hides from this page, a later window gives
-	// A reader at the start has no record that could have been deleted before its first window.
-	if !snap.passed(from) || !snap.passed(open.End) || cmp.Or(from.Seq, open.End.Seq) < snap.past.horizon {
+	needed := from.Seq
+	if from.IsStart() { // that reader has no record that could have been deleted before its first window
+		needed = open.End.Seq
+	}
+	if !snap.passed(from) || !snap.passed(open.End) || needed < snap.past.horizon {
 		return c, ErrForgotten
 	}
 	if open.End.Seq == 0 && !from.IsStart() {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -25,6 +26,21 @@ func TestAReaderWhoBeganAtAnEmptyArchiveIsToldOfItsDeletes(t *testing.T) {
 		}
 		if !slices.Equal(page.Deleted, want) {
 			t.Errorf("a reader from %+v is told of %v, want %v", from, page.Deleted, want)
+		}
+	}
+}
+
+func TestAReaderWhoBeganAtAnEmptyArchiveIsToldOfAPurge(t *testing.T) {
+	s := newNesting(t)
+	_, err := s.Apply([]Op{{Kind: Delete, ID: "nest"}})
+	must(t, err)
+	must(t, s.Purge(AllChanges, func() bool { return false }))
+	snap := s.Snapshot()
+	defer snap.Release()
+	for from, want := range map[changes.Point]error{{}: nil, changes.Point{}.AsNow(): ErrForgotten} {
+		req := ChangeRequest{From: changes.Place{Point: from}, Query: query.AnyID("nest"), Limit: 10}
+		if _, err := s.Changes(snap, new(Result), req); !errors.Is(err, want) {
+			t.Errorf("a reader from %+v gets %v, want %v", from, err, want)
 		}
 	}
 }
