@@ -210,7 +210,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
-		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime,
+		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime, Misplaces: m.misplaces,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
