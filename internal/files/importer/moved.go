@@ -43,6 +43,11 @@ func (p *plan) departedPrefix() string {
 // noteDeparted returns once the note of the records that the file lacks would survive a crash.
 func (p *plan) noteDeparted(ctx context.Context) error {
 	note, now := departed{xxh3.HashString(p.load.Source), map[uint64]sources.Access{}, map[uint64]sources.Access{}}, surelyPast()
+	for _, id := range p.lacking { // an empty value cancels an earlier note
+		if hash := xxh3.HashString(id); p.departed[hash] != (sources.Access{}) {
+			note.Records[hash], note.Own[hash] = sources.Access{}, sources.Access{}
+		}
+	}
 	hidden := client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: isHidden}}
 	err := p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
 		for _, held := range part {

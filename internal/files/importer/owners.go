@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -10,9 +9,9 @@ import (
 	"slices"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/client"
-	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
 
@@ -43,7 +42,10 @@ func (im *Import) readOwners() (map[string]owner, error) {
 	return owners, lines.Err()
 }
 
-// giveBack moves the records that a batch has restored to their owners. It takes them as they are stored, so none is less hidden for it.
+// movers is how many records of a batch are given back at once.
+const movers = 8
+
+// giveBack moves the records that a batch has restored to their owners. It changes only their source, and so undoes no other write.
 func (p *plan) giveBack(ctx context.Context, b *batch, kept []string) error {
 	var ids []string
 	for _, row := range b.rows {
@@ -51,12 +53,12 @@ func (p *plan) giveBack(ctx context.Context, b *batch, kept []string) error {
 			ids = append(ids, row.Label)
 		}
 	}
-	var lines [][]byte
+	var moving []string
 	emptied := map[owner]bool{} // a source's setting went with its last record
 	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, ids, func(part []sources.Listed) {
 		for _, held := range part {
 			o := p.owners[held.ID]
-			if lines = append(lines, withOwner(held.Record, o.source)); o.source != "" && o.setting != (sources.Access{}) {
+			if moving = append(moving, held.ID); o.source != "" && o.setting != (sources.Access{}) {
 				emptied[o] = true
 			}
 		}
@@ -67,38 +69,21 @@ func (p *plan) giveBack(ctx context.Context, b *batch, kept []string) error {
 			delete(emptied, o)
 		}
 	}
-	if err != nil || len(lines) == 0 {
+	if err != nil || len(moving) == 0 {
 		return err
 	}
-	err = inParts(&p.to.limit, lines, func(line []byte) int { return len(line) }, func(part [][]byte) error {
-		return p.to.retry(ctx, true, func(ctx context.Context) error {
-			_, err := p.to.Node.Bulk(ctx, p.to.Archive, slices.Concat(part...))
-			return err
+	moves, unfailed := errgroup.WithContext(ctx)
+	moves.SetLimit(movers)
+	for _, id := range moving {
+		moves.Go(func() error {
+			return p.to.retry(unfailed, true, func(ctx context.Context) error { return p.to.Node.Move(ctx, p.to.Archive, id, p.owners[id].source) })
 		})
-	})
+	}
+	err = moves.Wait()
 	for o := range emptied {
 		if err == nil {
 			_, err = p.to.restrict(ctx, sources.Restriction{Source: o.source, Visibility: o.setting.Visibility, Embargo: o.setting.Embargo})
 		}
 	}
 	return err
-}
-
-// withOwner returns a stored record as a line with another source, or none. What hid it becomes a value of its own.
-func withOwner(body []byte, owner string) []byte {
-	var members, properties []byte
-	for name, value := range gjson.ParseBytes(body).ForEach {
-		if name.Str != "properties" {
-			members = appendJSON(appendKey(members, name.Str), value.Raw)
-		}
-	}
-	for name, value := range gjson.GetBytes(body, "properties").ForEach {
-		if name.Str != record.SourceProperty && !slices.Contains(sources.Marks, name.Str) {
-			properties = appendJSON(appendKey(properties, name.Str), value.Raw)
-		}
-	}
-	if owner != "" {
-		properties = appendString(appendKey(properties, record.SourceProperty), owner)
-	}
-	return fmt.Appendf(nil, "{%s,\"properties\":{%s}}\n", members[1:], bytes.TrimPrefix(properties, []byte(",")))
 }

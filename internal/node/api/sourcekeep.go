@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"tidewater/internal/model/cql2"
-	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -114,7 +113,7 @@ func (f *forwarded) coverSuccessors(snap *store.Snapshot) error {
 	return err
 }
 
-// coverReturning hides each new row that more could see than the deleted record of its id.
+// coverReturning hides each new row as the deleted record of its id was. A sender's or a source's value does not do, since it may be lifted.
 func (f *forwarded) coverReturning(snap *store.Snapshot, added []*store.Op) error {
 	ids := make([]string, len(added))
 	for i, row := range added {
@@ -125,7 +124,7 @@ func (f *forwarded) coverReturning(snap *store.Snapshot, added []*store.Op) erro
 		return notAcknowledged(err)
 	}
 	for _, row := range added {
-		if was := last[row.ID]; err == nil && was > property.AccessOf(row.Record).At(snap.Clock()) {
+		if was := last[row.ID]; err == nil && was > sources.Own(row.Record.JSON).Parsed().At(snap.Clock()) {
 			f.reply.Covered[row.ID] = row.ID
 			err = patchRow(row, sources.Write{Row: row.Record.JSON, Stored: row.Record.JSON}.Hidden(sources.Access{Visibility: was.String()}))
 		}

@@ -78,6 +78,10 @@ func TestAFileThatChangesAtRandomIsSyncedForwardedAndExportedWhole(t *testing.T)
 			text := book.table()
 			boat.run(sync(text[:strings.LastIndex(text[:len(text)-1-random.IntN(len(text)/8)], "\n")+1])...)
 		},
+		func() {
+			text := book.table()
+			boat.run(sync(text[:strings.LastIndex(text[:random.IntN(len(text))], "\n")+1])...)
+		},
 		func() { dropping(boat, 4+random.IntN(8)).run(append(sync(book.table()), "--retry-for", "0")...) },
 		forwardCutShort,
 		func() {

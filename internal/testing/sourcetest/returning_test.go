@@ -37,3 +37,75 @@ func TestKnownUndoThatPublishesARewrittenRow(t *testing.T) {
 	t.Parallel()
 	undoOfAHiding(t, "2024,37,-76,secret,own").hides("log", "secret")
 }
+
+func nestsFrom(first int) string { return "id,date,title\n" + numbered("#,2024,nest #", first, 9) }
+
+// returnUnderEmbargo has a row go and return under a boat's embargo, which is then lifted. The shore hides some records first.
+func returnUnderEmbargo(t *testing.T, hidden ...string) (shore *archive) {
+	boat, shore := start(t), start(t)
+	boat.loadAs("log", 0, "", nestsFrom(0), "--embargo-until", "2999-01-01")
+	boat.forward(shore, 0, "")
+	for _, id := range hidden {
+		shore.hide(id)
+	}
+	boat.syncAndForward(shore, nestsFrom(1))
+	boat.syncAndForward(shore, nestsFrom(0))
+	boat.loadAs("log", 0, "", nestsFrom(0), "--embargo-until", "none")
+	boat.forward(shore, 0, "")
+	return shore
+}
+
+func TestAShoresHidingOutlastsTheEmbargoThatItsRowReturnedUnder(t *testing.T) {
+	t.Parallel()
+	returnUnderEmbargo(t, "log0").hides("", "nest 0")
+}
+
+func TestARecordThatWasPublicAtItsLastDeleteComesBackPublic(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("log", 0, "", nestsFrom(0))
+	for _, visibility := range []string{"own", "public"} {
+		a.patch("log0", `"tidewater:visibility":"`+visibility+`"`)
+		a.loadAs("log", 0, "1 deleted", nestsFrom(1), "--sync")
+		a.loadAs("log", 0, "1 added", nestsFrom(0), "--sync")
+	}
+	a.hides("log")
+}
+
+// This is expected to fail, as are the next three. Each ends in an error once its bug no longer shows.
+func TestKnownEmbargoThatBecomesAShoresHiding(t *testing.T) {
+	t.Parallel()
+	returnUnderEmbargo(t).hides("", "nest 0")
+}
+
+func TestKnownUndoThatHidesTheNeighbourOfAHiddenRow(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	const head, rest = "date,lat,lon,title,tidewater:visibility\n", "2024,37,-76,plover,own\n2023,38,-75,pier,\n"
+	a.loadAs("log", 0, "", head+"2024,37,-76,gull,\n"+rest)
+	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", head+rest, "--sync")))
+	a.hides("log", "gull", "plover")
+}
+
+func TestKnownUndoThatMakesASettingARecordsOwn(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("log", 0, "", nestsFrom(0), "--embargo-until", "2999-01-01")
+	out := a.loadAs("other", 0, "1 replaced", "id,date,title\n0,2024,tow\n", "--sync", "--replace", "--id-prefix", "log")
+	a.load(0, "", "--source", "other", savedCopy(out))
+	a.loadAs("log", 0, "", nestsFrom(0), "--embargo-until", "none")
+	a.hides("log", "nest 0")
+}
+
+func TestKnownBoatsOwnDeleteThatPassesForTheShores(t *testing.T) {
+	t.Parallel()
+	boat, shore := start(t), startMembers(t, 2)[1]
+	boat.syncAndForward(shore, nestsFrom(0))
+	export := boat.dir + "/export.ndjson"
+	shore.expect(0, "", "export", "--archive", "a0001", "-o", export)
+	boat.load(0, "", "--source", "log", export)
+	boat.expect(0, "", "delete", "--id", "log0")
+	boat.forwardWithNotes(shore, 0, "")
+	boat.load(0, "1 added", "--source", "log", export)
+	boat.forwardWithNotes(shore, 1, "it is a copy")
+}

@@ -3,6 +3,7 @@ package sourcetest
 import (
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater/internal/model/sources"
@@ -36,4 +37,23 @@ func TestTheUndoOfASync(t *testing.T) {
 			}
 		},
 	})
+}
+
+func TestAnUndoKeepsWhatIsWrittenWhileItGivesRecordsBack(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("log", 0, "", nestsFrom(0))
+	out := a.loadAs("other", 0, "2 replaced", "id,date,title\n0,2024,tow\n1,2024,haul\n", "--sync", "--replace", "--id-prefix", "log")
+	var once sync.Once
+	a.behind(func(body string) bool {
+		if strings.Contains(body, `"tidewater:source":"log"`) {
+			once.Do(func() {
+				a.hide("log0")
+				a.expect(0, "", "delete", "--id", "log1")
+			})
+		}
+		return true
+	}).load(0, "2 replaced", "--source", "other", savedCopy(out))
+	a.hides("log", "nest 0")
+	a.holds("log", 8)
 }
