@@ -35,6 +35,10 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A boat's new row can pass for a hidden one with a corrected time | [hiding-spread-along-a-log](hiding-spread-along-a-log.md) |
 | A stray hidden row can hide its namesake | [other-tables-rows-hid-records](other-tables-rows-hid-records.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
+| A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
+| An undo hides the neighbours of a hidden row | [undo-hid-neighbours](undo-hid-neighbours.md) |
+| A boat's own delete passes for the shore's | [boats-delete-passed-for-the-shores](boats-delete-passed-for-the-shores.md) |
+| An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 
 | Costs time, memory or a refusal | Entry |
@@ -442,6 +446,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Hidden records
 
+- [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
+- [An undo overwrote a hiding and a delete](undo-overwrote-a-hiding.md)
+- [An old note hid a row that had been published](old-note-hid-a-published-row.md)
 - [A hidden record was public after its row had been missing](returning-row-was-public.md)
 - [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
