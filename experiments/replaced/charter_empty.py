@@ -5,16 +5,16 @@ Usage: charter_empty.py [late|newcomers]
   newcomers  The new charter has both old cards and three new ones.
 The member a is stopped for its switch. CONTROL=1 founds the new charter with exactly the old cards.
 """
-# Replaces operator/charter_empty.py: each moved node is vouched for.
+# Replaces operator/charter_empty.py: each moved node and new founder is vouched for.
 import sys
 from os import environ
 sys.path.insert(0, environ["FINDS"] + "/operator")
 from lib import *
 
 
-def vouch(*nodes):
+def vouch(*nodes, why="those of another charter"):
     for n in nodes:
-        until(lambda: "those of another charter" in n.why(), 30, lambda: "%s does not ask for vouch: %s" % (n.dir, n.why()))
+        until(lambda: why in n.why(), 30, lambda: "%s does not ask for vouch: %s" % (n.dir, n.why()))
         tw("vouch", "--dir", n.dir)
 
 
@@ -36,6 +36,7 @@ def scene():
     for n in old[1:] + new:
         n.start()
     vouch(*old[1:])
+    vouch(*new, why="from an earlier charter")
     if a not in founders:
         b.ready()
         steward("admit", a.card, via=b, dir="steward2")
