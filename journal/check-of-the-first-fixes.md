@@ -28,22 +28,11 @@ Most are known only by reading. Later testers confirmed several, which now have 
 - Two planted faults of `AwaitingWitnesses` are missed, as at 0.4.0.
 - `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores. 48 reruns did not repeat it.
 
-**Hidden records**
-- A cursor for now, taken while an archive with no known write is missing, is told the ids of once public records that were hidden earlier.
-- A record that is deleted and then written as hidden is sure to leave the extents only within 32,768 deletes.
-- Ids in `forwarded-to-*` were not looked for after a purge. Emptying `reader.tokens` on an open port is refused, so the last reader stays in.
-
-**Sources, exports and followers**
-- A sync misses another machine's import after its check. A reload behind `dblink` is not seen.
-- A sheet that Excel cut passes for whole.
-- An export can miss a date that was corrected just before it began, and cannot check a member of 0.3.0.
-- A member that is admitted between a follower's cursor and its copy can hide a delete.
-
 **From the check of the second fixes**
 
 Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 
-- No test shows a stall during the first fold of billions (K159), refusals after a restart of 1,000 (K199), or a copy of a mirror behind NAT that does not exit.
+- No test shows a stall during the first fold of billions (K159), or refusals after a restart of 1,000 (K199).
 - Nor does one show a planner of 0.3.0 that sends a deleted record (K128).
 - Seed 9 of `TestTheSoundMachineServesBesideAJammedOne` misses its limits. `TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` misses one in 47 of 100 other worlds. The overload `8` passes narrowly.
 - One member with no address may speak for the clocks of all such members. Forwarded writes at 16 Mbit/s once got "has stopped answering" with no fault.
@@ -59,3 +48,5 @@ Three testers found 38 bugs. Six more each tried a group of fixes, and found 26.
 | A stale backup pushes out a later one across a damaged log, or a new key | Neither shows on real processes since [histories are ordered](bugs/snapshot-of-another-past.md). `remedies.TestASnapshotFromBeforeALossToDamagePushesOutNoBackup` plays the first |
 | An only member that goes back by hand gets no day of kept files | Each start from a copy keeps them. A snapshot of the whole disk [goes unnoticed](bugs/unwitnessed-rollback.md) |
 | The steps for a new key delete `hosted` | They leave the old folder as it is, and the removal names each mirror that it hosted |
+| A reload behind `dblink` deletes records | It did not show when such a query was added to `check_reloads` in `.ci/sources.py`. A remote function, or a remote default of REPEATABLE READ, was not tried |
+| An export cannot check a member of 0.3.0 | That release keeps no changes. The command says so, and the receipt lists the archive as `unchecked` |

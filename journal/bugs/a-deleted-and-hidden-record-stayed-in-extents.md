@@ -13,3 +13,5 @@
 **Test.** `store.TestHidingADeletedRecordCountsThoughItsSegmentIsGone`.
 
 **Not chosen.** Counting every new hidden record that follows a merge. A busy archive would rebuild its manifest without end.
+
+**Expected to fail.** `store.TestKnownHidingLongAfterTheDeleteThatDoesNotCount`.

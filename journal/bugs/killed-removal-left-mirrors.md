@@ -12,3 +12,5 @@
 **What is left.** The mirror stays admitted until one of those commands runs. The removal's own step could void it, but members of 0.4.0 would then read the same roster otherwise.
 
 **Test.** `hiddentest.TestARemovalThatWasCutShortIsFinishedByTheNextCommand`.
+
+**Expected to fail.** `hiddentest.TestKnownHostedMirrorThatOutlastsARemovalThatWasCutShort`.

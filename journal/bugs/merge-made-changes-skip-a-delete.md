@@ -15,3 +15,5 @@
 **Not chosen.** A 410 for every member but the founders would stop each `watch`, and have it read most of a large alliance again. A refusal by a node that lacks an admission would last for good if that was dropped.
 
 **Tests.** `sim.TestACursorOfChangesOutlastsAMerge`, `roster.TestARosterRenumbersOnlyWhatItKnows`.
+
+**Expected to fail.** `sim.TestKnownDroppedAdmissionOfWhichNoFollowerIsTold` and `sim.TestKnownRemovalThatACursorOfAnUnknownNumberingMisses`.

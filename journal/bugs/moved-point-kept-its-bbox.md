@@ -11,3 +11,5 @@
 **Cost.** An edited line or polygon keeps its box, which cannot be told from one that its publisher wrote.
 
 **Test.** `sourcetest.TestAPointThatIsMovedInAnExportLeavesItsBox`.
+
+**Expected to fail.** `sourcetest.TestKnownLineThatKeepsItsBoxThoughItIsMovedInAnExport`.

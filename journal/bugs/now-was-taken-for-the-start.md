@@ -11,3 +11,5 @@
 **Cost.** An empty archive takes about 8 more characters of a cursor. If an archive is missing from the first cursor and no write of it is known, its reader is told the ids of once public records that were hidden earlier. A member that is admitted after the cursor was taken is still read from its start.
 
 **Test.** `store.TestAReaderWhoBeganAtAnEmptyArchiveIsToldOfItsDeletes`.
+
+**Expected to fail.** `sim.TestKnownDeleteAtAMemberThatJoinedBetweenACursorAndItsCopy` and `store.TestKnownCursorForNowThatIsToldOfAnEarlierHiding`.

@@ -13,3 +13,5 @@
 **What remains.** An import from another machine is not seen if it comes after the question. A plain import does not ask.
 
 **Test.** `sourcetest.TestAnOvertakenSyncUndoesNoCorrection`.
+
+**Expected to fail.** `sourcetest.TestKnownSyncThatUndoesAnotherMachinesLaterImport`.

@@ -24,4 +24,4 @@
 | An admission refuses searches (K203) | Nothing [proves to those planners](../invitations.md) that the newcomer is empty |
 | A take-over after a purge has the archive asked for every word (K205) | The other machine's filters may tell of purged records. Answers stay complete, so this is a matter of speed |
 | A node with no TCP leads for 6 s more (K210) | Its witnesses hear it, and only TCP's timeout tells that from a slow line |
-| Bulks that a thin node forwards through a relay can get a 503 (K222) | A mirror that was cut off from its node forwarded bulks of 0.7 MB that way. All nine passed at 0.4 to 7 Mbit/s. At 0.25 the link was lost in one of three, which was not traced |
+| Bulks that a thin node forwards through a relay can get a 503 (K222) | A mirror that was cut off from its node forwarded bulks of 0.7 MB that way. All nine passed at 0.4 to 7 Mbit/s. At 0.25 the link was lost in three of six, which was not traced. `bulk-through-a-relay` shows it |
