@@ -195,6 +195,9 @@ func TestAColumnNamedPropertiesDisplacesNoOther(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("properties.[title,depth,description,a,type]").Raw }, []reading{
 		{row, Options{}, `["x",3,"oil",1]`, ""},
 		{`{"id":"a","type":"buoy","date":"2020-01-01","properties":{"a":1}}` + "\n", Options{}, `[1,"buoy"]`, ""},
+		{`{"id":"a","crs":{"properties":{"name":"EPSG:4267"}},"geometry":{"type":"Point","coordinates":[1,2]},` + row[1:], Options{}, "", "EPSG:4267"},
+		{`{"id":"a","crs":{"properties":{"name":"EPSG:4267"}},"lon":1,"lat":2,` + row[1:], Options{}, "", "EPSG:4267"},
+		{`{"id":"a","crs":{"properties":{"name":"EPSG:4326"}},"lon":1,"lat":2,` + row[1:], Options{}, `["x",3,"oil",1]`, ""},
 	})
 	// The id is the one that it had while those columns stood outside its properties.
 	checkReadings(t, func(r gjson.Result) string { return r.Get("id").Str }, []reading{{row, Options{}, "e2775a7e3b642021b679f152", ""}})
@@ -204,6 +207,7 @@ func TestAColumnNamedPropertiesDisplacesNoOther(t *testing.T) {
 func TestKnownWordsInAColumnsNameThatArePassedOver(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return showTime(r) + r.Get("geometry.coordinates").Raw }, []reading{
 		{"date,Cape_lat,Cape_lon\n2023-01-02,-34,18\n", Options{}, "2023-01-02[18,-34]", ""},
+		{",,West of the meridian\ndate,lat,lon\n2023-01-02,37,76\n", Options{}, "2023-01-02[76,37]", ""},
 		{"id,date_time_ship\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
 		{"date,recovered\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01", ""},
 		{"time\n2024-06-05 09:30\n2024-06-05 10:30\n", Options{}, "2024-06-05T09:30|2024-06-05T10:30", ""},

@@ -33,5 +33,33 @@ func TestTheUpperRowOfAHeaderIsNotPassedOver(t *testing.T) {
 		{",Start,,End,\nid,Date,Time,Date,Time" + span, Options{}, "", "two rows"},
 		{",Set,,Hauled,\nid,Date,Time,Date,Time" + span, Options{}, "", "two rows"},
 		{",Set,,Hauled,\nid,Date,Time,Date,Time" + span, Options{Time: "Date", End: "Date_4"}, "a", ""},
+		{",Start,End\nid,Deployed,Date,lat,lon\na,2026-05-02,2026-05-05,37.1,-76.3\n", Options{}, "", "two rows"},
+		{",,North,West,10 m\nid,date,lat,lon,temp\na,2026-05-02,37.1,76.3,4\n", Options{}, "", "two rows"},
+		{",,North (WGS84),West (WGS84)\n" + place + "76.3\n", Options{}, "", "two rows"},
+		{"Sample,When,Position (degrees west),\n" + place + "76.3\n", Options{}, "", "two rows"},
+		{",,Position (west negative),\n" + place + "76.3\n", Options{}, "a", ""},
+		{",,Ship's position (WGS84),\n" + place + "76.3\n", Options{}, "a", ""},
+		{",,Position (NAD27),\n" + place + "-76.3\n", Options{}, "", "NAD27"},
+		{"Position (degrees west),,,\nlat,lon,id,date\n37.1,76.3,a,2026-05-02\n", Options{}, "", "two rows"},
+		{",,NAD27,\n" + place + "-76.3\n", Options{}, "", "NAD27"},
+		{",,Position (NAD27),\n" + place + "-76.3\n", Options{AssumeWGS84: true}, "a", ""},
+	})
+}
+
+func TestATitleWithCommasIsNoUpperRow(t *testing.T) {
+	const place, days = "\nid,date,lon,lat\na,2023-04-02,76.3,37.1\n", "\nid,Date,Sampler,Date\na,2023-04-02,Al,2023-04-05\n"
+	checkReadings(t, idOfRecord, []reading{
+		{"Transect,South" + place, Options{}, "a", ""},
+		{"Wind,W,," + place, Options{}, "a", ""},
+		{"Position: South, buoy 3" + place, Options{}, "a", ""},
+		{"Transect (South),,,\nlat,lon,id,date\n37.1,76.3,a,2026-05-02\n", Options{}, "a", ""},
+		{"Leg,End" + place, Options{}, "a", ""},
+		{"South Bay buoy positions, by day" + place, Options{}, "a", ""},
+		{"Moorings, West Bay positions" + place, Options{}, "a", ""},
+		{"Wind,12 kn,270 degrees W" + place, Options{}, "a", ""},
+		{",,Position (D M S)," + place, Options{}, "a", ""},
+		{"Site,Tokyo Bay\nid,lat,lon,date\na,35.5,139.9,2023-04-02\n", Options{}, "a", ""},
+		{"Monthly log, Lewes harbour" + days, Options{}, "a", ""},
+		{"Monthly log, Lewes harbour, Delaware" + days, Options{}, "a", ""},
 	})
 }
