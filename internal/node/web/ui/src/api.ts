@@ -50,6 +50,16 @@ export interface Changes extends Page {
   more: boolean;
 }
 
+/** Some archives no longer know what has changed. In the cursor, the others have kept their places. */
+export class Forgotten extends Error {
+  constructor(
+    readonly archives: string[],
+    readonly cursor: string,
+  ) {
+    super(`${archives.join(", ")} was purged, lost data or left meanwhile. Try again.`);
+  }
+}
+
 export interface Bucket {
   key: string;
   frequency: number;
@@ -158,8 +168,7 @@ async function read<T>(response: Response, init: RequestInit, parse: typeof JSON
           : `${noAnswer} (A server on the way gave error ${response.status}.)`,
       );
     });
-  if (body.resume_cursor)
-    throw new Error(`${body.archives.join(", ")} was purged, lost data or left meanwhile. Try again.`);
+  if (body.resume_cursor) throw new Forgotten(body.archives, body.resume_cursor);
   if (!response.ok && !body.coverage) throw new Error(body.description ?? noAnswer);
   return body;
 }

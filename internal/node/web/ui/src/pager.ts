@@ -7,7 +7,9 @@ const [largestPage, briefDeadlineMs, attempts] = [1000, 750, 5];
 export class Pager {
   /** The archives that some page has lacked. */
   readonly missing = new Set<string>();
-  /** The archives whose changes are done without: they have no match, or run a release that cannot tell any. */
+  /** The archives that run a release that cannot tell its changes. */
+  private unsupported = new Set<string>();
+  /** The archives whose changes are done without, since they have no match. */
   private excused = new Set<string>();
   private limit = largestPage;
   private deadline = briefDeadlineMs;
@@ -21,9 +23,9 @@ export class Pager {
    * Returns the page after a token. An archive that newly goes missing is asked alone for one record, with the longest
    * deadline. If it answers, the page needs more time, or fewer records. If not, no page waits long for it.
    */
-  async page(token: string): Promise<api.Page> {
+  async page(token: string, only: { collections?: string[] } = {}): Promise<api.Page> {
     for (let attempt = 1; ; attempt++) {
-      const page = await this.ask({ token, limit: this.limit, deadline_ms: this.deadline });
+      const page = await this.ask({ ...only, token, limit: this.limit, deadline_ms: this.deadline });
       const collections = lacking(page).filter((archive) => !this.missing.has(archive));
       if (collections.length > 0) {
         const probe = await this.ask({ token, collections, limit: 1, deadline_ms: api.longestDeadlineMs });
@@ -52,8 +54,9 @@ export class Pager {
    */
   async changes(options: object, held: Set<string>): Promise<api.Changes> {
     for (let attempt = 1; ; attempt++) {
-      const page = await this.askChanges({ ...options, limit: this.limit, deadline_ms: this.deadline });
-      for (const { archive, reason } of page.coverage.missing) if (reason === "unsupported") this.excused.add(archive);
+      const page = await this.knownChanges({ ...options, limit: this.limit, deadline_ms: this.deadline }, held);
+      for (const { archive, reason } of page.coverage.missing)
+        if (reason === "unsupported") this.unsupported.add(archive);
       const awaited = () => lacking(page).filter((archive) => this.hasChangesOf(archive));
       if (awaited().length > 0) {
         const probe = await this.ask({ collections: awaited(), limit: 1, deadline_ms: api.longestDeadlineMs });
@@ -72,8 +75,16 @@ export class Pager {
     }
   }
 
+  /** Returns the archives that matter to the save, and cannot tell their changes. */
+  async unchecked(held: Set<string>): Promise<string[]> {
+    const archives = [...this.unsupported].filter((archive) => !this.missing.has(archive));
+    const saved = archives.filter((archive) => held.has(archive));
+    const others = archives.filter((archive) => !held.has(archive));
+    return (await this.mayMatch(others)) ? archives : saved;
+  }
+
   hasChangesOf(archive: string): boolean {
-    return !this.missing.has(archive) && !this.excused.has(archive);
+    return !this.missing.has(archive) && !this.excused.has(archive) && !this.unsupported.has(archive);
   }
 
   searches(archive: string): boolean {
@@ -84,6 +95,26 @@ export class Pager {
   private ease(): void {
     if (this.deadline < api.longestDeadlineMs) this.deadline = Math.min(4 * this.deadline, api.longestDeadlineMs);
     else this.limit = Math.ceil(this.limit / 32);
+  }
+
+  /** Goes on past archives that have forgotten their changes, unless they matter to the save. */
+  private async knownChanges(options: object, held: Set<string>): Promise<api.Changes> {
+    try {
+      return await this.askChanges(options);
+    } catch (error) {
+      if (!(error instanceof api.Forgotten)) throw error;
+      if (error.archives.some((archive) => held.has(archive)) || (await this.mayMatch(error.archives))) throw error;
+      return this.knownChanges({ ...options, cursor: error.cursor }, held);
+    }
+  }
+
+  /** Holds unless a search shows that these archives have no match. */
+  private async mayMatch(archives: string[]): Promise<boolean> {
+    const collections = archives.filter((archive) => this.searches(archive));
+    if (collections.length === 0) return false;
+    const probe = await this.ask({ collections, limit: 1, deadline_ms: api.longestDeadlineMs }).catch(() => undefined);
+    this.signal.throwIfAborted();
+    return probe?.coverage.status !== "complete" || probe.features.length > 0;
   }
 
   private askChanges(options: object): Promise<api.Changes> {

@@ -1,6 +1,6 @@
 // Saves all the matches of a search as a file.
 import * as api from "./api";
-import { changesSince, Copy, startOf } from "./catchup";
+import { changesSince, Copy, readAgain, startOf } from "./catchup";
 import { byId, h } from "./dom";
 import { isExactNumber } from "./exact";
 import { counted, messageOf, number } from "./format";
@@ -89,6 +89,11 @@ async function save(
     take(changes, changes.deleted);
     partial ||= missing.size > 0 || changes.coverage.roster_in_doubt === true;
   }
+  for await (const changes of readAgain(pager, copy)) {
+    take(changes, changes.deleted);
+    partial ||= changes.coverage.status !== "complete";
+  }
+  partial ||= missing.size > 0;
   const items = copy.all();
   const href = URL.createObjectURL(new Blob(format === "csv" ? csv(items) : geojson(items, partial, missing)));
   h("a", { href, download: `tidewater${partial ? "-partial" : ""}.${format}` }).click();

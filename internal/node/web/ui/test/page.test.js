@@ -566,6 +566,66 @@ scenario("a save of several pages has the writes that were made between them", a
   assert.deepEqual([coverage.status, features.length, drifters.sort()], ["complete", 1002, ["rises", "sinks"]]);
 });
 
+/** Runs a test on a search of two pages, of which the first node has one record. @param {Page} page @param {() => Promise<void>} test */
+async function withTwoPages(page, test) {
+  const { url, archive, token } = nodes[0];
+  const [at, headers] = [`${url}/collections/${archive}`, { Authorization: `Bearer ${token}` }];
+  const properties = { datetime: "2010-01-01T00:00:00Z", title: "Drifter" };
+  const body = JSON.stringify({ type: "Feature", id: "extra", geometry: null, properties });
+  assert((await fetch(`${at}/bulk`, { method: "POST", headers, body })).ok);
+  try {
+    await open(page, { q: "buoy OR drifter" });
+    await shows(page, "#tally", "of 1,001");
+    await test();
+  } finally {
+    await fetch(`${at}/items/extra`, { method: "DELETE", headers });
+  }
+}
+
+scenario("a purge fails a save only if that archive has a match", (page) =>
+  withTwoPages(page, async () => {
+    /** @type {{features: {collection: string}[]}} */
+    const { features } = JSON.parse(await saved(page, "GeoJSON"));
+    let archives = nodes
+      .map(({ archive }) => archive)
+      .filter((name) => features.every((f) => f.collection !== name))
+      .slice(0, 1);
+    assert.equal(archives.length, 1);
+    await page.route("**/changes", (route) => {
+      const { cursor } = route.request().postDataJSON();
+      if (!cursor || archives.length === 0) return route.continue();
+      return route.fulfill({ status: 410, json: { archives: archives.splice(0), resume_cursor: cursor } });
+    });
+    assert.equal(JSON.parse(await saved(page, "GeoJSON")).features.length, 1001);
+    await shows(page, "#saving", /^Saved 1,001 records.$/);
+    archives = [nodes[0].archive];
+    await page.getByRole("button", { name: "GeoJSON", exact: true }).click();
+    await shows(page, "#saving", /Not saved.*was purged/);
+  }),
+);
+
+scenario("a save reads again an archive that cannot tell its changes", (page) =>
+  withTwoPages(page, async () => {
+    const { archive } = nodes[0];
+    const coverage = { status: "partial", missing: [{ archive, reason: "unsupported" }] };
+    await page.route("**/changes", (route) => route.fulfill({ json: { coverage, cursor: "c", more: false } }));
+    let [readings, restless] = [0, false];
+    await page.route("**/search", async (route) => {
+      /** @type {{features: {id: string, reading?: number}[]}} */
+      const json = await (await route.fetch()).json();
+      if (route.request().postDataJSON().collections.join() !== archive)
+        json.features = json.features.filter(({ id }) => id !== "extra");
+      else if (restless) json.features[0].reading = readings++;
+      await route.fulfill({ json });
+    });
+    await saved(page, "GeoJSON");
+    await shows(page, "#saving", /^Saved 1,001 records.$/);
+    restless = true;
+    await saved(page, "GeoJSON");
+    await shows(page, "#saving", `partial: it may lack records of ${archive}.`);
+  }),
+);
+
 scenario("a partial save says so inside, and hides no formula behind a space", async (page) => {
   await open(page, { q: "reef" });
   await shows(page, "#tally", "1–2 of 2");
