@@ -189,6 +189,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A rare zone or datum in a column's name was passed over](rare-zones-in-names.md)
 - [A city or a rare word for an end in a column's name was passed over](places-and-ends-in-names.md)
 - [A column named `properties` kept the others out of searches](column-named-properties-displaced-others.md)
+- [A `crs` beside `properties` was passed over](crs-beside-properties-was-passed-over.md)
+- [A title with a comma was taken for the upper row of a header](title-was-taken-for-an-upper-row.md)
+- [A datum or a longer label in an upper row was passed over](datum-in-an-upper-row-was-passed-over.md)
 - [A list of two codes could be loaded only as a number](tags-were-asked-about-as-numbers.md)
 - [A mirror did not take back the witnesses that it had replaced](returned-witnesses-not-named.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
@@ -707,6 +710,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A bad Until marked Since, and a mistyped property passed unremarked](map-wrong-field-marked.md)
 - [The map showed a save's status under another search, or none](status-under-another-search.md)
 - [The map's save missed the writes between its pages](map-saved-pages-of-many-moments.md)
+- [The map's save failed when an archive with no match was purged](map-save-failed-on-any-purge.md)
+- [The map's save missed the writes of a member of 0.3.0](map-save-was-silent-about-an-old-member.md)
 - [A tile's search found its neighbour's records](tile-found-its-neighbours-edge.md)
 
 ## The simulation's judge

@@ -8,6 +8,6 @@
 
 **Fix.** A save of several pages takes a cursor of `/changes` first, and applies those last.
 
-**Cost.** The first page is fetched twice, and changed records may be out of order. A purge, a loss or a removal meanwhile can fail the save. The changes of a member of 0.3.0 are not known.
+**Cost.** The first page is fetched twice, and changed records may be out of order. A purge, a loss or a removal meanwhile can fail the save.
 
 **Test.** "a save of several pages has the writes that were made between them", in `.ci/map`.
