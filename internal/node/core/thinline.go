@@ -14,6 +14,7 @@ const thinRate, thinAfter = 250_000, 2 * time.Second
 
 // upload follows a segment on its way to the other machine.
 type upload struct {
+	rate     int  // in bytes a second, when crawls has just reported true
 	waiting  bool // for the line, at every look since the time and the count of bytes below
 	since    time.Duration
 	from     uint64
@@ -35,7 +36,11 @@ func (u *upload) crawls(now time.Duration, delivered uint64, more bool) bool {
 		return false
 	}
 	u.waiting, u.since, u.from = more, now, delivered
-	return was.waiting && more && delivered > was.from && float64(delivered-was.from) < thinRate*took.Seconds()
+	if !was.waiting || !more || delivered <= was.from {
+		return false
+	}
+	u.rate = int(float64(delivered-was.from) / took.Seconds())
+	return u.rate < thinRate
 }
 
 func (r *replica) thinLine() bool { return r.Register.ThinLine(r.cfg.Clock()) }

@@ -74,7 +74,7 @@ func (w *Write) awaitStaging() time.Duration {
 	done, err := w.staging.Outcome()
 	delivered, more := w.at.errands.Upload()
 	if w.upload.crawls(w.now(), delivered, more) {
-		w.at.Register.NoteThinLine()
+		w.at.Register.NoteThinLine(w.upload.rate)
 	}
 	if status := w.at.Register.Status(); !done && w.staysForStaging(status) && status.State == register.Leading {
 		return linkPoll

@@ -51,6 +51,7 @@ type subject struct {
 	next, lacked uint64
 	repairedAt   time.Duration
 	transits     []transit // oldest first
+	rate         int       // the bytes a second at which the last of them arrived, if the line was thin
 	// ripeAt is when it was first heard to abstain and be ripe, or zero. nonceSent says that it has since been sent its nonce.
 	ripeAt    time.Duration
 	nonceSent bool

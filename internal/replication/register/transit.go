@@ -53,7 +53,7 @@ func (p *peer) awaits(now clock.Instant, seq uint64) bool {
 // withholds reports whether a witness is to be sent no Append for now. One that overtook a manifest would have that sent again.
 func (m *Machine) withholds(now clock.Instant, p *peer) bool {
 	return slices.ContainsFunc(p.transits, func(t transit) bool { return t.delta >= transitRate && !m.reached(now, t.until) }) ||
-		p != &m.other && m.lineTaken(now)
+		p != &m.other && m.awaitsTurn(now, p)
 }
 
 // endTransit takes a Report. If that answers a long Append, all earlier ones have arrived or are lost,
@@ -66,7 +66,7 @@ func (m *Machine) endTransit(now clock.Instant, p *peer, r *Message) {
 	if overtaken := r.Sent < p.heard.asked.Mono; overtaken && !p.stored && i == len(p.transits)-1 {
 		p.next, p.sentTail, p.retry = p.transits[i].last+1, nil, 0
 	}
-	m.line.noteArrival(now, p.transits[i])
+	m.noteArrival(now, p, p.transits[i])
 	p.transits = slices.Delete(p.transits, 0, i+1)
 }
 

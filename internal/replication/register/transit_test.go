@@ -70,7 +70,7 @@ func TestWitnessesTakeTurnsOnAThinLine(t *testing.T) {
 			w, a, b := calm(t, 6, 0)
 			w.uplink.rate = rate
 			w.isolate(a, w.witnesses[:down]...)
-			a.NoteThinLine()
+			a.NoteThinLine(0)
 			acked := w.acked
 			w.must("a write", a.write(size) == nil)
 			w.must("its acknowledgement", w.until(w.uplink.timeFor(6*size)+2*sweepEvery, func() bool {
@@ -90,6 +90,46 @@ func TestALineIsThinFromSlowAppendsToAQuickOne(t *testing.T) {
 		w.run(time.Minute)
 		w.must("a verdict by the last write", a.ThinLine(w.clock()) == (rate < wideRate))
 	}
-	a.NoteThinLine()
+	a.NoteThinLine(0)
 	w.must("an end of the verdict", !a.ThinLine(w.clock().Add(thinTime)))
+}
+
+const slowTime = 8 * time.Second
+
+// slowWitnessStopsWrites reports whether a long write, or a short one after it, waits for one slow witness on a thin line.
+func slowWitnessStopsWrites(t *testing.T, slow, uploadRate int) bool {
+	w, a, _ := calm(t, 6, 0)
+	w.uplink.rate, w.slow = 450_000, w.witnesses[slow]
+	a.NoteThinLine(uploadRate)
+	size, limit := 100_000, replyTime
+	for range 20 {
+		acked := w.acked
+		w.must("a write", a.write(size) == nil)
+		if !w.until(limit, func() bool { return w.acked > acked }) {
+			return true
+		}
+		w.run(renewEvery / 2)
+		size, limit = 1, retryLeast
+	}
+	return false
+}
+
+func TestOneSlowWitnessStopsNoWriteOnAThinLine(t *testing.T) {
+	for slow := range 6 {
+		if slowWitnessStopsWrites(t, slow, 190_000) {
+			t.Errorf("writes waited for witness %d", slow)
+		}
+	}
+}
+
+func TestKnownSlowWitnessThatHasTheFirstTurnOnALineOfUnknownRate(t *testing.T) {
+	stops := 0
+	for slow := range 6 {
+		if slowWitnessStopsWrites(t, slow, 0) {
+			stops++
+		}
+	}
+	if stops != 1 {
+		t.Fatalf("%d of the witnesses can stop writes, and README.md says that only the first can", stops)
+	}
 }

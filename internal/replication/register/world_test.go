@@ -40,6 +40,7 @@ type world struct {
 	lag          time.Duration // is added to each message
 	straggle     float64       // the share of messages and jobs that take seconds
 	uplink       uplink
+	slow         *witness // a long message takes slowTime more to reach it
 	// cover, if set, plays the manifests. It takes each request as it is sent, and returns what a witness does with it.
 	cover func(*witness, *Message) func(from Key, m *Message) *Message
 
@@ -193,7 +194,12 @@ func (w *world) carry(from, to any, m *Message, deliver func(*Message)) {
 	if err != nil {
 		w.failf("%v: %+v", err, m)
 	}
-	w.after(w.delay()+w.uplink.wait(w.now, sizeOf(m.Entries)+len(m.Delta)), func() { deliver(copied) })
+	size := sizeOf(m.Entries) + len(m.Delta)
+	delay := w.delay() + w.uplink.wait(w.now, size)
+	if to == any(w.slow) && size >= transitRate {
+		delay += slowTime
+	}
+	w.after(delay, func() { deliver(copied) })
 }
 
 func (w *world) link(first, second *host) {
