@@ -62,6 +62,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A node that gets no TCP keeps the lead for 6 s more | [no-relay-within-a-pair](no-relay-within-a-pair.md) |
 | Deletes take up to 10 s beside a planner that has stopped | [slow-deletes-beside-stopped-planners](slow-deletes-beside-stopped-planners.md) |
 | The first bulk over a thin line can fail | [bulk-between-thin-lines](bulk-between-thin-lines.md) |
+| One slow witness can stop writes on a thin line that is not yet measured | [slow-witness-on-a-thin-line](slow-witness-on-a-thin-line.md) |
 | Outages that stay | [outages-that-stay](outages-that-stay.md) |
 | A heavy client gets a light one refused at another node | [light-client-in-an-empty-gate](light-client-in-an-empty-gate.md) |
 | Beside previews of 0.3.0, a node stops answering when an embargo ends | [embargo-beside-previews](embargo-beside-previews.md) |

@@ -16,12 +16,13 @@ The [hand-over for a thin line](bulk-on-a-thin-line.md) only moved all that to a
 A paired machine's line counts as thin for ten minutes once a segment moves at under 2 Mbit/s, or most witnesses leave a long Append unanswered for 2 s. One that arrives quickly ends that. On a thin line:
 
 - An addendum that would need a spill lists no keys, and matches any word.
-- Long Appends go to one witness after another.
+- Long Appends go to one witness after another. That let [a slow one](slow-witness-on-a-thin-line.md) stop all writes.
 - Keepers fetch all but the smallest layers, at 32 KiB/s in all.
 
 The hand-over is gone. Each case now passes at the first try, in 13 s, in three runs of three.
 
-**Cost.** Each further such bulk takes 20 to 25 s. The hand-over to a fast mirror took 9 s, after one 503.
+**Cost.** Each further such bulk takes 20 to 25 s. Beside small writes, the independent tester of the fixes to thin lines measured 22 to 32 s at 0.8 Mbit/s.
+The hand-over to a fast mirror took 9 s, after one 503.
 Layers leave slowly, and the archive is asked for every word meanwhile. A mirror's thin downlink, or a cut during a long write, can cause the same verdict.
 A long manifest that is lost is sent again up to 6 s later, or 20 s on a thin line.
 
