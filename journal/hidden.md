@@ -15,7 +15,7 @@ This is why it has that shape, and where it departs from [segment-format](segmen
 | Widening for an embargo's end | **Afterwards.** `until` already makes a manifest safe until it covers the record, so the publisher reads lapsed records in the background, as if they were written | Before, as for a write. That must be ordered against every write in flight, at both machines, and would read up to a million records inside a write |
 | `until` | An optional part, with a time for each audience | A required one. A member of 0.3.0 reads no pledge from a manifest with an unknown required part. So its planner can miss a record whose embargo ends while its archive is down |
 | The clock | The time that the leader's neighbours confirm, in each entry that writes a restricted record and in an empty one when an embargo ends. **It may go back**, if they confirm that it is ahead | A clock that only rises: one write under a date of 2099 would end all later embargoes for good. A kind of entry of its own: a record with a past embargo would need two entries. Each machine's own clock needs no entry, but gives `/changes` no sequence |
-| Narrowing after a hiding | Each segment with an earlier version is marked, in the catalogue too, and written anew as in a purge. [Shelves rewrite all that have deletions](bugs/a-hidden-record-stayed-in-extents.md). Then the outline and the tiers are rebuilt, with a rest of seven times their cost | Deriving the outline in memory before the acknowledgement. Merges hand a census on, so the names of properties would come back, and each start would parse the segment |
+| Narrowing after a hiding | Each segment with an earlier version is marked, in the catalogue too, [outlined in memory](bugs/outline-tells-of-a-record-just-hidden.md), and written anew as in a purge. [Shelves rewrite all that have deletions](bugs/a-hidden-record-stayed-in-extents.md). Then the outline and the tiers are rebuilt, with a rest of seven times their cost | Deriving the outline in memory before the acknowledgement. Merges hand a census on, so the names of properties would come back, and each start would parse the segment |
 | A source's setting | Two properties of each of its records, [apart from the record's own values](bugs/one-field-held-two-visibilities.md) | A table in the store needs its own entries, and a file beside the importer is lost with its machine |
 
 [`/changes`](changes.md) needed no list of lapses after all. The lists of the gone now have true audiences.

@@ -40,6 +40,14 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A boat's own delete passes for the shore's | [boats-delete-passed-for-the-shores](boats-delete-passed-for-the-shores.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
+| Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
+| A purge leaves the ids of records that the shore refused | [purge-leaves-refused-ids](purge-leaves-refused-ids.md) |
+| A record that is hidden long after its delete can stay in extents | [a-deleted-and-hidden-record-stayed-in-extents](a-deleted-and-hidden-record-stayed-in-extents.md) |
+| A removal that is cut short leaves hosted mirrors admitted | [killed-removal-left-mirrors](killed-removal-left-mirrors.md) |
+| An edited line or polygon keeps its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
+| A sync can undo another machine's later import | [older-sync-undid-corrections](older-sync-undid-corrections.md) |
+| A cursor for now can miss a newcomer's deletes, or be told of earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
+| Followers can miss that a member is gone, after a fork or a change of stewards | [merge-made-changes-skip-a-delete](merge-made-changes-skip-a-delete.md) |
 
 | Costs time, memory or a refusal | Entry |
 | --- | --- |
@@ -231,7 +239,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [After a merge, a node with no records answered for its namesake](namesake-answered-after-a-merge.md) **(open)**
 - [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
 - [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md) **(open)**
-- [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md)
+- [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md) **(open)**
 - [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
 - [An archive that changed alliance counted as empty](archive-changed-alliance.md)
 - [Steps that new stewards had dropped stranded nodes](dropped-steps-stranded-nodes.md)
@@ -251,7 +259,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A newcomer that did not start got searches refused, if two of its witnesses were down](newcomer-with-two-witnesses-down.md)
 - [`steward remove` chose the hosted mirrors from an old roster](removal-read-an-old-roster.md)
 - [A removal through the host's own node left its mirrors admitted](removal-through-the-host.md)
-- [A `steward remove` that was killed and run again left hosted mirrors admitted](killed-removal-left-mirrors.md)
+- [A `steward remove` that was killed and run again left hosted mirrors admitted](killed-removal-left-mirrors.md) **(open)**
 - [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
 
 ## Mirrors and fail-over
@@ -381,6 +389,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A backup trusted the names of files](a-backup-trusted-the-names-of-files.md)
 - [A mirror repeated a loss after a restore](a-mirror-repeated-a-loss-after-a-restore.md)
 - [A purge left the copies that a followed source had saved](a-purge-left-saved-copies.md)
+- [A purge leaves the ids of records that the shore refused](purge-leaves-refused-ids.md) **(open)**
 - [A request to lose or purge outlived a restore](a-request-to-lose-or-purge-outlived-a-restore.md)
 - [A restore beside a mirror brought nothing back](a-restore-beside-a-mirror-brought-nothing-back.md)
 - [A restore waited for good for a silent bucket](a-restore-waited-for-a-silent-bucket.md)
@@ -409,7 +418,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [`forward` missed a loss on shore](forward-missed-a-loss-on-shore.md)
 - [A forward took over records that were not its own, or counted them as sent](forward-took-the-shores-records.md)
 - [A source could hang unseen, fill the disk, or end the node](hung-source-looked-healthy.md)
-- [A cursor for now was taken for the start, and hid deletes](now-was-taken-for-the-start.md)
+- [A cursor for now was taken for the start, and hid deletes](now-was-taken-for-the-start.md) **(open)**
 - [`forward --from now` and `watch` began when the link came](now-was-when-the-link-came.md)
 - [A table that was reloaded in PostgreSQL was read as empty](reloaded-table-read-as-empty.md)
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
@@ -456,8 +465,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A hidden record was public after its row had been missing](returning-row-was-public.md)
 - [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
-- [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
+- [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md) **(open)**
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
+- [Extents tell of a record that was just hidden](outline-tells-of-a-record-just-hidden.md) **(open)**
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
 - [A stored record with a misnamed visibility could not be hidden](a-misnamed-record-could-not-be-hidden.md)
 - [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)
@@ -640,10 +650,11 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A wrong file with fewer columns overwrote a source](narrower-table-overwrote-a-source.md)
 - [Appended parts were wrongly passed, and wrongly refused](notes-of-parts-knew-no-rows.md)
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
-- [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
+- [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md) **(open)**
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)
 - [A reload behind a foreign table deleted records](reload-behind-a-foreign-table.md)
+- [A sheet that a spreadsheet had cut passed for whole](full-sheet-passed-for-whole.md)
 - [A sync followed a file that had lost its last one or two rows](sync-followed-a-lost-last-row.md)
 - [A file's later versions were loaded as its pages](versions-taken-for-pages.md)
 - [The guards of imports refused ordinary tables](guards-refused-ordinary-logs.md)
@@ -664,10 +675,11 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Parquet exports dropped heights](parquet-dropped-heights.md)
 - [Parquet exports read records otherwise than the node](parquet-stricter-than-the-node.md)
 - [A complete export lacked edited records, and had others twice](export-missed-edited-records.md)
+- [An export missed a record whose date had just been corrected](export-missed-a-date-just-corrected.md)
 - [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
 - [An export that was killed in a container never ran again](killed-export-blocked-its-container.md)
 - [An export of a mirror's folder had no licence](mirrors-export-lacked-the-licence.md)
-- [A point that was moved in an export kept its `bbox`](moved-point-kept-its-bbox.md)
+- [A point that was moved in an export kept its `bbox`](moved-point-kept-its-bbox.md) **(open)**
 
 ## Commands and settings
 
@@ -682,6 +694,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [`status` hid why a node was not ready, and called a silent mirror answering](status-said-too-little.md)
 - [`--token-file` failed on a file that the node accepts](token-file-with-a-comment.md)
 - [Files of tokens were misread](token-files-misread.md)
+- [The last reader token of an open port could not be revoked](last-reader-token-stayed.md)
 - [Wrong values of flags exited with 1](wrong-values-exited-1.md)
 - [Commands with two addresses stayed with a node that was cut off](commands-stayed-with-a-cut-off-node.md)
 - [Of a flag that was given twice, only the last counted](repeated-flag-dropped.md)
