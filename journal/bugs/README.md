@@ -240,6 +240,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
 - [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md) **(open)**
 - [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md) **(open)**
+- [A planner of 0.4.0 skipped a delete after a merge](old-planner-skipped-a-delete-after-a-merge.md)
 - [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
 - [An archive that changed alliance counted as empty](archive-changed-alliance.md)
 - [Steps that new stewards had dropped stranded nodes](dropped-steps-stranded-nodes.md)
@@ -403,6 +404,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [`purge` waited without limit](purge-waited-for-ever.md)
 - [A purge at a sound pair waited for a write](purge-waited-for-a-write.md)
 - [A restarted purge erased a delete that was not forwarded](restarted-purge-erased-a-delete.md)
+- [`/changes` missed a purged delete from a place at sequence 0](purge-unseen-from-an-empty-place.md)
 - [A lower `--keep` could not free a full backup disk](full-vault-stayed-full.md)
 - [A restore that just fitted left a node that could not start](restore-left-no-reserve.md)
 - [An old snapshot still pushed out later backups](snapshot-of-another-past.md)
@@ -684,6 +686,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 ## Commands and settings
 
 - [An `init` that was cut short could not be run again](init-could-not-be-repeated.md)
+- [Two inits at once spoiled their folder](two-inits-spoiled-a-folder.md)
 - [Slips of `export` and the command line](command-line-slips.md)
 - [Behind a redirect, commands dropped their conditions](commands-followed-redirects.md)
 - [`delete --all --exclude-archive all` selected everything](delete-excluding-all.md)

@@ -21,7 +21,7 @@ func inOwnNetwork(t *testing.T) bool {
 		again := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
 		again.Env, again.SysProcAttr = append(os.Environ(), mark+"=1"), &unix.SysProcAttr{Cloneflags: unix.CLONE_NEWNET}
 		if output, err := again.CombinedOutput(); again.Process == nil {
-			t.Skipf("needs a network of its own: %v", err)
+			t.Skipf("needs root to make a network of its own: %v", err)
 		} else if err != nil {
 			t.Errorf("%v: %s", err, output)
 		}
