@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -217,12 +218,20 @@ func Check(t testing.TB, err error) {
 }
 
 func (c *Cluster) showLogs() {
-	const nodes, tail = 10, 2000
-	for i, n := range c.Nodes[:min(len(c.Nodes), nodes)] {
-		log, _ := os.ReadFile(filepath.Join(c.Folder(i), config.LogFile))
-		c.t.Logf("log of %s:\n%s", n.Archive, log[max(len(log)-tail, 0):])
+	const most, shown = 10, 2000
+	processes := c.Processes()
+	for _, p := range processes[:min(len(processes), most)] {
+		log, _ := os.ReadFile(filepath.Join(c.NodeDir(p), config.LogFile))
+		from := max(len(log)-shown, 0)
+		if at := crash.FindIndex(log); at != nil {
+			from = max(at[0]-shown, 0)
+		}
+		c.t.Logf("log of %s:\n%s", filepath.Base(c.NodeDir(p)), log[from:min(from+3*shown, len(log))])
 	}
 }
+
+// crash matches the first line that Go writes when a program crashes.
+var crash = regexp.MustCompile(`(?m)^(panic|fatal error|runtime|SIG[A-Z]+): `)
 
 // Eventually polls until holds is true.
 func Eventually(t testing.TB, what string, holds func() bool) {
