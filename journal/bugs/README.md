@@ -583,6 +583,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## The HTTP API and its clients
 
+- [A mirror's `/metrics` failed while it was opening](metrics-of-an-opening-mirror.md)
 - [GDAL got too few rows, or none](gdal-got-too-few-rows.md) **(open)**
 - [Under some `base_url`s a record was 404 at its own link](base-url-404.md)
 - [A blank list in a POST hid every match](blank-list.md)

@@ -12,7 +12,7 @@ import (
 // sourceStates returns none at a mirror, unless it has lost its node. Nobody is then known to follow them.
 func (s *server) sourceStates() []schema.Source {
 	states := s.sources()
-	if s.cfg.OfMirror && !s.node.Forwarder().Linked() {
+	if s.cfg.OfMirror && (s.node == nil || !s.node.Forwarder().Linked()) {
 		for _, name := range s.cfg.NodeSources() {
 			states = append(states, schema.Source{Name: name, Failing: true, Problem: "only the node follows it, and this mirror has no link to the node"})
 		}

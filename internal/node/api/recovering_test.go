@@ -52,10 +52,16 @@ func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
 			t.Errorf("%s %s: %d %s", c.method, c.url, w.Code, w.Body)
 		}
 	}
-	w, local := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/metrics", nil)
-	local.RemoteAddr = "127.0.0.1:1234"
-	handler.ServeHTTP(w, local)
-	if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "tidewater_ready 0") {
-		t.Errorf("the metrics: %d %s", w.Code, w.Body)
+}
+
+func TestANodeOrMirrorThatIsNotOpenServesItsMetrics(t *testing.T) {
+	for _, ofMirror := range []bool{false, true} {
+		s := newServer(&config.Config{OfMirror: ofMirror}, nil, slog.New(slog.DiscardHandler))
+		w, local := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/metrics", nil)
+		local.RemoteAddr = "127.0.0.1:1234"
+		s.recovering(nil, func() error { return nil }).ServeHTTP(w, local)
+		if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "tidewater_ready 0") {
+			t.Errorf("of a mirror %v: %d %.200s", ofMirror, w.Code, w.Body)
+		}
 	}
 }
