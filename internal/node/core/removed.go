@@ -110,7 +110,7 @@ func (m *Member) changesOnDisk(snap *store.Snapshot, req planner.Request, patien
 	var page store.Changes
 	if !req.Since.Now {
 		page, err = m.Store.Changes(snap, new(store.Result), store.ChangeRequest{
-			From: c.Cursor.Of(id), Reader: req.Reader(), Query: req.Query, Limit: req.Page.Limit,
+			From: c.Cursor.Of(id).Onward(), Reader: req.Reader(), Query: req.Query, Limit: req.Page.Limit,
 			Fetch: store.Fetch{Hits: req.Page.Limit, Bytes: wire.MaxBody}, Patience: patience,
 		})
 	}

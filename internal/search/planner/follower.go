@@ -19,6 +19,8 @@ const (
 	firstShares = 2
 	// mostOpen is how many windows a cursor may leave open while it goes round. It stays with any further one, and so stays short.
 	mostOpen = 4
+	// mostOvertaken is the same for places that are changes.Overtaken.
+	mostOvertaken = 16
 )
 
 // follower is the stage that gets a page of changes, in place of the asker. The page has the targets' changes in order of id,
@@ -68,7 +70,7 @@ func newFollower(now time.Duration, j *job, q *queue) *follower {
 func (f *follower) begin(end, room int) {
 	share := min(max(firstShares*room/max(end-f.begun, 1), 1), room)
 	for ; f.begun < end; f.begun++ {
-		place, bodies := f.Since.Cursor.Of(f.feeds[f.begun].id), share
+		place, bodies := f.Since.Cursor.Of(f.feeds[f.begun].id).Onward(), share
 		if f.begun == 0 {
 			bodies = room
 		}
@@ -199,6 +201,7 @@ func (f *follower) fill(o *outcome) {
 			continue
 		}
 		used := e.answered && e.fits(room) && (room > 0 || e.reply.Next.Open == nil)
+		crowded := false
 		if used {
 			for _, hit := range e.reply.Matches {
 				o.hits = append(o.hits, Hit{Position: hit.Position(e.archive), Body: hit.Body})
@@ -207,10 +210,14 @@ func (f *follower) fill(o *outcome) {
 				o.changes.Deleted = append(o.changes.Deleted, Deleted{e.archive, id})
 			}
 			cursor.Places[e.id], room, o.more = e.reply.Next, room-e.reply.Size, o.more || e.reply.Behind
+			if e.reply.Behind && e.reply.Next.Open == nil {
+				cursor.Places[e.id] = changes.Overtaken(e.reply.Next.Point)
+				crowded = cursor.OvertakenPlaces() > mostOvertaken
+			}
 		}
-		if !cursor.Backlog && (!used || e.reply.Next.Open != nil) {
+		if !cursor.Backlog && (!used || e.reply.Next.Open != nil || crowded) {
 			cursor.First, cursor.Backlog, room, o.more = e.id, true, 0, true
-			if used && cursor.OpenWindows() <= mostOpen {
+			if used && !crowded && cursor.OpenWindows()-cursor.OvertakenPlaces() <= mostOpen {
 				cursor.First++
 			}
 		}

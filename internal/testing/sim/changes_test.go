@@ -88,3 +88,58 @@ func TestAMirrorThatLacksAShownWriteReportsNoLoss(t *testing.T) {
 		t.Error(k.open, found, w.Err())
 	}
 }
+
+// A window leaves out a record that is replaced before its page. The next has it, even at a planner that has yet to hear of that write.
+func TestARecordThatIsReplacedWhileItsWindowIsReadIsNotSkipped(t *testing.T) {
+	w, k := startedWorld(7, false), newCopyKeepers()[0]
+	owner, other := w.Nodes[0], w.Nodes[1]
+	owner.Write(Put("a", "survey", nil, 1), Put("b", "survey", nil, 2))
+	w.Advance(20 * time.Second)
+	page := func(n *Node, limit int) {
+		k.poll(n, limit)
+		w.Await(time.Second, func() bool { return k.open.Done })
+	}
+	page(other, 1)
+	unread := "a"
+	if k.copies[owner.Archive][unread] != nil {
+		unread = "b"
+	}
+	w.Weather.GossipDelay = time.Minute
+	write := owner.Write(Put(unread, "survey", nil, 3))
+	w.Await(time.Second, func() bool { return write.Done })
+	page(owner, 10)
+	if page(other, 10); len(k.copies[owner.Archive]) != 2 || k.open.More || w.Err() != nil {
+		t.Error(k.open, w.Err())
+	}
+}
+
+func TestACursorStaysShortWhileEveryArchiveOutrunsItsWindow(t *testing.T) {
+	const members, most = 60, 40
+	w, k := startedWorld(members, false), newCopyKeepers()[0]
+	for serial := range 3 {
+		for _, n := range w.Nodes {
+			n.Write(Put(fmt.Sprint("r", serial), "survey", nil, serial))
+		}
+	}
+	w.Advance(5 * time.Second)
+	for page := range 3 * members {
+		k.poll(w.Nodes[0], 2)
+		w.Await(time.Second, func() bool { return k.open.Done })
+		long := 0
+		for id, place := range k.open.Changes.Cursor.Places {
+			if place.Open != nil {
+				long++
+			}
+			if n := w.Nodes[id]; place.Open != nil && len(n.ids) == 3 {
+				write := n.Write(Put("late", "survey", nil, page))
+				w.Await(time.Second, func() bool { return write.Done })
+			}
+		}
+		if long > most {
+			t.Fatal(page, long)
+		}
+	}
+	if w.checkCopies([]*copyKeeper{k}); w.Err() != nil {
+		t.Error(w.Err())
+	}
+}
