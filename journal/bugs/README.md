@@ -62,6 +62,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
+| A reset stops a node that restarted while it was pairing | [reset-amid-pairing](reset-amid-pairing.md) |
 | A merge can stop the healthy majority, or a leading mirror | [merge-reopens-too-many](merge-reopens-too-many.md) |
 | After a reset, a node with a mirror takes no writes for 40 s if too few former witnesses answer | [reset-stops-mirrored-writes](reset-stops-mirrored-writes.md) |
 | A refused write can stop a clone | [refused-write-stops-a-clone](refused-write-stops-a-clone.md) |
@@ -178,6 +179,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Members that restarted together forgot a down node's mirror](pledge-forgotten-with-the-views.md)
 - [Removing a running member while another was off stopped all writes](removal-stopped-writes.md)
 - [A reset drew the same dead witnesses](reset-drew-the-dead.md)
+- [A reset of witnesses stops a node that restarted while it was pairing](reset-amid-pairing.md) **(open)**
 - [A restart soon after a reset left a node pledging anything for good](restart-amid-a-reset.md)
 - [A node that stopped while it changed its pledge spoiled every search](stop-in-a-change-of-pledge.md)
 - [Settings that named no pledge gave `area`](unnamed-pledge-was-area.md)
@@ -426,6 +428,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An upgraded mirror gave a 410 though nothing was lost](upgraded-mirror-gave-a-410.md)
 - [A read from the web passed for a whole snapshot](web-reads-passed-for-whole.md)
 - [A cursor missed one loss of data in 65,000](cursors-hash-was-short.md)
+- [A last page of `/changes` left an old record in a copy](overtaken-window-was-ruled-out.md)
 - [A page whose cursor read like prose deleted the other pages](cursors-that-read-like-prose.md)
 - [A first page, or a collection that had failed, passed for whole](parts-and-failures-passed-for-whole.md)
 - [A boat forgot a refused record if the link dropped as it offered that again](cut-offer-forgot-a-refused-record.md)

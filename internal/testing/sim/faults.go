@@ -253,7 +253,7 @@ func (f *faults) attend(n *Node) {
 // vouchIfTrue plays an operator who knows what the node has acknowledged, and so accepts a loss if there is one.
 func (f *faults) vouchIfTrue(n *Node, problem string) {
 	switch n.endTwin(); {
-	case !n.rolledBack && len(f.members()) == len(f.Nodes) && !n.process.awayAtReset():
+	case !n.rolledBack && len(f.members()) == len(f.Nodes) && !n.process.missedReset():
 		f.violate("%s needs its operator, though its machine was never rolled back, no member removed and no reset missed: %s", n.Archive, problem)
 	case !slices.ContainsFunc(n.writes, n.lacks):
 		n.Vouch()

@@ -105,6 +105,8 @@ type process struct {
 	tick         uint64             // the incarnation that the clock gave at its start
 	foundPledges [2]*pledge.Pledge  // the committed and the pending one on its disk then
 	versions     []manifest.Version // the highest that its view has shown, by ID
+
+	resets
 }
 
 // firstTick is the second from which incarnations count the clock's ticks of 4 s.
@@ -273,6 +275,7 @@ func (p *process) changed() {
 		return
 	}
 	p.mirrorChanged()
+	p.watchResets()
 	w, status := p.node.world, p.Witness.Status()
 	if w.logf("%s: %+v", p.node.Archive, status); status.Answers && p.node.original == nil {
 		p.node.pledged = p.witnesses()

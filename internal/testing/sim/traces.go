@@ -260,3 +260,27 @@ func (p *process) unpledgedSinceReset() bool {
 
 // awayAtReset reports whether such a reset has come before any other member had checked the process.
 func (p *process) awayAtReset() bool { return (!p.answered || p.alone) && p.unpledgedSinceReset() }
+
+// resets is what a process was doing when it heard that its witnesses were reset.
+type resets struct {
+	lastReset uint64
+	// unleased says that the node is paired, has yet to store its register's first entry, and answers nothing for want of a lease.
+	// Its mirror may then be taking writes. unleasedAtReset says that it was so at the last reset, or has not answered since one.
+	unleased, unleasedAtReset bool
+}
+
+func (p *process) watchResets() {
+	if p.Register == nil {
+		return
+	}
+	status, log := p.Witness.Status(), p.Register.Status()
+	if reset := p.node.resetIn(p.chain.Current()); reset != p.lastReset {
+		p.lastReset, p.unleasedAtReset = reset, p.unleased || p.unleasedAtReset && !status.Answers
+	}
+	p.unleased = status.Paired && !log.Open && !log.Answers
+}
+
+// missedReset reports whether the process was not answering at a reset under which it has yet to pledge.
+func (p *process) missedReset() bool {
+	return p.awayAtReset() || p.unleasedAtReset && p.unpledgedSinceReset()
+}
