@@ -738,6 +738,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 ## The simulation's judge
 
 - [The simulation's judge excused more than the manual](judge-excused-too-much.md)
+- [The simulation's operator outlived a loss of power](purge-command-outlived-its-machine.md)
 - [The simulation takes a refill that lost power for done](model-assumed-a-refill.md)
 - [The simulation's judge blamed four sound seeds](judge-blamed-four-sound-seeds.md)
 - [The judge excused every 429](judge-excused-every-429.md)

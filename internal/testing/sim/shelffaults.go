@@ -121,8 +121,9 @@ func (g *shelving) askForPurge() {
 	}
 	dir := vfs.Sub(g.head.disk.data, datadir.StoreDir)
 	if _, waits := store.PurgeShelves.In(dir); !waits && g.purgeAfter != 0 && g.head.process.Store.Shelved().PurgeBegun <= g.purgeAfter {
+		boots := g.head.boots // a loss of power ends the command too, though here it runs on with the disk from before
 		err := store.PurgeShelves.Ask(dir)
-		if request, waits := store.PurgeShelves.In(dir); waits && err == nil {
+		if request, waits := store.PurgeShelves.In(dir); waits && err == nil && g.head.boots == boots {
 			g.purgeAsked = &request.At
 		}
 	}
