@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"strings"
+
+	"tidewater/internal/base/wire"
 )
 
 const hostedAt = ".at."
@@ -76,6 +78,18 @@ func (r *Roster) RemovedHosts() (hosts []*Member) {
 		}
 	}
 	return hosts
+}
+
+// Stranded returns the mirrors that are still admitted though their hosts are removed. Those have their keys, so no machine keeps a link with one.
+func (r *Roster) Stranded() map[wire.MachineID]bool {
+	stranded, last := map[wire.MachineID]bool{}, r.lastHostedAddrs()
+	for i := range r.Members {
+		mirror := r.Members[i].Mirror()
+		if slices.ContainsFunc(r.removed, func(gone removal) bool { return last.shows(mirror.Key, gone.key) }) {
+			stranded[mirror.ID] = true
+		}
+	}
+	return stranded
 }
 
 // LastNamed returns the member that has an archive's name, or else the last that had it, as it was before its removal.

@@ -172,13 +172,13 @@ func (m *Core) SetRoster(r *roster.Roster) {
 	links := make([]*link, wire.MaxMachines*r.Slots())
 	copy(links, old.links)
 	own, err := OwnID(r, m.cfg.Key)
-	stays := err == nil && own == m.self
+	stays, stranded := err == nil && own == m.self, r.Stranded()
 	for member := range wire.NodeID(r.Slots()) {
 		for ordinal := range wire.MaxMachines {
 			id := member.Machine(ordinal)
 			l := &links[id.Index()]
 			machine, ok := r.Machine(id)
-			if wanted := ok && stays && id != m.self; !wanted || *l != nil && rekeyed(old.roster, machine) {
+			if wanted := ok && stays && id != m.self && !stranded[id]; !wanted || *l != nil && rekeyed(old.roster, machine) {
 				(*l).retire()
 				if *l = nil; !wanted {
 					continue
