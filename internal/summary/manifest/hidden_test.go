@@ -227,6 +227,21 @@ func TestHidingARecordRidsTheManifestOfIt(t *testing.T) {
 	}
 }
 
+// Another id stands for one whose delete the store has forgotten, since neither counts as a hiding.
+func TestARecordThatIsHiddenLongAfterItsDeleteLeavesTheOutline(t *testing.T) {
+	v := newVault(t)
+	v.write(sites(5000, 1, "", 0)...)
+	v.run(30)
+	v.write(site("nest", 2, "", 0))
+	_, err := v.store.Apply([]store.Op{{Kind: store.Delete, ID: "nest"}})
+	v.ok(err)
+	v.wantTraces(v.run(int(hiddenNarrowing.Seconds())), 2, property.Public, everyTrace)
+	v.write(site("forgotten", 2, "own", 0))
+	m := v.run(30)
+	v.wantTraces(m, 1, property.Public, everyTrace)
+	v.wantTraces(m, 2, property.Public, "")
+}
+
 // cramped is a disk that takes small writes, and has no room to rewrite a segment.
 type cramped struct{ vfs.FS }
 

@@ -24,6 +24,8 @@ const (
 	retryTime = 10 * time.Second
 	// minGrowth is the fewest new records for which the cells are tightened.
 	minGrowth = 64
+	// hiddenNarrowing is the longest that the outline of an archive with hidden records keeps what merges have dropped.
+	hiddenNarrowing = 10 * time.Minute
 
 	forever = time.Duration(math.MaxInt64)
 )
@@ -38,6 +40,7 @@ type storeSize struct {
 	oldCensus   bool
 
 	forMembers int64
+	anyHidden  bool
 	hidings    uint64
 	clock      record.Time
 	embargoes  property.Embargoes
@@ -47,7 +50,7 @@ func measure(s Snapshot) storeSize {
 	members, own := s.HiddenRecords()
 	return storeSize{
 		seq: s.Seq(), purged: s.Purged(), position: s.Position(), records: s.Records() - members - own, purges: s.Purges(),
-		forMembers: members, hidings: s.Hidings(), clock: s.Clock(), embargoes: s.Embargoes(), oldCensus: s.CensusOutdated(),
+		forMembers: members, anyHidden: members+own > 0, hidings: s.Hidings(), clock: s.Clock(), embargoes: s.Embargoes(), oldCensus: s.CensusOutdated(),
 	}
 }
 
@@ -67,6 +70,12 @@ func (b built) narrowingDue(now, pace time.Duration, store storeSize) bool {
 	removed := float64(store.purged - b.store.purged)
 	share := removed / (removed + float64(store.records))
 	return share*share*float64(now-b.at) >= 2*float64(pace)
+}
+
+// mayTellOfHidden reports whether it is time to forget dropped records, of which one may have been written again as hidden.
+// The store counts that as a hiding only if it remembers the delete.
+func (b built) mayTellOfHidden(now time.Duration, store storeSize) bool {
+	return store.anyHidden && store.purged > b.store.purged && now-b.at >= hiddenNarrowing
 }
 
 // job is a piece of upkeep.
@@ -163,7 +172,7 @@ func (p *Publisher) nextRebuildLocked(now time.Duration, store storeSize) (job, 
 		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
 	case v.stack[p.sharedLocked():].needsFold(largestTier(store.records)):
 		return foldKeys, 0
-	case p.outlineBuilt.narrowingDue(now, pace, store), store.oldCensus != p.outlineBuilt.store.oldCensus:
+	case p.outlineBuilt.narrowingDue(now, pace, store), p.outlineBuilt.mayTellOfHidden(now, store), store.oldCensus != p.outlineBuilt.store.oldCensus:
 		return buildOutline, 0
 	case p.keysBuilt.narrowingDue(now, pace, store) && p.sharedLocked() == 0:
 		return narrowKeys, 0
