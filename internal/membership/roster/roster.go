@@ -142,6 +142,8 @@ type removal struct {
 	archive string
 	key     ed25519.PublicKey
 	number  uint64
+	// admitted is the number of the first roster with it.
+	admitted uint64
 }
 
 func (r *Roster) removedBy(key ed25519.PublicKey) uint64 { return r.removalOf(key).number }

@@ -186,7 +186,7 @@ func (r *Roster) apply(e *entry) error {
 		if len(r.Members) == 1 {
 			return errors.New("the last member cannot be removed")
 		}
-		r.removed = append(slices.Clip(r.removed), removal{m.ID, m.Archive, m.Key, r.Number})
+		r.removed = append(slices.Clip(r.removed), removal{m.ID, m.Archive, m.Key, r.Number, m.Admitted})
 		for _, pair := range r.pairs {
 			if i := slices.Index(pair[:], m.ID); i >= 0 {
 				if partner, stays := r.ByID(pair[1-i]); stays {

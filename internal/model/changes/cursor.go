@@ -19,10 +19,13 @@ const roomyBytes = 5250
 
 // Cursor is a reader's place in every archive. It grants nothing, and any member can go on from it.
 type Cursor struct {
-	// Places is indexed by the members' ids. Those that were admitted later are read from their start.
+	// Places is indexed by the members' ids. Those that were admitted later are read from their start, unless it is Initial.
 	Places []Place
 	// Numbering is that of the roster whose ids those are, or zero if it is unknown. It is encoded only with a Reader.
 	Numbering int64
+	// Initial says that it was taken for now, and has had no page under a roster that is known to be current. Its reader may
+	// have searched members that it has no place for. It too is encoded only with a Reader.
+	Initial bool
 	// First is the member with which the next page begins. It goes round, so that a busy archive cannot starve the others.
 	First wire.NodeID
 	// Backlog says that the last page had no room for all changes.
@@ -68,8 +71,8 @@ func (p Place) isShort() bool { return p.Open == nil && p.Lapsed == 0 }
 //	short:       | sequence uvarint | and unless that is 0: maker u16 |      it is 0 for a place that follows in full
 //
 // The reader is the sequence of a first full place that could have been short. Its member's true place follows, so 0.4.0 passes over it.
-// It also passes over the open places between those two. The rank of the first is the numbering. Their matches' ids have the rests
-// of the makers, in order, as far as there is room.
+// It also passes over the open places between those two. The rank of the first is the numbering, and the sequence of its gone is 1
+// in an initial cursor. Their matches' ids have the rests of the makers, in order, as far as there is room.
 func (c *Cursor) Encode(alliance []byte) string {
 	b := append(make([]byte, 8, 64+6*len(c.Places)), cursorVersion)
 	b = binary.AppendUvarint(wire.AppendBool(binary.AppendUvarint(b, uint64(c.First)), c.Backlog), uint64(len(c.Places)))
@@ -83,7 +86,11 @@ func (c *Cursor) Encode(alliance []byte) string {
 	}
 	if c.Reader != 0 && len(c.Places) > 0 {
 		b = Place{Point: Point{Seq: uint64(c.Reader)}}.Append(append(b, 0))
-		b = Place{Open: &Open{Match: query.Position{Rank: c.Numbering}}}.Append(append(b, 0))
+		head := Open{Match: query.Position{Rank: c.Numbering}}
+		if c.Initial {
+			head.Gone.Seq = 1
+		}
+		b = Place{Open: &head}.Append(append(b, 0))
 		b = c.appendRests(b, roomyBytes-len(full))
 	}
 	b = append(b, full...)
@@ -160,6 +167,7 @@ func decodeCursor(b []byte) (c Cursor, ok bool) {
 		id := r.Int(len(c.Places) - 1)
 		if passed := c.Places[id].Open; passed != nil {
 			rests, c.Numbering = append(rests, passed.Match.ID...), cmp.Or(c.Numbering, passed.Match.Rank)
+			c.Initial = c.Initial || passed.Gone.Seq == 1
 		}
 		if c.Places[id] = ReadPlace(&r); first && c.Places[id].isShort() {
 			c.Reader = Reader(c.Places[id].Seq)

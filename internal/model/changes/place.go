@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -46,14 +48,36 @@ type Point struct {
 	Lapsed record.Time
 }
 
-// AsNow returns p for a reader who begins there, and may get later records from a search. Before any write, an embargo
-// that can release no record tells it from the start.
+// Before any write no embargo can release a record. So there, Lapsed tells the start from other points.
+const (
+	lapsedNow record.Time = 1 + iota
+	lapsedUnknown
+	lapsedDropped // and above
+)
+
+// AsNow returns p for a reader who begins there, and may get later records from a search.
 func (p Point) AsNow() Point {
 	if p.IsStart() {
-		p.Lapsed = 1
+		p.Lapsed = lapsedNow
 	}
 	return p
 }
+
+// OrUnknown returns p unless it is the start. It is for a reader who may have got records at any point, or none.
+func (p Point) OrUnknown() Point {
+	if p.IsStart() {
+		p.Lapsed = lapsedUnknown
+	}
+	return p
+}
+
+// Dropped returns the place of a reader who has been told of an archive's removal. In any other archive it is an unknown one.
+func Dropped(archive string) Place {
+	return Place{Point: Point{Lapsed: lapsedDropped + record.Time(uint16(xxh3.HashString(archive)))}}
+}
+
+// IsUnknown reports whether nobody knows which of the archive's records a reader at p has.
+func (p Point) IsUnknown() bool { return p.Seq == 0 && p.Lapsed >= lapsedUnknown }
 
 // IsStart reports whether a reader at p has none of the archive's records.
 func (p Point) IsStart() bool { return p.Seq == 0 && p.Lapsed == 0 }
@@ -63,6 +87,9 @@ type Place struct {
 	Point
 	Open *Open // nil unless it has begun the next window
 }
+
+// IsBegun reports whether a reader at p may have any of the archive's records.
+func (p Place) IsBegun() bool { return !p.IsStart() || p.Open != nil }
 
 // Open is a window that has been read in part. Its matches and its removals are paged side by side.
 type Open struct {

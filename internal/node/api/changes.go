@@ -36,6 +36,9 @@ func (s *search) parseSince(p params, chain *roster.Chain) error {
 	if s.Since.Cursor, ok = changes.ParseCursor(s.cursor, s.alliance[:]); !ok {
 		return badRequest("%s is not from a reply of /changes in this alliance", changesParam)
 	}
+	if s.Since.MayHaveDropped(chain) {
+		return badRequest("%s may have passed records of a member whose admission new stewards have dropped. Discard the copy, and begin again", changesParam)
+	}
 	return nil
 }
 

@@ -33,18 +33,39 @@ func (s Since) Under(r *roster.Roster) *Since {
 	}
 	ofAnotherRoster := !known && s.Cursor.Numbering != 0
 	s.Cursor.Places, s.Cursor.Numbering = places, int64(r.Numbering())
+	for id, unplaced := range s.unplaced {
+		if unplaced && s.Cursor.Initial {
+			places[id].Point = places[id].OrUnknown()
+		}
+	}
+	s.Cursor.Initial = s.Cursor.Initial || s.Now
 
 	// Under an unknown numbering, any place but a founder's may be another member's. An archive refuses one that it has not made,
 	// but the start fits all, and names no deletes. The reader may also have records of members that r lacks, so the doubt lasts.
 	if !known && len(given) > 0 {
 		s.Cursor.Numbering = 0
 		for id := r.Founders(); id < len(places); id++ {
-			if ofAnotherRoster || r.MayHaveRenumbered(wire.NodeID(id)) { // or any newcomer with a past would be forgotten
+			// Other places stay at the start, or any newcomer with a past would be forgotten.
+			switch _, stays := r.ByID(wire.NodeID(id)); {
+			case r.MayHaveRenumbered(wire.NodeID(id)):
+				places[id].Point = places[id].OrUnknown()
+			case ofAnotherRoster && (stays || id >= r.Slots()): // most often r only lags, which must cost no 410
 				places[id].Point = places[id].AsNow()
 			}
 		}
 	}
 	return &s
+}
+
+// MayHaveDropped reports whether the reader may have records of a member whose admission new stewards have dropped.
+// No roster has that archive's name, so no reply can tell it to drop them.
+func (s Since) MayHaveDropped(chain *roster.Chain) bool {
+	r, places := chain.Current(), s.Cursor.Places
+	if len(places) <= r.Founders() || !chain.DroppedForGood() {
+		return false
+	}
+	_, known := r.Renumber(roster.Numbering(s.Cursor.Numbering), len(places))
+	return !known && slices.ContainsFunc(places[r.Founders():], changes.Place.IsBegun)
 }
 
 // Changes is what a request with Since gets beside its hits.
@@ -73,10 +94,10 @@ func firstChanges(j *job, p *plan) *Changes {
 	c := &Changes{Cursor: given}
 	c.Cursor.Places = slices.Clone(given.Places)
 	for i := range p.targets {
-		if t := &p.targets[i]; j.Since.Now && t.manifest != nil { // which is no later than the present
-			c.Cursor.Places[t.id].Point = changes.Point{Seq: t.manifest.Seq, Maker: t.manifest.Maker}.AsNow()
+		if t := &p.targets[i]; j.Since.Now && t.manifest != nil && t.manifest.Seq != 0 { // which is no later than the present
+			c.Cursor.Places[t.id].Point = changes.Point{Seq: t.manifest.Seq, Maker: t.manifest.Maker}
 		} else if j.Since.Now {
-			c.Cursor.Places[t.id].Point = changes.Point{}.AsNow()
+			c.Cursor.Places[t.id].Point = changes.Point{}.OrUnknown()
 		}
 	}
 	for _, m := range j.roster.Members {
@@ -86,12 +107,18 @@ func firstChanges(j *job, p *plan) *Changes {
 		}
 	}
 	for id, archive := range j.roster.Former { // nobody can list a removed member's records as deleted
-		underAnotherID := given.Numbering == 0 && j.Since.unplaced[id]
-		if place := given.Of(id); (place.Seq != 0 || place.Open != nil || underAnotherID) && j.Archives.Has(archive) {
-			if c.Cursor.Places[id] = (changes.Place{}); !slices.Contains(c.Forgotten, archive) {
-				c.Forgotten = append(c.Forgotten, archive)
-			}
+		if !j.Archives.Has(archive) {
+			continue
 		}
+		place, told, contested := given.Of(id), changes.Place{}, j.roster.WasContested(id)
+		if contested { // an empty place would not show that it has been told
+			told = changes.Dropped(archive)
+		}
+		underAnotherID := given.Numbering == 0 && (j.Since.unplaced[id] || contested && place != told)
+		if (place != told && place.IsBegun() || underAnotherID) && !slices.Contains(c.Forgotten, archive) {
+			c.Forgotten = append(c.Forgotten, archive)
+		}
+		c.Cursor.Places[id] = told
 	}
 	return c
 }

@@ -22,3 +22,15 @@ func TestAnUnnumberedCursorReadsANewcomerFromItsStartUnlessThatWasContested(t *t
 		t.Errorf("after a merge and a later admission: %+v", c.Places)
 	}
 }
+
+// This is expected to fail, as the README says. From such a place an archive names the records that it hid earlier.
+func TestKnownCursorThatIsToldOfEarlierHidingsAfterANodeThatLagged(t *testing.T) {
+	a := rostertest.New(3, 1)
+	a.Admit("x:1")
+	lagging := a.Roster
+	a.Admit("y:1")
+	cursor := Since{}.Under(a.Roster).Cursor
+	if place := (Since{Cursor: cursor}).Under(lagging).Cursor.Of(4); place.IsStart() || place.IsUnknown() {
+		t.Fatal("this known bug no longer shows: make it an ordinary test")
+	}
+}

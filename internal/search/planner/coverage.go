@@ -66,6 +66,9 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
 	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < roster.Half(len(j.roster.Members)))
 	r.RosterEchoed = !p.disputed && echoed >= roster.Half(len(j.roster.Members))
+	if o.changes != nil && !j.Since.Now && !c.RosterInDoubt && len(p.strangers) == 0 {
+		o.changes.Cursor.Initial = false
+	}
 	explain(c, j, p, o.probes)
 
 	j.stats.Eligible.Add(uint64(c.Eligible))

@@ -120,6 +120,11 @@ func (s *Store) Changes(snap *Snapshot, r *Result, req ChangeRequest) (c Changes
 		}
 		open.Gone, gone = g, gone[1:]
 	}
+	if from.IsUnknown() && req.Reader != property.Own {
+		if err := s.refuseHidden(snap, r, c.Deleted, &req); err != nil {
+			return Changes{}, err
+		}
+	}
 	page := query.Page{Limit: req.Limit - len(c.Deleted), Window: &query.Window{After: from.Seq, Through: open.End.Seq, LapsedAfter: from.Lapsed, LapsedThrough: open.End.Lapsed}}
 	if req.Reader == property.Own { // who has seen those records all along
 		page.Window.LapsedThrough = 0
@@ -166,6 +171,32 @@ func (v View) matchesAmong(r *Result, gone []changes.Gone, req *ChangeRequest) (
 		matches[strings.Clone(hit.ID)] = true
 	}
 	return matches, err
+}
+
+// refuseHidden returns ErrForgotten if any of some ids is of a record that is hidden from the reader, or was when it went.
+// A reader at an unknown place may have that record, or may have begun after its hiding and must not learn its id.
+func (s *Store) refuseHidden(snap *Snapshot, r *Result, ids []string, req *ChangeRequest) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	var live [2]int
+	for i, reader := range []property.Audience{req.Reader, property.Own} {
+		if err := snap.For(reader).SearchWithin(r, query.AnyID(ids...), query.Page{Limit: len(ids)}, Fetch{}, req.Patience); err != nil {
+			return err
+		}
+		live[i] = len(r.Hits)
+	}
+	hidden, sorted := live[0] < live[1], slices.Sorted(slices.Values(ids))
+	err := s.Gone(snap.past.horizon, func(_ uint64, audience property.Audience, id []byte) bool {
+		if !hidden && audience > req.Reader {
+			_, hidden = slices.BinarySearch(sorted, wire.Lent(id))
+		}
+		return !hidden
+	})
+	if hidden {
+		return ErrForgotten
+	}
+	return err
 }
 
 func compareGone(a, b changes.Gone) int {

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/changes"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 )
 
@@ -42,5 +43,37 @@ func TestAReaderWhoBeganAtAnEmptyArchiveIsToldOfAPurge(t *testing.T) {
 		if _, err := s.Changes(snap, new(Result), req); !errors.Is(err, want) {
 			t.Errorf("a reader from %+v gets %v, want %v", from, err, want)
 		}
+	}
+}
+
+func TestAReaderAtAnUnknownPlaceIsToldOfNoHiddenRecord(t *testing.T) {
+	hide := func(n nesting) { n.write(0, ownNest) }
+	remove := func(n nesting) {
+		_, err := n.Apply([]Op{{Kind: Delete, ID: "nest"}})
+		n.ok(err)
+	}
+	publish := func(n nesting) { n.write(0, "") }
+	for name, c := range map[string]struct {
+		steps []func(nesting)
+		want  error
+	}{
+		"deleted":            {[]func(nesting){remove}, nil},
+		"edited":             {[]func(nesting){publish}, nil},
+		"hidden":             {[]func(nesting){hide}, ErrForgotten},
+		"deleted and hidden": {[]func(nesting){remove, hide}, ErrForgotten},
+		"hidden and deleted": {[]func(nesting){hide, remove}, ErrForgotten},
+	} {
+		n := newNesting(t)
+		for _, step := range c.steps {
+			step(n)
+		}
+		snap := n.Snapshot()
+		for reader, want := range map[property.Audience]error{property.Public: c.want, property.Members: c.want, property.Own: nil} {
+			req := ChangeRequest{From: changes.Place{Point: changes.Point{}.OrUnknown()}, Reader: reader, Query: query.AnyID("other"), Limit: 10}
+			if page, err := n.Changes(snap, new(Result), req); !errors.Is(err, want) || slices.Contains(page.Deleted, "nest") != (want == nil) {
+				t.Errorf("%s: a reader of %v is told of %v: %v", name, reader, page.Deleted, err)
+			}
+		}
+		snap.Release()
 	}
 }

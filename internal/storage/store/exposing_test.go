@@ -155,33 +155,6 @@ func TestKnownOutlineThatTellsOfARecordJustHidden(t *testing.T) {
 	t.Log("fails as expected")
 }
 
-// This is expected to fail too. With no hiding counted, the manifest is not rebuilt.
-func TestKnownHidingLongAfterTheDeleteThatDoesNotCount(t *testing.T) {
-	n := newNesting(t)
-	_, err := n.Apply([]Op{{Kind: Delete, ID: "nest"}})
-	n.ok(errors.Join(err, n.flush()))
-	_, err = n.mergeOne(func(snap *Snapshot, part int) bool { return snap.parts[part].Deleted.Len() > 0 })
-	n.ok(err)
-	for i := range 2 * deletedPerGeneration {
-		n.lately.note(nil, change{id: fmt.Sprint(i), had: publicRecord})
-	}
-	if n.write(0, ownNest); n.current.Load().Hidings() != 0 {
-		t.Fatal("this known bug no longer shows: make it an ordinary test")
-	}
-}
-
-// This is expected to fail too. The place is the one that a cursor for now gives to an archive of which its node knows no write.
-func TestKnownCursorForNowThatIsToldOfAnEarlierHiding(t *testing.T) {
-	n := newNesting(t)
-	n.write(0, ownNest)
-	snap := n.Snapshot()
-	defer snap.Release()
-	c, err := n.Changes(snap, new(Result), ChangeRequest{From: changes.Place{Point: changes.Point{}.AsNow()}, Query: query.AnyID("other"), Limit: 10_000})
-	if n.ok(err); !slices.Contains(c.Deleted, "nest") {
-		t.Fatal("this known bug no longer shows: make it an ordinary test")
-	}
-}
-
 func TestChangesNameAHiddenRecordOnlyToReadersWhoMayHaveIt(t *testing.T) {
 	n := newNesting(t)
 	read := func(reader property.Audience, from changes.Point) Changes {
