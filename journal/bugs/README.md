@@ -42,12 +42,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A purge leaves the ids of records that the shore refused | [purge-leaves-refused-ids](purge-leaves-refused-ids.md) |
-| A record that is hidden long after its delete can stay in extents | [a-deleted-and-hidden-record-stayed-in-extents](a-deleted-and-hidden-record-stayed-in-extents.md) |
-| A removal that is cut short leaves hosted mirrors admitted | [killed-removal-left-mirrors](killed-removal-left-mirrors.md) |
 | An edited line or polygon keeps its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A sync can undo another machine's later import | [older-sync-undid-corrections](older-sync-undid-corrections.md) |
-| A cursor for now can miss a newcomer's deletes, or be told of earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
-| Followers can miss that a member is gone, after a fork or a change of stewards | [merge-made-changes-skip-a-delete](merge-made-changes-skip-a-delete.md) |
+| A cursor that has been at a node which lagged can be told of a newcomer's earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
 
 | Costs time, memory or a refusal | Entry |
 | --- | --- |
@@ -241,7 +238,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [After a merge, a node with no records answered for its namesake](namesake-answered-after-a-merge.md) **(open)**
 - [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
 - [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md) **(open)**
-- [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md) **(open)**
+- [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md)
 - [A planner of 0.4.0 skipped a delete after a merge](old-planner-skipped-a-delete-after-a-merge.md)
 - [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
 - [An archive that changed alliance counted as empty](archive-changed-alliance.md)
@@ -262,7 +259,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A newcomer that did not start got searches refused, if two of its witnesses were down](newcomer-with-two-witnesses-down.md)
 - [`steward remove` chose the hosted mirrors from an old roster](removal-read-an-old-roster.md)
 - [A removal through the host's own node left its mirrors admitted](removal-through-the-host.md)
-- [A `steward remove` that was killed and run again left hosted mirrors admitted](killed-removal-left-mirrors.md) **(open)**
+- [A `steward remove` that was killed and run again left hosted mirrors admitted](killed-removal-left-mirrors.md)
 - [A member that the other side of a fork removed was never told](removed-across-a-fork.md)
 
 ## Mirrors and fail-over
@@ -470,7 +467,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A hidden record was public after its row had been missing](returning-row-was-public.md)
 - [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
-- [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md) **(open)**
+- [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
 - [Extents tell of a record that was just hidden](outline-tells-of-a-record-just-hidden.md) **(open)**
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)

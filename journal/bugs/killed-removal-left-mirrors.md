@@ -9,8 +9,10 @@
 **Fix.** `remove` of a removed name goes on with its mirrors. `submit`, and each step that is given a `--url`, also ends by removing the mirrors that the roster shows a removed member to host.
 `admit-mirror` refuses a card that names a removed host.
 
-**What is left.** The mirror stays admitted until one of those commands runs. The removal's own step could void it, but members of 0.4.0 would then read the same roster otherwise.
+Until one of those commands runs, the mirror stays in the roster, but no machine keeps a link with a mirror whose host is removed (`Roster.Stranded`). To the alliance it is down, as it is when an honest host stops it.
 
-**Test.** `hiddentest.TestARemovalThatWasCutShortIsFinishedByTheNextCommand`.
+**Limit.** A member of 0.4.0 answers that mirror until it is removed. Its own node may go on copying to it until its operator drops it.
 
-**Expected to fail.** `hiddentest.TestKnownHostedMirrorThatOutlastsARemovalThatWasCutShort`.
+**Not chosen.** Having the removal's own step void the mirror. Members of 0.4.0 would then read the same roster otherwise.
+
+**Tests.** `hiddentest.TestARemovalThatWasCutShortIsFinishedByTheNextCommand`, `link.TestTheMirrorOfARemovedHostReachesNoMember`.
