@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"io/fs"
 	"regexp"
 
 	"tidewater/internal/base/vfs"
@@ -51,12 +52,14 @@ func (d *draft) publish(load string) error {
 	return d.dir.SyncDir(".")
 }
 
-// discard removes the draft, unless it was published. The next start gets one that it cannot.
-func (d *draft) discard() {
+// discard removes the draft, unless it was published, and reports whether it is gone.
+func (d *draft) discard() bool {
 	if d.file != nil {
 		_ = d.file.Close()
+		d.file = nil
 	}
-	_ = d.dir.Remove(d.name)
+	err := d.dir.Remove(d.name)
+	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
 // begin returns a new draft, which the caller gives to end.
@@ -70,9 +73,25 @@ func (s *Server) begin() (*draft, error) {
 	return d, nil
 }
 
+// end counts a draft until it is gone, so that no purge ends before that.
 func (s *Server) end(d *draft) {
-	d.discard()
-	s.drafts.Add(-1)
+	if d.discard() {
+		s.drafts.Add(-1)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leftovers = append(s.leftovers, d)
+}
+
+func (s *Server) removeLeftovers() {
+	s.mu.Lock()
+	drafts := s.leftovers
+	s.leftovers = nil
+	s.mu.Unlock()
+	for _, d := range drafts {
+		s.end(d)
+	}
 }
 
 // install makes a whole draft one of the shelf's segments.

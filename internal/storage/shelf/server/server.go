@@ -57,11 +57,14 @@ type Server struct {
 	closing    shelf.Signal
 
 	changing sync.Mutex // held while a file's name or the orders change on the disk
+	stored   orders     // as the disk has them; under changing
 
 	mu       sync.Mutex
 	files    map[layout.Name]*file
 	orders   orders
 	sessions []*Session
+	// leftovers is the drafts that have ended, and could not be removed.
+	leftovers []*draft
 	// wanted is the segments that the leader last said this shelf is to have, on the session told.
 	wanted []layout.Name
 	told   *Session
@@ -73,6 +76,10 @@ type Server struct {
 type orders struct {
 	Epoch   uint64
 	Callers []layout.Key
+}
+
+func (o orders) equal(other orders) bool {
+	return o.Epoch == other.Epoch && slices.Equal(o.Callers, other.Callers)
 }
 
 const (
@@ -90,6 +97,7 @@ func Open(cfg Config) (*Server, error) {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	s.stored = s.orders
 	if err := s.removeDrafts(); err != nil {
 		return nil, err
 	}
@@ -165,7 +173,7 @@ func (s *Server) Holdings() (h Holdings) {
 	return h
 }
 
-// obey returns shelf.ErrDeposed for an earlier epoch than the shelf has seen. Otherwise it durably notes the epoch,
+// obey returns shelf.ErrDeposed for an earlier epoch than the shelf has seen. Otherwise it notes the epoch,
 // and the callers unless they are nil.
 func (s *Server) obey(epoch uint64, callers []layout.Key) error {
 	s.changing.Lock()
@@ -174,15 +182,16 @@ func (s *Server) obey(epoch uint64, callers []layout.Key) error {
 	if callers == nil {
 		next.Callers = s.orders.Callers
 	}
-	switch {
-	case epoch < s.orders.Epoch:
+	if epoch < s.orders.Epoch {
 		return shelf.DeposedBy(s.orders.Epoch)
-	case epoch == s.orders.Epoch && slices.Equal(next.Callers, s.orders.Callers):
-		return nil
 	}
-	// A full disk must not stop the drops that would free it. The stamps of files keep those safe without the epoch.
-	if err := vfs.SaveCBOR(s.cfg.Home, ordersFile, ordersFormat, next); err != nil && !vfs.NoRoom(err) {
-		return err
+	// A disk that takes no write must not stop the copies and drops that would empty it. The stamps of files keep those safe without the epoch.
+	if !next.equal(s.stored) {
+		if err := vfs.SaveCBOR(s.cfg.Home, ordersFile, ordersFormat, next); err == nil {
+			s.stored = next
+		} else if !next.equal(s.orders) {
+			s.cfg.Failed(fmt.Errorf("storing who may call this shelf, which is tried again at each order: %w", err))
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -201,6 +210,7 @@ func (s *Server) survey(from *Session, req *shelf.Request) ([]byte, error) {
 	}
 	const idleTime = time.Hour
 	s.endTransfers(func(t transfer) bool { return req.Afresh && t.draft != nil || s.cfg.Host.Now()-t.usedAt > idleTime })
+	s.removeLeftovers()
 	if err := s.scan(); err != nil {
 		return nil, err
 	}
