@@ -58,6 +58,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
+| A `steward init` that is killed can leave an empty key | [killed-steward-init](killed-steward-init.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
 | A reset stops a node that restarted while it was pairing | [reset-amid-pairing](reset-amid-pairing.md) |
 | A merge can stop the healthy majority, or a leading mirror | [merge-reopens-too-many](merge-reopens-too-many.md) |
@@ -325,6 +326,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mirror that started alone waited 1.5 s to fetch a pending entry](mirror-that-started-alone-waited.md)
 - [A mirror took records after its node had said that the archive was sealed](mirror-took-records-after-a-seal.md)
 - [A node reported the loss of a write that it had](register-closed-twice.md)
+- [An emptied mirror exited once while it started](mirror-exited-once-while-starting.md)
 
 ## Refilling a node from its mirror
 
@@ -458,6 +460,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [For a day after a restore, a shelf could not finish retiring](retiring-waited-a-day.md)
 - [Long names on shelves stayed out of GDAL after an upgrade](shelved-outline-stayed-old.md)
 - [A schema called itself complete by a census of 0.4.0](schema-was-whole-by-an-old-census.md)
+- [A head whose wrong data named no shelf destroyed the shelves' files](wrong-data-with-no-shelves-got-no-day.md)
+- [A draft that a shelf could not remove outlasted a purge](draft-outlasted-a-purge.md)
+- [A shelf that could not store its orders counted as down, or forgot them](shelf-could-not-store-its-orders.md)
 
 ## Hidden records
 
@@ -707,6 +712,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A change of mirror closed the client port](change-of-mirror-closed-the-port.md)
 - [`status --json` printed a row's control characters](status-json-printed-controls.md)
 - [`--area` ignored its file's `crs`](area-ignored-its-crs.md)
+- [A `steward init` that is killed can leave an empty key](killed-steward-init.md) **(open)**
 
 ## The map
 

@@ -72,13 +72,8 @@ func (w Wish) In(dir vfs.FS) (r Request, waits bool) {
 }
 
 // NoteGoingBack is for a store that is to go on in place of a later one. It withdraws what was asked of it before, and wishes KeepFiles.
+// That is so even if it is empty or has no shelves, since the later one may have had some.
 func NoteGoingBack(dir vfs.FS) error {
-	if !Exists(dir) {
-		return nil
-	}
-	if all, err := Placements(dir); err == nil && len(all[len(all)-1].Shelves) == 0 {
-		return nil
-	}
 	return errors.Join(unlessAbsent(dir.Remove(string(PurgeShelves))), unlessAbsent(dir.Remove(string(LoseSegments))), KeepFiles.save(dir, Request{}))
 }
 

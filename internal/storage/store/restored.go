@@ -13,10 +13,10 @@ import (
 
 // NoteRestore is NoteGoingBack for a store that has just come from a backup.
 func NoteRestore(dir vfs.FS) error {
-	if err := NoteGoingBack(dir); err != nil {
+	if err := NoteGoingBack(dir); err != nil || !Exists(dir) {
 		return err
 	}
-	if _, hasShelves := KeepFiles.In(dir); !hasShelves {
+	if all, err := Placements(dir); err == nil && len(all[len(all)-1].Shelves) == 0 {
 		return nil
 	}
 	return KeepRestored.Ask(dir)

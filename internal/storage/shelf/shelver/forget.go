@@ -60,8 +60,8 @@ func (p *plan) keepFiles() {
 		p.dismiss(store.KeepRestored)
 	}
 	switch _, asked := p.requests[store.KeepFiles]; {
-	case !asked:
-	case len(p.Shelves) == 0 || p.KeepUntil > p.after(strayTime-time.Minute):
+	case !asked || len(p.Shelves) == 0: // the day begins with the first shelf
+	case p.KeepUntil > p.after(strayTime-time.Minute):
 		p.dismiss(store.KeepFiles)
 	default:
 		p.start("keeping earlier files", nil, func(j *job) error {

@@ -168,6 +168,30 @@ func TestAHeadThatHasGoneBackDestroysNothingForADay(t *testing.T) {
 	})
 }
 
+func TestAHeadWhoseDataNamesNoShelfDestroysNothingForADay(t *testing.T) {
+	for _, opened := range []bool{false, true} {
+		inRig(t, 2, 0, func(r *rig) {
+			r.fill(200)
+			r.stop()
+			right, wrong := r.disks[0].Clone(), vfs.NewMem()
+			if opened {
+				r.must(r.open(store.Config{FS: wrong}).Close())
+			}
+			r.goBackTo(wrong)
+			time.Sleep(10 * time.Second)
+			r.addShelf("")
+			r.addShelf("")
+			r.settings.Shelves[0].Retired, r.settings.Shelves[1].Retired = true, true
+			r.must(r.settings.Save(r.home))
+			r.eventually("the first two are emptied", func() bool { return len(r.files(0))+len(r.files(1)) == 0 })
+			r.stop()
+			r.goBackTo(right)
+			r.settle()
+			r.compare(20)
+		})
+	}
+}
+
 func TestShelvesObeyARestoredHeadWithALowerEpoch(t *testing.T) {
 	inRig(t, 2, 0, func(r *rig) {
 		r.epoch.Store(1000)
