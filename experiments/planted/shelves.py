@@ -15,7 +15,7 @@ FAULTS = [
     rule("A shelf searches its newest version", "shelf/server/versions", "return b.With(v.known.Docs[b.Len():p.Deleted]...), true", "return b.With(v.known.Docs[b.Len():]...), true"),
     rule("A drop ignores the stamp", "shelf/server/files", " || f.stamp != stamp", ""),
     rule("A drop ignores readers", "shelf/server/files", " || s.cfg.Host.Now() < f.heldUntil", ""),
-    rule("A shelf obeys an earlier leader", "shelf/server/server", "case epoch < s.orders.Epoch:", "case false:"),
+    rule("A shelf obeys an earlier leader", "shelf/server/server", "if epoch < s.orders.Epoch {", "if false {"),
     rule("Files go before their entry is below the floor", "shelf/shelver/forget", "return floor >= seq", "return floor >= seq || true"),
     rule("A stray file goes at once", "shelf/shelver/forget", "p.now-since >= strayTime", "true"),
     rule("A hand-over forgets late deletes", "shelf/shelver/handover", "Deleted: late[i]}", "Deleted: late[i][:0]}"),
