@@ -37,7 +37,7 @@ func (o *exportOptions) fetch(ctx context.Context, job exporter.Job) (_ *exporte
 	if err != nil {
 		return nil, receipt, err
 	}
-	if o.node.Token != "" {
+	if o.node.HasToken() {
 		if err := o.node.CheckAllOf(ctx, network.Archive); err != nil {
 			return nil, receipt, err
 		}

@@ -46,9 +46,18 @@ func (c Client) Address() string {
 	return u.String()
 }
 
+// HasToken reports whether requests carry a token, which may be the password of a URL.
+func (c Client) HasToken() bool {
+	return c.Token != "" || slices.ContainsFunc(splitURLs(c.URL), func(address string) bool {
+		u, err := url.Parse(address)
+		return err == nil && u.User != nil
+	})
+}
+
 // CheckAllOf returns an error if one of several machines says that it is not of an archive.
 func (c Client) CheckAllOf(ctx context.Context, archive string) error {
 	urls := splitURLs(c.URL)
+	sharePassword(urls)
 	for i := 0; i < len(urls) && len(urls) > 1; i++ {
 		brief, done := context.WithTimeout(ctx, probeAfter)
 		network, err := Client{urls[i], c.Token, c.transport}.Network(brief)

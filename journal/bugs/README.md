@@ -685,6 +685,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A complete export lacked edited records, and had others twice](export-missed-edited-records.md)
 - [An export missed a record whose date had just been corrected](export-missed-a-date-just-corrected.md)
 - [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
+- [A resume that was refused left its pages in the export](refused-resume-kept-its-pages.md)
+- [An export outlasted a restore, with lost records in it](export-outlasted-a-restore.md) **(open)**
 - [An export that was killed in a container never ran again](killed-export-blocked-its-container.md)
 - [An export of a mirror's folder had no licence](mirrors-export-lacked-the-licence.md)
 - [A point that was moved in an export kept its `bbox`](moved-point-kept-its-bbox.md) **(open)**

@@ -2,12 +2,14 @@ package exporter
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -22,6 +24,11 @@ type amendment struct {
 	changed map[schema.Deleted]line // zero for a record that is gone
 	dropped map[string]bool         // archives of which no record is to stay
 	reread  []string                // archives of which changed has every match
+}
+
+func newAmendment(order ranking) (*amendment, error) {
+	file, err := vfs.ScratchFile()
+	return &amendment{ranking: order, file: file, changed: map[schema.Deleted]line{}, dropped: map[string]bool{}}, err
 }
 
 // rankingBy returns the ranking of a search in an order that is not by relevance.
@@ -55,6 +62,21 @@ func (a *amendment) take(page *client.Changes) error {
 		a.size += int64(size)
 	}
 	return nil
+}
+
+// has reports whether an archive has told of a record that still matches.
+func (a *amendment) has(archive string) bool {
+	for name, l := range a.changed {
+		if name.Collection == archive && l.size > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// forget drops what some archives have told.
+func (a *amendment) forget(archives ...string) {
+	maps.DeleteFunc(a.changed, func(name schema.Deleted, _ line) bool { return slices.Contains(archives, name.Collection) })
 }
 
 // applyTo takes every changed record out of a result, and merges in those that still match.

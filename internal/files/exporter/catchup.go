@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/schema"
@@ -68,13 +66,18 @@ func (f *fetcher) readChanges(ctx context.Context, s client.Search, cursor strin
 
 // catchUp brings the result up to date with what has changed since before its first page.
 func (f *fetcher) catchUp(ctx context.Context, pages pager) error {
-	file, err := vfs.ScratchFile()
-	if err != nil {
-		return err
+	l, a := &f.lookout, f.lookout.amendment
+	missing, err := f.gather(ctx, pages, f.changesSearch(), &l.cursor, a.take)
+	if err == nil {
+		err = f.markAt(f.tally(), missing)
 	}
-	defer file.Close()
-	a := &amendment{ranking: rankingBy(f.plan.Order, f.Search), file: file, changed: map[schema.Deleted]line{}, dropped: map[string]bool{}}
-	missing, err := f.gather(ctx, pages, a, f.changesSearch(), f.plan.Since)
+	for _, cursor := range l.earlier { // which only has to be accepted
+		if err == nil {
+			var more []coverage.Missing
+			more, err = f.gather(ctx, pages, f.changesSearch(), &cursor, func(*client.Changes) error { return nil })
+			missing = append(missing, without(more, missing)...)
+		}
+	}
 	if err == nil {
 		missing, err = f.rereadNew(ctx, pages, a, missing)
 	}
@@ -84,7 +87,7 @@ func (f *fetcher) catchUp(ctx context.Context, pages pager) error {
 	for _, m := range missing {
 		switch {
 		case m.Reason == coverage.Unsupported && f.resumed:
-			return f.startOver(m.Archive + " runs a release that cannot tell what has changed since the export began")
+			return startOver(m.Archive + " runs a release that cannot tell what has changed since the export began")
 		case m.Reason == coverage.Unsupported:
 			f.Unchecked = append(f.Unchecked, m.Archive)
 		case f.Search.MinCoverage == 1:
@@ -110,13 +113,13 @@ func (f *fetcher) rereadNew(ctx context.Context, pages pager, a *amendment, miss
 	if a.reread == nil {
 		return missing, nil
 	}
-	maps.DeleteFunc(a.changed, func(name schema.Deleted, _ line) bool { return slices.Contains(a.reread, name.Collection) })
+	a.forget(a.reread...)
 	s := f.changesSearch()
 	s.Collections, s.After = a.reread, nil
 	for _, archive := range a.reread {
 		s.After = append(s.After, planner.Token{Archive: archive}.String())
 	}
-	more, err := f.gather(ctx, pages, a, s, schema.FromStart)
+	more, err := f.gather(ctx, pages, s, new(schema.FromStart), a.take)
 	return append(missing, more...), err
 }
 
@@ -124,40 +127,53 @@ func lacks(missing []coverage.Missing, archive string) bool {
 	return slices.ContainsFunc(missing, func(m coverage.Missing) bool { return m.Archive == archive })
 }
 
-// startOver fails an export that could not be resumed either.
-func (f *fetcher) startOver(why string) error {
-	return errors.Join(fmt.Errorf("%s, and nothing was written; start it over", why), f.empty())
-}
+// startOver is why an export failed that could not be resumed either.
+type startOver string
 
-// gather reads the changes into an amendment. It returns the archives that matter to the export, and have not told theirs.
-func (f *fetcher) gather(ctx context.Context, pages pager, a *amendment, s client.Search, cursor string) ([]coverage.Missing, error) {
-	// A page may have seen a write that the archive's manifest has yet to show. An archive in after is asked all the same.
+func (why startOver) Error() string { return string(why) + ", and nothing was written; start it over" }
+
+// askingAll names the members in a search's after, since a page may have seen a write that the archive's manifest has yet to show.
+func (f *fetcher) askingAll(s client.Search, counts map[string]int) client.Search {
 	if len(s.Collections) == 0 || slices.Contains(s.Collections, "all") {
 		s.After = nil
-		for _, archive := range slices.SortedStableFunc(slices.Values(f.plan.Members), func(a, b string) int { return cmp.Compare(f.counts[b], f.counts[a]) }) {
+		for _, archive := range slices.SortedStableFunc(slices.Values(f.plan.Members), func(a, b string) int { return cmp.Compare(counts[b], counts[a]) }) {
 			if !slices.Contains(s.Exclude, archive) && len(s.After) < query.MaxList {
 				s.After = append(s.After, planner.Token{Archive: archive}.String())
 			}
 		}
 	}
+	return s
+}
+
+// passOver returns an error if an archive that cannot tell its changes matters to the export.
+func (f *fetcher) passOver(ctx context.Context, pages pager, forgotten *schema.Forgotten) error {
+	for _, archive := range forgotten.Archives {
+		if f.matters(ctx, pages, archive) {
+			return cmp.Or(ctx.Err(), error(startOver(strings.Join(forgotten.Archives, ", ")+" was purged, lost data or left the alliance during the export")))
+		}
+	}
+	return nil
+}
+
+// gather reads the changes, and moves a cursor past them. It returns the archives that matter to the export, and have not told theirs.
+func (f *fetcher) gather(ctx context.Context, pages pager, s client.Search, cursor *string, take func(*client.Changes) error) ([]coverage.Missing, error) {
+	s = f.askingAll(s, f.counts)
 	for progressed, tries := time.Now(), 0; ; {
-		page, err := f.readChanges(ctx, s, cursor)
+		page, err := f.readChanges(ctx, s, *cursor)
 		if forgotten, ok := errors.AsType[*schema.Forgotten](err); ok {
-			for _, archive := range forgotten.Archives {
-				if f.matters(ctx, pages, archive) {
-					return nil, f.startOver(strings.Join(forgotten.Archives, ", ") + " was purged, lost data or left the alliance during the export")
-				}
+			if err := f.passOver(ctx, pages, forgotten); err != nil {
+				return nil, err
 			}
-			cursor = forgotten.Cursor
+			*cursor = forgotten.Cursor
 			continue
 		}
 		if err == nil {
-			err = a.take(page)
+			err = take(page)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("reading what changed during the export: %w", err)
 		}
-		if cursor = page.Next; page.More {
+		if *cursor = page.Next; page.More {
 			if s.Limit = min(2*s.Limit, query.MaxLimit); tries == 0 {
 				progressed = time.Now()
 			}
@@ -177,10 +193,11 @@ func (f *fetcher) gather(ctx context.Context, pages pager, a *amendment, s clien
 
 // matters reports whether the export has records of an archive, or a search cannot show that it has no match.
 func (f *fetcher) matters(ctx context.Context, pages pager, archive string) bool {
-	if f.counts[archive] > 0 {
+	if f.tally().counts[archive] > 0 || f.lookout.has(archive) {
 		return true
 	}
 	probe := pages.search
+	probe.Exclude = f.Search.Exclude // and not those of a lane
 	probe.Collections, probe.Limit, probe.Cursor, probe.DeadlineMS = []string{archive}, 1, "", pages.deadline.Milliseconds()
 	page, err := pages.ask(ctx, probe)
 	return err != nil || page.Coverage.Status != coverage.Complete || len(page.Features) > 0

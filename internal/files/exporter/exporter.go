@@ -30,6 +30,7 @@ type Result struct {
 	Unchecked []string
 
 	plan   *plan
+	mark   mark           // the last that an earlier run left
 	counts map[string]int // by archive
 	asOf   time.Time      // the earliest of any page
 	spool  spool
@@ -55,6 +56,10 @@ func (r *Result) FirstMembers() []string { return r.plan.Members }
 
 // count takes in the note of a frame that is in the spool.
 func (r *Result) count(n *note, at int64) {
+	if n.Mark.Size > 0 {
+		r.mark = n.Mark
+		return
+	}
 	if n.Plan != nil {
 		r.plan = n.Plan
 	}

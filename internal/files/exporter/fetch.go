@@ -68,7 +68,7 @@ type plan struct {
 }
 
 // ErrOtherSearch refuses to resume from the pages of another search.
-var ErrOtherSearch = errors.New("the unfinished export was of another search, or differed in having a token, or had one at another member")
+var ErrOtherSearch = errors.New("the unfinished export was of another search or alliance, or differed in having a token, or had one at another member")
 
 // conditions returns, as JSON, what decides a search's records and their order.
 func conditions(s client.Search) string {
@@ -85,6 +85,7 @@ type fetcher struct {
 	streams chan struct{}
 	pages   atomic.Int32
 	resumed bool
+	lookout lookout
 
 	mu sync.Mutex // guards the Result, and the calls of Progress and Waiting
 	*Result
@@ -99,6 +100,9 @@ func Fetch(ctx context.Context, job Job) (_ *Result, err error) {
 	}
 	f := &fetcher{Job: job, streams: make(chan struct{}, streams), Result: newResult(job.Spool)}
 	if err := f.fetch(ctx); err != nil {
+		if _, spoilt := errors.AsType[startOver](err); spoilt {
+			err = errors.Join(err, f.empty())
+		}
 		return nil, errors.Join(err, f.Close())
 	}
 	return f.Result, nil
@@ -117,8 +121,8 @@ func (f *fetcher) fetch(ctx context.Context) error {
 		}
 	case f.plan.Reader != f.Reader:
 		err = ErrOtherSearch
-	default:
-		f.resumed = true
+	case f.plan.Since != "":
+		err = f.resume(ctx, &pages)
 	}
 	if err != nil {
 		return err
@@ -128,6 +132,16 @@ func (f *fetcher) fetch(ctx context.Context) error {
 		pages.search.SortBy = ""
 	}
 	pages.goOn(f.Patience, f.Partial, f.Missing)
+	if f.plan.Since != "" {
+		if f.lookout.amendment, err = newAmendment(rankingBy(f.plan.Order, f.Search)); err != nil {
+			return err
+		}
+		defer f.lookout.file.Close()
+		f.lookout.cursor = f.plan.Since
+	}
+	if err := f.look(ctx, pages); err != nil {
+		return err
+	}
 	group, running := errgroup.WithContext(ctx)
 	f.group = group
 	f.running.Store(int32(len(f.left)))
@@ -206,6 +220,9 @@ func (f *fetcher) follow(ctx context.Context, pages pager, s stretch) error {
 		pages.search.Collections = []string{s.Archive}
 	}
 	for room := new(buffers); ; {
+		if err := f.look(ctx, pages); err != nil {
+			return err
+		}
 		pages.search.Cursor = s.Cursor
 		page, err := pages.fetch(ctx)
 		if err != nil {

@@ -31,6 +31,8 @@ const frameHead = 16
 type note struct {
 	// Plan is set in the first frame, and in no other.
 	Plan *plan `json:",omitzero"`
+	// Mark is set in a frame that has nothing else.
+	Mark mark `json:",omitzero"`
 	// Of names the stretch that the page is of, and Rest is what then remained of that: nothing, or one or two stretches.
 	Of      name
 	Rest    []stretch
