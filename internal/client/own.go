@@ -23,7 +23,7 @@ func (c Client) Import(ctx context.Context, archive string, lines []byte, access
 			options.Set(name, "true")
 		}
 	}
-	for name, value := range map[string]string{"visibility": access.Visibility, "embargo_until": access.Embargo} {
+	for name, value := range map[string]string{"visibility": access.Visibility, "embargo_until": access.Embargo, "since": intent.Since} {
 		if value != "" { // a node of an earlier release refuses it, and so publishes nothing
 			options.Set(name, value)
 		}

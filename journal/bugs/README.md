@@ -43,7 +43,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A purge leaves the ids of records that the shore refused | [purge-leaves-refused-ids](purge-leaves-refused-ids.md) |
 | An edited line or polygon keeps its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
-| A sync can undo another machine's later import | [older-sync-undid-corrections](older-sync-undid-corrections.md) |
 | A cursor that has been at a node which lagged can be told of a newcomer's earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
 
 | Costs time, memory or a refusal | Entry |
@@ -658,7 +657,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A wrong file with fewer columns overwrote a source](narrower-table-overwrote-a-source.md)
 - [Appended parts were wrongly passed, and wrongly refused](notes-of-parts-knew-no-rows.md)
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
-- [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md) **(open)**
+- [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)
 - [A reload behind a foreign table deleted records](reload-behind-a-foreign-table.md)

@@ -67,10 +67,9 @@ type Load struct {
 	// sign is the file that Begin made for a sync, or else errSign says why there is none.
 	sign    *os.File
 	errSign error
-	// began is the time of Begin, and reign the node's at Greet. Overtaken is set if the node may have taken an import of the source since.
-	began     time.Time
-	reign     string
-	overtaken error
+	// began is the time of Begin. Reign and moment are the node's at Greet.
+	began         time.Time
+	reign, moment string
 }
 
 func (l *Load) isPart() bool { return l.Append || l.Edits }

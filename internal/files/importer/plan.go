@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -46,6 +47,8 @@ type plan struct {
 	// successors has the source's hidden records by their times, if the file is a saved copy.
 	successors map[uint64][]successor
 	unloaded   wishes
+	// overtaken is set once the node may have taken a later import of the source.
+	overtaken atomic.Pointer[error]
 	findings
 }
 

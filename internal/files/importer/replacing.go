@@ -27,13 +27,13 @@ func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
 // send imports a batch. A part replaces nothing unasked, and a sync only what it has saved, while no newer import has run.
 func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
 	l := p.load
-	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || l.rivalled() != nil || l.Append && !l.Replace}
+	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || p.rivalled() != nil || l.Append && !l.Replace}
 	intent.KeepAll, intent.Restores = !l.Append, p.isFirst && b.exported
-	result, err := p.to.Import(ctx, b.lines, intent)
+	result, err := p.importInTurn(ctx, b.lines, intent)
 	if err != nil || len(result.Kept) == 0 {
 		return result, err
 	}
-	if err := l.rivalled(); err != nil || !l.saves() {
+	if err := p.rivalled(); err != nil || !l.saves() {
 		return result, err
 	}
 	copies := &p.saved
@@ -52,8 +52,10 @@ func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
 		at++
 	}
 	intent.Keep = false
-	edited, err := p.to.Import(ctx, edits, intent)
-	result.Add(edited)
+	edited, err := p.importInTurn(ctx, edits, intent)
+	if result.Add(edited); err == nil && len(edited.Kept) > 0 {
+		err = p.rivalled()
+	}
 	return result, err
 }
 

@@ -32,7 +32,7 @@ func (l *Load) Begin(url string) (end func()) {
 		return func() {}
 	}
 	return func() {
-		if l.rivalled() == nil {
+		if isAt(l.sign, path) {
 			_ = os.Remove(path) // the next import would
 		}
 		l.sign.Close()
@@ -42,7 +42,7 @@ func (l *Load) Begin(url string) (end func()) {
 // Greet follows Begin for a sync, before the file is opened.
 func (l *Load) Greet(ctx context.Context, to *Uploader) error {
 	reply, err := to.Import(ctx, nil, sources.Intent{DryRun: true})
-	l.reign = reply.Reign
+	l.reign, l.moment = reply.Reign, reply.Moment
 	return err
 }
 
@@ -54,19 +54,34 @@ func (p *plan) askForRivals(ctx context.Context) error {
 	running := time.Since(p.load.began)
 	reply, err := p.to.Import(ctx, p.rows.first, sources.Intent{DryRun: true})
 	if reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds() {
-		p.load.overtaken = errRival
+		p.overtaken.Store(&errRival)
 	} else if reply.Reign != p.load.reign {
-		p.load.overtaken = errNewReign
+		p.overtaken.Store(&errNewReign)
 	}
 	return err
 }
 
+// importInTurn is an import for which the node, as it writes, looks for one that began later. It then replaces nothing.
+func (p *plan) importInTurn(ctx context.Context, lines []byte, intent sources.Intent) (sources.Imported, error) {
+	intent.Since = p.load.moment
+	reply, err := p.to.Import(ctx, lines, intent)
+	if reply.Overtaken && reply.Reign == p.load.reign {
+		p.overtaken.CompareAndSwap(nil, &errRival)
+	} else if reply.Overtaken {
+		p.overtaken.CompareAndSwap(nil, &errNewReign)
+	}
+	return reply, err
+}
+
 // rivalled returns an error if an import may have begun since Begin. A temporary folder that cannot be written shows nothing.
-func (l *Load) rivalled() error {
-	if errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
+func (p *plan) rivalled() error {
+	if l := p.load; errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
 		return errRival
 	}
-	return l.overtaken
+	if why := p.overtaken.Load(); why != nil {
+		return *why
+	}
+	return nil
 }
 
 // isAt reports whether a path still names an open file.

@@ -137,7 +137,12 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 			if leaving, err = p.prepareDelete(ctx); err != nil {
 				return err
 			}
-			report.Doubt = cmp.Or(p.changed(), p.load.rivalled())
+			if p.load.moment != "" {
+				if _, err := p.importInTurn(ctx, p.rows.first, sources.Intent{DryRun: true}); err != nil {
+					return err
+				}
+			}
+			report.Doubt = cmp.Or(p.changed(), p.rivalled())
 		}
 		if report.Doubt != nil {
 			if report.Spared = lacking; report.Replaced == 0 || p.load.Followed {

@@ -39,6 +39,8 @@ type Intent struct {
 	Forward bool
 	// DryRun has it write nothing.
 	DryRun bool
+	// Since, for a sync, is the Imported.Moment that came before its file was opened. Once it is Overtaken, it has Keep and KeepAll.
+	Since string
 }
 
 // Judge compares an imported record with the stored body of its id.

@@ -19,8 +19,12 @@ type Imported struct {
 	Kept []string `json:"kept"`
 	// IdleMS is how long before a dry run its first record's source was last imported, if the node knows.
 	IdleMS *int64 `json:"idle_ms,omitzero"`
-	// Reign is given to a dry run. If it has changed since an earlier one, the node may not know of imports between the two.
+	// Reign is given to a dry run, and beside Overtaken. If it has changed since an earlier one, the node may not know of imports between the two.
 	Reign string `json:"reign,omitzero"`
+	// Moment is given to a dry run, for Intent.Since.
+	Moment string `json:"moment,omitzero"`
+	// Overtaken says that an import of the first record's source has begun after Intent.Since, or that the Reign has changed.
+	Overtaken bool `json:"overtaken,omitzero"`
 }
 
 // Add counts the reply to a later request too.
@@ -28,7 +32,7 @@ func (i *Imported) Add(later Imported) {
 	i.Added, i.Replaced, i.Unchanged = i.Added+later.Added, i.Replaced+later.Replaced, i.Unchanged+later.Unchanged
 	i.Adopted, i.Foreign, i.Conflicts = i.Adopted+later.Adopted, i.Foreign+later.Foreign, append(i.Conflicts, later.Conflicts...)
 	i.Left, i.Kept, i.IdleMS = append(i.Left, later.Left...), append(i.Kept, later.Kept...), later.IdleMS
-	i.Reign = later.Reign
+	i.Reign, i.Moment, i.Overtaken = later.Reign, later.Moment, i.Overtaken || later.Overtaken
 }
 
 // Conflict is a record that was not written, since its id is that of one of another source or of none.

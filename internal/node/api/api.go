@@ -133,7 +133,7 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
 		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
 		"/collections/{archive}/restrict":     {"POST": write(fenced(s.restrictSource))},
-		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "keep", "keep_all", "restores", "dry_run", visibilityParam, embargoParam)},
+		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "keep", "keep_all", "restores", "dry_run", sinceParam, visibilityParam, embargoParam)},
 		"/collections/{archive}/forward":      {"POST": write(s.takeForwarded)},
 		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
 		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},

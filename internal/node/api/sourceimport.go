@@ -27,6 +27,10 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	if err := access.Check(visibilityParam, embargoParam); err != nil {
 		return badRequest("%v; nothing was written", err)
 	}
+	since, err := parseMoment(p.first(sinceParam))
+	if err != nil {
+		return err
+	}
 	rows, err := s.readLines(r.Body)
 	if err == nil {
 		err = checkImport(rows)
@@ -36,11 +40,15 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	}
 	var result sources.Imported
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
-		if !dryRun && len(rows) > 0 {
-			s.imported.note(rows[0].Record.Source())
+		overtaken := false
+		if len(rows) > 0 {
+			if overtaken = s.imported.overtook(rows[0].Record.Source(), since, s.epoch()); !dryRun {
+				s.imported.note(rows[0].Record.Source(), since)
+			}
 		}
 		if err = restrict(snap, rows, access, restores); err == nil {
-			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep, KeepAll: keepAll})
+			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken})
+			result.Overtaken = overtaken
 		}
 		if err == nil && !dryRun {
 			err = s.markUnedited(snap, ops)
@@ -61,8 +69,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if dryRun {
-		result.Reign = s.imported.reign(s.epoch())
+	if dryRun || result.Overtaken {
+		now := s.imported.now(s.epoch())
+		result.Reign, result.Moment = now.reign, now.String()
 	}
 	if dryRun && len(rows) > 0 {
 		result.IdleMS = s.imported.idle(rows[0].Record.Source())

@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -14,41 +16,89 @@ const mostImportTimes = 1 << 14
 // importTimes has when this process last took an import of each source. By that a sync learns of one from another machine.
 type importTimes struct {
 	mu   sync.Mutex
-	last map[string]time.Time
-	// process is a random name.
+	last map[string]lastImport
+	// process is a random name, and count that of the latest moment.
 	process string
+	count   uint64
 }
 
-// reign names the unbroken time in which this process has taken all of the archive's imports.
-func (t *importTimes) reign(epoch uint64) string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+type lastImport struct {
+	at time.Time
+	// begun is the count of the latest moment at which an import of the source began. One that names none begins with each request.
+	begun uint64
+}
+
+// sinceParam gives the moment at which a sync began.
+const sinceParam = "since"
+
+// moment orders the beginnings of imports. The zero value stands for none.
+type moment struct {
+	// reign names the unbroken time in which a process has taken all of the archive's imports.
+	reign string
+	count uint64
+}
+
+func (m moment) String() string { return fmt.Sprint(m.reign, "-", m.count) }
+
+func parseMoment(text string) (moment, error) {
+	reign, digits, _ := strings.Cut(text, "-")
+	count, err := strconv.ParseUint(digits, 10, 64)
+	if text != "" && (err != nil || reign == "") {
+		return moment{}, badRequest("since: %.80q is not the moment of a dry run; nothing was written", text)
+	}
+	return moment{reign, count}, nil
+}
+
+func (t *importTimes) reignLocked(epoch uint64) string {
 	if t.process == "" {
 		t.process = rand.Text()
 	}
 	return fmt.Sprint(t.process, ".", epoch)
 }
 
-// idle returns the milliseconds since then, or nil.
+// now returns a moment that follows all others.
+func (t *importTimes) now(epoch uint64) moment {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.count++
+	return moment{t.reignLocked(epoch), t.count}
+}
+
+// overtook reports whether an import of a source that began after a moment may have been taken.
+func (t *importTimes) overtook(source string, since moment, epoch uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return since != moment{} && (since.reign != t.reignLocked(epoch) || t.last[source].begun > since.count)
+}
+
+// idle returns the milliseconds since a source's last import, or nil.
 func (t *importTimes) idle(source string) *int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if at, known := t.last[source]; known {
-		return new(time.Since(at).Milliseconds())
+	if last, known := t.last[source]; known {
+		return new(time.Since(last.at).Milliseconds())
 	}
 	return nil
 }
 
-func (t *importTimes) note(source string) {
+// note takes a request of an import that began at a moment, or at none.
+func (t *importTimes) note(source string, since moment) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.last == nil {
-		t.last = map[string]time.Time{}
+		t.last = map[string]lastImport{}
 	}
 	if len(t.last) >= mostImportTimes {
 		for age := 24 * time.Hour; len(t.last) > mostImportTimes/2; age /= 2 {
-			maps.DeleteFunc(t.last, func(_ string, at time.Time) bool { return time.Since(at) >= age })
+			maps.DeleteFunc(t.last, func(_ string, last lastImport) bool { return time.Since(last.at) >= age })
 		}
 	}
-	t.last[source] = time.Now()
+	begun := t.last[source].begun
+	if since == (moment{}) {
+		t.count++
+		begun = t.count
+	} else if strings.HasPrefix(since.reign, t.process+".") && since.count <= t.count {
+		begun = max(begun, since.count)
+	}
+	t.last[source] = lastImport{time.Now(), begun}
 }

@@ -24,7 +24,7 @@ func checkFlags(r *http.Request, taken ...string) error {
 		if !slices.Contains(taken, name) {
 			return badRequest("this request does not take the parameter %.80q; nothing was written", name)
 		}
-		if name == visibilityParam || name == embargoParam {
+		if name == visibilityParam || name == embargoParam || name == sinceParam {
 			if values[0] == "" || len(slices.Compact(values)) > 1 {
 				return badRequest("%s must have one value; nothing was written", name)
 			}
