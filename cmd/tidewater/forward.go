@@ -85,20 +85,30 @@ func (o *forwardOptions) open() (err error) {
 	return nil
 }
 
+// lockForwarding gives its caller the folder's notes of what was forwarded, until the file is closed.
+func lockForwarding(dir string) (*os.File, error) {
+	lock, err := os.OpenFile(filepath.Join(dir, "forward.lock"), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("another 'tidewater forward' is running for %s: %w", dir, err)
+	}
+	return lock, nil
+}
+
 var errCaughtUp = errors.New("caught up")
 
 func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) error {
 	if err := o.open(); err != nil {
 		return err
 	}
-	lock, err := os.OpenFile(filepath.Join(o.dir, "forward.lock"), os.O_RDONLY|os.O_CREATE, 0o600)
+	lock, err := lockForwarding(o.dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return fmt.Errorf("another 'tidewater forward' is running for %s: %w", o.dir, err)
-	}
 	o.Note = func(text string) { fmt.Fprintln(notes, printable(text)) }
 	if o.From == sender.FromNow {
 		if err := o.FixNow(ctx); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/node/sender"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
@@ -37,12 +38,17 @@ Purge the node first and then its mirror. Backups keep what they held.`,
 		Example: "  tidewater purge --dir harbor",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			upTo := lastToForget(cmd.Context(), dir)
-			if !giveUpDeletes {
-				if err := checkDeletesForwarded(cmd.Context(), dir); err != nil {
-					return err
-				}
+			var givenUp sender.Noted
+			var err error
+			if giveUpDeletes {
+				givenUp, err = sender.ReadNoted(vfs.OS(dir))
+			} else {
+				err = checkDeletesForwarded(cmd.Context(), dir)
 			}
-			return runPurge(cmd.Context(), dir, upTo, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return runPurge(cmd.Context(), dir, upTo, givenUp, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	dirFlag(cmd, &dir, "the folder of the node or its mirror")
@@ -52,7 +58,7 @@ Purge the node first and then its mirror. Backups keep what they held.`,
 
 const checkPair = "Check that the node is ready and can reach the mirror, and run this again"
 
-func runPurge(ctx context.Context, dir string, upTo uint64, out, notes io.Writer) error {
+func runPurge(ctx context.Context, dir string, upTo uint64, givenUp sender.Noted, out, notes io.Writer) error {
 	f, err := openFolder(dir, toHoldIfStopped)
 	if err != nil {
 		return err
@@ -88,7 +94,7 @@ func runPurge(ctx context.Context, dir string, upTo uint64, out, notes io.Writer
 			return err
 		}
 	}
-	if err := errors.Join(dropSummaries(dir), removeDurably(saved)); err != nil {
+	if err := errors.Join(dropSummaries(dir), removeDurably(saved), giveUpNoted(ctx, dir, givenUp)); err != nil {
 		return err
 	}
 	others, err := leftByRestores(dir)

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"tidewater/internal/base/vfs"
@@ -59,21 +60,17 @@ func checkDeletesForwarded(ctx context.Context, dir string) error {
 // deleteSince returns the id of a record that the node remembers to have deleted since a cursor, if there is one.
 func (f *folder) deleteSince(ctx context.Context, cursor string) (id string, _ error) {
 	if !f.held() {
-		cfg, err := config.Load(f.dir)
+		s, err := f.asSender()
 		if err != nil {
 			return "", err
 		}
-		s := sender.Sender{Own: client.Own(cfg.Listen, cfg.Certificate != nil), Archive: cfg.Archive}
-		s.Own.Token = cfg.WriteToken
 		return s.DeleteSince(ctx, cursor)
 	}
-	host, hangUp := callerFor(f.dir)
-	defer hangUp()
-	st, err := f.openStore(store.Config{ShowsPending: true, Shelves: host, Forwarded: func() uint64 { return 0 }})
+	st, done, err := f.openAsSender()
 	if err != nil {
 		return "", err
 	}
-	defer st.Close()
+	defer done()
 	snap := st.Snapshot()
 	defer snap.Release()
 	req := store.ChangeRequest{Reader: property.Own, Query: query.All(), Limit: query.MaxLimit}
@@ -87,4 +84,75 @@ func (f *folder) deleteSince(ctx context.Context, cursor string) (id string, _ e
 		}
 	}
 	return "", ctx.Err()
+}
+
+// asSender returns one that can only ask the folder's running node.
+func (f *folder) asSender() (*sender.Sender, error) {
+	cfg, err := config.Load(f.dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &sender.Sender{Own: client.Own(cfg.Listen, cfg.Certificate != nil), Archive: cfg.Archive}
+	s.Own.Token = cfg.WriteToken
+	return s, nil
+}
+
+// openAsSender opens a stopped node's store, which then forgets no change.
+func (f *folder) openAsSender() (_ *store.Store, done func(), _ error) {
+	host, hangUp := callerFor(f.dir)
+	st, err := f.openStore(store.Config{ShowsPending: true, Shelves: host, Forwarded: func() uint64 { return 0 }})
+	if err != nil {
+		hangUp()
+		return nil, nil, err
+	}
+	return st, func() { st.Close(); hangUp() }, nil
+}
+
+// giveUpNoted removes the ids of deleted records from the notes of what was forwarded. It follows a purge, which has shown that the folder is current.
+func giveUpNoted(ctx context.Context, dir string, noted sender.Noted) error {
+	gone, err := goneAmong(ctx, dir, noted.IDs())
+	if err == nil && len(gone) > 0 {
+		var lock *os.File
+		if lock, err = lockForwarding(dir); err != nil {
+			err = fmt.Errorf("%w. Stop it, and run this again", err)
+		} else {
+			defer lock.Close()
+			err = noted.GiveUp(vfs.OS(dir), gone)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the records are purged, but the files forwarded-to-* may have the ids of deleted ones: %w", err)
+	}
+	return nil
+}
+
+// goneAmong returns those of some ids that have no record.
+func goneAmong(ctx context.Context, dir string, ids []string) (map[string]bool, error) {
+	gone, ops := map[string]bool{}, make([]store.Op, len(ids))
+	if len(ids) == 0 {
+		return gone, nil
+	}
+	for i, id := range ids {
+		gone[id], ops[i] = true, store.Op{Kind: store.Delete, ID: id}
+	}
+	f, err := openFolder(dir, toHoldIfStopped)
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	if !f.held() {
+		s, err := f.asSender()
+		if err != nil {
+			return nil, err
+		}
+		return gone, sender.VisitHeld(ctx, s.Own, s.Archive, client.Selection{}, ids, func(id string) { delete(gone, id) })
+	}
+	st, done, err := f.openAsSender()
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	snap := st.Snapshot()
+	defer snap.Release()
+	return gone, snap.GetAll(ops, func(i int, _ []byte) { delete(gone, ids[i]) })
 }

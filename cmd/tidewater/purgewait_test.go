@@ -24,7 +24,7 @@ func TestAPurgeThatDoesNotMoveEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		if err := runPurge(ctx, c.Folder(0), 0, io.Discard, io.Discard); err == nil || !strings.Contains(err.Error(), "not moved for 2 minutes") {
+		if err := runPurge(ctx, c.Folder(0), 0, nil, io.Discard, io.Discard); err == nil || !strings.Contains(err.Error(), "not moved for 2 minutes") {
 			t.Errorf("the purge ended with %v", err)
 		}
 		end := time.Now().Add(30 * time.Minute)

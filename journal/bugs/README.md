@@ -41,7 +41,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
-| A purge leaves the ids of records that the shore refused | [purge-leaves-refused-ids](purge-leaves-refused-ids.md) |
 | An edited line or polygon keeps its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A cursor that has been at a node which lagged can be told of a newcomer's earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
 
@@ -390,7 +389,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A backup trusted the names of files](a-backup-trusted-the-names-of-files.md)
 - [A mirror repeated a loss after a restore](a-mirror-repeated-a-loss-after-a-restore.md)
 - [A purge left the copies that a followed source had saved](a-purge-left-saved-copies.md)
-- [A purge leaves the ids of records that the shore refused](purge-leaves-refused-ids.md) **(open)**
+- [A purge left the ids of records that the shore refused](purge-leaves-refused-ids.md)
 - [A request to lose or purge outlived a restore](a-request-to-lose-or-purge-outlived-a-restore.md)
 - [A restore beside a mirror brought nothing back](a-restore-beside-a-mirror-brought-nothing-back.md)
 - [A restore waited for good for a silent bucket](a-restore-waited-for-a-silent-bucket.md)

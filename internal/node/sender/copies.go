@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/client"
+	"tidewater/internal/model/query"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/model/sources"
 )
@@ -43,17 +44,27 @@ func (s *Sender) staleCopies(ctx context.Context, features []json.RawMessage) (m
 	for _, id := range ids {
 		stale[id] = "it is a copy of a record that " + s.receiver + " no longer has. Delete it here too, or bring it back with --from start"
 	}
-	held := client.Selection{IDsOnly: true, Search: client.Search{IDs: ids}}
-	for more := len(ids) > 0; more; more = held.Cursor != "" {
-		page, err := s.Receiver.List(ctx, s.receiver, held)
-		if err != nil {
-			s.bytes = max(s.bytes/2, leastBytes)
-			return nil, err
-		}
-		for _, r := range page.Records {
-			delete(stale, r.ID)
-		}
-		held.Cursor = page.Next
+	if err := VisitHeld(ctx, s.Receiver, s.receiver, client.Selection{}, ids, func(id string) { delete(stale, id) }); err != nil {
+		s.bytes = max(s.bytes/2, leastBytes)
+		return nil, err
 	}
 	return stale, nil
+}
+
+// VisitHeld visits those of some ids that have a record in a selection of a node's own archive.
+func VisitHeld(ctx context.Context, node client.Client, archive string, held client.Selection, ids []string, visit func(id string)) error {
+	held.IDsOnly = true
+	for held.Search.IDs = range slices.Chunk(ids, query.MaxLimit) {
+		for more := true; more; more = held.Cursor != "" {
+			page, err := node.List(ctx, archive, held)
+			if err != nil {
+				return err
+			}
+			for _, r := range page.Records {
+				visit(r.ID)
+			}
+			held.Cursor = page.Next
+		}
+	}
+	return nil
 }
