@@ -81,7 +81,7 @@ func (o *forwardOptions) open() (err error) {
 	}
 	o.Dir, o.Own, o.Archive = vfs.OS(o.dir), client.Own(cfg.Listen, cfg.Certificate != nil), cfg.Archive
 	o.Own.Token, o.Source = cfg.WriteToken, fmt.Sprintf("node:%s:%.6x", cfg.Archive, cfg.Key.Public())
-	o.CopiedFrom = (&importer.Uploader{Node: o.Own, Archive: o.Archive}).CopiedFrom
+	o.Origins = importer.OriginsOf(o.Archive, o.Own.Token)
 	return nil
 }
 

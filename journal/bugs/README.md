@@ -37,7 +37,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 | A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
 | An undo hides the neighbours of a hidden row | [undo-hid-neighbours](undo-hid-neighbours.md) |
-| A boat's own delete passes for the shore's | [boats-delete-passed-for-the-shores](boats-delete-passed-for-the-shores.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |

@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 )
 
 // A stored record does not say that it is a copy of another archive's. So an import notes that in the state folder, for a
 // forward to that archive, which must not bring back what has been deleted there. The note has an originKey for each copy.
+// A forward adds one when its own delete removes a record there, and another when it sends that record again.
 
 func originsPath(archive, token string) string {
 	return filepath.Join(stateDir(), fmt.Sprintf("tidewater-origins-%d-%s", os.Getuid(), sourceKey(archive, token)))
@@ -83,18 +86,80 @@ func (n *originNote) close() {
 	}
 }
 
+// Origins is the sender.Origins of an archive, as far as this user's imports have noted them.
+type Origins struct{ path string }
+
+// OriginsOf takes the archive's write token.
+func OriginsOf(archive, token string) Origins { return Origins{originsPath(archive, token)} }
+
+// These stand for the source in the keys that a forward adds. No source has such a byte.
+const deletedByForward, sentByForward = "\xfe", "\xff"
+
+// Any reports whether there may be a note.
+func (o Origins) Any() bool {
+	_, err := os.Stat(o.path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // CopiedFrom is given the sources of some of the archive's records, by id. It returns the ids of those that
-// this user has imported as another archive had served them.
-func (u *Uploader) CopiedFrom(origin string, sourceOf map[string]string) (ids []string, _ error) {
+// were imported as another archive had served them, but for those that a forward has deleted there.
+func (o Origins) CopiedFrom(origin string, sourceOf map[string]string) (ids []string, _ error) {
 	asked := map[string]string{}
 	for id, source := range sourceOf {
 		asked[originKey(origin, source, id)] = id
 	}
-	err := readOrigins(originsPath(u.Archive, u.Node.Token), func(key string) error {
+	err := readOrigins(o.path, func(key string) error {
 		if id, ok := asked[key]; ok {
 			ids = append(ids, id)
 		}
 		return nil
 	})
-	return ids, err
+	deleted, errDeleted := o.deletedAmong(origin, ids)
+	return slices.DeleteFunc(ids, func(id string) bool { return deleted[id] }), cmp.Or(err, errDeleted)
+}
+
+// deletedAmong says of some ids whether a forward has deleted their records at an archive, and not sent them since.
+func (o Origins) deletedAmong(origin string, ids []string) (map[string]bool, error) {
+	deleted, deletes, sends := map[string]bool{}, map[string]string{}, map[string]string{}
+	if len(ids) == 0 {
+		return deleted, nil
+	}
+	for _, id := range ids {
+		deletes[originKey(origin, deletedByForward, id)], sends[originKey(origin, sentByForward, id)] = id, id
+	}
+	return deleted, readOrigins(o.path, func(key string) error {
+		if id, ok := deletes[key]; ok {
+			deleted[id] = true
+		} else if id, ok := sends[key]; ok {
+			delete(deleted, id)
+		}
+		return nil
+	})
+}
+
+// Deleted notes that a forward has removed some records from an archive.
+func (o Origins) Deleted(origin string, ids []string) error {
+	return o.add(origin, deletedByForward, ids)
+}
+
+// Sent cancels that.
+func (o Origins) Sent(origin string, ids []string) error {
+	deleted, err := o.deletedAmong(origin, ids)
+	return cmp.Or(err, o.add(origin, sentByForward, slices.Collect(maps.Keys(deleted))))
+}
+
+func (o Origins) add(origin, event string, ids []string) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	var keys []byte
+	for _, id := range ids {
+		keys = append(keys, originKey(origin, event, id)...)
+	}
+	file, err := os.OpenFile(o.path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(keys)
+	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -48,8 +48,8 @@ type Sender struct {
 	Source        string
 	// From, if it is schema.FromStart or FromNow, gives up the saved place for that one.
 	From string
-	// CopiedFrom, if set, is given the sources of some records by id, and returns the ids of those that are copies of an archive's.
-	CopiedFrom func(archive string, sourceOf map[string]string) ([]string, error)
+	// Origins may be nil.
+	Origins Origins
 	// Note is told of each record that the receiver has left as it was.
 	Note func(text string)
 

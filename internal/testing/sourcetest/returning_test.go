@@ -72,7 +72,7 @@ func TestARecordThatWasPublicAtItsLastDeleteComesBackPublic(t *testing.T) {
 	a.hides("log")
 }
 
-// This is expected to fail, as are the next three. Each ends in an error once its bug no longer shows.
+// This is expected to fail, as are the next two. Each ends in an error once its bug no longer shows.
 func TestKnownEmbargoThatBecomesAShoresHiding(t *testing.T) {
 	t.Parallel()
 	returnUnderEmbargo(t).hides("", "nest 0")
@@ -97,15 +97,22 @@ func TestKnownUndoThatMakesASettingARecordsOwn(t *testing.T) {
 	a.hides("log", "nest 0")
 }
 
-func TestKnownBoatsOwnDeleteThatPassesForTheShores(t *testing.T) {
+func TestABoatsOwnDeleteDoesNotPassForTheShores(t *testing.T) {
 	t.Parallel()
 	boat, shore := start(t), startMembers(t, 2)[1]
 	boat.syncAndForward(shore, nestsFrom(0))
 	export := boat.dir + "/export.ndjson"
 	shore.expect(0, "", "export", "--archive", "a0001", "-o", export)
 	boat.load(0, "", "--source", "log", export)
-	boat.expect(0, "", "delete", "--id", "log0")
-	boat.forwardWithNotes(shore, 0, "")
-	boat.load(0, "1 added", "--source", "log", export)
+	deleteAndRestore := func() {
+		boat.expect(0, "", "delete", "--id", "log0")
+		boat.forwardWithNotes(shore, 0, "")
+		boat.load(0, "1 added", "--source", "log", export)
+	}
+	deleteAndRestore()
+	boat.forwardWithNotes(shore, 0, "Forwarded 1 record")
+
+	shore.expect(0, "", "delete", "--id", "log0")
+	deleteAndRestore()
 	boat.forwardWithNotes(shore, 1, "it is a copy")
 }
