@@ -36,7 +36,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A stray hidden row can hide its namesake | [other-tables-rows-hid-records](other-tables-rows-hid-records.md) |
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 | A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
-| An undo hides the neighbours of a hidden row | [undo-hid-neighbours](undo-hid-neighbours.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
@@ -468,6 +467,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An old note hid a row that had been published](old-note-hid-a-published-row.md)
 - [A hidden record was public after its row had been missing](returning-row-was-public.md)
 - [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
+- [An undo hid the neighbours of a hidden row](undo-hid-neighbours.md)
+- [A boat's own delete passed for the shore's](boats-delete-passed-for-the-shores.md)
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
 - [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)

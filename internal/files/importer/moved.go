@@ -33,6 +33,9 @@ type departed struct {
 	Source  uint64
 	Records map[uint64]sources.Access
 	Own     map[uint64]sources.Access
+	// Rows are the deleted records that stood in one file with all of Beside, which are hidden ones of their times.
+	// So none of those is an edit of one of these.
+	Rows, Beside map[uint64]bool `json:",omitempty"`
 }
 
 // departedPrefix begins the names of an archive's notes. Lone nodes may share a name, and one node has many addresses.
@@ -42,7 +45,7 @@ func (p *plan) departedPrefix() string {
 
 // noteDeparted returns once the note of the records that the file lacks would survive a crash.
 func (p *plan) noteDeparted(ctx context.Context) error {
-	note, now := departed{xxh3.HashString(p.load.Source), map[uint64]sources.Access{}, map[uint64]sources.Access{}}, surelyPast()
+	note, now := departed{Source: xxh3.HashString(p.load.Source), Records: map[uint64]sources.Access{}, Own: map[uint64]sources.Access{}}, surelyPast()
 	for _, id := range p.lacking { // an empty value cancels an earlier note
 		if hash := xxh3.HashString(id); p.departed[hash] != (sources.Access{}) {
 			note.Records[hash], note.Own[hash] = sources.Access{}, sources.Access{}
@@ -57,7 +60,10 @@ func (p *plan) noteDeparted(ctx context.Context) error {
 			}
 		}
 	})
-	if err != nil || len(note.Records) == 0 {
+	if err == nil {
+		err = p.noteNeighbours(ctx, &note)
+	}
+	if err != nil || len(note.Records)+len(note.Rows) == 0 {
 		return err
 	}
 	dir := stateDir()
@@ -71,7 +77,44 @@ func (p *plan) noteDeparted(ctx context.Context) error {
 	return errors.Join(os.Rename(file.Name(), file.Name()+".json"), vfs.OS(dir).SyncDir("."))
 }
 
-// readDeparted sets p.departed from the notes.
+// noteNeighbours sets a note's Rows and Beside from the last file that was loaded. That a hidden record is older than this sync
+// would prove nothing, since an interrupted run may have added it.
+func (p *plan) noteNeighbours(ctx context.Context, note *departed) error {
+	stood := func(id string) bool { return p.order.earlier.has(orderKey(id)) }
+	rows := slices.DeleteFunc(slices.Clone(p.lacking), func(id string) bool { return !stood(id) || !p.mayBeDerived(id) })
+	if !p.load.saves() || len(rows) == 0 {
+		return nil
+	}
+	hidden := map[string][]string{} // by time
+	err := p.to.List(ctx, client.Selection{Source: p.load.Source, Search: client.Search{Filter: sources.MayHideItself}}, func(held sources.Listed) {
+		if stood(held.ID) && p.rows.standsFor(held.ID) {
+			hidden[held.Datetime] = append(hidden[held.Datetime], held.ID)
+		}
+	})
+	if err != nil || len(hidden) == 0 {
+		return err
+	}
+	note.Rows, note.Beside = map[uint64]bool{}, map[uint64]bool{}
+	return p.to.fetch(ctx, client.Selection{Source: p.load.Source}, rows, func(part []sources.Listed) {
+		for _, held := range part {
+			ids, has := hidden[held.Datetime]
+			for _, id := range ids {
+				note.Beside[xxh3.HashString(id)] = true
+			}
+			if has {
+				note.Rows[xxh3.HashString(held.ID)], hidden[held.Datetime] = true, nil
+			}
+		}
+	})
+}
+
+// stoodTogether reports whether a deleted record and a hidden one were rows of one file.
+func (p *plan) stoodTogether(deleted, hidden string) bool {
+	row, beside := xxh3.HashString(deleted), xxh3.HashString(hidden)
+	return slices.ContainsFunc(p.neighbours, func(note departed) bool { return note.Rows[row] && note.Beside[beside] })
+}
+
+// readDeparted sets p.departed and p.neighbours from the notes.
 func (p *plan) readDeparted() error {
 	dir := stateDir()
 	expire(dir, p.departedPrefix()+"*")
@@ -90,6 +133,9 @@ func (p *plan) readDeparted() error {
 			maps.Copy(p.departed, note.Records)
 		} else {
 			maps.Copy(p.departed, note.Own)
+			if p.isBackup && len(note.Rows) > 0 {
+				p.neighbours = append(p.neighbours, note)
+			}
 		}
 	}
 	return nil
@@ -104,12 +150,13 @@ func (p *plan) readSuccessors(ctx context.Context) error {
 	hidden, now := client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: sources.MayHideItself}}, surelyPast()
 	return p.to.List(ctx, hidden, func(held sources.Listed) {
 		facts := sources.FactsOf(held.ID, held.Record)
-		p.successors[facts.Time] = append(p.successors[facts.Time], successor{facts, sources.Own(held.Record).Hiding(now)})
+		p.successors[facts.Time] = append(p.successors[facts.Time], successor{held.ID, facts, sources.Own(held.Record).Hiding(now)})
 	})
 }
 
 // successor is a stored record that may be hidden by values of its own.
 type successor struct {
+	id    string
 	facts sources.Facts
 	own   sources.Access
 }
@@ -124,7 +171,7 @@ func (p *plan) coverMoved(ctx context.Context, b *batch) (covered int, _ error) 
 		for i, line := range slices.Collect(bytes.Lines(b.lines)) {
 			row := sources.FactsOf(b.rows[i].Label, line)
 			for _, s := range p.successors[row.Time] {
-				if s.facts.MayCorrect(row) {
+				if s.facts.MayCorrect(row) && !p.stoodTogether(b.rows[i].Label, s.id) {
 					moved.add(b.rows[i].Label, s.own)
 				}
 			}

@@ -46,6 +46,8 @@ type plan struct {
 	departed map[uint64]sources.Access
 	// successors has the source's hidden records by their times, if the file is a saved copy.
 	successors map[uint64][]successor
+	// neighbours are then the notes that tell some of those from its rows.
+	neighbours []departed
 	unloaded   wishes
 	// overtaken is set once the node may have taken a later import of the source.
 	overtaken atomic.Pointer[error]

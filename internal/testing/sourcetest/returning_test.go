@@ -72,19 +72,10 @@ func TestARecordThatWasPublicAtItsLastDeleteComesBackPublic(t *testing.T) {
 	a.hides("log")
 }
 
-// This is expected to fail, as are the next two. Each ends in an error once its bug no longer shows.
+// This is expected to fail, as is the next. Each ends in an error once its bug no longer shows.
 func TestKnownEmbargoThatBecomesAShoresHiding(t *testing.T) {
 	t.Parallel()
 	returnUnderEmbargo(t).hides("", "nest 0")
-}
-
-func TestKnownUndoThatHidesTheNeighbourOfAHiddenRow(t *testing.T) {
-	t.Parallel()
-	a := start(t)
-	const head, rest = "date,lat,lon,title,tidewater:visibility\n", "2024,37,-76,plover,own\n2023,38,-75,pier,\n"
-	a.loadAs("log", 0, "", head+"2024,37,-76,gull,\n"+rest)
-	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", head+rest, "--sync")))
-	a.hides("log", "gull", "plover")
 }
 
 func TestKnownUndoThatMakesASettingARecordsOwn(t *testing.T) {
@@ -115,4 +106,24 @@ func TestABoatsOwnDeleteDoesNotPassForTheShores(t *testing.T) {
 	shore.expect(0, "", "delete", "--id", "log0")
 	deleteAndRestore()
 	boat.forwardWithNotes(shore, 1, "it is a copy")
+}
+
+const sightings, ploverAndPier = "date,lat,lon,title,tidewater:visibility\n", "2024,37,-76,plover,own\n2023,38,-75,pier,\n"
+
+func TestAnUndoHidesNoNeighbourOfAHiddenRow(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("log", 0, "", sightings+"2024,37,-76,gull,\n"+ploverAndPier)
+	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", sightings+ploverAndPier, "--sync")))
+	a.hides("log", "plover")
+}
+
+func TestAnUndoPublishesNoRowWhoseHidingTookTwoSyncs(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	const pier, edited = "2022,39,-75,dock,\n", "2024,37,-76,secret,own\n"
+	a.loadAs("log", 0, "", sightings+"2024,37,-76,nest,\n"+ploverAndPier+pier)
+	a.loadAs("log", 1, "kept 1 record", sightings+edited+"never,,,bad row,\n"+ploverAndPier+pier, "--sync")
+	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", sightings+edited+ploverAndPier+pier, "--sync")))
+	a.hides("log", "nest", "plover", "secret")
 }
