@@ -74,7 +74,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
 | The only member on another machine is missing for 29 s after it stops | [one-other-machine-stopped-a-server](one-other-machine-stopped-a-server.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
-- [A CSV export makes the text `true` a boolean](csv-made-text-a-boolean.md)
+- [A CSV export made the text `true` a boolean](csv-made-text-a-boolean.md)
 
 ## Matching and ranking
 

@@ -1,11 +1,13 @@
 package exporter
 
 import (
-	"encoding/csv"
+	"bufio"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
@@ -57,20 +59,33 @@ func (r *Result) WriteCSV(w io.Writer) error {
 	if _, err := io.WriteString(w, header(names)); err != nil {
 		return err
 	}
-	out, cells := csv.NewWriter(w), make([]string, len(names))
+	out, cells := bufio.NewWriter(w), make([]string, len(names))
 	err = r.each(func(feature string) error {
-		fillRow(cells, places, gjson.Parse(feature))
+		quoted := fillRow(cells, places, gjson.Parse(feature))
 		if anyOutside {
 			cells[len(cells)-1] = record.OutsideSpan(feature).Str
 		}
-		return out.Write(cells)
+		_, err := out.Write(appendRow(out.AvailableBuffer(), cells, quoted))
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	out.Flush()
-	return out.Error()
+	return out.Flush()
 }
+
+// appendRow quotes the cells that need it, and those at some places. encoding/csv cannot be asked for the latter.
+func appendRow(line []byte, cells []string, quoted []int) []byte {
+	for i, cell := range cells {
+		if first, _ := utf8.DecodeRuneInString(cell); slices.Contains(quoted, i) || strings.ContainsAny(cell, ",\"\r\n") || unicode.IsSpace(first) {
+			cell = quote(cell)
+		}
+		line = append(append(line, cell...), ',')
+	}
+	return append(line[:len(line)-1], '\n')
+}
+
+func quote(cell string) string { return `"` + strings.ReplaceAll(cell, `"`, `""`) + `"` }
 
 // header returns the first line. Without its byte order mark, Excel does not read UTF-8. Without its quotes,
 // DuckDB takes a file whose first rows need none for a file that has none. The first name is left bare,
@@ -79,12 +94,13 @@ func header(names []string) string {
 	var line strings.Builder
 	line.WriteString("\ufeff" + names[0])
 	for _, name := range names[1:] {
-		line.WriteString(`,"` + strings.ReplaceAll(name, `"`, `""`) + `"`)
+		line.WriteString("," + quote(name))
 	}
 	return line.String() + "\n"
 }
 
-func fillRow(cells []string, places map[string]int, feature gjson.Result) {
+// fillRow returns the places of the texts that would pass for booleans without quotes.
+func fillRow(cells []string, places map[string]int, feature gjson.Result) (quoted []int) {
 	clear(cells)
 	set := func(column string, value gjson.Result) { cells[slices.Index(featureColumns, column)] = cell(value) }
 	for key, value := range feature.ForEach {
@@ -105,9 +121,13 @@ func fillRow(cells []string, places map[string]int, feature gjson.Result) {
 		case "properties":
 			for name, property := range value.ForEach {
 				cells[places[name.Str]] = propertyCell(name.Str, property)
+				if spreadsheet.IsTruth(property.Str) && !slices.Contains(propertyColumns, name.Str) {
+					quoted = append(quoted, places[name.Str])
+				}
 			}
 		}
 	}
+	return quoted
 }
 
 func propertyCell(name string, value gjson.Result) string {

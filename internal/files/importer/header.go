@@ -36,6 +36,7 @@ func detectTable(head string, o *Options) *table {
 	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)
 	if best.isOurs {
 		best.keepSpacesOfNames(head)
+		best.quotesText = strings.HasPrefix(strings.TrimPrefix(header, "\ufeff"), `id,"collection",`)
 	}
 	best.findUnits(head)
 	best.findStrays(readings)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -18,7 +19,7 @@ var errNotUTF8 = errors.New("the text is not UTF-8; name the file's encoding, as
 type field struct {
 	name string
 	text string // empty if the value is missing
-	json string // as written; empty for a cell
+	json string // as written; empty for a cell that does not show its type
 }
 
 type fields []field
@@ -69,7 +70,9 @@ func (it *item) read(r *row, f format) error {
 			if !utf8.ValidString(cell) || !utf8.ValidString(t.names[i]) {
 				return errNotUTF8
 			}
-			if !spreadsheet.Missing(cell) {
+			if t.quotesText && slices.Contains(r.quotedTruths, i) {
+				it.columns = append(it.columns, field{name: t.names[i], text: cell, json: `"` + cell + `"`})
+			} else if !spreadsheet.Missing(cell) {
 				it.columns = append(it.columns, field{name: t.names[i], text: t.unguard(cell)})
 			}
 		}

@@ -34,6 +34,7 @@ type row struct {
 	line, lastLine int
 	ordinal        int // within a JSON list, from 1; otherwise 0
 	cells          []string
+	quotedTruths   []int // the cells that are true or false, in quotes
 	json           string
 	size           int
 	err            error

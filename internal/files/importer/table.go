@@ -7,6 +7,8 @@ import (
 	"iter"
 	"slices"
 	"strings"
+
+	"tidewater/internal/files/spreadsheet"
 )
 
 var (
@@ -36,6 +38,8 @@ type table struct {
 	mayNotQuote bool
 	// isOurs is set for the header of an export, or of a table that the map page has saved.
 	isOurs bool
+	// quotesText is set if that header is still quoted as export writes it. A true or a false in quotes is then text.
+	quotesText bool
 }
 
 func (t *table) String() string {
@@ -139,7 +143,7 @@ func (s *tableScanner) next() (r row, lines int) {
 	if !s.valid(&c) {
 		c, lines = s.split(0, func(_ *splitter, line int) bool { return s.startsRow(line) })
 	}
-	r = row{cells: c.cells, size: c.size}
+	r = row{cells: c.cells, quotedTruths: c.quotedTruths, size: c.size}
 	switch {
 	case c.size > maxRow && lines == 1:
 		r.cells, r.err = nil, errTooLong
@@ -238,6 +242,8 @@ type splitter struct {
 	quoted    []byte // that cell so far
 	stray     bool   // a lone quote inside a quoted cell was taken as text
 	untrimmed bool   // quoted cells keep their spaces
+	// quotedTruths is as in a row.
+	quotedTruths []int
 }
 
 func (c *splitter) feed(line string) {
@@ -271,6 +277,9 @@ func (c *splitter) feedQuoted(line string) (rest string, more bool) {
 		}
 		if !c.untrimmed {
 			text = strings.TrimSpace(text)
+		}
+		if spreadsheet.IsTruth(text) {
+			c.quotedTruths = append(c.quotedTruths, len(c.cells))
 		}
 		c.cells, c.open = append(c.cells, text), false
 		return after[min(1, len(after)):], after != ""

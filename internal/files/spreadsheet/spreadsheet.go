@@ -49,6 +49,9 @@ func isReserved(name string) bool {
 // Missing reports whether a trimmed cell holds no value.
 func Missing(cell string) bool { return cell == "" || cell == "NA" }
 
+// IsTruth holds for a cell that spells a boolean. An export tells such text from one by quotes.
+func IsTruth(cell string) bool { return cell == "true" || cell == "false" }
+
 // Guard puts an apostrophe before text that a spreadsheet would run as a
 // formula, or that would be read back as missing. It does so within the text too, wherever a spreadsheet might cut it.
 func Guard(text string) string {

@@ -55,13 +55,18 @@ func TestKnownLineThatKeepsItsBoxThoughItIsMovedInAnExport(t *testing.T) {
 	}
 }
 
-func TestKnownTextThatACSVExportMakesABoolean(t *testing.T) {
+func TestACSVExportKeepsTextAndBooleansApart(t *testing.T) {
 	t.Parallel()
 	a := start(t)
-	a.load(0, "", "--source", "log", a.file("log.csv", "id,date,checked\na,2026-05-01,true\n"))
+	a.put(strings.Replace(numbered(feature, 0, 1), `"Tern"`, `"Tern","checked":"true","ringed":true`, 1))
 	a.expect(0, "", "export", "-o", "all.csv")
-	a.load(0, "", "--source", "log", "all.csv")
-	if got := a.records("log")["a"].Get("properties.checked").Raw; got != "true" {
-		t.Errorf("the text came back as %s: if that is a fix, make this an ordinary test", got)
+	saved, err := os.ReadFile(filepath.Join(a.dir, "all.csv"))
+	check(t, err)
+	allQuoted := strings.NewReplacer("\ufeffid,", `"id",`, ",true", `,"true"`).Replace(string(saved)) // as another program may save it
+	for text, want := range map[string]string{string(saved): `["true",true]`, allQuoted: `[true,true]`} {
+		a.load(0, "", "--source", "log", "--replace", a.file("all.csv", text))
+		if got := a.records("log")["r0"].Get("properties.[checked,ringed]").Raw; got != want {
+			t.Errorf("they came back as %s from\n%s", got, text)
+		}
 	}
 }
