@@ -39,7 +39,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
-| An edited line or polygon keeps its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
+| An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A cursor that has been at a node which lagged can be told of a newcomer's earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
 
 | Costs time, memory or a refusal | Entry |

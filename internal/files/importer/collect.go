@@ -23,6 +23,8 @@ type batch struct {
 	exported bool
 	// origins has the originKey of each row that is a copy of another archive's record.
 	origins []string
+	// outsideBoxes has the id of each row with outsideBox.
+	outsideBoxes []string
 }
 
 // collector gathers converted rows into batches. It gives no two records one id, so batches may be written in any order.
@@ -128,6 +130,9 @@ func (c *collector) appendTo(b *batch, r *row, f *feature) error {
 	}
 	b.lines, b.exported = append(lines, '\n'), b.exported || f.exported
 	b.wishes.add(f.id, f.wish)
+	if f.outsideBox {
+		b.outsideBoxes = append(b.outsideBoxes, f.id)
+	}
 	if c.source != "" && f.id == f.servedAs && f.collection != c.archive {
 		b.origins = append(b.origins, originKey(f.collection, c.source, f.id))
 	}

@@ -30,7 +30,9 @@ type feature struct {
 	// wish is the row's own values that hide it, and exported says that it was exported from the source that it is loaded into.
 	wish     sources.Access
 	exported bool
-	err      error
+	// outsideBox is set if it is as a node has served it, but its bbox does not hold its geometry.
+	outsideBox bool
+	err        error
 }
 
 func appendRecord(dst []byte, id string, rest []byte) []byte {
@@ -78,7 +80,7 @@ func (c *converter) convert(r *row) (f feature) {
 	c.scratch = appendRecord(c.scratch[:0], f.id, f.rest)
 	rec, err := record.Parse(c.scratch)
 	if f.err = err; err == nil {
-		f.err = property.CheckAccess(rec)
+		f.err, f.outsideBox = property.CheckAccess(rec), f.servedAs != "" && liesOutsideItsBox(rec)
 	}
 	return f
 }

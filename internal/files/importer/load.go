@@ -237,6 +237,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
 		origins.add(to, b.origins)
+		if err := p.dropOldBoxes(ctx, b); err != nil {
+			return err
+		}
 		moved, err := p.coverMoved(ctx, b)
 		if err != nil {
 			return err

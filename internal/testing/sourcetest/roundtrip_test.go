@@ -43,16 +43,38 @@ func TestAPointThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
 	}
 }
 
+// exportedLine stores a line with some members, and returns it as it is served.
+func (a *archive) exportedLine(members string) string {
+	a.put(strings.Replace(numbered(feature, 0, 1), "null", `{"type":"LineString","coordinates":[[1,2],[3,4]]}`+members, 1))
+	served, err := a.node.Get(a.t.Context(), a.Nodes[0].Archive, "r0")
+	check(a.t, err)
+	return string(served)
+}
+
+func (a *archive) loadsWithBox(text, says, want string) {
+	a.t.Helper()
+	a.load(0, says, "--source", "log", "--replace", a.file("line.json", text))
+	if box := a.records("")["r0"].Get("bbox").Raw; box != want {
+		a.t.Errorf("its box is %s, not %s", box, want)
+	}
+}
+
+func TestALineThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	moved := strings.Replace(a.exportedLine(""), "[3,4]]", "[3.001,4]]", 1)
+	a.loadsWithBox(moved, "1 replaced", "[1,2,3.001,4]")
+	a.loadsWithBox(moved, "1 unchanged", "[1,2,3.001,4]")
+	a.loadsWithBox(a.exportedLine(`,"bbox":[1,2,2.9,4]`), "1 unchanged", "[1,2,2.9,4]")
+}
+
+// This is expected to fail. It ends in an error once its bug no longer shows.
 func TestKnownLineThatKeepsItsBoxThoughItIsMovedInAnExport(t *testing.T) {
 	t.Parallel()
 	a := start(t)
-	a.put(strings.Replace(numbered(feature, 0, 1), "null", `{"type":"LineString","coordinates":[[1,2],[3,4]]}`, 1))
-	served, err := a.node.Get(t.Context(), a.Nodes[0].Archive, "r0")
-	check(t, err)
-	a.load(0, "1 replaced", "--replace", a.file("mended.json", strings.Replace(string(served), "[[1,2],[3,4]]", "[[5,6],[7,8]]", 1)))
-	if box := a.records("")["r0"].Get("bbox").Raw; box != "[1,2,3,4]" {
-		t.Errorf("its box is %s: if that is a fix, make this an ordinary test", box)
-	}
+	moved := strings.Replace(a.exportedLine(""), "[[1,2],[3,4]]", "[[5,6],[7,8]]", 1)
+	a.expect(0, "", "delete", "--id", "r0")
+	a.loadsWithBox(moved, "1 added", "[1,2,3,4]")
 }
 
 func TestACSVExportKeepsTextAndBooleansApart(t *testing.T) {
