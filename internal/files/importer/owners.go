@@ -42,6 +42,12 @@ func (im *Import) readOwners() (map[string]owner, error) {
 	return owners, lines.Err()
 }
 
+// isGivenBack holds for a record that equals its saved copy, and that its owner has already.
+func (p *plan) isGivenBack(held sources.Conflict) bool {
+	o, ok := p.owners[held.ID]
+	return ok && o.source == held.Source
+}
+
 // movers is how many records of a batch are given back at once.
 const movers = 8
 

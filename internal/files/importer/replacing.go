@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
@@ -18,6 +19,9 @@ var (
 // write sends a batch, and gives the records of a saved copy back to their owners.
 func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
 	result, err := p.send(ctx, b)
+	left := len(result.Left)
+	result.Left = slices.DeleteFunc(result.Left, p.isGivenBack)
+	result.Foreign -= left - len(result.Left)
 	if err == nil && len(p.owners) > 0 && !p.load.DryRun {
 		err = p.giveBack(ctx, b, result.Kept)
 	}

@@ -80,12 +80,24 @@ func TestKnownEmbargoThatBecomesAShoresHiding(t *testing.T) {
 
 func TestKnownUndoThatMakesASettingARecordsOwn(t *testing.T) {
 	t.Parallel()
+	undoOfATakeOver(t, func(*archive) {}).hides("log", "nest 0")
+}
+
+// undoOfATakeOver has a source take a record from one under embargo, and undo that twice. Then the embargo is lifted.
+func undoOfATakeOver(t *testing.T, beforeUndo func(*archive)) *archive {
 	a := start(t)
 	a.loadAs("log", 0, "", nestsFrom(0), "--embargo-until", "2999-01-01")
 	out := a.loadAs("other", 0, "1 replaced", "id,date,title\n0,2024,tow\n", "--sync", "--replace", "--id-prefix", "log")
-	a.load(0, "", "--source", "other", savedCopy(out))
+	beforeUndo(a)
+	a.load(0, "1 replaced", "--source", "other", savedCopy(out))
+	a.load(0, "1 unchanged", "--source", "other", savedCopy(out))
 	a.loadAs("log", 0, "", nestsFrom(0), "--embargo-until", "none")
-	a.hides("log", "nest 0")
+	return a
+}
+
+func TestAnUndoKeepsAHidingThatEqualsItsOwnersSetting(t *testing.T) {
+	t.Parallel()
+	undoOfATakeOver(t, func(a *archive) { a.patch("log0", `"tidewater:embargo_until":"2999-01-01"`) }).hides("log", "nest 0")
 }
 
 func TestABoatsOwnDeleteDoesNotPassForTheShores(t *testing.T) {
