@@ -6,8 +6,12 @@
 
 **Cause.** 0.4.0 asks that member from its start, where an upgraded archive names no deletes.
 
-**Fix.** An archive that may have been renumbered, or its mirror, takes the start from such a planner for a reader who may have records. It knows the planner by the offers in its greeting, so the protocol is unchanged.
+**Fix.** An archive that a fork has contested, or whose earlier admission was dropped, takes the start from such a planner for [an unknown place](now-was-taken-for-the-start.md). So does its mirror. It knows the planner by the offers in its greeting, so the protocol is unchanged.
 
-**Cost.** At a member of 0.4.0, `cursor=start` names such an archive's earlier deletes, as it did in that release. Those include ids of once public records that are now hidden. It gets a 410 instead if the archive's horizon has moved. Upgraded members are not affected.
+**What failed.** At first this held for every newcomer once the stewards had changed, and named hidden records too. The independent tester of recent fixes (recent-1) got such ids by `cursor=start` after one plain `set-stewards`, and a 410 after a purge.
 
-**Test.** `answer.TestTheStartOfAPlannerThatMisplacesReadersHidesNoDelete`.
+**Cost.** At a member of 0.4.0, `cursor=start` names such an archive's earlier deletes, as it did in that release. It gets a 410 instead if one is of a hidden record, or if the archive's horizon has moved. Upgraded members are not affected.
+
+**Not chosen.** Refusing that start as `unsupported`. The archive would be missing there until the upgrade, even if it had never deleted a record.
+
+**Tests.** `answer.TestTheStartOfAPlannerThatMisplacesReadersHidesNoDelete`, `core.TestOnlyAMemberWhoseIDMayHaveChangedIsMisplaced`.
