@@ -682,6 +682,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Parquet exports read records otherwise than the node](parquet-stricter-than-the-node.md)
 - [A complete export lacked edited records, and had others twice](export-missed-edited-records.md)
 - [An export missed a record whose date had just been corrected](export-missed-a-date-just-corrected.md)
+- [The map's save missed a record whose date had just been corrected](save-missed-a-date-just-corrected.md)
 - [An export that was resumed at another member had parts of two archives' own records](export-resumed-at-another-member.md)
 - [A resume that was refused left its pages in the export](refused-resume-kept-its-pages.md)
 - [An export outlasted a restore, with lost records in it](export-outlasted-a-restore.md) **(open)**

@@ -41,11 +41,20 @@ export class Pager {
     }
   }
 
-  /** Returns a cursor of the changes that is no later than now. */
+  /**
+   * Returns a cursor of the changes that is no later than now. Each place is that of the node's manifest. The pages are
+   * planned by those, and may miss a record that was written after them.
+   */
   async present(): Promise<string> {
-    const { cursor, description } = await this.askChanges({});
+    const { cursor, description } = await this.askChanges({ max_fanout: 0 });
     if (!cursor) throw new Error(description);
-    return cursor;
+    try {
+      await this.askChanges({ cursor, limit: 1, deadline_ms: this.deadline });
+      return cursor;
+    } catch (error) {
+      if (!(error instanceof api.Forgotten)) throw error;
+      return error.cursor; // the node has no manifest of an archive, or one from before a purge
+    }
   }
 
   /**

@@ -592,8 +592,8 @@ scenario("a purge fails a save only if that archive has a match", (page) =>
       .slice(0, 1);
     assert.equal(archives.length, 1);
     await page.route("**/changes", (route) => {
-      const { cursor } = route.request().postDataJSON();
-      if (!cursor || archives.length === 0) return route.continue();
+      const { cursor, after } = route.request().postDataJSON();
+      if (!after || archives.length === 0) return route.continue();
       return route.fulfill({ status: 410, json: { archives: archives.splice(0), resume_cursor: cursor } });
     });
     assert.equal(JSON.parse(await saved(page, "GeoJSON")).features.length, 1001);
@@ -601,6 +601,21 @@ scenario("a purge fails a save only if that archive has a match", (page) =>
     archives = [nodes[0].archive];
     await page.getByRole("button", { name: "GeoJSON", exact: true }).click();
     await shows(page, "#saving", /Not saved.*was purged/);
+  }),
+);
+
+scenario("a save follows the changes from the node's manifests, or from where an archive can tell them", (page) =>
+  withTwoPages(page, async () => {
+    /** @type {{cursor?: string, max_fanout?: number}[]} */
+    const asked = [];
+    await page.route("**/changes", (route) => {
+      const body = route.request().postDataJSON();
+      if (asked.push(body) !== 2) return route.continue();
+      return route.fulfill({ status: 410, json: { archives: [nodes[0].archive], resume_cursor: "start" } });
+    });
+    await saved(page, "GeoJSON");
+    await shows(page, "#saving", /^Saved 1,001 records.$/);
+    assert.deepEqual([asked[0].max_fanout, asked[2].cursor], [0, "start"]);
   }),
 );
 
