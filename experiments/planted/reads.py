@@ -6,7 +6,7 @@ VERSIONS = (Tests("node", "TestAVersionIsShown"), Tests("../cmd/tidewater", "Tes
 
 FAULTS = [
     Fault("No reply waits for the mirror", "search/answer/parked.go", "if a.cfg.Showable == nil || ", "if true || "),
-    Fault("The node does not tell its answerer what the mirror has", "node/core/member.go", "showable = m.Leader.Showable", "_ = m.Leader"),
+    Fault("The node does not tell its answerer what the mirror has", "node/core/leader.go", "return m.Leader.Showable()", "return math.MaxUint64"),
     Fault("A cached reply does not wait", "search/answer/search.go", "\t\t\t\ts.readAt = seq\n", ""),
     Fault("A receipt releases the replies of later writes too", "search/answer/parked.go", "r.seq > showable && left > 0", "r.seq > showable+1 && left > 0"),
     Fault("A reply is sent at its deadline", "search/answer/parked.go", "if now >= r.job.Deadline {", "if false {"),

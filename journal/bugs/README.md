@@ -262,6 +262,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 ## Mirrors and fail-over
 
 - [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md) **(open)**
+- [A dropped mirror answered without a write that its node had shown](dropped-mirror-lacked-a-shown-write.md)
 - [A half-dead machine kept its sound partner from serving](half-dead-machine.md)
 - [A mirror that is cut from its node alone serves nothing of its archive](no-relay-within-a-pair.md) **(open)**
 - [A paired node whose only witness was removed needed nobody's word](only-witness-removed.md) **(open)**

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"tidewater/internal/base/wire"
@@ -52,6 +53,9 @@ func (m *Member) disowned(id wire.MachineID) bool {
 // lead is the Mirroring task: it ships to the mirror, and sends the replies that waited for its receipts.
 func (m *Member) lead() time.Duration {
 	if m.Leader == nil {
+		if deadline, pending := m.Answerer.Release(m.cfg.Clock().Mono); pending {
+			return deadline
+		}
 		return Idle
 	}
 	wait := m.Leader.Tick(m.cfg.Clock())
@@ -62,6 +66,17 @@ func (m *Member) lead() time.Duration {
 		return min(wait, deadline)
 	}
 	return wait
+}
+
+// showable returns the last write that a read may show.
+func (m *Member) showable() uint64 {
+	switch {
+	case m.Witness.Status().Parting:
+		return 0
+	case m.Leader == nil:
+		return math.MaxUint64
+	}
+	return m.Leader.Showable()
 }
 
 func (m *Member) standing() mirror.Standing {
@@ -85,6 +100,10 @@ func (m *Member) mirrorStraight() bool { return m.Leader != nil && m.Leader.Stra
 
 // wakeLeader has the Leader look at a standing or a roster that has changed. Only the Witnessing task calls it.
 func (m *Member) wakeLeader() {
+	if parting := m.Witness.Status().Parting; parting != m.parting { // which releases the reads that waited
+		m.parting = parting
+		m.cfg.Wake(Mirroring)
+	}
 	if m.Leader == nil {
 		return
 	}

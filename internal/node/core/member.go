@@ -120,6 +120,7 @@ type Member struct {
 	submitting sync.Mutex
 	upkeep     upkeep
 	told       told
+	parting    bool         // as the witness's status had it when Witnessing last looked
 	answeredAt atomic.Int64 // see pairReady
 	wasReady   atomic.Bool
 	unfit      atomic.Pointer[fitAgain] // nil unless it has offered the lead
@@ -200,16 +201,12 @@ func Open(cfg Config) (_ *Member, err error) {
 	if err := m.openLeader(); err != nil {
 		return nil, errors.Join(fmt.Errorf("noting this start: %w", err), m.Witness.Close())
 	}
-	var showable func() uint64
-	if m.Leader != nil {
-		showable = m.Leader.Showable
-	}
 	net := m.withLoopback(cfg.Net, m.Receive)
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
-		Go: cfg.shelfHost().Go, Showable: showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
+		Go: cfg.shelfHost().Go, Showable: m.showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
 		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime, Misplaces: m.misplaces,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))

@@ -105,7 +105,7 @@ func (w *Witness) stepDrop(now clock.Instant) {
 func (w *Witness) judgeMirror(s *Status) {
 	own, inUse := pledge.NameOf(w.cfg.Mirror), w.mirrorsInUse()
 	s.MirrorNamed, s.MirrorDue = s.Paired || own != 0 && slices.Contains(inUse[:], own), w.mayName() && w.state.Own.p.Mirror != own && (!w.mirrorLevel() || w.mayPair() || w.cannotPair())
-	s.ShowsAlone = w.showsAlone(s)
+	s.ShowsAlone, s.Parting = w.showsAlone(s), w.outdating.parting
 }
 
 // dropsMirror reports whether planners may be asking a mirror other than the one in the settings.

@@ -1,7 +1,9 @@
 package witness
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,11 @@ type outdating struct {
 	pledge, proposed uint64
 	leasesEnd        time.Duration
 	done             uint64 // the last write that no mirror lacks which can answer
+
+	// parting says that the node has dropped a mirror which may lack its last writes, and that reads wait while that can have a lease.
+	// partedAt is when the last ends, or zero until a pledge without that mirror is committed.
+	parting  bool
+	partedAt time.Duration
 }
 
 // OutdateMirror says that a read is waiting for the write at seq, and that the mirror is away. Status.ShowsAlone then rises to it.
@@ -46,6 +53,9 @@ func (o *outdating) propose(number uint64) {
 
 func (w *Witness) stepOutdating(now clock.Instant) {
 	o := &w.outdating
+	if o.parting {
+		w.outwaitDropped(now)
+	}
 	if o.proposed <= o.done || w.state.Own.p.Number < o.pledge {
 		return
 	}
@@ -57,6 +67,27 @@ func (w *Witness) stepOutdating(now clock.Instant) {
 	} else {
 		o.done = o.proposed
 	}
+}
+
+// isFormerMirror reports whether a name is that of a known mirror which the settings no longer have.
+func (w *Witness) isFormerMirror(name pledge.MirrorName) bool {
+	return name != 0 && name != unknownMirror && name != pledge.NameOf(w.cfg.Mirror)
+}
+
+// formerMirrorMayAnswer reports whether one of those may have a lease.
+func (w *Witness) formerMirrorMayAnswer() bool {
+	inUse := w.mirrorsInUse()
+	return !w.paired() && len(w.state.Own.p.Witnesses) > 0 && slices.ContainsFunc(inUse[:], w.isFormerMirror)
+}
+
+func (w *Witness) outwaitDropped(now clock.Instant) {
+	o, inUse := &w.outdating, w.mirrorsInUse()
+	if slices.ContainsFunc(inUse[:2], w.isFormerMirror) {
+		return
+	}
+	o.partedAt = cmp.Or(o.partedAt, now.Mono+leaseTime)
+	o.parting = now.Mono < o.partedAt
+	w.dueBy(o.partedAt)
 }
 
 // showsAlone returns Status.ShowsAlone. With no witnesses a mirror gets no lease.

@@ -33,6 +33,8 @@ type Status struct {
 	MirrorNamed, MirrorDue bool
 	// ShowsAlone is the last write that reads may show although the mirror has not confirmed it.
 	ShowsAlone uint64
+	// Parting says that reads must wait, since a mirror that was dropped may still answer without the node's last write.
+	Parting bool
 	// Second says that this process has yet to learn that no other runs with its key.
 	Second bool
 	// Defers and Yields are as for a link.Node. A folder defers once its check has gone against it, and one that is to accept a loss yields.

@@ -41,17 +41,17 @@ func (w *Witness) begin(now clock.Instant) {
 	}
 	// Nobody is told of a write before the mirror has it, or the mirror's copy would pass for an old one.
 	// The disk's last writes may have failed for want of the mirror, and then neither the mark nor a witness knows of them.
-	reported := e.Start
-	if w.withheld = 0; w.cfg.Mirror != nil && w.told < e.Start && !e.Loss && !w.vouched && !s.Lineage.lostAfter(w.told) {
+	reported, former := e.Start, w.formerMirrorMayAnswer()
+	if w.withheld = 0; (w.cfg.Mirror != nil || former) && w.told < e.Start && !e.Loss && !w.vouched && !s.Lineage.lostAfter(w.told) {
 		reported, w.withheld = w.told, e.Start
 	}
 	w.reporter.begin(e, w.reportable(reported))
-	w.outdating.done = reported
+	w.outdating.done, w.outdating.parting, w.outdating.partedAt = reported, former && w.withheld != 0, 0
 }
 
-// reportWithheld lets the witnesses be told of all that the process found on its disk, once the mirror has that.
+// reportWithheld lets the witnesses be told of all that the process found on its disk, once any mirror has that.
 func (w *Witness) reportWithheld() {
-	if w.withheld != 0 && w.mirrorLevel() {
+	if w.withheld != 0 && !w.outdating.parting && (w.cfg.Mirror == nil || w.mirrorLevel()) {
 		w.reporter.advance(w.reportable(w.withheld))
 		w.withheld = 0
 		for _, c := range w.contacts {
