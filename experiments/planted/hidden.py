@@ -12,7 +12,7 @@ FAULTS = [
     Fault("Search: a reader's docs miss later deletes", "storage/index/hidden.go", "u.docs.With(gone...)", "u.docs.With(gone[:0]...)", (STORE,)),
     Fault("Store: a restart forgets the clock", "storage/store/open.go", "= c.clock, c.hidings", "= 0, c.hidings"),
     Fault("Store: an old mirror is sent hidden records", "storage/store/released.go", "if w.clock != 0 {", "if false {", (STORE,)),
-    Fault("Hiding: the segment keeps its outline", "storage/store/narrow.go", "due := o.exposing > 0 || ", "due := "),
+    Fault("Hiding: the segment keeps its outline", "storage/store/narrow.go", "due := o.exposing > 0 || ", "due := ", (Tests("storage/store", "TestTheStoredOutlineLoses"),)),
     Fault("Hiding: a merge hands the census on", "storage/store/purge.go", "c.exposing || ", ""),
     Fault("Hiding: the tiers keep the words", "summary/manifest/upkeep.go", "now >= p.keysAt:", "false:"),
     Fault("Hiding: it does not wait", "node/core/write.go", "w.deleted = append(w.deleted, r.ID)", "", COMMANDS),

@@ -460,6 +460,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A head whose wrong data named no shelf destroyed the shelves' files](wrong-data-with-no-shelves-got-no-day.md)
 - [A draft that a shelf could not remove outlasted a purge](draft-outlasted-a-purge.md)
 - [A shelf that could not store its orders counted as down, or forgot them](shelf-could-not-store-its-orders.md)
+- [A draft that became a segment during a purge outlasted it](late-segment-outlasted-a-purge.md)
+- [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md)
 
 ## Hidden records
 

@@ -175,3 +175,22 @@ func TestChangesNameAHiddenRecordOnlyToReadersWhoMayHaveIt(t *testing.T) {
 		}
 	}
 }
+
+// A narrowed outline is only in memory.
+func TestTheStoredOutlineLosesAHiddenRecordToo(t *testing.T) {
+	n := newNesting(t)
+	n.write(0, ownNest)
+	for more := true; more; {
+		var err error
+		more, err = n.Maintain()
+		n.ok(err)
+	}
+	n.ok(n.Close())
+	reopened, err := Open(n.cfg)
+	n.ok(err)
+	n.Store = reopened
+	if census := n.census(); strings.Contains(census, "clutch_size") || !strings.Contains(census, "depth") {
+		t.Errorf("the public census is %s", census)
+	}
+	n.ok(reopened.Close())
+}

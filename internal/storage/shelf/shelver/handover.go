@@ -108,9 +108,16 @@ func (j *job) deal(leaving *store.Leaving) (pieces []piece, moved [][]uint32, er
 		return nil, nil, err
 	}
 	pieces = make([]piece, cut.Pieces())
+	size := leaving.Bytes / int64(max(len(pieces), 1))
+	j.mu.Lock()
+	fits := j.newPlan().hasRoomFor(size)
+	j.mu.Unlock()
+	if !fits { // a first copy that gets no second may have to stay for a day
+		return nil, nil, errNoShelf
+	}
 	uploads, firsts := make([]io.Writer, len(pieces)), make([]*layout.Shelf, len(pieces))
 	for i := range pieces {
-		at, to, err := j.place(nil, leaving.Bytes/int64(len(pieces)))
+		at, to, err := j.place(nil, size)
 		if err != nil {
 			return nil, nil, err
 		}

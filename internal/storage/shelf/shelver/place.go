@@ -85,11 +85,13 @@ func (j *job) place(others []int, size int64) (int, *layout.Shelf, error) {
 	return at, &p.Shelves[at], nil
 }
 
-// canPlace reports whether a new segment could have all its copies.
-func (p *plan) canPlace() bool {
+// canPlace reports whether enough shelves are up for a new segment to have all its copies.
+func (p *plan) canPlace() bool { return p.hasRoomFor(0) }
+
+func (p *plan) hasRoomFor(size int64) bool {
 	var copies []int
 	for range p.Copies {
-		suitable := p.suitable(copies, 0)
+		suitable := p.suitable(copies, size)
 		if len(suitable) == 0 {
 			return false
 		}

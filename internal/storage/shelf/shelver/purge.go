@@ -13,7 +13,7 @@ import (
 // sweep is how far one shelf has come in a purge whose segments have all been replaced.
 type sweep struct {
 	purge uint64
-	// left is the files that it had then, and that are in no table from then on.
+	// left is the files that it had once its drafts from then were gone, and that are in no table from then on.
 	left []layout.Name
 	// drafted says that it may still have a draft from before.
 	drafted bool
@@ -55,10 +55,9 @@ func (p *plan) allSwept() bool {
 			swept = false
 			continue
 		}
-		if w.sweep.purge != p.PurgeBegun {
-			w.sweep = sweep{p.PurgeBegun, slices.Collect(maps.Keys(w.files)), true}
+		if w.sweep.purge != p.PurgeBegun || w.sweep.drafted { // a draft may have become a file
+			w.sweep = sweep{p.PurgeBegun, slices.Collect(maps.Keys(w.files)), w.drafts > 0}
 		}
-		w.sweep.drafted = w.sweep.drafted && w.drafts > 0
 		w.sweep.left = slices.DeleteFunc(w.sweep.left, func(name layout.Name) bool {
 			held, has := w.files[name]
 			_, inUse := p.Find(name)
