@@ -46,11 +46,6 @@ func (p *plan) departedPrefix() string {
 // noteDeparted returns once the note of the records that the file lacks would survive a crash.
 func (p *plan) noteDeparted(ctx context.Context) error {
 	note, now := departed{Source: xxh3.HashString(p.load.Source), Records: map[uint64]sources.Access{}, Own: map[uint64]sources.Access{}}, surelyPast()
-	for _, id := range p.lacking { // an empty value cancels an earlier note
-		if hash := xxh3.HashString(id); p.departed[hash] != (sources.Access{}) {
-			note.Records[hash], note.Own[hash] = sources.Access{}, sources.Access{}
-		}
-	}
 	hidden := client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: isHidden}}
 	err := p.to.fetch(ctx, hidden, p.lacking, func(part []sources.Listed) {
 		for _, held := range part {
@@ -61,7 +56,7 @@ func (p *plan) noteDeparted(ctx context.Context) error {
 		}
 	})
 	if err == nil {
-		err = p.noteNeighbours(ctx, &note)
+		err = errors.Join(p.cancelEarlier(ctx, &note), p.noteNeighbours(ctx, &note))
 	}
 	if err != nil || len(note.Records)+len(note.Rows) == 0 {
 		return err
@@ -75,6 +70,20 @@ func (p *plan) noteDeparted(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(os.Rename(file.Name(), file.Name()+".json"), vfs.OS(dir).SyncDir("."))
+}
+
+// cancelEarlier gives an empty value to each record that an earlier note has, and that is public now. One that is gone may have been hidden.
+func (p *plan) cancelEarlier(ctx context.Context, note *departed) error {
+	ids := slices.DeleteFunc(slices.Clone(p.lacking), func(id string) bool {
+		_, wasNoted := p.departed[xxh3.HashString(id)]
+		_, isNoted := note.Records[xxh3.HashString(id)]
+		return !wasNoted || isNoted
+	})
+	return p.to.fetch(ctx, client.Selection{Source: p.load.Source, IDsOnly: true}, ids, func(part []sources.Listed) {
+		for _, held := range part {
+			note.Records[xxh3.HashString(held.ID)], note.Own[xxh3.HashString(held.ID)] = sources.Access{}, sources.Access{}
+		}
+	})
 }
 
 // noteNeighbours sets a note's Rows and Beside from the last file that was loaded. That a hidden record is older than this sync

@@ -2,11 +2,11 @@ package importer
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/tidwall/gjson"
 	"golang.org/x/sync/errgroup"
@@ -54,42 +54,63 @@ const movers = 8
 // giveBack moves the records that a batch has restored to their owners. It changes only their source, and so undoes no other write.
 func (p *plan) giveBack(ctx context.Context, b *batch, kept []string) error {
 	var ids []string
+	moving := map[owner][]string{} // also has the owners to which an earlier run has moved all
 	for _, row := range b.rows {
-		if _, ok := p.owners[row.Label]; ok && !slices.Contains(kept, row.Label) {
-			ids = append(ids, row.Label)
+		if o, ok := p.owners[row.Label]; ok && !slices.Contains(kept, row.Label) {
+			ids, moving[o] = append(ids, row.Label), nil
 		}
 	}
-	var moving []string
-	emptied := map[owner]bool{} // a source's setting went with its last record
-	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, ids, func(part []sources.Listed) {
+	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, IDsOnly: true}, ids, func(part []sources.Listed) {
 		for _, held := range part {
-			o := p.owners[held.ID]
-			if moving = append(moving, held.ID); o.source != "" && o.setting != (sources.Access{}) {
-				emptied[o] = true
-			}
+			moving[p.owners[held.ID]] = append(moving[p.owners[held.ID]], held.ID)
 		}
 	})
-	for o := range emptied {
-		has, errHas := p.to.hasAny(ctx, client.Selection{Source: o.source})
-		if err = cmp.Or(err, errHas); has {
-			delete(emptied, o)
-		}
-	}
-	if err != nil || len(moving) == 0 {
-		return err
-	}
-	moves, unfailed := errgroup.WithContext(ctx)
-	moves.SetLimit(movers)
-	for _, id := range moving {
-		moves.Go(func() error {
-			return p.to.retry(unfailed, true, func(ctx context.Context) error { return p.to.Node.Move(ctx, p.to.Archive, id, p.owners[id].source) })
-		})
-	}
-	err = moves.Wait()
-	for o := range emptied {
+	for o, ids := range moving {
 		if err == nil {
-			_, err = p.to.restrict(ctx, sources.Restriction{Source: o.source, Visibility: o.setting.Visibility, Embargo: o.setting.Embargo})
+			err = p.giveTo(ctx, o, ids)
 		}
 	}
 	return err
+}
+
+// giveTo also restores the setting of a source that lost it with its last record. That needs a record, so it follows the first.
+func (p *plan) giveTo(ctx context.Context, o owner, ids []string) error {
+	if emptied, err := p.wasEmptied(ctx, o); err != nil {
+		return err
+	} else if !emptied {
+		return p.move(ctx, ids, o.source)
+	}
+	first := min(1, len(ids))
+	for _, part := range [][]string{ids[:first], ids[first:]} { // the first may have been deleted meanwhile
+		if err := p.move(ctx, part, o.source); err != nil {
+			return err
+		}
+		if _, err := p.to.restrict(ctx, sources.Restriction{Source: o.source, Visibility: o.setting.Visibility, Embargo: o.setting.Embargo}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wasEmptied holds for an owner with a setting whose source has only records that the saved copy gives back, as after a run that was cut short.
+func (p *plan) wasEmptied(ctx context.Context, o owner) (bool, error) {
+	if o.source == "" || o.setting == (sources.Access{}) {
+		return false, nil
+	}
+	answer, _ := p.emptied.LoadOrStore(o.source, sync.OnceValues(func() (bool, error) {
+		hasOthers, err := p.to.hasAnyBut(ctx, client.Selection{Source: o.source}, func(id string) bool { return p.owners[id].source == o.source })
+		return !hasOthers, err
+	}))
+	return answer.(func() (bool, error))() //nolint:forcetypeassert // it holds nothing else
+}
+
+func (p *plan) move(ctx context.Context, ids []string, source string) error {
+	moves, unfailed := errgroup.WithContext(ctx)
+	moves.SetLimit(movers)
+	for _, id := range ids {
+		moves.Go(func() error {
+			return p.to.retry(unfailed, true, func(ctx context.Context) error { return p.to.Node.Move(ctx, p.to.Archive, id, source) })
+		})
+	}
+	return moves.Wait()
 }

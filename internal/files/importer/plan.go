@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidwall/gjson"
@@ -48,7 +49,9 @@ type plan struct {
 	successors map[uint64][]successor
 	// neighbours are then the notes that tell some of those from its rows.
 	neighbours []departed
-	unloaded   wishes
+	// emptied has the answers of wasEmptied, by source.
+	emptied  sync.Map
+	unloaded wishes
 	// overtaken is set once the node may have taken a later import of the source.
 	overtaken atomic.Pointer[error]
 	findings

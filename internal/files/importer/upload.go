@@ -97,13 +97,22 @@ func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sour
 }
 
 // hasAny reports whether a selection has any record.
-func (u *Uploader) hasAny(ctx context.Context, s client.Selection) (has bool, _ error) {
+func (u *Uploader) hasAny(ctx context.Context, s client.Selection) (bool, error) {
+	return u.hasAnyBut(ctx, s, func(string) bool { return false })
+}
+
+// hasAnyBut is hasAny that passes over some ids.
+func (u *Uploader) hasAnyBut(ctx context.Context, s client.Selection, passedOver func(id string) bool) (has bool, err error) {
 	s.IDsOnly, s.Whole = true, false
-	err := u.retry(ctx, true, func(ctx context.Context) error {
-		page, err := u.Node.List(ctx, u.Archive, s)
-		has = len(page.Records) > 0
-		return err
-	})
+	for more := true; more; more = !has && err == nil && s.Cursor != "" {
+		err = u.retry(ctx, true, func(ctx context.Context) error {
+			page, err := u.Node.List(ctx, u.Archive, s)
+			if err == nil {
+				has, s.Cursor = slices.ContainsFunc(page.Records, func(held sources.Listed) bool { return !passedOver(held.ID) }), page.Next
+			}
+			return err
+		})
+	}
 	return has, err
 }
 

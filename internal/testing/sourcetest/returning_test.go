@@ -139,3 +139,14 @@ func TestAnUndoPublishesNoRowWhoseHidingTookTwoSyncs(t *testing.T) {
 	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", sightings+edited+ploverAndPier+pier, "--sync")))
 	a.hides("log", "nest", "plover", "secret")
 }
+
+func TestARecordThatWasPublicAtItsLastDeleteIsPublicInAnotherSource(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	for _, visibility := range []string{"own", "public"} {
+		a.loadAs("log", 0, "", nestsFrom(0), "--visibility", visibility)
+		a.loadAs("log", 0, "1 deleted", nestsFrom(1), "--sync")
+	}
+	a.loadAs("done", 0, "1 added", "id,date,title\n0,2024,nest 0\n", "--id-prefix", "log")
+	a.hides("done")
+}

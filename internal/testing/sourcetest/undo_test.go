@@ -57,3 +57,28 @@ func TestAnUndoKeepsWhatIsWrittenWhileItGivesRecordsBack(t *testing.T) {
 	a.hides("log", "nest 0")
 	a.holds("log", 8)
 }
+
+func TestAnUndoThatIsCutShortLosesNoSetting(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	for source, passing := range map[string]int{"one": 1, "most": 5} {
+		a.loadAs(source, 0, "", nestsFrom(0), "--visibility", "own")
+		out := a.loadAs("other", 0, "9 replaced", "id,date,title\n"+numbered("#,2024,tow", 0, 9), "--sync", "--replace", "--id-prefix", source)
+		undo, moved := []string{"--source", "other", "--retry-for", "0s", savedCopy(out)}, 0
+		a.behind(func(body string) bool {
+			if strings.Contains(body, `"tidewater:source":"`+source) {
+				moved++
+				return moved <= passing
+			}
+			return moved < passing
+		}).load(1, "", undo...)
+		if passing == 1 { // the cut came before the setting
+			a.load(0, "", undo...)
+		}
+		a.loadAs(source, 0, "1 added", "id,date,title\n9,2024,new\n", "--append")
+		if added := a.records(source)[source+"9"]; sources.SettingOf([]byte(added.Raw)).Visibility != "own" {
+			t.Errorf("after a cut at %s, the source's new record is %s", source, added)
+		}
+		a.load(0, "", undo...)
+	}
+}
