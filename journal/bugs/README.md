@@ -471,6 +471,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A hidden record was public after its row had been missing](returning-row-was-public.md)
 - [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
 - [An undo hid the neighbours of a hidden row](undo-hid-neighbours.md)
+- [An undo that was cut short lost a source's setting](cut-undo-lost-a-setting.md)
 - [A boat's own delete passed for the shore's](boats-delete-passed-for-the-shores.md)
 - [A row that hid itself left its record public, if all rows had moved](moving-row-stayed-public.md)
 - [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)

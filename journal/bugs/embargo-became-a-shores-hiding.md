@@ -6,6 +6,8 @@
 
 **Cause.** The store keeps who could see a deleted record, and not why.
 
-**Left to try.** Store the shore's own values at a forwarded delete. [The fix that caused it](returning-row-was-public.md) stays, since it closed a leak.
+**Tried.** Hiding a returning row only if it is more public than its deleted record cured this, and published a record that the shore had hidden under the embargo.
 
-**Test.** `sourcetest.TestKnownEmbargoThatBecomesAShoresHiding`.
+**Why it stays.** With or without the shore's own value, all that is left of the deleted record is its id and that only the archive could see it. The two need opposite results, so a cure needs a new stored format: the shore's own values at each delete. [The fix that caused it](returning-row-was-public.md) stays, since it closed a leak.
+
+**Test.** `sourcetest.TestKnownEmbargoThatBecomesAShoresHiding`. `TestAShoresHidingOutlastsTheEmbargoThatItsRowReturnedUnder` has the other history.

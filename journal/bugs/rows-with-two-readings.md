@@ -16,3 +16,5 @@
 | `TestKnownRowsThatAreMiscounted`: slipped | (they can be told apart) | Read and load every paged source twice | Cured it at twice the download, but an import of a cut page then exited with 0. A second load with the first one's guards is left to try |
 | The same: respelled, rolled and swallowed | A new row, a rolling log, and a repeated import | None | |
 | `TestKnownLimitsOfImports` (K118) | The removal of those rows from where they stood | Need `--whole` for every delete by a table | Ordinary syncs of the model test exited with 1 |
+
+A note that a restore is unfinished would not cure its second run. If every record of the first run is hidden by its source, hiding that source in between changes no byte, and the second run would publish the rest. The node would have to store a source's setting apart from its records, as it does only for forwarded ones.

@@ -36,7 +36,7 @@ func TestASyncUndoesNoLaterImportOfAnotherMachine(t *testing.T) {
 		"before its first write":   {1, "Skua", edited, nil},
 		"before it replaces":       {3, "Skua", edited, nil},
 		"when it saves no copy":    {1, "Skua", edited, []string{"--no-backup"}},
-		"before it lists a delete": {1, `"r7"`, "", []string{"--whole"}},
+		"before it lists a delete": {1, `"id":"r7"`, "", []string{"--whole"}},
 	} {
 		a.load(0, "", "--source", "log", a.file("log", numbered(feature, 0, 9)))
 		code, out := a.overtakenAt(c.request, c.text).run(append([]string{"import", "--source", "log", "--sync", a.file("older", rows+c.row)}, c.flags...)...)
