@@ -477,6 +477,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A record that was deleted and then hidden stayed in extents](a-deleted-and-hidden-record-stayed-in-extents.md)
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
 - [Extents tell of a record that was just hidden](outline-tells-of-a-record-just-hidden.md) **(open)**
+- [A hidden record stayed in extents while its paired node was down](mirror-kept-a-hidden-record-in-extents.md)
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
 - [A stored record with a misnamed visibility could not be hidden](a-misnamed-record-could-not-be-hidden.md)
 - [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)

@@ -59,6 +59,7 @@ type serving struct {
 	replica  // which has a Publisher and a Register only if a steward has admitted the mirror
 	inquirer *witness.Inquirer
 	judgedAt time.Duration // see leadIfUnjudged
+	hiding   hidingWatch
 	// self and node are the mirror's ID and its node's key, for which those were opened.
 	self wire.MachineID
 	node register.Archive
@@ -181,6 +182,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 		s.Shelver.Start()
 		return m.upkeep.compact(s.Store)
 	case task == Witnessing && s.Store != nil:
+		s.leadAfterHiding()
 		return min(m.inquire(s), m.leadIfUnjudged(s))
 	case task == Gossiping:
 		if seat := m.seat.Load(); seat != nil {

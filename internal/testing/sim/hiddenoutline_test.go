@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary/view"
+)
+
+func TestAMirrorReplacesAManifestThatTellsOfAHiddenRecord(t *testing.T) {
+	const name = "eagle_eggs"
+	for story, c := range map[string]struct {
+		before    time.Duration // the node is killed
+		restarts  bool          // the mirror
+		takesOver bool
+	}{
+		"the node is killed at once": {takesOver: true},
+		"its mirror restarts too":    {restarts: true, takesOver: true},
+		"the node had time":          {before: 11 * time.Minute},
+	} {
+		t.Run(story, func(t *testing.T) {
+			w := NewMirrored(1, 4, func(i int) bool { return i == 0 })
+			for _, n := range w.Machines() {
+				n.Start()
+			}
+			w.AwaitReady(time.Minute)
+			owner, other := w.Nodes[0], w.Nodes[1]
+			put := func(visibility string) {
+				write := owner.Write(putDated("nest", "nest", nil, fmt.Sprintf(`"datetime":%q,%q:2,%q:%q`, timeOf(1), name, record.VisibilityProperty, visibility)))
+				w.Await(time.Minute, func() bool { return write.Done })
+			}
+			tells := func() (does bool) {
+				other.process.View.Read(func(v *view.State) {
+					does = bytes.Contains(v.Entries[owner.ID].Manifest.Properties(), []byte(name))
+				})
+				return does
+			}
+			put("public")
+			if w.Advance(time.Minute); !tells() {
+				t.Fatal("the manifest does not name a public record's property")
+			}
+			put("own")
+			w.Advance(c.before)
+			owner.Kill()
+			if c.restarts {
+				w.Advance(2 * time.Second)
+				owner.Mirror.Kill()
+				owner.Mirror.Start()
+			}
+			w.Advance(30 * time.Second)
+			if leads := owner.Mirror.process.mirror.Register().Status().State.Leads(); tells() || leads != c.takesOver || w.Err() != nil {
+				t.Errorf("the manifest names the property: %t. The mirror leads: %t. %v", tells(), leads, w.Err())
+			}
+		})
+	}
+}
