@@ -197,6 +197,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A `crs` beside `properties` was passed over](crs-beside-properties-was-passed-over.md)
 - [A title with a comma was taken for the upper row of a header](title-was-taken-for-an-upper-row.md)
 - [A datum or a longer label in an upper row was passed over](datum-in-an-upper-row-was-passed-over.md)
+- [Labels above other columns than lon and lat, and a crs in text, were passed over](labels-above-other-columns-were-passed-over.md)
 - [A list of two codes could be loaded only as a number](tags-were-asked-about-as-numbers.md)
 - [A mirror did not take back the witnesses that it had replaced](returned-witnesses-not-named.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)

@@ -69,15 +69,18 @@ func (im *Import) checkOuterCRS(head string) error {
 
 // checkOwnCRS looks at the crs of a Feature and of its geometry.
 func (it *item) checkOwnCRS(geometry string) error {
-	crs := it.columns.get("crs").json
-	if len(it.members) > 0 {
-		crs = it.members.get("crs").json
+	crs := it.members.get("crs").json
+	if column := it.columns.get("crs").json; len(it.members) == 0 && strings.HasPrefix(column, "{") { // checkSystem reads text
+		crs = column
 	}
 	if strings.Contains(geometry, `"crs"`) {
 		crs = cmp.Or(gjson.Get(geometry, "crs").Raw, crs)
 	}
-	if !strings.HasPrefix(crs, "{") {
-		return nil
+	switch named := gjson.Parse(crs); {
+	case named.IsObject():
+		return checkCRS(named)
+	case (named.Type == gjson.String || named.Type == gjson.Number) && !mayBeWGS84(named.String()):
+		return otherSystem("crs", named.String())
 	}
-	return checkCRS(gjson.Parse(crs))
+	return nil
 }

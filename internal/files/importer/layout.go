@@ -87,6 +87,11 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	if err := l.position.choose(s, o, im.survey); err != nil {
 		return err
 	}
+	if isTable {
+		if err := t.checkLabelsOfPosition(s, &l.position); err != nil {
+			return err
+		}
+	}
 	l.exported = s.isExported()
 	l.mayHaveCollections = s.cut && !isTable || s.served > 0 || slices.Contains(s.names, "collection") || s.hasMember("collection")
 	l.chooseText(s, o, isTable)

@@ -17,7 +17,7 @@ func isOuter(m field) bool {
 
 // readOuterMembers makes columns of what an object has beside its properties: a Feature's time and position, and the rest of any other object,
 // such as the row of a query. What would change the row's id stays a member: a column of ids, and one whose name is taken.
-// So does the crs of GeoJSON, which checkOwnCRS reads.
+// So do the crs of GeoJSON and one in text that may not suit the geometry, which checkOwnCRS reads.
 func (it *item) readOuterMembers(isFeature bool) {
 	if slices.ContainsFunc(it.members, isOuter) {
 		it.readOuterTimeAndPlace(isFeature)
@@ -25,9 +25,10 @@ func (it *item) readOuterMembers(isFeature bool) {
 	if strings.EqualFold(it.members.get("type").text, "Feature") {
 		return
 	}
+	placed := it.members.get("geometry").text != ""
 	it.members = slices.DeleteFunc(it.members, func(m field) bool {
 		moves := (isOuter(m) || m.name == "type") && !bearsOnAccess(m.name) && !strings.HasPrefix(m.name, "tidewater:") &&
-			!isOneOf(key(m.name), idNames) && it.columns.get(m.name).name == "" && (m.name != "crs" || m.json[0] != '{')
+			!isOneOf(key(m.name), idNames) && it.columns.get(m.name).name == "" && (m.name != "crs" || m.json[0] != '{' && (!placed || mayBeWGS84(m.text)))
 		if moves {
 			it.columns = append(it.columns, m)
 		}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -188,6 +189,22 @@ func TestAColumnOfTagsOrTextIsNoDoubtfulNumber(t *testing.T) {
 		{"date,nets" + rows, Options{Text: []string{"nets"}}, `"101,102"|"103,104"`, ""},
 		{"date,tags" + rows, Options{}, `["101","102"]|["103","104"]`, ""},
 	})
+}
+
+func TestACRSThatIsTextCountsBesideAGeometry(t *testing.T) {
+	const rest = `"id":"a","geometry":{"type":"Point","coordinates":[1,2]},"properties":{"datetime":"2023-04-02"}}` + "\n"
+	var readings []reading
+	for _, start := range []string{`{"crs":`, `{"type":"Feature","crs":`} {
+		for _, other := range []string{`"EPSG:4267"`, `4267`} {
+			readings = append(readings, reading{start + other + "," + rest, Options{}, "", "4267"}, reading{start + other + "," + rest, Options{AssumeWGS84: true}, "a", ""})
+		}
+		for _, same := range []string{`"EPSG:4326"`, `4326`, `"WGS 84"`, `"http://www.opengis.net/def/crs/OGC/1.3/CRS84"`, `"+proj=longlat +datum=WGS84 +no_defs"`, `"unknown"`, `""`, `null`} {
+			readings = append(readings, reading{start + same + "," + rest, Options{}, "a", ""})
+		}
+	}
+	checkReadings(t, idOfRecord, append(readings,
+		reading{"{" + strings.Replace(rest, "[1,2]", `[1,2],"crs":"EPSG:4267"`, 1), Options{}, "", "4267"},
+		reading{`{"type":"Feature",` + strings.Replace(rest, `"datetime"`, `"crs":"EPSG:4267","datetime"`, 1), Options{}, "a", ""}))
 }
 
 func TestAColumnNamedPropertiesDisplacesNoOther(t *testing.T) {

@@ -29,14 +29,15 @@ func (t *table) checkAccessAround() error {
 	return nil
 }
 
-// upperRow is the line right above the header. Its cells may be labels of columns, or only a title with commas.
+// upperRow is a line above the header. Its cells may be labels of columns, or only a title with commas.
 type upperRow []string
 
-func (t *table) upperRow() upperRow {
-	if len(t.notes) == 0 {
+// upperRow returns the one that is so many lines up, or nil.
+func (t *table) upperRow(up int) upperRow {
+	if len(t.notes) < up {
 		return nil
 	}
-	for r := range (&table{delimiter: t.delimiter}).rows(bufio.NewReader(strings.NewReader(t.notes[len(t.notes)-1]))) {
+	for r := range (&table{delimiter: t.delimiter}).rows(bufio.NewReader(strings.NewReader(t.notes[len(t.notes)-up]))) {
 		if len(r.cells) > 1 && (filled(r.cells[1:]) > 0 || strings.HasSuffix(r.cells[0], ")")) {
 			return r.cells
 		}
@@ -53,61 +54,107 @@ func (u upperRow) over(column int) int {
 	return at
 }
 
-// checkUpperRow refuses a header of two rows, if the upper gives a hemisphere or a datum, or tells times apart.
+// checkUpperRow refuses a header of two rows, if the upper tells times apart.
 func (t *table) checkUpperRow(s *sample, o *Options) error {
-	upper := t.upperRow()
-	for i, cell := range t.header {
-		at := upper.over(i)
-		if at < 0 {
-			continue
-		}
-		label, name := upper[at], t.names[i]
-		said := saidOfPosition(label, t.names[at])
-		if namesAxis(name) && !o.AssumeWGS84 && systemForms().other.MatchString(said) {
-			return otherSystem("a line above the header", label)
-		}
-		if longitude.isTurnedBy(said, s, name) || latitude.isTurnedBy(said, s, name) ||
-			o.Time == "" && o.End == "" && o.EndTimeOfDay == "" && t.isOtherTime(upper, s, i) {
-			return fmt.Errorf("the header seems to have two rows, with %.60q above %.60q. Give each column its whole name on line %d, and remove the line above; "+
-				"if that is a title, put a blank line under it", label, cell, t.headerLine)
+	upper := t.upperRow(1)
+	for i := range t.header {
+		if at := upper.over(i); at >= 0 && o.Time == "" && o.End == "" && o.EndTimeOfDay == "" && t.isOtherTime(upper, s, i) {
+			return t.twoRows(upper[at], i)
 		}
 	}
 	return nil
+}
+
+func (t *table) twoRows(label string, column int) error {
+	return fmt.Errorf("the header seems to have two rows, with %.60q above %.60q. Give each column its whole name on line %d, and remove the line above; "+
+		"if that is a title, put a blank line under it", label, t.header[column], t.headerLine)
+}
+
+// checkLabelsOfPosition refuses a header whose upper rows give a hemisphere or a datum to the columns that were chosen for the position.
+func (t *table) checkLabelsOfPosition(s *sample, p *positionLayout) error {
+	var columns []int
+	for i, name := range t.names {
+		if name == p.shape || slices.ContainsFunc(p.axes(), func(a *axis) bool { return a.degrees == name }) {
+			columns = append(columns, i)
+		}
+	}
+	for up := 1; len(columns) > 0; up++ {
+		upper := t.upperRow(up)
+		for _, i := range columns {
+			at := upper.over(i)
+			if at < 0 {
+				continue
+			}
+			said := saidOfPosition(upper[at], slices.Contains(columns, at) || namesAxis(t.names[at]))
+			if !p.assumeWGS84 && systemForms().other.MatchString(said) {
+				return otherSystem("a line above the header", upper[at])
+			}
+			if p.isTurnedBy(said, s, t.names[i]) {
+				return t.twoRows(upper[at], i)
+			}
+		}
+		if !upper.isOfUnits(columns) {
+			break
+		}
+	}
+	return nil
+}
+
+// isOfUnits holds for a row between a position's labels and its names. One such as "Vessel,Tern" is not, and makes titles of those above it.
+func (u upperRow) isOfUnits(columns []int) bool {
+	units := 0
+	for _, i := range columns {
+		if i >= len(u) || !suitsPosition(u[i]) {
+			return false
+		}
+		units += filled(u[i : i+1])
+	}
+	return u[0] == "" || units > 1
 }
 
 func namesAxis(name string) bool {
 	return longitude.heading(name).ofAxis || latitude.heading(name).ofAxis
 }
 
-// saidOfPosition returns a label, or else its brackets, if that has only words that suit coordinates.
+const positionLabels = "position positions coordinates coords"
+
+// suitsPosition holds for a text that has only words that suit coordinates.
+func suitsPosition(text string) bool {
+	known := join(" ", positionLabels, "location", partWords, systemWords, coordinateWords, longitude.words, latitude.words)
+	rest, _ := beyondWGS84(systemForms().other.ReplaceAllString(text, " "), known)
+	return len(rest) == 0
+}
+
+// saidOfPosition returns a label, or else its brackets, if that suits coordinates.
 // The label must stand right above one, or be like "Position (NAD27)".
-func saidOfPosition(label, below string) string {
-	const places = "position positions coordinates coords"
-	suits := func(text string) bool {
-		known := join(" ", places, "location", partWords, systemWords, coordinateWords, longitude.words, latitude.words)
-		rest, _ := beyondWGS84(systemForms().other.ReplaceAllString(text, " "), known)
-		return len(rest) == 0
-	}
+func saidOfPosition(label string, isAbove bool) string {
 	label = secondsUnit.ReplaceAllString(label, "")
 	_, brackets, _ := strings.Cut(label, "(")
-	switch named, isAbove := hasWord(label, places) && brackets != "", namesAxis(below); {
-	case (named || isAbove) && suits(label):
+	switch named := hasWord(label, positionLabels) && brackets != ""; {
+	case (named || isAbove) && suitsPosition(label):
 		return label
-	case named && isAbove && suits(brackets):
+	case named && isAbove && suitsPosition(brackets):
 		return brackets
 	}
 	return ""
 }
 
-// isTurnedBy holds if a label makes a column's degrees west or south, and nothing else does.
-func (k axisKind) isTurnedBy(label string, s *sample, name string) bool {
-	if !k.heading(name).ofAxis {
-		return false
+// isTurnedBy holds if a label makes the degrees in one of the position's columns west or south, and nothing else does.
+// Above a shape, a pair or a box, a bare "West" is rather a title or a side.
+func (p *positionLayout) isTurnedBy(label string, s *sample, name string) bool {
+	isUnsigned := func(v string) bool {
+		return !strings.ContainsAny(v, "-−") && (name == p.shape && v != "" || startsAsNumber(v) && !strings.ContainsAny(v, "NSEW"))
 	}
-	byLabel, _, _ := k.isReversed(s, name, label, false)
-	already, _, _ := k.isReversed(s, name, s.header(name), false)
-	isUnsigned := func(v string) bool { return startsAsNumber(v) && !strings.ContainsAny(v, "-−NSEW") }
-	return byLabel && !already && s.share(name, isUnsigned) > 0.5
+	return slices.ContainsFunc([]axisKind{longitude, latitude}, func(k axisKind) bool {
+		isAxis := slices.ContainsFunc(p.axes(), func(a *axis) bool { return a.degrees == name && a.axisKind == k })
+		isPlain := name == p.lon.degrees || name == p.lat.degrees || k.heading(name).ofAxis
+		if !isAxis && (name != p.shape || p.assumeWGS84) || !isPlain && !hasWord(label, positionLabels+" degrees") {
+			return false
+		}
+		byLabel, _, _ := k.isReversed(s, name, label, false)
+		already, _, _ := k.isReversed(s, name, s.header(name), false)
+		return byLabel && !already && s.share(name, isUnsigned) > 0.5
+	})
 }
 
 // isOtherTime holds if only its label tells a column of times from another: as an end, or as the second of one name.

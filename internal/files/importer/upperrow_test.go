@@ -63,3 +63,33 @@ func TestATitleWithCommasIsNoUpperRow(t *testing.T) {
 		{"Monthly log, Lewes harbour, Delaware" + days, Options{}, "a", ""},
 	})
 }
+
+func TestLabelsCountAboveWhicheverColumnsGiveThePosition(t *testing.T) {
+	const (
+		xy, lonLat = "\nid,date,x,y\na,2023-04-02,76.3,37.1\n", "\nid,date,lon,lat\na,2023-04-02,76.3,37.1\n"
+		shape      = "\nid,date,wkt\na,2023-04-02,POINT(76 37)\n"
+		pair       = "\nid,date,lat_lon\na,2023-04-02,\"37.1, 76.3\"\n"
+		box        = "\nid,date,xmin,ymin,xmax,ymax\na,2023-04-02,1,2,3,4\n"
+	)
+	checkReadings(t, idOfRecord, []reading{
+		{",,West,South" + xy, Options{}, "", "two rows"},
+		{",,West,North\nid,date,p,q\na,2023-04-02,76.3,37.1\n", Options{Lon: "p", Lat: "q"}, "", "two rows"},
+		{",,East,North" + xy, Options{}, "a", ""},
+		{"Transect,South" + xy, Options{}, "a", ""},
+		{",,Position (NAD27)" + shape, Options{}, "", "NAD27"},
+		{",,Position (NAD27)" + shape, Options{AssumeWGS84: true}, "a", ""},
+		{",,Position (degrees west)" + shape, Options{}, "", "two rows"},
+		{",,Position (WGS84)" + shape, Options{}, "a", ""},
+		{"Area,Bay,South" + shape, Options{}, "a", ""},
+		{",,Position (NAD27)" + pair, Options{}, "", "NAD27"},
+		{",,Position (degrees west)" + pair, Options{}, "", "two rows"},
+		{",,West,South,East,North" + box, Options{}, "a", ""},
+		{",,NAD27,,," + box, Options{}, "", "NAD27"},
+		{",,West,North\n,,deg,deg" + lonLat, Options{}, "", "two rows"},
+		{",,West,North\ntext,UTC,°,°" + lonLat, Options{}, "", "two rows"},
+		{",,Position (NAD27),\n,UTC,," + lonLat, Options{}, "", "NAD27"},
+		{",,East,North\n,,deg,deg" + lonLat, Options{}, "a", ""},
+		{"Wind,12 kn,W,\nVessel,Tern,," + lonLat, Options{}, "a", ""},
+		{"Wind,12 kn,W,\n,,," + lonLat, Options{}, "a", ""},
+	})
+}
