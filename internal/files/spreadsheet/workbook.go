@@ -48,8 +48,16 @@ func (s *Worksheet) Row(line int) int {
 	return after
 }
 
-// Full reports whether the last row that a sheet can have has a value. A spreadsheet drops the rows of a table beyond that.
-func (s *Worksheet) Full() bool { return len(s.rows) == maxRows && s.rows[maxRows-1].bytes > 0 }
+// Full reports whether the sheet ends in the last row that one can have, or could while it was an .xls file.
+// A spreadsheet drops the rows of a table beyond that.
+func (s *Worksheet) Full() bool {
+	const maxOldRows = 1 << 16
+	last := len(s.rows)
+	for last > 0 && s.rows[last-1].bytes == 0 {
+		last--
+	}
+	return last == maxRows || last == maxOldRows
+}
 
 // Fault returns why the row with a number cannot be read, or nil.
 func (s *Worksheet) Fault(row int) error {

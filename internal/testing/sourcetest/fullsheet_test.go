@@ -26,6 +26,7 @@ func TestASheetThatIsFilledToItsLastRowDoesNotShowItsEnd(t *testing.T) {
 	}
 	a.load(0, "", "--source", "log", a.file("log.csv", table(0, 20)))
 	a.load(1, "--whole", "--source", "log", "--sync", endingIn(excelize.TotalRows))
+	a.load(1, "--whole", "--source", "log", "--sync", endingIn(1<<16))
 	a.holds("log", 20)
-	a.load(0, "1 deleted", "--source", "log", "--sync", endingIn(20))
+	a.load(0, "1 deleted", "--source", "log", "--sync", endingIn(1<<16+1))
 }
