@@ -109,10 +109,13 @@ func makeDraft(draft string, create func(string) error) error {
 	return errors.Join(os.Rename(partial, draft), vfs.OS(dir).SyncDir("."))
 }
 
-// draftFiles lists a draft, and fails if one of its files would replace any but a card.
+// draftFiles lists a draft, and fails if one of its files would replace any but a card, or the folder is another kind of machine's.
 func draftFiles(draft string) ([]os.DirEntry, error) {
 	files, err := os.ReadDir(draft)
 	for _, f := range files {
+		if err := config.CheckKind(filepath.Dir(draft), f.Name()); err != nil {
+			return nil, err
+		}
 		if path := filepath.Join(filepath.Dir(draft), f.Name()); !isAbsent(path) && f.Name() != steward.CardFile {
 			return nil, fmt.Errorf("%s exists already, and is never overwritten: give another --dir", path)
 		}

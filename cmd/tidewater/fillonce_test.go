@@ -31,6 +31,7 @@ func TestAnInitThatWasCutShortCanBeRunAgain(t *testing.T) {
 		wantFailure(t, exitFailure, "never overwritten", args...)
 		if c.dir != node {
 			wantFailure(t, exitFailure, "needs its own", c.kind, "init", "--dir", node, "--addr", "other.invalid:1", c.flag)
+			wantFailure(t, exitFailure, "needs its own", "node", "init", "--dir", c.dir, "--addr", "other.invalid:1", "--archive=cove")
 		}
 	}
 }

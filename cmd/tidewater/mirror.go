@@ -92,9 +92,6 @@ func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := config.CheckMirrorFolder(o.dir); err != nil {
-		return err
-	}
 	key, err := initFolder(o.dir, config.MirrorKeyFile, config.MirrorSettingsFile, out, func(draft string) error {
 		_, err := createMirror(draft, config.Mirror{Archive: card.Archive, ClientListen: o.listen, NodeKey: config.PublicKey(card.Key)}, o.addr, roster.NoAddr)
 		return err

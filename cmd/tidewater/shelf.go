@@ -83,9 +83,6 @@ func runShelfInit(o shelfOptions, out io.Writer) error {
 	}
 	s := config.Shelf{Archive: card.Archive, Listen: config.ListenFor(o.addr), StatusListen: o.statusListen, NodeKey: config.PublicKey(card.Key)}
 	copy(s.MirrorKey[:], card.Mirror.Key)
-	if err := config.CheckShelfFolder(o.dir); err != nil {
-		return err
-	}
 	key, err := initFolder(o.dir, config.ShelfKeyFile, config.ShelfSettingsFile, out, func(draft string) error {
 		_, err := config.CreateShelf(draft, s)
 		return err

@@ -700,6 +700,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 - [An `init` that was cut short could not be run again](init-could-not-be-repeated.md)
 - [Two inits at once spoiled their folder](two-inits-spoiled-a-folder.md)
+- [`node init` took the folder of a mirror or a shelf](node-init-took-a-mirrors-folder.md)
 - [Slips of `export` and the command line](command-line-slips.md)
 - [Behind a redirect, commands dropped their conditions](commands-followed-redirects.md)
 - [`delete --all --exclude-archive all` selected everything](delete-excluding-all.md)

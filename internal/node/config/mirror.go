@@ -141,17 +141,9 @@ func (m *Mirror) check() error {
 	return errors.Join(roster.CheckArchive(m.Archive), checkListen("listen", m.Listen), checkTLS(m.TLSCert, m.TLSKey), checkBaseURL(m.BaseURL), m.checkLine())
 }
 
-// CheckMirrorFolder refuses a folder that another kind of machine has.
-func CheckMirrorFolder(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, SettingsFile)); err == nil {
-		return fmt.Errorf("%s is a node's folder: a mirror needs its own", dir)
-	}
-	return nil
-}
-
 // CreateMirror makes the folder of a new mirror, with a fresh key. It never overwrites one.
 func CreateMirror(dir string, m Mirror) (PublicKey, error) {
-	if err := CheckMirrorFolder(dir); err != nil {
+	if err := CheckKind(dir, MirrorSettingsFile); err != nil {
 		return PublicKey{}, err
 	}
 	if err := m.check(); err != nil {

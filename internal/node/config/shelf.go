@@ -60,17 +60,9 @@ func (s *Shelf) check() error {
 	return (&Mirror{Archive: s.Archive, Listen: s.Listen, StatusListen: s.StatusListen, NodeKey: s.NodeKey}).check()
 }
 
-// CheckShelfFolder refuses a folder that another kind of machine has.
-func CheckShelfFolder(dir string) error {
-	if _, err := os.Stat(filepath.Join(dir, SettingsFile)); err == nil || IsMirror(dir) {
-		return fmt.Errorf("%s is the folder of a node or a mirror: a shelf needs its own", dir)
-	}
-	return nil
-}
-
 // CreateShelf makes the folder of a new shelf, with a fresh key. It never overwrites one.
 func CreateShelf(dir string, s Shelf) (PublicKey, error) {
-	if err := CheckShelfFolder(dir); err != nil {
+	if err := CheckKind(dir, ShelfSettingsFile); err != nil {
 		return PublicKey{}, err
 	}
 	if err := s.check(); err != nil {
