@@ -19,5 +19,6 @@ The tester's script holds with each of three witnesses as the slow one, and no w
 
 **What remains.** A line that is found thin by unanswered Appends has no measured rate. If the slow witness has the first turn then, writes wait as before, for up to 20 s.
 Only the Go test shows that. A guessed rate would put several copies at once on the thinnest lines, so none was tried.
+At 1.9 Mbit/s the two turns also take the first write of 100 KB past its 3 s, in 3 of the next tester's 4 runs (recent-7). Shorter turns would overlap on a line that is only uneven, so none were tried.
 
-**Tests.** `register.TestOneSlowWitnessStopsNoWriteOnAThinLine`. `register.TestKnownSlowWitnessThatHasTheFirstTurnOnALineOfUnknownRate` has what remains.
+**Tests.** `register.TestOneSlowWitnessStopsNoWriteOnAThinLine`. `register.TestKnownSlowWitnessThatHasTheFirstTurnOnALineOfUnknownRate` and `register.TestKnownSlowWitnessThatCostsALongWriteItsTimeOnAThinnerLine` have what remains.

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -131,5 +132,24 @@ func TestKnownSlowWitnessThatHasTheFirstTurnOnALineOfUnknownRate(t *testing.T) {
 	}
 	if stops != 1 {
 		t.Fatalf("%d of the witnesses can stop writes, and README.md says that only the first can", stops)
+	}
+}
+
+func TestKnownSlowWitnessThatCostsALongWriteItsTimeOnAThinnerLine(t *testing.T) {
+	inTime := func(slow int) bool {
+		w, a, _ := calm(t, 6, 0)
+		if w.uplink.rate = 200_000; slow >= 0 {
+			w.slow = w.witnesses[slow]
+		}
+		a.NoteThinLine(150_000)
+		acked := w.acked
+		w.must("a write", a.write(100_000) == nil)
+		return w.until(3*time.Second, func() bool { return w.acked > acked })
+	}
+	if !inTime(-1) {
+		t.Fatal("the write is late with no slow witness")
+	}
+	if !slices.ContainsFunc([]int{0, 1, 2, 3, 4, 5}, func(slow int) bool { return !inTime(slow) }) {
+		t.Fatal("no slow witness makes the write late, and README.md says that one can")
 	}
 }
