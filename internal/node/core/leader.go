@@ -96,7 +96,10 @@ func (m *Member) mirrorLevel() (level bool, saves uint64) {
 	return s.Level, s.Saves
 }
 
-func (m *Member) mirrorStraight() bool { return m.Leader != nil && m.Leader.Straight() }
+// mirrorStraight asks for an answer to the current roster, since the link to a mirror that has gone silent stays up for seconds.
+func (m *Member) mirrorStraight() bool {
+	return m.Leader != nil && m.Leader.Straight() && m.Leader.Status().Roster == m.cfg.Chain.Current().Version()
+}
 
 // wakeLeader has the Leader look at a standing or a roster that has changed. Only the Witnessing task calls it.
 func (m *Member) wakeLeader() {

@@ -69,6 +69,8 @@ type Status struct {
 	Level bool
 	// Saves is the Standing's, as of the last state that the mirror has stored.
 	Saves uint64
+	// Roster is the version that the node had when it sent the last round which the mirror has stored.
+	Roster uint64
 	// Pairs says that the mirror can keep a register.
 	Pairs bool
 	// Released says that the mirror ran release 0.3.0 when it last connected.

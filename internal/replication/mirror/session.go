@@ -45,6 +45,7 @@ type round struct {
 	seq     uint64
 	bare    bool   // it has no commits, since the machines are paired
 	saves   uint64 // the Standing's
+	roster  uint64 // the version
 	last    ship   // what goes with its last commits
 	tickets []*Ticket
 }
@@ -126,6 +127,7 @@ func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 	if known := l.cfg.Roster(); known.Version() != s.roster {
 		r.last.Roster, s.roster = known.File(), known.Version()
 	}
+	r.roster = s.roster
 	for _, t := range r.tickets {
 		if len(t.deleted) > 0 {
 			r.last.Deletes = append(r.last.Deletes, t.deleted)
@@ -253,6 +255,6 @@ func (l *Leader) advance(r *round) {
 	}
 	l.update(func(s *Status) {
 		s.Awaited, s.Level, s.Problem = s.Awaited || backlog <= shipSize || r.bare, s.Level || r.last.Current, nil
-		s.Saves = r.saves
+		s.Saves, s.Roster = r.saves, r.roster
 	})
 }

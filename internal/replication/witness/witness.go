@@ -49,7 +49,7 @@ type Config struct {
 	MirrorLevel func() (level bool, saves uint64)
 	// MirrorExposes, if not nil, reports whether that mirror would show hidden records to anyone. No pledge names it then.
 	MirrorExposes func() bool
-	// MirrorStraight reports whether that mirror is connected, and through no relay.
+	// MirrorStraight reports whether that mirror is connected through no relay, and has answered since the roster last changed.
 	MirrorStraight func() bool
 	// MirrorPairs reports whether that mirror can keep a register. Writing reports whether any
 	// write that Admit has let in is still waiting for other machines.
