@@ -2,7 +2,9 @@ package main
 
 import (
 	"io"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -11,4 +13,19 @@ func TestADraftThatIsLeftBlocksNoLaterOne(t *testing.T) {
 	check(t, replaceFile(path, func(io.Writer) error { // its draft stands for that of a killed run with the same process id
 		return replaceFile(path, func(io.Writer) error { return nil })
 	}))
+}
+
+func TestTheDraftOfAKilledRunIsRemovedByTheNext(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "all.csv")
+	abandoned, err := createDraft(path, 0o600)
+	check(t, err)
+	check(t, abandoned.Close())
+	kept := []string{path, path + ".DOWNLOAD.part", path + ".old.tw-AAAAAAAA.part"}
+	for _, name := range kept {
+		check(t, os.WriteFile(name, nil, 0o600))
+	}
+	check(t, replaceFile(path, func(io.Writer) error { return nil }))
+	if left, _ := filepath.Glob(path + "*"); !slices.Equal(left, kept) {
+		t.Errorf("the folder has %q", left)
+	}
 }

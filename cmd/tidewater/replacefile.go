@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -33,12 +32,14 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if old != nil {
 		mode = 0o600 // until it has the old file's group
 	}
-	f, err := os.OpenFile(fmt.Sprintf("%s.%.8s.part", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	removeAbandonedDrafts(path)
+	f, err := createDraft(path, mode)
 	if err != nil {
 		return err
 	}
+	defer f.Close() // which unlocks it, so it comes last; Sync reports a write that failed
 	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), keepAccess(f, old), f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(write(f), keepAccess(f, old), f.Sync()); err != nil {
 		return err
 	}
 	if err := os.Rename(f.Name(), path); err != nil {
