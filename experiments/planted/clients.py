@@ -9,5 +9,5 @@ FAULTS = [
     Fault("An archive is in two lanes", "files/exporter/fetch.go", "f.Search.Exclude, f.plan.Apart", "f.Search.Exclude"),
     Fault("A damaged page is resumed from", "files/exporter/spool.go", "xxh3.Hash(f.whole[8:]) != binary.LittleEndian.Uint64(f.whole)", "false"),
     Fault("Any reply ends the pages", "files/remote/web.go", "case start > 0:", "case false:"),
-    Fault("A command that fails is whole", "files/remote/remote.go", "cmd.Run(); err != nil", "cmd.Run(); false"),
+    Fault("A command that fails is whole", "files/remote/remote.go", "err = cmd.Wait()", "_ = cmd.Wait()"),
 ]

@@ -23,10 +23,29 @@ func Command(ctx context.Context, w io.Writer, dir string, args []string) error 
 	cmd.Stdout = stopping{w, stop} // through a pipe, which shows whether a child of the program is still writing
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	if err := cmd.Run(); err != nil {
+	err := cmd.Start()
+	if err == nil {
+		defer guard(cmd.Process.Pid)()
+		err = cmd.Wait()
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w %s", args[0], cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(said))
 	}
 	return nil
+}
+
+// guard has a process group killed if this process ends before it calls release. A shell in that group waits for the end of a
+// pipe, which even SIGKILL closes. It cannot start if the group has ended, or in the container image, which ends as a whole.
+func guard(group int) (release func()) {
+	shell := exec.Command("/bin/sh", "-c", "read -r line; kill -s KILL 0")
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	if _, err := shell.StdinPipe(); err != nil || shell.Start() != nil {
+		return func() {}
+	}
+	return func() {
+		_ = shell.Process.Kill()
+		_ = shell.Wait() // which closes the pipe
+	}
 }
 
 // stopping calls stop if a write fails.
