@@ -44,7 +44,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 | Costs time, memory or a refusal | Entry |
 | --- | --- |
-| Admitting the next mirror stops writes if the old one has just gone silent | [silent-mirror-counted-as-linked](silent-mirror-counted-as-linked.md) |
+| Ended embargoes make a cursor too long for a URL | [embargoes-lengthen-a-cursor](embargoes-lengthen-a-cursor.md) |
 | A stall of most of a large alliance refuses broad searches | [a-burst-is-priced](a-burst-is-priced.md) |
 | A node without the CPU to refuse its requests is late | [late-in-an-overload](late-in-an-overload.md) |
 | A first ask over a cold link can miss its deadline | [cold-links](cold-links.md) |
@@ -315,7 +315,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A bulk at the mirror always got a 503 on a slow line](forwarded-bulk-silenced-the-leader.md)
 - [A hosted mirror missed its host's move, and its own replacement](hosted-mirror-missed-changes.md)
 - [Admitting the next mirror stopped writes](next-mirror-stopped-writes.md)
-- [Admitting the next mirror stops writes if the old one has just gone silent](silent-mirror-counted-as-linked.md) **(open)**
+- [Admitting the next mirror stopped writes if the old one had just gone silent](silent-mirror-counted-as-linked.md)
 - [A steward with an old roster admitted the mirror of a removed host](old-roster-admitted-a-removed-hosts-mirror.md)
 - [`steward remove` did not say that the guests take no writes](removal-did-not-warn-of-stopped-writes.md)
 - [`mirror host` and `mirror use` killed a command that held the folder](hang-up-ended-a-command.md)
@@ -412,6 +412,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 ## Followed sources, forwards and `/changes`
 
 - [A boat lifted the setting that the shore gave its source](a-boat-lifted-the-shores-setting.md)
+- [A source's command outlived a node that was killed](command-outlived-its-node.md)
+- [Ended embargoes make a cursor too long for a URL](embargoes-lengthen-a-cursor.md) **(open)**
 - [A boat forgot its deletes and its refused records](boat-forgot-deletes-and-refusals.md)
 - [With `changed_column`, edits were missed or misread](changed-rows-missed-or-misread.md)
 - [A cursor of `/changes` served a reader who saw less](cursor-served-another-reader.md)
@@ -680,6 +682,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 - [An export that GDAL had copied did not load](export-copied-by-gdal.md)
 - [With one archive paused, a save took minutes](export-crawled-past-a-paused-archive.md)
+- [An export that was killed left its draft for good](killed-export-left-its-draft.md)
 - [An export did not import as it was](export-imported-altered.md)
 - [An export replaced the file behind standard output](export-replaced-standard-output.md)
 - [An exported table gained a span, and lost numbers](exported-table-gained-a-span.md)

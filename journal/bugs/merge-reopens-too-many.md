@@ -12,6 +12,8 @@
 
 **What failed.** The closed witness handed its claim, and the registers on which it had caught up, to the reopened one. After 10 s without a read quorum, the check passed on three witnesses that still showed that claim. In the tester's script all six nodes became ready. But the same story in the simulation, where the newcomer had become a witness, left them `recovering`. The mirror stayed silent too, for a reason that was not found. That was too little for a weaker check of the disk, so it was dropped.
 
-**What is left to try.** A node that keeps its own ID should not reopen, and a pledge should name keys. The first changes every table by ID, and the second the protocol.
+A second attempt did not reopen a node that keeps its own ID. In the simulation the six founders that remained and ran then stayed ready. But neither newcomer was ready two minutes after the merge, even with no node down, where today both are. And the mirror was no longer ready even once its node ran. The likely cause is that the others' tables still held one newcomer's state under the other's ID. That could also rule out an archive by another's manifest, so it was dropped.
+
+**What is left to try.** Without reopening, every table by ID must forget the IDs that change: those of the view, gossip, links, wards and planner. And a pledge should name keys, which changes the protocol.
 
 **Tests.** `sim.TestKnownMergeThatStopsTheMajority` and `sim.TestKnownMergeThatStopsALeadingMirror`, which are expected to fail.
