@@ -664,6 +664,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A wrong file with fewer columns overwrote a source](narrower-table-overwrote-a-source.md)
 - [Appended parts were wrongly passed, and wrongly refused](notes-of-parts-knew-no-rows.md)
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
+- [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md) **(open)**
 - [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)

@@ -39,24 +39,38 @@ func (l *Load) Begin(url string) (end func()) {
 	}
 }
 
-// Greet follows Begin for a sync, before the file is opened.
+// Greet is called for a sync or for edits, before the rows are read. It follows Begin, which a followed source does without.
 func (l *Load) Greet(ctx context.Context, to *Uploader) error {
+	if l.began.IsZero() {
+		l.began = time.Now()
+	}
 	reply, err := to.Import(ctx, nil, sources.Intent{DryRun: true})
 	l.reign, l.moment = reply.Reign, reply.Moment
 	return err
 }
 
 // askForRivals learns from the node of any import of the source since Begin, such as one from another machine. It comes before this one's own writes.
-func (p *plan) askForRivals(ctx context.Context) error {
-	if !p.load.Sync || p.load.began.IsZero() || p.rows.first == nil {
+func (p *plan) askForRivals(ctx context.Context) (err error) {
+	if !p.load.Sync && !p.load.Edits || p.load.began.IsZero() || p.load.DryRun {
 		return nil
 	}
+	rows := p.rows
+	if rows == nil { // edits are seldom compared first
+		rows, err = p.read(ctx, func(*row, *feature) {})
+		defer rows.ids.close()
+	}
+	if err != nil || rows.first == nil {
+		return err
+	}
 	running := time.Since(p.load.began)
-	reply, err := p.to.Import(ctx, p.rows.first, sources.Intent{DryRun: true})
+	reply, err := p.importInTurn(ctx, rows.first, sources.Intent{DryRun: true})
 	if reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds() {
 		p.overtaken.Store(&errRival)
 	} else if reply.Reign != p.load.reign {
 		p.overtaken.Store(&errNewReign)
+	}
+	if err == nil && reply.Overtaken && !p.isFirst { // even a new row may be one that the later import has deleted
+		return p.rivalled()
 	}
 	return err
 }

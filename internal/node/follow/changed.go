@@ -64,6 +64,15 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 		return err
 	}
 	defer file.Close()
+	otherBad := false
+	l := importer.Load{
+		Edits: true, DryRun: true,
+		Reject: func(row importer.BadRow) { otherBad = otherBad || !r.bad.known[keyOf(row)] },
+		Accept: func(id string) { otherBad = otherBad || r.bad.labels[xxh3.HashString(id)] },
+	}
+	if err := l.Greet(ctx, to); err != nil {
+		return err
+	}
 	query := r.query()
 	query.Since, query.MostChanged = t.sums, t.mayChange
 	if err := r.timed(ctx, func(ctx context.Context) (err error) {
@@ -77,12 +86,6 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 		return nil
 	} else if err != nil {
 		return err
-	}
-	otherBad := false
-	l := importer.Load{
-		Edits: true, DryRun: true,
-		Reject: func(row importer.BadRow) { otherBad = otherBad || !r.bad.known[keyOf(row)] },
-		Accept: func(id string) { otherBad = otherBad || r.bad.labels[xxh3.HashString(id)] },
 	}
 	// A new row may be one that has gone, under another id. Only a full read has the guards for that.
 	var would changes

@@ -77,6 +77,10 @@ func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes,
 // readAll loads every row, and deletes the records of those that are gone. Nothing is written unless the source has been read to a clean end.
 func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *changes) error {
 	began := time.Now()
+	l := importer.Load{Sync: true, Whole: r.Whole || r.URL == "", DeleteMany: r.DeleteMany, NewLayout: r.NewLayout, Reject: r.bad.add}
+	if err := l.Greet(ctx, to); err != nil {
+		return err
+	}
 	im, sums, err := r.open(ctx)
 	if errors.Is(err, importer.ErrEmpty) {
 		return r.checkEmpty(ctx, to)
@@ -85,7 +89,6 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	}
 	defer im.Close()
 	r.bad = badRows{known: map[uint64]bool{}, labels: map[uint64]bool{}}
-	l := importer.Load{Sync: true, Whole: r.Whole || r.URL == "", DeleteMany: r.DeleteMany, NewLayout: r.NewLayout, Reject: r.bad.add}
 	if r.Postgres == "" || sums.Foreign { // only a database's own tables give a snapshot
 		l.Again = func(ctx context.Context) (*importer.Import, error) {
 			again, _, err := r.open(ctx)
