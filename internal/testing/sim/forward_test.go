@@ -11,8 +11,9 @@ import (
 
 // The judge holds each search against those before it. Every machine is a few milliseconds from the others, so many fall between a write's two syncs.
 func TestReadsBesideWritesNeverGoBack(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		w := NewMirrored(seed, 4, func(int) bool { return true })
+		w.Unpaired = seed >= 4 // its reads then wait for the mirror's receipts
 		for _, machine := range w.Machines() {
 			machine.Start()
 		}
