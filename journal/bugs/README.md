@@ -40,6 +40,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
+| A cursor with no numbering can miss a dropped member | [a-drop-refused-sound-cursors](a-drop-refused-sound-cursors.md) |
+| So can any, at a later mirror after a fork or a second change of stewards | [later-mirror-knew-no-drop](later-mirror-knew-no-drop.md) |
 | A cursor that has been at a node which lagged can be told of a newcomer's earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
 
 | Costs time, memory or a refusal | Entry |
@@ -237,6 +239,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Witnesses that a takeover brought back ruled out a node wrongly](takeover-revives-witnesses.md) **(open)**
 - [A merge can stop the healthy majority, or a leading mirror](merge-reopens-too-many.md) **(open)**
 - [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md)
+- [A dropped admission had sound cursors refused](a-drop-refused-sound-cursors.md) **(open)**
+- [A later mirror let a cursor pass a dropped admission](later-mirror-knew-no-drop.md) **(open)**
 - [A planner of 0.4.0 skipped a delete after a merge](old-planner-skipped-a-delete-after-a-merge.md)
 - [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
 - [An archive that changed alliance counted as empty](archive-changed-alliance.md)

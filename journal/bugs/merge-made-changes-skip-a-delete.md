@@ -12,7 +12,7 @@
 
 **Removals.** Under an unknown numbering, an empty place at a removed member's ID proves nothing if a fork has contested that member. So its removal is told unless its place is a mark, made from its name, which says that it has been told. A cursor of 0.4.0 gets one such 410 even if it never had a record.
 
-**Dropped admissions.** No roster has such an archive's name, so a 410 cannot name it. A node that knows of a dropped key which is no member's gives a 400 for a cursor whose numbering it cannot show, if that has begun any newcomer. In such an alliance that also refuses a sound cursor from 0.4.0, or at a node that lacks the newest admission. A machine that has not heard of the drop lets the cursor pass, and the next one that has refuses it.
+**Dropped admissions.** No roster has such an archive's name, so a 410 cannot name it. The cursor [is refused](a-drop-refused-sound-cursors.md).
 
 **Not chosen.** A 410 for every member but the founders would stop each `watch`, and have it read most of a large alliance again. A refusal by every node that lacks an admission would stop readers at each one.
 

@@ -89,17 +89,6 @@ func (c *Chain) Dropped(key ed25519.PublicKey) bool {
 	return hasKey(c.dropped.keys, key)
 }
 
-// DroppedForGood reports whether any such key is no member's now.
-func (c *Chain) DroppedForGood() bool {
-	r := c.Current()
-	c.dropped.mu.Lock()
-	defer c.dropped.mu.Unlock()
-	return slices.ContainsFunc(c.dropped.keys, func(key ed25519.PublicKey) bool {
-		_, member := r.ByKey(key)
-		return !member && !key.Equal(partingKey)
-	})
-}
-
 // DroppedKeys returns the newest of those keys, for another member's NoteDropped.
 func (c *Chain) DroppedKeys() []ed25519.PublicKey {
 	c.dropped.mu.Lock()

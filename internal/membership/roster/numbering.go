@@ -38,12 +38,15 @@ func (r *Roster) newcomers() []ed25519.PublicKey {
 	return keys[r.Founders():]
 }
 
-func numberingOf(keys []ed25519.PublicKey) Numbering {
-	var hash uint64
+func numberingOf(keys []ed25519.PublicKey) Numbering { return toNumbering(hashKeys(0, keys)) }
+
+func toNumbering(hash uint64) Numbering { return Numbering(hash>>1 | 1) }
+
+func hashKeys(hash uint64, keys []ed25519.PublicKey) uint64 {
 	for _, key := range keys {
 		hash = xxh3.HashSeed(key, hash)
 	}
-	return Numbering(hash>>1 | 1)
+	return hash
 }
 
 // Renumber returns r's ID for each that a roster with so many slots had given out. It reports false if r does not show what
@@ -69,6 +72,27 @@ func (r *Roster) Renumber(n Numbering, slots int) (ids []wire.NodeID, known bool
 		ids = append(ids, id)
 	}
 	return ids, len(ids) == slots
+}
+
+// DroppedIDs returns the IDs that a roster with so many slots had given to keys which are no members of r. It reports false unless
+// its numbering is that of r's first newcomers and then a run of the dropped keys, which proves that r does not merely lag.
+func (r *Roster) DroppedIDs(n Numbering, slots int, dropped []ed25519.PublicKey) (ids []wire.NodeID, proven bool) {
+	newcomers := r.newcomers()
+	for kept := max(slots-len(dropped), r.Founders()); kept < slots && kept <= r.Slots(); kept++ {
+		hash := hashKeys(0, newcomers[:kept-r.Founders()])
+		for run := dropped; len(run) >= slots-kept; run = run[1:] {
+			if toNumbering(hashKeys(hash, run[:slots-kept])) != n {
+				continue
+			}
+			for i, key := range run[:slots-kept] {
+				if _, member := r.ByKey(key); !member {
+					ids = append(ids, wire.NodeID(kept+i))
+				}
+			}
+			return ids, true
+		}
+	}
+	return nil, false
 }
 
 // mergedNewcomers is newcomers for the side of a merged fork that has a numbering. It returns nil if none has.

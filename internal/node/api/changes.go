@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -36,8 +37,11 @@ func (s *search) parseSince(p params, chain *roster.Chain) error {
 	if s.Since.Cursor, ok = changes.ParseCursor(s.cursor, s.alliance[:]); !ok {
 		return badRequest("%s is not from a reply of /changes in this alliance", changesParam)
 	}
-	if s.Since.MayHaveDropped(chain) {
-		return badRequest("%s may have passed records of a member whose admission new stewards have dropped. Discard the copy, and begin again", changesParam)
+	switch err := s.Since.CheckDropped(chain); {
+	case errors.Is(err, planner.ErrDropped):
+		return badRequest("%v", err)
+	case err != nil:
+		return problemf(http.StatusServiceUnavailable, "%v", err)
 	}
 	return nil
 }

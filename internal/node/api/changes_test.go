@@ -18,6 +18,9 @@ func TestACursorThatMayHavePassedADroppedMemberIsRefused(t *testing.T) {
 	request := "GET /changes?cursor=" + cursor.Encode(alliance[:])
 	f.call(http.StatusOK, request, "") // the node may only lack that admission as yet
 
+	f.chain.NoteDropped([]ed25519.PublicKey{rostertest.Public(other.MirrorKey("another", 0))})
+	f.call(http.StatusServiceUnavailable, request, "")
+
 	f.chain.NoteDropped([]ed25519.PublicKey{rostertest.Public(other.Keys[5])})
 	f.call(http.StatusBadRequest, request, "")
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"slices"
 
 	"tidewater/internal/base/wire"
@@ -57,15 +58,44 @@ func (s Since) Under(r *roster.Roster) *Since {
 	return &s
 }
 
-// MayHaveDropped reports whether the reader may have records of a member whose admission new stewards have dropped.
-// No roster has that archive's name, so no reply can tell it to drop them.
-func (s Since) MayHaveDropped(chain *roster.Chain) bool {
-	r, places := chain.Current(), s.Cursor.Places
-	if len(places) <= r.Founders() || !chain.DroppedForGood() {
-		return false
+// The errors of CheckDropped.
+var (
+	ErrDropped = errors.New("this cursor may have passed records of a member whose admission new stewards have dropped. Discard the copy, and begin again")
+	ErrUnknown = errors.New("this cursor has passed an admission that this machine lacks. Try again, or ask another. " +
+		"If that lasts, new stewards have dropped the admission: discard the copy, and begin again")
+)
+
+// CheckDropped returns an error if the reader may have records of a member whose admission was dropped. No roster has that
+// archive's name, so no reply can tell it to drop them. Without proof the machine may only lag, and the reader should wait.
+// With proof that the reader has none, it empties the places that no member has now.
+func (s *Since) CheckDropped(chain *roster.Chain) error {
+	r, dropped, c := chain.Current(), chain.DroppedKeys(), s.Cursor
+	if r.StewardsSet == 0 && len(dropped) == 0 {
+		return nil
 	}
-	_, known := r.Renumber(roster.Numbering(s.Cursor.Numbering), len(places))
-	return !known && slices.ContainsFunc(places[r.Founders():], changes.Place.IsBegun)
+	numbering := roster.Numbering(c.Numbering)
+	if _, known := r.Renumber(numbering, len(c.Places)); known {
+		return nil
+	}
+	if ids, proven := r.DroppedIDs(numbering, len(c.Places), dropped); proven {
+		if slices.ContainsFunc(ids, func(id wire.NodeID) bool { return c.Of(id).IsBegun() }) {
+			return ErrDropped
+		}
+		clear(c.Places[min(r.Slots(), len(c.Places)):]) // one that is back under another ID is read from an unknown place
+		return nil
+	}
+	for id := r.Founders(); id < len(c.Places); id++ {
+		m, member := r.ByID(wire.NodeID(id))
+		switch place := c.Places[id]; {
+		case numbering == 0: // it stays so, and thus counts only where catching up would end the wait
+			if id >= r.Slots() && (place.Seq != 0 || place.Open != nil) {
+				return ErrUnknown
+			}
+		case place.IsBegun() && (!member || m.Admitted > r.StewardsSet):
+			return ErrUnknown
+		}
+	}
+	return nil
 }
 
 // Changes is what a request with Since gets beside its hits.

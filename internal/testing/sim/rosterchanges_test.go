@@ -108,7 +108,7 @@ func TestACursorThatHasPassedADroppedAdmissionIsRefused(t *testing.T) {
 	s.Advance(time.Minute)
 	after := s.lastChanges(t, planner.Since{Now: true}).Changes.Cursor
 	for i, cursor := range []changes.Cursor{past, before, after} {
-		if refused := (planner.Since{Cursor: cursor}).MayHaveDropped(s.Nodes[0].process.chain); refused != (i == 0) {
+		if refused := (&planner.Since{Cursor: cursor}).CheckDropped(s.Nodes[0].process.chain) != nil; refused != (i == 0) {
 			t.Errorf("cursor %d: refused is %v: %v", i, refused, s.Err())
 		}
 	}
