@@ -97,12 +97,8 @@ func runPurge(ctx context.Context, dir string, upTo uint64, givenUp sender.Noted
 	if err := errors.Join(dropSummaries(dir), removeDurably(saved), giveUpNoted(ctx, dir, givenUp)); err != nil {
 		return err
 	}
-	others, err := leftByRestores(dir)
-	if err != nil {
-		return err
-	}
-	if len(others) > 0 {
-		return fmt.Errorf("the records in use are purged, but a restore left %s in %s, which may hold deleted ones: remove that, and run this again", strings.Join(others, ", "), dir)
+	if err := refuseLeftByRestores(dir); err != nil {
+		return fmt.Errorf("the records in use are purged, but %w", err)
 	}
 	if hasLeft {
 		return errors.New("every record that this folder has as deleted or replaced is purged. But its member has left the alliance, " +
@@ -110,6 +106,14 @@ func runPurge(ctx context.Context, dir string, upTo uint64, givenUp sender.Noted
 	}
 	_, err = fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
 	return err
+}
+
+func refuseLeftByRestores(dir string) error {
+	others, err := leftByRestores(dir)
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	return fmt.Errorf("a restore left %s in %s, which may hold deleted records: remove that, and run this again", strings.Join(others, ", "), dir)
 }
 
 // dropSummaries removes the node's stored summaries, which have hashes of the deleted words. They are

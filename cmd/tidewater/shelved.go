@@ -63,6 +63,9 @@ func purgeShelves(ctx context.Context, dir string) error {
 	if err != nil || len(placed.Shelves) == 0 {
 		return err
 	}
+	if err := refuseLeftByRestores(dir); err != nil { // whose data may need the files that a purge drops
+		return err
+	}
 	seq, err := store.LastWrite(storeOf(dir))
 	if err == nil {
 		err = store.PurgeShelves.Ask(storeOf(dir))

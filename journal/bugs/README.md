@@ -56,6 +56,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A down archive spoils every first page by relevance | [weights-without-a-member](weights-without-a-member.md) |
 | One kind of `within` is refused at any deadline | [costly-geometry](costly-geometry.md) |
 | A merge can leave out the settled one of two namesakes | [namesake-answered-after-a-merge](namesake-answered-after-a-merge.md) |
+| After a restore, failed hand-overs and merges can fill the sound shelves | [failed-hand-overs-filled-a-shelf](failed-hand-overs-filled-a-shelf.md) |
 | A `steward init` that is killed can leave an empty key | [killed-steward-init](killed-steward-init.md) |
 | A merge can repeat a reset of witnesses | [merge-repeats-a-reset](merge-repeats-a-reset.md) |
 | A reset stops a node that restarted while it was pairing | [reset-amid-pairing](reset-amid-pairing.md) |
@@ -468,7 +469,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A draft that a shelf could not remove outlasted a purge](draft-outlasted-a-purge.md)
 - [A shelf that could not store its orders counted as down, or forgot them](shelf-could-not-store-its-orders.md)
 - [A draft that became a segment during a purge outlasted it](late-segment-outlasted-a-purge.md)
-- [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md)
+- [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md) **(open)**
+- [A purge that failed on the former data had already destroyed its files](failed-purge-spoiled-the-former-data.md)
 
 ## Hidden records
 

@@ -8,6 +8,8 @@
 
 **Fix.** It counts until it is removed, which each survey tries. A purge waits for that count.
 
+**What failed.** The first fix missed a retired shelf, which counted as emptied once it had no segment. The independent tester of that fix showed it (drafts-2).
+
 **Cost.** A shelf that cannot remove a draft holds up a purge, as it does with any other file.
 
-**Test.** `server.TestADraftThatCouldNotBeRemovedCountsUntilItIs`.
+**Test.** `server.TestADraftThatCouldNotBeRemovedCountsUntilItIs` and `shelver.TestAPurgeWaitsForTheDraftOfARetiredShelf`.

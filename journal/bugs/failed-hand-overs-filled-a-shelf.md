@@ -10,6 +10,7 @@
 
 **Cost.** The room of every copy is judged by the records' size on the head, as only the first one's was.
 
-**Limit.** A shelf that has room and fails its writes still leaves a file on the other at each retry, until that day ends or a purge.
+**What stays open.** A shelf that has room and fails its writes still leaves a file on the other at each retry, and so does a merge beside a full one (drafts-4). That lasts until the day ends, or a purge.
+Keeping only the files that a process first saw on the shelves would cure it. It was not built, since a mirror that had run since before the restore would then drop the former data's.
 
-**Test.** `shelver.TestAHandOverThatOneShelfHasNoRoomForLeavesNothingOnTheOther`.
+**Test.** `shelver.TestAHandOverThatOneShelfHasNoRoomForLeavesNothingOnTheOther`, and `shelver.TestKnownFailedHandOversThatPileUpAfterARestore`, which is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** Going back always wishes it. The day begins with the first shelf.
 
-**Cost.** An archive that was once restored or copied, and gets its first shelves later, keeps replaced files on them for a day. A purge ends that.
+**Cost.** An archive that gets its first shelves soon after a restore or a copy keeps replaced files on them for a day: 3.6 times the bytes, in one load. A purge ends that.
 
-**Test.** `shelver.TestAHeadWhoseDataNamesNoShelfDestroysNothingForADay`.
+**What failed.** At first the wish waited for ever, as the independent tester of this fix showed (drafts-3). It now ends once one process has run for a day with no shelves.
+
+**Test.** `shelver.TestAHeadWhoseDataNamesNoShelfDestroysNothingForADay` and `shelver.TestADayWithNoShelvesEndsTheKeeping`.

@@ -229,3 +229,14 @@ func TestADeadShelfOfTwoIsReplacedAtItsAddress(t *testing.T) {
 	a.run("shelf", "add", "--addr", dead.PeerAddr, "--key", key.String())
 	a.right()
 }
+
+func TestAPurgeThatFailsOnTheFormerDataSparesItsFiles(t *testing.T) {
+	t.Parallel()
+	a := newArchive(t, 1, false)
+	a.must(os.Mkdir(filepath.Join(a.Folder(0), "data-until-20270101"), 0o700))
+	clustertest.WantFailure(t, 1, "a restore left data-until-20270101", "purge", "--dir", a.Folder(0))
+	all, err := store.Placements(vfs.OS(filepath.Join(a.Folder(0), config.DataDir, datadir.StoreDir)))
+	if a.must(err); all[len(all)-1].PurgeBegun != 0 {
+		t.Error("the shelves have begun to drop their earlier files")
+	}
+}

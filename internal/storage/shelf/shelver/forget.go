@@ -70,6 +70,18 @@ func (p *plan) keepFiles() {
 	}
 }
 
+// endKeepingWithNoShelves removes the wish to keep files once the archive has run for a day with no shelves.
+func (s *Shelver) endKeepingWithNoShelves() {
+	if s.cfg.Host.Now()-s.began < strayTime {
+		return
+	}
+	s.dayOver.Do(func() {
+		if r, asked := s.cfg.Store.Requests()[store.KeepFiles]; asked {
+			_ = s.cfg.Store.Dismiss(store.KeepFiles, r) // if it stays, files are only kept for longer
+		}
+	})
+}
+
 func (p *plan) keepsFiles() bool {
 	_, asked := p.requests[store.KeepFiles]
 	return asked || p.cfg.Store.Wall() < p.KeepUntil

@@ -2,6 +2,7 @@ package shelver
 
 import (
 	"testing"
+	"time"
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/store"
@@ -22,6 +23,24 @@ func TestKnownOrderThatAsksMoreShelves(t *testing.T) {
 		byProperty := callsFor(query.Page{Limit: 1, Order: query.Greatest, By: &query.Basis{Property: "n"}})
 		r.Logf("all records take %d calls, the first by time %d, and the first by a property %d", all, byTime, byProperty)
 		if byProperty <= byTime {
+			r.Fatal("this known bug no longer shows: make it an ordinary test")
+		}
+		r.Log("fails as expected")
+	})
+}
+
+func TestKnownFailedHandOversThatPileUpAfterARestore(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(100)
+		r.stop()
+		r.goBackTo(r.disks[0].Clone())
+		before := len(r.files(0))
+		r.shelves[1].data.SetHook(readOnly)
+		for range 10 {
+			r.write(50)
+			time.Sleep(5 * time.Minute)
+		}
+		if len(r.files(0)) < before+5 {
 			r.Fatal("this known bug no longer shows: make it an ordinary test")
 		}
 		r.Log("fails as expected")

@@ -1,7 +1,9 @@
 package shelver
 
 import (
+	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,5 +71,45 @@ func TestAHandOverThatOneShelfHasNoRoomForLeavesNothingOnTheOther(t *testing.T) 
 		full.SetCapacity(1 << 30)
 		r.settle()
 		r.compare(20)
+	})
+}
+
+func TestAPurgeWaitsForTheDraftOfARetiredShelf(t *testing.T) {
+	inRig(t, 2, 0, func(r *rig) {
+		r.fill(100)
+		r.shelves[0].data.SetHook(func(op vfs.Op, name string) error {
+			if (op == vfs.OpRemove || op == vfs.OpRename) && strings.HasSuffix(name, ".draft") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		r.write(50)
+		r.eventually("a draft is left", func() bool { return strings.Contains(fmt.Sprint(r.files(0)), ".draft") })
+		r.addShelf("")
+		r.settings.Shelves[0].Retired = true
+		r.must(r.settings.Save(r.home))
+		r.eventually("it is retired", func() bool { return r.shelver.Status().Shelves[0].State == "retired" })
+		r.must(store.PurgeShelves.Ask(r.disks[0]))
+		if time.Sleep(5 * time.Minute); r.head.Shelved().PurgeDone > 0 {
+			t.Errorf("the purge has left %v", r.files(0))
+		}
+		r.shelves[0].data.SetHook(nil)
+		r.eventually("the purge ends", func() bool { return r.head.Shelved().PurgeDone > 0 && len(r.files(0)) == 0 })
+	})
+}
+
+func TestADayWithNoShelvesEndsTheKeeping(t *testing.T) {
+	inRig(t, 0, 0, func(r *rig) {
+		r.stop()
+		r.goBackTo(r.disks[0])
+		r.stopUpkeep()
+		r.stopUpkeep = func() {}
+		for _, want := range []bool{true, false} {
+			time.Sleep(strayTime * 2 / 3)
+			r.shelver.Start()
+			if _, keeps := store.KeepFiles.In(r.disks[0]); keeps != want {
+				t.Errorf("after %v the wish is there: %t", r.Now(), keeps)
+			}
+		}
 	})
 }

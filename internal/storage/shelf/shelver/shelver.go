@@ -58,6 +58,8 @@ type Shelver struct {
 	closed  atomic.Bool
 	wake    shelf.Signal
 	readAt  time.Duration // when round next reads the settings
+	began   time.Duration
+	dayOver sync.Once
 
 	mu          sync.Mutex
 	settings    *Settings // nil if there are none
@@ -88,7 +90,7 @@ type Shelver struct {
 func New(cfg Config) *Shelver {
 	s := &Shelver{cfg: cfg, wake: shelf.Isolated().NewSignal(), watches: map[layout.Key]*watch{}, setbacks: map[string]setback{}}
 	if cfg.Host != nil {
-		s.wake = cfg.Host.NewSignal()
+		s.wake, s.began = cfg.Host.NewSignal(), cfg.Host.Now()
 	}
 	return s
 }
@@ -98,7 +100,11 @@ func (s *Shelver) Start() {
 	if s == nil || s.cfg.Host == nil || s.started.Load() {
 		return
 	}
-	if _, err := LoadSettings(s.cfg.Home); errors.Is(err, fs.ErrNotExist) && len(s.table().Shelves) == 0 || s.started.Swap(true) {
+	if _, err := LoadSettings(s.cfg.Home); errors.Is(err, fs.ErrNotExist) && len(s.table().Shelves) == 0 {
+		s.endKeepingWithNoShelves()
+		return
+	}
+	if s.started.Swap(true) {
 		return
 	}
 	s.cfg.Host.Go(func() {

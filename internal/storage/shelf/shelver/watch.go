@@ -66,9 +66,9 @@ func (p *plan) lost(at int) bool {
 
 func (p *plan) balks(at int) bool { return p.now < p.seen[at].balksUntil }
 
-// emptied reports whether a shelf is retired, and has been seen to have no file.
+// emptied reports whether a shelf is retired, and has been seen to have no file or draft.
 func (p *plan) emptied(at int) bool {
-	return p.Shelves[at].Service == layout.Retired && p.seen[at].state == up && len(p.seen[at].files) == 0
+	return p.Shelves[at].Service == layout.Retired && p.seen[at].state == up && len(p.seen[at].files)+p.seen[at].drafts == 0
 }
 
 // wholeFrom returns the sequence after the last loss. A loss that is about to be logged counts, so the shelves hear of each first.
