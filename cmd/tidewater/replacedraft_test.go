@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -27,5 +29,19 @@ func TestTheDraftOfAKilledRunIsRemovedByTheNext(t *testing.T) {
 	check(t, replaceFile(path, func(io.Writer) error { return nil }))
 	if left, _ := filepath.Glob(path + "*"); !slices.Equal(left, kept) {
 		t.Errorf("the folder has %q", left)
+	}
+}
+
+type failsAtClose struct{ *os.File }
+
+func (f failsAtClose) Close() error { return errors.Join(f.File.Close(), syscall.EIO) }
+
+func TestADraftThatFailsAtItsCloseReplacesNothing(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "out.csv")
+	f, err := createDraft(path, 0o600)
+	check(t, err)
+	err = publishDraft(failsAtClose{f}, path)
+	if _, absence := os.Stat(path); err == nil || absence == nil {
+		t.Errorf("publishing gave %v, and the file %v", err, absence)
 	}
 }

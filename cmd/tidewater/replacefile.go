@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"tidewater/internal/base/vfs"
 )
 
@@ -37,9 +39,28 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	defer f.Close() // which unlocks it, so it comes last; Sync reports a write that failed
 	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), keepAccess(f, old), f.Sync()); err != nil {
+	locked, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0) // which keeps the lock once f is closed
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	defer unix.Close(locked)
+	if err := errors.Join(write(f), keepAccess(f, old)); err != nil {
+		return errors.Join(err, f.Close())
+	}
+	return publishDraft(f, path)
+}
+
+// writtenFile is what publishDraft needs of an os.File.
+type writtenFile interface {
+	io.Closer
+	Name() string
+	Sync() error
+}
+
+// publishDraft closes a draft and gives it its name. Some network disks report a failed write only at the close.
+func publishDraft(f writtenFile, path string) error {
+	if err := errors.Join(f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(f.Name(), path); err != nil {

@@ -11,4 +11,6 @@ A draft is now named `FILE.tw-XXXXXXXX.part`, so that no other program's is take
 
 **Cost.** Each replacement lists its folder. A draft stays until the next run, and for good if 0.4.0 made it, or the disk has no locks.
 
-**Tests.** `TestTheDraftOfAKilledRunIsRemovedByTheNext`. `TestADraftThatIsLeftBlocksNoLaterOne` shows that one in use stays.
+**What failed.** To keep its lock, the first fix closed the draft only after the rename, and passed over an error there. The independent tester of that fix showed an export that exited with 0 on such a disk (late-1). A second descriptor now keeps the lock.
+
+**Tests.** `TestTheDraftOfAKilledRunIsRemovedByTheNext` and `TestADraftThatFailsAtItsCloseReplacesNothing`. `TestADraftThatIsLeftBlocksNoLaterOne` shows that one in use stays.
