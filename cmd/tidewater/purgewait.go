@@ -55,7 +55,7 @@ func ownFiles(dir string) stage {
 func shelvedFiles(dir string, after uint64) stage {
 	return stage{
 		pause: 3 * shelf.HoldTime,
-		needs: "It needs the node, any mirror, and every shelf that is not retired: `tidewater status` says which is down",
+		needs: "It needs the node, any mirror, and every shelf that is not retired: `tidewater status` says which holds it up",
 		left: func() (steps int, bytes int64) {
 			placed, err := placementIn(dir)
 			if err != nil {

@@ -8,7 +8,7 @@
 
 **Fix.** It counts until it is removed, which each survey tries. A purge waits for that count.
 
-**What failed.** The first fix missed a retired shelf, which counted as emptied once it had no segment. The independent tester of that fix showed it (drafts-2).
+**What failed.** The first fix missed a retired shelf, which counted as emptied once it had no segment. The independent tester of that fix showed it (drafts-2). `status` then did not say why the purge waited (late-2), and now does.
 
 **Cost.** A shelf that cannot remove a draft holds up a purge, as it does with any other file.
 

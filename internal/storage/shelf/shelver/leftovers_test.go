@@ -90,8 +90,8 @@ func TestAPurgeWaitsForTheDraftOfARetiredShelf(t *testing.T) {
 		r.must(r.settings.Save(r.home))
 		r.eventually("it is retired", func() bool { return r.shelver.Status().Shelves[0].State == "retired" })
 		r.must(store.PurgeShelves.Ask(r.disks[0]))
-		if time.Sleep(5 * time.Minute); r.head.Shelved().PurgeDone > 0 {
-			t.Errorf("the purge has left %v", r.files(0))
+		if time.Sleep(5 * time.Minute); r.head.Shelved().PurgeDone > 0 || !strings.Contains(fmt.Sprint(r.shelver.Status().Problems), "m0:1 is retired") {
+			t.Errorf("the purge has left %v: %v", r.files(0), r.shelver.Status().Problems)
 		}
 		r.shelves[0].data.SetHook(nil)
 		r.eventually("the purge ends", func() bool { return r.head.Shelved().PurgeDone > 0 && len(r.files(0)) == 0 })

@@ -82,6 +82,9 @@ func (p *plan) problems() []string {
 			problems = append(problems, fmt.Sprintf("the shelf at %s stays retiring until %s, or until other shelves have copied its files, which the data from before "+
 				"a restore or accept-loss may need: `tidewater purge` ends that sooner", p.Shelves[at].Addr, p.KeepUntil))
 		}
+		if p.Shelves[at].Service == layout.Retired && w.state == up && w.drafts > 0 && p.PurgeDone < p.PurgeBegun {
+			problems = append(problems, fmt.Sprintf("the shelf at %s is retired, and has a draft that the purge waits for: mend its disk, or stop it and wipe that", p.Shelves[at].Addr))
+		}
 		if p.Shelves[at].Service == layout.Active && !p.lost(at) {
 			usable++
 		}
