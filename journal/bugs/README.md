@@ -39,6 +39,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
+| A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A cursor with no numbering can miss a dropped member | [a-drop-refused-sound-cursors](a-drop-refused-sound-cursors.md) |
 | So can any, at a later mirror after a fork or a second change of stewards | [later-mirror-knew-no-drop](later-mirror-knew-no-drop.md) |
@@ -77,7 +78,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
 | The only member on another machine is missing for 29 s after it stops | [one-other-machine-stopped-a-server](one-other-machine-stopped-a-server.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
-- [A CSV export made the text `true` a boolean](csv-made-text-a-boolean.md)
 
 ## Matching and ranking
 
@@ -670,7 +670,10 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A wrong file with fewer columns overwrote a source](narrower-table-overwrote-a-source.md)
 - [Appended parts were wrongly passed, and wrongly refused](notes-of-parts-knew-no-rows.md)
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
-- [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md) **(open)**
+- [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md)
+- [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
+- [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**
+- [Two syncs that overlapped stopped each other](two-syncs-stopped-each-other.md)
 - [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)
@@ -690,6 +693,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An export that GDAL had copied did not load](export-copied-by-gdal.md)
 - [With one archive paused, a save took minutes](export-crawled-past-a-paused-archive.md)
 - [An export that was killed left its draft for good](killed-export-left-its-draft.md)
+- [A CSV export made the text `true` a boolean](csv-made-text-a-boolean.md)
 - [An export did not import as it was](export-imported-altered.md)
 - [An export replaced the file behind standard output](export-replaced-standard-output.md)
 - [An exported table gained a span, and lost numbers](exported-table-gained-a-span.md)

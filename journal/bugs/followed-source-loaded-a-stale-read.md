@@ -10,6 +10,6 @@
 
 **Cost.** Two dry runs for each read. After a change of the lead during a read, the source shows as failing until its retry, 15 s later. A sync whose node restarts while the file is first read must be run again, even if it only adds rows.
 
-**What remains.** A load that is overtaken after its first write has begun replaces nothing more, but still adds rows. To stop it would fail every long load during which the node restarts.
+A load that is overtaken after its first write has [an entry of its own](older-sync-added-deleted-rows.md).
 
-**Tests.** `sourcetest.TestAFollowedSourceLoadsNoReadThatAnImportHasOvertaken` and `TestAnOvertakenSyncBringsNoDeletedRowBack`. `TestKnownDeletedRowThatASyncAddsOnceItIsWriting` has what remains.
+**Tests.** `sourcetest.TestAFollowedSourceLoadsNoReadThatAnImportHasOvertaken` and `TestAnOvertakenSyncBringsNoDeletedRowBack`.

@@ -6,7 +6,7 @@
 
 **Cause.** Imports knew of each other only by a file in one machine's temporary folder, named by the text of `--url`.
 
-**Fix.** `/import` says how long ago its source was last imported. Before it writes, a sync that lacks records asks by a dry run, and deletes nothing if that was after it began. No two clocks are compared.
+**Fix.** `/import` says how long ago its source was last imported. Before it writes, a sync that lacks records asks by a dry run, and deletes nothing if that was after it began. No two clocks are compared. [Moments](two-syncs-stopped-each-other.md) have since taken the place of that time.
 
 **Cost.** One more request. Of two syncs that overlap, both may have to be run again.
 

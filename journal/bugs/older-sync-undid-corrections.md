@@ -6,7 +6,7 @@
 
 **Cause.** A sync looked for newer imports only before it deleted.
 
-**Fix.** Once a sync is overtaken it still adds records, but stops at the first that it would replace. Refusing the whole load would starve a job whose runs always overlap.
+**Fix.** Once a sync is overtaken it stops at the first record that it would replace. It still adds records, [unless a later sync has begun to write](older-sync-added-deleted-rows.md).
 A question before the first write missed a later import from another machine, and no question can be one step with the write. So the node gives a sync a moment before its file is opened, and each request names it. The node keeps the latest beginning of each source's imports, and compares the two as it writes. The sync asks once more after it has listed its deletes.
 
 **Cost.** Up to three more requests for each sync, and the parameter `since`, which goes only to a node that gave a moment. A restart or a change of the lead at any time during a sync now stops it at its next replacement or delete, with exit code 1. Before, only one before its first write did.

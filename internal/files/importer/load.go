@@ -264,7 +264,11 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		report.Hidden, err = p.obey(ctx)
 	}
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
-		err = p.sync(ctx, &report)
+		if err = p.sync(ctx, &report); err == nil && p.overlapped {
+			var late int
+			late, err = p.countLatecomers(ctx)
+			report.Changed += late
+		}
 	}
 	if p.replaced.path() != "" {
 		p.replaced.dropOlder(vfs.OS(l.BackupDir).Room())

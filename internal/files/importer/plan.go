@@ -54,6 +54,8 @@ type plan struct {
 	unloaded wishes
 	// overtaken is set once the node may have taken a later import of the source.
 	overtaken atomic.Pointer[error]
+	// overlapped says that another import of the source, perhaps an earlier one, wrote while the file was read.
+	overlapped bool
 	findings
 }
 

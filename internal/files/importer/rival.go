@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
 )
 
@@ -64,9 +65,8 @@ func (p *plan) askForRivals(ctx context.Context) (err error) {
 	}
 	running := time.Since(p.load.began)
 	reply, err := p.importInTurn(ctx, rows.first, sources.Intent{DryRun: true})
-	if reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds() {
-		p.overtaken.Store(&errRival)
-	} else if reply.Reign != p.load.reign {
+	p.overlapped = reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds()
+	if reply.Reign != p.load.reign {
 		p.overtaken.Store(&errNewReign)
 	}
 	if err == nil && reply.Overtaken && !p.isFirst { // even a new row may be one that the later import has deleted
@@ -75,7 +75,17 @@ func (p *plan) askForRivals(ctx context.Context) (err error) {
 	return err
 }
 
-// importInTurn is an import for which the node, as it writes, looks for one that began later. It then replaces nothing.
+// countLatecomers counts the records that the file lacks, and that an import which overlapped this sync has added since the source was listed.
+func (p *plan) countLatecomers(ctx context.Context) (n int, err error) {
+	err = p.to.List(ctx, client.Selection{Source: p.load.Source, IDsOnly: true}, func(held sources.Listed) {
+		if !p.stored.has(held.ID) && !p.rows.standsFor(held.ID) {
+			n++
+		}
+	})
+	return n, err
+}
+
+// importInTurn is an import for which the node, as it writes, looks for one that began later. It then replaces nothing, and after a later sync adds nothing.
 func (p *plan) importInTurn(ctx context.Context, lines []byte, intent sources.Intent) (sources.Imported, error) {
 	intent.Since = p.load.moment
 	reply, err := p.to.Import(ctx, lines, intent)

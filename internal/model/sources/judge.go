@@ -22,7 +22,7 @@ const (
 	Unchanged                // an equal record has its source already
 	Foreign                  // an equal record keeps another source, or none
 	Barred                   // it would change a record that it may not
-	Kept                     // it would be Replaced, but the import wants to know first
+	Kept                     // it would be Replaced, but the import wants to know first, or its Rival bars it
 )
 
 // Intent is what an import asks for.
@@ -41,7 +41,25 @@ type Intent struct {
 	DryRun bool
 	// Since, for a sync, is the Imported.Moment that came before its file was opened. Once it is Overtaken, it has Keep and KeepAll.
 	Since string
+	// Rival is set by the node once it is.
+	Rival *Rival
 }
+
+// Rival is what a node knows of the imports that have overtaken a sync.
+type Rival struct {
+	// IsSync says that one of them is a sync too, and so has newer rows for the whole source.
+	IsSync bool
+	// Setting is the source's, which they may have given it.
+	Setting Access
+}
+
+// Bars reports whether an overtaken sync must not add a record, which a later one may have deleted or would have hidden. A nil Rival bars none.
+func (r *Rival) Bars(rec *record.Record) bool {
+	return r != nil && (r.IsSync || isLaxer(SettingOf(rec.JSON), r.Setting))
+}
+
+// isLaxer reports whether either field of a is laxer than that of b.
+func isLaxer(a, b Access) bool { return a.Stricter(b).Parsed() != a.Parsed() }
 
 // Judge compares an imported record with the stored body of its id.
 func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
@@ -72,7 +90,8 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 	isFree := func(name string) bool {
 		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty)
 	}
-	if next := Own(rec.JSON); !sameJSON(was, is, isFree) || intent.KeepAll && next.Stricter(Own(stored)).Parsed() != next.Parsed() {
+	if !sameJSON(was, is, isFree) || intent.KeepAll && isLaxer(Own(rec.JSON), Own(stored)) ||
+		intent.Rival != nil && isLaxer(SettingOf(rec.JSON), SettingOf(stored)) {
 		return Kept
 	}
 	return Replaced

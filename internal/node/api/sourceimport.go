@@ -40,14 +40,17 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	}
 	var result sources.Imported
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
-		overtaken := false
+		var rival *sources.Rival
 		if len(rows) > 0 {
-			if overtaken = s.imported.overtook(rows[0].Record.Source(), since, s.epoch()); !dryRun {
+			if rival, err = s.rivalOf(snap, rows[0].Record.Source(), since); err != nil {
+				return nil, err
+			} else if !dryRun {
 				s.imported.note(rows[0].Record.Source(), since)
 			}
 		}
 		if err = restrict(snap, rows, access, restores); err == nil {
-			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken})
+			overtaken := rival != nil
+			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken, Rival: rival})
 			result.Overtaken = overtaken
 		}
 		if err == nil && !dryRun {
@@ -79,6 +82,18 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	return s.sendLargeJSON(w, r, result)
 }
 
+// rivalOf returns nil unless an import that began at a moment is overtaken.
+func (s *server) rivalOf(snap *store.Snapshot, source string, since moment) (rival *sources.Rival, err error) {
+	if s.imported.overtook(source, since, s.epoch()) {
+		setting := sourceSetting{snap: snap, source: source}
+		rival = &sources.Rival{IsSync: s.imported.resynced(source, since, s.epoch()), Setting: setting.Remembered()}
+		if setting.err != nil {
+			err = notAcknowledged(setting.err)
+		}
+	}
+	return rival, err
+}
+
 func checkImport(rows []store.Op) error {
 	ids := make(map[string]bool, len(rows))
 	for _, row := range rows {
@@ -106,6 +121,9 @@ func planImport(snap *store.Snapshot, rows []store.Op, intent sources.Intent) (o
 	result.Conflicts, result.Kept = []sources.Conflict{}, []string{}
 	var hidden []store.Op // perhaps by an earlier attempt, whose wait for searches this one must share
 	for i, row := range rows {
+		if verdicts[i] == sources.Added && intent.Rival.Bars(row.Record) {
+			verdicts[i] = sources.Kept
+		}
 		switch verdicts[i] {
 		case sources.Added:
 			result.Added++

@@ -26,6 +26,8 @@ type lastImport struct {
 	at time.Time
 	// begun is the count of the latest moment at which an import of the source began. One that names none begins with each request.
 	begun uint64
+	// synced is the latest moment that one of them has named.
+	synced moment
 }
 
 // sinceParam gives the moment at which a sync began.
@@ -71,6 +73,17 @@ func (t *importTimes) overtook(source string, since moment, epoch uint64) bool {
 	return since != moment{} && (since.reign != t.reignLocked(epoch) || t.last[source].begun > since.count)
 }
 
+// resynced reports whether a later sync of a source has begun to write. One that began in this reign is later than those of all others.
+func (t *importTimes) resynced(source string, since moment, epoch uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	synced := t.last[source].synced
+	if synced.reign == since.reign {
+		return synced.count > since.count
+	}
+	return synced.reign == t.reignLocked(epoch)
+}
+
 // idle returns the milliseconds since a source's last import, or nil.
 func (t *importTimes) idle(source string) *int64 {
 	t.mu.Lock()
@@ -93,12 +106,15 @@ func (t *importTimes) note(source string, since moment) {
 			maps.DeleteFunc(t.last, func(_ string, last lastImport) bool { return time.Since(last.at) >= age })
 		}
 	}
-	begun := t.last[source].begun
+	last := t.last[source]
 	if since == (moment{}) {
 		t.count++
-		begun = t.count
+		last.begun = t.count
 	} else if strings.HasPrefix(since.reign, t.process+".") && since.count <= t.count {
-		begun = max(begun, since.count)
+		if last.begun = max(last.begun, since.count); since.count > last.synced.count {
+			last.synced = since
+		}
 	}
-	t.last[source] = lastImport{time.Now(), begun}
+	last.at = time.Now()
+	t.last[source] = last
 }

@@ -2,6 +2,7 @@ package sourcetest
 
 import (
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater/internal/model/sources"
@@ -43,5 +44,108 @@ func TestASyncUndoesNoLaterImportOfAnotherMachine(t *testing.T) {
 		if title := a.records("log")["r8"].Get("properties.title").Str; title != "Gull" || code != 1 || !strings.Contains(out, "another import") {
 			t.Errorf("%s: r8 is %q, and the exit code %d:\n%s", name, title, code, out)
 		}
+	}
+}
+
+// before returns a line that takes a step before the first request that has some text.
+func (a *archive) before(text string, step func()) *archive {
+	step = sync.OnceFunc(step)
+	return a.behind(func(body string) bool {
+		if strings.Contains(body, text) {
+			step()
+		}
+		return true
+	})
+}
+
+// elsewhere returns an import by another machine, which begins now if it is a sync. It sends some rows of the source "log".
+func (a *archive) elsewhere(isSync bool, access sources.Access) func(rows string) {
+	var intent sources.Intent
+	if isSync {
+		greeting, err := a.node.Import(a.t.Context(), a.Nodes[0].Archive, nil, sources.Access{}, sources.Intent{DryRun: true})
+		check(a.t, err)
+		intent.Since = greeting.Moment
+	}
+	return func(rows string) {
+		rows = strings.ReplaceAll(rows, `"Tern"`, `"Tern","tidewater:source":"log"`)
+		if _, err := a.node.Import(a.t.Context(), a.Nodes[0].Archive, []byte(rows), access, intent); err != nil {
+			a.t.Error(err)
+		}
+	}
+}
+
+func TestASyncThatIsWritingAddsNoRowThatALaterOneHasDeleted(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	older, newer := a.file("older", table(0, 21)), a.file("newer", table(0, 20))
+	a.load(0, "21 added", "--source", "log", older)
+	a.before(`"id":"r20"`, func() { a.run("import", "--source", "log", "--sync", "--whole", newer) }).
+		load(1, "another import", "--source", "log", "--sync", older)
+	a.holds("log", 20)
+}
+
+func TestASyncStillAddsRowsBesideALaterPart(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.load(0, "", "--source", "log", "--visibility", "own", a.file("log", numbered(feature, 0, 8)))
+	a.before(`"id":"r8"`, func() { a.elsewhere(false, sources.Access{})(numbered(feature, 20, 21)) }).
+		load(0, "1 added", "--source", "log", "--sync", a.file("log", numbered(feature, 0, 9)))
+}
+
+func TestAnOvertakenSyncLiftsNoSetting(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		later       sources.Access
+		flag, value string
+	}{
+		{sources.Access{Visibility: "own"}, "--visibility", "public"},
+		{sources.Access{Visibility: "own"}, "--visibility", "members"},
+		{sources.Access{Embargo: "2999-01-01"}, "--embargo-until", "2998-01-01"},
+	} {
+		a, rows := start(t), numbered(feature, 0, 8)
+		a.load(0, "", "--source", "log", a.file("log", rows))
+		a.before(`"id":"r8"`, func() { a.elsewhere(false, c.later)(rows) }).
+			load(1, "another import", "--source", "log", "--sync", c.flag, c.value, a.file("log", numbered(feature, 0, 9)))
+		a.holds("log", 8)
+		for id, held := range a.records("log") {
+			if is := sources.Stated([]byte(held.Raw)); is.Parsed() != c.later.Parsed() {
+				t.Errorf("%s %s: %s has %v", c.flag, c.value, id, is)
+			}
+		}
+	}
+}
+
+func TestAnEarlierSyncDoesNotStopALaterOne(t *testing.T) {
+	t.Parallel()
+	a, rows := start(t), numbered(feature, 0, 9)
+	a.load(0, "", "--source", "log", a.file("log", rows))
+	earlier := a.elsewhere(true, sources.Access{})
+	a.before("ids_only", func() { earlier(rows) }).
+		load(0, "9 replaced", "--source", "log", "--sync", a.file("log", strings.ReplaceAll(rows, "Tern", "Skua")))
+}
+
+func TestASyncTellsOfRowsThatAnEarlierOneAddedAfterItsListing(t *testing.T) {
+	t.Parallel()
+	a, rows := start(t), numbered(feature, 0, 9)
+	a.load(0, "", "--source", "log", a.file("log", rows))
+	earlier, listings := a.elsewhere(true, sources.Access{}), 0
+	a.behind(func(body string) bool {
+		if strings.Contains(body, "ids_only") {
+			if listings++; listings == 2 {
+				earlier(numbered(feature, 9, 10))
+			}
+		}
+		return true
+	}).load(1, "kept 1 record", "--source", "log", "--sync", a.file("log", rows))
+}
+
+func TestKnownRowThatAnEarlierSyncAddsJustBeforeALaterOneWrites(t *testing.T) {
+	t.Parallel()
+	a, rows := start(t), numbered(feature, 0, 9)
+	a.load(0, "", "--source", "log", a.file("log", rows))
+	earlier := a.elsewhere(true, sources.Access{})
+	code, out := a.before(`"id":"r8"`, func() { earlier(numbered(feature, 9, 10)) }).run("import", "--source", "log", "--sync", a.file("log", rows))
+	if code != 0 || len(a.records("log")) != 10 {
+		t.Errorf("this known bug no longer shows: make it an ordinary test\n%s", out)
 	}
 }

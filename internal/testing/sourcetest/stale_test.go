@@ -48,25 +48,3 @@ func TestAnOvertakenSyncBringsNoDeletedRowBack(t *testing.T) {
 		t.Errorf("the source has %d records", len(held))
 	}
 }
-
-func TestKnownDeletedRowThatASyncAddsOnceItIsWriting(t *testing.T) {
-	t.Parallel()
-	a := start(t)
-	older, newer := a.file("older", table(0, 21)), a.file("newer", table(0, 20))
-	a.load(0, "21 added", "--source", "log", older)
-	said := make(chan string, 1)
-	overtake := sync.OnceFunc(func() {
-		_, out := a.run("import", "--source", "log", "--sync", "--whole", newer)
-		said <- out
-	})
-	_, out := a.behind(func(body string) bool {
-		if strings.Contains(body, `"r20"`) && strings.Contains(body, "tidewater:source") {
-			overtake()
-		}
-		return true
-	}).run("import", "--source", "log", "--sync", "--no-backup", older)
-	overtake()
-	if held, later := a.records("log"), <-said; len(held) != 21 || !strings.Contains(later, "1 deleted") {
-		t.Errorf("the source has %d records: if that is a fix, make this an ordinary test\n%s%s", len(held), later, out)
-	}
-}
