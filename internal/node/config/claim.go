@@ -25,17 +25,20 @@ var ErrClaimed = errors.New("a node is already running")
 
 // Claim takes a node's folder for this process and writes its pid file. It
 // fails if another process has the folder, or its data.
-func Claim(dir string) (release func(), err error) {
-	lock, err := os.OpenFile(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
+func Claim(dir string) (release func(), err error) { return claim(dir, os.OpenFile) }
+
+func claim(dir string, openToWrite func(string, int, fs.FileMode) (*os.File, error)) (release func(), err error) {
+	kind := int16(unix.F_WRLCK)
+	lock, err := openToWrite(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if isReadOnlyShelf(dir, err) {
+		kind = unix.F_RDLCK
+		lock, err = os.Open(filepath.Join(dir, LockFile))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("lock the node's folder: %w", err)
 	}
 	pidFile := filepath.Join(dir, PidFile)
-	err = unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
-		pid, _ := holder(lock, dir)
-		err = fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
-	}
+	err = lockAlone(lock, kind, dir)
 	releaseData := func() {}
 	if err == nil {
 		releaseData, err = ClaimData(dir)
@@ -47,7 +50,7 @@ func Claim(dir string) (release func(), err error) {
 	if err == nil {
 		err = os.Rename(pidFile+".new", pidFile)
 	}
-	if vfs.NoRoom(err) { // the lock names its holder too
+	if vfs.NoRoom(err) || isReadOnlyShelf(dir, err) { // the lock names its holder too
 		_, err = os.Remove(pidFile), nil
 	}
 	if err != nil {
@@ -60,6 +63,24 @@ func Claim(dir string) (release func(), err error) {
 		releaseData()
 		_ = lock.Close()
 	}, nil
+}
+
+// isReadOnlyShelf holds if a write failed since a shelf's disk takes none. Unlike a node, a shelf can still serve what it has.
+func isReadOnlyShelf(dir string, err error) bool {
+	return errors.Is(err, unix.EROFS) && unix.Access(filepath.Join(dir, ShelfKeyFile), unix.F_OK) == nil
+}
+
+// lockAlone fails if another process has any lock on the file. One that is open only for reading takes only a shared lock,
+// and then looks for others: of two such processes, at least the later sees the earlier.
+func lockAlone(lock *os.File, kind int16, dir string) error {
+	err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: kind})
+	if isHeld := errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES); !isHeld && (err != nil || kind == unix.F_WRLCK) {
+		return err
+	}
+	if pid, unknown := holder(lock, dir); err != nil || pid != 0 || unknown != nil {
+		return fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
+	}
+	return nil
 }
 
 // ClaimData is the part of Claim that takes the data, if there is any. LockFile cannot stand for that: it may have been

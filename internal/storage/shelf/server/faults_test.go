@@ -48,3 +48,24 @@ func TestADraftThatCouldNotBeRemovedCountsUntilItIs(t *testing.T) {
 		t.Errorf("%d drafts among %v", drafts(), r.data.Names())
 	}
 }
+
+func TestAShelfStartsOnAReadOnlyDiskAndCountsItsDrafts(t *testing.T) {
+	r := start(t)
+	r.stop()
+	f, err := r.data.Create("1.draft")
+	must(t, err)
+	must(t, f.Close())
+	r.data.SetHook(func(vfs.Op, string) error { return syscall.EROFS })
+	r.open(t)
+	if has := r.server.Holdings(); has.Segments != 1 || has.Damaged != 0 {
+		t.Errorf("it holds %+v", has)
+	}
+	for _, want := range []int{1, 0} {
+		v, err := shelf.NewClient(r.head).Survey(&r.at, &shelf.Request{Op: shelf.OpSurvey}, never)
+		must(t, err)
+		if v.Drafts != want || len(r.data.Names()) != 1+want {
+			t.Errorf("it tells of %d drafts among %v, and not %d", v.Drafts, r.data.Names(), want)
+		}
+		r.data.SetHook(nil)
+	}
+}

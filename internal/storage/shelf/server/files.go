@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/vfs"
@@ -129,7 +130,11 @@ func (s *Server) scan() error {
 	for _, name := range names {
 		if digest, load, ok := parseFileName(name); ok && (!known[digest.Name()] || unopened[name]) {
 			// Its writer may have died between renaming it and syncing that.
-			if err := errors.Join(s.cfg.Data.SyncDir("."), s.open(digest, load)); err != nil {
+			unsynced := s.cfg.Data.SyncDir(".")
+			if errors.Is(unsynced, syscall.EROFS) { // a disk that has turned read-only will sync nothing more
+				unsynced = nil
+			}
+			if err := errors.Join(unsynced, s.open(digest, load)); err != nil {
 				return err
 			}
 		}
@@ -137,11 +142,13 @@ func (s *Server) scan() error {
 	return nil
 }
 
+// removeDrafts ends those of an earlier process.
 func (s *Server) removeDrafts() error {
 	names, err := s.cfg.Data.List(".")
 	for _, name := range names {
 		if strings.HasSuffix(name, draftSuffix) {
-			err = errors.Join(err, s.cfg.Data.Remove(name))
+			s.drafts.Add(1)
+			s.end(&draft{dir: s.cfg.Data, name: name})
 		}
 	}
 	return err
