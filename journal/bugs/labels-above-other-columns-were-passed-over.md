@@ -12,4 +12,4 @@
 
 **What is left.** A bare `West` above a shape, a pair or `xmin` passes for a title or a side. A `crs` among a Feature's properties says nothing of its geometry.
 
-**Tests.** `importer.TestLabelsCountAboveWhicheverColumnsGiveThePosition` and `importer.TestACRSThatIsTextCountsBesideAGeometry`.
+**Tests.** `importer.TestLabelsCountAboveWhicheverColumnsGiveThePosition` and `importer.TestACRSThatIsTextCountsBesideAGeometry`. `importer.TestKnownWordsInAColumnsNameThatArePassedOver` has the bare `West`.

@@ -169,7 +169,7 @@ func (s *jsonScanner) record(ordinal int) bool {
 		switch {
 		case atList && s.endsWithListKey(value) && (s.isCollection || s.holdsRecords(string(value), s.peek())):
 			if !s.assumeWGS84 {
-				s.fault = checkCRS(gjson.GetBytes(value, "crs"))
+				s.fault = checkCRS(crsOf(string(value)))
 			}
 			s.fault = cmp.Or(checkCollectionAccess(string(value)), s.fault)
 			if collection, value = true, append(value, "[]"...); !s.list() {

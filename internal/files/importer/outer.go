@@ -28,7 +28,8 @@ func (it *item) readOuterMembers(isFeature bool) {
 	placed := it.members.get("geometry").text != ""
 	it.members = slices.DeleteFunc(it.members, func(m field) bool {
 		moves := (isOuter(m) || m.name == "type") && !bearsOnAccess(m.name) && !strings.HasPrefix(m.name, "tidewater:") &&
-			!isOneOf(key(m.name), idNames) && it.columns.get(m.name).name == "" && (m.name != "crs" || m.json[0] != '{' && (!placed || mayBeWGS84(m.text)))
+			!isOneOf(key(m.name), idNames) && it.columns.get(m.name).name == "" &&
+			(!isOneOf(m.name, crsNames) || m.json[0] != '{' && (!placed || checkNamedCRS(gjson.Parse(m.json)) == nil))
 		if moves {
 			it.columns = append(it.columns, m)
 		}

@@ -194,15 +194,19 @@ func TestAColumnOfTagsOrTextIsNoDoubtfulNumber(t *testing.T) {
 func TestACRSThatIsTextCountsBesideAGeometry(t *testing.T) {
 	const rest = `"id":"a","geometry":{"type":"Point","coordinates":[1,2]},"properties":{"datetime":"2023-04-02"}}` + "\n"
 	var readings []reading
-	for _, start := range []string{`{"crs":`, `{"type":"Feature","crs":`} {
-		for _, other := range []string{`"EPSG:4267"`, `4267`} {
+	for _, start := range []string{`{"crs":`, `{"type":"Feature","crs":`, `{"CRS":`, `{"type":"Feature","CRS":`} {
+		for _, other := range []string{`"EPSG:4267"`, `4267`, `["EPSG:4267","EPSG:5703"]`} {
 			readings = append(readings, reading{start + other + "," + rest, Options{}, "", "4267"}, reading{start + other + "," + rest, Options{AssumeWGS84: true}, "a", ""})
 		}
-		for _, same := range []string{`"EPSG:4326"`, `4326`, `"WGS 84"`, `"http://www.opengis.net/def/crs/OGC/1.3/CRS84"`, `"+proj=longlat +datum=WGS84 +no_defs"`, `"unknown"`, `""`, `null`} {
+		for _, same := range []string{`"EPSG:4326"`, `4326`, `"WGS 84"`, `"http://www.opengis.net/def/crs/OGC/1.3/CRS84"`, `"+proj=longlat +datum=WGS84 +no_defs"`, `"unknown"`, `""`, `null`, `[]`, `["EPSG:4326","EPSG:5773"]`} {
 			readings = append(readings, reading{start + same + "," + rest, Options{}, "a", ""})
 		}
 	}
 	checkReadings(t, idOfRecord, append(readings,
+		reading{`{"type":"FeatureCollection","CRS":"EPSG:4267","features":[{` + rest + "]}", Options{}, "", "4267"},
+		reading{`{"type":"FeatureCollection","features":[{` + rest + `],"CRS":"EPSG:4267"}`, Options{}, "", "4267"},
+		reading{`{"type":"FeatureCollection","CRS":"EPSG:4326","features":[{` + rest + "]}", Options{}, "a", ""},
+		reading{"{" + strings.Replace(rest, "[1,2]", `[1,2],"CRS":"EPSG:4267"`, 1), Options{}, "", "4267"},
 		reading{"{" + strings.Replace(rest, "[1,2]", `[1,2],"crs":"EPSG:4267"`, 1), Options{}, "", "4267"},
 		reading{`{"type":"Feature",` + strings.Replace(rest, `"datetime"`, `"crs":"EPSG:4267","datetime"`, 1), Options{}, "a", ""}))
 }
@@ -225,6 +229,7 @@ func TestKnownWordsInAColumnsNameThatArePassedOver(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return showTime(r) + r.Get("geometry.coordinates").Raw }, []reading{
 		{"date,Cape_lat,Cape_lon\n2023-01-02,-34,18\n", Options{}, "2023-01-02[18,-34]", ""},
 		{",,West of the meridian\ndate,lat,lon\n2023-01-02,37,76\n", Options{}, "2023-01-02[76,37]", ""},
+		{",West\ndate,wkt\n2023-01-02,POINT(76 37)\n", Options{}, "2023-01-02[76,37]", ""},
 		{"id,date_time_ship\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
 		{"date,recovered\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01", ""},
 		{"time\n2024-06-05 09:30\n2024-06-05 10:30\n", Options{}, "2024-06-05T09:30|2024-06-05T10:30", ""},

@@ -14,7 +14,8 @@ import (
 
 var (
 	ourName     = regexp.MustCompile(`(?i)tidewater[:_.-]\w+`)
-	secondsUnit = regexp.MustCompile(`(?i)\bm\W+s\b`) // the S of D M S is not south
+	secondsUnit = regexp.MustCompile(`(?i)\bm\W+s\b`)             // the S of D M S is not south
+	digitsUnit  = regexp.MustCompile(`(?i)\bd+m*s*(\.[dms]+)?\b`) // such as dd.dddd
 )
 
 // checkAccessAround refuses a name that hides records, if it stands above or under the header and is no column's.
@@ -54,6 +55,12 @@ func (u upperRow) over(column int) int {
 	return at
 }
 
+// mayBeTitle holds if the row has no gap, and stops short of a column.
+func (u upperRow) mayBeTitle(column int) bool {
+	at := u.over(column)
+	return at < column && filled(u) == at+1
+}
+
 // checkUpperRow refuses a header of two rows, if the upper tells times apart.
 func (t *table) checkUpperRow(s *sample, o *Options) error {
 	upper := t.upperRow(1)
@@ -78,6 +85,7 @@ func (t *table) checkLabelsOfPosition(s *sample, p *positionLayout) error {
 			columns = append(columns, i)
 		}
 	}
+	settled := map[int]bool{} // a lower row has given the column's hemisphere
 	for up := 1; len(columns) > 0; up++ {
 		upper := t.upperRow(up)
 		for _, i := range columns {
@@ -89,9 +97,11 @@ func (t *table) checkLabelsOfPosition(s *sample, p *positionLayout) error {
 			if !p.assumeWGS84 && systemForms().other.MatchString(said) {
 				return otherSystem("a line above the header", upper[at])
 			}
-			if p.isTurnedBy(said, s, t.names[i]) {
+			mayBeTitle := settled[i] || upper.mayBeTitle(i) && !namesAxis(t.names[i])
+			if (!mayBeTitle || !isOneOf(strings.ToLower(said), sideWords)) && p.isTurnedBy(said, s, t.names[i]) {
 				return t.twoRows(upper[at], i)
 			}
+			settled[i] = settled[i] || at == i && p.isNorthOrEast(said, t.names[i])
 		}
 		if !upper.isOfUnits(columns) {
 			break
@@ -104,7 +114,7 @@ func (t *table) checkLabelsOfPosition(s *sample, p *positionLayout) error {
 func (u upperRow) isOfUnits(columns []int) bool {
 	units := 0
 	for _, i := range columns {
-		if i >= len(u) || !suitsPosition(u[i]) {
+		if i >= len(u) || !suitsPosition(digitsUnit.ReplaceAllString(u[i], " ")) {
 			return false
 		}
 		units += filled(u[i : i+1])
@@ -139,17 +149,33 @@ func saidOfPosition(label string, isAbove bool) string {
 	return ""
 }
 
+// isNorthOrEast holds if a label gives that hemisphere alone to a column of longitudes or of latitudes.
+func (p *positionLayout) isNorthOrEast(label, name string) bool {
+	return slices.ContainsFunc([]axis{p.lon, p.lat}, func(a axis) bool {
+		has := func(sign float64) bool {
+			return slices.ContainsFunc(wordsOf(label), func(word string) bool { return a.hemisphere(word) == sign })
+		}
+		return a.degrees == name && has(1) && !has(-1)
+	})
+}
+
 // isTurnedBy holds if a label makes the degrees in one of the position's columns west or south, and nothing else does.
 // Above a shape, a pair or a box, a bare "West" is rather a title or a side.
 func (p *positionLayout) isTurnedBy(label string, s *sample, name string) bool {
-	isUnsigned := func(v string) bool {
-		return !strings.ContainsAny(v, "-−") && (name == p.shape && v != "" || startsAsNumber(v) && !strings.ContainsAny(v, "NSEW"))
-	}
 	return slices.ContainsFunc([]axisKind{longitude, latitude}, func(k axisKind) bool {
 		isAxis := slices.ContainsFunc(p.axes(), func(a *axis) bool { return a.degrees == name && a.axisKind == k })
 		isPlain := name == p.lon.degrees || name == p.lat.degrees || k.heading(name).ofAxis
 		if !isAxis && (name != p.shape || p.assumeWGS84) || !isPlain && !hasWord(label, positionLabels+" degrees") {
 			return false
+		}
+		isUnsigned := func(v string) bool {
+			if name == p.pair {
+				first, second := cutPair(v)
+				if v = second; p.latFirst == (k == latitude) {
+					v = first
+				}
+			}
+			return !strings.ContainsAny(v, "-−") && (name == p.shape && v != "" || startsAsNumber(v) && !strings.ContainsAny(v, "NSEW"))
 		}
 		byLabel, _, _ := k.isReversed(s, name, label, false)
 		already, _, _ := k.isReversed(s, name, s.header(name), false)
@@ -160,8 +186,7 @@ func (p *positionLayout) isTurnedBy(label string, s *sample, name string) bool {
 // isOtherTime holds if only its label tells a column of times from another: as an end, or as the second of one name.
 func (t *table) isOtherTime(upper upperRow, s *sample, column int) bool {
 	at := upper.over(column)
-	mayBeTitle := at < column && filled(upper) == at+1 // it has no gap, and stops short of the column
-	if !isOneOf(key(t.header[column]), timeNames) || mayBeTitle {
+	if !isOneOf(key(t.header[column]), timeNames) || upper.mayBeTitle(column) {
 		return false
 	}
 	if slices.Index(t.header, t.header[column]) < at && !startsAsNumber(upper[at]) {

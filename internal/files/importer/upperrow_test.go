@@ -93,3 +93,32 @@ func TestLabelsCountAboveWhicheverColumnsGiveThePosition(t *testing.T) {
 		{"Wind,12 kn,W,\n,,," + lonLat, Options{}, "a", ""},
 	})
 }
+
+func TestABareSideInATitleIsNoHemisphere(t *testing.T) {
+	const latLon, xy = "\nid,lat,lon,date\na,37.1,76.3,2023-04-02\n", "\nid,date,x,y\na,2023-04-02,76.3,37.1\n"
+	checkReadings(t, idOfRecord, []reading{
+		{"Transect,South,,\n,deg N,deg E," + latLon, Options{}, "a", ""},
+		{"Site,Bay,South" + xy, Options{}, "a", ""},
+		{",South,,\n,deg N/S,deg E/W," + latLon, Options{}, "", "two rows"},
+		{",,West,\n,deg N,deg," + latLon, Options{}, "", "two rows"},
+		{",Position (NAD27),,\n,deg N,deg E," + latLon, Options{}, "", "NAD27"},
+		{"Site,When,Position (degrees south)" + xy, Options{}, "", "two rows"},
+		{"Site,When,East,South" + xy, Options{}, "", "two rows"},
+	})
+}
+
+func TestLabelsCountAboveAFormOfDigitsAndForEachHalfOfAPair(t *testing.T) {
+	const lonLat = "\nid,date,lon,lat\na,2023-04-02,76.3,37.1\n"
+	pair := func(label, name, cell string) string {
+		return ",,Position (degrees " + label + ")\nid,date," + name + "\na,2023-04-02,\"" + cell + "\"\n"
+	}
+	checkReadings(t, idOfRecord, []reading{
+		{",,West,North\n,,ddd.dddd,dd.dddd" + lonLat, Options{}, "", "two rows"},
+		{",,East,North\n,,ddd.dddd,dd.dddd" + lonLat, Options{}, "a", ""},
+		{pair("S / W", "lat_lon", "-37.1, 76.3"), Options{}, "", "two rows"},
+		{pair("W", "lon_lat", "76.3, -37.1"), Options{}, "", "two rows"},
+		{pair("S / W", "lat_lon", "-37.1, -76.3"), Options{}, "a", ""},
+		{pair("N / W", "lat_lon", "37.1, -76.3"), Options{}, "a", ""},
+		{pair("N / W", "lon_lat", "-76.3, 37.1"), Options{}, "a", ""},
+	})
+}
