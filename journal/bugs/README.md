@@ -38,6 +38,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
+| A followed row returns as public after a new write token | [followed-row-returns-as-public](followed-row-returns-as-public.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
@@ -201,6 +202,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A title with a comma was taken for the upper row of a header](title-was-taken-for-an-upper-row.md)
 - [A datum or a longer label in an upper row was passed over](datum-in-an-upper-row-was-passed-over.md)
 - [Labels above other columns than lon and lat, and a crs in text, were passed over](labels-above-other-columns-were-passed-over.md)
+- [A side in a title was taken for a hemisphere, and `CRS` was passed over](side-in-a-title-was-a-hemisphere.md)
 - [A list of two codes could be loaded only as a number](tags-were-asked-about-as-numbers.md)
 - [A mirror did not take back the witnesses that it had replaced](returned-witnesses-not-named.md)
 - [`vouch` did not let a paired one of two members answer](two-members-could-not-vouch.md)
@@ -470,6 +472,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A shelf that could not store its orders counted as down, or forgot them](shelf-could-not-store-its-orders.md)
 - [A draft that became a segment during a purge outlasted it](late-segment-outlasted-a-purge.md)
 - [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md) **(open)**
+- [A shelf on a read-only disk did not start](read-only-shelf-did-not-start.md)
 - [A purge that failed on the former data had already destroyed its files](failed-purge-spoiled-the-former-data.md)
 
 ## Hidden records
@@ -674,6 +677,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
 - [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**
 - [Two syncs that overlapped stopped each other](two-syncs-stopped-each-other.md)
+- [A followed row returns as public after a new write token](followed-row-returns-as-public.md) **(open)**
 - [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)

@@ -13,5 +13,6 @@
 **Not taken.** A cursor at the end of each run misses a kill, and a node that dies. One after each page would ask 1,000 members for each 1,000 records. If `accept-loss` ended all earlier cursors, every follower and forward would start over, though most had lost nothing.
 
 **What remains.** One run can wait out a restore. It misses the loss if all the lost writes came after its last reading, which is from 0.1 to 30 s old. A cure needs a count of each archive's losses in the protocol.
+By reading, the map's Save all has the first gap whole: it checks only the cursor from before its first page. No test shows that.
 
 **Tests.** `exporter.TestAnExportStartsOverIfAWriteThatItsPagesSawIsLost` and `TestAResumedExportFetchesAgainOnlyThePagesThatNoCursorFollowed`. `TestKnownWriteThatIsSeenAndLostBetweenTwoReadingsOfTheChanges` has what remains.

@@ -57,6 +57,7 @@ The 1 MiB for one write is a choice too. The leader sends the entry six times, a
 
 Two witnesses bear one off for a write, so b's last write may rest on a alone. Node a stops, and b restarts. In one run b's disk is sound. In the other it is a snapshot from before that write. Both b and c read the same, so b must wait for a.
 The mirror of a cannot speak for it, since it lacks what a stored as a witness. If a confirmed others' writes only once its mirror had them, each mirror that is away would cost a witness.
+The third member then has no witness to renew its lease, and stops too. `vouch` at b restores both, but not a's mirror: the independent tester of labels showed that (labels-2).
 The joint restart amid a swap of an archive's machines cannot happen, since they never swap.
 
 ## A write in doubt when its site is cut off (K174)

@@ -33,6 +33,14 @@ func TestKnownOutages(t *testing.T) {
 			"found size=3 mirrors=1; kill n0; advance by=20s; write m0 id=a text=erosion; restart n1; status n1",
 			"answers=false",
 		},
+		"a restart among three while another's node is down stops the third too": {
+			"found size=3; kill n0; advance by=20s; restart n1; advance by=60s; search n2 text=survey of=a0002",
+			"n2 recovering",
+		},
+		"a vouch among three leaves the down node's mirror silent": {
+			"found size=3 mirrors=1; kill n0; advance by=20s; restart n1; advance by=20s; vouch n1; advance by=60s; search n2 text=survey of=a0000",
+			"n0 unreachable",
+		},
 		"a write in doubt when its site is cut off": {
 			"found size=9 mirrors=1 sites; advance by=70s; write n0 id=a text=erosion unheard; advance by=60ms; cut site0 / others m0; advance by=30s; search n1 text=erosion of=a0000",
 			"n0 timeout",
