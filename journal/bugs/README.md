@@ -38,7 +38,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
-| A followed row returns as public after a new write token | [followed-row-returns-as-public](followed-row-returns-as-public.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
@@ -677,7 +676,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
 - [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**
 - [Two syncs that overlapped stopped each other](two-syncs-stopped-each-other.md)
-- [A followed row returns as public after a new write token](followed-row-returns-as-public.md) **(open)**
+- [A followed row returned as public after a new write token](followed-row-returns-as-public.md)
 - [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)

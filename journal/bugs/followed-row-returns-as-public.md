@@ -1,4 +1,4 @@
-# A followed row returns as public after a new write token (open)
+# A followed row returned as public after a new write token
 
 **Found by** the independent tester of exports and connectors, by reading.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The note of a deleted hidden record is in the state folder, under a name made from the archive and the token. The token tells apart lone nodes that share a name. By reading, a node that is rebuilt without that folder loses the note too.
 
-**Not tried.** The notes of a followed source could be kept in the node's folder, under a name with no token. That moves stored notes, and would not cure a rebuilt node. For that the archive must [store why a deleted record was hidden](rows-with-two-readings.md).
+**Fix.** A followed source's note is also named by the node's folder, and either name finds it. It costs nothing.
 
-**Test.** `sourcetest.TestKnownFollowedRowThatReturnsAsPublicAfterANewToken`, which is expected to fail.
+**What stays.** A node with no such state folder, and `import` with a new token, lack the note. For those the archive must [store why a deleted record was hidden](rows-with-two-readings.md).
+
+**Test.** `sourcetest.TestAFollowedRowReturnsAsHiddenAfterANewToken`.

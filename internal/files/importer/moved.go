@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -38,9 +39,17 @@ type departed struct {
 	Rows, Beside map[uint64]bool `json:",omitempty"`
 }
 
-// departedPrefix begins the names of an archive's notes. Lone nodes may share a name, and one node has many addresses.
-func (p *plan) departedPrefix() string {
-	return fmt.Sprintf("tidewater-hidden-%d-%s-", os.Getuid(), sourceKey(p.to.Archive, p.to.Node.Token))
+// departedPrefix begins the names of this user's notes.
+func departedPrefix() string { return fmt.Sprintf("tidewater-hidden-%d-", os.Getuid()) }
+
+// departedKeys follow that in the names of an archive's notes. Lone nodes may share a name, and one node has many addresses,
+// so the token tells them apart. A node that follows a source also knows its notes by its folder, which outlasts a token.
+func (p *plan) departedKeys() []string {
+	keys := []string{sourceKey(p.to.Archive, p.to.Node.Token)}
+	if folder, err := filepath.Abs(p.load.BackupDir); err == nil && p.load.Followed {
+		keys = append(keys, sourceKey(p.to.Archive, folder))
+	}
+	return keys
 }
 
 // noteDeparted returns once the note of the records that the file lacks would survive a crash.
@@ -62,7 +71,7 @@ func (p *plan) noteDeparted(ctx context.Context) error {
 		return err
 	}
 	dir := stateDir()
-	file, err := os.CreateTemp(dir, p.departedPrefix())
+	file, err := os.CreateTemp(dir, departedPrefix()+strings.Join(p.departedKeys(), "-")+"-")
 	if err != nil {
 		return err
 	}
@@ -126,8 +135,12 @@ func (p *plan) stoodTogether(deleted, hidden string) bool {
 // readDeparted sets p.departed and p.neighbours from the notes.
 func (p *plan) readDeparted() error {
 	dir := stateDir()
-	expire(dir, p.departedPrefix()+"*")
-	notes, _ := copiesIn(dir, p.departedPrefix())
+	expire(dir, departedPrefix()+"*")
+	notes, _ := copiesIn(dir, departedPrefix())
+	keys := p.departedKeys()
+	notes = slices.DeleteFunc(notes, func(note fs.FileInfo) bool {
+		return !slices.ContainsFunc(keys, func(key string) bool { return strings.Contains(note.Name(), "-"+key+"-") })
+	})
 	p.departed = map[uint64]sources.Access{}
 	for _, info := range notes {
 		text, err := os.ReadFile(filepath.Join(dir, info.Name()))

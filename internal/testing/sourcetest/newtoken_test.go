@@ -8,8 +8,7 @@ import (
 	"tidewater/internal/node/config"
 )
 
-// This is expected to fail. It ends in an error once its bug no longer shows.
-func TestKnownFollowedRowThatReturnsAsPublicAfterANewToken(t *testing.T) {
+func TestAFollowedRowReturnsAsHiddenAfterANewToken(t *testing.T) {
 	t.Parallel()
 	a, s := newArchive(t), newSite(t, table(0, 3))
 	a.set("[[source]]\nname = 'log'\nevery = '1s'\nwhole = true\nurl = %q", s.url)
@@ -33,7 +32,7 @@ func TestKnownFollowedRowThatReturnsAsPublicAfterANewToken(t *testing.T) {
 		check(t, os.WriteFile(filepath.Join(a.Folder(0), config.WriteTokenFile), []byte(a.node.Token), 0o600))
 		a.Up()
 	})
-	if hidden != 0 {
-		t.Fatal("the row keeps its hiding, so the README should not say that it loses it")
+	if hidden != 1 {
+		t.Fatal("the row lost its hiding")
 	}
 }
