@@ -42,7 +42,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A cursor with no numbering can miss a dropped member | [a-drop-refused-sound-cursors](a-drop-refused-sound-cursors.md) |
-| So can any, at a later mirror after a fork or a second change of stewards | [later-mirror-knew-no-drop](later-mirror-knew-no-drop.md) |
+| So can any, at a later mirror | [later-mirror-knew-no-drop](later-mirror-knew-no-drop.md) |
 | A cursor that has been at a node which lagged can be told of a newcomer's earlier hidings | [now-was-taken-for-the-start](now-was-taken-for-the-start.md) |
 
 | Costs time, memory or a refusal | Entry |
@@ -243,6 +243,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [After a merge, `/changes` skipped a delete for good](merge-made-changes-skip-a-delete.md)
 - [A dropped admission had sound cursors refused](a-drop-refused-sound-cursors.md) **(open)**
 - [A later mirror let a cursor pass a dropped admission](later-mirror-knew-no-drop.md) **(open)**
+- [A sound cursor got a 503 for ever](a-cursor-waited-for-ever.md)
+- [A cursor that outlived one drop missed the next](a-cursor-missed-a-second-drop.md)
+- [A later mirror skipped a delete for a planner of 0.4.0](later-mirror-skipped-a-delete.md)
 - [A planner of 0.4.0 skipped a delete after a merge](old-planner-skipped-a-delete-after-a-merge.md)
 - [A newcomer spoiled searches if its witnesses had once been refilled](amnesia-never-ended.md)
 - [An archive that changed alliance counted as empty](archive-changed-alliance.md)

@@ -6,14 +6,17 @@
 
 **Cause.** Any dropped key, with any numbering that the roster could not show, counted as proof. The keys are kept for good.
 
-**Fix.** A 400 needs proof: the cursor's numbering is the hash of the roster's first newcomers and a run of dropped keys, and it has begun one of those that is no member.
-With no proof, in an alliance that has changed stewards or dropped a key, a machine gives a 503 if the cursor has begun an ID that it lacks, or that was given out since the change.
-A cursor with no numbering gets that only for a write at an ID that the machine lacks.
+**Fix.** A 400 needs evidence, of one of two kinds.
 
-**Cost.** In such an alliance a sound cursor can wait until a machine has caught up, or a fork has merged. Where proof never comes, the 503 lasts, and its message says what to do then.
+- The cursor's numbering is the hash of the roster's first newcomers and a run of dropped keys, and it has begun one of those that is no member. If it has begun none, its places move by key, and it takes the roster's numbering.
+- The stewards have changed, the roster is not in doubt, and the cursor has a write from an admission that the roster lacks. A newcomer takes no write until every machine has its admission or is in doubt, so that is no lag. This spares a search that names only members, and a cursor from a side of a merged fork.
 
-**What is left.** A cursor with no numbering passes once another member has the dropped ID. That member gives a 410, which does not name the dropped one.
-The first fix refused it, but only by refusing every such cursor. So that part is undone.
+**What failed.** A 503 wherever the first kind was lacking. It [could last for ever](a-cursor-waited-for-ever.md).
+
+**Cost.** Once the stewards have changed, a sound cursor can get the 400 on the other side of a fork that has yet to merge. So can one with a member that is back under another ID, at a later mirror or from 0.4.0.
+
+**What is left.** A cursor with no numbering passes once another member has the dropped ID. That member gives a 410, which does not name the dropped one. It also passes if it has no write of the dropped member, as one for now may, or if it names only members and another key has that name.
+The first fix refused those, but only by refusing every such cursor. So that part is undone.
 
 **Not chosen.** Putting the stewards into the cursor, which changes its format and does nothing for those of 0.4.0.
 

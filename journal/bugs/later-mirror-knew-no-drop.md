@@ -6,11 +6,10 @@
 
 **Cause.** The refusal needed the dropped keys, and only witnesses tell each other of those.
 
-**Fix.** A change of stewards in the roster is enough for [a 503](a-drop-refused-sound-cursors.md).
-
-**Cost.** Such a mirror cannot tell a drop from its own lag, so it never gives the 400.
+**Fix.** A write from an admission that a current roster lacks is [enough for the 400](a-drop-refused-sound-cursors.md).
 
 **What is left.** It lets the cursor pass if an admission from before the last change of stewards has the dropped ID. That takes a fork, or two changes between pages. That member gives a 410 for a write that it has not made.
+It also does if any member has that ID, and the mirror is in doubt or the cursor has more IDs than the roster. And it misses what a node misses in a cursor with no numbering. A 503 held most of those back, but it had no end.
 
 **Not chosen.** Sending the keys to mirrors, which changes the protocol.
 

@@ -6,7 +6,7 @@
 
 **Cause.** 0.4.0 asks that member from its start, where an upgraded archive names no deletes.
 
-**Fix.** An archive that a fork has contested, or whose earlier admission was dropped, takes the start from such a planner for [an unknown place](now-was-taken-for-the-start.md). So does its mirror. It knows the planner by the offers in its greeting, so the protocol is unchanged.
+**Fix.** An archive that a fork has contested, or whose earlier admission was dropped, takes the start from such a planner for [an unknown place](now-was-taken-for-the-start.md). So does [its mirror](later-mirror-skipped-a-delete.md). It knows the planner by the offers in its greeting, so the protocol is unchanged.
 
 **What failed.** At first this held for every newcomer once the stewards had changed, and named hidden records too. The independent tester of recent fixes (recent-1) got such ids by `cursor=start` after one plain `set-stewards`, and a 410 after a purge.
 

@@ -49,9 +49,12 @@ func hashKeys(hash uint64, keys []ed25519.PublicKey) uint64 {
 	return hash
 }
 
-// Renumber returns r's ID for each that a roster with so many slots had given out. It reports false if r does not show what
-// those meant, as when that roster has later admissions, or ones that r has dropped or has yet to merge.
-func (r *Roster) Renumber(n Numbering, slots int) (ids []wire.NodeID, known bool) {
+// NoID is Renumber's ID for a member whose admission was dropped.
+const NoID = ^wire.NodeID(0)
+
+// Renumber returns r's ID for each that a roster with so many slots had given out. It reports false if neither r nor the dropped
+// keys show what those meant, as when that roster has later admissions, or ones that r has yet to merge.
+func (r *Roster) Renumber(n Numbering, slots int, dropped []ed25519.PublicKey) (ids []wire.NodeID, known bool) {
 	if slots < r.Founders() {
 		return nil, false
 	}
@@ -61,38 +64,41 @@ func (r *Roster) Renumber(n Numbering, slots int) (ids []wire.NodeID, known bool
 	if slots == r.Founders() || slots <= r.Slots() && n == numberingOf(r.newcomers()[:slots-r.Founders()]) {
 		return ids, true
 	}
+	keys, merged := r.mergedNewcomers(n), true
+	if keys == nil {
+		keys, merged = r.droppedNewcomers(n, slots, dropped), false
+	}
 	ids = ids[:r.Founders()]
-	for _, key := range r.mergedNewcomers(n) {
+	for _, key := range keys {
 		id, had := r.RemovedID(key)
 		if m, member := r.ByKey(key); member {
 			id = m.ID
-		} else if !had { // the merge has left it out
+		} else if !had && merged { // the merge has left it out
 			return nil, false
+		} else if !had {
+			id = NoID
 		}
 		ids = append(ids, id)
 	}
 	return ids, len(ids) == slots
 }
 
-// DroppedIDs returns the IDs that a roster with so many slots had given to keys which are no members of r. It reports false unless
-// its numbering is that of r's first newcomers and then a run of the dropped keys, which proves that r does not merely lag.
-func (r *Roster) DroppedIDs(n Numbering, slots int, dropped []ed25519.PublicKey) (ids []wire.NodeID, proven bool) {
-	newcomers := r.newcomers()
-	for kept := max(slots-len(dropped), r.Founders()); kept < slots && kept <= r.Slots(); kept++ {
-		hash := hashKeys(0, newcomers[:kept-r.Founders()])
-		for run := dropped; len(run) >= slots-kept; run = run[1:] {
-			if toNumbering(hashKeys(hash, run[:slots-kept])) != n {
-				continue
+// HasMerged reports whether a numbering is that of one side of a fork that r has merged.
+func (r *Roster) HasMerged(n Numbering) bool { return r.mergedNewcomers(n) != nil }
+
+// droppedNewcomers is newcomers for a roster that had r's first ones, and then a run of the dropped keys.
+// It returns nil if no such roster has a numbering and so many slots.
+func (r *Roster) droppedNewcomers(n Numbering, slots int, dropped []ed25519.PublicKey) []ed25519.PublicKey {
+	newcomers, count := r.newcomers(), slots-r.Founders()
+	for kept := max(count-len(dropped), 0); kept < count && kept <= len(newcomers); kept++ {
+		hash := hashKeys(0, newcomers[:kept])
+		for run := dropped; len(run) >= count-kept; run = run[1:] {
+			if toNumbering(hashKeys(hash, run[:count-kept])) == n {
+				return append(newcomers[:kept], run[:count-kept]...)
 			}
-			for i, key := range run[:slots-kept] {
-				if _, member := r.ByKey(key); !member {
-					ids = append(ids, wire.NodeID(kept+i))
-				}
-			}
-			return ids, true
 		}
 	}
-	return nil, false
+	return nil
 }
 
 // mergedNewcomers is newcomers for the side of a merged fork that has a numbering. It returns nil if none has.

@@ -30,7 +30,7 @@ func TestARosterRenumbersOnlyWhatItKnows(t *testing.T) {
 		"a side not merged":     {short, long, nil},
 		"a later roster":        {long, early, nil},
 	} {
-		if ids, known := c.now.Renumber(c.old.Numbering(), c.old.Slots()); known != (c.want != nil) || known && !slices.Equal(ids, c.want) {
+		if ids, known := c.now.Renumber(c.old.Numbering(), c.old.Slots(), nil); known != (c.want != nil) || known && !slices.Equal(ids, c.want) {
 			t.Errorf("%s: %v, %v", name, ids, known)
 		}
 	}

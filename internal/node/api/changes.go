@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -37,12 +36,7 @@ func (s *search) parseSince(p params, chain *roster.Chain) error {
 	if s.Since.Cursor, ok = changes.ParseCursor(s.cursor, s.alliance[:]); !ok {
 		return badRequest("%s is not from a reply of /changes in this alliance", changesParam)
 	}
-	switch err := s.Since.CheckDropped(chain); {
-	case errors.Is(err, planner.ErrDropped):
-		return badRequest("%v", err)
-	case err != nil:
-		return problemf(http.StatusServiceUnavailable, "%v", err)
-	}
+	s.Since.Dropped = chain.DroppedKeys()
 	return nil
 }
 

@@ -97,7 +97,9 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	if err != nil {
 		return err
 	}
-	if c := result.Changes; c != nil && c.Forgotten != nil {
+	if c := result.Changes; c != nil && c.Dropped {
+		return badRequest("%s may have passed records of a member whose admission new stewards have dropped. Discard the copy and any state file, and begin again", changesParam)
+	} else if c != nil && c.Forgotten != nil {
 		return asked.replyForgotten(w, c)
 	}
 	if asked.Aggregate {

@@ -21,8 +21,11 @@ func TestOnlyAMemberWhoseIDMayHaveChangedIsMisplaced(t *testing.T) {
 	chain := a.Chain(vfs.NewMem())
 	chain.NoteDropped([]ed25519.PublicKey{rostertest.Public(a.Keys[5])})
 	for archive, want := range map[string]bool{"a0000": false, "a0003": true, "a0004": false, "a0005": true} {
-		if misplaces(wire.Path{}, chain, archive) != want || misplaces(wire.Path{Offers: wire.OffersSubstitutes}, chain, archive) {
+		if misplaces(wire.Path{}, chain, archive, false) != want || misplaces(wire.Path{Offers: wire.OffersSubstitutes}, chain, archive, true) {
 			t.Errorf("%s is misjudged: by 0.4.0 it should be %v", archive, want)
+		}
+		if isNewcomer := archive != "a0000"; misplaces(wire.Path{}, a.Chain(vfs.NewMem()), archive, true) != isNewcomer {
+			t.Errorf("%s is misjudged by a mirror that knows of no drop", archive)
 		}
 	}
 }

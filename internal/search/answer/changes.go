@@ -19,7 +19,8 @@ func (a *Answerer) readChanges(j *job, req *ask.Search, q *query.Query, began ti
 		reached = req.Since.Open.End.Seq
 	}
 	// The other machine may have shown that write first. A mirror that is not paired may not even have it.
-	if isMirror := a.cfg.Incarnation == nil; snap.Seq() < reached && (isMirror || reached <= a.cfg.Store.Last()) {
+	isMirror := a.cfg.Incarnation == nil
+	if snap.Seq() < reached && (isMirror || reached <= a.cfg.Store.Last()) {
 		return false, errNotCurrent
 	}
 	var page store.Changes
@@ -38,6 +39,9 @@ func (a *Answerer) readChanges(j *job, req *ask.Search, q *query.Query, began ti
 		page, err = a.cfg.Store.Changes(snap, &s.result, wanted)
 	}
 	if errors.Is(err, store.ErrForgotten) {
+		if isMirror && wanted.From != *req.Since { // the node knows better whether that start was misplaced
+			return false, errNotCurrent
+		}
 		reply.Outcome = ask.Forgotten
 	}
 	if reply.Outcome == ask.Forgotten || wanted.Limit == 0 {

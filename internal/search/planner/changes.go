@@ -1,12 +1,13 @@
 package planner
 
 import (
-	"errors"
+	"crypto/ed25519"
 	"slices"
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/changes"
+	"tidewater/internal/model/query"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -16,18 +17,38 @@ type Since struct {
 	Cursor changes.Cursor
 	// Now wants no changes, and only a cursor for the present.
 	Now bool
+	// Dropped has the keys whose admissions the machine knows to have been dropped.
+	Dropped []ed25519.PublicKey
 
+	drop     evidence
 	unplaced []bool // by id: the given cursor had places, and none for this one
 }
+
+// evidence says whether a reader has records of a member whose admission new stewards have dropped.
+type evidence uint8
+
+const (
+	noEvidence evidence = iota
+	likely              // unless the roster lags
+	proven
+)
 
 // Under returns s with a place for each of a roster's ids.
 func (s Since) Under(r *roster.Roster) *Since {
 	given := s.Cursor.Places
-	places := make([]changes.Place, max(r.Slots(), len(given)))
+	ids, known := r.Renumber(roster.Numbering(s.Cursor.Numbering), len(given), s.Dropped)
+	places := make([]changes.Place, r.Slots())
+	if !known {
+		places, s.drop = make([]changes.Place, max(r.Slots(), len(given))), suspectDrop(r, s.Cursor)
+	}
 	s.unplaced = slices.Repeat([]bool{len(given) > 0}, len(places))
-	ids, known := r.Renumber(roster.Numbering(s.Cursor.Numbering), len(given))
 	for id, place := range given {
-		if known {
+		if known && ids[id] == roster.NoID {
+			if place.IsBegun() {
+				s.drop = proven
+			}
+			continue
+		} else if known {
 			id = int(ids[id])
 		}
 		places[id], s.unplaced[id] = place, false
@@ -58,44 +79,30 @@ func (s Since) Under(r *roster.Roster) *Since {
 	return &s
 }
 
-// The errors of CheckDropped.
-var (
-	ErrDropped = errors.New("this cursor may have passed records of a member whose admission new stewards have dropped. Discard the copy, and begin again")
-	ErrUnknown = errors.New("this cursor has passed an admission that this machine lacks. Try again, or ask another. " +
-		"If that lasts, new stewards have dropped the admission: discard the copy, and begin again")
-)
-
-// CheckDropped returns an error if the reader may have records of a member whose admission was dropped. No roster has that
-// archive's name, so no reply can tell it to drop them. Without proof the machine may only lag, and the reader should wait.
-// With proof that the reader has none, it empties the places that no member has now.
-func (s *Since) CheckDropped(chain *roster.Chain) error {
-	r, dropped, c := chain.Current(), chain.DroppedKeys(), s.Cursor
-	if r.StewardsSet == 0 && len(dropped) == 0 {
-		return nil
-	}
+// suspectDrop judges a cursor whose numbering r cannot show. A newcomer takes no write until every machine has its admission
+// or doubts its own roster. So a write that the cursor has from an admission which a current roster lacks was dropped with it.
+func suspectDrop(r *roster.Roster, c changes.Cursor) evidence {
 	numbering := roster.Numbering(c.Numbering)
-	if _, known := r.Renumber(numbering, len(c.Places)); known {
-		return nil
+	if r.StewardsSet == 0 || r.HasMerged(numbering) {
+		return noEvidence
 	}
-	if ids, proven := r.DroppedIDs(numbering, len(c.Places), dropped); proven {
-		if slices.ContainsFunc(ids, func(id wire.NodeID) bool { return c.Of(id).IsBegun() }) {
-			return ErrDropped
-		}
-		clear(c.Places[min(r.Slots(), len(c.Places)):]) // one that is back under another ID is read from an unknown place
-		return nil
-	}
+	reused := numbering != 0 && len(c.Places) <= r.Slots() // a roster that was only ahead would have more slots
 	for id := r.Founders(); id < len(c.Places); id++ {
 		m, member := r.ByID(wire.NodeID(id))
-		switch place := c.Places[id]; {
-		case numbering == 0: // it stays so, and thus counts only where catching up would end the wait
-			if id >= r.Slots() && (place.Seq != 0 || place.Open != nil) {
-				return ErrUnknown
-			}
-		case place.IsBegun() && (!member || m.Admitted > r.StewardsSet):
-			return ErrUnknown
+		lacked := id >= r.Slots() || reused && (!member || m.Admitted > r.StewardsSet)
+		if place := c.Places[id]; lacked && (place.Seq != 0 || place.Open != nil) {
+			return likely
 		}
 	}
-	return nil
+	return noEvidence
+}
+
+// passedDropped reports whether the reader must begin again. A search that names only members has had no records of others.
+func (s *Since) passedDropped(r *roster.Roster, searched query.Archives, current bool) bool {
+	return s.drop == proven || s.drop == likely && current && (len(searched.Only) == 0 || slices.ContainsFunc(searched.Only, func(archive string) bool {
+		_, member := r.ByArchive(archive)
+		return !member
+	}))
 }
 
 // Changes is what a request with Since gets beside its hits.
@@ -105,6 +112,9 @@ type Changes struct {
 	// Forgotten lists the archives that cannot tell what has changed since their places. There is then no page, and the
 	// cursor is the request's with new places for those.
 	Forgotten []string
+	// Dropped says that the reader may have records of a member whose admission new stewards have dropped.
+	// No roster has that archive's name, so no page can mend its copy.
+	Dropped bool
 }
 
 // Deleted names a record that is gone, or no longer matches.

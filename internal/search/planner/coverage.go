@@ -66,8 +66,10 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
 	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < roster.Half(len(j.roster.Members)))
 	r.RosterEchoed = !p.disputed && echoed >= roster.Half(len(j.roster.Members))
-	if o.changes != nil && !j.Since.Now && !c.RosterInDoubt && len(p.strangers) == 0 {
-		o.changes.Cursor.Initial = false
+	if o.changes != nil && !j.Since.Now {
+		current := !c.RosterInDoubt && len(p.strangers) == 0
+		o.changes.Cursor.Initial = o.changes.Cursor.Initial && !current
+		o.changes.Dropped = j.Since.passedDropped(j.roster, j.Archives, current)
 	}
 	explain(c, j, p, o.probes)
 
@@ -76,7 +78,7 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	j.stats.Asks.Add(uint64(c.Asked))
 	j.stats.Probes.Add(uint64(o.probes))
 	switch refusal := refusal(&j.Request, c, o); {
-	case refusal != "" && (o.changes == nil || o.changes.Forgotten == nil):
+	case refusal != "" && (o.changes == nil || o.changes.Forgotten == nil && !o.changes.Dropped):
 		j.stats.Refused.Add(1)
 		c.Status = coverage.Refused
 		return Result{Coverage: *c, Refusal: refusal}

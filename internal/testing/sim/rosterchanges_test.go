@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -108,9 +109,16 @@ func TestACursorThatHasPassedADroppedAdmissionIsRefused(t *testing.T) {
 	s.Advance(time.Minute)
 	after := s.lastChanges(t, planner.Since{Now: true}).Changes.Cursor
 	for i, cursor := range []changes.Cursor{past, before, after} {
-		if refused := (&planner.Since{Cursor: cursor}).CheckDropped(s.Nodes[0].process.chain) != nil; refused != (i == 0) {
-			t.Errorf("cursor %d: refused is %v: %v", i, refused, s.Err())
+		for _, keys := range [][]ed25519.PublicKey{s.Nodes[0].process.chain.DroppedKeys(), nil} { // a later mirror has none
+			if refused := s.lastChanges(t, planner.Since{Cursor: cursor, Dropped: keys}).Changes.Dropped; refused != (i == 0) {
+				t.Errorf("cursor %d, with %d dropped keys: refused is %v: %v", i, len(keys), refused, s.Err())
+			}
 		}
+	}
+	s.do(s.parse("stop n1..n6"))
+	s.Advance(time.Minute)
+	if s.lastChanges(t, planner.Since{Cursor: past}).Changes.Dropped {
+		t.Error("a machine that doubts its roster refuses a cursor with no proof")
 	}
 }
 
