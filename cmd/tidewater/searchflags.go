@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"unicode/utf8"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,7 +79,9 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 
 // build makes the search for these words.
 func (o *searchFlags) build(ctx context.Context, words []string) (s client.Search, err error) {
-	s = o.search
+	if s = o.search; !utf8.ValidString(fmt.Sprint(words, o.where, s)) {
+		return s, usagef("the search is not text in UTF-8, so some of its letters would be lost: set the terminal or the script to UTF-8")
+	}
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
 		return s, usageError{err}
 	}

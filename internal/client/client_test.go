@@ -37,11 +37,12 @@ func TestPlainWords(t *testing.T) {
 // No word is lost or made up, and what is typed in double quotes is never refused.
 func FuzzPlainWords(f *testing.F) {
 	f.Add(`12,000 -(a OR b*) "c d`)
+	f.Add("“\x80–")
 	f.Fuzz(func(t *testing.T, typed string) {
 		if q, err := PlainWords(typed); err == nil && !slices.Equal(words.Split(q), words.Split(typed)) {
 			t.Errorf("%q gives %q, which has other words", typed, q)
 		}
-		quoted := `"` + strings.NewReplacer(`"`, " ", "“", " ", "”", " ", "„", " ").Replace(typed) + `"`
+		quoted := `"` + strings.ReplaceAll(strings.Map(plainShape, typed), `"`, " ") + `"`
 		if q, err := PlainWords(quoted); err != nil || q != quoted {
 			t.Errorf("%q gives %q, %v", quoted, q, err)
 		}

@@ -741,6 +741,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [`status --json` printed a row's control characters](status-json-printed-controls.md)
 - [`--area` ignored its file's `crs`](area-ignored-its-crs.md)
 - [A `steward init` that is killed can leave an empty key](killed-steward-init.md) **(open)**
+- [A search that was not UTF-8 lost its letters](search-in-another-encoding.md)
 
 ## The map
 
