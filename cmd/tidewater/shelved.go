@@ -109,7 +109,7 @@ func printShelves(out io.Writer, s *schema.Shelves) {
 		fmt.Fprintln(out, "The archive's words are being folded. Until then it is asked for any word.")
 	}
 	if s.Purging {
-		fmt.Fprintln(out, "A purge is under way. It needs every shelf that is not retired.")
+		fmt.Fprintln(out, "A purge is under way. It needs every shelf, but for one that is retired and stopped.")
 	}
 	if len(s.Work) > 0 {
 		fmt.Fprintf(out, "%d jobs are running, such as %s.\n", len(s.Work), printable(s.Work[0]))
