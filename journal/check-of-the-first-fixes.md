@@ -25,7 +25,6 @@ Most are known only by reading. Later testers confirmed several, which now have 
 
 **Pairs and witnesses**
 - A clone of a process's memory is not fenced. The judge of linearizability still leaves out failed writes beside an unpaired mirror.
-- Two planted faults of `AwaitingWitnesses` are missed, as at 0.4.0.
 - `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores. 48 reruns did not repeat it.
 
 **From the check of the second fixes**

@@ -43,6 +43,13 @@ To find a story we played a grid of timings against both builds, and took the mi
 | Any note covers any step; a header settles a missed change of stewards | No story had a second step | A block each in `snapshot-across-*` |
 | A remote client's search is not cut to 8 s | Its test needs both halves of that fix gone | A test in `permit` |
 | The watch looks at no socket | Its test counted calls of a stand-in | A test in `arrival` |
+| A witness takes a shorter log | No test gave a witness an earlier append of the same epoch | A test in `register` |
+| The witnesses' failure is ignored, once more | A node that is fenced now ends the write in an earlier case. No story has the other failure, a manifest that cannot be signed | A test in `core` |
+| A write that gives up succeeds | The replacement no longer compiled | Mended, and a test in `core` |
+| Two stretches share a rank | Its tests catch it only in the runs in which a cut falls on the rank of a record | A test in `exporter` |
+| A start does not load the versions | In its test the version is withheld until the member is back, and is then a higher one | A test in `node` |
+| A purged store takes shared tiers | The fault did not name the test that catches it | It does |
+| A merge hands the census on | It was planted in the store's choice of `Mend` for an exposing segment. `censusServes` covers that: a segment with a hidden record has lost a doc, so no merge takes its census. In two trials the segments were the same bytes either way | Planted in `censusServes` |
 
 One fault was dropped: a delete's review that trusts another process of the mirror. We woke an old process in place of the one that had answered, and it held the delete for 10.1 s, as after any start. We found no run in which the rule matters.
 
@@ -190,7 +197,7 @@ All 208 are caught. The run took 10 minutes on 4 busy cores, and 28 CPU minutes,
 | reads: A receipt confirms one write too many | TestReadsBesideWritesNeverGoBack |
 | reads: Versions are not saved | TestAVersionIsShownOnlyOnceItIsSaved |
 | reads: A version is shown though its save failed | TestAVersionIsShownOnlyOnceItIsSaved |
-| reads: A start does not load the versions | TestNoVersionFallsOverARestart |
+| reads: A start does not load the versions | TestAVersionIsShownNoLowerByTheNextProcess |
 | witness: No write waits for its witnesses | TestWritesThatWaitTogetherShareOneAddendum |
 | witness: A write rides on a round that began before it | TestConcurrentWritesAreWitnessedBeforeTheyAreDone |
 | witness: One witness is a write quorum | TestAQuorumCountsOnlyRecentReplies |
@@ -217,8 +224,8 @@ All 208 are caught. The run took 10 minutes on 4 busy cores, and 28 CPU minutes,
 | write: AwaitingMirror: its failure is ignored | TestStories/mirror-old-folder |
 | write: AwaitingMirror: the witnesses are told first | TestStories/mirror-lacks-a-failed-write |
 | write: AwaitingWitnesses: skipped with a mirror | TestStories/mirror-old-folder |
-| write: AwaitingWitnesses: their failure is ignored | TestStories/witnessed-write-outlives-its-claim |
-| write: AwaitingWitnesses: a write that gives up succeeds | TestStories/copy-of-a-witness |
+| write: AwaitingWitnesses: their failure is ignored | TestAWriteThatCannotBeSentToItsWitnessesFails |
+| write: AwaitingWitnesses: a write that gives up succeeds | TestAWriteThatNoWitnessStoresInTimeFails |
 | write: AwaitingLeases: they count as known | TestSeedsThatOnceFailed/found-reset-while-a-stored-write-waits |
 | write: Holding: leases are not waited out | TestStories/mirror-two-processes |
 | write: Holding: a review ends the wait for the node's searches | TestStories/race-07-delete-against-searches |

@@ -13,7 +13,7 @@ FAULTS = [
     Fault("Store: a restart forgets the clock", "storage/store/open.go", "= c.clock, c.hidings", "= 0, c.hidings"),
     Fault("Store: an old mirror is sent hidden records", "storage/store/released.go", "if w.clock != 0 {", "if false {", (STORE,)),
     Fault("Hiding: the segment keeps its outline", "storage/store/narrow.go", "due := o.exposing > 0 || ", "due := ", (Tests("storage/store", "TestTheStoredOutlineLoses"),)),
-    Fault("Hiding: a merge hands the census on", "storage/store/purge.go", "c.exposing || ", ""),
+    Fault("Hiding: a merge hands the census on", "storage/index/outline.go", "return dropped == 0 }", "return true }", (Tests("storage/store", "TestNoEarlierVersionOfAHiddenRecord"),)),
     Fault("Hiding: the tiers keep the words", "summary/manifest/upkeep.go", "now >= p.keysAt:", "false:"),
     Fault("Hiding: it does not wait", "node/core/write.go", "w.deleted = append(w.deleted, r.ID)", "", COMMANDS),
     Fault("Hiding: a second attempt does not wait", "node/api/sourceimport.go", "append(ops, hidden...)", "append(ops, hidden[:0]...)", COMMANDS),

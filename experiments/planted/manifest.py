@@ -41,7 +41,7 @@ FAULTS = [
     Fault("Checkpoint: it is trusted beside any store", "summary/manifest/checkpoint.go", "s.partial || snap.Has(s.at)", "true"),
     Fault("Shared tiers: they are trusted beside any store", "summary/manifest/share.go", "return !t.fits(snap)", "return false"),
     Fault("Shared tiers: the writes since are left out", "summary/manifest/draft.go", "len(p.copy.stack), true", "len(p.copy.stack), false"),
-    Fault("Shared tiers: a purged store takes them", "summary/manifest/share.go", "store.purges == 0 && ", ""),
+    Fault("Shared tiers: a purged store takes them", "summary/manifest/share.go", "store.purges == 0 && ", "", (Tests("summary/manifest", "TestTiersAreNotCopied"),)),
     Fault("Tiers: a word is left out of its tier", "summary/tier/build.go", "k.Kind() == entry.Word || k.Kind() == entry.ID", "k.Kind() == entry.ID"),
     Fault("Tiers: one is kept on another bottom", "summary/tier/reader.go", "if len(lower) > 0 {", "if false {"),
     Fault("Tiers: a prefix must be in the tier of its words", "summary/manifest/sightings.go", "case p.timed&bit != 0 && key < timedKeys:", "case key < timedKeys:"),

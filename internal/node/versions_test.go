@@ -1,7 +1,9 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/datadir"
@@ -44,5 +46,18 @@ func TestAVersionIsShownOnlyOnceItIsSaved(t *testing.T) {
 	}
 	if _, other, err := show(damaged, 4); err != nil || other.Version != 4 {
 		t.Errorf("after damage: %+v, %v", other, err)
+	}
+}
+
+// A beat from after the start confirms a member's version, though the manifest that has arrived may be an earlier one.
+func TestAVersionIsShownNoLowerByTheNextProcess(t *testing.T) {
+	home := vfs.NewMem()
+	for _, held := range []uint64{5, 4} {
+		n := newHost(home, slog.New(slog.DiscardHandler))
+		n.shown.loadedAt = n.shown.loadedAt.Add(-time.Minute)
+		list := func() []Member { return []Member{{key: "2", Archive: "other", Version: held, Known: true}} }
+		if shown := n.settled(list, "own", true)[0].Version; shown != 5 {
+			t.Errorf("a process that holds version %d shows %d", held, shown)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 
 	"tidewater/internal/client"
 	"tidewater/internal/model/about"
+	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 )
 
@@ -65,6 +67,43 @@ func TestStretchesAreFetchedAtOnceAndJoinInOrder(t *testing.T) {
 				t.Errorf("%q: 120 pages took %v", order, took)
 			}
 		})
+	}
+}
+
+func TestRecordsAtTheRankOfACutAreInOneStretch(t *testing.T) {
+	n := newScanner(t, 600)
+	ranks := ranking{}
+	page := func(s stretch) *client.Page {
+		page, err := n.Search(t.Context(), client.Search{Q: "dune", Limit: 600, Cursor: s.Cursor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return page
+	}
+	all := page(everything).Features
+	middle, err := ranks.positionOf(string(all[300]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	after := func(rank int64) string { return query.Cursor{After: query.Position{Rank: rank}}.String() }
+	// The page before was a second long, so the cut falls on the middle record's rank.
+	const second, pages = 1_000_000, shortestStretch
+	whole := everything
+	whole.Cursor = after(middle.Rank + pages*second)
+	parts := whole.cut(after(middle.Rank+(pages+1)*second), pages)
+	if len(parts) != 2 || parts[0].Floor != middle.Rank {
+		t.Fatalf("it was cut into %+v", parts)
+	}
+	var joined []json.RawMessage
+	for _, part := range parts {
+		features, _, err := part.within(page(part))
+		if err != nil {
+			t.Fatal(err)
+		}
+		joined = append(joined, features...)
+	}
+	if want := page(whole).Features; !reflect.DeepEqual(joined, want) {
+		t.Errorf("the two stretches have %d records, and the whole has %d", len(joined), len(want))
 	}
 }
 

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
@@ -27,6 +28,7 @@ type rig struct {
 	t        *testing.T
 	disk     *vfs.Mem
 	now      clock.Instant
+	entropy  struct{ io.Reader }
 	failures []error
 	restarts []string
 }
@@ -38,6 +40,7 @@ func (noNet) Path(wire.MachineID) wire.Path                { return wire.Path{} 
 
 func openRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) (*rig, error) {
 	r := &rig{t: t, disk: disk, now: clock.Instant{Wall: 1_800_000_000_000_000}}
+	r.entropy.Reader = rand.NewChaCha8([32]byte{})
 	reserve := vfs.NewReserve(vfs.Sub(disk, "data"), datadir.ReserveFile)
 	home, data := datadir.Backed(disk, vfs.Sub(disk, "data"), reserve)
 	chain, err := roster.OpenChain(home, a.Seed)
@@ -45,7 +48,7 @@ func openRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) (*rig, error) 
 		return nil, err
 	}
 	r.Member, err = Open(Config{
-		Key: a.Keys[0], Chain: chain, Home: home, Data: data, Reserve: reserve, Net: wire.Over(noNet{}), Entropy: rand.NewChaCha8([32]byte{}),
+		Key: a.Keys[0], Chain: chain, Home: home, Data: data, Reserve: reserve, Net: wire.Over(noNet{}), Entropy: &r.entropy,
 		Clock: func() clock.Instant { return r.now }, Lag: func() time.Duration { return 0 },
 		Pledge: pledge.Manifest, KeptBytes: 1 << 10, Cores: 1, Log: slog.New(slog.DiscardHandler),
 		Wake: func(Task) {}, Changed: func() {}, RosterChanged: func(*roster.Roster) {},

@@ -2,11 +2,14 @@ package core
 
 import (
 	"errors"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
 )
@@ -44,5 +47,45 @@ func TestADiskThatFallsIntoDoubtDuringADeleteCallsNoRecordAbsent(t *testing.T) {
 		if _, err := w.Outcome(); !errors.Is(err, want) {
 			t.Errorf("in doubt %v: got %v, not %v", doubt, err, want)
 		}
+	}
+}
+
+// awaitingWitnesses returns a write that is stored, and waits for a witness that never replies.
+func awaitingWitnesses(t *testing.T) (*rig, *Write) {
+	r, silent := startRig(t, rostertest.New(1, 1), vfs.NewMem()), []register.Key{{1}}
+	w := r.NewWrite([]store.Op{put("a")}, 0, func() {})
+	w.Step() // it is admitted while the node needs no witness
+	r.Register.SetSole(register.Sole{
+		Epoch: r.Publisher.Version().Incarnation(), Duty: register.Witnessed,
+		Setups: []*register.Setup{{Witnesses: silent}}, Witnesses: silent, Stamps: func() []byte { return nil },
+	})
+	for w.State().Works() {
+		w.Step()
+	}
+	if w.State() != AwaitingWitnesses {
+		t.Fatalf("the write is in state %d: %v", w.State(), w.err)
+	}
+	return r, w
+}
+
+func TestAWriteThatNoWitnessStoresInTimeFails(t *testing.T) {
+	r, w := awaitingWitnesses(t)
+	if w.Step(); w.State() != AwaitingWitnesses {
+		t.Fatalf("the write did not wait: it is in state %d", w.State())
+	}
+	r.now = r.now.Add(WriteWait)
+	w.Step()
+	if ack, err := w.Outcome(); !errors.Is(err, witness.ErrUnwitnessed) || ack.Token.Seq != 0 {
+		t.Errorf("got %+v, %v", ack, err)
+	}
+}
+
+func TestAWriteThatCannotBeSentToItsWitnessesFails(t *testing.T) {
+	r, w := awaitingWitnesses(t)
+	r.Publisher.Start(r.Publisher.Version().Incarnation() + 1) // so the round needs a new version, with a seed for its beats
+	r.entropy.Reader = iotest.ErrReader(syscall.EIO)
+	w.Step()
+	if ack, err := w.Outcome(); !errors.Is(err, syscall.EIO) || ack.Token.Seq != 0 || w.Witnessed() {
+		t.Errorf("got %+v, %v, and witnessed is %v", ack, err, w.Witnessed())
 	}
 }

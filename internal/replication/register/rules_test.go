@@ -139,6 +139,17 @@ func TestAWitnessKeepsItsPromise(t *testing.T) {
 	w.must("no append of a lower epoch", v.Position() == held)
 }
 
+func TestAWitnessKeepsItsLogWhenAnEarlierAppendComesLate(t *testing.T) {
+	w, a, _ := calm(t, 2, 0)
+	v := w.witnesses[0]
+	earlier := v.held
+	w.must("a write", a.writes(time.Second))
+	held := v.Position()
+	w.must("a longer log of the same epoch", held.Epoch == earlier.tail.Epoch && held.Seq > earlier.tail.Seq)
+	v.hear(w.archive.First, &Message{Kind: Append, Tail: earlier.tail, From: earlier.tail.Floor + 1, Entries: earlier.entries})
+	w.must("the longer log still", v.Position() == held)
+}
+
 func TestReceiptsThatAreFarApartMakeNoQuorum(t *testing.T) {
 	w, a, b := calm(t, 3, 0)
 	v, acked := w.witnesses, w.acked
