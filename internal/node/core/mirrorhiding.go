@@ -35,6 +35,6 @@ func (s *serving) leadAfterHiding() {
 		w.ledAt = now
 	}
 	if w.unsettled = w.unsettled && now < w.nodeSince+narrowingTime; w.unsettled && now >= w.ledAt+awayTime {
-		_ = s.Register.Admit(0) // it refuses, and takes note
+		s.Register.StandIn()
 	}
 }

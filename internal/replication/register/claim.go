@@ -46,6 +46,11 @@ func (m *Machine) considerClaim(now clock.Instant) {
 
 // wantsLead reports whether a second machine has a reason to take over.
 func (m *Machine) wantsLead(now clock.Instant) bool {
+	return m.needsLead(now) || now.Mono < m.standInAt+replyTime
+}
+
+// needsLead reports whether that reason is a write, or an entry in doubt.
+func (m *Machine) needsLead(now clock.Instant) bool {
 	return m.last > m.showable || now.Mono < m.wantedAt+replyTime
 }
 
@@ -70,7 +75,7 @@ func (m *Machine) beginClaim(now clock.Instant) {
 		m.lossClaim = c.Epoch
 	}
 	m.claim, m.highest, m.ableSince = c, c.Epoch, never
-	m.reign = reign{epoch: c.Epoch, unfit: m.state == Behind}
+	m.reign = reign{epoch: c.Epoch, unfit: m.state == Behind, standIn: !m.first && !m.needsLead(now)}
 	m.enter(now, Claiming)
 	m.eachPeer(func(p *peer) { p.subject = subject{ripeBefore: p.ripeAt} })
 	m.needSync(now)

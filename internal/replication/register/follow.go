@@ -27,12 +27,13 @@ type follower struct {
 	fetches int
 	// wantedAt is when a write last found no leader, and ableSince since when a first machine could have claimed, or never.
 	wantedAt, ableSince time.Duration
+	standInAt           time.Duration // see StandIn
 	claimAfter          time.Duration
 	refillAfter         time.Duration
 }
 
 func newFollower() follower {
-	return follower{leaderHeard: longAgo, yieldedAt: longAgo, levelAt: longAgo, wantedAt: longAgo, ableSince: never}
+	return follower{leaderHeard: longAgo, yieldedAt: longAgo, levelAt: longAgo, wantedAt: longAgo, standInAt: longAgo, ableSince: never}
 }
 
 // arrival is a request of the other machine's, or a Report with a tail.

@@ -14,6 +14,8 @@ type reign struct {
 	epoch uint64
 	// unfit says that the claim began while the machine was Behind.
 	unfit bool
+	// standIn says that only StandIn asked for it.
+	standIn bool
 	// base is the length of the adopted log, and source the epoch in which that had been stored.
 	base, source uint64
 	wonAt        time.Duration
@@ -49,7 +51,7 @@ type reign struct {
 }
 
 func (m *Machine) newReign(now clock.Instant) reign {
-	r := reign{epoch: m.reign.epoch, source: m.epoch, sealer: sealer{archive: &m.cfg.Archive, key: m.cfg.Key}, waitingAt: never, beganAt: longAgo}
+	r := reign{epoch: m.reign.epoch, standIn: m.reign.standIn, source: m.epoch, sealer: sealer{archive: &m.cfg.Archive, key: m.cfg.Key}, waitingAt: never, beganAt: longAgo}
 	if m.first {
 		r.fence = &round{why: toClaim, committedAt: now.Mono}
 		for _, s := range m.judged() {

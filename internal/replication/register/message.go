@@ -54,7 +54,7 @@ const (
 // Bare marks an Append of a Sole machine, and its Report. Neither names the archive, and the Append has no Tail and no entries.
 const Bare Flags = 1 << 4
 
-// shaky marks a request of a machine on probation (health.go), and the Report of a witness whose last sound leader was.
+// shaky marks a request of a machine on probation (health.go) or that onlyStandsIn, and the Report of a witness whose last sound leader was.
 const shaky Flags = 1 << 5
 
 // The flags of a Report.

@@ -258,7 +258,7 @@ func (m *Machine) send(now clock.Instant, p *peer, r *Message) {
 	r.Archive, r.Position, r.Promised = m.cfg.Archive.First, m.own(), m.highest
 	r.set(leads, m.state.Leads())
 	r.set(sound, m.state.Leads() && !m.stuck(now) && !m.offers(now) && (m.Status().Leased(now) || now.Mono < m.reign.wonAt+stuckTime))
-	r.set(shaky, m.health.onProbation(now))
+	r.set(shaky, m.health.onProbation(now) || m.onlyStandsIn())
 	if m.address(now, p, r); p == &m.other {
 		p.yieldSent = m.yielded()
 		r.set(yields, p.yieldSent)

@@ -174,6 +174,9 @@ func (n *Node) open(g *program) (_ io.Closer, err error) {
 			p.wake(task)
 		}
 	}
+	if p.Store.Clock() != 0 { // a real node runs every task at its start, and this one may find the archive's clock ahead
+		p.wake(core.Lapsing)
+	}
 	return p.Member, nil
 }
 
