@@ -73,6 +73,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Outages that stay | [outages-that-stay](outages-that-stay.md) |
 | A heavy client gets a light one refused at another node | [light-client-in-an-empty-gate](light-client-in-an-empty-gate.md) |
 | Beside previews of 0.3.0, a node stops answering when an embargo ends | [embargo-beside-previews](embargo-beside-previews.md) |
+| Among three, an archive stops if another member does while its mirror leads | [stand-in-kept-the-lead-among-three](stand-in-kept-the-lead-among-three.md) |
 | A node that is late under its own TLS hangs up with no coverage | [hang-up-with-no-coverage](hang-up-with-no-coverage.md) |
 | A silent archive with three witnesses replaced is not ruled out | [returned-witnesses-not-named](returned-witnesses-not-named.md) |
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
@@ -492,6 +493,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A hidden record stayed in extents and lists of properties](a-hidden-record-stayed-in-extents.md)
 - [Extents tell of a record that was just hidden](outline-tells-of-a-record-just-hidden.md) **(open)**
 - [A hidden record stayed in extents while its paired node was down](mirror-kept-a-hidden-record-in-extents.md)
+- [Among three, a mirror kept a lead that it took for a hiding](stand-in-kept-the-lead-among-three.md) **(open)**
+- [A simulated node did not take back a clock that was ahead](simulated-start-skipped-a-task.md)
 - [One hidden record made imports need the shelves](a-hidden-record-tied-imports-to-shelves.md)
 - [A stored record with a misnamed visibility could not be hidden](a-misnamed-record-could-not-be-hidden.md)
 - [A misnamed or misplaced visibility was dropped](a-misnamed-visibility-was-dropped.md)

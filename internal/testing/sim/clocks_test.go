@@ -103,3 +103,17 @@ func TestKnownLeaseOfAMachineWhoseClocksStoodStill(t *testing.T) {
 	}
 	t.Log("fails as expected:", w.Err())
 }
+
+func TestALoneNodeTakesBackAClockThatIsAheadAtItsStart(t *testing.T) {
+	w := startedWorld(1, false)
+	n := w.Nodes[0]
+	n.Skew, w.mostSkew = time.Hour, time.Hour
+	n.Write(putWith("nest", record.VisibilityProperty, property.Members))
+	w.Advance(time.Second)
+	n.Stop()
+	n.Skew = 0
+	n.Start()
+	if !w.AwaitReady(30*time.Second) || w.Err() != nil {
+		t.Error(n.process.Ready(), w.Err())
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
 )
 
@@ -56,4 +57,51 @@ func TestAMirrorReplacesAManifestThatTellsOfAHiddenRecord(t *testing.T) {
 			}
 		})
 	}
+}
+
+// relapseAmongThree pauses a paired node twice, so that it is on probation, and then kills a witness. It searches the first's archive.
+func relapseAmongThree(t *testing.T, whilePaused func(mirror *Node)) *Search {
+	w := NewMirrored(1, 3, func(int) bool { return true })
+	for _, n := range w.Machines() {
+		n.Start()
+	}
+	w.AwaitReady(time.Minute)
+	owner := w.Nodes[0]
+	for _, visibility := range []string{"public", "own"} {
+		owner.Write(putWith("nest", record.VisibilityProperty, visibility))
+		w.Advance(time.Minute)
+	}
+	for _, back := range []time.Duration{20 * time.Second, 7 * time.Second} {
+		owner.Pause()
+		whilePaused(owner.Mirror)
+		if w.Advance(12 * time.Second); !owner.Mirror.process.mirror.Register().Status().State.Leads() {
+			t.Fatal("the mirror has not taken over")
+		}
+		owner.Resume()
+		w.Advance(back)
+	}
+	w.Nodes[1].Kill()
+	w.Advance(time.Minute)
+	req := Ask("", nil, 0)
+	req.Archives.Only = []string{owner.Archive}
+	s := w.Nodes[2].Search(req, nil)
+	if w.Advance(time.Second); !s.Done || w.Err() != nil {
+		t.Fatal(s, w.Err())
+	}
+	return s
+}
+
+func TestAMirrorThatOnlyStandsInAmongThreeGivesTheLeadBack(t *testing.T) {
+	if s := relapseAmongThree(t, func(*Node) {}); s.Coverage.Status != coverage.Complete {
+		t.Error(s)
+	}
+}
+
+// This is expected to fail, as the README says.
+func TestKnownStopAmongThreeWhileAnothersMirrorLeads(t *testing.T) {
+	s := relapseAmongThree(t, func(mirror *Node) { mirror.Write(putWith("memo", "colour", "red")) })
+	if len(s.Coverage.Missing) == 0 {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+	}
+	t.Log("fails as expected:", s)
 }
