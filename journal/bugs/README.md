@@ -349,6 +349,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Without a mark, a lost last commit passed for a crash](repair-without-a-mark.md)
 - [An unfinished copy from a mirror was carried out over newer records](stale-swap.md)
 - [`vouch` during a refill had no effect, and said nothing](vouch-during-a-refill.md)
+- [`vouch` did not help a node that had replaced its mirror and lost its witnesses](vouch-with-a-replaced-mirror.md)
 
 ## The store, damage and full disks
 

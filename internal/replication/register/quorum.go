@@ -135,6 +135,8 @@ func (m *Machine) whenIn(s *Setup, why purpose, of ballot) time.Duration {
 		return at
 	case onWord && (m.mandate.Want.Second == Key{} || m.mandate.GivesUpSecond): // the operator has dropped the second machine, or its writes
 		return longAgo
+	case onWord && why == toAppend && s.Second != (Key{}) && s.Second != m.mandate.Want.Second: // or replaced it by one that can promise, but takes no tail of this register
+		return longAgo
 	}
 	// A second machine that has had no lease may be an old copy, unless the operator vouches.
 	if byOther, standing := of(&m.other); standing == Voting || standing == Abstaining && onWord {
