@@ -350,6 +350,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An unfinished copy from a mirror was carried out over newer records](stale-swap.md)
 - [`vouch` during a refill had no effect, and said nothing](vouch-during-a-refill.md)
 - [`vouch` did not help a node that had replaced its mirror and lost its witnesses](vouch-with-a-replaced-mirror.md)
+- [A new mirror took the lead in its predecessor's register, and locked its node out](new-mirror-led-the-old-register.md)
 
 ## The store, damage and full disks
 

@@ -21,7 +21,8 @@ func (m *Machine) considerClaim(now clock.Instant) {
 	answering := func(p *peer) (bool, Standing) { return p.heard.fresh(now), p.heard.standing }
 	level := m.state != Behind && !m.wentBack() && now.Mono < m.levelAt+quietTime
 	if !m.first {
-		if level && m.wantsLead(now) && m.leaderGone(now, toClaim) && m.reached(now, m.claimAfter) {
+		// A new mirror may have copied the log of its predecessor's register, in which the first machine accepts no tail of this one's.
+		if level && m.terms.origin().Second == m.self && m.wantsLead(now) && m.leaderGone(now, toClaim) && m.reached(now, m.claimAfter) {
 			m.beginClaim(now)
 		}
 		return
