@@ -1,6 +1,7 @@
 package client
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -37,13 +38,13 @@ func TestPlainWords(t *testing.T) {
 // No word is lost or made up, and what is typed in double quotes is never refused.
 func FuzzPlainWords(f *testing.F) {
 	f.Add(`12,000 -(a OR b*) "c d`)
-	f.Add("“\x80–")
+	f.Add("«\x80–")
 	f.Fuzz(func(t *testing.T, typed string) {
 		if q, err := PlainWords(typed); err == nil && !slices.Equal(words.Split(q), words.Split(typed)) {
 			t.Errorf("%q gives %q, which has other words", typed, q)
 		}
-		quoted := `"` + strings.ReplaceAll(strings.Map(plainShape, typed), `"`, " ") + `"`
-		if q, err := PlainWords(quoted); err != nil || q != quoted {
+		quoted := `"` + regexp.MustCompile(`["“”„«»＂「」『』]`).ReplaceAllString(typed, " ") + `"`
+		if q, err := PlainWords(quoted); err != nil || q != strings.Map(plainShape, quoted) {
 			t.Errorf("%q gives %q, %v", quoted, q, err)
 		}
 	})

@@ -7,6 +7,6 @@
 **Cause.** Each byte that is no UTF-8 became U+FFFD, which parts words.
 
 **Fix.** The commands refuse such words and conditions, and name the cause. It costs nothing.
-The fuzz test also expected a phrase to keep typographic signs, which the commands replace on purpose. It now replaces them first.
+The fuzz test also expected a phrase to keep typographic signs, which the commands replace on purpose. It now expects their plain forms.
 
 **Test.** `TestASearchThatIsNotUTF8IsRefused`.
