@@ -119,7 +119,7 @@ func (s *Sender) read(ctx context.Context, cursor string) (*client.Changes, erro
 		return nil, lost("this node cannot tell what has changed since it last forwarded: it was restored or purged, or has lost data")
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusBadRequest {
-		return nil, lost("this node has joined another alliance since it last forwarded")
+		return nil, lost("this node cannot go on from where it last forwarded (%s)", refusal.Description)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading this node's changes: %w", err)
