@@ -40,6 +40,9 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
+| Parts that came during every read starved a followed source | [parts-starved-a-followed-source](parts-starved-a-followed-source.md) |
+| An overtaken sync adds deleted rows after a restart, or beside the 0.4.0 command | [sync-adds-rows-after-a-restart](sync-adds-rows-after-a-restart.md) |
+| A job whose syncs always overlap adds no new rows | [overlapping-syncs-add-no-rows](overlapping-syncs-add-no-rows.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A cursor with no numbering can miss a dropped member | [a-drop-refused-sound-cursors](a-drop-refused-sound-cursors.md) |
 | So can any, at a later mirror | [later-mirror-knew-no-drop](later-mirror-knew-no-drop.md) |
@@ -682,6 +685,10 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A sync deleted the rows that another machine had just imported](older-sync-deleted-newer-rows.md)
 - [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md)
 - [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
+- [Parts that came during every read starved a followed source](parts-starved-a-followed-source.md) **(open)**
+- [An overtaken sync adds deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md) **(open)**
+- [A job whose syncs always overlap adds no new rows](overlapping-syncs-add-no-rows.md) **(open)**
+- [`forward` blamed another alliance for every refused cursor](forward-blamed-another-alliance.md)
 - [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**
 - [Two syncs that overlapped stopped each other](two-syncs-stopped-each-other.md)
 - [A followed row returned as public after a new write token](followed-row-returns-as-public.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A followed source never asked the node for later imports. An overtaken sync stopped only before it replaced a record.
 
-**Fix.** Each read, whole or of the changed rows, greets the node first, as a sync does. A load that is overtaken before its first write changes nothing, unless the source has no records.
+**Fix.** Each read, whole or of the changed rows, greets the node first, as a sync does. A load that meets a restart or a change of the lead before its first write changes nothing, unless the source has no records.
 
 **Cost.** Two dry runs for each read. After a change of the lead during a read, the source shows as failing until its retry, 15 s later. A sync whose node restarts while the file is first read must be run again, even if it only adds rows.
 

@@ -69,7 +69,7 @@ func (p *plan) askForRivals(ctx context.Context) (err error) {
 	if reply.Reign != p.load.reign {
 		p.overtaken.Store(&errNewReign)
 	}
-	if err == nil && reply.Overtaken && !p.isFirst { // even a new row may be one that the later import has deleted
+	if err == nil && reply.Overtaken && reply.Reign != p.load.reign && !p.isFirst { // the node cannot bar the rows that a sync of another reign has deleted
 		return p.rivalled()
 	}
 	return err

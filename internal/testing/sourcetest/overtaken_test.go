@@ -3,6 +3,7 @@ package sourcetest
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"tidewater/internal/model/sources"
@@ -146,6 +147,60 @@ func TestKnownRowThatAnEarlierSyncAddsJustBeforeALaterOneWrites(t *testing.T) {
 	earlier := a.elsewhere(true, sources.Access{})
 	code, out := a.before(`"id":"r8"`, func() { earlier(numbered(feature, 9, 10)) }).run("import", "--source", "log", "--sync", a.file("log", rows))
 	if code != 0 || len(a.records("log")) != 10 {
+		t.Errorf("this known bug no longer shows: make it an ordinary test\n%s", out)
+	}
+}
+
+// besideAPart syncs rows over r0 to r7, while another machine appends a part before the first write.
+func besideAPart(t *testing.T, rows string) (a *archive, code int, out string) {
+	t.Helper()
+	a = start(t)
+	a.load(0, "", "--source", "log", a.file("log", numbered(feature, 0, 8)))
+	code, out = a.before("ids_only", func() { a.elsewhere(false, sources.Access{})(numbered(feature, 20, 21)) }).
+		run("import", "--source", "log", "--sync", a.file("log", rows))
+	return a, code, out
+}
+
+func TestASyncHidesAndAddsRowsAfterAPartThatCameWhileItRead(t *testing.T) {
+	t.Parallel()
+	a, _, out := besideAPart(t, strings.Replace(numbered(feature, 0, 9), `"Tern"`, `"Tern","tidewater:visibility":"own"`, 1))
+	if held := a.records("log"); len(held) != 10 || sources.Stated([]byte(held["r0"].Raw)).Visibility != "own" {
+		t.Errorf("the source has %d records, and r0 is %s\n%s", len(held), held["r0"].Raw, out)
+	}
+}
+
+func TestKnownCorrectionThatAPartHoldsUp(t *testing.T) {
+	t.Parallel()
+	a, code, out := besideAPart(t, strings.Replace(numbered(feature, 0, 8), "Tern", "Skua", 1))
+	if code != 1 || a.records("log")["r0"].Get("properties.title").Str != "Tern" {
+		t.Errorf("this known bug no longer shows: make it an ordinary test\n%s", out)
+	}
+}
+
+func TestKnownNewRowThatAnOverlappingSyncHoldsUp(t *testing.T) {
+	t.Parallel()
+	a, rows := start(t), numbered(feature, 0, 8)
+	a.load(0, "", "--source", "log", a.file("log", rows))
+	code, out := a.before(`"id":"r8"`, func() { a.elsewhere(true, sources.Access{})(rows) }).
+		run("import", "--source", "log", "--sync", a.file("log", numbered(feature, 0, 9)))
+	if code != 1 || len(a.records("log")) != 8 {
+		t.Errorf("this known bug no longer shows: make it an ordinary test\n%s", out)
+	}
+}
+
+func TestKnownDeletedRowThatASyncAddsAfterARestart(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	older, newer := a.file("older", table(0, 21)), a.file("newer", table(0, 20))
+	a.load(0, "21 added", "--source", "log", older)
+	var deleted atomic.Bool
+	_, out := a.before(`"id":"r20"`, func() {
+		a.run("import", "--source", "log", "--sync", "--whole", newer)
+		deleted.Store(len(a.records("log")) == 20)
+		a.Stop(0)
+		a.Up()
+	}).run("import", "--source", "log", "--sync", older)
+	if !deleted.Load() || len(a.records("log")) != 21 {
 		t.Errorf("this known bug no longer shows: make it an ordinary test\n%s", out)
 	}
 }
