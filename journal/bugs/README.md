@@ -41,7 +41,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
 | Parts that came during every read starved a followed source | [parts-starved-a-followed-source](parts-starved-a-followed-source.md) |
-| An overtaken sync adds deleted rows after a restart, or beside the 0.4.0 command | [sync-adds-rows-after-a-restart](sync-adds-rows-after-a-restart.md) |
 | A job whose syncs always overlap adds no new rows | [overlapping-syncs-add-no-rows](overlapping-syncs-add-no-rows.md) |
 | An edited line or polygon can keep its `bbox` | [moved-point-kept-its-bbox](moved-point-kept-its-bbox.md) |
 | A cursor with no numbering can miss a dropped member | [a-drop-refused-sound-cursors](a-drop-refused-sound-cursors.md) |
@@ -686,7 +685,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md)
 - [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
 - [Parts that came during every read starved a followed source](parts-starved-a-followed-source.md) **(open)**
-- [An overtaken sync adds deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md) **(open)**
+- [An overtaken sync added deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md)
 - [A job whose syncs always overlap adds no new rows](overlapping-syncs-add-no-rows.md) **(open)**
 - [`forward` blamed another alliance for every refused cursor](forward-blamed-another-alliance.md)
 - [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**

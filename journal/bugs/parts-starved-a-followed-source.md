@@ -8,7 +8,7 @@
 
 **Fix.** That part is undone. A load gives up there only after a restart or a change of the lead. Otherwise the node judges each row, and bars new ones after a later sync.
 
-**Cost.** A later sync by the 0.4.0 command looks like a part, so [its deleted rows can return](sync-adds-rows-after-a-restart.md), as in 0.4.0.
+**Cost.** A later sync by the 0.4.0 command looks like a part, so [only its deletes](sync-adds-rows-after-a-restart.md) bar rows.
 
 **What remains.** An overtaken load deletes nothing, and stops at its first batch with a correction. A hiding in a corrected row or a later batch waits too. No cure was built.
 

@@ -1,4 +1,4 @@
-# An overtaken sync adds deleted rows after a restart, or beside the 0.4.0 command
+# An overtaken sync added deleted rows after a restart, or beside the 0.4.0 command
 
 **Found by** the independent tester of overlapping imports (overlap-2).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The node knows of a later sync only in memory, and only if that names its moment.
 
-**Not fixed.** No cure was built. Barring all new rows after a restart would stop ordinary loads. Barring only ids that have a tombstone is untried.
+**Fix.** An overtaken sync adds no row whose id the archive remembers as deleted. Barring all new rows after a restart would stop ordinary loads.
 
-**Expected to fail.** `sourcetest.TestKnownDeletedRowThatASyncAddsAfterARestart`.
+**Cost.** A sync beside a restart or another import exits with 1 if a deleted row returns in it. Each of its batches reads the archive's list of deletes.
+
+**What stays.** In those two cases it still adds a row that was never stored and that the later file lacks. The next sync deletes that. A purge between the two also erases the delete.
+
+**Test.** `sourcetest.TestASyncAddsNoDeletedRowAfterARestart`.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 )
 
@@ -51,11 +52,17 @@ type Rival struct {
 	IsSync bool
 	// Setting is the source's, which they may have given it.
 	Setting Access
+	// Gone has those of the request's ids whose records have been deleted, by whomever. Unlike IsSync, it outlasts a restart.
+	Gone map[string]property.Audience
 }
 
 // Bars reports whether an overtaken sync must not add a record, which a later one may have deleted or would have hidden. A nil Rival bars none.
 func (r *Rival) Bars(rec *record.Record) bool {
-	return r != nil && (r.IsSync || isLaxer(SettingOf(rec.JSON), r.Setting))
+	if r == nil {
+		return false
+	}
+	_, deleted := r.Gone[rec.ID]
+	return r.IsSync || deleted || isLaxer(SettingOf(rec.JSON), r.Setting)
 }
 
 // isLaxer reports whether either field of a is laxer than that of b.

@@ -42,7 +42,7 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
 		var rival *sources.Rival
 		if len(rows) > 0 {
-			if rival, err = s.rivalOf(snap, rows[0].Record.Source(), since); err != nil {
+			if rival, err = s.rivalOf(snap, rows, since); err != nil {
 				return nil, err
 			} else if !dryRun {
 				s.imported.note(rows[0].Record.Source(), since)
@@ -83,12 +83,17 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 }
 
 // rivalOf returns nil unless an import that began at a moment is overtaken.
-func (s *server) rivalOf(snap *store.Snapshot, source string, since moment) (rival *sources.Rival, err error) {
-	if s.imported.overtook(source, since, s.epoch()) {
+func (s *server) rivalOf(snap *store.Snapshot, rows []store.Op, since moment) (rival *sources.Rival, err error) {
+	if source := rows[0].Record.Source(); s.imported.overtook(source, since, s.epoch()) {
 		setting := sourceSetting{snap: snap, source: source}
 		rival = &sources.Rival{IsSync: s.imported.resynced(source, since, s.epoch()), Setting: setting.Remembered()}
-		if setting.err != nil {
-			err = notAcknowledged(setting.err)
+		ids := make([]string, len(rows))
+		for i, row := range rows {
+			ids[i] = row.ID
+		}
+		rival.Gone, err = s.node.LastAudiences(ids)
+		if err = cmp.Or(setting.err, err); err != nil {
+			err = notAcknowledged(err)
 		}
 	}
 	return rival, err

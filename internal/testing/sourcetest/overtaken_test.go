@@ -188,7 +188,7 @@ func TestKnownNewRowThatAnOverlappingSyncHoldsUp(t *testing.T) {
 	}
 }
 
-func TestKnownDeletedRowThatASyncAddsAfterARestart(t *testing.T) {
+func TestASyncAddsNoDeletedRowAfterARestart(t *testing.T) {
 	t.Parallel()
 	a := start(t)
 	older, newer := a.file("older", table(0, 21)), a.file("newer", table(0, 20))
@@ -200,7 +200,7 @@ func TestKnownDeletedRowThatASyncAddsAfterARestart(t *testing.T) {
 		a.Stop(0)
 		a.Up()
 	}).run("import", "--source", "log", "--sync", older)
-	if !deleted.Load() || len(a.records("log")) != 21 {
-		t.Errorf("this known bug no longer shows: make it an ordinary test\n%s", out)
+	if !deleted.Load() || len(a.records("log")) != 20 {
+		t.Errorf("the deleted row is back\n%s", out)
 	}
 }
