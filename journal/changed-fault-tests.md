@@ -113,3 +113,22 @@ A reviewer who wrote none of the changes read every removed or changed line from
 | `.ci/upgrade` | A second client; the new run from 0.4.0, in which one of that release's own complaints passes | Stricter |
 | `.ci/sources.py` | Counts full reads in the server's log; a large delete must wait | As strict |
 | The rest of `.ci`; `store/fault_test.go` | More cases; `--allow-stale` for 0.4.0; a signature | As strict or stricter |
+
+## The fifth review: the last fixes
+
+Each change from `29880d76` on was read by a tester who did not write it. Verdicts rest on reading, unless they name a run.
+
+| Test | Change | Reader | Verdict |
+| --- | --- | --- | --- |
+| `.ci/run`, `.ci/lanes.sh` | The timed steps run first | The tester of hosted mirrors | As strict. Its later `sync` was not read |
+| 9b08ba48, f3d81d96; 7f2e716a, 20d15d08, 665e220f; 70e9976c | The fourth review's repairs; tests of thin lines; tests of shares | The testers of thin lines and of purges | Read, with no loosening reported |
+| `filemodel_test.go`, `register/world_test.go`, the scripts of `experiments/replaced` | One more fault; a slow witness; more demands | The tester of the outline and of cursors | As strict, or stricter |
+| Simulation, `missedReset` | A paired node with no open register and no lease may need `vouch` after a reset | The tester of cursors | The old judge [was wrong](bugs/reset-amid-pairing.md). The new one excuses only that state |
+| Simulation, the purge command | It ends when its machine loses power | The same | The old harness was wrong, and its new test fails with it |
+| `sim/rosterchanges_test.go` | Three expected failures became assertions | Three testers of cursors, in turn | Stricter, then weaker in 4496dbec, and as strict again in 0d9f8b48 |
+| `TestReadsBesideWritesNeverGoBack` | Four more seeds, with unpaired mirrors | The second of those | Stricter: it now catches a planted fault |
+| The map's test of a purge during a save | Its 410 goes only to the requests that catch up | The tester of dropped mirrors | As strict |
+| The script of hands-4 | Replaced by a simulation | The same | The script holds, and the new test fails without the fix |
+| `TestKnownOutages` | Two more stories | The third tester of cursors | As strict |
+| `FuzzPlainWords` | Expects the plain forms of typographic signs | The same | Slightly looser at first. It now has that reader's form |
+| Planted faults that moved with the code | Four | The testers of cursors and of dropped mirrors | The same faults. Each is caught |
