@@ -132,3 +132,5 @@ Each change from `29880d76` on was read by a tester who did not write it. Verdic
 | `TestKnownOutages` | Two more stories | The third tester of cursors | As strict |
 | `FuzzPlainWords` | Expects the plain forms of typographic signs | The same | Slightly looser at first. It now has that reader's form |
 | Planted faults that moved with the code | Four | The testers of cursors and of dropped mirrors | The same faults. Each is caught |
+| Simulation, `process.go` | A node that has a clock starts its task of embargoes, as a real one does | The tester of the last fixes | As strict |
+| Seven planted faults that were missed | New tests; one fault now compiles, and one has moved | The same | As strict. No fault is now planted at `c.exposing`, which is thought to be redundant |

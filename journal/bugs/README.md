@@ -37,6 +37,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | Losses and wrong answers that have no cure | [wrong-answers-with-no-cure](wrong-answers-with-no-cure.md) |
 | A returning record's embargo becomes a hiding on shore | [embargo-became-a-shores-hiding](embargo-became-a-shores-hiding.md) |
 | An undo makes a source's setting a record's own | [undo-made-a-setting-a-records-own](undo-made-a-setting-a-records-own.md) |
+| An overtaken sync can add a row whose delete was purged | [sync-adds-rows-after-a-restart](sync-adds-rows-after-a-restart.md) |
+| A followed row can return as public after a new token and a new path | [followed-row-returns-as-public](followed-row-returns-as-public.md) |
 | Rows that have two readings | [rows-with-two-readings](rows-with-two-readings.md) |
 | Extents tell of a record that was just hidden | [outline-tells-of-a-record-just-hidden](outline-tells-of-a-record-just-hidden.md) |
 | A sync can miss a row that an earlier one adds just before it writes | [older-sync-added-deleted-rows](older-sync-added-deleted-rows.md) |
@@ -685,12 +687,12 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A followed source loaded a read from before a fail-over](followed-source-loaded-a-stale-read.md)
 - [A sync that was overtaken lifted the newer one's setting](older-sync-lifted-a-setting.md)
 - [Parts that came during every read starved a followed source](parts-starved-a-followed-source.md) **(open)**
-- [An overtaken sync added deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md)
+- [An overtaken sync added deleted rows after a restart, or beside the 0.4.0 command](sync-adds-rows-after-a-restart.md) **(open)**
 - [A job whose syncs always overlap adds no new rows](overlapping-syncs-add-no-rows.md) **(open)**
 - [`forward` blamed another alliance for every refused cursor](forward-blamed-another-alliance.md)
 - [A sync that was overtaken added rows that the newer one had deleted](older-sync-added-deleted-rows.md) **(open)**
 - [Two syncs that overlapped stopped each other](two-syncs-stopped-each-other.md)
-- [A followed row returned as public after a new write token](followed-row-returns-as-public.md)
+- [A followed row returned as public after a new write token](followed-row-returns-as-public.md) **(open)**
 - [A sync that was overtaken undid the newer one's corrections](older-sync-undid-corrections.md)
 - [Parts and files displaced each other's rows](parts-displaced-each-other.md)
 - [A redirect that dropped a key deleted the records that needed it](redirect-dropped-a-key.md)

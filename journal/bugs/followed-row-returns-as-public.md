@@ -8,6 +8,6 @@
 
 **Fix.** A followed source's note is also named by the node's folder, and either name finds it. It costs nothing.
 
-**What stays.** A node with no such state folder, and `import` with a new token, lack the note. For those the archive must [store why a deleted record was hidden](rows-with-two-readings.md).
+**What stays.** A node with no such state folder, and `import` with a new token, lack the note. So does a node whose token and path have both changed, as the independent tester of this fix showed with a symbolic link (final-2). For those the archive must [store why a deleted record was hidden](rows-with-two-readings.md).
 
-**Test.** `sourcetest.TestAFollowedRowReturnsAsHiddenAfterANewToken`.
+**Test.** `sourcetest.TestAFollowedRowReturnsAsHiddenAfterANewToken`, and `importer.TestKnownNoteThatIsLostWithTheTokenAndThePathOfAFolder`, which is expected to fail.

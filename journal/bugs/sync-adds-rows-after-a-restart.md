@@ -10,6 +10,6 @@
 
 **Cost.** A sync beside a restart or another import exits with 1 if a deleted row returns in it. Each of its batches reads the archive's list of deletes.
 
-**What stays.** In those two cases it still adds a row that was never stored and that the later file lacks. The next sync deletes that. A purge between the two also erases the delete.
+**What stays.** In those two cases it still adds a row that was never stored and that the later file lacks. The next sync deletes that. A purge between the two erases the delete, so the row returns, as the independent tester of this fix showed (final-1).
 
-**Test.** `sourcetest.TestASyncAddsNoDeletedRowAfterARestart`.
+**Test.** `sourcetest.TestASyncAddsNoDeletedRowAfterARestart`, and `sourcetest.TestKnownDeletedRowThatASyncAddsAfterAPurge`, which is expected to fail.

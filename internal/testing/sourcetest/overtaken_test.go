@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"tidewater/internal/model/sources"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 // overtakenAt returns a line on which another machine imports r8 as a Gull, just before the nth request that has some text.
@@ -188,7 +190,8 @@ func TestKnownNewRowThatAnOverlappingSyncHoldsUp(t *testing.T) {
 	}
 }
 
-func TestASyncAddsNoDeletedRowAfterARestart(t *testing.T) {
+// returnsAfterARestart reports whether a sync that is held at its write adds a row which a later one has deleted before a restart.
+func returnsAfterARestart(t *testing.T, meanwhile func(*archive)) bool {
 	t.Parallel()
 	a := start(t)
 	older, newer := a.file("older", table(0, 21)), a.file("newer", table(0, 20))
@@ -198,9 +201,23 @@ func TestASyncAddsNoDeletedRowAfterARestart(t *testing.T) {
 		a.run("import", "--source", "log", "--sync", "--whole", newer)
 		deleted.Store(len(a.records("log")) == 20)
 		a.Stop(0)
+		meanwhile(a)
 		a.Up()
 	}).run("import", "--source", "log", "--sync", older)
-	if !deleted.Load() || len(a.records("log")) != 20 {
-		t.Errorf("the deleted row is back\n%s", out)
+	if t.Log(out); !deleted.Load() {
+		t.Fatal("the later sync has deleted nothing")
+	}
+	return len(a.records("log")) != 20
+}
+
+func TestASyncAddsNoDeletedRowAfterARestart(t *testing.T) {
+	if returnsAfterARestart(t, func(*archive) {}) {
+		t.Error("the deleted row is back")
+	}
+}
+
+func TestKnownDeletedRowThatASyncAddsAfterAPurge(t *testing.T) {
+	if !returnsAfterARestart(t, func(a *archive) { clustertest.MustRun(t, "purge", "--dir", a.Folder(0)) }) {
+		t.Error("this known bug no longer shows: make it an ordinary test")
 	}
 }
