@@ -58,7 +58,7 @@ A case is one test of one rule, so a reply can be several, and count in several 
   That is [the cost of a fix](bugs/now-was-taken-for-the-start.md), and [a documented cause](../docs/changes.md#when-an-archive-cannot-tell) which the judge does not know, if the cursor knew no write of those archives.
   Five nodes repeat it when the cursor is taken within 0.3 s of an archive's first write, but not after 2 s, nor without the hiding.
   Among 300, the three that were looked at had their first write 8 s before the cursor. That the planner still knew of none is **inferred**, since cursors were not recorded. The cores were overloaded then.
-  In two of the 16 the record had been for members, while the manual names only public ones.
+  In two of the 16 the record had been for members, which the manual now names too.
 
 ## Other faults
 
@@ -81,4 +81,31 @@ A row covers only what these requests reach: for example, words, phrases and pre
 
 Not judged at all: forged manifests and lying members, 1,000 members, stats, and the promises of the clients, connectors, forwarding, exports and the operator's tools.
 Those of disks, mirrors, shelves, rosters and links were judged only by the answers that clients got, and not for how soon a machine stands in.
-There were no wrong clocks, power cuts, full disks, slow links or hosted mirrors. This check did not run the scripts of earlier finds, or open folders and backups of earlier releases.
+There were no wrong clocks, power cuts, full disks, slow links or hosted mirrors.
+
+## The scripts of earlier finds
+
+The lead ran these at be52363d, beside the runs above.
+
+| Scripts | Result |
+| --- | --- |
+| 419 finds | 399 hold |
+| seeds-11, members-1b, K22, search-7 | Still show their known issues |
+| operator-3, and 14 with no verdict | A fix has changed their set-up. Their [replacements](check-of-the-first-fixes.md#scripts-that-were-replaced) hold |
+| faulty-L7 | Failed once, with waits of 3.5 and 14.6 s, while 300 members ran on the machine. It held in seven other runs. The cause was not traced |
+| 244 controls | 242 hold. The two of rosters-2 have no verdict |
+
+## The long checks
+
+`.ci/deep/run` has still never run whole. Its parts ran one by one, and on earlier code.
+
+| Part | Code | Result |
+| --- | --- | --- |
+| Folders, mirrors and backups of six releases | 8a76b879 | All open whole |
+| Fresh seeds: 1,000 of seven kinds, then 1,200 of all eleven, and not 6,400 | 8a76b879, bf6a2328 | Five failed. Each is mended or narrowed, passes now, and is in CI |
+| Overload among 1,000 | 8a76b879 | Two plants pass. The third was killed for want of memory |
+| 363 planted faults | bf6a2328 | Seven were missed. Each is caught now |
+| 68 fuzz targets, for a minute each | bf6a2328 | One [failed](bugs/search-in-another-encoding.md), and is mended |
+| The history checker among 30, and the known races | | Not run |
+
+A run of `.ci/run` at c2ed4212, beside 600 other nodes, failed `upgrade-paired`. All seven archives lost their witnesses in the same seconds, which suggests that the shared disk stalled.
