@@ -1,8 +1,8 @@
 # What the fixes since 0.4.0 cost
 
-**Status: a record** of 8151a0ff against 0.4.0 (96bfe3b). Later fixes were not measured, and nothing was tuned.
+**Status: a record** of 8151a0ff against 0.4.0 (96bfe3b), and of d489eaac for `field`. Later fixes were not measured, and nothing was tuned.
 
-Among 1,000 nodes the median of the highest passing rates fell by a fifth. A paired write takes a quarter more time and CPU. An import into a lone node takes as long as before.
+Among 1,000 nodes the median of the highest passing rates fell by a fifth at 8151a0ff, and by a tenth at d489eaac. A paired write takes a quarter more time and CPU. An import into a lone node takes as long as before.
 
 The machine was a virtual AMD EPYC with 32 cores and 128 GiB, which ran nothing else, on a host with other tenants. The commits took three turns each, 0.4.0 first, and no run was left out.
 Each used its own driver, from `go build -o bin/ ./cmd/tidewater ./cmd/tidebench`.
@@ -49,6 +49,21 @@ In the two quiet turns 0.4.0 repeated [its earlier rate](crowd.md), and 8151a0ff
 
 In those turns, at 2,300 a second, a search took 6% and 3% more CPU, with 25 to 27 of the 30 cores busy. A node held 2 MiB more. Requests a search stayed at 16.3 to 16.7.
 An upsert's p50 rose from 17 and 37 ms to 49 and 788, though near the limit it swings widely under both. We took no profile, and do not know which fixes cost what.
+
+### Again at d489eaac
+
+The method was the same. No run waited for the host for more than 3.6 s in all. Each cell is a rate, with the share of good answers in percent.
+
+| Turn | Code | Trials, in order | CPU a search at 2,300, ms | p50 of its upserts, ms |
+| --- | --- | --- | --: | --: |
+| 1 | 0.4.0 | 2,300 (100), 3,450 (91.5), 2,875 (96.3), **2,588** (99.9) | 11.3 | 42 |
+| 1 | d489eaac | 2,300 (100), 3,450 (86.9), **2,875** (99.6), 3,163 (85.5) | 11.7 | 253 |
+| 2 | 0.4.0 | 2,300 (100), 3,450 (92.3), **2,875** (99.9), 3,163 (96.1) | 11.7 | 73 |
+| 2 | d489eaac | 2,300 (99.8), 3,450 (83.9), 2,875 (95.7), **2,588** (99.0) | 11.2 | 22 |
+| 3 | 0.4.0 | 2,300 (99.4), 3,450 (86.2), **2,875** (99.3), 3,163 (97.8) | 11.8 | 95 |
+| 3 | d489eaac | **2,300** (99.6), 3,450 (85.5), 2,875 (91.1), 2,588 (96.4) | 12.0 | 92 |
+
+No checked answer was wrong, of 3,581 from 0.4.0 and 3,595 from d489eaac. The medians differ by one step of the search, which is no more than one program's turns differ.
 
 ## A paired archive's writes
 
