@@ -117,6 +117,11 @@ func (s *story) inDoubt(statuses ...int) {
 	}
 }
 
+// putBack notes that the first archive got a copy of its disk.
+func (s *story) putBack(copied, when float64) {
+	s.Faults = append(s.Faults, &history.Fault{At: at(when), Kind: history.OldDisk, Archives: []string{"a"}, Copied: at(copied)})
+}
+
 func (s *story) refuseAfterUnseal(atMirror bool) {
 	s.Mirrors, s.Paired = true, []int{1}
 	s.note(190, history.Seal)
@@ -261,6 +266,8 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"a 429 for a light client":                    {func(s *story) { s.turnAway(0, 295).Done = at(300.4) }, []Check{Errors}},
 		"a 429 for a lone client":                     {func(s *story) { s.turnAway(4, 280) }, []Check{Errors}},
 		"a 429 with no coverage":                      {func(s *story) { s.turnAway(4, 295).Coverage = nil }, []Check{TrueCoverage}},
+		"one that an old disk takes back":             {func(s *story) { s.inDoubt(200, 404); s.putBack(199, 201.5) }, nil},
+		"one that goes after that disk came":          {func(s *story) { s.inDoubt(200, 200, 404); s.putBack(199, 201.5) }, []Check{Linearizable}},
 		"a write in doubt that is seen late":          {func(s *story) { s.inDoubt(404, 200) }, nil},
 		"a mirror that has not heard of a seal":       {func(s *story) { s.note(190, history.Seal); s.takeOver(4, 14) }, nil},
 		"a mirror that ignores a seal":                {func(s *story) { s.note(190, history.Seal); s.poll(0, 195, 8).Sealed = []int{1}; s.takeOver(4, 14) }, []Check{Writes}},

@@ -80,7 +80,11 @@ func (j *judge) linearizable() {
 	const patience = 20 * time.Second
 	operations, exempt := map[*key][]porcupine.Operation{}, map[*key]bool{}
 	var keys []*key
+	unsettled := j.unsettled()
 	add := func(k *key, call *history.Call, s step) {
+		if !s.changes && unsettled[k].touch(call) {
+			return
+		}
 		op := porcupine.Operation{Input: s, Call: int64(call.Sent), Return: int64(call.Done)}
 		if s.inDoubt {
 			op.Return = int64(never)
@@ -101,7 +105,7 @@ func (j *judge) linearizable() {
 	}
 	firstSeen := map[*history.Record]history.Time{}
 	saw := func(item history.Item, call *history.Call) {
-		if v := j.versions[item]; v != nil {
+		if v := j.versions[item]; v != nil && !unsettled[v.key].touch(call) {
 			firstSeen[v.Record] = min(cmp.Or(firstSeen[v.Record], never), call.Done)
 			read(v.key, call, func(state uint64) bool { return state == item.Digest })
 		}
@@ -126,7 +130,7 @@ func (j *judge) linearizable() {
 				continue
 			}
 			k, call := j.key(w.Node, w.Records[i].ID), &w.Call
-			exempt[k] = exempt[k] || s.inDoubt && j.mayBeTakenBack(w)
+			exempt[k] = exempt[k] || s.inDoubt && j.Mirrors && w.Sent < j.faults.upgraded // release 0.3.0 can take it back at any time
 			if at, seen := firstSeen[&w.Records[i]]; s.inDoubt && seen {
 				s.inDoubt, call = false, &history.Call{Sent: w.Sent, Done: max(at, w.Sent)}
 			} else if taken := ranks[k]; s.inDoubt {
@@ -146,10 +150,29 @@ func (j *judge) linearizable() {
 	}
 }
 
-// mayBeTakenBack reports whether a read may show a write that is never acknowledged, and a later one lack it. That takes
-// release 0.3.0 with a mirror, or a disk that goes back to before the write, where no register keeps it in step.
-func (j *judge) mayBeTakenBack(w *history.Write) bool {
+// unsettled returns, for each record, the times in which a read may show a write that a later read lacks.
+func (j *judge) unsettled() map[*key]spans {
+	all := map[*key]spans{}
+	for _, w := range j.Writes {
+		until := j.takenBackBy(w)
+		for i := 0; until != 0 && i < len(w.Records); i++ {
+			if s, counts := stepOf(w, &w.Records[i]); counts && s.inDoubt {
+				k := j.key(w.Node, w.Records[i].ID)
+				all[k] = append(all[k], span{w.Sent, until})
+			}
+		}
+	}
+	return all
+}
+
+// takenBackBy returns when a disk last went back to before a write, where no register keeps it in step, or else zero.
+func (j *judge) takenBackBy(w *history.Write) (until history.Time) {
 	unpaired := !j.TakesOver(w.Node) || j.faults.dropped[w.Node] != 0
 	stored := &history.Call{Sent: w.Sent, Done: w.Done + lease} // its client may have given up first
-	return j.Mirrors && w.Sent < j.faults.upgraded || unpaired && j.faults.swapped[w.Node].touch(stored)
+	for _, swap := range j.faults.swapped[w.Node] {
+		if unpaired && (spans{swap}).touch(stored) {
+			until = max(until, swap.to)
+		}
+	}
+	return until
 }

@@ -23,7 +23,7 @@ func TestOnlyADiskThatGoesBackToBeforeAWriteInDoubtExcusesItsLoss(t *testing.T) 
 		h.Archives, h.Mirrors, h.Paired = []string{"a"}, c.mirrors, c.paired
 		h.Faults = []*history.Fault{{At: at(c.putBack), Kind: history.OldDisk, Archives: h.Archives, Copied: at(c.copied)}}
 		j := &judge{History: h, faults: readFaults(h)}
-		if got := j.mayBeTakenBack(&history.Write{Call: call(0, 200, 503)}); got != c.want {
+		if got := j.takenBackBy(&history.Write{Call: call(0, 200, 503)}) != 0; got != c.want {
 			t.Errorf("%s: excused is %v", name, got)
 		}
 	}
