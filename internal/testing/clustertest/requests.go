@@ -12,6 +12,14 @@ import (
 	"tidewater/internal/client"
 )
 
+// The longest deadline, for a read whose answer is judged and not its time. The default is too short for a machine that stands
+// still, and for a read of a write in doubt, which waits for a take-over. A delete of a record that was read may wait as long.
+const (
+	PatientMS    = 10_000
+	PatientParam = "deadline_ms=10000"
+	PatientFlag  = "--deadline=10s"
+)
+
 // Request returns the reply to one request, which must get one.
 func Request(t *testing.T, method, url, token, body string) (status int, reply string) {
 	t.Helper()
