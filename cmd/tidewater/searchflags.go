@@ -204,6 +204,7 @@ func (o *searchFlags) readPlaces(ctx context.Context) (_ []client.Place, err err
 	} else {
 		source = "the node's places file"
 		geoJSON, err = o.node.Places(ctx)
+		err = passing(err)
 	}
 	if err != nil {
 		return nil, err

@@ -30,8 +30,10 @@ func checkCommonFlags(cmd *cobra.Command) error {
 	if err := checkPaths(cmd); err != nil {
 		return err
 	}
-	if f := cmd.Flag("token"); f != nil && f.Changed && f.Value.String() == "" {
-		return errors.New("--token is empty")
+	for _, name := range []string{"token", "exec"} {
+		if f := cmd.Flag(name); f != nil && f.Changed && f.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
 	}
 	if f := cmd.Flag("url"); f != nil && f.Value.String() != "" {
 		return client.CheckURL(f.Value.String())

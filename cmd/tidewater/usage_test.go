@@ -36,6 +36,7 @@ func TestAWrongValueIsWrongUsageInAnOperatorsCommandToo(t *testing.T) {
 		"status --url ftp://x": "http://x", "import --dry-run --timezone x D": "--timezone", "import --dry-run --encoding x D": "--encoding",
 		"backup --dir D --to=": "--to is empty", "restore --dir D --from=": "--from is empty", "accept-loss --dir=": "--dir is empty",
 		"purge --dir=": "--dir is empty", "vouch --dir=": "--dir is empty", "serve --dir=": "--dir is empty",
+		"watch --exec=": "--exec is empty",
 	} {
 		words := strings.Fields(line)
 		for i, word := range words {

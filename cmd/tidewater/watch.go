@@ -8,9 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -69,35 +68,63 @@ Exit codes with --once: 0 if every archive was covered, 3 if not, 1 for an error
 // watcher is one run of watch.
 type watcher struct {
 	*watchOptions
+	words      []string
 	search     client.Search
-	cursor     string
+	place      *watchPlace // nil until it has begun
+	turn       *os.File    // held during a round that runs commands and keeps a state
 	out, notes io.Writer
 }
 
-func runWatch(ctx context.Context, o *watchOptions, words []string, out, notes io.Writer) (err error) {
+func runWatch(ctx context.Context, o *watchOptions, words []string, out, notes io.Writer) error {
 	switch {
 	case o.every < 100*time.Millisecond:
 		return usagef("--every must be at least 100ms")
 	case o.once && o.state == "" && !o.fromStart:
 		return usagef("--once needs --state or --from-start")
 	}
-	w := watcher{watchOptions: o, out: out, notes: notes}
-	if w.search, err = o.build(ctx, words); err != nil {
+	w := watcher{watchOptions: o, words: words, out: out, notes: notes}
+	if o.once {
+		return w.round(ctx)
+	}
+	return repeat(ctx, o.every, notes, w.round)
+}
+
+func (w *watcher) round(ctx context.Context) (err error) {
+	if w.command != "" && w.state != "" {
+		if w.turn, err = takeTurn(w.state); err != nil {
+			return err
+		}
+		defer endTurn(ctx, w.turn)
+	}
+	if w.place == nil {
+		if err := w.begin(ctx); err != nil {
+			return err
+		}
+	}
+	return w.catchUp(ctx)
+}
+
+func (w *watcher) begin(ctx context.Context) error {
+	place, err := loadWatchPlace(w.state)
+	if err != nil {
+		return err
+	}
+	if place.cursor == "" && w.fromStart {
+		place.cursor = schema.FromStart
+	}
+	w.search, err = w.build(ctx, w.words)
+	if unanswered, mayPass := errors.AsType[passingError](err); mayPass && place.cursor == "" {
+		return notBegun(unanswered.error)
+	} else if err != nil {
 		return err
 	}
 	w.search.Limit, w.search.DeadlineMS = query.MaxLimit, cmp.Or(w.search.DeadlineMS, changesDeadline.Milliseconds())
-	saved, err := os.ReadFile(o.state)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if w.cursor = strings.TrimSpace(string(saved)); w.cursor == "" && o.fromStart {
-		w.cursor = schema.FromStart
-	}
-	if o.once {
-		return w.catchUp(ctx)
-	}
-	return repeat(ctx, o.every, notes, w.catchUp)
+	w.place = &place
+	return nil
 }
+
+// notBegun ends a watch that has no place yet, since waiting would skip what other archives write meanwhile.
+func notBegun(err error) error { return fmt.Errorf("watching has not begun: %w", err) }
 
 // passingError is one that a later try may not meet.
 type passingError struct{ error }
@@ -136,31 +163,49 @@ func repeat(ctx context.Context, pause time.Duration, notes io.Writer, round fun
 // catchUp delivers the changes so far. It moves the cursor only past those that were delivered.
 func (w *watcher) catchUp(ctx context.Context) error {
 	for {
-		page, err := w.node.Changes(ctx, w.search, w.cursor)
+		page, err := w.node.Changes(ctx, w.search, w.place.cursor)
 		forgotten, _ := errors.AsType[*schema.Forgotten](err)
 		switch {
 		case forgotten != nil && !w.skipForgotten:
 			return fmt.Errorf("%w. Search there for what you may have missed, and go on with --skip-forgotten", err)
 		case forgotten != nil:
 			fmt.Fprintf(w.notes, "Changes were skipped: %s.\n", printable(forgotten.Description))
+			*w.place = w.place.skipping(forgotten.Archives)
 			page = &client.Changes{Page: &client.Page{Next: forgotten.Cursor}, More: true}
-		case w.cursor == "" && (err != nil || page.Coverage.Status == coverage.Refused): // waiting would skip what other archives write meanwhile
+		case w.place.cursor == "" && (err != nil || page.Coverage.Status == coverage.Refused):
 			if err == nil {
 				err = outcome(page.Page)
 			}
-			return fmt.Errorf("watching has not begun: %w", err)
+			return notBegun(err)
 		case err != nil:
 			return passing(err)
 		case page.Coverage.Status == coverage.Refused:
 			return passingError{outcome(page.Page)}
 		}
-		if err := w.deliver(ctx, page); err != nil {
+		if err := w.handOver(ctx, page); err != nil {
 			return err
 		}
-		if err := w.moveTo(page.Next); err != nil || !page.More {
-			return cmp.Or(err, uncovered(&page.Coverage))
+		if !page.More {
+			return cmp.Or(w.handOverGone(ctx, &page.Coverage), uncovered(&page.Coverage))
 		}
 	}
+}
+
+func (w *watcher) handOver(ctx context.Context, page *client.Changes) error {
+	if err := w.moveTo(w.place.offering(page)); err != nil {
+		return err
+	}
+	if err := w.deliver(ctx, page); err != nil {
+		return err
+	}
+	return w.moveTo(w.place.past(page))
+}
+
+func (w *watcher) handOverGone(ctx context.Context, last *coverage.Report) (err error) {
+	for gone := w.place.gone(last); err == nil && len(gone) > 0; gone = w.place.gone(last) {
+		err = w.handOver(ctx, &client.Changes{Page: &client.Page{Next: w.place.cursor}, Deleted: gone})
+	}
+	return err
 }
 
 func uncovered(c *coverage.Report) error {
@@ -174,15 +219,12 @@ func uncovered(c *coverage.Report) error {
 	return passingError{fmt.Errorf("%w: %s", errPartial, cmp.Or(shorten(strings.Join(missing, ", "), 400), "the roster is in doubt"))}
 }
 
-func (w *watcher) moveTo(cursor string) error {
-	moved := cursor != w.cursor
-	if w.cursor = cursor; !moved || w.state == "" {
+func (w *watcher) moveTo(next watchPlace) error {
+	moved := next.cursor != w.place.cursor || !slices.Equal(next.unconfirmed, w.place.unconfirmed)
+	if *w.place = next; !moved || w.state == "" {
 		return nil
 	}
-	return replaceFile(w.state, func(file io.Writer) error {
-		_, err := fmt.Fprintln(file, cursor)
-		return err
-	})
+	return replaceFile(w.state, next.write)
 }
 
 // changeLine is one change, as watch prints it.
@@ -213,10 +255,5 @@ func (w *watcher) deliver(ctx context.Context, page *client.Changes) error {
 		_, err := text.WriteTo(w.out)
 		return err
 	}
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", w.command) //nolint:gosec // it is the user's own, and has no text of a record
-	command.Stdin, command.Stdout, command.Stderr, command.WaitDelay = &text, w.out, w.notes, time.Second
-	if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return passingError{fmt.Errorf("the command failed: %w", err)}
-	}
-	return nil
+	return w.run(ctx, &text)
 }

@@ -428,6 +428,10 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 ## Followed sources, forwards and `/changes`
 
 - [A boat lifted the setting that the shore gave its source](a-boat-lifted-the-shores-setting.md)
+- [`watch` never told of a record that went after a failed batch](watch-kept-a-record-of-a-failed-batch.md)
+- [`watch` dropped the end of its command's output](watch-dropped-a-commands-output.md)
+- [A command outlived `watch`, and undid a later delete](command-outlived-its-watch.md)
+- [`watch` took an empty command, and did not wait for a node's places](watch-at-its-start.md)
 - [A source's command outlived a node that was killed](command-outlived-its-node.md)
 - [Ended embargoes make a cursor too long for a URL](embargoes-lengthen-a-cursor.md) **(open)**
 - [A boat forgot its deletes and its refused records](boat-forgot-deletes-and-refusals.md)
