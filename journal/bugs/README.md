@@ -795,3 +795,4 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Sound seeds of the simulation ran out of events](sound-seeds-ran-out-of-events.md)
 - [Three faults that the tests of links let through](weakened-tests-of-links.md)
 - [Three fault tests failed in one run of CI, beside its other steps](late-beside-other-steps.md)
+- [A test of records in flight failed if its core stood still](test-of-flights-raced-the-queue-limit.md)

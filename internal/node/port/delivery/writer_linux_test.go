@@ -158,8 +158,8 @@ func TestALaterRecordGivesAnEarlierOneNoMoreTime(t *testing.T) {
 		due := time.Now().Add(time.Minute + time.Second)
 		sendRecord(w, dueIn(time.Minute))
 		time.Sleep(between)
-		w.windowKnown = false // so that there is room
-		sendRecord(w, dueIn(time.Hour))
+		_, err := w.transmit([]byte("record"), time.Now().Add(time.Hour), 0) // a write would find no room if the sleep lasted a second
+		must(t, err)
 		if timeout := time.Duration(option(t, w, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)) * time.Millisecond; timeout == 0 || timeout > time.Minute {
 			t.Errorf("after %v the kernel resends for %v", between, timeout)
 		}
