@@ -600,6 +600,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [An idle node refused searches whose bodies came slowly](slow-body-as-overload.md)
 - [A write's 503 took over 5 s](slow-refusals-of-writes.md)
 - [A client that did not read its reply held up all large writes](stalled-reader-held-large-writes.md)
+- [A pause of a stopping node cut off requests that were getting on](pause-cut-off-a-stopping-nodes-requests.md)
 - [Giving way delayed writes](writes-give-way.md)
 - [A lost packet counted as an overload](lost-packet-as-overload.md)
 - [An overload of a few slow machines outlasted its cause](overload-outlasted-its-cause.md)

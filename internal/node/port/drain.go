@@ -13,17 +13,30 @@ func (l *Listener) Drain(ctx context.Context, srv *http.Server, patience time.Du
 	defer cancel()
 	go func() {
 		defer cancel()
-		ticker := time.NewTicker(patience / 16)
-		defer ticker.Stop()
-		for last, still := l.progress(), time.Now(); ctx.Err() == nil && time.Since(still) < patience; <-ticker.C {
-			if now := l.progress(); now != last || l.working.Load() > 0 {
-				last, still = now, time.Now()
-			}
-		}
+		last := l.progress()
+		awaitStill(ctx, patience, func() bool {
+			before := last
+			last = l.progress()
+			return last != before || l.working.Load() > 0
+		})
 	}()
 	err := srv.Shutdown(ctx)
 	l.writers.Await(ctx) // the end of the process would reset those connections, and cut off replies that are on their way
 	return err
+}
+
+// awaitStill returns once nothing has moved for a time of patience, or soon after ctx ends. It counts its looks
+// and not the time, since nothing can move while the process itself stands still.
+func awaitStill(ctx context.Context, patience time.Duration, moved func() bool) {
+	const looks = 16
+	ticker := time.NewTicker(patience / looks)
+	defer ticker.Stop()
+	for still := 0; still < looks && ctx.Err() == nil; {
+		<-ticker.C
+		if still++; moved() {
+			still = 0
+		}
+	}
 }
 
 // progress returns a number that changes whenever a connection reads or writes.
