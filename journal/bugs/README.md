@@ -797,3 +797,4 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Three faults that the tests of links let through](weakened-tests-of-links.md)
 - [Three fault tests failed in one run of CI, beside its other steps](late-beside-other-steps.md)
 - [A test of records in flight failed if its core stood still](test-of-flights-raced-the-queue-limit.md)
+- [A test took a connection for idle as soon as it had its reply](test-took-an-answered-connection-for-idle.md)

@@ -43,8 +43,16 @@ func readReply(from *bufio.Reader) (int64, error) {
 
 func TestTheIdlestConnectionMakesRoomAndABusyOneDoesNot(t *testing.T) {
 	t.Parallel()
-	begun, finish := make(chan struct{}), make(chan struct{})
-	get := serveWith(t, func(srv *http.Server) { closeIdlest(srv, 2) }, func(_ http.ResponseWriter, r *http.Request) {
+	begun, finish, idle := make(chan struct{}), make(chan struct{}), make(chan struct{}, 3)
+	get := serveWith(t, func(srv *http.Server) {
+		closeIdlest(srv, 2)
+		note := srv.ConnState
+		srv.ConnState = func(conn net.Conn, state http.ConnState) {
+			if note(conn, state); state == http.StateIdle {
+				idle <- struct{}{}
+			}
+		}
+	}, func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/slow" {
 			close(begun)
 			<-finish
@@ -59,6 +67,7 @@ func TestTheIdlestConnectionMakesRoomAndABusyOneDoesNot(t *testing.T) {
 	busy := get("/slow")
 	<-begun
 	idlest := answered(get("/"))
+	<-idle // the server counts it as idle only some time after its reply has left
 	answered(get("/"))
 	if _, err := io.ReadAll(idlest); err != nil {
 		t.Errorf("the idlest connection: %v", err)
