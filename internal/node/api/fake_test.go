@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ import (
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/testing/clustertest"
 )
 
 // fakeNode holds the archive a0000 in a store and in a map, and searches the map by a scan.
@@ -203,9 +205,23 @@ type reply struct {
 	header http.Header
 }
 
-// call sends a request such as "GET /search", with the write token unless
-// headers, given as name and value in turn, say otherwise.
+// searching matches the requests that take a deadline.
+var searching = regexp.MustCompile(`^(GET|POST) [^?]*/(search|changes|aggregate)(\?|$)|^GET [^?]*/items([/?]|$)`)
+
+// call is callAsIs, but gives the longest deadline to a search that must succeed and names none.
+// The node rightly refuses a page that was not ready in time, as when its core has stood still.
 func (f *fixture) call(want int, request, body string, headers ...string) reply {
+	f.t.Helper()
+	if want == http.StatusOK && searching.MatchString(request) && !strings.Contains(request+body, "deadline_ms") {
+		path, params, _ := strings.Cut(request, "?")
+		request = strings.TrimSuffix(path+"?"+clustertest.PatientParam+"&"+params, "&")
+	}
+	return f.callAsIs(want, request, body, headers...)
+}
+
+// callAsIs sends a request such as "GET /search", with the write token unless
+// headers, given as name and value in turn, say otherwise.
+func (f *fixture) callAsIs(want int, request, body string, headers ...string) reply {
 	f.t.Helper()
 	method, path, _ := strings.Cut(request, " ")
 	req, err := http.NewRequest(method, f.url+strings.TrimPrefix(path, f.url), strings.NewReader(body))

@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/testing/clustertest"
 )
 
 const mib = 1 << 20
@@ -169,7 +170,7 @@ func TestASlowReaderGivesWayAndSeesThatItsPageIsCut(t *testing.T) {
 	for i := range records {
 		f.call(200, bulk, padded(i, mib))
 	}
-	slow, err := http.ReadResponse(bufio.NewReader(f.begin("GET /search?limit=100", "Accept: */*")), nil)
+	slow, err := http.ReadResponse(bufio.NewReader(f.begin("GET /search?limit=100&"+clustertest.PatientParam, "Accept: */*")), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -186,7 +187,7 @@ func TestLargePagesAreCompressedForClientsThatAsk(t *testing.T) {
 	f := start(t)
 	f.call(200, bulk, lines(1000))
 	for _, limit := range []int{1, 100, 1000} {
-		request := fmt.Sprint("GET /search?limit=", limit)
+		request := fmt.Sprint("GET /search?", clustertest.PatientParam, "&limit=", limit)
 		plain := f.call(200, request, "", "Accept-Encoding", "gzip;q=0")
 		resp, err := http.Get(f.url + request[4:]) // which asks for gzip, and undoes it
 		if err != nil {

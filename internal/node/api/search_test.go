@@ -61,7 +61,7 @@ func TestEveryWayOfAskingAgrees(t *testing.T) {
 
 func TestOptions(t *testing.T) {
 	f := start(t)
-	f.want(f.call(200, "POST /search", "{}"), "features", "[]", "numberMatched", "", "coverage.status", `"complete"`)
+	f.want(f.callAsIs(200, "POST /search", "{}"), "features", "[]", "numberMatched", "", "coverage.status", `"complete"`)
 	if r := f.last; r.Page.Limit != 10 || r.MinCoverage != 1 || r.MaxFanout != -1 || r.Deadline > 750*time.Millisecond {
 		t.Errorf("defaults: %+v", r)
 	}
