@@ -12,10 +12,11 @@ import time
 import unittest
 from datetime import UTC, datetime
 from pathlib import Path
-from urllib.parse import parse_qs, urlsplit
+from urllib.parse import parse_qs, urlencode, urlsplit
 
 import requests
 from owslib.ogcapi.features import Features
+from patient import PATIENT, write
 from pystac.validation import validate_dict
 from pystac_client import Client
 from pystac_client.exceptions import APIError
@@ -60,28 +61,29 @@ def newest(keep=lambda i: True):
 
 def setUpModule():
     for n, node in enumerate(NODES):
-        requests.post(
-            f"{node['url']}/collections/{node['archive']}/bulk",
-            data="\n".join(json.dumps(feature(i)) for i in NUMBERS[n :: len(NODES)]),
-            headers={"Authorization": "Bearer " + node["token"]},
-        ).raise_for_status()
+        lines = "\n".join(json.dumps(feature(i)) for i in NUMBERS[n :: len(NODES)])
+        write("POST", f"{node['url']}/collections/{node['archive']}/bulk", node["token"], lines).raise_for_status()
     written = datetime.now(UTC)
     for _ in range(300):  # a write is found from every node within 30 s
-        coverage = requests.get(URL + "/search?datetime=0002-02-02T02:02:02Z").json()["coverage"]
+        coverage = requests.get(URL + "/search?datetime=0002-02-02T02:02:02Z", PATIENT).json()["coverage"]
         if coverage["eligible"] == 0 and datetime.fromisoformat(coverage["as_of"]) > written:
             return
         time.sleep(0.1)
     raise TimeoutError("the manifests did not spread")
 
 
+def pystac(parameters=None):
+    return Client.open(URL, parameters=PATIENT | (parameters or {}))
+
+
 def pystac_ids(parameters=None, **search):
-    return [item.id for item in Client.open(URL, parameters=parameters).search(limit=13, **search).items()]
+    return [item.id for item in pystac(parameters).search(limit=13, **search).items()]
 
 
 def owslib_ids(**search):
     api, ids = Features(URL), []
     while True:
-        page = api.collection_items("all", limit=13, **search)
+        page = api.collection_items("all", limit=13, **PATIENT, **search)
         ids += [f["id"] for f in page["features"]]
         following = [link["href"] for link in page["links"] if link["rel"] == "next"]
         if not following:
@@ -89,7 +91,7 @@ def owslib_ids(**search):
         search["token"] = parse_qs(urlsplit(following[0]).query)["token"][0]
 
 
-OGR2OGR = ["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", "-oo", "PAGE_SIZE=13", "OAPIF:" + URL, "all"]
+OGR2OGR = ["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", "-oo", "PAGE_SIZE=13", f"OAPIF:{URL}?{urlencode(PATIENT)}", "all"]
 
 
 def ogr_ids(*options):
@@ -108,13 +110,13 @@ class Test1AllNodesUp(unittest.TestCase):
                 pystac_ids(method=method, bbox=[-100, 30, -50.5, 40], datetime="1850/.."),
                 newest(lambda i: 50 <= i < 100 and i % 5 != 4),
             )
-        client = Client.open(URL)
+        client = pystac()
         self.assertEqual(client.get_collection(NODES[1]["archive"]).get_item("r1").id, "r1")
         self.assertEqual(next(client.search(fields=["id"]).items_as_dicts()), {"id": newest()[0]})
 
     def test_documents_are_valid_stac(self):
         # pystac carries the schemas of STAC 1.1, so this needs no network.
-        client = Client.open(URL)
+        client = pystac()
         collections = requests.get(URL + "/collections").json()["collections"]
         self.assertEqual([c.id for c in client.get_collections()], ["all"] + [n["archive"] for n in NODES])
         for document in [requests.get(URL).json(), *collections, *client.search(limit=100).items_as_dicts()]:
@@ -146,16 +148,16 @@ class Test2OddRecords(unittest.TestCase):
     """Whatever a node accepts, the clients can read."""
 
     ITEMS = f"{URL}/collections/{NODES[0]['archive']}/items"
-    TOKEN = {"Authorization": "Bearer " + NODES[0]["token"]}
+    TOKEN = NODES[0]["token"]
 
     def write(self, members="", datetime="2020-01-01T00:00:00Z", properties=""):
         body = f'{{"type":"Feature","id":"odd","geometry":null,{members}"properties":{{{properties}"datetime":"{datetime}"}}}}'
-        self.addCleanup(requests.delete, self.ITEMS + "/odd", headers=self.TOKEN)
-        return requests.post(self.ITEMS.replace("items", "bulk"), data=body, headers=self.TOKEN)
+        self.addCleanup(write, "DELETE", self.ITEMS + "/odd", self.TOKEN)
+        return write("POST", self.ITEMS.replace("items", "bulk"), self.TOKEN, body)
 
     def read(self, written):
         self.assertEqual(written.status_code, 200, written.text)
-        (item,) = Client.open(URL, parameters={"after": written.headers["Tidewater-Write"]}).search(ids=["odd"]).items()
+        (item,) = pystac({"after": written.headers["Tidewater-Write"]}).search(ids=["odd"]).items()
         json.dumps(item.to_dict(), allow_nan=False, ensure_ascii=False).encode()
         self.assertEqual(ogr_ids(), ["odd", *newest()] if item.datetime.year > 1 else [*newest(), "odd"])
         return item
@@ -222,13 +224,13 @@ class Test3BehindAProxy(unittest.TestCase):
         folder, reader = CLUSTER / node["dir"], {"Authorization": "Bearer reader-0123456789abcdef"}
         self.start_nginx(node)
         self.restart_with(folder, "public = true", "public = false")
-        self.assertEqual(requests.get(node["url"] + "/search").status_code, 200)
+        self.assertEqual(requests.get(node["url"] + "/search", PATIENT).status_code, 200)
         self.assertEqual(requests.get(base.replace("/coast", "/search")).status_code, 403)
 
         (folder / "reader.tokens").write_text(reader["Authorization"].split()[1])
         self.restart_with(folder, 'base_url = ""', f'base_url = "{base}"')
         self.assertEqual(requests.get(base + "/search").status_code, 401)
-        self.assertEqual([item.id for item in Client.open(base + "/", headers=reader).search(limit=13).items()], newest())
+        self.assertEqual([item.id for item in Client.open(base + "/", headers=reader, parameters=PATIENT).search(limit=13).items()], newest())
         page = requests.get(base + "/", headers=reader | {"Accept": "text/html"})
         self.assertEqual((page.status_code, page.url), (200, base + "/map/"))
 
@@ -242,7 +244,7 @@ class Test3BehindAProxy(unittest.TestCase):
 class Test4OneNodeDown(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        cls.pystac_under_way = Client.open(URL).search(limit=13).items()
+        cls.pystac_under_way = pystac().search(limit=13).items()
         next(cls.pystac_under_way)
         cls.ogr_under_way = subprocess.Popen(OGR2OGR, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
         cls.ogr_under_way.stdout.read(1)

@@ -109,7 +109,7 @@ class Exports(unittest.TestCase):
         pid = int((CLUSTER / NODES[1]["dir"] / "pid").read_text().split()[0])
         os.kill(pid, signal.SIGSTOP)
         self.addCleanup(os.kill, pid, signal.SIGCONT)
-        path = export("part.parquet", "--archive", NODES[1]["archive"], "--min-coverage", "0", "--deadline", "300ms", "--until", "1501", code=3)
+        path = export("part.parquet", "--archive", NODES[1]["archive"], "--min-coverage", "0", "--deadline", "3s", "--until", "1501", code=3)
         found = json.loads(pyarrow.parquet.read_metadata(path).metadata[b"tidewater:coverage"])
         self.assertEqual((found["status"], [m["archive"] for m in found["missing"]]), ("partial", [NODES[1]["archive"]]))
 

@@ -8,9 +8,11 @@ import unittest
 import warnings
 from datetime import date, timedelta
 from pathlib import Path
+from urllib.parse import urlencode
 
 import jsonschema
 import requests
+from patient import PATIENT, write
 from pystac_client import Client
 
 NODES = json.loads((Path(sys.argv.pop(1)) / "cluster.json").read_text())["nodes"]
@@ -35,16 +37,15 @@ def newest(keep):
     return [f"f{i}" for i in reversed(NUMBERS) if keep(i, properties(i))]
 
 
-def write(line):
+def load(line):
     for n, node in enumerate(NODES):
         lines = "\n".join(json.dumps(line(i)) for i in NUMBERS[n :: len(NODES)])
-        token = {"Authorization": "Bearer " + node["token"]}
-        requests.post(f"{node['url']}/collections/{node['archive']}/bulk", data=lines, headers=token).raise_for_status()
+        write("POST", f"{node['url']}/collections/{node['archive']}/bulk", node["token"], lines).raise_for_status()
 
 
 def setUpModule():
     warnings.simplefilter("error")  # such as pystac-client's that the server lacks filters
-    write(lambda i: {"type": "Feature", "id": f"f{i}", "geometry": {"type": "Point", "coordinates": [i / 10, 50]}, "properties": properties(i)})
+    load(lambda i: {"type": "Feature", "id": f"f{i}", "geometry": {"type": "Point", "coordinates": [i / 10, 50]}, "properties": properties(i)})
     for _ in range(300):  # a write is found from every node within 30 s
         if requests.get(URL + "/search?count=true&filter=serial>0").json().get("numberMatched") == len(NUMBERS):
             return
@@ -55,19 +56,19 @@ def setUpModule():
 def tearDownModule():
     for n, node in enumerate(NODES):
         for i in NUMBERS[n :: len(NODES)]:
-            url = f"{node['url']}/collections/{node['archive']}/items/f{i}"
-            requests.delete(url, headers={"Authorization": "Bearer " + node["token"]}).raise_for_status()
+            reply = write("DELETE", f"{node['url']}/collections/{node['archive']}/items/f{i}", node["token"])
+            assert reply.status_code in (204, 404), reply.text  # a try that got a 503 may have deleted it
 
 
-def ogr(*options, address="", paging=("-oo", "PAGE_SIZE=13", "-oo", "INITIAL_REQUEST_PAGE_SIZE=13")):
+def ogr(*options, address="?", paging=("-oo", "PAGE_SIZE=13", "-oo", "INITIAL_REQUEST_PAGE_SIZE=13")):
     command = ["ogr2ogr", "--debug", "OAPIF", "-f", "GeoJSON", "/vsistdout/", *paging]
-    done = subprocess.run([*command, "OAPIF:" + URL + address, "all", *options], capture_output=True, text=True, check=True)
+    done = subprocess.run([*command, "OAPIF:" + URL + address + urlencode(PATIENT), "all", *options], capture_output=True, text=True, check=True)
     return [f["properties"] for f in json.loads(done.stdout)["features"]], done.stderr
 
 
 class TestFilters(unittest.TestCase):
     def test_pystac_client(self):
-        client = Client.open(URL)
+        client = Client.open(URL, parameters=PATIENT)
         mag = {"op": ">", "args": [{"property": "mag"}, 4]}
         for method, condition, keep in [
             ("POST", mag, lambda i, p: p.get("mag", 0) > 4),
@@ -80,7 +81,7 @@ class TestFilters(unittest.TestCase):
                 self.assertEqual([item.id for item in client.search(method=method, filter=condition, limit=13).items()], newest(keep))
 
     def test_queryables(self):
-        client = Client.open(URL)
+        client = Client.open(URL, parameters=PATIENT)
         for schema in client.get_queryables(), client.get_collection(NODES[2]["archive"]).get_queryables():
             jsonschema.Draft201909Validator.check_schema(schema)
             types = {name: (p.get("type"), p.get("format")) for name, p in schema["properties"].items()}
@@ -131,7 +132,7 @@ class TestFilters(unittest.TestCase):
         self.assertIn("write id IN", refusal.exception.stderr)
 
     def test_ogr2ogr_with_a_filter_in_its_address(self):
-        rows, _ = ogr(address="/collections/all?filter=mag%3E4.5")
+        rows, _ = ogr(address="/collections/all?filter=mag%3E4.5&")
         self.assertEqual([row["id"] for row in rows], newest(lambda i, p: p.get("mag", 0) > 4.5))
 
 

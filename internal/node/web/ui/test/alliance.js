@@ -121,16 +121,25 @@ export async function start() {
     writeFileSync(file, settings);
   }
   execFileSync(TIDEWATER, ["cluster", "up", "--dir", CLUSTER]);
-  for (const [i, { url, archive, token }] of nodes.entries()) {
-    const body = holdings[i].map((r) => (typeof r === "string" ? r : JSON.stringify(r))).join("\n");
-    const reply = await fetch(`${url}/collections/${archive}/bulk`, {
-      method: "POST",
-      headers: { Authorization: `Bearer ${token}` },
-      body,
-    });
-    assert(reply.ok, await reply.text());
-  }
+  for (const [i, records] of holdings.entries())
+    await write(i, "POST", "bulk", records.map((r) => (typeof r === "string" ? r : JSON.stringify(r))).join("\n"));
   await spread(Date.now());
+}
+
+/**
+ * Sends a write that may be repeated, again while its node asks for that with a 503, as it does when a disk stalls.
+ * @param {number} i @param {"POST" | "DELETE"} method @param {string} path @param {string} [body]
+ */
+export async function write(i, method, path, body) {
+  const { url, archive, token } = nodes[i];
+  const headers = { Authorization: `Bearer ${token}` };
+  for (let tries = 1; ; tries++) {
+    const reply = await fetch(`${url}/collections/${archive}/${path}`, { method, headers, body });
+    const text = await reply.text();
+    if (reply.ok || (method === "DELETE" && reply.status === 404 && tries > 1)) return;
+    assert(reply.status === 503 && tries < 30, text);
+    await setTimeout(500);
+  }
 }
 
 /** Waits until the first node's eliminations hide nothing written before a moment. @param {number} written */

@@ -4,7 +4,7 @@ import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { chromium } from "playwright-core";
-import { markup, nodes, readerToken, signal, start } from "./alliance.js";
+import { markup, nodes, readerToken, signal, start, write } from "./alliance.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -59,6 +59,13 @@ async function saved(page, name) {
   const download = page.waitForEvent("download");
   await page.getByRole("button", { name, exact: true }).click();
   return readFileSync(await (await download).path(), "utf8");
+}
+
+/** Follows the link to the open record. @param {Page} page */
+async function wholeRecord(page) {
+  const link = new URL((await page.getByText("Whole record").getAttribute("href")) ?? "", page.url());
+  link.searchParams.set("deadline_ms", "10000");
+  return page.request.get(link.href);
 }
 
 /** Holds back the requests to a path until the returned function is called. @param {Page} page @param {string} glob */
@@ -341,7 +348,7 @@ scenario("a record's text stays text", async (page) => {
   assert.equal(await page.locator("#injected").count(), 0);
   assert.deepEqual(await page.locator(".particulars a").allInnerTexts(), ["Whole record", "report"]);
   await shows(page, ".particulars code", "s3://bucket/scan.laz");
-  const whole = await page.request.get((await page.getByText("Whole record").getAttribute("href")) ?? "");
+  const whole = await wholeRecord(page);
   assert.equal((await whole.json()).properties.title, markup);
 });
 
@@ -371,7 +378,7 @@ scenario("the map and the command read typed words alike", async (page) => {
   const signs = [" ", ",", " -", " −", " - ", " !", " NOT ", " / "];
   const operands = ["oil", "'oil", "#oi*", "«oil»", "(oil)", 'kind:"oil"'];
   for (const q of signs.flatMap((sign) => operands.map((operand) => `erosion${sign}${operand}`))) {
-    const args = ["search", "--url", nodes[0].url, "--json", "--stem", "--limit", "25", "--", q];
+    const args = ["search", "--url", nodes[0].url, "--json", "--stem", "--limit", "25", "--deadline", "10s", "--", q];
     const command = spawnSync(process.env.TIDEWATER ?? "", args, { encoding: "utf8" });
     await page.goto("about:blank");
     if (command.status === 2) {
@@ -414,10 +421,9 @@ scenario(
 scenario(
   "signing in shows hidden records, marks them and keeps the search",
   async (page) => {
-    const [items, headers] = [`${nodes[0].url}/collections/a0000/items`, { Authorization: `Bearer ${nodes[0].token}` }];
     const properties = { datetime: "2020-01-01T00:00:00Z", title: "Plover nest", "tidewater:visibility": "own" };
     const body = JSON.stringify({ type: "Feature", id: "nest", geometry: null, properties });
-    assert((await fetch(items, { method: "POST", headers, body })).ok);
+    await write(0, "POST", "bulk", body);
     await open(page, { q: "plover" });
     await shows(page, "#tally", "No records");
     await page.getByRole("link", { name: "Sign in" }).click();
@@ -427,7 +433,7 @@ scenario(
     const next = page.waitForRequest((r) => r.url().endsWith("/search") && "tidewater-require-token" in r.headers());
     await page.evaluate(() => (location.hash = "q=nest"));
     await next;
-    assert((await fetch(`${items}/nest`, { method: "DELETE", headers })).ok);
+    await write(0, "DELETE", "items/nest");
   },
   { httpCredentials: { username: "", password: nodes[0].token } },
 );
@@ -536,17 +542,11 @@ scenario("a save asks for fewer records when a page is too large, and outlasts a
 });
 
 scenario("a save of several pages has the writes that were made between them", async (page) => {
-  const { url, archive, token } = nodes[0];
-  /** @param {string} method @param {string} path @param {string} [body] */
-  const write = async (method, path, body) => {
-    const headers = { Authorization: `Bearer ${token}` };
-    const reply = await fetch(`${url}/collections/${archive}/${path}`, { method, headers, body });
-    assert(reply.ok, await reply.text());
-  };
+  const { archive } = nodes[0];
   /** @param {string} id @param {number} year */
   const put = (id, year) => {
     const properties = { datetime: `${year}-01-01T00:00:00Z`, title: "Drifter" };
-    return write("POST", "bulk", JSON.stringify({ type: "Feature", id, geometry: null, properties }));
+    return write(0, "POST", "bulk", JSON.stringify({ type: "Feature", id, geometry: null, properties }));
   };
   await Promise.all([put("sinks", 2010), put("rises", 2000), put("goes", 2010)]); // the buoys are of 2001
   await open(page, { q: "buoy OR drifter" });
@@ -555,30 +555,28 @@ scenario("a save of several pages has the writes that were made between them", a
   let written;
   await page.route("**/search", async (route) => {
     if (route.request().postDataJSON().token) {
-      await (written ??= Promise.all([put("sinks", 2000), put("rises", 2010), write("DELETE", "items/goes")]));
+      await (written ??= Promise.all([put("sinks", 2000), put("rises", 2010), write(0, "DELETE", "items/goes")]));
     }
     await route.continue();
   });
   /** @type {{coverage: {status: string}, features: {id: string, collection: string}[]}} */
   const { coverage, features } = JSON.parse(await saved(page, "GeoJSON"));
-  await Promise.all(["sinks", "rises"].map((id) => write("DELETE", `items/${id}`)));
+  await Promise.all(["sinks", "rises"].map((id) => write(0, "DELETE", `items/${id}`)));
   const drifters = features.filter(({ collection }) => collection === archive).map(({ id }) => id);
   assert.deepEqual([coverage.status, features.length, drifters.sort()], ["complete", 1002, ["rises", "sinks"]]);
 });
 
 /** Runs a test on a search of two pages, of which the first node has one record. @param {Page} page @param {() => Promise<void>} test */
 async function withTwoPages(page, test) {
-  const { url, archive, token } = nodes[0];
-  const [at, headers] = [`${url}/collections/${archive}`, { Authorization: `Bearer ${token}` }];
   const properties = { datetime: "2010-01-01T00:00:00Z", title: "Drifter" };
   const body = JSON.stringify({ type: "Feature", id: "extra", geometry: null, properties });
-  assert((await fetch(`${at}/bulk`, { method: "POST", headers, body })).ok);
+  await write(0, "POST", "bulk", body);
   try {
     await open(page, { q: "buoy OR drifter" });
     await shows(page, "#tally", "of 1,001");
     await test();
   } finally {
-    await fetch(`${at}/items/extra`, { method: "DELETE", headers });
+    await write(0, "DELETE", "items/extra");
   }
 }
 
@@ -704,7 +702,7 @@ scenario("quotes inside a filter's strings stay as they are", async (page) => {
     await shows(page, "#records li:only-child", "Landing");
   }
   await page.locator("#records summary").click();
-  const whole = await page.request.get((await page.getByText("Whole record").getAttribute("href")) ?? "");
+  const whole = await wholeRecord(page);
   assert.match(await whole.text(), /Landing/);
 });
 
