@@ -800,3 +800,4 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A test took a connection for idle as soon as it had its reply](test-took-an-answered-connection-for-idle.md)
 - [The API's tests failed if a page was not ready within the default deadline](api-tests-needed-a-page-in-time.md)
 - [The checks of clients and of the map failed if a disk or core stood still](script-checks-needed-a-quick-machine.md)
+- [Two scripts of known issues raced their own set-up](known-issue-scripts-raced-their-set-up.md)
