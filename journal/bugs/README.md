@@ -338,7 +338,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mirror that started alone waited 1.5 s to fetch a pending entry](mirror-that-started-alone-waited.md)
 - [A mirror took records after its node had said that the archive was sealed](mirror-took-records-after-a-seal.md)
 - [A node reported the loss of a write that it had](register-closed-twice.md)
-- [An emptied mirror exited once while it started](mirror-exited-once-while-starting.md)
+- [A mirror crashed on a witness's reply while it reopened its store](closed-register-heard-a-witness.md)
 
 ## Refilling a node from its mirror
 

@@ -17,7 +17,7 @@ const maxInbox = 4096
 func (m *Machine) HearWitness(from Key, r *Message, sameRoster bool) (asked clock.Instant, ok bool) {
 	m.update(func(now clock.Instant) {
 		p := m.witness(from)
-		if p == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent || r.has(Bare) != (m.state == Serving) {
+		if p == nil || m.mandate.IsMember == nil || r.Nonce != m.cfg.Process || r.Sent > m.sent || r.has(Bare) != (m.state == Serving) {
 			return
 		}
 		if r.has(Bare) {

@@ -1,0 +1,20 @@
+package register
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAClosedMachineIgnoresTheRepliesThatWereUnderWay(t *testing.T) {
+	w, a, b := calm(t, 2, 0)
+	w.link(nil, nil)
+	w.isolate(b, w.witnesses...)
+	w.must("a write that the second machine lacks", a.writes(2*leaseTime))
+	w.run(time.Minute)
+	v := w.witnesses[0]
+	reply := v.hear(b.self, &Message{Kind: Ask, Process: b.Process(), Sent: b.stamp(w.clock())})
+	w.must("a later tail in the reply", reply.Tail != nil && b.best.older(reply.Tail.Position))
+	b.Close()
+	_, heard := b.HearWitness(v.key, reply, true)
+	w.must("no effect", !heard && b.Status().State == Dormant)
+}
