@@ -797,6 +797,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Three faults that the tests of links let through](weakened-tests-of-links.md)
 - [Three fault tests failed in one run of CI, beside its other steps](late-beside-other-steps.md)
 - [A test of records in flight failed if its core stood still](test-of-flights-raced-the-queue-limit.md)
+- [The tests of the guides judged reads with the default deadline](guides-read-with-the-default-deadline.md)
 - [A test took a connection for idle as soon as it had its reply](test-took-an-answered-connection-for-idle.md)
 - [The API's tests failed if a page was not ready within the default deadline](api-tests-needed-a-page-in-time.md)
 - [The checks of clients and of the map failed if a disk or core stood still](script-checks-needed-a-quick-machine.md)

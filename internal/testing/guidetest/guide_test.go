@@ -17,7 +17,7 @@ import (
 	"tidewater/internal/testing/clustertest"
 )
 
-// runGuide runs the commands of a page of the docs, with only its ports changed.
+// runGuide runs the commands of a page of the docs, with only its ports changed, and the longest deadline for its reads.
 // Pairs of old and new text spell out the defaults, which name a port.
 func runGuide(t *testing.T, page string, defaults ...string) (dir, printed string) {
 	t.Helper()
@@ -28,6 +28,8 @@ func runGuide(t *testing.T, page string, defaults ...string) (dir, printed strin
 		script += string(block[1])
 	}
 	script = strings.NewReplacer(defaults...).Replace(script)
+	script = regexp.MustCompile(`tidewater (search|count)\b`).ReplaceAllString(script, "$0 "+clustertest.PatientFlag)
+	programs := filepath.Dir(clustertest.Binary(t)) // before the guide's time runs
 	ports, err := cluster.ReservePorts(10, 0)
 	clustertest.Check(t, err)
 	defer ports.Release()
@@ -40,7 +42,7 @@ func runGuide(t *testing.T, page string, defaults ...string) (dir, printed strin
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-exc", script)
 	shell.Dir = t.TempDir()
-	shell.Env = append(os.Environ(), "PATH="+filepath.Dir(clustertest.Binary(t))+":"+os.Getenv("PATH"))
+	shell.Env = append(os.Environ(), "PATH="+programs+":"+os.Getenv("PATH"))
 	shell.SysProcAttr, shell.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 	output, err := shell.CombinedOutput()
 	if err != nil {

@@ -15,7 +15,7 @@ func TestNoCommandIgnoresOrPrintsAToken(t *testing.T) {
 	n := nodeOf(t, c, 0)
 	n.write(http.StatusOK, http.MethodPost, "/bulk", ownNest)
 	host := strings.TrimPrefix(n.URL, "http://")
-	if out := clustertest.MustRun(t, "search", "--url", "http://me:"+n.Token+"@"+host); !strings.Contains(out, "nest") {
+	if out := clustertest.MustRun(t, "search", clustertest.PatientFlag, "--url", "http://me:"+n.Token+"@"+host); !strings.Contains(out, "nest") {
 		t.Errorf("a right token in the URL finds: %s", out)
 	}
 	refused := func(args ...string) {
