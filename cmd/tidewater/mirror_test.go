@@ -45,7 +45,16 @@ func (l *ledger) write(prefix string, n int) {
 	}
 }
 
+// item returns the status of one request about a record. A get has the longest deadline.
 func (l *ledger) item(method, id string) int {
+	if method == http.MethodGet {
+		id += "?" + clustertest.PatientParam
+	}
+	return l.itemByDefault(method, id)
+}
+
+// itemByDefault is item with the default deadline, for a test of how soon an answer comes.
+func (l *ledger) itemByDefault(method, id string) int {
 	request, err := http.NewRequestWithContext(l.t.Context(), method, l.node.URL+"/collections/"+l.archive+"/items/"+id, nil)
 	check(l.t, err)
 	request.Header.Set("Authorization", "Bearer "+l.node.Token)
@@ -242,7 +251,7 @@ func TestAMirrorAnswersForItsNode(t *testing.T) {
 	l.verify("pausing the node")
 	for status := 0; status != http.StatusOK; time.Sleep(10 * time.Millisecond) {
 		asked := time.Since(paused)
-		if status = last.item(http.MethodGet, "last0"); status != http.StatusOK && (status != http.StatusServiceUnavailable || asked > 2*time.Second) {
+		if status = last.itemByDefault(http.MethodGet, "last0"); status != http.StatusOK && (status != http.StatusServiceUnavailable || asked > 2*time.Second) {
 			t.Fatalf("%v after pausing the node, its last write has status %d", asked, status)
 		}
 	}
