@@ -41,14 +41,14 @@ func TestAnAllianceWithHiddenRecordsAnswersAsOneWithoutThem(t *testing.T) {
 		alliances[i] = c
 	}
 	paths := []string{"/collections", "/collections/all", "/collections/a0002", "/queryables", "/collections/a0000/queryables", "/collections/a0000/schema", "/network",
-		"/aggregate?aggregations=total_count,datetime_frequency,collection_frequency,keyword_frequency,centroid_geotile_grid_frequency&centroid_geotile_grid_frequency_precision=6"}
+		"/aggregate?" + clustertest.PatientParam + "&aggregations=total_count,datetime_frequency,collection_frequency,keyword_frequency,centroid_geotile_grid_frequency&centroid_geotile_grid_frequency_precision=6"}
 	for kind, lon := range map[string]int{"dune": 20, "reef": 25, "wreck": 10, "nest": 100, "core": 0} {
-		paths = append(paths, "/collections/a0000/items/"+kind+"1", "/collections/all/items/"+kind+"1")
+		paths = append(paths, "/collections/a0000/items/"+kind+"1?"+clustertest.PatientParam, "/collections/all/items/"+kind+"1?"+clustertest.PatientParam)
 		for _, condition := range []string{
 			"q=" + kind, "q=" + kind[:3] + "*", "q=survey," + kind + "&sortby=relevance", "ids=" + kind + "1", "keywords=" + kind, "filter=" + kind + "_count%3D1",
 			fmt.Sprintf("bbox=%d,9,%d,11", lon-1, lon+1), fmt.Sprintf("datetime=%d-01-01T00:00:00Z", 1900+lon),
 		} {
-			paths = append(paths, "/search?count=true&explain=true&why=a0000,a0002&deadline_ms=5000&"+condition)
+			paths = append(paths, "/search?count=true&explain=true&why=a0000,a0002&"+clustertest.PatientParam+"&"+condition)
 		}
 	}
 	// view leaves out what differs between any two alliances: addresses, times, and the numbers of versions.

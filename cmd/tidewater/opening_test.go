@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -40,8 +41,9 @@ func TestANodeHangsUpOnNoClientAsItStartsAndReopens(t *testing.T) {
 		clients.Go(func() {
 			client := http.Client{Transport: &http.Transport{DisableKeepAlives: i%2 == 0}}
 			defer client.CloseIdleConnections()
+			search := fmt.Sprintf(`{"deadline_ms":%d}`, clustertest.PatientMS) // a node may hang up on a search that is past its deadline
 			for !done.Load() {
-				reply, err := client.Post(url+"/search", "application/json", strings.NewReader("{}")) // which the client does not send again
+				reply, err := client.Post(url+"/search", "application/json", strings.NewReader(search)) // which the client does not send again
 				if err != nil {
 					t.Error(err)
 					return

@@ -116,7 +116,7 @@ func TestTheLogNamesRefusalsAndFailedAuthorizationsAtABoundedRate(t *testing.T) 
 			t.Fatal("a wrong token wrote")
 		}
 	}
-	_, err = client.Client{URL: node.URL}.Search(t.Context(), client.Search{MinCoverage: 1})
+	_, err = client.Client{URL: node.URL}.Search(t.Context(), client.Search{MinCoverage: 1, DeadlineMS: clustertest.PatientMS})
 	check(t, err)
 	awaitLog(t, c, 0, `missing="a0002 (unreachable)"`, 1)
 	log := logOf(t, c, 0)

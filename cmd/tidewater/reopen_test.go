@@ -22,7 +22,7 @@ func TestACleanStopAfterALoadLeavesAManifestThatRulesOut(t *testing.T) {
 	_, err := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}.Bulk(t.Context(), "a0000", lines)
 	check(t, err)
 	c.Stop(0)
-	clustertest.MustRun(t, "search", "--url", c.Nodes[1].URL, "w9999x")
+	clustertest.MustRun(t, "search", "--url", c.Nodes[1].URL, "w9999x", clustertest.PatientFlag)
 	if clustertest.Run(t, "search", "--url", c.Nodes[1].URL, "w9999").Code == 0 {
 		t.Error("the stopped node is ruled out for a word that it holds")
 	}

@@ -53,7 +53,7 @@ func TestSearchExplainAndStatus(t *testing.T) {
 	if out := expect(0, `"numberMatched":2`, append(search, "--json", "--count")...); !json.Valid([]byte(out)) {
 		t.Error(out)
 	}
-	expect(0, "a0002: ruled out by area", "explain", "a0002", "--place", "test bay")
+	expect(0, "a0002: ruled out by area", "explain", "a0002", "--place", "test bay", clustertest.PatientFlag)
 	expect(0, "a0000 is ready", "status")
 	expect(exitFailure, "Test Bay", "search", "--place", "bay")
 	expect(0, `No member is named "a001"`, "search", "--archive", "a0001,a001", "--deadline", "10s")

@@ -111,7 +111,7 @@ func TestSyncLeavesExactlyTheFilesRows(t *testing.T) {
 		o.holds("properties.title", "Bluff survey,Dune,Ramp,Wrong entry")
 		o.expect(0, r[2], "import", "--source", "log", "--sync", "--whole", sourcesCase(r[1]))
 		o.holds("properties.title", "Bluff survey,Dune,Ramp")
-		o.expect(0, "Records: 1.", "search", "severe", "--archive", o.archive)
+		o.expect(0, "Records: 1.", "search", "severe", "--archive", o.archive, clustertest.PatientFlag)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestNoCommandTakesAWrongTokenForNone(t *testing.T) {
 			t.Errorf("%v: %+v", args, r)
 		}
 	}
-	for _, command := range [][]string{{"export", "--format", "ndjson"}, {"search"}, {"count"}, {"status"}, {"delete", "--dry-run", "nest"}} {
+	for _, command := range [][]string{{"export", "--format", "ndjson"}, {"search", clustertest.PatientFlag}, {"count", clustertest.PatientFlag}, {"status"}, {"delete", "--dry-run", "nest"}} {
 		refused(append(command, "--url", n.URL, "--token", "mistyped")...)
 		if r := clustertest.Run(t, append(command, "--url", n.URL, "--token", n.Token)...); r.Code != 0 {
 			t.Errorf("%v with the right token: %+v", command, r)
