@@ -23,7 +23,7 @@ func TestASearchWaitsForAPausedMemberAsLongAsItsClientDoes(t *testing.T) {
 	check(t, err)
 	c.Settle()
 	c.Pause(1)
-	page, err := planning.Search(t.Context(), client.Search{})
+	page, err := planning.Search(t.Context(), client.Search{Collections: []string{owner.Archive}}) // a planner that wakes late lists its own too
 	if check(t, err); len(page.Coverage.Missing) != 1 || page.Coverage.Missing[0].Reason != coverage.TimedOut {
 		t.Fatalf("while it is paused: %+v", page.Coverage)
 	}
