@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -40,6 +41,9 @@ func TestACopyDoesNotTakeOverFromAPausedOriginal(t *testing.T) {
 			copied.waitsFor("may still be running")
 
 			c.Resume(0)
+			clustertest.Eventually(t, "the original has its lease", func() bool { // which may have ended during the pause
+				return original.item(http.MethodGet, "r0") != http.StatusServiceUnavailable
+			})
 			original.verify("waking")
 			if copied.tryWrite("s", 1) == nil {
 				t.Fatal("the copy took a write beside the original")
