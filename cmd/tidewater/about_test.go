@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/about"
 	"tidewater/internal/node/config"
@@ -56,9 +55,7 @@ func TestOtherMembersShowHowAnArchiveDescribesItself(t *testing.T) {
 func TestStemAndNearReachOtherMembers(t *testing.T) {
 	c := clustertest.Start(t, 3)
 	line := `{"type":"Feature","id":"1","geometry":{"type":"Point","coordinates":[-76.5,39.1]},"properties":{"datetime":"2020-01-01T00:00:00Z","title":"Oil spills flooded marshes"}}`
-	if _, err := (client.Client{URL: c.Nodes[1].URL, Token: c.Nodes[1].Token}).Bulk(t.Context(), c.Nodes[1].Archive, []byte(line)); err != nil {
-		t.Fatal(err)
-	}
+	clustertest.Write(t, c.Nodes[1], []byte(line))
 	c.Settle()
 	for args, found := range map[string]bool{
 		"flooding": false, "flooding --stem": true, "oil-spill --stem --sort relevance": true, "spill-oil --stem": false,

@@ -79,8 +79,7 @@ func TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently(t *testing.T) 
 	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
 	l.write("r", records)
 	last := []byte(`{"type":"Feature","id":"r0","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z"}}`)
-	token, err := l.node.Bulk(t.Context(), l.archive, last) // without which a count may be from before the writes
-	check(t, err)
+	token := clustertest.Write(t, c.Nodes[0], last) // without which a count may be from before the writes
 	c.Stop(0)
 	c.Stop(c.MirrorOf(0))
 	segments, err := filepath.Glob(filepath.Join(dir, config.DataDir, datadir.StoreDir, "*.seg"))

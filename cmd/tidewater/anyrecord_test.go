@@ -56,8 +56,7 @@ func TestWhateverTheAPIAcceptsSurvivesAnExportAndAnImport(t *testing.T) {
 			lines = append(lines, line+"\n"...)
 		}
 	}
-	_, err := from.node.Bulk(t.Context(), from.archive, lines)
-	check(t, err)
+	clustertest.Write(t, c.Nodes[0], lines)
 
 	// An import gives each record its source, and a node its collection and its first links.
 	whole := func(r gjson.Result) (text string) {

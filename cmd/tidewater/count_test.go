@@ -36,9 +36,7 @@ func TestAggregationsAgreeWithAScan(t *testing.T) {
 				})
 			}
 		}
-		token, err := client.Client{URL: n.URL, Token: n.Token}.Bulk(t.Context(), n.Archive, []byte(lines.String()))
-		check(t, err)
-		tokens = append(tokens, token)
+		tokens = append(tokens, clustertest.Write(t, n, []byte(lines.String())))
 	}
 	c.Settle()
 

@@ -105,9 +105,7 @@ func TestTheLogNamesRefusalsAndFailedAuthorizationsAtABoundedRate(t *testing.T) 
 	t.Parallel()
 	const guess = "a-token-that-must-not-be-logged"
 	c := clustertest.Start(t, 3)
-	_, err := client.Client{URL: c.Nodes[2].URL, Token: c.Nodes[2].Token}.Bulk(t.Context(), "a0002",
-		[]byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`))
-	check(t, err)
+	clustertest.Write(t, c.Nodes[2], []byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`))
 	c.Settle()
 	c.Kill(2)
 	node, began := client.Client{URL: c.Nodes[0].URL, Token: guess}, time.Now()
@@ -116,7 +114,7 @@ func TestTheLogNamesRefusalsAndFailedAuthorizationsAtABoundedRate(t *testing.T) 
 			t.Fatal("a wrong token wrote")
 		}
 	}
-	_, err = client.Client{URL: node.URL}.Search(t.Context(), client.Search{MinCoverage: 1, DeadlineMS: clustertest.PatientMS})
+	_, err := client.Client{URL: node.URL}.Search(t.Context(), client.Search{MinCoverage: 1, DeadlineMS: clustertest.PatientMS})
 	check(t, err)
 	awaitLog(t, c, 0, `missing="a0002 (unreachable)"`, 1)
 	log := logOf(t, c, 0)

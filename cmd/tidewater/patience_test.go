@@ -18,9 +18,7 @@ func TestASearchWaitsForAPausedMemberAsLongAsItsClientDoes(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 2)
 	planning, owner := client.Client{URL: c.Nodes[0].URL}, c.Nodes[1]
-	_, err := client.Client{URL: owner.URL, Token: owner.Token}.Bulk(t.Context(), owner.Archive,
-		[]byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`))
-	check(t, err)
+	clustertest.Write(t, owner, []byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`))
 	c.Settle()
 	c.Pause(1)
 	page, err := planning.Search(t.Context(), client.Search{Collections: []string{owner.Archive}}) // a planner that wakes late lists its own too

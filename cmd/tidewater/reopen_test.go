@@ -6,7 +6,6 @@ import (
 	"os"
 	"testing"
 
-	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/clustertest"
 )
@@ -19,8 +18,7 @@ func TestACleanStopAfterALoadLeavesAManifestThatRulesOut(t *testing.T) {
 	for i := range 10_000 {
 		lines = fmt.Appendf(lines, `{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z","title":"w%[1]d"}}`+"\n", i)
 	}
-	_, err := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}.Bulk(t.Context(), "a0000", lines)
-	check(t, err)
+	clustertest.Write(t, c.Nodes[0], lines)
 	c.Stop(0)
 	clustertest.MustRun(t, "search", "--url", c.Nodes[1].URL, "w9999x", clustertest.PatientFlag)
 	if clustertest.Run(t, "search", "--url", c.Nodes[1].URL, "w9999").Code == 0 {

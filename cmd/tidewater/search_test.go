@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/clustertest"
@@ -28,10 +27,7 @@ func TestSearchExplainAndStatus(t *testing.T) {
 	} {
 		line := `{"type":"Feature","id":"` + r[0] + `","geometry":{"type":"Point","coordinates":[` + r[1] +
 			`]},"properties":{"datetime":"` + r[2] + `-12-31T12:00:00Z","title":"` + r[3] + `"}}`
-		n := c.Nodes[i]
-		if _, err := (client.Client{URL: n.URL, Token: n.Token}).Bulk(t.Context(), n.Archive, []byte(line)); err != nil {
-			t.Fatal(err)
-		}
+		clustertest.Write(t, c.Nodes[i], []byte(line))
 	}
 	run := func(args ...string) clustertest.Result {
 		return clustertest.Run(t, append(args, "--url", c.Nodes[0].URL)...)

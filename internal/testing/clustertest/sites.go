@@ -1,11 +1,13 @@
 package clustertest
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
+	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
 )
 
@@ -26,15 +28,30 @@ func Sites(kind string, lon, count int, access string) (lines string) {
 	return lines
 }
 
-// WriteSites sends one bulk, which must be acknowledged at the first try.
-func WriteSites(t *testing.T, n cluster.Node, lines string) {
+// Write stores the records that a test starts from, and returns the write's token. It sends them again after a 503, as the API
+// asks, since witnesses on a slow disk can take longer than a write waits. Any other failure ends the test.
+func Write(t *testing.T, n cluster.Node, lines []byte) (token string) {
 	t.Helper()
-	if status, reply := Request(t, "POST", n.URL+"/collections/"+n.Archive+"/bulk", n.Token, lines); status != http.StatusOK {
-		t.Fatal(reply)
-	}
+	Eventually(t, "a write is acknowledged", func() bool {
+		var err error
+		token, err = client.Client{URL: n.URL, Token: n.Token}.Bulk(t.Context(), n.Archive, lines)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+			t.Log(err)
+			return false
+		}
+		Check(t, err)
+		return true
+	})
+	return token
 }
 
-// DeleteSite deletes one record likewise.
+// WriteSites is Write for what Sites returns.
+func WriteSites(t *testing.T, n cluster.Node, lines string) {
+	t.Helper()
+	Write(t, n, []byte(lines))
+}
+
+// DeleteSite deletes one record, which must be acknowledged at the first try.
 func DeleteSite(t *testing.T, n cluster.Node, id string) {
 	t.Helper()
 	if status, reply := Request(t, "DELETE", n.URL+"/collections/"+n.Archive+"/items/"+id, n.Token, ""); status/100 != 2 {
