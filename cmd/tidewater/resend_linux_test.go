@@ -141,9 +141,14 @@ func TestAClientOnAnotherMachineMayStopReadingForLong(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 1)
 	newLedger(t, c.Nodes[0]).write("r", 1000)
-	client := dialNarrow(t, c.Nodes[0])
-	check(t, client.SetReadBuffer(32<<10))
-	client.send("GET /search?limit=1000", c.Nodes[0].Token, "")
+	var client farClient
+	clustertest.Eventually(t, "a search is not refused", func() bool { // a longer deadline would put off the watch of its reply
+		client = dialNarrow(t, c.Nodes[0])
+		check(t, client.SetReadBuffer(32<<10))
+		client.send("GET /search?limit=1000", c.Nodes[0].Token, "")
+		clustertest.Eventually(t, "the reply begins", func() bool { return client.arrived() != "" })
+		return !strings.HasPrefix(client.arrived(), "HTTP/1.1 503")
+	})
 	time.Sleep(ask.Linger + 2*time.Second)
 	if text, err := io.ReadAll(client); err != nil || strings.Count(string(text), `"erosion`) < 1000 {
 		t.Errorf("got %d bytes, and %v", len(text), err)
