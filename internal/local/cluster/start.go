@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -127,7 +128,12 @@ func tryListen(addr string) error {
 	if err != nil {
 		return err
 	}
-	return ln.Close()
+	// A process that other code starts meanwhile has a copy. On Linux a shutdown frees the port for that too.
+	raw, err := ln.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+	}
+	return errors.Join(err, ln.Close())
 }
 
 // exited reports whether a process has ended, and reaps it if it is our child.
