@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -142,6 +143,10 @@ func (n *Node) logTokens(ctx context.Context) {
 type tokenNews struct {
 	link  atomic.Uint64             // on which the node last sent them
 	heard atomic.Pointer[time.Time] // when a change would last have been known
+
+	// taking is held while tokens are stored, since the reader of a link that was replaced may still be at work.
+	taking sync.Mutex
+	latest uint64 // the highest link that has brought any
 }
 
 func (t *tokenNews) fresh() bool {
@@ -150,13 +155,20 @@ func (t *tokenNews) fresh() bool {
 }
 
 func (m *Mirror) receiveTokens(body []byte, reply func([]byte, error)) {
+	link := m.core.Errands.Link()
+	m.tokens.taking.Lock()
+	defer m.tokens.taking.Unlock()
+	if link < m.tokens.latest { // the node sends them again on each link
+		reply(nil, mirror.ErrUnlinked)
+		return
+	}
+	m.tokens.latest = link
 	if len(body) == 0 {
 		m.tokens.link.Store(0)
 		m.tokens.heard.Store(nil)
 		reply(nil, nil)
 		return
 	}
-	link := m.core.Errands.Link()
 	err := m.takeTokens(body)
 	m.tokens.heard.Store(new(time.Now()))
 	m.tokens.link.Store(link)

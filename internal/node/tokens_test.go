@@ -2,11 +2,17 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
+	"sync"
 	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
 	"tidewater/internal/replication/mirror"
 )
 
@@ -76,5 +82,28 @@ func TestTokensAreSharedOnceUnreadableSettingsAreMended(t *testing.T) {
 	must(t, config.SaveSettings(cfg.Dir, cfg.Settings))
 	if share(); !bytes.Contains(got, []byte(token)) {
 		t.Errorf("once the settings were mended, the mirror was sent %q", got)
+	}
+}
+
+// Both machines dial at a start, so a second link can bring the tokens while those of the first are being stored.
+func TestAMirrorHasItsTokensThoughTheLinkIsReplacedMeanwhile(t *testing.T) {
+	dir := t.TempDir()
+	m := &Mirror{host: newHost(vfs.OS(dir), slog.New(slog.DiscardHandler)), core: new(core.Mirror), clients: &config.Config{Dir: dir}}
+	receive := func(tokens config.Tokens) (failure error) {
+		body, _ := cbor.Marshal(tokens)
+		m.receiveTokens(body, func(_ []byte, err error) { failure = err })
+		return failure
+	}
+	for round := range 10 {
+		var first sync.WaitGroup
+		token := fmt.Sprint("a-new-write-token-0123456789-", round)
+		m.core.Errands.Opened(new(tappedConn))
+		first.Go(func() { _ = receive(config.Tokens{Write: token, Readers: []string{"which-takes-longer-to-store"}}) })
+		time.Sleep(50 * time.Microsecond) // any order must do
+		m.core.Errands.Opened(new(tappedConn))
+		err := receive(config.Tokens{Write: token})
+		if first.Wait(); err != nil || !m.nodeSharesTokens() {
+			t.Fatalf("round %d: the mirror still waits for its tokens, or could not store them: %v", round, err)
+		}
 	}
 }

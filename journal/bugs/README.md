@@ -545,6 +545,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A hiding stayed behind when a row or its source got another name](hiding-stayed-with-the-old-name.md)
 - [Only 1,000 hidden records stayed so through a boat's correction](hidings-past-a-thousand.md)
 - [A new mirror was ready before it had its node's tokens](mirror-ready-without-tokens.md)
+- [A mirror waited without end for tokens that it had](mirror-waited-for-tokens-that-it-had.md)
 - [An import at a machine of 0.4.0 dropped a record's own hiding](old-leader-dropped-a-hiding.md)
 - [Another table's rows hid the records of their ids](other-tables-rows-hid-records.md)
 - [Segments that never had a hidden record told of its properties](pieces-told-of-a-hidden-record.md)
