@@ -302,6 +302,9 @@ func TestACopyCannotTakeTheMirrorFromARunningNode(t *testing.T) {
 	check(t, os.CopyFS(dir, os.DirFS(c.Folder(0))))
 	relisten(t, dir, strings.TrimPrefix(c.Nodes[0].URL, "http://"), copied.listen, c.Nodes[0].PeerAddr, copied.addr)
 	c.Up()
+	clustertest.Eventually(t, "the mirror serves the node again", func() bool { // both can be ready before that
+		return strings.Contains(clustertest.TextAt(l.node.URL+"/metrics"), "\ntidewater_mirror_connected 1\n")
+	})
 	serveFolder(t, dir)
 	copied.waitsFor("serving another process")
 	check(t, l.tryWrite("s", 1))
