@@ -803,3 +803,5 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [The API's tests failed if a page was not ready within the default deadline](api-tests-needed-a-page-in-time.md)
 - [The checks of clients and of the map failed if a disk or core stood still](script-checks-needed-a-quick-machine.md)
 - [Two scripts of known issues raced their own set-up](known-issue-scripts-raced-their-set-up.md)
+- [Tests of the program asked for more speed than it promises](tests-read-a-write-in-doubt.md)
+- [A trial listener lived on in a new process](trial-listener-in-a-new-process.md)
