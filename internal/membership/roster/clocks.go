@@ -17,9 +17,9 @@ const OwnClock Clock = 0
 // that have no address. If that leaves none but self's, the addresses tell nothing, and each node has its own.
 func (r *Roster) Clocks(self wire.MachineID) []Clock {
 	own, _ := r.Machine(self)
-	clocks, byHost := make([]Clock, r.Slots()), map[string]Clock{hostOf(own.Addr()): OwnClock}
+	clocks, byHost := make([]Clock, r.Slots()), map[string]Clock{r.hostOf(own.Addr()): OwnClock}
 	for i := range r.Members {
-		host := hostOf(r.Members[i].Addr())
+		host := r.hostOf(r.Members[i].Addr())
 		if _, known := byHost[host]; !known {
 			byHost[host] = Clock(len(byHost))
 		}
@@ -37,16 +37,23 @@ func (r *Roster) Clocks(self wire.MachineID) []Clock {
 func (r *Roster) Apart(a, b wire.MachineID) bool {
 	first, _ := r.Machine(a)
 	second, _ := r.Machine(b)
-	return hostOf(first.Addr()) != hostOf(second.Addr())
+	return r.hostOf(first.Addr()) != r.hostOf(second.Addr())
 }
 
 // Beside reports whether all of a member's machines have self's host. Self is not beside itself, nor is anyone beside a machine with no address.
 func (r *Roster) Beside(self wire.MachineID, m *Member) bool {
 	own, _ := r.Machine(self)
-	return own.Addr() != "" && m.ID.FirstMachine() != self && !slices.ContainsFunc(m.Machines, func(its Machine) bool { return r.Apart(self, its.ID) })
+	return r.hostOf(own.Addr()) != "" && m.ID.FirstMachine() != self && !slices.ContainsFunc(m.Machines, func(its Machine) bool { return r.Apart(self, its.ID) })
 }
 
-func hostOf(addr string) string {
+// hostOf names the machine at an address. A hosted mirror is on that of its host. All that have no address may be on one, whose name is "".
+func (r *Roster) hostOf(addr string) string {
+	if member, hosted := r.hostIn(addr); hosted {
+		addr = member.Addr()
+	}
+	if IsNoAddr(addr) {
+		return ""
+	}
 	host, _, _ := net.SplitHostPort(addr)
 	return host
 }

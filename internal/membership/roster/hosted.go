@@ -17,6 +17,19 @@ func HostedAddr(mirror, host ed25519.PublicKey) string {
 	return hex.EncodeToString(mirror[:8]) + hostedAt + NoAddr(host)
 }
 
+// hostIn returns the member that a HostedAddr names.
+func (r *Roster) hostIn(addr string) (*Member, bool) {
+	_, hosts, hosted := strings.Cut(addr, hostedAt)
+	if !hosted || !IsNoAddr(addr) {
+		return nil, false
+	}
+	i, found := slices.BinarySearchFunc(r.byKey, hosts, func(i int32, addr string) int { return strings.Compare(NoAddr(r.Members[i].Key), addr) })
+	if !found {
+		return nil, false
+	}
+	return &r.Members[r.byKey[i]], true
+}
+
 // hostedAddrs has a HostedAddr for each of some mirrors' keys.
 type hostedAddrs map[string]string
 
