@@ -69,12 +69,12 @@ const needsReaderToken = "this node needs a reader token, as Authorization: Bear
 
 func askForToken(w http.ResponseWriter) error { return unauthorized(w, needsReaderToken) }
 
-var errNoTokensYet = problemf(http.StatusServiceUnavailable, "this mirror has yet to get its node's tokens, which a node of 0.3.0 never sends")
+const noTokensYet = "this mirror has yet to get its node's tokens, which a node of 0.3.0 never sends"
 
 // refuseToken is unauthorized, unless this is a mirror that cannot tell yet.
 func (s *server) refuseToken(w http.ResponseWriter, why string) error {
 	if s.cfg.LacksTokens() {
-		return errNoTokensYet
+		return s.unprepared(noTokensYet)
 	}
 	return unauthorized(w, why)
 }
@@ -171,7 +171,7 @@ func (s *server) forOperator(next handler) handler {
 			return err
 		}
 		if s.cfg.LacksTokens() {
-			return errNoTokensYet
+			return problemf(http.StatusServiceUnavailable, noTokensYet)
 		}
 		if !sameToken(bearer(r), s.cfg.Current().WriteToken) || !s.hasToken(r) {
 			w.Header().Set("WWW-Authenticate", "Bearer")

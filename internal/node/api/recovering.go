@@ -40,9 +40,7 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 	})
 	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
 		if chain == nil {
-			c := coverage.NoneAsked([]string{s.cfg.Archive}, query.Archives{}, coverage.Recovering, false)
-			c.RosterInDoubt = true
-			return sendJSON(w, http.StatusServiceUnavailable, map[string]any{"code": "ServiceUnavailable", "description": "this mirror has no roster yet; ask another node", "coverage": c})
+			return s.unprepared("this mirror has no roster yet; ask another node")
 		}
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
 			return stillRecovering(chain.Current(), s.cfg.Archive, &asked.Request), nil
@@ -60,6 +58,13 @@ func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler 
 		w.Header().Set("Connection", "close")
 		routed.ServeHTTP(w, r)
 	})
+}
+
+// unprepared is the refusal of a mirror that cannot name the members, since it does not know them, or who may see them.
+func (s *server) unprepared(why string) error {
+	c := coverage.NoneAsked([]string{s.cfg.Archive}, query.Archives{}, coverage.Recovering, false)
+	c.RosterInDoubt = true
+	return &problem{status: http.StatusServiceUnavailable, Code: "ServiceUnavailable", Description: why, Coverage: &c}
 }
 
 // stillRecovering is the refusal of a node that has no links.

@@ -65,3 +65,13 @@ func TestANodeOrMirrorThatIsNotOpenServesItsMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestAMirrorWithNoTokensYetRefusesASearchWithCoverage(t *testing.T) {
+	s := newServer(&config.Config{OfMirror: true}, nil, slog.New(slog.DiscardHandler))
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost/search", nil)
+	r.Header.Set(requireTokenHeader, "true")
+	s.recovering(nil, func() error { return nil }).ServeHTTP(w, r)
+	if body := w.Body.String(); w.Code != http.StatusServiceUnavailable || !strings.Contains(body, "tokens") || gjson.Get(body, "coverage.status").Str != "refused" {
+		t.Error(w.Code, body)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/shelf"
 )
 
@@ -23,9 +24,10 @@ const (
 // problem is an error that is the client's to read.
 type problem struct {
 	status      int
-	Code        string `json:"code"`
-	Description string `json:"description"`
-	MaxBytes    int    `json:"max_bytes,omitzero"` // of a write that would be taken now
+	Code        string           `json:"code"`
+	Description string           `json:"description"`
+	MaxBytes    int              `json:"max_bytes,omitzero"` // of a write that would be taken now
+	Coverage    *coverage.Report `json:"coverage,omitzero"`
 }
 
 func (p *problem) Error() string { return p.Description }
