@@ -23,7 +23,10 @@ import (
 // A hosted mirror is one that a node runs for another member. It is a process of its own, so that neither's failure or
 // memory is the other's. It ends with its standard input, and so with the node, even one that is killed.
 
-const hostedPoll = time.Second
+const (
+	hostedPoll = time.Second
+	rosterPoll = 3 * time.Second
+)
 
 // runHosted runs the hosted mirrors of the node in dir, as they come and go, until ctx ends.
 func runHosted(ctx context.Context, dir string, logTo io.Writer) {
@@ -58,7 +61,6 @@ func runHosted(ctx context.Context, dir string, logTo io.Writer) {
 // whileMember returns a context that ends once the node in dir knows that a steward has removed it. Its operator could
 // otherwise go on searching through a mirror that it hosts.
 func whileMember(ctx context.Context, dir string, log *slog.Logger) (context.Context, context.CancelFunc) {
-	const poll = 3 * time.Second
 	ctx, stop := context.WithCancel(ctx)
 	look := func() {
 		key, unread := config.ReadKey(filepath.Join(dir, config.KeyFile))
@@ -69,7 +71,7 @@ func whileMember(ctx context.Context, dir string, log *slog.Logger) (context.Con
 	}
 	look()
 	go func() {
-		for clock.Sleep(ctx, poll) {
+		for clock.Sleep(ctx, rosterPoll) {
 			look()
 		}
 	}()
@@ -149,11 +151,17 @@ func listenAsHost(dir string, m *config.Mirror) {
 	}
 }
 
-// learnFromHost gives the mirror in dir the rosters of its host, if it has one, until one admits it. Before that
-// it has no link to any member, and may have none to its node.
+// learnFromHost gives the mirror in dir the rosters of its host, if it has one. It may have no link by which to hear of a step:
+// before its admission, after its removal, or once the members that it can dial have moved.
 func learnFromHost(ctx context.Context, dir string, m *node.Mirror) {
 	hostDir, hosted := hostOf(dir)
-	for hosted && !m.Admitted() && clock.Sleep(ctx, hostedPoll) {
+	pause := func() time.Duration {
+		if m.Admitted() {
+			return rosterPoll
+		}
+		return hostedPoll
+	}
+	for hosted && clock.Sleep(ctx, pause()) {
 		if members, err := rosterIn(hostDir); err == nil {
 			m.CatchUp(members)
 		}

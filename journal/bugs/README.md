@@ -276,6 +276,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Mirrors and fail-over
 
+- [A hosted mirror stopped learning its host's rosters](hosted-mirror-was-left-behind.md)
 - [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md) **(open)**
 - [A dropped mirror answered without a write that its node had shown](dropped-mirror-lacked-a-shown-write.md)
 - [A half-dead machine kept its sound partner from serving](half-dead-machine.md)
@@ -490,6 +491,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Hidden records
 
+- [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md)
 - [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
 - [An undo overwrote a hiding and a delete](undo-overwrote-a-hiding.md)
 - [An old note hid a row that had been published](old-note-hid-a-published-row.md)
@@ -620,6 +622,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## The HTTP API and its clients
 
+- [A mirror with no tokens yet refused a search with no coverage](no-coverage-before-the-tokens.md)
 - [A mirror's `/metrics` failed while it was opening](metrics-of-an-opening-mirror.md)
 - [GDAL got too few rows, or none](gdal-got-too-few-rows.md) **(open)**
 - [Under some `base_url`s a record was 404 at its own link](base-url-404.md)

@@ -147,3 +147,25 @@ func (h hosting) outlastsItsHost(through node) bool {
 	member, _ := h.rosterAtGuest().ByArchive(h.guest.Archive)
 	return member.Mirror().Key != nil
 }
+
+func TestAnAdmittedMirrorGoesOnLearningItsHostsRosters(t *testing.T) {
+	h := startHosting(t)
+	folder, book := filepath.Dir(h.card), vfs.OS(h.book)
+	at := func(dir string) *roster.Roster {
+		seed, err := vfs.ReadFile(vfs.OS(dir), config.RosterFile)
+		check(t, err)
+		r, err := roster.Peek(vfs.OS(dir), seed)
+		check(t, err)
+		return r
+	}
+	clustertest.MustRun(t, "steward", "admit-mirror", h.card, "--dir", h.book, "--url", h.guest.URL)
+	inStep := func() bool { return at(folder).Version() == at(h.book).Version() }
+	clustertest.Eventually(t, "the mirror is admitted", inStep)
+
+	// No running member hears of this step, so no link can bring it.
+	clustertest.MustRun(t, "steward", "move", "a0002", "127.0.0.1:1", "--dir", h.book)
+	moved, err := vfs.ReadFile(book, config.RosterFile)
+	check(t, err)
+	check(t, vfs.WriteFile(vfs.OS(h.host.folder), config.RosterFile, moved))
+	clustertest.Eventually(t, "the mirror has the step", inStep)
+}
