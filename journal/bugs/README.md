@@ -804,6 +804,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [The tests of the guides judged reads with the default deadline](guides-read-with-the-default-deadline.md)
 - [A test took a connection for idle as soon as it had its reply](test-took-an-answered-connection-for-idle.md)
 - [The API's tests failed if a page was not ready within the default deadline](api-tests-needed-a-page-in-time.md)
+- [The tests of real links failed if one member started a second after another](tests-of-links-started-members-in-turn.md)
 - [The checks of clients and of the map failed if a disk or core stood still](script-checks-needed-a-quick-machine.md)
 - [Two scripts of known issues raced their own set-up](known-issue-scripts-raced-their-set-up.md)
 - [Tests of the program asked for more speed than it promises](tests-read-a-write-in-doubt.md)

@@ -17,7 +17,7 @@ func mustStore(t *testing.T, n *testNode, entry []byte) {
 
 func TestARemovedNodeIsToldThatAndNoMore(t *testing.T) {
 	a := newAlliance(t, 2)
-	node, leaver := start(t, a, 0), start(t, a, 1)
+	node, leaver := startTwo(t, a)
 	leaver.reaches(t, node)
 	leaver.stop()
 	before := *a

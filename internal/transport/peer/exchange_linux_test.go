@@ -43,7 +43,7 @@ func provenPair(t *testing.T, adjust ...func(*Mesh)) (asker, owner *testNode) {
 	t.Helper()
 	eventually(t, "both have a UDP port", func() bool { // freeAddr reserves only TCP's
 		a := newAlliance(t, 2)
-		asker, owner = start(t, a, 0, adjust...), start(t, a, 1, adjust...)
+		asker, owner = startTwo(t, a, adjust...)
 		return asker.port != nil && owner.port != nil
 	})
 	asker.reaches(t, owner)
@@ -117,7 +117,7 @@ func TestAPeerWithoutDatagramsIsNeverWaitedFor(t *testing.T) {
 		defer taken.Close()
 	}
 	a := rostertest.NewAt(addrs, 1)
-	node, blocked := start(t, a, 0), start(t, a, 1)
+	node, blocked := startTwo(t, a)
 	for range 100 {
 		exchange(t, node, blocked, []byte("ask"), nil)
 		exchange(t, blocked, node, []byte("ask"), nil)

@@ -91,6 +91,36 @@ func start(t testing.TB, a *rostertest.Alliance, id wire.NodeID, adjust ...func(
 
 func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string, adjust ...func(*Mesh)) *testNode {
 	t.Helper()
+	return openAt(t, a, id, listen, adjust...).run(t)
+}
+
+// startAll runs the members once all of them listen. A member that started a second before another would rightly call it down.
+func startAll(t testing.TB, a *rostertest.Alliance, adjust ...func(*Mesh)) (nodes []*testNode) {
+	t.Helper()
+	for id, member := range a.Roster.Members {
+		nodes = append(nodes, openAt(t, a, wire.NodeID(id), member.Addr(), adjust...))
+	}
+	for _, n := range nodes {
+		n.run(t)
+	}
+	return nodes
+}
+
+func startTwo(t testing.TB, a *rostertest.Alliance, adjust ...func(*Mesh)) (_, _ *testNode) {
+	t.Helper()
+	nodes := startAll(t, a, adjust...)
+	return nodes[0], nodes[1]
+}
+
+func startThree(t testing.TB, a *rostertest.Alliance) (_, _, _ *testNode) {
+	t.Helper()
+	nodes := startAll(t, a)
+	return nodes[0], nodes[1], nodes[2]
+}
+
+// openAt returns a node that listens, and dials nobody until it is run.
+func openAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string, adjust ...func(*Mesh)) *testNode {
+	t.Helper()
 	n := &testNode{inbox: make(chan delivery, 1<<14), downs: make(chan wire.MachineID, 1<<10), chain: a.Chain(vfs.NewMem())}
 	var err error
 	n.Mesh, err = newMesh(Config{Listen: listen, Node: link.Node{
@@ -112,6 +142,10 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 	for _, change := range adjust {
 		change(n.Mesh)
 	}
+	return n
+}
+
+func (n *testNode) run(t testing.TB) *testNode {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- n.Run(ctx) }()

@@ -10,7 +10,7 @@ func TestKernelStampsArrivals(t *testing.T) {
 		t.Skip("only Linux timestamps a stream's data")
 	}
 	a := newAlliance(t, 2)
-	from, to := start(t, a, 0), start(t, a, 1)
+	from, to := startTwo(t, a)
 	eventually(t, "a wait is measured", func() bool {
 		from.ask(1, nil)
 		next(t, to.inbox)

@@ -15,7 +15,7 @@ import (
 
 func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 	a := newAlliance(t, 2)
-	from, to := start(t, a, 0), start(t, a, 1)
+	from, to := startTwo(t, a)
 	const maxPayload, burstSize = 1400, 32 << 10 // of a frame and of a write
 	random := rand.NewChaCha8([32]byte{1})
 	for i, size := range []int{0, 1, maxPayload - 1, maxPayload, maxPayload + 1, 2 * maxPayload, burstSize, 23 * maxPayload, 1 << 20, wire.MaxBody} {
@@ -40,11 +40,7 @@ func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 func TestCrossedDialsLoseNothing(t *testing.T) {
 	const n = 8
 	for range 10 {
-		a := newAlliance(t, n)
-		var nodes []*testNode
-		for id := range wire.NodeID(n) {
-			nodes = append(nodes, start(t, a, id))
-		}
+		nodes := startAll(t, newAlliance(t, n))
 		var senders sync.WaitGroup
 		for _, node := range nodes {
 			senders.Go(func() {
@@ -83,7 +79,7 @@ func TestIdleLinksAreWarmed(t *testing.T) {
 
 func TestDeadPeerIsReportedAndComesBack(t *testing.T) {
 	a := newAlliance(t, 2)
-	survivor, victim := start(t, a, 0), start(t, a, 1)
+	survivor, victim := startTwo(t, a)
 	survivor.reaches(t, victim)
 	// The last message and the end of the stream arrive in one wake-up.
 	survivor.paused.Lock()
@@ -103,7 +99,7 @@ func TestDeadPeerIsReportedAndComesBack(t *testing.T) {
 
 func TestRestartedPeerReplacesASilentConnection(t *testing.T) {
 	a := newAlliance(t, 2)
-	node, old := start(t, a, 0), start(t, a, 1)
+	node, old := startTwo(t, a)
 	node.reaches(t, old)
 	// The old process keeps its socket open and never reads again, like a machine without power.
 	old.paused.Lock()
@@ -118,7 +114,7 @@ func TestRestartedPeerReplacesASilentConnection(t *testing.T) {
 
 func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 	a := newAlliance(t, 3)
-	node, paused, other := start(t, a, 0), start(t, a, 1), start(t, a, 2)
+	node, paused, other := startThree(t, a)
 	node.reaches(t, paused)
 	paused.paused.Lock()
 	bulk := 0
@@ -142,7 +138,7 @@ func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 
 func TestRosterChanges(t *testing.T) {
 	a := newAlliance(t, 3)
-	node, mover, leaver := start(t, a, 0), start(t, a, 1), start(t, a, 2)
+	node, mover, leaver := startThree(t, a)
 	leaver.reaches(t, node)
 	mover.reaches(t, node)
 

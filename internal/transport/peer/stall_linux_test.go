@@ -9,7 +9,7 @@ import (
 func TestAPeerThatTakesNothingIsDropped(t *testing.T) {
 	t.Parallel() // it waits out link.AckTimeout
 	a := newAlliance(t, 2)
-	node, paused := start(t, a, 0), start(t, a, 1)
+	node, paused := startTwo(t, a)
 	node.reaches(t, paused)
 	paused.paused.Lock()
 	defer paused.paused.Unlock()

@@ -37,15 +37,16 @@ func TestLinksComeUpBehindASlowNameServer(t *testing.T) {
 	t.Parallel()
 	a, addrs := namedAlliance(t)
 	slow := func(m *Mesh) { m.dialer.Lookup = lookUpAfter(link.HandshakeTimeout + time.Second) }
-	startAt(t, a, 0, addrs[0], slow).reaches(t, startAt(t, a, 1, addrs[1], slow))
+	other := openAt(t, a, 1, addrs[1], slow)
+	startAt(t, a, 0, addrs[0], slow).reaches(t, other.run(t))
 }
 
 func TestACopyBehindASlowNameServerStartsButStopsBeforeItDials(t *testing.T) {
 	t.Parallel()
 	a, addrs := namedAlliance(t)
 	quick := func(m *Mesh) { m.dialer.Lookup = lookUpAfter(0) }
-	original, other := startAt(t, a, 0, addrs[0], quick), startAt(t, a, 1, addrs[1], quick)
-	original.reaches(t, other)
+	other := openAt(t, a, 1, addrs[1], quick)
+	startAt(t, a, 0, addrs[0], quick).reaches(t, other.run(t))
 
 	chain, dialer := a.Chain(vfs.NewMem()), twinDialer()
 	dialer.Lookup = lookUpAfter(2 * twinTimeout)

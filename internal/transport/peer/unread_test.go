@@ -11,7 +11,7 @@ func TestAPeerThatIsLeftUnreadLosesNothingAndDelaysNobody(t *testing.T) {
 	t.Parallel()
 	const unread, messages = 500 * time.Millisecond, 20
 	alliance := newAlliance(t, 3)
-	victim, greedy, other := start(t, alliance, 0), start(t, alliance, 1), start(t, alliance, 2)
+	victim, greedy, other := startThree(t, alliance)
 	greedy.reaches(t, victim)
 	other.reaches(t, victim)
 
