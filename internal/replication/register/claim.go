@@ -134,7 +134,7 @@ func (m *Machine) win() error {
 	m.mu.Lock()
 	now := m.cfg.Clock()
 	m.recount()
-	if !m.mayWin(now) {
+	if m.mandate.IsMember == nil || !m.mayWin(now) {
 		m.mu.Unlock()
 		return nil
 	}

@@ -18,3 +18,13 @@ func TestAClosedMachineIgnoresTheRepliesThatWereUnderWay(t *testing.T) {
 	_, heard := b.HearWitness(v.key, reply, true)
 	w.must("no effect", !heard && b.Status().State == Dormant)
 }
+
+func TestAClosedMachineTakesNoTailThatWasWaitingForTheDisk(t *testing.T) {
+	w, a, b := calm(t, 2, 0)
+	w.must("a write", a.write(1) == nil)
+	w.must("its arrival", w.until(time.Second, func() bool { return len(b.inbox) > 0 && b.inbox[0].Tail != nil && b.inbox[0].Tail.Seq > b.Last() }))
+	last := b.Last()
+	b.Close()
+	b.Run(Logging)
+	w.must("the same log", b.Last() == last)
+}

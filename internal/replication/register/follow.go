@@ -195,7 +195,7 @@ func (m *Machine) fit(in *arrival) (keep uint64, fits, wanted bool) {
 	switch {
 	case in.Kind == Append && t.Epoch < m.promised(), m.state.Leads(), !m.own().older(t.Position), t.Epoch < m.spent():
 		return 0, false, false
-	case m.first && m.state.unpaired(), !m.first && o.Second != m.self:
+	case m.mandate.IsMember == nil, m.first && m.state.unpaired(), !m.first && o.Second != m.self:
 		return 0, false, false
 	}
 	if keep, fits = t.shared(0, m.last, m.cfg.Log.RunOf); !fits && t.Floor == o.Seq && m.shown >= o.Seq {

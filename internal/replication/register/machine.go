@@ -176,8 +176,10 @@ func (m *Machine) SetMandate(mandate Mandate) {
 	})
 }
 
-// Close ends the machine's part. Its writes fail, and it answers no more.
+// Close ends the machine's part. Its writes fail, it answers no more, and it adds no entry to the log.
 func (m *Machine) Close() {
+	m.adding.Lock()
+	defer m.adding.Unlock()
 	m.update(func(now clock.Instant) {
 		if m.mandate.IsMember != nil {
 			m.enter(now, Dormant)
