@@ -95,7 +95,7 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	running.Go(func() { m.partner.keep(ctx, (*mirror.Link).DialBack, dialFrom(m.cfg.Listen, m.nodeAddr)) })
 	running.Go(func() {
 		for ctx.Err() == nil {
-			if wait(ctx, noting, core.Idle) && follower.InStep() && m.Pairing() == nil {
+			if wait(ctx, noting, core.Idle) && m.core.InStepUnpaired() {
 				inStep(follower.Confirmed())
 			}
 		}

@@ -340,6 +340,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mirror took records after its node had said that the archive was sealed](mirror-took-records-after-a-seal.md)
 - [A node reported the loss of a write that it had](register-closed-twice.md)
 - [A mirror crashed on a witness's reply while it reopened its store](closed-register-heard-a-witness.md)
+- [A replaced mirror passed for in step while it lacked writes](replaced-mirror-passed-for-in-step.md)
 
 ## Refilling a node from its mirror
 

@@ -171,6 +171,18 @@ func (m *Mirror) leadIfUnjudged(s *serving) time.Duration {
 // Register returns the mirror's part in its archive's, or nil if it has none.
 func (m *Mirror) Register() *register.Machine { return m.serving.Load().Register }
 
+// InStepUnpaired reports whether the node ships every write to the mirror. It ships none to one whose log has an open
+// register, even if the roster has since replaced that mirror, so that it takes no part.
+func (m *Mirror) InStepUnpaired() bool {
+	s := m.serving.Load()
+	if s.Register == nil && s.Store != nil {
+		if open, _ := register.Inspect(s.Store.Mark()); open {
+			return false
+		}
+	}
+	return !s.governed() && s.Store != nil && m.Follower.InStep()
+}
+
 // Publisher returns the one that signs the archive's manifests while the mirror leads, or nil if it has none.
 func (m *Mirror) Publisher() *manifest.Publisher { return m.serving.Load().Publisher }
 

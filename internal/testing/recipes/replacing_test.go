@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"tidewater/internal/node/config"
@@ -111,4 +112,22 @@ func TestMovingAMirror(t *testing.T) {
 	adjust(t, a.Folder(0), func(s *config.Settings) { s.Mirror = other.Listen })
 	a.Launch(0)
 	a.judgeMirror()
+}
+
+func TestAReplacedMirrorIsNotInStepWhileItLacksWrites(t *testing.T) {
+	a := start(t)
+	a.Kill(a.mirror)
+	a.admitHosted()
+	a.awaitSaves(a.node.URL)
+	a.quiet()
+	a.Kill(1) // so that the node cannot close its register, which comes before it sends the writes
+	a.Kill(2)
+	a.Launch(a.mirror)
+	awaitLog(t, a.Folder(a.mirror), "msg=started", 2)
+	if r := clustertest.Run(t, "backup", "--dir", a.Folder(a.mirror), "--to", t.TempDir()); r.Code == 0 {
+		a.Stop(a.mirror)
+		a.judgeExport(a.run(exitPartial, "export", "--dir", a.Folder(a.mirror), "--format", "ndjson").Stdout)
+	} else if !strings.Contains(r.Stderr, "not in step") {
+		t.Errorf("the backup gave %+v", r)
+	}
 }
