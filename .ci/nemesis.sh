@@ -1,6 +1,7 @@
 # Sourced by a script that runs "${nemesis[@]}", with partitions where this machine allows them. The programs are in $work.
+source .ci/build-release.sh
 work=$(mktemp -d)
-go build -o "$work/" ./cmd/tidewater ./cmd/tidebench
+build_current "$work"
 trap 'echo "the history and the folders of the nodes are in $work"' ERR
 
 if [[ $EUID == 0 ]] && ! { command -v nft && command -v ip; } >/dev/null; then

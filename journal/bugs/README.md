@@ -810,3 +810,4 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [Two scripts of known issues raced their own set-up](known-issue-scripts-raced-their-set-up.md)
 - [Tests of the program asked for more speed than it promises](tests-read-a-write-in-doubt.md)
 - [A trial listener lived on in a new process](trial-listener-in-a-new-process.md)
+- [The timed steps of CI compiled while others were being timed](timed-steps-compiled-beside-each-other.md)
