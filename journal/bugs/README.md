@@ -434,6 +434,12 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [`watch` dropped the end of its command's output](watch-dropped-a-commands-output.md)
 - [A command outlived `watch`, and undid a later delete](command-outlived-its-watch.md)
 - [`watch` took an empty command, and did not wait for a node's places](watch-at-its-start.md)
+- [An empty first page passed for a whole one](empty-first-page.md)
+- [A cached page hid a live row from both reads](cached-page-hid-a-row.md)
+- [A redirect dropped a bare or repeated parameter unnoticed](redirect-dropped-a-bare-parameter.md)
+- [A page that called itself incomplete was forgotten](incomplete-page-in-the-middle.md)
+- [Pages that only other headers showed went unnoticed](pages-that-only-headers-show.md)
+- [A redirect gave an address's key to another server](referer-had-the-key.md)
 - [A source's command outlived a node that was killed](command-outlived-its-node.md)
 - [Ended embargoes make a cursor too long for a URL](embargoes-lengthen-a-cursor.md) **(open)**
 - [A boat forgot its deletes and its refused records](boat-forgot-deletes-and-refusals.md)

@@ -32,7 +32,9 @@ const (
 	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink hydranext continuationtoken resumptiontoken " +
 		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults " + cutNames
 	// These may speak of this page alone, so they never deny that another follows.
-	cutNames      = "truncated istruncated partial incomplete incompleteresults"
+	cutNames = "truncated istruncated " + gapNames
+	// Of those, these say that rows are missing, which no later page makes up for.
+	gapNames      = "partial incomplete incompleteresults"
 	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage"
 	// Of those, these are everyday words too, whose value may be prose.
 	everydayNames = "next prev previous more"
@@ -53,6 +55,8 @@ const (
 type paging struct {
 	total, pages   int64
 	next, previous bool
+	// gap is a member of gapNames that is set, on any page so far.
+	gap string
 	// counted is set if a total has a name that leaves no doubt.
 	counted bool
 	// strange is a member that has a value, and none of these names.
@@ -84,6 +88,8 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 			p.pages = max(p.pages, value.Int())
 		case isOneOf(k, everydayNames) && isSet && depth == 0 && isWording(value.Str) && !speaksOfPages(object):
 			p.worded = member.Str
+		case isOneOf(k, gapNames) && isSet:
+			p.next, p.gap = true, member.Str
 		case isOneOf(k, nextNames):
 			p.next, p.ended = p.next || isSet, p.ended || !isSet && !isOneOf(k, cutNames)
 		case isOneOf(k, previousNames):
@@ -237,6 +243,8 @@ func (c *claims) partial(f format) error {
 		said = fmt.Errorf("a line above the header says %.60q", t.notes.part())
 	case c.next:
 		said = errors.New("the file says that more records follow, on another page")
+	case c.gap != "":
+		said = fmt.Errorf("a page says by its member %.60q that it lacks records", c.gap)
 	case c.total > c.records:
 		said = fmt.Errorf("the file says that it has only %d of %d records", c.records, c.total)
 	case c.pages > c.collections:

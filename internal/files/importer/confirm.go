@@ -21,6 +21,8 @@ func (im *Import) partByHeaders(rows int) error {
 		return fmt.Errorf("the server says that it has sent only %d of %d records", rows, im.Fetched.Total)
 	case im.Fetched.Preceded:
 		return errors.New("the server says that a page comes before the first")
+	case im.Fetched.Continued:
+		return errors.New("the server says that another page follows, but gives no link to it")
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func isVersion(relation string) bool {
 
 // totalIn returns how many rows a reply's headers say that the whole answer has, or 0.
 func totalIn(header http.Header) (total int) {
-	counts := []string{header.Get("OGC-NumberMatched"), header.Get("X-Total-Count"), header.Get("X-Total")}
+	counts := []string{header.Get("OGC-NumberMatched"), header.Get("X-Total-Count"), header.Get("X-Total"), header.Get("X-WP-Total"), header.Get("Total-Count")}
 	if span, all, _ := strings.Cut(header.Get("Content-Range"), "/"); !strings.HasPrefix(span, "bytes") {
 		counts = append(counts, all)
 	}
@@ -52,6 +52,21 @@ func totalIn(header http.Header) (total int) {
 		total = max(total, n)
 	}
 	return total
+}
+
+// isPreceded reports whether a reply's headers say that rows come before it. Some servers count from 0, and others from 1.
+func isPreceded(header http.Header) bool {
+	span, _, _ := strings.Cut(header.Get("Content-Range"), "-")
+	start, _ := strconv.Atoi(span[strings.LastIndexAny(span, " =")+1:]) // after any unit
+	return start > 1 || linkIn(header, "prev", "previous") != ""
+}
+
+// isContinued reports whether a reply's headers number a page beyond those that have been read.
+func isContinued(header http.Header, pages int) bool {
+	return slices.ContainsFunc([]string{"X-Next-Page", "X-Total-Pages", "X-WP-TotalPages"}, func(name string) bool {
+		n, _ := strconv.Atoi(header.Get(name)) // the last page may leave it empty
+		return n > pages
+	})
 }
 
 // otherSystemIn returns the coordinate system that a reply's headers name, unless it is CRS84 or the like.

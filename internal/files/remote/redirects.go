@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -13,6 +14,7 @@ const mostRedirects = 10
 var errMethodChanged = errors.New("the server redirects a POST in a way that drops its conditions; it must answer 307 or 308, or link to the new address")
 
 func checkRedirect(next *http.Request, via []*http.Request) error {
+	next.Header.Del("Referer") // it has the query, which may hold a key
 	switch {
 	case next.Method != via[0].Method:
 		return errMethodChanged
@@ -34,13 +36,39 @@ func sameServer(from, to *url.URL) bool {
 
 // dropsQuery reports whether a redirect has lost a parameter of the first address. Any may be a key.
 func dropsQuery(first, from, to *url.URL) bool {
-	asked, reached := from.Query(), to.Query()
-	for name := range first.Query() {
-		if asked.Get(name) != "" && reached.Get(name) == "" {
+	asked, reached := parameters(from), parameters(to)
+	for name := range parameters(first) {
+		got, kept := reached[name]
+		if wanted := asked[name]; len(got.values) < len(wanted.values) || wanted.bare && !kept {
 			return true
 		}
 	}
 	return false
+}
+
+// parameter is what a query says under one name.
+type parameter struct {
+	values []string // that differ, and are not empty
+	bare   bool     // it is there with no equals sign
+}
+
+// parameters reads a query in any spelling. URL.Query skips what has a semicolon or a bad escape.
+func parameters(u *url.URL) map[string]parameter {
+	all := map[string]parameter{}
+	for part := range strings.SplitSeq(u.RawQuery, "&") {
+		if plain, err := url.QueryUnescape(part); err == nil {
+			part = plain
+		}
+		for pair := range strings.FieldsFuncSeq(part, func(r rune) bool { return r == ';' }) {
+			name, value, paired := strings.Cut(pair, "=")
+			p := all[name]
+			if p.bare = p.bare || !paired; value != "" && !slices.Contains(p.values, value) {
+				p.values = append(p.values, value)
+			}
+			all[name] = p
+		}
+	}
+	return all
 }
 
 // signIn sends the user and password of the first address with each request to that server, and to no other.

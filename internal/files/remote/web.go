@@ -61,6 +61,8 @@ type Fetched struct {
 	Total int
 	// Preceded is set if the headers of the first say that a page comes before it.
 	Preceded bool
+	// Continued is set if the headers of the last say that a page comes after it.
+	Continued bool
 	// Anonymous is set if a redirect has lost the address's password, or a part of its query.
 	Anonymous bool
 
@@ -230,6 +232,7 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 		return 0, err
 	}
 	req.Header.Set("Accept", "application/geo+json, application/json;q=0.9, */*;q=0.8")
+	req.Header.Set("Cache-Control", "no-cache") // pages of different ages do not fit together, and a second read must be a new one
 	if req.Header.Set("User-Agent", "Tidewater"); body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
@@ -255,7 +258,8 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	d.Anonymous = d.Anonymous || d.first.User != nil && !sameServer(d.first, resp.Request.URL) || dropsQuery(d.first, r.url, resp.Request.URL)
 	r.url = resp.Request.URL // links are relative to where any redirect has led
 	d.linked, d.Total = linkIn(resp.Header, "next"), max(d.Total, totalIn(resp.Header))
-	d.Preceded = d.Preceded || d.Pages == 0 && linkIn(resp.Header, "prev", "previous") != ""
+	d.Preceded = d.Preceded || d.Pages == 0 && isPreceded(resp.Header)
+	d.Continued = isContinued(resp.Header, d.Pages+1)
 	d.system = cmp.Or(d.system, otherSystemIn(resp.Header))
 	d.places = append(d.places, place{url: &url.URL{Scheme: r.url.Scheme, Host: r.url.Host, Path: r.url.Path, RawPath: r.url.RawPath}, before: d.lines})
 	return size, nil
@@ -297,6 +301,8 @@ func (d *download) keep(size int64) (got kept, _ error) {
 		got = kept{page, page.Get("features.0").Exists() || page.Get("collections.0").Exists()}
 	case start == 0 && d.linked == "":
 		return got, nil
+	case start == 0 && len(bytes.TrimSpace(text)) == 0:
+		return got, errors.New("it is empty, though it links to a next page")
 	case isJSON && page.IsArray():
 		got.hasRows = page.Get("0").Exists()
 	case gjson.ValidBytes(d.heading) && (gjson.ValidBytes(line) || size == 0): // one record a line

@@ -117,3 +117,16 @@ func TestAVisitorsViewDeletesNothingAfterARedirect(t *testing.T) {
 	a.load(1, "not given the password", "--sync", address)
 	a.holds("", 20)
 }
+
+// If this deletes nothing, the known bug is fixed: make it an ordinary test.
+func TestKnownSecondReadThatIsCutAndConfirmsADelete(t *testing.T) {
+	t.Parallel()
+	a, s := start(t), newSite(t, table(0, 50))
+	a.load(0, "50 added", "--sync", s.url)
+	text := table(0, 15) + numbered("r#,2024-03-01", 16, 50)
+	s.set(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, text)
+		text = table(0, 5)
+	})
+	a.load(0, "1 deleted", "--sync", s.url)
+}

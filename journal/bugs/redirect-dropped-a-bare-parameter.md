@@ -1,0 +1,15 @@
+# A redirect dropped a bare or repeated parameter unnoticed
+
+**Found by** the independent tester of `watch` and web addresses (urls-6). Release 0.4.0 has it too.
+
+**How it showed.** A redirect lost `?all`, one of `?site=a&site=b`, or `?key=k;lang=en`. A sync deleted what the new address did not show.
+
+**Cause.** Only first values were compared, and `URL.Query` skips pairs with a semicolon.
+
+**Fix.** Each name must keep as many different values, and a bare name must stay.
+
+**Still open.** A later page may be redirected, without its offset, to an empty collection. A cursor may rightly be redirected to an address with no query, so that is not doubted.
+
+**Cost.** Deletes need `--whole` behind a redirect that drops `?12345` or joins two values into one.
+
+**Test.** `TestARedirectMayRespellAQueryButNotShortenIt`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.
