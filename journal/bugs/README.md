@@ -602,6 +602,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 - [A short stall of a large alliance refuses broad searches](a-burst-is-priced.md) **(open)**
 - [Replies are late in an overload, and at a starved start](late-in-an-overload.md) **(open)**
+- [A refused search was late while the log's disk stalled](a-refusal-waited-for-its-log-line.md)
 - [A 429 came after the deadline](a-429-came-late.md)
 - [A search that needed no archive was late in a backlog](late-for-a-date.md)
 - [An overloaded node refused more once work gave way](gave-way-too-soon.md)

@@ -15,19 +15,22 @@ const namedMissing = 8
 
 // logProblem logs the refusals that an operator may have to act on. Other mistakes are the client's alone to read.
 func (s *server) logProblem(r *http.Request, p *problem) {
-	message := "refused a request"
 	switch {
 	case p.status == http.StatusUnauthorized, p.status == http.StatusForbidden:
-		message = "a request was not authorized"
 		s.unauthorized.Add(1)
-	case p.status != http.StatusServiceUnavailable && p.status != http.StatusRequestEntityTooLarge, r.URL.Path == "/readyz":
-		return
+		s.log.Warn("a request was not authorized", "request", requestLog{r}, "status", p.status, "reason", p.Description)
+	case (p.status == http.StatusServiceUnavailable || p.status == http.StatusRequestEntityTooLarge) && r.URL.Path != "/readyz":
+		s.warnAside("refused a request", r, "status", p.status, "reason", p.Description)
 	}
-	s.log.Warn(message, "request", requestLog{r}, "status", p.status, "reason", p.Description)
 }
 
 func (s *server) logRefusal(r *http.Request, result *planner.Result) {
-	s.log.Warn("refused a search", "request", requestLog{r}, "reason", result.Refusal, "missing", missingLog(result.Coverage.Missing))
+	s.warnAside("refused a search", r, "reason", result.Refusal, "missing", missingLog(result.Coverage.Missing).LogValue())
+}
+
+// warnAside does not wait for the log, whose disk may stall while a reply is due. The arguments must not change afterwards.
+func (s *server) warnAside(message string, r *http.Request, args ...any) {
+	go s.log.Warn(message, append([]any{"request", requestLog{r}.LogValue()}, args...)...)
 }
 
 // requestLog says who asked for what. It leaves out the token and the query, which are the client's own.
