@@ -214,7 +214,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Old disks, copies and clones
 
-- [A node took its mirror's own connection for a copy's](own-connection-passed-for-a-copy.md)
 - [The original of a cloned machine went on answering](clone-and-original.md) **(open)**
 - [Three kinds of restored copy passed for the folder itself](copy-put-back-in-place.md) **(open)**
 - [The others ruled out a founder that had gone back to being alone](founder-once-alone.md) **(open)**

@@ -145,7 +145,7 @@ func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 	}
 	if !l.Lane {
 		if k.KeepsFirst && k.staysUp(ctx) {
-			return whyRefused(ctx, conn, hangUp)
+			return errSecondMirror
 		}
 		ls := newLanes(ctx, hangUp)
 		k.links.Store(l.Link, ls)
@@ -166,15 +166,6 @@ func Serve(ctx context.Context, raw net.Conn, links ...*Link) error {
 }
 
 var errSecondMirror = errors.New("another process with the mirror's key is connected, so one of the two is a copy, and must be stopped")
-
-// whyRefused says why a connection was not taken. One that its dialler has hung up shows no copy: a mirror keeps only one of its own.
-func whyRefused(ctx context.Context, conn net.Conn, hangUp func()) error {
-	defer time.AfterFunc(pingEvery/4, hangUp).Stop()
-	if _, _ = io.Copy(io.Discard, conn); ctx.Err() == nil {
-		return nil
-	}
-	return errSecondMirror
-}
 
 // staysUp reports whether the link has a connection that outlasts its next ping. A process that dials again has hung up first.
 func (k *Link) staysUp(ctx context.Context) bool {

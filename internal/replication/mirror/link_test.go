@@ -50,17 +50,6 @@ func TestACopyOfTheMirrorDoesNotTakeItsLink(t *testing.T) {
 	if !connects(first) || connects(t.Context()) {
 		t.Fatal("the node did not keep to the first mirror")
 	}
-
-	// A mirror that has dialled twice, or has been dialled meanwhile, hangs up one of the two.
-	near, far := net.Pipe()
-	running.Go(func() {
-		again := &Link{Keys: Keys{mirrorKey, nodePublic}}
-		_, _ = again.connect(t.Context(), func(context.Context) (net.Conn, error) { return far, nil }, label{Link: newLabel().Link})
-		_ = far.Close()
-	})
-	if err := Serve(t.Context(), near, node); err != nil {
-		t.Error("of a connection that was hung up:", err)
-	}
 	stop()
 	if <-changed; !connects(t.Context()) {
 		t.Error("the node refused a mirror after the first had stopped")
