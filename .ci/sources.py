@@ -46,7 +46,7 @@ def get(node: dict[str, str], path: str) -> Any:
 
 def records(source: str, node: dict[str, str] = OWNER) -> dict[str, Any]:
     """Any node but the owner may lack the newest, even after it has shown them."""
-    page = get(node, f"/search?limit=1000&min_coverage=0&deadline_ms=10000&filter=%22tidewater:source%22='{source}'")
+    page = get(node, f"/search?limit=1000&min_coverage=0&filter=%22tidewater:source%22='{source}'")
     return {feature["id"]: feature for feature in page["features"]}
 
 
