@@ -341,6 +341,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A node reported the loss of a write that it had](register-closed-twice.md)
 - [A mirror crashed on a witness's reply while it reopened its store](closed-register-heard-a-witness.md)
 - [A replaced mirror passed for in step while it lacked writes](replaced-mirror-passed-for-in-step.md)
+- [An emptied mirror undid the way back to a backup](mirror-undid-the-way-back.md)
 
 ## Refilling a node from its mirror
 

@@ -5,9 +5,13 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
+	"tidewater/internal/storage/store"
 )
 
 // openLeader notes this start in the data folder's history, and begins to ship to the mirror if there is one.
@@ -22,7 +26,7 @@ func (m *Member) openLeader() error {
 	}
 	m.Leader, err = mirror.NewLeader(mirror.LeaderConfig{
 		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, About: cfg.About, Acknowledged: acknowledged.Seq(),
-		Standing: m.standing, Met: m.Witness.MirrorMet, Roster: cfg.Chain.Current, Log: cfg.Log,
+		Standing: m.standing, GoingBack: m.goingBack, Met: m.Witness.MirrorMet, Roster: cfg.Chain.Current, Log: cfg.Log,
 		Mirrored: func() uint64 { return m.Register.Status().Mirrored },
 		Wake:     func() { cfg.Wake(Mirroring) },
 		Changed:  func() { cfg.Wake(Witnessing); m.changed() },
@@ -36,6 +40,12 @@ func (m *Member) openLeader() error {
 	})
 	m.Leader.Serve(m.Register)
 	return err
+}
+
+// goingBack is as in a mirror.LeaderConfig. A node that is stranded or leads may need its mirror to go on.
+func (m *Member) goingBack() bool {
+	state := m.Register.Status().State
+	return state != register.Stranded && !state.Leads() && store.AsRestored(vfs.Sub(m.cfg.Data, datadir.StoreDir), m.Store.Last()) && m.acceptsLoss()
 }
 
 // disowned reports whether a machine of this archive is neither the node nor the mirror in its settings. A steward's word alone gives it no rights.

@@ -119,7 +119,7 @@ func (w *Write) store() time.Duration {
 var passing = []error{
 	witness.ErrPending, witness.ErrCutOff, store.ErrNoHold, store.ErrWait,
 	register.ErrNotLeading, register.ErrFollowing, register.ErrUnpaired, register.ErrCutOff, register.ErrLagging,
-	mirror.ErrUnchecked, mirror.ErrCopying,
+	mirror.ErrUnchecked, mirror.ErrGoingBack, mirror.ErrCopying,
 }
 
 // refuse ends a write that has changed nothing or failed, unless it may be tried again.

@@ -52,6 +52,8 @@ type LeaderConfig struct {
 	Roster       func() *roster.Roster
 	// Mirrored returns the last entry of the register that is shown, and that the connected mirror has confirmed, or zero.
 	Mirrored func() uint64
+	// GoingBack, if set, reports that the node has yet to give up what its witnesses hold beyond a restored log. A copy would fetch that.
+	GoingBack func() bool
 	// Met is told of the mirror's process before a session ships anything to it.
 	Met func(process uint64)
 	// Wake asks for a Tick, Changed says that Status has, and Stop asks for the node
@@ -222,6 +224,9 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 // ErrUnchecked ends a session that came too early. A node that takes writes will accept the next.
 var ErrUnchecked = errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
 
+// ErrGoingBack is likewise.
+var ErrGoingBack = errors.New("the mirror is filled only once this node has gone back to its backup")
+
 // ErrCopying is the Problem while the mirror copies the node's files.
 var ErrCopying = errors.New("copying to the mirror")
 
@@ -258,6 +263,9 @@ func (l *Leader) compare(w *welcome) error {
 		return ErrSuperseded
 	case behind:
 		return ErrBehind
+	}
+	if copies && ours.Log.Open && !l.cfg.Standing().Checked && l.cfg.GoingBack != nil && l.cfg.GoingBack() {
+		return ErrGoingBack
 	}
 	if copies {
 		l.cfg.Log.Info("copying files to the mirror", "write", ours.Seq, "mirror_write", theirs.Seq, "damage", theirs.Damage)
