@@ -814,6 +814,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A test took a connection for idle as soon as it had its reply](test-took-an-answered-connection-for-idle.md)
 - [The API's tests failed if a page was not ready within the default deadline](api-tests-needed-a-page-in-time.md)
 - [The tests of real links failed if one member started a second after another](tests-of-links-started-members-in-turn.md)
+- [The test of a mirror's copy needed a ping within half a second of its time](test-of-a-mirrors-copy-needed-a-ping-in-time.md)
 - [The checks of clients and of the map failed if a disk or core stood still](script-checks-needed-a-quick-machine.md)
 - [Two scripts of known issues raced their own set-up](known-issue-scripts-raced-their-set-up.md)
 - [Tests of the program asked for more speed than it promises](tests-read-a-write-in-doubt.md)

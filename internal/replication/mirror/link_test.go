@@ -7,35 +7,32 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-func TestACopyOfTheMirrorDoesNotTakeItsLink(t *testing.T) {
+// It runs on virtual time, since a first mirror whose ping is half a second late counts as gone.
+func TestACopyOfTheMirrorDoesNotTakeItsLink(t *testing.T) { synctest.Test(t, copyOfTheMirrorDials) }
+
+func copyOfTheMirrorDials(t *testing.T) {
 	nodePublic, nodeKey, _ := ed25519.GenerateKey(nil)
 	mirrorPublic, mirrorKey, _ := ed25519.GenerateKey(nil)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	defer listener.Close()
 	changed, refused := make(chan struct{}, 8), make(chan struct{}, 8)
 	node := &Link{Keys: Keys{nodeKey, mirrorPublic}, End: &Port{wake: func() { changed <- struct{}{} }}, KeepsFirst: true}
-	running.Go(func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			running.Go(func() {
-				if errors.Is(Serve(t.Context(), conn, node), errSecondMirror) {
-					refused <- struct{}{}
-				}
-			})
-		}
-	})
+	dial := func(context.Context) (net.Conn, error) {
+		near, far := net.Pipe()
+		running.Go(func() {
+			if errors.Is(Serve(t.Context(), far, node), errSecondMirror) {
+				refused <- struct{}{}
+			}
+		})
+		return near, nil
+	}
 	connects := func(ctx context.Context) bool {
 		mirror := &Link{Keys: Keys{mirrorKey, nodePublic}, End: &Port{wake: func() {}}}
-		running.Go(func() {
-			_ = mirror.dialOnce(ctx, func(context.Context) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) })
-		})
+		running.Go(func() { _ = mirror.dialOnce(ctx, dial) })
 		select {
 		case <-changed:
 			return true
