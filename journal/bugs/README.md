@@ -214,6 +214,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Old disks, copies and clones
 
+- [A node takes its mirror's own connection for a copy's](own-connection-passed-for-a-copy.md) **(open)**
 - [The original of a cloned machine went on answering](clone-and-original.md) **(open)**
 - [Three kinds of restored copy passed for the folder itself](copy-put-back-in-place.md) **(open)**
 - [The others ruled out a founder that had gone back to being alone](founder-once-alone.md) **(open)**
@@ -499,7 +500,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Hidden records
 
-- [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md)
+- [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md) **(open)**
 - [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
 - [An undo overwrote a hiding and a delete](undo-overwrote-a-hiding.md)
 - [An old note hid a row that had been published](old-note-hid-a-published-row.md)

@@ -11,5 +11,6 @@
 **Not built.** A process group that is killed, as for a source's command, would stop a command that asks at the terminal, such as `ssh`.
 
 **Cost.** A file beside the state. A process that an interrupted round left in the background holds up the next `watch` until it ends.
+Two that both keep running on one state still each deliver every change.
 
 **Test.** `TestACommandThatOutlivesItsWatchHoldsUpTheNext`.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads that for as long as it runs.
 
-**Cost.** One reading of the roster every 3 s.
+**Cost.** One reading of the roster every 3 s. A `roster.pem` that is copied into the host's folder now takes effect with no restart, through the mirror. A host under another charter makes its mirror log an error at each reading.
 
 **Test.** `hiddentest.TestAnAdmittedMirrorGoesOnLearningItsHostsRosters`.

@@ -8,7 +8,13 @@
 
 **Fix.** One function names the machine at an address. A hosted mirror is on its host's, and all with no address are on one. Embargoes, shelves and the planner's proof of the date all go by that.
 
-**Cost.** Members with no address have one say between them, as the manual said. Beside a single member with an address, the known issue of two machines and a slow clock now holds.
-A planner with no address needs a date from a member that has one, which can take one more request.
+In the simulation, two members with no address that stood still together also confirmed each other's date, and called an answer complete that lacked a record. That is cured by the same rule.
 
-**Test.** `roster.TestMembersWithNoAddressMayShareAClock`, `roster.TestAHostedMirrorHasItsHostsClock`.
+**Cost.** Members with no address have one say between them, as the manual said. A planner with no address needs a date from a member that has one, which can take one more request.
+The independent tester of these fixes showed two outages, each where only one running member has an address. We kept the fix, since the old bugs were a leak and a wrong answer.
+
+- If that member's clock is fast, searches at the others are refused until its date has become their floor (clocks-1). They cannot tell it from having stood still together.
+- One wrong clock makes sound archives with embargoes missing (clocks-2), as on two machines. It can be that of any member with no address, since the first that was heard speaks for all.
+
+**Test.** `roster.TestMembersWithNoAddressMayShareAClock`, `roster.TestAHostedMirrorHasItsHostsClock` and `sim.TestMembersWithNoAddressWhoseClocksStoodStillRuleNoWriterOut`.
+Two are expected to fail: `sim.TestKnownFastClockAtTheOnlyAddressGetsSearchesRefused` and `gossip.TestKnownWrongClockThatSpeaksForAllWithNoAddress`.

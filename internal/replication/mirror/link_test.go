@@ -52,3 +52,28 @@ func copyOfTheMirrorDials(t *testing.T) {
 		t.Error("the node refused a mirror after the first had stopped")
 	}
 }
+
+// This is expected to fail. A mirror that has two connections for a moment hangs up one.
+func TestKnownOwnConnectionThatPassesForACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodePublic, nodeKey, _ := ed25519.GenerateKey(nil)
+		mirrorPublic, mirrorKey, _ := ed25519.GenerateKey(nil)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		node := &Link{Keys: Keys{nodeKey, mirrorPublic}, End: &Port{wake: func() {}}, KeepsFirst: true}
+		mirror := &Link{Keys: Keys{mirrorKey, nodePublic}, End: &Port{wake: func() {}}}
+		served := make(chan error, 64)
+		dial := func(context.Context) (net.Conn, error) {
+			near, far := net.Pipe()
+			running.Go(func() { served <- Serve(t.Context(), far, node) })
+			return near, nil
+		}
+		running.Go(func() { _ = mirror.dialOnce(t.Context(), dial) })
+		synctest.Wait()
+		second, hangUp := context.WithCancel(t.Context())
+		_, err := mirror.connect(second, dial, label{Link: newLabel().Link})
+		if hangUp(); err != nil || !errors.Is(<-served, errSecondMirror) {
+			t.Fatal("this known bug no longer shows: take it out of the README", err)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/record"
 )
@@ -80,6 +81,34 @@ func TestKnownMembersThatSendNoDateConfirmNoTime(t *testing.T) {
 	n.run(time.Minute)
 	if today := upgraded.Today(upgraded.clock()); !heard || today.Confirmed {
 		t.Fatalf("wanted the others heard (%t), and the time unconfirmed, as the README says: %+v", heard, today)
+	}
+	t.Log("fails as expected")
+}
+
+// This is expected to fail. An archive whose embargo ends before Latest is missing until it can end that.
+func TestKnownWrongClockThatSpeaksForAllWithNoAddress(t *testing.T) {
+	for _, wrong := range []int{0, 4} {
+		addrs := []string{4: "hub.invalid:7000"}
+		for i := range 4 {
+			addrs[i] = roster.NoAddr(fmt.Appendf(nil, "%08d", i))
+		}
+		n := newNetwork(t, 1, 1)
+		n.alliance, n.nodes = rostertest.NewAt(addrs, 1), nil
+		for range addrs {
+			n.add()
+		}
+		n.nodes[wrong].skew = time.Hour
+		n.nodes[0].start()
+		n.nodes[4].start()
+		n.run(5 * time.Second)
+		for _, a := range n.nodes[1:4] {
+			a.start()
+		}
+		n.run(5 * time.Second)
+		sound := n.nodes[4-wrong]
+		if today, now := sound.Today(sound.clock()), record.Time(epoch+n.now.Microseconds()); today.Latest < now+60e6 {
+			t.Fatalf("member %d has %+v at %v, so this known bug no longer shows: take it out of the README", sound.id, today, now)
+		}
 	}
 	t.Log("fails as expected")
 }

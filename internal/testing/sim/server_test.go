@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 )
 
@@ -14,9 +15,25 @@ func serverAndOne(t *testing.T, members int) (w *World, far *Node) {
 	for i := range addrs {
 		addrs[i] = fmt.Sprintf("host%d.invalid:%d", i/(members-1), 7000+i)
 	}
-	w = New(1, members)
+	w = allianceAt(t, addrs)
+	return w, w.Nodes[members-1]
+}
+
+// withOneAddress starts an alliance in which only the last member has an address. The second has a record.
+func withOneAddress(t *testing.T, members int) (w *World, hub *Node) {
+	addrs := make([]string, members)
+	for i := range addrs {
+		addrs[i] = roster.NoAddr(fmt.Appendf(nil, "%08d", i))
+	}
+	addrs[members-1] = "hub.invalid:7000"
+	w = allianceAt(t, addrs)
+	return w, w.Nodes[members-1]
+}
+
+func allianceAt(t *testing.T, addrs []string) *World {
+	w := New(1, len(addrs))
 	w.alliance, w.Nodes = rostertest.NewAt(addrs, 1), nil
-	for range members {
+	for range addrs {
 		w.addNode()
 	}
 	for _, n := range w.Nodes {
@@ -30,7 +47,7 @@ func serverAndOne(t *testing.T, members int) (w *World, far *Node) {
 			t.Error(err)
 		}
 	})
-	return w, w.Nodes[members-1]
+	return w
 }
 
 // searchesStayComplete searches all archives but one for 40 s.
@@ -61,9 +78,18 @@ func TestAServersMembersSearchEachOtherOnceTheOnlyOtherHasStopped(t *testing.T) 
 
 // One host's address may be that of several machines, so either some or all of its members stand still.
 func TestAServerWhoseClocksStoodStillRulesNoWriterOut(t *testing.T) {
+	standStill(t, serverAndOne, map[int]int{1: 2, 2: 6})
+}
+
+func TestMembersWithNoAddressWhoseClocksStoodStillRuleNoWriterOut(t *testing.T) {
+	standStill(t, withOneAddress, map[int]int{1: 2, 2: 6})
+}
+
+// standStill freezes the first members, while another writes.
+func standStill(t *testing.T, start func(*testing.T, int) (*World, *Node), writerByFrozen map[int]int) {
 	const stood = time.Minute
-	for frozen, writer := range map[int]int{1: 2, 2: 6} {
-		w, _ := serverAndOne(t, 7)
+	for frozen, writer := range writerByFrozen {
+		w, _ := start(t, 7)
 		w.Cut(w.Nodes[frozen:], w.Nodes[:frozen])
 		for _, n := range w.Nodes[:frozen] {
 			n.Pause()
@@ -91,4 +117,14 @@ func TestKnownLastMemberElsewhereIsMissingOnceItStops(t *testing.T) {
 		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
 	}
 	t.Log("fails as expected: a member that cannot match is missing")
+}
+
+func TestKnownFastClockAtTheOnlyAddressGetsSearchesRefused(t *testing.T) {
+	w, hub := withOneAddress(t, 5)
+	hub.Skew = time.Hour
+	s := w.Nodes[0].Search(Ask("nest", nil, 0), nil)
+	if w.Advance(time.Second); len(s.Coverage.Missing) == 0 && !s.Coverage.RosterInDoubt {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README")
+	}
+	t.Log("fails as expected:", s)
 }
