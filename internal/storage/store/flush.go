@@ -37,8 +37,9 @@ func (s *Store) flushFrozen() error {
 	if view.Bytes() >= s.limits.buffer {
 		s.pace.Store(steady)
 	}
-	gone, err := s.flushGone(snap.past, batches.until)
+	gone, err := s.flushGone(snap.past, batches.until, live(input) == 0)
 	if err != nil {
+		s.discard(gone.made...)
 		return err
 	}
 	var moved []uint32

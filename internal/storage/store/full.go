@@ -24,7 +24,7 @@ var (
 // mirror must store before it can take the next delete.
 func TakesDeletes(name string) bool {
 	name = path.Base(strings.TrimSuffix(name, vfs.DraftSuffix))
-	return originalOf(name) == catalogueName || slices.Contains([]string{logSuffix, deletedSuffix, shelvedSuffix, shippedSuffix, stagedSuffix}, path.Ext(name))
+	return originalOf(name) == catalogueName || slices.Contains([]string{logSuffix, deletedSuffix, owedSuffix, shelvedSuffix, shippedSuffix, stagedSuffix}, path.Ext(name))
 }
 
 func deletesOnly(ops []Op) bool {

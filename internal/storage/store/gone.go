@@ -18,10 +18,13 @@ import (
 //
 //	| sequence uvarint | audience u8 | length | id | ...        in the order of the log
 //
-// No record depends on a list. So one that is lost, or finds no room, only raises the horizon.
+// No record depends on a list. So one that is lost only raises the horizon. So does one that finds no room, unless it is
+// owed, which means that some of it is yet to be forwarded.
 const (
 	goneSuffix = ".gone"
 	goneFormat = 1
+	// owedSuffix is that of an owed list while it is written with room from the disk's reserve.
+	owedSuffix = ".owed"
 	// joinedGone is the size up to which lists are joined.
 	joinedGone = 4 << 20
 	// The horizon passes a day once so many later ones have had writes, and it is as many days old. So a wrong clock cannot hurry it.
@@ -186,10 +189,12 @@ type flushedGone struct {
 	made     []string
 	taken    int // bytes of recent
 	until    uint64
+	alone    bool // the flush writes no segment, so it needs room for the lists only
 }
 
-// flushGone writes the recent gone up to a sequence, together with the last lists if those are not much larger. The caller holds flushing.
-func (s *Store) flushGone(p past, until uint64) (f flushedGone, err error) {
+// flushGone writes the recent gone up to a sequence, together with the last lists if those are not much larger.
+// The caller holds flushing, and discards what was made if the flush fails.
+func (s *Store) flushGone(p past, until uint64, alone bool) (f flushedGone, err error) {
 	var last uint64
 	rest := eachGone(p.recent, func(seq uint64, _ property.Audience, _ []byte) bool {
 		if seq <= until {
@@ -197,7 +202,7 @@ func (s *Store) flushGone(p past, until uint64) (f flushedGone, err error) {
 		}
 		return seq <= until
 	})
-	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest), until: until}
+	f = flushedGone{lists: p.lists, taken: len(p.recent) - len(rest), until: until, alone: alone}
 	if s.retireUpTo.Load() != 0 {
 		err = s.trimGone(&f, p.horizon)
 	}
@@ -212,7 +217,10 @@ func (s *Store) flushGone(p past, until uint64) (f flushedGone, err error) {
 		}
 		list = append(earlier, list...)
 	}
-	err = s.replaceGone(&f, stay, len(f.lists), goneSince(list, p.horizon), last)
+	n := len(f.lists)
+	if err = s.replaceGone(&f, stay, n, goneSince(list, p.horizon), last, s.saveGone); vfs.NoRoom(err) {
+		err = s.squeezeGone(&f, n, n, goneSince(p.recent[:f.taken], p.horizon), last)
+	}
 	return f, err
 }
 
@@ -231,26 +239,54 @@ func (s *Store) trimGone(f *flushedGone, horizon uint64) error {
 		return nil
 	}
 	if later := goneSince(list, horizon); err == nil && len(later) < len(list) {
-		return s.replaceGone(f, at, at+1, later, f.lists[at].last)
+		last := f.lists[at].last
+		if err = s.replaceGone(f, at, at+1, later, last, s.saveGone); vfs.NoRoom(err) {
+			err = s.squeezeGone(f, at, at+1, later, last)
+		}
 	}
 	return err
 }
 
 // replaceGone saves a list that ends at last, in place of f.lists[from:to].
-func (s *Store) replaceGone(f *flushedGone, from, to int, list []byte, last uint64) error {
+func (s *Store) replaceGone(f *flushedGone, from, to int, list []byte, last uint64, save func(name string, list []byte) error) error {
 	made := []goneList{{s.lastFile.Add(1), uint64(len(list)), last}}
 	name := goneNames(made)[0]
-	switch err := vfs.Save(s.cfg.FS, name, goneFormat, list); {
-	case err == nil:
-		f.replaced, f.made = append(f.replaced, goneNames(f.lists[from:to])...), append(f.made, name)
-		f.lists = slices.Concat(f.lists[:from], made, f.lists[to:])
-	case vfs.NoRoom(err): // this flush may be what frees some
-		s.raiseHorizon(last)
-	default:
-		s.discard(append(f.made, name)...)
+	if err := save(name, list); err != nil {
+		s.discard(name)
 		return err
 	}
+	f.replaced, f.made = append(f.replaced, goneNames(f.lists[from:to])...), append(f.made, name)
+	f.lists = slices.Concat(f.lists[:from], made, f.lists[to:])
 	return nil
+}
+
+// squeezeGone is replaceGone on a full disk, where this flush may be what frees some room. It gives up a list that is not owed.
+// A flush that needs room for a segment too may fail again and again, so it does not draw on the reserve.
+func (s *Store) squeezeGone(f *flushedGone, from, to int, list []byte, last uint64) error {
+	switch {
+	case s.cfg.Forwarded == nil || last <= s.cfg.Forwarded():
+		s.raiseHorizon(last)
+		return nil
+	case f.alone:
+		return s.replaceGone(f, from, to, list, last, s.saveGoneFromReserve)
+	}
+	return s.replaceGone(f, from, to, list, last, s.saveGone)
+}
+
+func (s *Store) saveGone(name string, list []byte) error {
+	return vfs.Save(s.cfg.FS, name, goneFormat, list)
+}
+
+func (s *Store) saveGoneFromReserve(name string, list []byte) error {
+	err := s.saveGone(name+owedSuffix, list)
+	if err == nil {
+		err = s.cfg.FS.Rename(name+owedSuffix, name)
+	}
+	if err != nil {
+		s.discard(name + owedSuffix)
+		return err
+	}
+	return s.cfg.FS.SyncDir(".")
 }
 
 // applyTo puts the lists into a draft, and returns the files that it does not need any more.

@@ -1,0 +1,16 @@
+# A boat with a full disk forgot deletes that it had not forwarded
+
+**Found by** the independent tester of full disks (buckets-1).
+
+**How it showed.** A boat acknowledged a delete, and its disk filled before the next `forward`. That command then stopped, since the node could not tell what had changed. After `--from start` the shore kept the deleted record for good.
+
+**Cause.** A flush that found no room for its list of the gone raised the horizon, so that it could go on and free space. That rule was older than forwarding, and did not ask how far the changes had been sent.
+
+**Fix.** A list that reaches past that place is never given up. The flush saves it without joining it to earlier lists, or fails and leaves the deletes in the log.
+If the flush writes no segment, the list may draw on the disk's reserve, so a full boat whose new records are all deleted still frees their space and ends a purge.
+
+**Cost.** If that list does not fit either, the log stays and a purge waits, until there is room or the deletes are forwarded. Deletes, and merges of the segments that were flushed before, go on.
+
+**Not built.** Letting every list draw on the reserve. A flush whose segment does not fit would borrow at each retry, and another program could take a little of the reserve each time.
+
+**Test.** `datadir.TestAFullDiskForgetsNoDeleteBeforeItIsForwarded`.
