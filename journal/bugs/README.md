@@ -343,6 +343,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mirror crashed on a witness's reply while it reopened its store](closed-register-heard-a-witness.md)
 - [A replaced mirror passed for in step while it lacked writes](replaced-mirror-passed-for-in-step.md)
 - [An emptied mirror undid the way back to a backup](mirror-undid-the-way-back.md)
+- [A second `accept-loss` split the pair](second-accept-loss-split-the-pair.md)
 
 ## Refilling a node from its mirror
 

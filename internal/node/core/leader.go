@@ -5,13 +5,10 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
-	"tidewater/internal/storage/store"
 )
 
 // openLeader notes this start in the data folder's history, and begins to ship to the mirror if there is one.
@@ -45,7 +42,7 @@ func (m *Member) openLeader() error {
 // goingBack is as in a mirror.LeaderConfig. A node that is stranded or leads may need its mirror to go on.
 func (m *Member) goingBack() bool {
 	state := m.Register.Status().State
-	return state != register.Stranded && !state.Leads() && store.AsRestored(vfs.Sub(m.cfg.Data, datadir.StoreDir), m.Store.Last()) && m.acceptsLoss()
+	return state != register.Stranded && !state.Leads() && m.acceptsLoss()
 }
 
 // disowned reports whether a machine of this archive is neither the node nor the mirror in its settings. A steward's word alone gives it no rights.

@@ -52,7 +52,8 @@ type LeaderConfig struct {
 	Roster       func() *roster.Roster
 	// Mirrored returns the last entry of the register that is shown, and that the connected mirror has confirmed, or zero.
 	Mirrored func() uint64
-	// GoingBack, if set, reports that the node has yet to give up what its witnesses hold beyond a restored log. A copy would fetch that.
+	// GoingBack, if set, reports that accept-loss has yet to take effect. A copy could fetch from the witnesses what is to be given up,
+	// and would lack the history that a second accept-loss starts.
 	GoingBack func() bool
 	// Met is told of the mirror's process before a session ships anything to it.
 	Met func(process uint64)
@@ -225,7 +226,7 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 var ErrUnchecked = errors.New("the mirror may have taken writes of its own, and is replaced only once this node's data is known to be current")
 
 // ErrGoingBack is likewise.
-var ErrGoingBack = errors.New("the mirror is filled only once this node has gone back to its backup")
+var ErrGoingBack = errors.New("the mirror is filled only once accept-loss has taken effect at this node")
 
 // ErrCopying is the Problem while the mirror copies the node's files.
 var ErrCopying = errors.New("copying to the mirror")

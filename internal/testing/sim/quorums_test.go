@@ -142,3 +142,34 @@ func catchesUpAfterAcceptLoss(t *testing.T, rest string) {
 		t.Errorf("%s%v", &s.out, s.Err())
 	}
 }
+
+// The first request does not cover the mirror's write, so it stays pending for as long as the test likes.
+func TestNoMirrorIsFilledWhileAcceptLossIsPending(t *testing.T) {
+	t.Parallel()
+	s := tell(t, "found size=4 mirrors=1; write n0 id=a text=erosion; advance by=15s; copy n0; write n0 id=c text=erosion; advance by=15s; "+
+		"kill n0; advance by=10s; write m0 id=b text=erosion; advance by=15s; wipe m0; rollback n0; start m0")
+	n := s.Nodes[0]
+	accept := func(seed byte) {
+		n.AcceptLoss()
+		if err := mirror.AcceptLoss(n.disk.data, rand.NewChaCha8([32]byte{seed})); err != nil {
+			t.Fatal(err)
+		}
+		n.Start()
+		if s.Advance(time.Minute); n.process == nil {
+			t.Fatalf("the node does not start: %v", n.starting.program.Problem())
+		}
+	}
+	accept(0)
+	if problem := n.process.Witness.Status().Problem; !strings.Contains(problem, "run that command again") {
+		t.Fatalf("after the first request, the node says %q", problem)
+	}
+	if run, err := mirror.LastRun(n.Mirror.disk.data); run != "" || err != nil {
+		t.Errorf("the mirror has been filled: %q, %v", run, err)
+	}
+	accept(1)
+	n.Kill()
+	s.do(s.parse("search n1 text=erosion of=a0000"))
+	if !strings.Contains(s.out.String(), "found [n0/a]") || s.Err() != nil {
+		t.Errorf("%s%v", &s.out, s.Err())
+	}
+}
