@@ -823,3 +823,4 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A trial listener lived on in a new process](trial-listener-in-a-new-process.md)
 - [The timed steps of CI compiled while others were being timed](timed-steps-compiled-beside-each-other.md)
 - [A boat with a full disk forgot deletes that it had not forwarded](full-boat-forgot-deletes.md)
+- [A purge that found no room added a log at each start](purge-added-a-log-at-each-start.md)

@@ -99,7 +99,7 @@ func (s *Store) freeze() error {
 	if s.current.Load().frozen() >= 0 {
 		return nil
 	}
-	if s.nextLog != nil || s.retireUpTo.Load() != 0 || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
+	if s.nextLog != nil || s.retireUpTo.Load() != 0 && !s.logsPileUp() || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
 		if err := s.prepareLog(); err != nil {
 			return err
 		}
@@ -118,6 +118,15 @@ func (s *Store) freeze() error {
 	}
 	s.freezeBufferLocked()
 	return nil
+}
+
+// logsPileUp reports whether several closed logs wait for the next flush. A log that must be replaced is then closed only after
+// that. On a full disk, each start would otherwise spend a file of the reserve on a purge that cannot go on.
+func (s *Store) logsPileUp() bool {
+	s.lock()
+	defer s.unlock()
+	snap := s.current.Load()
+	return len(s.logEnds) > 1 && snap.flushed < s.logEnds[0] && s.logEnds[0] <= snap.seq
 }
 
 func (s *Store) freezeBufferLocked() {

@@ -110,3 +110,36 @@ func TestAReplayHoldsOneLargeBatchAtATime(t *testing.T) {
 		wantState(t, mustOpen(t, killed.Crash(2)), m)
 	}
 }
+
+// Each log may take one of the few files of the disk's reserve.
+func TestAPurgeThatFindsNoRoomDoesNotAddALogAtEachStart(t *testing.T) {
+	r, disk, never := rand.New(rand.NewPCG(1, 0)), vfs.NewMem(), func() bool { return false }
+	s := mustOpen(t, disk)
+	var m model
+	m.apply(t, s, upserts(r, "kept", 2))
+	disk.SetHook(func(op vfs.Op, name string) error {
+		if op == vfs.OpCreate && fileNumber(name) != 0 && !TakesDeletes(name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for range 10 {
+		if err := s.Purge(AllChanges, never); !vfs.NoRoom(err) {
+			t.Fatalf("the purge got %v", err)
+		}
+		must(t, s.Close())
+		s = mustOpen(t, disk)
+	}
+	old := slices.Clone(s.logs)
+	if len(old) > 3 {
+		t.Errorf("there are %d logs", len(old))
+	}
+	disk.SetHook(nil)
+	must(t, s.Purge(AllChanges, never))
+	for _, log := range old {
+		if name := fileName(log, logSuffix); slices.Contains(disk.Names(), name) {
+			t.Errorf("the purge has left %s", name)
+		}
+	}
+	wantState(t, mustOpen(t, disk.Crash(1)), m)
+}
