@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/replication/witness"
 )
 
-// makeRoom prunes a vault in which a new backup did not fit, and returns how many backups it has removed.
+// makeRoom prunes a vault in which a new backup did not fit, also of what failed ones left, and returns how many backups it has removed.
 // No new one stands in for those, so it removes none unless the latest is sound.
 func (v Vault) makeRoom(ctx context.Context, from Source, keep int) (removed int, _ error) {
 	descent, err := witness.DescentOf(from.Data, 0)
@@ -16,7 +16,7 @@ func (v Vault) makeRoom(ctx context.Context, from Source, keep int) (removed int
 		return 0, err
 	}
 	names, err := v.byProgress(ctx, from.Archive, descent.Writer)
-	if err != nil || len(names) <= keep {
+	if err != nil || len(names) == 0 {
 		return 0, err
 	}
 	latest := names[len(names)-1]

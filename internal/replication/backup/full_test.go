@@ -50,3 +50,20 @@ func TestALowerKeepFreesAFullVaultIfItsLatestBackupIsSound(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAFailedBackupLeftIsRemovedFromAFullVault(t *testing.T) {
+	a, disk, left := newArchive(t, "a"), vfs.NewMem(), poolDir+"/"+strings.Repeat("0", 64)
+	a.grow()
+	first := a.addTo(disk, Options{}).Name
+	must(t, vfs.WriteFile(disk, left, nil))
+	full := true
+	disk.SetHook(func(op vfs.Op, name string) error {
+		if full = full && (op != vfs.OpRemove || name != left); full && op == vfs.OpCreate && strings.HasPrefix(name, poolDir) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	a.grow()
+	a.wantRecords(disk, a.addTo(disk, Options{Keep: 2}).Name, 200)
+	a.wantRecords(disk, first, 100)
+}

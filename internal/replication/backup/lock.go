@@ -111,7 +111,7 @@ func (v Vault) lock(outer context.Context) (context.Context, locked, error) {
 
 // alone returns nil if no other command has a lock. It removes those of dead ones.
 func (v Vault) alone(ctx context.Context, own, space string) error {
-	locks, err := v.List(ctx, locksDir)
+	locks, err := listWith(ctx, v, own)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path"
@@ -19,6 +20,15 @@ type Place interface {
 	// List returns the size of each file in a folder, by its base name.
 	List(ctx context.Context, dir string) (map[string]int64, error)
 	Remove(ctx context.Context, name string) error
+}
+
+// listWith lists the folder of a file that is known to be there. A listing that lacks it cannot show that any other is absent.
+func listWith(ctx context.Context, place Place, known string) (map[string]int64, error) {
+	files, err := place.List(ctx, path.Dir(known))
+	if _, listed := files[path.Base(known)]; err == nil && !listed {
+		return nil, fmt.Errorf("the listing of %s/ lacks %s, which was stored there, and so cannot be trusted", path.Dir(known), path.Base(known))
+	}
+	return files, err
 }
 
 // Folder is a Place on a disk.

@@ -84,10 +84,10 @@ func (v Vault) Add(ctx context.Context, from Source, o Options) (added Added, er
 		return added, err
 	}
 	removed, roomErr := v.makeRoom(ctx, from, o.Keep)
-	if removed == 0 || roomErr != nil {
+	if roomErr != nil {
 		return added, errors.Join(err, roomErr)
 	}
-	if added, err = v.add(ctx, held, from, o); added.Name == "" {
+	if added, err = v.add(ctx, held, from, o); added.Name == "" && removed > 0 {
 		err = fmt.Errorf("even with the %d oldest backups removed, as --keep allows: %w", removed, err)
 	}
 	added.Removed += removed
@@ -224,12 +224,18 @@ var poolFile = regexp.MustCompile(`^([0-9a-f]{64}(\.seg)?|[0-9a-f]{32}-\d+\.seg)
 
 // prune returns how many backups it has removed. It spares the one just made, and removes no file unless it can read the contents of all that stay.
 func (v Vault) prune(ctx context.Context, archive string, key ed25519.PublicKey, made string, keep int) (removed int, _ error) {
+	left, err := listWith(ctx, v, contentsPath(archive, made))
+	if err != nil {
+		return 0, err
+	}
 	names, err := v.byProgress(ctx, archive, key)
 	names = slices.DeleteFunc(names[:max(len(names)-keep, 0)], func(name string) bool { return name == made })
 	for ; removed < len(names) && err == nil; removed++ {
 		err = v.Remove(ctx, contentsPath(archive, names[removed]))
+		delete(left, path.Base(contentsPath(archive, names[removed])))
 	}
-	left, leftErr := v.List(ctx, backupsDir)
+	again, leftErr := listWith(ctx, v, contentsPath(archive, made))
+	maps.Copy(left, again) // either may have been cut short
 	files, filesErr := v.List(ctx, poolDir)
 	err = cmp.Or(err, leftErr, filesErr)
 	for file := range left {

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/vfs"
 )
 
 func TestATransferEndsOnceTheServerFallsSilent(t *testing.T) {
@@ -62,6 +64,27 @@ func TestADownloadThatIsCutOffGoesOn(t *testing.T) {
 		var got bytes.Buffer
 		if err := bucket.Get(t.Context(), "file", &got); err != nil || !bytes.Equal(got.Bytes(), content) {
 			t.Errorf("ranges %t: got %d bytes: %v", ranges, got.Len(), err)
+		}
+	}
+}
+
+func TestABucketOverItsQuotaHasNoRoom(t *testing.T) {
+	for code, full := range map[string]bool{"QuotaExceeded": true, "XMinioAdminBucketQuotaExceeded": true, "AccessDenied": false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusForbidden)
+		}))
+		t.Cleanup(server.Close)
+		bucket, err := Open("s3://bucket", Access{Endpoint: server.URL, AccessKey: "key", SecretKey: "secret"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = bucket.Put(t.Context(), "file", 3, func(w io.Writer) error {
+			_, err := io.WriteString(w, "abc")
+			return err
+		})
+		if err == nil || vfs.NoRoom(err) != full {
+			t.Errorf("%s: %v", code, err)
 		}
 	}
 }
