@@ -108,6 +108,13 @@ func restoreData(ctx context.Context, disk func(dir string) vfs.FS, o restoreOpt
 	if err := cmp.Or(refuseBesideMirror(ctx, dir, label.Seq), store.NoteRestore(vfs.Sub(disk(filepath.Join(place, restoringDir)), datadir.StoreDir))); err != nil {
 		return label, unchanged(err)
 	}
+	if inside { // the exchange needs this folder, and must not be the one to find the disk full
+		leaving := filepath.Join(data, leavingDir)
+		if err := vfs.MakeDir(leaving); err != nil {
+			return label, unchanged(err)
+		}
+		defer os.Remove(leaving) // if it has stayed empty
+	}
 	// The loss that was accepted is that of the former data, and the backup may lack more.
 	if withdrawn, err := witness.WithdrawAcceptance(home); err != nil {
 		return label, unchanged(err)

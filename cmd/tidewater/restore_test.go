@@ -183,3 +183,16 @@ func TestRestoreAndPurgeLeaveTheOperatorsFoldersAlone(t *testing.T) {
 		clustertest.MustRun(t, "restore", "--dir", dir, "--from", in(name))
 	}
 }
+
+func TestARestoreThatCannotSetTheFormerDataAsideChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	dir, saved := c.Folder(0), filepath.Join(t.TempDir(), "saved")
+	data := filepath.Join(dir, config.DataDir)
+	c.Stop(0)
+	clustertest.MustRun(t, "backup", "--dir", dir, "--to", saved)
+	check(t, errors.Join(os.Rename(data, filepath.Join(dir, "disk")), os.Symlink("disk", data)))
+	check(t, os.Symlink(leavingDir, filepath.Join(data, leavingDir))) // a loop, so the folder cannot be made, as with no inode left
+	wantFailure(t, exitFailure, "nothing was changed", "restore", "--dir", dir, "--from", saved)
+	check(t, finishRestore(dir))
+}

@@ -429,6 +429,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [One bad listing made `--keep` remove the files of all backups](one-bad-listing-destroyed-backups.md)
 - [`--keep` made no room in a full bucket, or after a failed backup](keep-made-no-room.md)
 - [A delete that a bucket carries out late breaks a backup](late-delete-breaks-a-backup.md)
+- [A restore that lacked one inode left a node that could not start](restore-lacked-one-inode.md)
 - [A restore that just fitted left a node that could not start](restore-left-no-reserve.md)
 - [An old snapshot still pushed out later backups](snapshot-of-another-past.md)
 - [Witnesses undid the way back to a backup](witnesses-undid-a-restore.md)
