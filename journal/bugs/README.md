@@ -446,6 +446,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A redirect dropped a bare or repeated parameter unnoticed](redirect-dropped-a-bare-parameter.md)
 - [A page that called itself incomplete was forgotten](incomplete-page-in-the-middle.md)
 - [Pages that only other headers showed went unnoticed](pages-that-only-headers-show.md)
+- [A second read that was cut confirmed a delete](cut-second-read-confirmed-a-delete.md)
+- [Some whole pages failed a read](whole-pages-failed-a-read.md)
 - [A redirect gave an address's key to another server](referer-had-the-key.md)
 - [A source's command outlived a node that was killed](command-outlived-its-node.md)
 - [Ended embargoes make a cursor too long for a URL](embargoes-lengthen-a-cursor.md) **(open)**

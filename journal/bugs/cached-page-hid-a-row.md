@@ -6,10 +6,10 @@
 
 **Cause.** Nothing kept a cache from answering both reads.
 
-**Fix.** Each request has `Cache-Control: no-cache`.
+**Fix.** Each request has `Cache-Control: no-cache`. A cache may ignore that, so a second read of several pages confirms nothing if one has an `Age` above 0, unless `--whole` is given.
 
-**Still open.** A cache may ignore that. A refusal by `Age` was not built: behind such a cache the second read is nearly always the first one's copy, so no sync would delete.
+**Still open.** A cache that sends no `Age`. And one cached file still confirms its own gap: its rows are of one age, and a refusal would stop the deletes of most tables on a CDN.
 
-**Cost.** Caches ask their server at each read.
+**Cost.** Caches ask their server at each read. Behind one that does not, deletes from pages need `--whole`.
 
-**Test.** `TestEachRequestAsksPastCachesAndNamesNoReferer`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.
+**Test.** `TestEachRequestAsksPastCachesAndNamesNoReferer` and `TestPagesFromACacheConfirmNoDelete`. For what is open, `TestKnownPagesThatPassForAWholeAnswer` and `TestKnownCachedFileThatConfirmsItsOwnGap`.

@@ -6,7 +6,7 @@
 
 **Cause.** Any text was taken as a first page, and the later lists showed their ends.
 
-**Fix.** A blank first page that links to another fails the read, as a later one does.
+**Fix.** A blank first page that links to another fails the read, as a later one does. So does any first page that is no whole list, if lists follow. The independent tester of pages found one that ended after its byte order mark (pages-3).
 
 **Cost.** It is not tried again within the read.
 

@@ -8,7 +8,7 @@
 
 **Fix.** `partial`, `incomplete` and `incomplete_results` on any page make the read a part. `truncated` and `message` on a page in the middle still do not, since they may only announce the next.
 
-**Still open.** The second read is not asked whether it was cut between rows, so a cut one can confirm the delete of a row that slipped from the first. No fix was tried: `TestKnownSecondReadThatIsCutAndConfirmsADelete`.
+**Still open.** A middle page that lacks rows and says only `truncated` or `message`. Whole pages say the same, and no rule that tells them apart was built: `TestKnownWordsOfAMiddlePageThatAreForgotten`.
 
 **Cost.** A server that says `partial` of each page but the last gets no deletes.
 

@@ -8,8 +8,12 @@
 
 **Fix.** A page number beyond those that were read, a `Content-Range` that begins after row 1, and totals in `X-WP-Total` and `Total-Count` make the read a part.
 
-**Still open.** Headers of other names, and `rel="last"` alone: an only page often links to itself by another address.
+So does a `last` link whose page number or offset is beyond that of the page. Addresses are not compared, since an only page often links to itself by another.
 
-**Cost.** None known.
+**What failed.** The independent tester of pages broke the first fix (pages-1, pages-2). It missed a cursor in `X-Next-Page` and pages numbered from 0, and it stopped all deletes at servers that name a next page even on the last. Now a count of pages comes first, and an empty later page or a total that is met ends the read.
 
-**Test.** `TestHeadersThatSpeakOfOtherPagesAreHeeded`, `TestAReadWhoseHeadersNameALaterPageIsAPart`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.
+**Still open.** Headers of other names, and a `last` link with no number in its query.
+
+**Cost.** A server that names its last page as the next, and gives no count, gets no deletes.
+
+**Test.** `TestHeadersThatSpeakOfOtherPagesAreHeeded`, `TestALinkToTheLastPageIsHeededIfThatIsALaterOne`, `TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause`, `TestAReadWhoseHeadersNameALaterPageIsAPart`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.

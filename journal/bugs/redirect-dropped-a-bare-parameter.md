@@ -8,8 +8,8 @@
 
 **Fix.** Each name must keep as many different values, and a bare name must stay.
 
-**Still open.** A later page may be redirected, without its offset, to an empty collection. A cursor may rightly be redirected to an address with no query, so that is not doubted.
+A later page is doubted if a redirect drops its query, or the end of its path, and it is then empty. A cursor may rightly be redirected to an address with no query, so one with rows is not.
 
 **Cost.** Deletes need `--whole` behind a redirect that drops `?12345` or joins two values into one.
 
-**Test.** `TestARedirectMayRespellAQueryButNotShortenIt`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.
+**Test.** `TestARedirectMayRespellAQueryButNotShortenIt`, and `TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause`.

@@ -12,7 +12,10 @@ import (
 // mostRereads bounds the further reads of a source that never stands still.
 const mostRereads = 3
 
-var errUnsteady = errors.New("a second read has rows that the first lacked, so the source changed while it was read; sync it again")
+var (
+	errUnsteady = errors.New("a second read has rows that the first lacked, so the source changed while it was read; sync it again")
+	errCached   = errors.New("a cache answered it with older pages, which may not fit together. Use the server's own address, or add --whole if they are all of one version")
+)
 
 // partByHeaders returns how a web server has said that some rows are not all, or nil.
 func (im *Import) partByHeaders(rows int) error {
@@ -21,15 +24,15 @@ func (im *Import) partByHeaders(rows int) error {
 		return fmt.Errorf("the server says that it has sent only %d of %d records", rows, im.Fetched.Total)
 	case im.Fetched.Preceded:
 		return errors.New("the server says that a page comes before the first")
-	case im.Fetched.Continued:
+	case im.Fetched.Continued && (im.Fetched.Pages == 1 || im.Fetched.Total != rows): // the total of an only page may be its own
 		return errors.New("the server says that another page follows, but gives no link to it")
 	}
 	return nil
 }
 
 // confirm leaves in p.lacking only what later reads lack too, unless the first was one snapshot with a marked end.
-// It stops once two reads have the same ids. An error is a reason to delete nothing.
-func (p *plan) confirm(ctx context.Context) error {
+// It stops once two reads have the same ids. An error is a reason to delete nothing. A refused sync only lists its deletes.
+func (p *plan) confirm(ctx context.Context, refused bool) error {
 	if p.load.Again == nil || p.Fetched.Pages == 1 && (p.load.Whole || p.showsItsEnd()) {
 		return nil
 	}
@@ -37,7 +40,7 @@ func (p *plan) confirm(ctx context.Context) error {
 		if !clock.Sleep(ctx, restClosed) {
 			return ctx.Err()
 		}
-		sum, err := p.reread(ctx)
+		sum, err := p.reread(ctx, refused)
 		if err != nil {
 			return fmt.Errorf("a second read must lack them too, but %w", err)
 		}
@@ -50,7 +53,7 @@ func (p *plan) confirm(ctx context.Context) error {
 }
 
 // reread takes out of p.lacking what a new read has, and returns that read's idSum.
-func (p *plan) reread(ctx context.Context) (uint64, error) {
+func (p *plan) reread(ctx context.Context, refused bool) (uint64, error) {
 	im, err := p.load.Again(ctx)
 	if err != nil {
 		return 0, err
@@ -66,5 +69,28 @@ func (p *plan) reread(ctx context.Context) (uint64, error) {
 		_, lacks := slices.BinarySearch(later.lacking, id)
 		return !lacks
 	})
-	return later.idSum, later.doubt()
+	if err := later.doubt(); err != nil || refused || len(p.lacking) == 0 {
+		return later.idSum, err
+	}
+	later.lacking = p.lacking
+	return later.idSum, later.mayRepeatAGap(ctx)
+}
+
+// mayRepeatAGap says why a later read may lack rows that its source has, or returns nil.
+func (p *plan) mayRepeatAGap(ctx context.Context) error {
+	if p.Fetched.Cached && p.Fetched.Pages > 1 && !p.load.Whole {
+		return errCached
+	} else if p.isTakenAsUncut() {
+		return nil
+	}
+	if err := p.order.readEarlier(); err != nil {
+		return err
+	}
+	c := p.newCollector(Output{Writers: 1, Reject: func(BadRow) {}, Progress: func(int64) {}})
+	defer c.ids.close()
+	c.mark, c.renamed, c.namesakes, c.visit = p.load.mark(), p.renamed, p.namesakes, p.order.note
+	if err := p.run(ctx, c, func(context.Context, *batch) error { return nil }); err != nil {
+		return err
+	}
+	return p.mayBeCut()
 }

@@ -131,7 +131,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 			report.Doubt = p.mayBeCut()
 		}
 		if report.Doubt == nil {
-			report.Doubt = cmp.Or(p.awaitRest(ctx), p.confirm(ctx))
+			report.Doubt = cmp.Or(p.awaitRest(ctx), p.confirm(ctx, report.Refusal != nil))
 		}
 		if report.Doubt == nil {
 			if leaving, err = p.prepareDelete(ctx); err != nil {

@@ -114,10 +114,13 @@ func (p *plan) showsItsEnd() bool {
 	return p.worksheet != nil && !p.worksheet.Full() || closed && s.strange == "" || p.Fetched.Total == s.Records+s.Bad
 }
 
+// isTakenAsUncut holds if the user or the file answers for its end.
+func (p *plan) isTakenAsUncut() bool { return p.load.Whole || p.load.DeleteMany || p.showsItsEnd() }
+
 // mayBeCut says why the rows that the file lacks may have been lost with its end, or returns nil. It comes after the load, which notes their order.
 func (p *plan) mayBeCut() error {
 	switch {
-	case p.load.Whole || p.load.DeleteMany || p.showsItsEnd():
+	case p.isTakenAsUncut():
 		return nil
 	case p.rows.summary.strange != "":
 		if err := p.order.doubt(p.lacking); err != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnEmptyFirstPageFailsTheRead(t *testing.T) {
-	for first, whole := range map[string]bool{"": false, " \r\n": false, "[]": true, `{"features":[]}`: true} {
+	for first, whole := range map[string]bool{"": false, " \r\n": false, "\ufeff": false, "[": false, "null": false, `{"error":1}`: false, "timed out\n": false, "\ufeff[]": true, "[]": true, `{"features":[]}`: true} {
 		_, _, err := fetched(t, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path != "/first" {
 				fmt.Fprint(w, `[{"id":"b"}]`)
@@ -61,13 +61,13 @@ func TestARedirectMayRespellAQueryButNotShortenIt(t *testing.T) {
 
 // isDoubted reports whether a read has shown anything that stops a sync of one row.
 func isDoubted(got Fetched, err error) bool {
-	return err != nil || got.Total > 1 || got.Preceded || got.Continued || got.Anonymous
+	return err != nil || got.Total > 1 || got.Preceded || got.Continued || got.Anonymous || got.Cached
 }
 
 func TestHeadersThatSpeakOfOtherPagesAreHeeded(t *testing.T) {
 	for header, want := range map[string]bool{
-		"X-Next-Page:2": true, "X-Total-Pages:2": true, "X-WP-TotalPages:2": true, "X-WP-Total:2": true, "Total-Count:2": true, "Content-Range:6-6/*": true, "Content-Range:items 6-6/*": true,
-		"X-Next-Page:": false, "X-Next-Page:0": false, "X-Next-Page:1": false, "X-Total-Pages:1": false, "Content-Range:0-0/*": false, "Content-Range:items 1-1/1": false,
+		"X-Next-Page:2": true, "X-Next-Page:1": true, "X-Next-Page:eyJpZCI6MX0": true, "X-Total-Pages:2": true, "X-WP-TotalPages:2": true, "X-WP-Total:2": true, "Total-Count:2": true, "Content-Range:6-6/*": true, "Content-Range:items 6-6/*": true,
+		"X-Next-Page:": false, "X-Next-Page:0": false, "X-Next-Page:null": false, "X-Total-Pages:1": false, "Content-Range:0-0/*": false, "Content-Range:id 5..5; max=200": false, "Content-Range:items 1-1/1": false,
 	} {
 		_, got, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {
 			name, value, _ := strings.Cut(header, ":")
@@ -80,30 +80,74 @@ func TestHeadersThatSpeakOfOtherPagesAreHeeded(t *testing.T) {
 	}
 }
 
-func TestKnownPagesThatPassForAWholeAnswer(t *testing.T) {
-	for name, first := range map[string]func(http.Header) string{
-		"a cache ignores no-cache": func(h http.Header) string {
-			h.Set("Age", "50")
-			return page("a", `"href":"empty"`)
-		},
-		"only a link to the last page shows others": func(h http.Header) string {
-			h.Set("Link", "<?page=2>; rel=last")
-			return `[{"id":"a"}]`
-		},
-		"a later page is redirected to an empty one": func(http.Header) string { return page("a", `"href":"moved?offset=1"`) },
+func TestALinkToTheLastPageIsHeededIfThatIsALaterOne(t *testing.T) {
+	for links, want := range map[string]bool{
+		"<?page=2>; rel=last": true, "<?offset=30&limit=10>; rel=last": true, "<?page=0>; rel=first, <?page=1>; rel=last": true,
+		"<?page=1&per_page=30>; rel=last": false, "<?offset=0>; rel=last": false, "</first>; rel=last": false, "<?page=2>; rel=self, <?page=2>; rel=last": false,
+	} {
+		_, got, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Link", links)
+			fmt.Fprint(w, `[{"id":"a"}]`)
+		})
+		if err != nil || got.Continued != want {
+			t.Errorf("%s gave %+v, %v", links, got, err)
+		}
+	}
+}
+
+func TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause(t *testing.T) {
+	const rows, none = `{"features":[{"id":"b"}]}`, `{"features":[]}`
+	for _, c := range []struct {
+		next, movedTo, header, body string
+		doubted                     bool
+	}{
+		{"moved?offset=1", "/empty", "", none, true},
+		{"moved", "/empty", "", none, true},
+		{"moved?offset=1", "/new?offset=1", "", none, false},
+		{"moved", "/moved/", "", none, false},
+		{"moved?cursor=x", "/second.json", "", rows, false},
+		{"more?page=2", "", "Link:<?page=3>; rel=last", rows, true},
+		{"more?page=2", "", "", `{"features":[{"id":"b"}],"links":[{"rel":"last","href":"?page=3"}]}`, true},
+		{"more?page=2", "", "Link:<?page=2>; rel=last", rows, false},
+		{"more?cursor=x", "", "Link:<?page=2>; rel=last", rows, false},
+		{"more", "", "X-Next-Page:3", rows, true},
+		{"more", "", "X-Next-Page:3", none, false},
+		{"more", "", "X-Total-Pages:3", none, true},
+		{"more", "", "Age:50", rows, true},
+		{"more", "", "Age:0", rows, false},
 	} {
 		_, got, err := fetched(t, func(w http.ResponseWriter, r *http.Request) {
 			switch r.URL.Path {
 			case "/first":
-				fmt.Fprint(w, first(w.Header()))
+				fmt.Fprint(w, page("a", `"href":"`+c.next+`"`))
 			case "/moved":
-				http.Redirect(w, r, "/empty", http.StatusFound)
+				http.Redirect(w, r, c.movedTo, http.StatusFound)
 			default:
-				fmt.Fprint(w, `{"features":[]}`)
+				if name, value, has := strings.Cut(c.header, ":"); has {
+					w.Header().Set(name, value)
+				}
+				fmt.Fprint(w, c.body)
 			}
 		})
-		if isDoubted(got, err) {
-			t.Errorf("%s: this known bug no longer shows, so make it an ordinary test", name)
+		if err != nil || got.Pages != 2 || isDoubted(got, err) != c.doubted {
+			t.Errorf("%+v gave %+v, %v", c, got, err)
+		}
+	}
+}
+
+func TestPagesMayHaveAByteOrderMarkOrOneLine(t *testing.T) {
+	for first, second := range map[string]string{"\ufeff" + page("a", `"href":"second"`): "\ufeff" + page("b", `"href":null`), `{"id":"a"}` + "\n": `{"id":"b"}` + "\n"} {
+		text, got, err := fetched(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/first" {
+				fmt.Fprint(w, second)
+				return
+			} else if first[0] == '{' {
+				w.Header().Set("Link", "<second>; rel=next")
+			}
+			fmt.Fprint(w, first)
+		})
+		if isDoubted(got, err) || strings.Count(text, `"id"`) != 2 || strings.Contains(text, "\ufeff") {
+			t.Errorf("got %q, %+v, %v", text, got, err)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package remote
 
 import (
+	"cmp"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -56,17 +58,54 @@ func totalIn(header http.Header) (total int) {
 
 // isPreceded reports whether a reply's headers say that rows come before it. Some servers count from 0, and others from 1.
 func isPreceded(header http.Header) bool {
-	span, _, _ := strings.Cut(header.Get("Content-Range"), "-")
+	span, _, isSpan := strings.Cut(header.Get("Content-Range"), "-")
 	start, _ := strconv.Atoi(span[strings.LastIndexAny(span, " =")+1:]) // after any unit
-	return start > 1 || linkIn(header, "prev", "previous") != ""
+	return isSpan && start > 1 || linkIn(header, "prev", "previous") != ""
 }
 
-// isContinued reports whether a reply's headers number a page beyond those that have been read.
-func isContinued(header http.Header, pages int) bool {
-	return slices.ContainsFunc([]string{"X-Next-Page", "X-Total-Pages", "X-WP-TotalPages"}, func(name string) bool {
-		n, _ := strconv.Atoi(header.Get(name)) // the last page may leave it empty
-		return n > pages
-	})
+// isContinued reports whether a reply's headers speak of a page beyond those that have been read. Some servers name
+// a next page even on the last, so a count of pages comes first, and an empty page after others is the end.
+func isContinued(header http.Header, pages int, hasRows bool) bool {
+	if count, _ := strconv.Atoi(cmp.Or(header.Get("X-Total-Pages"), header.Get("X-WP-TotalPages"))); count > 0 {
+		return count > pages
+	}
+	next := strings.ToLower(header.Get("X-Next-Page"))
+	if pages > 1 && !hasRows {
+		return false
+	} else if n, err := strconv.Atoi(next); err == nil {
+		return n >= pages // they may be numbered from 0
+	}
+	return !slices.Contains([]string{"", "null", "nil", "none", "false", "undefined"}, next)
+}
+
+// placeNames are the parameters that number a page or its first row.
+var placeNames = []string{"page", "_page", "p", "pagenumber", "page_number", "page[number]", "offset", "page[offset]", "skip", "$skip", "start", "startindex"}
+
+// endsLater reports whether a page's link to the last one has a higher number than the page itself. Their addresses
+// may differ though the page is the same, as when the first is asked for with no number.
+func endsLater(link func(relation string) string, at *url.URL, isFirst bool) bool {
+	query := func(relation string) url.Values {
+		_, raw, _ := strings.Cut(link(relation), "?")
+		values, _ := url.ParseQuery(raw) // it returns those that it can read
+		return values
+	}
+	for name, values := range query("last") {
+		own := cmp.Or(at.Query().Get(name), query("self").Get(name))
+		if isFirst {
+			own = cmp.Or(own, query("first").Get(name), "1")
+		}
+		last, _ := strconv.Atoi(values[0])
+		if reached, err := strconv.Atoi(own); err == nil && last > reached && slices.Contains(placeNames, strings.ToLower(name)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isCached reports whether a cache has answered with a copy that it had before.
+func isCached(header http.Header) bool {
+	age, _ := strconv.Atoi(header.Get("Age")) // most replies have none
+	return age > 0
 }
 
 // otherSystemIn returns the coordinate system that a reply's headers name, unless it is CRS84 or the like.

@@ -61,10 +61,12 @@ type Fetched struct {
 	Total int
 	// Preceded is set if the headers of the first say that a page comes before it.
 	Preceded bool
-	// Continued is set if the headers of the last say that a page comes after it.
+	// Continued is set if the headers or links of the last say that a page comes after it.
 	Continued bool
-	// Anonymous is set if a redirect has lost the address's password, or a part of its query.
+	// Anonymous is set if a redirect has lost the address's password, or a part of its query, or has led from a later page to an empty one elsewhere.
 	Anonymous bool
+	// Cached is set if a cache has answered for any with an older copy.
+	Cached bool
 
 	system string // the first that a header names, other than longitude and latitude of WGS 84
 	places []place
@@ -124,8 +126,10 @@ func Web(ctx context.Context, to *os.File, address string) (Fetched, error) {
 			return Fetched{}, errors.New("its next links go on without end")
 		}
 		seen[key] = true
+		asked := r.url
 		got, err := d.fetch(ctx, r)
 		if err == nil {
+			d.noteEnd(got, asked, r.url)
 			r, err = r.next(got.json, d.linked)
 		}
 		if err != nil {
@@ -136,6 +140,16 @@ func Web(ctx context.Context, to *os.File, address string) (Fetched, error) {
 		}
 	}
 	return d.Fetched, nil
+}
+
+// noteEnd notes what speaks against a page being the last.
+func (d *download) noteEnd(got kept, asked, reached *url.URL) {
+	link := func(relation string) string {
+		return cmp.Or(got.json.Get(`links.#(rel=="`+relation+`").href`).Str, linkIn(d.header, relation))
+	}
+	counted := got.json.Get("numberMatched").Int() > 0 // an import checks that
+	d.Continued = isContinued(d.header, d.Pages+1, got.hasRows) || !counted && endsLater(link, reached, d.Pages == 0)
+	d.Anonymous = d.Anonymous || d.Pages > 0 && !got.hasRows && dropsPlace(asked, reached)
 }
 
 // request asks for one page.
@@ -187,8 +201,12 @@ type download struct {
 	size   int64 // of the pages so far
 	lines  int   // in those pages
 	first  *url.URL
-	// heading is the first line of the first page, unless that is JSON.
+	// heading is the first line of the first page, unless that is JSON and no record.
 	heading []byte
+	// listed is set if the first page is a whole list or collection.
+	listed bool
+	// header is that of the last reply.
+	header http.Header
 	// linked is where the header of the last reply says that the next page is.
 	linked string
 	Fetched
@@ -259,7 +277,7 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	r.url = resp.Request.URL // links are relative to where any redirect has led
 	d.linked, d.Total = linkIn(resp.Header, "next"), max(d.Total, totalIn(resp.Header))
 	d.Preceded = d.Preceded || d.Pages == 0 && isPreceded(resp.Header)
-	d.Continued = isContinued(resp.Header, d.Pages+1)
+	d.header, d.Cached = resp.Header, d.Cached || isCached(resp.Header)
 	d.system = cmp.Or(d.system, otherSystemIn(resp.Header))
 	d.places = append(d.places, place{url: &url.URL{Scheme: r.url.Scheme, Host: r.url.Host, Path: r.url.Path, RawPath: r.url.RawPath}, before: d.lines})
 	return size, nil
@@ -285,23 +303,30 @@ func (d *download) keep(size int64) (got kept, _ error) {
 	if d.size += size; size > largestPage && d.linked != "" {
 		return got, fmt.Errorf("it is over %d MiB; ask for fewer rows to a page", largestPage>>20)
 	} else if size > largestPage {
-		return got, nil
+		return kept{hasRows: true}, nil
 	}
 	text := make([]byte, size)
 	if _, err := d.to.ReadAt(text, start); err != nil {
 		return got, err
 	}
-	page, isJSON := gjson.ParseBytes(text), gjson.ValidBytes(text)
+	unmarked := bytes.TrimPrefix(text, []byte("\ufeff"))
+	page, isJSON := gjson.ParseBytes(unmarked), gjson.ValidBytes(unmarked)
+	if isJSON {
+		text = unmarked
+	}
+	isCollection := isJSON && (page.Get("features").IsArray() || page.Get("collections").IsArray())
+	isList := isCollection || isJSON && page.IsArray()
+	d.listed = d.listed || start == 0 && isList
 	line, rest, _ := bytes.Cut(text, []byte("\n"))
-	if line = bytes.TrimSpace(line); start == 0 && !isJSON {
+	if line = bytes.TrimSpace(line); start == 0 && (!isJSON || !isList && (page.Get("id").Exists() || page.Get("type").Str == "Feature")) {
 		d.heading = bytes.Clone(line)
 	}
 	switch {
-	case isJSON && (page.Get("features").IsArray() || page.Get("collections").IsArray()):
+	case isCollection:
 		got = kept{page, page.Get("features.0").Exists() || page.Get("collections.0").Exists()}
 	case start == 0 && d.linked == "":
 		return got, nil
-	case start == 0 && len(bytes.TrimSpace(text)) == 0:
+	case start == 0 && len(bytes.TrimSpace(unmarked)) == 0:
 		return got, errors.New("it is empty, though it links to a next page")
 	case isJSON && page.IsArray():
 		got.hasRows = page.Get("0").Exists()
@@ -311,6 +336,9 @@ func (d *download) keep(size int64) (got kept, _ error) {
 		text, got.hasRows = rest, len(bytes.TrimSpace(rest)) > 0
 	case start > 0:
 		return got, errors.New("it is no whole list of features, nor a table with the header of the first page")
+	}
+	if isList && got.hasRows && !d.listed {
+		return got, errors.New("it is a list, so the first page should be a whole one too")
 	}
 	if (got.json.Exists() || d.linked != "") && !bytes.HasSuffix(text, []byte("\n")) {
 		text = append(text, '\n')

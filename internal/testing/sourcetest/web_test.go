@@ -118,15 +118,62 @@ func TestAVisitorsViewDeletesNothingAfterARedirect(t *testing.T) {
 	a.holds("", 20)
 }
 
-// If this deletes nothing, the known bug is fixed: make it an ordinary test.
-func TestKnownSecondReadThatIsCutAndConfirmsADelete(t *testing.T) {
+func TestASecondReadThatIsCutConfirmsNoDelete(t *testing.T) {
 	t.Parallel()
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
-	text := table(0, 15) + numbered("r#,2024-03-01", 16, 50)
+	gapped := table(0, 15) + numbered("r#,2024-03-01", 16, 50)
+	text := gapped
 	s.set(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, text)
 		text = table(0, 5)
 	})
+	a.load(1, "cut short", "--sync", s.url)
+	a.holds("", 50)
+	s.serve(gapped)
 	a.load(0, "1 deleted", "--sync", s.url)
+}
+
+func TestPagesFromACacheConfirmNoDelete(t *testing.T) {
+	t.Parallel()
+	a, s, rows := start(t), newSite(t, ""), strings.Fields(numbered(feature, 0, 30))
+	serve := func(age string, rows []string) {
+		s.set(func(w http.ResponseWriter, r *http.Request) {
+			if r.FormValue("offset") == "" {
+				w.Header().Set("Age", age)
+			}
+			writePage(w, r, rows)
+		})
+	}
+	serve("50", rows)
+	a.load(0, "30 added", "--sync", s.url)
+	serve("50", rows[1:])
+	a.load(1, "a cache answered", "--sync", s.url)
+	a.holds("", 30)
+	a.load(0, "1 deleted", "--sync", "--whole", s.url)
+	serve("0", rows[2:])
+	a.load(0, "1 deleted", "--sync", s.url)
+}
+
+// If this deletes nothing, the known bug is fixed: make it an ordinary test.
+func TestKnownCachedFileThatConfirmsItsOwnGap(t *testing.T) {
+	t.Parallel()
+	a, s := start(t), newSite(t, table(0, 50))
+	a.load(0, "50 added", "--sync", s.url)
+	s.serve(table(0, 15)+numbered("r#,2024-03-01", 16, 50), "Age", "50")
+	a.load(0, "1 deleted", "--sync", s.url)
+}
+
+// If this has no bad row, the known bug is fixed: make it an ordinary test.
+func TestKnownEmptyLastPageWithNoType(t *testing.T) {
+	t.Parallel()
+	a, s := start(t), newSite(t, "")
+	s.set(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("offset") == "" {
+			writePage(w, r, strings.Fields(numbered(feature, 0, 11)))
+		} else {
+			fmt.Fprint(w, `{"features":[],"links":[]}`)
+		}
+	})
+	a.load(1, "1 row could not be read", s.url)
 }
