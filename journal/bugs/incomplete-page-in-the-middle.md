@@ -10,6 +10,6 @@
 
 **Still open.** A middle page that lacks rows and says only `truncated` or `message`. Whole pages say the same, and no rule that tells them apart was built: `TestKnownWordsOfAMiddlePageThatAreForgotten`.
 
-**Cost.** A server that says `partial` of each page but the last gets no deletes.
+**Cost.** A server that says `partial` of each page but the last needs `--whole` for deletes.
 
-**Test.** `TestAPageThatCallsItselfIncompleteIsRemembered`.
+**Test.** `TestAPageThatCallsItselfIncompleteIsRemembered` and `TestWholeAnswersForAPartialPageButNotAnIncompleteOne`.

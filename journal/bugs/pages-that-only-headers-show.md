@@ -14,6 +14,6 @@ So does a `last` link whose page number or offset is beyond that of the page. Ad
 
 **Still open.** Headers of other names, and a `last` link with no number in its query.
 
-**Cost.** A server that names its last page as the next, and gives no count, gets no deletes.
+**Cost.** A server that names its last page as the next, and gives no count, needs `--whole` for deletes. That overrides page numbers and the start of a range, but no total or `prev` link.
 
-**Test.** `TestHeadersThatSpeakOfOtherPagesAreHeeded`, `TestALinkToTheLastPageIsHeededIfThatIsALaterOne`, `TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause`, `TestAReadWhoseHeadersNameALaterPageIsAPart`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.
+**Test.** `TestHeadersThatSpeakOfOtherPagesAreHeeded`, `TestALinkToTheLastPageIsHeededIfThatIsALaterOne`, `TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause`, `TestAReadWhoseHeadersNameALaterPageIsAPart`, `TestWholeAnswersForSignsThatWholeAnswersMayHave`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.

@@ -89,7 +89,9 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 		case isOneOf(k, everydayNames) && isSet && depth == 0 && isWording(value.Str) && !speaksOfPages(object):
 			p.worded = member.Str
 		case isOneOf(k, gapNames) && isSet:
-			p.next, p.gap = true, member.Str
+			if p.next = true; p.gap == "" || k != "partial" { // the plainer word counts
+				p.gap = member.Str
+			}
 		case isOneOf(k, nextNames):
 			p.next, p.ended = p.next || isSet, p.ended || !isSet && !isOneOf(k, cutNames)
 		case isOneOf(k, previousNames):

@@ -27,6 +27,8 @@ import (
 type Import struct {
 	// loadsInto is the source of the Load that is under way, if any.
 	loadsInto string
+	// vouched is set if that Load says that a web server's answer is whole, which settles signs that some whole ones have too.
+	vouched bool
 	// Choices are those decisions, for the user to check.
 	Choices []Choice
 	// Fetched is set by whoever has had the file from a web server.

@@ -89,7 +89,7 @@ type findings struct {
 func newFindings() findings { return findings{traits: traits{}, compared: map[string]gjson.Result{}} }
 
 func (im *Import) newPlan(to *Uploader, l *Load) *plan {
-	im.loadsInto = l.Source
+	im.loadsInto, im.vouched = l.Source, l.Whole && im.Fetched.Pages > 0
 	p := &plan{Import: im, to: to, load: l, order: newRowOrder(to.Node.URL, l.Source, im.Fetched.PageOf)}
 	p.saved.prefix, p.replaced.prefix = backupPrefix+to.Archive, replacedPrefix+sourceKey(to.Archive, l.Source)
 	return p

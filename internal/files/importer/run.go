@@ -147,6 +147,9 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 			}
 		}
 	}
+	if im.vouched && key(p.claims.gap) == "partial" { // some servers say so of each page but the last
+		p.claims.gap = ""
+	}
 	summary.Part = p.claims.partial(im.format)
 	if summary.strange, summary.worded = p.claims.strange, p.claims.worded; p.err != nil {
 		return p.err

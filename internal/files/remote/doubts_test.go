@@ -61,7 +61,7 @@ func TestARedirectMayRespellAQueryButNotShortenIt(t *testing.T) {
 
 // isDoubted reports whether a read has shown anything that stops a sync of one row.
 func isDoubted(got Fetched, err error) bool {
-	return err != nil || got.Total > 1 || got.Preceded || got.Continued || got.Anonymous || got.Cached
+	return err != nil || got.Total > 1 || got.Preceded || got.Shifted || got.Continued || got.Anonymous || got.Cached
 }
 
 func TestHeadersThatSpeakOfOtherPagesAreHeeded(t *testing.T) {

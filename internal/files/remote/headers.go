@@ -56,11 +56,11 @@ func totalIn(header http.Header) (total int) {
 	return total
 }
 
-// isPreceded reports whether a reply's headers say that rows come before it. Some servers count from 0, and others from 1.
-func isPreceded(header http.Header) bool {
+// isShifted reports whether a reply's range begins after the first row. Some servers count from 0, and others from 1.
+func isShifted(header http.Header) bool {
 	span, _, isSpan := strings.Cut(header.Get("Content-Range"), "-")
 	start, _ := strconv.Atoi(span[strings.LastIndexAny(span, " =")+1:]) // after any unit
-	return isSpan && start > 1 || linkIn(header, "prev", "previous") != ""
+	return isSpan && start > 1
 }
 
 // isContinued reports whether a reply's headers speak of a page beyond those that have been read. Some servers name

@@ -61,6 +61,8 @@ type Fetched struct {
 	Total int
 	// Preceded is set if the headers of the first say that a page comes before it.
 	Preceded bool
+	// Shifted is set if the range of the first begins after row 1. It may be a range of ids.
+	Shifted bool
 	// Continued is set if the headers or links of the last say that a page comes after it.
 	Continued bool
 	// Anonymous is set if a redirect has lost the address's password, or a part of its query, or has led from a later page to an empty one elsewhere.
@@ -276,7 +278,8 @@ func (d *download) try(ctx context.Context, r *request) (size int64, _ error) {
 	d.Anonymous = d.Anonymous || d.first.User != nil && !sameServer(d.first, resp.Request.URL) || dropsQuery(d.first, r.url, resp.Request.URL)
 	r.url = resp.Request.URL // links are relative to where any redirect has led
 	d.linked, d.Total = linkIn(resp.Header, "next"), max(d.Total, totalIn(resp.Header))
-	d.Preceded = d.Preceded || d.Pages == 0 && isPreceded(resp.Header)
+	d.Preceded = d.Preceded || d.Pages == 0 && linkIn(resp.Header, "prev", "previous") != ""
+	d.Shifted = d.Shifted || d.Pages == 0 && isShifted(resp.Header)
 	d.header, d.Cached = resp.Header, d.Cached || isCached(resp.Header)
 	d.system = cmp.Or(d.system, otherSystemIn(resp.Header))
 	d.places = append(d.places, place{url: &url.URL{Scheme: r.url.Scheme, Host: r.url.Host, Path: r.url.Path, RawPath: r.url.RawPath}, before: d.lines})

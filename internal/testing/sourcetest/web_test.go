@@ -134,6 +134,33 @@ func TestASecondReadThatIsCutConfirmsNoDelete(t *testing.T) {
 	a.load(0, "1 deleted", "--sync", s.url)
 }
 
+func TestWholeAnswersForSignsThatWholeAnswersMayHave(t *testing.T) {
+	t.Parallel()
+	a, s := start(t), newSite(t, table(0, 50))
+	a.load(0, "50 added", "--sync", s.url)
+	for i, header := range [][]string{{"X-Total-Pages", "2"}, {"Content-Range", "id 100-150"}} {
+		s.serve(table(i+1, 50), header...)
+		a.load(1, "--whole", "--sync", s.url)
+		a.load(0, "1 deleted", "--sync", "--whole", s.url)
+	}
+	s.serve(table(3, 50), "Link", "<?page=1>; rel=prev")
+	a.load(1, "comes before", "--sync", "--whole", s.url)
+}
+
+func TestWholeAnswersForAPartialPageButNotAnIncompleteOne(t *testing.T) {
+	t.Parallel()
+	a, s := start(t), newSite(t, collection("", numbered(feature, 0, 20)))
+	a.load(0, "20 added", "--sync", s.url)
+	pages := func(members string) string {
+		return collection(members, numbered(feature, 1, 10)) + "\n" + collection("", numbered(feature, 10, 20))
+	}
+	s.serve(pages(`"incomplete_results":true,"partial":true,`))
+	a.load(1, "lacks records", "--sync", "--whole", s.url)
+	s.serve(pages(`"partial":true,`))
+	a.load(1, "lacks records", "--sync", s.url)
+	a.load(0, "1 deleted", "--sync", "--whole", s.url)
+}
+
 func TestPagesFromACacheConfirmNoDelete(t *testing.T) {
 	t.Parallel()
 	a, s, rows := start(t), newSite(t, ""), strings.Fields(numbered(feature, 0, 30))
