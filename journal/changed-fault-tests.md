@@ -134,3 +134,20 @@ Each change from `29880d76` on was read by a tester who did not write it. Verdic
 | Planted faults that moved with the code | Four | The testers of cursors and of dropped mirrors | The same faults. Each is caught |
 | Simulation, `process.go` | A node that has a clock starts its task of embargoes, as a real one does | The tester of the last fixes | As strict |
 | Seven planted faults that were missed | New tests; one fault now compiles, and one has moved | The same | As strict. No fault is now planted at `c.exposing`, which is thought to be redundant |
+
+## The sixth review: tests that failed by chance
+
+A test failed once in CI, so the tests ran on cores that stood still at random, for up to 1.5 s, beside a busy disk. The tester of web pages read each change, and planted faults where a row says so.
+
+| Commits | Change | Verdict |
+| --- | --- | --- |
+| fb98a230 | A ledger's gets have the longest deadline | The old tests were wrong for a write in doubt. **A little weaker:** `TestAMirrorAnswersForItsNode` no longer needs the first get after a pause within 750 ms, which is not promised, and a short delay can hide in those gets. A plant that breaks the promised 2 s for good still fails it, and `.ci/take-over` judges those 2 s for searches |
+| 13fa0193, 8b5ec047, 3034bfc9 | The same for other reads whose time is not the subject | As strict. Two plants fail the test of a slow reader |
+| 6e094059 | Only the paused member is searched | As strict for it. The planner's own archive is no longer checked there |
+| adc25d71, d5cde9f3 | A set-up's write is repeated after a 503; stock clients get long deadlines | As strict on answers and refusals |
+| 1c64cc1c, d072cec7, 4d009003, 43dae195, 9b5bc12c, 2170797c | They wait for the real condition; one script's set-up has 60 s | As strict |
+| 81503a46, ef11a218 | No sleep races the product; virtual time | As strict. Plants fail both |
+| 6c762a4d | The timed steps' programs are built first | No limit, load or judge changed |
+| 8cd01790 | [The judge of linearizability](bugs/judge-left-out-whole-records.md) leaves out less | Stricter, by the tester of clocks |
+
+The timed steps of `.ci/run` are unchanged, and still fail if a core stands still for over 100 ms at a deadline. They also fail if the disk does for 2 s.
