@@ -13,4 +13,6 @@ If the flush writes no segment, the list may draw on the disk's reserve, so a fu
 
 **Not built.** Letting every list draw on the reserve. A flush whose segment does not fit would borrow at each retry, and another program could take a little of the reserve each time.
 
-**Test.** `datadir.TestAFullDiskForgetsNoDeleteBeforeItIsForwarded`.
+**What remains.** A machine that knows of no receiver still gives the list up, and cursors then get a 410. By the code, a boat's mirror is such a machine.
+
+**Test.** `datadir.TestAFullDiskForgetsNoDeleteBeforeItIsForwarded`. `datadir.TestKnownFullDiskThatForgetsDeletes` is expected to fail.

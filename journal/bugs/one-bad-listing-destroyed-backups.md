@@ -12,4 +12,4 @@
 
 **Limit.** A server that lists the newest backup, and both times hides an older one, still costs that one its files.
 
-**Tests.** `backup.TestABadListingCostsNoBackupItsFiles`, `backup.TestAListingThatLacksItsOwnLockStopsACommand`.
+**Tests.** `backup.TestABadListingCostsNoBackupItsFiles`, `backup.TestAListingThatLacksItsOwnLockStopsACommand`. `backup.TestKnownBackupThatEveryListingHides` is expected to fail.

@@ -61,3 +61,21 @@ func TestKnownVaultWithNoRoomForALock(t *testing.T) {
 	}
 	t.Log("fails as expected")
 }
+
+func TestKnownBackupThatEveryListingHides(t *testing.T) {
+	a, disk := newArchive(t, "a"), vfs.NewMem()
+	a.grow()
+	first := a.addTo(disk, Options{}).Name
+	b := newArchive(t, "b")
+	b.grow()
+	_, err := Vault{mislisting{Folder{disk}, func(dir string, files map[string]int64) {
+		if dir == backupsDir {
+			without(files, "a@")
+		}
+	}}}.Add(t.Context(), b.Source, Options{Keep: 1})
+	must(t, err)
+	if _, err := a.recordsIn(disk, first); err == nil {
+		t.Fatal("the README should say otherwise")
+	}
+	t.Log("fails as expected")
+}

@@ -97,49 +97,61 @@ func TestTheReserveServesADiskThatHasNoMoreFiles(t *testing.T) {
 
 // The deletes are yet to be forwarded. A purge needs room for a segment unless they leave no record.
 func TestAFullDiskForgetsNoDeleteBeforeItIsForwarded(t *testing.T) {
-	const deletes = 50
 	for _, left := range []int{0, 1} {
-		disk, data := backedDisk(t)
-		open := func() *store.Store {
-			s, err := store.Open(store.Config{
-				FS:        vfs.Sub(data, StoreDir),
-				Clock:     func() clock.Instant { return clock.Instant{Wall: time.Hour.Microseconds()} },
-				Forwarded: func() uint64 { return 1 },
-			})
-			must(t, err)
-			return s
-		}
-		var puts, removals []store.Op
-		for i := range deletes + left {
-			r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","properties":{"datetime":"2020-01-01T00:00:00Z"}}`, i))
-			must(t, err)
-			puts, removals = append(puts, store.Op{Record: r}), append(removals, store.Op{Kind: store.Delete, ID: r.ID})
-		}
-		s := open()
-		for _, ops := range [][]store.Op{puts, removals[:deletes]} {
-			_, err := s.Apply(ops)
-			must(t, err)
-		}
-		// Of the numbered files, only those that the reserve backs find room.
-		disk.SetHook(func(op vfs.Op, name string) error {
-			if op == vfs.OpWrite && strings.HasPrefix(name, StoreDir+"/0") && !store.TakesDeletes(name) {
-				return syscall.ENOSPC
-			}
-			return nil
-		})
-		never := func() bool { return false }
-		if err := s.Purge(1, never); left == 0 && err != nil || left > 0 && !vfs.NoRoom(err) {
-			t.Fatalf("with %d left, the purge got %v", left, err)
-		}
-		must(t, s.Close())
-		disk.SetHook(nil)
-		s = open()
-		must(t, s.Purge(1, never))
-		remembered := 0
-		err := s.Gone(1, func(uint64, property.Audience, []byte) bool { remembered++; return true })
-		if remembered != deletes || err != nil {
+		if remembered, err := goneAfterAFullDisk(t, left, func() uint64 { return 1 }); remembered != deletes || err != nil {
 			t.Errorf("with %d left, %d deletes are remembered: %v", left, remembered, err)
 		}
-		must(t, s.Close())
 	}
+}
+
+// This is expected to fail. Neither a node that does not forward, nor a mirror, knows of anyone who needs the deletes.
+func TestKnownFullDiskThatForgetsDeletes(t *testing.T) {
+	if remembered, err := goneAfterAFullDisk(t, 0, nil); remembered == deletes && err == nil {
+		t.Fatal("this known bug no longer shows: take it out of the README")
+	}
+}
+
+const deletes = 50
+
+// goneAfterAFullDisk deletes all but some records, flushes them on a full disk, and counts the deletes that are remembered.
+func goneAfterAFullDisk(t *testing.T, left int, forwarded func() uint64) (remembered int, err error) {
+	disk, data := backedDisk(t)
+	open := func() *store.Store {
+		s, err := store.Open(store.Config{
+			FS:        vfs.Sub(data, StoreDir),
+			Clock:     func() clock.Instant { return clock.Instant{Wall: time.Hour.Microseconds()} },
+			Forwarded: forwarded,
+		})
+		must(t, err)
+		return s
+	}
+	var puts, removals []store.Op
+	for i := range deletes + left {
+		r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","properties":{"datetime":"2020-01-01T00:00:00Z"}}`, i))
+		must(t, err)
+		puts, removals = append(puts, store.Op{Record: r}), append(removals, store.Op{Kind: store.Delete, ID: r.ID})
+	}
+	s := open()
+	for _, ops := range [][]store.Op{puts, removals[:deletes]} {
+		_, err := s.Apply(ops)
+		must(t, err)
+	}
+	// Of the numbered files, only those that the reserve backs find room.
+	disk.SetHook(func(op vfs.Op, name string) error {
+		if op == vfs.OpWrite && strings.HasPrefix(name, StoreDir+"/0") && !store.TakesDeletes(name) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	never := func() bool { return false }
+	if err := s.Purge(1, never); left == 0 && err != nil || left > 0 && !vfs.NoRoom(err) {
+		t.Fatalf("with %d left, the purge got %v", left, err)
+	}
+	must(t, s.Close())
+	disk.SetHook(nil)
+	s = open()
+	must(t, s.Purge(1, never))
+	err = s.Gone(1, func(uint64, property.Audience, []byte) bool { remembered++; return true })
+	must(t, s.Close())
+	return remembered, err
 }
