@@ -344,6 +344,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A replaced mirror passed for in step while it lacked writes](replaced-mirror-passed-for-in-step.md)
 - [An emptied mirror undid the way back to a backup](mirror-undid-the-way-back.md)
 - [A second `accept-loss` split the pair](second-accept-loss-split-the-pair.md)
+- [The way back to a backup needs a second `accept-loss`](way-back-needs-a-second-accept-loss.md)
 
 ## Refilling a node from its mirror
 

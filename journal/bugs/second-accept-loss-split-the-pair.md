@@ -7,11 +7,15 @@ After the second, it and its mirror held "different histories", until the mirror
 
 **Cause.** The node filled its empty mirror while the first request was pending. Each `accept-loss` starts a new history, which that copy lacked.
 
-**Fix.** A node fills no mirror while `accept-loss` is pending, unless it leads or is stranded. [That rule](mirror-undid-the-way-back.md) had held only for restored shelves.
+**Fix, in part.** A node fills no mirror while `accept-loss` is pending, unless it leads or is stranded. [That rule](mirror-undid-the-way-back.md) had held only for restored shelves.
 The node still asks for the second request, since the first cannot cover a write of the mirror's that the node has not heard of.
 
-**Cost.** The mirror stays empty until the request has taken effect. A stranded node still fills it, so a second request there may still need the mirror emptied.
+**Cost.** The mirror stays empty until the request has taken effect.
+
+**Still open.** A node that leads or is stranded still fills its mirror, so a second request there still splits the pair. The independent tester of this fix showed it at a node that leads (`emptied-2`).
+That node fills its mirror, and is `recovering` for about 3 s more while its witnesses store its pledge. An operator who stops it then and repeats the command gets "different histories".
+The fix did not cause this, and 0.4.0 was not tried. Moving the mirror's `data` away mends the pair. No cure was tried, since there was no time to test a change to replication.
 
 **Not chosen.** Keeping the history at a second request could let the node overwrite a mirror that has taken writes since the first.
 
-**Test.** `sim.TestNoMirrorIsFilledWhileAcceptLossIsPending`.
+**Test.** `sim.TestNoMirrorIsFilledWhileAcceptLossIsPending`. `sim.TestKnownSecondAcceptLossThatSplitsThePair` is expected to fail, and also follows the remedy.

@@ -41,7 +41,7 @@ func (w *Witness) describe(state register.State) string {
 			"searches may still ask a mirror that was dropped or has its former witnesses", dropWait.Seconds())
 	case register.Behind:
 		if w.lacksMore() {
-			keep := "It catches up by itself once the mirror is connected. "
+			keep := "It catches up by itself once a mirror that still has them is connected. "
 			if w.gaps { // the request then keeps the node from taking its mirror's copy
 				keep = "To keep them, stop the node, move its `data` away, and start it with the mirror in its settings. "
 			}
