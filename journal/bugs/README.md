@@ -82,6 +82,8 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | A silent archive with three witnesses replaced is not ruled out | [returned-witnesses-not-named](returned-witnesses-not-named.md) |
 | A full node cannot answer without the mirror that leads | [a-full-node-took-the-lead-at-its-start](a-full-node-took-the-lead-at-its-start.md) |
 | The only member on another machine is missing for 29 s after it stops | [one-other-machine-stopped-a-server](one-other-machine-stopped-a-server.md) |
+| The way back to a backup can need a second `accept-loss` | [way-back-needs-a-second-accept-loss](way-back-needs-a-second-accept-loss.md) |
+| A second `accept-loss` splits the pair once the mirror is filled | [second-accept-loss-split-the-pair](second-accept-loss-split-the-pair.md) |
 | Waits that only an operator can end | [waits-that-only-an-operator-can-end](waits-that-only-an-operator-can-end.md) |
 
 ## Matching and ranking
@@ -343,8 +345,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A mirror crashed on a witness's reply while it reopened its store](closed-register-heard-a-witness.md)
 - [A replaced mirror passed for in step while it lacked writes](replaced-mirror-passed-for-in-step.md)
 - [An emptied mirror undid the way back to a backup](mirror-undid-the-way-back.md)
-- [A second `accept-loss` split the pair](second-accept-loss-split-the-pair.md)
-- [The way back to a backup needs a second `accept-loss`](way-back-needs-a-second-accept-loss.md)
 
 ## Refilling a node from its mirror
 
