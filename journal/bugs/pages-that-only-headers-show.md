@@ -14,6 +14,8 @@ So does a `last` link whose page number or offset is beyond that of the page. Ad
 
 **Still open.** Headers of other names, and a `last` link with no number in its query.
 
-**Cost.** A server that names its last page as the next, and gives no count, needs `--whole` for deletes. That overrides page numbers and the start of a range, but no total or `prev` link.
+**Cost.** A server that names its last page as the next, and gives no count, gets no deletes, unless its answer is saved as a file. `--whole` overrides only the start of a range.
+
+**What failed.** For a while `--whole` overrode page numbers too. The independent tester of caches showed that a source with `whole = true` then lost the rows of its second page (caches-1).
 
 **Test.** `TestHeadersThatSpeakOfOtherPagesAreHeeded`, `TestALinkToTheLastPageIsHeededIfThatIsALaterOne`, `TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause`, `TestAReadWhoseHeadersNameALaterPageIsAPart`, `TestWholeAnswersForSignsThatWholeAnswersMayHave`, and `TestKnownPagesThatPassForAWholeAnswer` for what is open.

@@ -24,12 +24,10 @@ func (im *Import) partByHeaders(rows int) error {
 		return fmt.Errorf("the server says that it has sent only %d of %d records", rows, im.Fetched.Total)
 	case im.Fetched.Preceded:
 		return errors.New("the server says that a page comes before the first")
-	case im.vouched:
-		return nil
-	case im.Fetched.Shifted:
+	case im.Fetched.Shifted && !im.vouched:
 		return errors.New("the server's Content-Range begins after the first row. If the answer is whole, sync it with --whole")
 	case im.Fetched.Continued && (im.Fetched.Pages == 1 || im.Fetched.Total != rows): // the total of an only page may be its own
-		return errors.New("the server says that another page follows, but gives no link to it. If the answer is whole, sync it with --whole")
+		return errors.New("the server says that another page follows, but gives no link to it. If the answer is whole, save it and sync the file")
 	}
 	return nil
 }

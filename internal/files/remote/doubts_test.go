@@ -103,7 +103,8 @@ func TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause(t *testing.T) {
 	}{
 		{"moved?offset=1", "/empty", "", none, true},
 		{"moved", "/empty", "", none, true},
-		{"moved?offset=1", "/new?offset=1", "", none, false},
+		{"moved?offset=1", "/empty?offset=1", "", none, true},
+		{"moved?offset=1", "/new/moved?offset=1", "", none, false},
 		{"moved", "/moved/", "", none, false},
 		{"moved?cursor=x", "/second.json", "", rows, false},
 		{"more?page=2", "", "Link:<?page=3>; rel=last", rows, true},

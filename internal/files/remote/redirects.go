@@ -47,9 +47,9 @@ func dropsQuery(first, from, to *url.URL) bool {
 	return false
 }
 
-// dropsPlace reports whether a redirect has lost what told a page from the others: its query, or else the end of its path.
+// dropsPlace reports whether a redirect has lost what told a page from the others: its query, or the end of its path.
 func dropsPlace(from, to *url.URL) bool {
-	return dropsQuery(from, from, to) || from.RawQuery == "" && path.Base(from.Path) != path.Base(to.Path)
+	return dropsQuery(from, from, to) || path.Base(from.Path) != path.Base(to.Path)
 }
 
 // parameter is what a query says under one name.

@@ -138,11 +138,11 @@ func TestWholeAnswersForSignsThatWholeAnswersMayHave(t *testing.T) {
 	t.Parallel()
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
-	for i, header := range [][]string{{"X-Total-Pages", "2"}, {"Content-Range", "id 100-150"}} {
-		s.serve(table(i+1, 50), header...)
-		a.load(1, "--whole", "--sync", s.url)
-		a.load(0, "1 deleted", "--sync", "--whole", s.url)
-	}
+	s.serve(table(1, 50), "Content-Range", "id 100-150")
+	a.load(1, "--whole", "--sync", s.url)
+	a.load(0, "1 deleted", "--sync", "--whole", s.url)
+	s.serve(table(2, 50), "X-Total-Pages", "2")
+	a.load(1, "another page follows", "--sync", "--whole", s.url)
 	s.serve(table(3, 50), "Link", "<?page=1>; rel=prev")
 	a.load(1, "comes before", "--sync", "--whole", s.url)
 }
