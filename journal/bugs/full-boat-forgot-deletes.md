@@ -11,6 +11,9 @@ If the flush writes no segment, the list may draw on the disk's reserve, so a fu
 
 **Cost.** If that list does not fit either, the log stays and a purge waits, until there is room or the deletes are forwarded. Deletes, and merges of the segments that were flushed before, go on.
 
+**What failed.** At first such a list was never joined to earlier ones, so each start with a waiting purge kept one more of the reserve's eight files. The independent tester of this fix stopped a boat that way in six starts (listings-2).
+The joined list is now tried first: `datadir.TestListsOfUnforwardedDeletesAreJoinedOnAFullDisk`.
+
 **Not built.** Letting every list draw on the reserve. A flush whose segment does not fit would borrow at each retry, and another program could take a little of the reserve each time.
 
 **What remains.** A machine that knows of no receiver still gives the list up, and cursors then get a 410. By the code, a boat's mirror is such a machine.

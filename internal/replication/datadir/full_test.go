@@ -136,13 +136,7 @@ func goneAfterAFullDisk(t *testing.T, left int, forwarded func() uint64) (rememb
 		_, err := s.Apply(ops)
 		must(t, err)
 	}
-	// Of the numbered files, only those that the reserve backs find room.
-	disk.SetHook(func(op vfs.Op, name string) error {
-		if op == vfs.OpWrite && strings.HasPrefix(name, StoreDir+"/0") && !store.TakesDeletes(name) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
+	disk.SetHook(onlyTheReserveHasRoom)
 	never := func() bool { return false }
 	if err := s.Purge(1, never); left == 0 && err != nil || left > 0 && !vfs.NoRoom(err) {
 		t.Fatalf("with %d left, the purge got %v", left, err)
@@ -154,4 +148,40 @@ func goneAfterAFullDisk(t *testing.T, left int, forwarded func() uint64) (rememb
 	err = s.Gone(1, func(uint64, property.Audience, []byte) bool { remembered++; return true })
 	must(t, s.Close())
 	return remembered, err
+}
+
+// Each list takes one of the reserve's few files.
+func TestListsOfUnforwardedDeletesAreJoinedOnAFullDisk(t *testing.T) {
+	disk, data := backedDisk(t)
+	s, err := store.Open(store.Config{
+		FS:        vfs.Sub(data, StoreDir),
+		Clock:     func() clock.Instant { return clock.Instant{Wall: time.Hour.Microseconds()} },
+		Forwarded: func() uint64 { return 1 },
+	})
+	must(t, err)
+	defer s.Close()
+	disk.SetHook(onlyTheReserveHasRoom)
+	const rounds = 12
+	for i := range rounds {
+		r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","properties":{"datetime":"2020-01-01T00:00:00Z"}}`, i))
+		must(t, err)
+		for _, op := range []store.Op{{Record: r}, {Kind: store.Delete, ID: r.ID}} {
+			_, err = s.Apply([]store.Op{op})
+			must(t, err)
+		}
+		must(t, s.Purge(1, func() bool { return false }))
+	}
+	lists, remembered := slices.DeleteFunc(disk.Names(), func(name string) bool { return !strings.HasSuffix(name, ".gone") }), 0
+	must(t, s.Gone(1, func(uint64, property.Audience, []byte) bool { remembered++; return true }))
+	if len(lists) > 3 || remembered != rounds {
+		t.Errorf("%d deletes are remembered, in %v", remembered, lists)
+	}
+}
+
+// onlyTheReserveHasRoom refuses the numbered files that the reserve does not back.
+func onlyTheReserveHasRoom(op vfs.Op, name string) error {
+	if op == vfs.OpWrite && strings.HasPrefix(name, StoreDir+"/0") && !store.TakesDeletes(name) {
+		return syscall.ENOSPC
+	}
+	return nil
 }

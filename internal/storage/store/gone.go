@@ -217,8 +217,11 @@ func (s *Store) flushGone(p past, until uint64, alone bool) (f flushedGone, err 
 		}
 		list = append(earlier, list...)
 	}
-	n := len(f.lists)
-	if err = s.replaceGone(&f, stay, n, goneSince(list, p.horizon), last, s.saveGone); vfs.NoRoom(err) {
+	n, joined := len(f.lists), goneSince(list, p.horizon)
+	if err = s.replaceGone(&f, stay, n, joined, last, s.saveGone); vfs.NoRoom(err) && alone {
+		err = s.squeezeGone(&f, stay, n, joined, last) // which gives the earlier lists' files back to the reserve
+	}
+	if vfs.NoRoom(err) {
 		err = s.squeezeGone(&f, n, n, goneSince(p.recent[:f.taken], p.horizon), last)
 	}
 	return f, err
