@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"path"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -157,11 +156,8 @@ func (b *Bucket) failure(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey:
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
-	case "QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull":
-		err = fmt.Errorf("%w: %w", syscall.EDQUOT, err)
 	}
 	return fmt.Errorf("%s%s/%s: %w", Scheme, b.name, b.key(name), err)
 }

@@ -68,8 +68,9 @@ func TestADownloadThatIsCutOffGoesOn(t *testing.T) {
 	}
 }
 
-func TestABucketOverItsQuotaHasNoRoom(t *testing.T) {
-	for code, full := range map[string]bool{"QuotaExceeded": true, "XMinioAdminBucketQuotaExceeded": true, "AccessDenied": false} {
+// A vault makes room only where this is vfs.NoRoom. With nothing newly stored to check a bucket's listing by, that could cost the newest backup its files.
+func TestKnownBucketOverItsQuotaInWhichNoRoomIsMade(t *testing.T) {
+	for _, code := range []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)
 			http.Error(w, "<Error><Code>"+code+"</Code></Error>", http.StatusForbidden)
@@ -83,7 +84,7 @@ func TestABucketOverItsQuotaHasNoRoom(t *testing.T) {
 			_, err := io.WriteString(w, "abc")
 			return err
 		})
-		if err == nil || vfs.NoRoom(err) != full {
+		if err == nil || vfs.NoRoom(err) {
 			t.Errorf("%s: %v", code, err)
 		}
 	}
