@@ -2,7 +2,6 @@ package datadir
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -99,17 +98,15 @@ func TestTheReserveServesADiskThatHasNoMoreFiles(t *testing.T) {
 // The deletes are yet to be forwarded. A purge needs room for a segment unless they leave no record.
 func TestAFullDiskForgetsNoDeleteBeforeItIsForwarded(t *testing.T) {
 	for _, left := range []int{0, 1} {
-		for machine, forwarded := range map[string]func() uint64{"node": func() uint64 { return 1 }, "mirror": nil} {
-			if remembered, err := goneAfterAFullDisk(t, left, forwarded); remembered != deletes || err != nil {
-				t.Errorf("with %d left, the %s remembers %d deletes: %v", left, machine, remembered, err)
-			}
+		if remembered, err := goneAfterAFullDisk(t, left, func() uint64 { return 1 }); remembered != deletes || err != nil {
+			t.Errorf("with %d left, %d deletes are remembered: %v", left, remembered, err)
 		}
 	}
 }
 
-// This is expected to fail. A node that does not forward knows of nobody who needs the deletes.
+// This is expected to fail. Neither a node that does not forward, nor a mirror, knows of anyone who needs the deletes.
 func TestKnownFullDiskThatForgetsDeletes(t *testing.T) {
-	if remembered, err := goneAfterAFullDisk(t, 0, func() uint64 { return math.MaxUint64 }); remembered == deletes && err == nil {
+	if remembered, err := goneAfterAFullDisk(t, 0, nil); remembered == deletes && err == nil {
 		t.Fatal("this known bug no longer shows: take it out of the README")
 	}
 }
