@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -98,15 +99,17 @@ func TestTheReserveServesADiskThatHasNoMoreFiles(t *testing.T) {
 // The deletes are yet to be forwarded. A purge needs room for a segment unless they leave no record.
 func TestAFullDiskForgetsNoDeleteBeforeItIsForwarded(t *testing.T) {
 	for _, left := range []int{0, 1} {
-		if remembered, err := goneAfterAFullDisk(t, left, func() uint64 { return 1 }); remembered != deletes || err != nil {
-			t.Errorf("with %d left, %d deletes are remembered: %v", left, remembered, err)
+		for machine, forwarded := range map[string]func() uint64{"node": func() uint64 { return 1 }, "mirror": nil} {
+			if remembered, err := goneAfterAFullDisk(t, left, forwarded); remembered != deletes || err != nil {
+				t.Errorf("with %d left, the %s remembers %d deletes: %v", left, machine, remembered, err)
+			}
 		}
 	}
 }
 
-// This is expected to fail. Neither a node that does not forward, nor a mirror, knows of anyone who needs the deletes.
+// This is expected to fail. A node that does not forward knows of nobody who needs the deletes.
 func TestKnownFullDiskThatForgetsDeletes(t *testing.T) {
-	if remembered, err := goneAfterAFullDisk(t, 0, nil); remembered == deletes && err == nil {
+	if remembered, err := goneAfterAFullDisk(t, 0, func() uint64 { return math.MaxUint64 }); remembered == deletes && err == nil {
 		t.Fatal("this known bug no longer shows: take it out of the README")
 	}
 }
@@ -163,12 +166,7 @@ func TestListsOfUnforwardedDeletesAreJoinedOnAFullDisk(t *testing.T) {
 	disk.SetHook(onlyTheReserveHasRoom)
 	const rounds = 12
 	for i := range rounds {
-		r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","properties":{"datetime":"2020-01-01T00:00:00Z"}}`, i))
-		must(t, err)
-		for _, op := range []store.Op{{Record: r}, {Kind: store.Delete, ID: r.ID}} {
-			_, err = s.Apply([]store.Op{op})
-			must(t, err)
-		}
+		writeAndDelete(t, s, fmt.Sprint("r", i))
 		must(t, s.Purge(1, func() bool { return false }))
 	}
 	lists, remembered := slices.DeleteFunc(disk.Names(), func(name string) bool { return !strings.HasSuffix(name, ".gone") }), 0
@@ -184,4 +182,33 @@ func onlyTheReserveHasRoom(op vfs.Op, name string) error {
 		return syscall.ENOSPC
 	}
 	return nil
+}
+
+// This is expected to fail. A node that does not forward gives the list up, and so frees its log.
+func TestKnownFullMirrorThatKeepsItsLogForAListOfDeletes(t *testing.T) {
+	for machine, forwarded := range map[string]func() uint64{"node": func() uint64 { return math.MaxUint64 }, "mirror": nil} {
+		disk, data := backedDisk(t)
+		s, err := store.Open(store.Config{FS: vfs.Sub(data, StoreDir), Clock: func() clock.Instant { return clock.Instant{Wall: time.Hour.Microseconds()} }, Forwarded: forwarded})
+		must(t, err)
+		writeAndDelete(t, s, "r")
+		disk.SetHook(func(op vfs.Op, name string) error {
+			if op == vfs.OpWrite && strings.Contains(name, ".gone") { // as if it were larger than the reserve
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		if err := s.Purge(1, func() bool { return false }); vfs.NoRoom(err) != (machine == "mirror") {
+			t.Errorf("the %s got %v: the README should say otherwise", machine, err)
+		}
+		must(t, s.Close())
+	}
+}
+
+func writeAndDelete(t *testing.T, s *store.Store, id string) {
+	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`, id))
+	must(t, err)
+	for _, op := range []store.Op{{Record: r}, {Kind: store.Delete, ID: id}} {
+		_, err = s.Apply([]store.Op{op})
+		must(t, err)
+	}
 }

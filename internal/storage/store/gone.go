@@ -19,7 +19,7 @@ import (
 //	| sequence uvarint | audience u8 | length | id | ...        in the order of the log
 //
 // No record depends on a list. So one that is lost only raises the horizon. So does one that finds no room, unless it is
-// owed, which means that some of it is yet to be forwarded.
+// owed, which means that some of it may be yet to be forwarded.
 const (
 	goneSuffix = ".gone"
 	goneFormat = 1
@@ -267,7 +267,7 @@ func (s *Store) replaceGone(f *flushedGone, from, to int, list []byte, last uint
 // A flush that needs room for a segment too may fail again and again, so it does not draw on the reserve.
 func (s *Store) squeezeGone(f *flushedGone, from, to int, list []byte, last uint64) error {
 	switch {
-	case s.cfg.Forwarded == nil || last <= s.cfg.Forwarded():
+	case s.cfg.Forwarded != nil && last <= s.cfg.Forwarded(): // a mirror cannot tell what its node has forwarded
 		s.raiseHorizon(last)
 		return nil
 	case f.alone:
