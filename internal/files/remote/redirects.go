@@ -47,9 +47,9 @@ func dropsQuery(first, from, to *url.URL) bool {
 	return false
 }
 
-// dropsPlace reports whether a redirect has lost what told a page from the others: its query, or the end of its path.
-func dropsPlace(from, to *url.URL) bool {
-	return dropsQuery(from, from, to) || path.Base(from.Path) != path.Base(to.Path)
+// dropsPlace reports whether a redirect has lost what told a page from the others: its query, or its path, unless the first page was read there too.
+func dropsPlace(first, from, to *url.URL) bool {
+	return dropsQuery(from, from, to) || path.Clean(to.Path) != path.Clean(from.Path) && to.Path != first.Path
 }
 
 // parameter is what a query says under one name.
