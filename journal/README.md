@@ -206,7 +206,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Record | Subject |
 | --- | --- |
-| [check-of-the-last-fixes](check-of-the-last-fixes.md) | The promises at be52363d, from 2 to 300 members: cases and violations |
+| [check-of-the-last-fixes](check-of-the-last-fixes.md) | The promises at be52363d and 0a789970, from 2 to 300 members: cases and violations |
 | [last-check](last-check.md) | Each promise on the last code: cases and violations |
 | [last-check](last-check.md) | Every promise from 2 to 300 members, with orders, shared tiers and joining: cases and violations |
 | [check-of-one-register](check-of-one-register.md) | The one register, hidden records, hosted mirrors and changes, under load and faults |

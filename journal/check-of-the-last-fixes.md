@@ -1,6 +1,6 @@
 # A check of the last fixes
 
-**Status: a record** of be52363d.
+**Status: a record** of be52363d, and [again of 0a789970](#again-at-0a789970).
 
 A tester who wrote none of the fixes recorded clients' requests and replies on real processes, under load and faults, and judged them against the promises below.
 It found no lost write, no deleted or hidden record in a reply, no skipped change and no false elimination. It found late replies, and 410s that are a recorded cost of one fix.
@@ -109,3 +109,45 @@ The lead ran these at be52363d, beside the runs above.
 | The history checker among 30, and the known races | | Not run |
 
 A run of `.ci/run` at c2ed4212, beside 600 other nodes, failed `upgrade-paired`. All seven archives lost their witnesses in the same seconds, which suggests that the shared disk stalled.
+
+## Again at 0a789970
+
+Another tester who wrote none of the fixes ran the same twelve alliances once, on 16 cores, with the same judge and no new allowance. No run ended early, and all 29 kinds of planted error were caught.
+It found no lost write, no leak, no wrong answer and no crash. The other faults, the scripts and the long checks above were not part of it, and it covers no later commit.
+
+| Promise | Cases | Violations |
+| --- | ---: | ---: |
+| Saved: no acknowledged write is lost | 878,072 | 0 |
+| Deleted: never returned | 92,763 | 0 |
+| No false elimination | 870,872 | 0 |
+| True coverage | 289,208 | 0 |
+| Versions only move forward | 110,439 | 0 |
+| On time | 142,861 | 2 (e) |
+| On time, at a planner that was itself paused | 1,743 | 358 (f) |
+| Any node replies, with no crash and no 500 | 355,412 | 0 |
+| It heals | 15,693 | 0 |
+| Only what was written is returned | 1,431,507 | 0 |
+| Refusals of writes | 7,053 | 0 |
+| Writes apply in order | 82,742 | 0 |
+| ETags and patches | 1,446,677 | 0 |
+| Gets | 4,763 | 0 |
+| Listings | 605 | 0 |
+| Reads never go back | 1,329,285 | 0 |
+| Pages are exact | 2,595,618 | 0 |
+| Orders by time or a property | 403,118 | 0 |
+| Order by relevance | 556,875 | 0 |
+| Order by distance | 1,063,209 | 0 |
+| Paging | 915,514 | 0 |
+| Counts | 70,793 | 0 |
+| `after` | 12,259 | 0 |
+| No archive is missing with `error` | 654,401 | 0 |
+| Hidden records | 1,564,534 | 0 |
+| `/changes` skips nothing | 567,574 | 0 |
+| A 410 comes only after a purge, a loss or a removal | 83 | 32 (g) |
+
+- (e) Among 300 pairs, two refusals took 717 and 311 ms with a deadline of 200. They were asked 1 and 5 s into the load, at machines under no fault. As in (a), too little CPU fits, but is not shown.
+- (f) As (b).
+- (g) All fit the documented cause in (c), which the judge still does not know.
+  One came among 8. The cursor was for now, and taken while a newcomer was missing and had no write. The newcomer then put an embargo on two public records before its first page.
+  The other 31 came to one follower among 300, with a cursor for now and a `max_fanout` of 2. Each archive had been sent a write that hid a record from that reader, though two had not acknowledged it.
+  Their first writes were acknowledged 6 to 8 s before the cursor, whose `as_of` was 9 s old. That the planner knew of none is again **inferred**.
