@@ -93,7 +93,7 @@ func (p *plan) doubt() error {
 	case c.summary.worded != "":
 		return fmt.Errorf("its member %q may lead to another page; rename that member if the file is whole", c.summary.worded)
 	case p.Fetched.Anonymous && !p.load.Whole:
-		return errors.New("a redirect led to an address that is not given the password or the whole query, and so may show fewer rows. If it shows all, add --whole")
+		return errors.New("a redirect led to an address that is not given the password or the whole query, or to an empty later page, and so may show fewer rows. If it shows all, add --whole")
 	case c.summary.Records+c.summary.Bad == 0:
 		return errors.New("the file has no rows; 'tidewater delete' empties a source")
 	case open && c.roll.lastInDoubt:

@@ -105,6 +105,9 @@ func TestTheLastOfSeveralPagesIsDoubtedOnlyWithCause(t *testing.T) {
 		{"moved", "/empty", "", none, true},
 		{"moved?offset=1", "/empty?offset=1", "", none, true},
 		{"moved?offset=1", "/maintenance/moved?offset=1", "", none, true},
+		{"moved?offset=1", "/moved/?offset=1&error=1", "", none, true},
+		{"moved?offset=1", "/moved/?offset=9", "", none, true},
+		{"moved?offset=1", "/moved/?offset=1", "", none, false},
 		{"moved", "/moved/", "", none, false},
 		{"moved?cursor=x", "/second.json", "", rows, false},
 		{"more?page=2", "", "Link:<?page=3>; rel=last", rows, true},
@@ -150,21 +153,5 @@ func TestPagesMayHaveAByteOrderMarkOrOneLine(t *testing.T) {
 		if isDoubted(got, err) || strings.Count(text, `"id"`) != 2 || strings.Contains(text, "\ufeff") {
 			t.Errorf("got %q, %+v, %v", text, got, err)
 		}
-	}
-}
-
-func TestAnEmptyLastPageMayBeRedirectedAsTheFirstWas(t *testing.T) {
-	_, got, err := fetched(t, func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Path == "/first":
-			http.Redirect(w, r, "/new?"+r.URL.RawQuery, http.StatusFound)
-		case !r.URL.Query().Has("offset"):
-			fmt.Fprint(w, page("a", `"href":"/first?offset=1"`))
-		default:
-			fmt.Fprint(w, `{"features":[]}`)
-		}
-	})
-	if got.Pages != 2 || isDoubted(got, err) {
-		t.Errorf("%+v, %v", got, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -47,9 +48,9 @@ func dropsQuery(first, from, to *url.URL) bool {
 	return false
 }
 
-// dropsPlace reports whether a redirect has lost what told a page from the others: its query, or its path, unless the first page was read there too.
-func dropsPlace(first, from, to *url.URL) bool {
-	return dropsQuery(from, from, to) || path.Clean(to.Path) != path.Clean(from.Path) && to.Path != first.Path
+// leadsElsewhere reports whether a redirect has done more than respell an address.
+func leadsElsewhere(from, to *url.URL) bool {
+	return !sameServer(from, to) || path.Clean(from.Path) != path.Clean(to.Path) || !reflect.DeepEqual(parameters(from), parameters(to))
 }
 
 // parameter is what a query says under one name.

@@ -151,7 +151,7 @@ func (d *download) noteEnd(got kept, asked, reached *url.URL) {
 	}
 	counted := got.json.Get("numberMatched").Int() > 0 // an import checks that
 	d.Continued = isContinued(d.header, d.Pages+1, got.hasRows) || !counted && endsLater(link, reached, d.Pages == 0)
-	d.Anonymous = d.Anonymous || d.Pages > 0 && !got.hasRows && dropsPlace(d.places[0].url, asked, reached)
+	d.Anonymous = d.Anonymous || d.Pages > 0 && !got.hasRows && leadsElsewhere(asked, reached)
 }
 
 // request asks for one page.
