@@ -151,3 +151,6 @@ A test failed once in CI, so the tests ran on cores that stood still at random, 
 | 8cd01790 | [The judge of linearizability](bugs/judge-left-out-whole-records.md) leaves out less | Stricter, by the tester of clocks |
 
 The timed steps of `.ci/run` are unchanged, and still fail if a core stands still for over 100 ms at a deadline. They also fail if the disk does for 2 s.
+
+The testers of the last fixes read the later changes. The story `paired-operators-word` has one message's new wording, and is as strict. The test of a bucket's quota became an expected failure, since [its fix was taken out](bugs/keep-made-no-room.md).
+The tests of full disks and of redirects are stricter about deletes. The last change to the latter, which withdrew an exception and its test, was not read.

@@ -24,7 +24,7 @@ They take the folder of the original scripts from `$FINDS`, and 0.4.0 from `$LAS
 Most are known only by reading. Later testers confirmed several, which now have entries of their own.
 
 **Pairs and witnesses**
-- A clone of a process's memory is not fenced. The judge of linearizability still leaves out failed writes beside an unpaired mirror.
+- A clone of a process's memory is not fenced.
 - `TestADeleteKeepsWhatTheOtherMachineRewroteAfterTheListing` once got a 503 on busy cores. 48 reruns did not repeat it.
 
 **From the check of the second fixes**

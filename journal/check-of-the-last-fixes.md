@@ -151,3 +151,6 @@ It found no lost write, no leak, no wrong answer and no crash. The other faults,
   One came among 8. The cursor was for now, and taken while a newcomer was missing and had no write. The newcomer then put an embargo on two public records before its first page.
   The other 31 came to one follower among 300, with a cursor for now and a `max_fanout` of 2. Each archive had been sent a write that hid a record from that reader, though two had not acknowledged it.
   Their first writes were acknowledged 6 to 8 s before the cursor, whose `as_of` was 9 s old. That the planner knew of none is again **inferred**.
+
+The lead also ran the scripts of earlier finds at 0a789970. Of 419, 400 hold, four show their known issues, and 15 have replacements that hold. Of 244 controls, 242 hold, and the two of rosters-2 have no verdict.
+Later commits change only which redirects stop a sync's deletes.
