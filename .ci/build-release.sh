@@ -7,20 +7,19 @@ build_current() {
 	if [[ -v PREBUILT ]]; then ln "$PREBUILT"/{tidewater,tidebench} "$1"; else go build -o "$1/" ./cmd/tidewater ./cmd/tidebench; fi
 }
 
-# build_release PROGRAM [VERSION, by default 0.3.0] builds a release from which an alliance must upgrade one node at a time. It needs the history.
+# build_release PROGRAM builds the last release, 0.5.0, from which an alliance must upgrade one node at a time. It needs the history.
 build_release() {
-	local -A commits=([0.3.0]=551b8b8 [0.4.0]=96bfe3b)
-	local source version=${2:-0.3.0}
+	local source
 	if [[ -v PREBUILT ]]; then
-		ln "$PREBUILT/$version" "$1"
+		ln "$PREBUILT/release" "$1"
 		return
 	fi
 	source=$(mktemp -d)
-	git archive "${commits[$version]}" | tar -x -C "$source" && go build -C "$source" -o "$1" ./cmd/tidewater || return
+	git archive 916b90f9 | tar -x -C "$source" && go build -C "$source" -o "$1" ./cmd/tidewater || return
 	rm -rf "$source"
 }
 
 # prebuild FOLDER fills a new folder for $PREBUILT, and waits until the disk has stored it.
 prebuild() {
-	mkdir "$1" && build_current "$1" && build_release "$1/0.3.0" 0.3.0 && build_release "$1/0.4.0" 0.4.0 && .ci/later/build "$1/later" && sync
+	mkdir "$1" && build_current "$1" && build_release "$1/release" && .ci/later/build "$1/later" && sync
 }
