@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
@@ -13,6 +12,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node"
+	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
 )
 
@@ -30,12 +30,13 @@ func loadShelf(dir string, _ memory.Limits, _ <-chan os.Signal, logTo io.Writer)
 		}
 		log.Info("started", "listen", cfg.Listen)
 		defer log.Info("stopped")
-		return serveOver(ctx, s.Run, func(ctx context.Context) error { return serveStatus(ctx, cfg.StatusListen, s) })
+		status := api.ShelfHandler(dir, s, log)
+		return serveOver(ctx, s.Run, func(ctx context.Context) error { return serveStatus(ctx, cfg.StatusListen, status) })
 	}, nil
 }
 
-// serveStatus serves a shelf's /readyz and /metrics at addr, unless that is empty, until ctx ends.
-func serveStatus(ctx context.Context, addr string, s *node.Shelf) error {
+// serveStatus serves a shelf's status port at addr, unless that is empty, until ctx ends.
+func serveStatus(ctx context.Context, addr string, status http.Handler) error {
 	if addr == "" {
 		<-ctx.Done()
 		return nil
@@ -44,16 +45,7 @@ func serveStatus(ctx context.Context, addr string, s *node.Shelf) error {
 	if err != nil {
 		return err
 	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { s.WriteMetrics(w) })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := s.Ready(); err != nil {
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusServiceUnavailable)
-			_ = json.NewEncoder(w).Encode(map[string]string{"code": "ServiceUnavailable", "description": err.Error()})
-		}
-	})
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	server := &http.Server{Handler: status, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

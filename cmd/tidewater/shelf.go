@@ -40,7 +40,7 @@ two at least. The alliance still sees one member.`,
 	}
 	dirFlag(create, &o.dir, "the folder to make")
 	requiredFlag(create, &o.card, "card", "a copy of "+steward.CardFile+" from the folder of the node or its mirror")
-	create.Flags().StringVar(&o.statusListen, "status-listen", "", "HOST:PORT for /readyz and /metrics (default none)")
+	create.Flags().StringVar(&o.statusListen, "status-listen", "", "HOST:PORT for /readyz, /metrics and profiles (default none)")
 	add := &cobra.Command{
 		Use: "add", Short: "Give a node's archive a shelf, or a shelf a new address", Args: cobra.NoArgs,
 		Long: "The node need not restart. Segments move to the shelf in the background, until all shelves have about as many.",

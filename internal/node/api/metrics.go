@@ -16,7 +16,10 @@ import (
 	"tidewater/internal/node/config"
 )
 
-const metricPrefix = "tidewater_"
+const (
+	metricPrefix = "tidewater_"
+	metricsType  = "text/plain; version=0.0.4; charset=utf-8"
+)
 
 func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	var samples bytes.Buffer
@@ -31,7 +34,7 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	s.writeUpkeep(&samples)
 	s.writeSources(&samples)
 	metrics.WriteProcessMetrics(&samples)
-	return s.sendDocument(w, r, "text/plain; version=0.0.4; charset=utf-8", withMetadata(samples.String(), metricHelp(docs.Metrics)))
+	return s.sendDocument(w, r, metricsType, withMetadata(samples.String(), metricHelp(docs.Metrics)))
 }
 
 // writeUpkeep writes what an operator must see to in time.

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 )
 
-// The names inside a shelf's folder, beside DataDir, PidFile and LogFile.
+// The names inside a shelf's folder, beside WriteTokenFile, DataDir, PidFile and LogFile.
 const (
 	ShelfSettingsFile = "shelf.toml"
 	ShelfKeyFile      = "shelf.key"
@@ -30,7 +30,7 @@ archive = %q
 # Where the archive's node, its mirror and its other shelves connect.
 listen = %q
 
-# Where to serve /readyz and /metrics, which need no token. Empty for nowhere.
+# Where to serve /readyz and /metrics, which need no token, and profiles, which need write.token. Empty for nowhere.
 status_listen = %q
 
 # The node's public key. The node tells the shelf who else may connect.
@@ -60,7 +60,7 @@ func (s *Shelf) check() error {
 	return (&Mirror{Archive: s.Archive, Listen: s.Listen, StatusListen: s.StatusListen, NodeKey: s.NodeKey}).check()
 }
 
-// CreateShelf makes the folder of a new shelf, with a fresh key. It never overwrites one.
+// CreateShelf makes the folder of a new shelf, with a fresh key and token. It never overwrites one.
 func CreateShelf(dir string, s Shelf) (PublicKey, error) {
 	if err := CheckKind(dir, ShelfSettingsFile); err != nil {
 		return PublicKey{}, err
@@ -70,6 +70,9 @@ func CreateShelf(dir string, s Shelf) (PublicKey, error) {
 	}
 	key, err := CreateKey(filepath.Join(dir, ShelfKeyFile))
 	if err != nil {
+		return PublicKey{}, err
+	}
+	if _, err := createToken(filepath.Join(dir, WriteTokenFile)); err != nil {
 		return PublicKey{}, err
 	}
 	return PublicKey(key), createFile(filepath.Join(dir, ShelfSettingsFile), fmt.Appendf(nil, shelfForm, s.Archive, s.Listen, s.StatusListen, s.NodeKey, s.MirrorKey))
