@@ -225,6 +225,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A snapshot passed after a reset of witnesses, or after new stewards had dropped steps](snapshot-across-a-stewards-step.md) **(open)**
 - [A node whose writes nobody witnessed missed a rollback, and ran beside its copy](unwitnessed-rollback.md) **(open)**
 - [A snapshot brought `accept-loss` back, and gave up later writes unasked](accept-loss-came-back.md)
+- [A clone from amid a change of witnesses kept its lease](lease-amid-a-change.md)
 - [Four ways past the wait for a clone's original](clone-outran-the-lease.md)
 - [A process voted before it knew that it was the only one, and current](copies-voted.md)
 - [A copy passed for witnessed after its node had left the pledge manifest](copy-after-a-change-of-pledge.md)

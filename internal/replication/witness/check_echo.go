@@ -119,7 +119,7 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 		return
 	}
 	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
-	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
+	s.Pending.p, w.proposedAt = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}, clock.Instant{}
 	if s.TrustedFrom, w.dirty = h.Major+1, true; h.paired() { // whose content follows from its witnesses
 		s.TrustedFrom, s.Pending.p, w.pairing = h.Major, pairedPledge(h.Major, h.Witnesses, w.cfg.Mirror), unpaired
 	} else {

@@ -120,7 +120,9 @@ func (w *Witness) stepLease(now clock.Instant) {
 	}
 	witnessed := len(w.witnessing()) > 0
 	if w.takingOver && (w.takeoverEnds == 0 || !w.shutOut) {
-		w.shutOut = w.vouched || w.quorum(pledge.ClaimQuorum, w.state.Own.p.Witnesses, func(c *contact) bool { return c.claimed })
+		w.shutOut = w.vouched || w.jointly(func(ids []wire.NodeID) bool {
+			return w.quorum(pledge.ClaimQuorum, ids, func(c *contact) bool { return c.claimed })
+		})
 		w.takeoverEnds, w.hadLease = now.Mono+takeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
 	}
 	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {
@@ -182,8 +184,29 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 }
 
 // leaseBegan returns when the latest lease began, which may be long ago, and how many witnesses it needs. That is zero if none is left.
+//
+// While a pledge is pending the lease must come from both sets, since a copy of this folder may have committed it, and then shuts
+// out only the new one. No copy knew of that pledge before it was proposed, so its proposer has the new set's lease from that moment.
 func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed int) {
-	witnesses := w.state.Own.p.Witnesses
+	from, needed = w.leaseAmong(now, w.state.Own.p.Witnesses)
+	if w.state.Pending.p == nil {
+		return from, needed
+	}
+	next, more := w.leaseAmong(now, w.state.Pending.p.Witnesses)
+	if w.proposedAt != (clock.Instant{}) && now.Age(w.proposedAt) < now.Age(next) {
+		next = w.proposedAt
+	}
+	if more == 0 {
+		return from, needed
+	}
+	if needed == 0 || now.Age(next) > now.Age(from) {
+		from = next
+	}
+	return from, len(w.contacts)
+}
+
+// leaseAmong is leaseBegan for one set of witnesses.
+func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from clock.Instant, needed int) {
 	var ages []time.Duration
 	for _, id := range witnesses {
 		if c := w.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {

@@ -21,6 +21,7 @@ type pledger struct {
 	chosen     *pledge.Pledge // a pending pledge that both quorums have stored, and that the manifest therefore shows
 	successors *[]wire.NodeID // the witnesses to name next, if they are to change
 	proposedIn uint64         // Stats.Saves once the pending pledge is saved, if this process proposed it
+	proposedAt clock.Instant  // when this process made up the pending pledge, or zero if it did not
 	// forGood keeps the pledge at anything for the life of the key. Under that setting release 0.4.0 writes without
 	// its witnesses. An old copy of the folder could do so at any time, out of reach, and would never hear of a narrower pledge.
 	forGood   bool
@@ -191,6 +192,7 @@ func (w *Witness) propose(now clock.Instant) {
 
 func (w *Witness) setPending(now clock.Instant, next *pledge.Pledge) {
 	w.gate.propose(next)
+	w.proposedAt = now
 	w.state.Pending.p, w.dirty, w.wishedAt, w.proposedIn = next, true, 0, w.counts.saves.Load()+1
 	w.signHeader(now)
 	if len(w.contacts) == 0 {
