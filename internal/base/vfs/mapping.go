@@ -2,6 +2,10 @@ package vfs
 
 import (
 	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,11 +29,59 @@ type osMapping struct {
 	data, scattered []byte
 	fd              int
 	file            File
+	bypasses        func() bool  // the first call has the descriptor bypass the kernel's cache, if it can
+	retained        atomic.Int32 // falls below 0 with the last of Close and Release
+
+	mu      sync.Mutex
+	onClose []func()
 }
 
 func (m *osMapping) Bytes() []byte { return m.data }
 
+func (m *osMapping) Descriptor() (fd int, bypasses bool) { return m.fd, m.bypasses() }
+
+func (m *osMapping) Resident(at, n uint64) []byte {
+	size := uint64(unix.Getpagesize())
+	var room [64]byte
+	for from := at - at%size; from < at+n; from += uint64(len(room)) * size {
+		part := m.data[from:min(from+uint64(len(room))*size, at+n)]
+		pages := room[:(uint64(len(part))+size-1)/size]
+		//nolint:gosec,staticcheck // package unix has no wrapper
+		_, _, failed := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))
+		if failed != 0 || slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 }) {
+			return nil
+		}
+	}
+	if m.scattered != nil { // which sets off no reading ahead
+		return m.scattered[at : at+n]
+	}
+	return m.data[at : at+n]
+}
+
+func (m *osMapping) OnClose(do func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.onClose = append(m.onClose, do)
+}
+
+func (m *osMapping) Retain() { m.retained.Add(1) }
+
+func (m *osMapping) Release() { _ = m.release() } // unmapping fails only for a range that was never mapped
+
 func (m *osMapping) Close() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, do := range m.onClose {
+		do()
+	}
+	m.onClose = nil
+	return m.release()
+}
+
+func (m *osMapping) release() error {
+	if m.retained.Add(-1) != -1 {
+		return nil
+	}
 	err := errors.Join(unix.Munmap(m.data), m.file.Close())
 	if m.scattered != nil {
 		err = errors.Join(err, unix.Munmap(m.scattered))
@@ -57,7 +109,7 @@ func (m *osMapping) Favour(from, to uint64) {
 }
 
 func (m *osMapping) ReadDisk(at, n uint64) ([]byte, error) {
-	bypassCache(m.fd) // nothing else reads the descriptor
+	m.bypasses()
 	// A direct read needs aligned memory, and the runtime aligns any allocation of this size.
 	const large = 64 << 10
 	data, want := make([]byte, max(n, large))[:n], min(n, uint64(len(m.data))-at)

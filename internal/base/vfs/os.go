@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -97,6 +98,7 @@ func (root osFS) Map(name string) (Mapping, error) {
 		return heapMapping(nil), errors.Join(err, f.Close())
 	}
 	m := &osMapping{file: f, fd: int(f.(osFile).Fd())}
+	m.bypasses = sync.OnceValue(func() bool { return bypassCache(m.fd) })
 	if m.data, err = unix.Mmap(m.fd, 0, int(size), unix.PROT_READ, unix.MAP_SHARED); err != nil {
 		return nil, errors.Join(fmt.Errorf("map %s: %w", name, err), f.Close())
 	}

@@ -2,8 +2,11 @@ package vfs
 
 import "golang.org/x/sys/unix"
 
-// bypassCache keeps a descriptor's reads from filling the cache.
-func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1) }
+// bypassCache keeps a descriptor's reads from filling the cache, and reports whether it could.
+func bypassCache(fd int) bool {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
+	return err == nil
+}
 
 // dropCache keeps later writes from filling the cache, which is the most that macOS offers.
 func dropCache(fd int) { bypassCache(fd) }

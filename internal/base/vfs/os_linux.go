@@ -26,8 +26,12 @@ func uninterrupted(call func(fd int) error, fd int) error {
 	}
 }
 
-// bypassCache sends a descriptor's reads to the disk. A filesystem that refuses goes on using its cache.
-func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT) }
+// bypassCache sends a descriptor's reads to the disk, and reports whether it could. A filesystem that refuses goes on
+// using its cache.
+func bypassCache(fd int) bool {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}
 
 // dropCache frees the memory that caches a synced file. Only speed depends on it.
 func dropCache(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }

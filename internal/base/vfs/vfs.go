@@ -69,6 +69,20 @@ type Mapping interface {
 	Close() error
 }
 
+// DiskMapping is a Mapping of a real file, which package pagecache reads without faults.
+type DiskMapping interface {
+	Mapping
+	// Descriptor returns the open file, and whether its reads bypass the kernel's cache. Those need aligned pages.
+	Descriptor() (fd int, bypasses bool)
+	// Resident returns some bytes if the kernel has them all in memory, and otherwise nil.
+	Resident(at, n uint64) []byte
+	// Retain keeps the descriptor and the bytes valid until Release, even if Close comes first.
+	Retain()
+	Release()
+	// OnClose has Close call a function first.
+	OnClose(func())
+}
+
 // ReadFile returns a file's whole content.
 func ReadFile(fs FS, name string) ([]byte, error) {
 	f, err := fs.OpenRead(name)

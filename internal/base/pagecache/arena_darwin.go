@@ -1,0 +1,7 @@
+package pagecache
+
+import "golang.org/x/sys/unix"
+
+const freeAdvice = unix.MADV_FREE
+
+func adviseArena([]byte) {}

@@ -1,0 +1,229 @@
+package pagecache
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/vfs"
+)
+
+const (
+	// batchPages is the most pages in a batch, and requestPages the most in one request to the disk.
+	batchPages, requestPages = 256, 64
+	// batchRequests is about the most requests in a batch. Batches are served in order, so this is how far one reader
+	// can hold up another.
+	batchRequests = 64
+)
+
+// batch is the pages that one reader sent for at once. Each has a frame, which is the batch's alone until it ends.
+type batch struct {
+	cache *Cache
+	pages []incoming // in the order of files and offsets
+	left  atomic.Int32
+	done  chan struct{}
+
+	// The disk's lock guards these.
+	sent           time.Time
+	earlier, later *batch
+}
+
+// incoming is a page on its way into a frame.
+type incoming struct {
+	wanted
+	frame uint32
+	queue queue // that it will join
+	err   error
+}
+
+// request is a run of neighbouring pages of a batch.
+type request struct {
+	batch *batch
+	pages []incoming
+}
+
+func (w wanted) compare(other wanted) int {
+	return cmp.Or(cmp.Compare(w.file.number, other.file.number), cmp.Compare(w.page, other.page))
+}
+
+func (w wanted) follows(other wanted) bool { return w.file == other.file && w.page == other.page+1 }
+
+// send starts a batch of the wanted pages that nobody is reading yet. It returns nil if there are none, or no frames.
+func (r *Reader) send(to queue) *batch {
+	c := r.wanted[0].file.cache
+	b := c.claim(r.wanted, to)
+	clear(r.wanted)
+	if r.cache, r.wanted = c, r.wanted[:0]; b == nil {
+		return nil
+	}
+	for _, p := range b.pages {
+		r.count(p.frame)
+	}
+	b.start()
+	return b
+}
+
+// claim gives frames to as many pages as a batch may have, from the last backwards.
+func (c *Cache) claim(all []wanted, to queue) *batch {
+	b := &batch{cache: c, pages: make([]incoming, 0, min(len(all), batchPages)), done: make(chan struct{})}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	most, runs := min(batchPages, c.frames.limit/4+1), 0
+	for i := len(all) - 1; i >= 0 && len(b.pages) < most && runs <= batchRequests; i-- {
+		p := incoming{wanted: all[i], queue: to}
+		place := &p.file.slots[p.page]
+		s, ok := slot(place.Load()), false
+		if s.state() >= loading {
+			continue
+		}
+		if c.frames.remembers(s) {
+			p.queue = mainQueue
+		}
+		if p.frame, ok = c.takeLocked(); !ok {
+			break
+		}
+		if len(b.pages) == 0 || !b.pages[len(b.pages)-1].follows(p.wanted) {
+			runs++
+		}
+		place.Store(uint64(newSlot(loading, p.frame, 0)))
+		b.pages, c.loading[p.frame] = append(b.pages, p), b
+	}
+	if len(b.pages) == 0 {
+		return nil
+	}
+	return b
+}
+
+// batchToAwait returns the batch that is reading a page or, if the page lacks a frame, any that will free one.
+func (c *Cache) batchToAwait(w wanted) *batch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch s := slot(w.file.slots[w.page].Load()); s.state() {
+	case loading:
+		return c.loading[s.frame()]
+	case held:
+		return nil
+	}
+	for _, b := range c.loading {
+		return b
+	}
+	return nil
+}
+
+// start copies the runs of pages that the kernel has in memory, and sends the others to the disk.
+func (b *batch) start() {
+	c := b.cache
+	c.misses.Add(uint64(len(b.pages)))
+	slices.SortFunc(b.pages, func(p, q incoming) int { return p.compare(q.wanted) })
+	var requests []request
+	for rest := b.pages; len(rest) > 0; {
+		n := 1
+		for n < min(len(rest), requestPages) && rest[n].follows(rest[n-1].wanted) {
+			n++
+		}
+		if q := (request{b, rest[:n]}); !q.copyResident() {
+			q.file().disk.Retain()
+			requests = append(requests, q)
+		}
+		rest = rest[n:]
+	}
+	if len(requests) == 0 {
+		b.end()
+		return
+	}
+	b.left.Store(int32(len(requests)))
+	c.cold.Store(coldReadings)
+	c.disk.read(b, requests)
+}
+
+func (q request) file() *File    { return q.pages[0].file }
+func (q request) offset() uint64 { return uint64(q.pages[0].page) * PageBytes }
+
+// copyResident fills the frames from the mapping if that needs no disk, as with a file that was just written.
+func (q request) copyResident() bool {
+	f := q.file()
+	from := f.disk.Resident(q.offset(), min(uint64(len(f.bytes))-q.offset(), uint64(len(q.pages))*PageBytes))
+	if from == nil || !vfs.Touch(func() {
+		for i, p := range q.pages {
+			copy(q.batch.cache.frame(p.frame), from[i*PageBytes:])
+		}
+	}) {
+		return false
+	}
+	q.check(len(from))
+	return true
+}
+
+// check follows the reading of so many bytes into the frames.
+func (q request) check(read int) {
+	for i := range q.pages {
+		p := &q.pages[i]
+		if size := p.file.pageLen(p.page); read < i*PageBytes+size {
+			p.err = ErrUnreadable
+		} else if !p.file.sound(p.page, q.batch.cache.frame(p.frame)[:size]) {
+			p.err = ErrUnsound
+		}
+	}
+}
+
+// finish is how the disk ends a request, of which it has read so many bytes.
+func (q request) finish(read int) {
+	q.check(read)
+	q.file().disk.Release()
+	disk := &q.batch.cache.disk
+	if disk.queued.Add(-1); q.batch.left.Add(-1) == 0 {
+		disk.forget(q.batch)
+		q.batch.end()
+	}
+}
+
+// end enters the sound pages in the cache, and wakes those who wait.
+func (b *batch) end() {
+	c := b.cache
+	c.mu.Lock()
+	for _, p := range b.pages {
+		delete(c.loading, p.frame)
+		s, to := absent, freeQueue
+		if p.err == nil && !p.file.closed.Load() {
+			c.frames.entered++
+			s, to = newSlot(held, p.frame, c.frames.entered), p.queue
+		} else {
+			clear(c.frame(p.frame))
+		}
+		c.frames.all[p.frame].file, c.frames.all[p.frame].page = p.file.number, p.page
+		c.frames.push(to, p.frame)
+		p.file.slots[p.page].Store(uint64(s))
+	}
+	c.mu.Unlock()
+	close(b.done)
+}
+
+func (b *batch) ended() bool {
+	select {
+	case <-b.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// has is for the reader that started the batch, or for any once it has ended.
+func (b *batch) has(w wanted) bool { return b.find(w) != nil }
+
+func (b *batch) find(w wanted) *incoming {
+	for i := range b.pages {
+		if b.pages[i].wanted == w {
+			return &b.pages[i]
+		}
+	}
+	return nil
+}
+
+// errorOf returns why a batch that has ended failed to bring in a page, if it did.
+func (b *batch) errorOf(w wanted) error {
+	if p := b.find(w); p != nil {
+		return p.err
+	}
+	return nil
+}

@@ -1,0 +1,281 @@
+package pagecache
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"tidewater/internal/base/vfs"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// way is how a test's file reaches the cache.
+type way struct {
+	vfs.DiskMapping
+	resident bool
+	buffered *os.File // if not nil, the filesystem refuses direct reads
+}
+
+func (w way) Resident(at, n uint64) []byte {
+	if w.resident {
+		return w.DiskMapping.Resident(at, n)
+	}
+	return nil
+}
+
+func (w way) Descriptor() (int, bool) {
+	if w.buffered != nil {
+		return int(w.buffered.Fd()), false
+	}
+	return w.DiskMapping.Descriptor()
+}
+
+// twin is a file, and what it holds.
+type twin struct {
+	*File
+	mapping vfs.Mapping
+	path    string
+	content []byte
+}
+
+var ways = []string{"direct", "buffered", "resident", "heap"}
+
+func newTwin(t testing.TB, c *Cache, how string, seed byte, size int) *twin {
+	dir := t.TempDir()
+	w := &twin{path: filepath.Join(dir, "f"), content: make([]byte, size)}
+	must(rand.NewChaCha8([32]byte{seed}).Read(w.content))
+	disk := vfs.OS(dir)
+	if how == "heap" {
+		disk = vfs.NewMem()
+	}
+	must(0, vfs.WriteFile(disk, "f", w.content))
+	if w.mapping = must(disk.Map("f")); how != "heap" {
+		through := way{DiskMapping: w.mapping.(vfs.DiskMapping), resident: how == "resident"}
+		if how == "buffered" {
+			through.buffered = must(os.Open(w.path))
+			t.Cleanup(func() { through.buffered.Close() })
+		}
+		w.mapping = through
+	}
+	w.File = c.Open(w.mapping, uint64(size), func(page uint32, content []byte) bool {
+		return bytes.Equal(content, w.content[int(page)*PageBytes:min(int(page+1)*PageBytes, size)])
+	})
+	return w
+}
+
+func (w *twin) expect(t *testing.T, r *Reader, at, n int) {
+	t.Helper()
+	got := make([]byte, n)
+	if err := r.Read(w.File, got, uint64(at)); err != nil || !bytes.Equal(got, w.content[at:at+n]) {
+		t.Errorf("%d bytes at %d are wrong; error %v", n, at, err)
+	}
+}
+
+// Frames are reused, given back and wiped all the while that they are read.
+func TestReadsAgreeWithTheFilesInATinyCache(t *testing.T) {
+	for _, frames := range []int64{1, 6, 40} {
+		c := New(frames * PageBytes)
+		var files []*twin
+		for i, how := range ways {
+			files = append(files, newTwin(t, c, how, byte(i), 20*PageBytes+i*1000))
+		}
+		var readers, others sync.WaitGroup
+		var done atomic.Bool
+		for seed := range uint64(8) {
+			readers.Go(func() {
+				dice, r := rand.New(rand.NewPCG(seed, 1)), new(Reader)
+				for range 400 {
+					w := files[dice.IntN(len(files))]
+					at := dice.IntN(len(w.content))
+					n := dice.IntN(min(len(w.content)-at, 3*PageBytes) + 1)
+					switch dice.IntN(8) {
+					case 0:
+						r.Warm(w.File, uint64(at), uint64(n))
+					case 1:
+						r.Want(w.File, uint64(at), uint64(n))
+						r.Start()
+					case 2:
+						r.Reset()
+					default:
+						w.expect(t, r, at, n)
+					}
+				}
+			})
+		}
+		others.Go(func() {
+			for i := int64(0); !done.Load() && i < 50; i++ {
+				c.Resize((i%frames + 1) * PageBytes)
+				w := newTwin(t, c, ways[i%3], 9, 5*PageBytes)
+				r := new(Reader)
+				w.expect(t, r, 0, 2*PageBytes)
+				r.Want(w.File, 0, 5*PageBytes)
+				r.Start()
+				must(0, w.mapping.Close())
+			}
+		})
+		readers.Wait()
+		done.Store(true)
+		others.Wait()
+	}
+}
+
+// Two pages take turns in one frame, so a copy is often overtaken.
+func TestAFrameThatIsReusedDuringACopyIsNoticed(t *testing.T) {
+	w := newTwin(t, New(PageBytes), "resident", 1, 2*PageBytes)
+	var readers sync.WaitGroup
+	for i := range 4 {
+		readers.Go(func() {
+			r := new(Reader)
+			for n := 0; n < 20_000 && !t.Failed(); n++ {
+				w.expect(t, r, i%2*PageBytes, PageBytes)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestWantedPagesComeInOneRoundAndNeighboursInOneRead(t *testing.T) {
+	for _, how := range ways[:2] {
+		c, r := New(1<<20), new(Reader)
+		w := newTwin(t, c, how, 1, 50*PageBytes)
+		r.Want(w.File, 10*PageBytes, 3*PageBytes)
+		r.Warm(w.File, 30*PageBytes, 1)
+		for _, page := range []int{9, 10, 12, 30} {
+			w.expect(t, r, page*PageBytes, 100)
+		}
+		if r.Reset(); !c.Cold() || !w.Holds(9*PageBytes, 4*PageBytes) || w.Holds(9*PageBytes, 4*PageBytes+1) {
+			t.Errorf("%s: the wrong pages are held", how)
+		}
+		if s := c.Stats(); s.Reads != 2 || s.Waits > 1 || s.Misses != 5 || s.Hits != 4 || s.Queued != 0 {
+			t.Errorf("%s: %+v", how, s)
+		}
+	}
+}
+
+func TestDamageIsReportedAndNotKept(t *testing.T) {
+	for _, how := range ways[:3] {
+		w, r := newTwin(t, New(1<<20), how, 1, 9*PageBytes), new(Reader)
+		file := must(os.OpenFile(w.path, os.O_WRONLY, 0))
+		defer file.Close()
+		must(file.WriteAt([]byte{^w.content[PageBytes]}, PageBytes))
+		must(0, file.Truncate(8*PageBytes))
+		r.Want(w.File, 0, 9*PageBytes)
+		w.expect(t, r, 0, PageBytes)
+		for page, want := range map[uint64]error{1: ErrUnsound, 8: ErrUnreadable} {
+			if err := r.Read(w.File, make([]byte, 1), page*PageBytes+9); !errors.Is(err, want) {
+				t.Errorf("%s: page %d: %v", how, page, err)
+			}
+		}
+		must(file.WriteAt(w.content, 0))
+		w.expect(t, r, 0, len(w.content))
+	}
+}
+
+// stall makes the reads of a file hang, and returns what ends that.
+func stall(w *twin) (resume func()) {
+	gate, check := make(chan struct{}), w.check
+	w.check = func(page uint32, content []byte) bool {
+		<-gate
+		return check(page, content)
+	}
+	return func() { close(gate) }
+}
+
+func TestAWaitEndsWithItsReaderAndTheReadIsShared(t *testing.T) {
+	c := New(1 << 20)
+	w := newTwin(t, c, "direct", 1, 3*PageBytes)
+	resume := stall(w)
+	for range 2 {
+		polls := 0
+		r := Reader{Stop: func() bool { polls++; return polls > 2 }}
+		if err := r.Read(w.File, make([]byte, 1), 0); !errors.Is(err, ErrStopped) {
+			t.Fatal(err)
+		}
+	}
+	if c.Backlog() < pollEvery || c.Stats().Queued != 1 {
+		t.Errorf("a backlog of %v, and %+v", c.Backlog(), c.Stats())
+	}
+	resume()
+	if w.expect(t, new(Reader), 0, 10); c.Stats().Reads != 1 || c.Backlog() != 0 {
+		t.Errorf("a backlog of %v, and %+v", c.Backlog(), c.Stats())
+	}
+}
+
+func TestClosingWipesPagesEvenIfTheyAreBeingRead(t *testing.T) {
+	c, r := New(1<<20), new(Reader)
+	w := newTwin(t, c, "direct", 1, 30*PageBytes)
+	w.expect(t, r, 0, 10*PageBytes)
+	resume := stall(w)
+	r.Want(w.File, 20*PageBytes, 5*PageBytes)
+	b := r.send(smallQueue)
+	must(0, w.mapping.Close())
+	resume()
+	<-b.done
+	if slices.Max(c.arena) != 0 || c.frames.ends[freeQueue].len != 15 || len(c.files) != 0 {
+		t.Errorf("something is left; %d frames are free", c.frames.ends[freeQueue].len)
+	}
+}
+
+func TestPagesInUseOutlastAScan(t *testing.T) {
+	const frames, hot = 100, 50
+	w, r := newTwin(t, New(frames*PageBytes), "resident", 1, 10*frames*PageBytes), new(Reader)
+	for range 2 {
+		w.expect(t, r, 0, hot*PageBytes)
+		r.Reset()
+	}
+	for page := hot; page < 10*frames; page++ {
+		w.expect(t, r, page*PageBytes, 10)
+		w.expect(t, r, page*PageBytes+10, 10)
+	}
+	if !w.Holds(0, hot*PageBytes) {
+		t.Error("the scan displaced them")
+	}
+}
+
+func TestPreloadTakesFewReads(t *testing.T) {
+	c := New(16 << 20)
+	w := newTwin(t, c, "direct", 1, 600*PageBytes+7)
+	must(0, new(Reader).Preload(w.File, 5, uint64(len(w.content)-5)))
+	if s := c.Stats(); !w.Holds(0, uint64(len(w.content))) || s.Reads != 10 {
+		t.Errorf("%+v", s)
+	}
+}
+
+// Each cache fills to its limit or its need at once, and all look at the same moment.
+func TestProcessesDivideTheSpareMemory(t *testing.T) {
+	const gib = 1 << 30
+	settle := func(total int64, held, needs []int64) (left int64) {
+		for range 200 {
+			left = total
+			for _, h := range held {
+				left -= h
+			}
+			for i := range held {
+				held[i] = min(fairSize(held[i], left), needs[i])
+			}
+		}
+		return left
+	}
+	held := make([]int64, 3)
+	if settle(10*gib, held, []int64{99 * gib, 0, 0}); held[0] < 7*gib || held[0] > 8*gib {
+		t.Errorf("one alone has %d MiB", held[0]>>20)
+	}
+	if left := settle(10*gib, held, []int64{99 * gib, 99 * gib, gib / 10}); held[1] < held[0]/3 || held[2] < gib/11 || left < gib/2 {
+		t.Errorf("three have %v, and leave %d", held, left)
+	}
+	if left := settle(2*gib, held, []int64{99 * gib, 99 * gib, gib / 10}); left < headroom {
+		t.Errorf("after programs have grown, three have %v, and leave %d", held, left)
+	}
+}

@@ -1,0 +1,151 @@
+package pagecache
+
+import "sync/atomic"
+
+// Frames are reused by the rule S3-FIFO (Yang and others, 2023). A new page joins a small queue, and is dropped at its end
+// unless it was used again. Otherwise it moves to the main queue, where each use buys one more pass. A page that comes
+// back soon after it was dropped goes straight there. So one search that reads thousands of pages displaces few others.
+
+// smallShare is the part of the frames that the small queue has.
+const smallShare = 20
+
+// queue names a list of frames.
+type queue uint8
+
+const (
+	noQueue queue = iota // the frame is being filled or wiped
+	freeQueue
+	smallQueue
+	mainQueue
+	queues
+)
+
+const noFrame = ^uint32(0)
+
+// frame has no pointers, so that the collector need not scan millions.
+type frame struct {
+	file, page     uint32
+	earlier, later uint32
+	queue          queue
+}
+
+// frames is the queues of a Cache, whose lock guards it.
+type frames struct {
+	all   []frame
+	limit int
+	ends  [queues]struct {
+		first, last uint32
+		len         int
+	}
+	entered uint32 // pages so far, which stamps their slots
+	dropped uint32 // from the small queue so far, which dates their ghosts
+}
+
+func (fs *frames) init(limit int) {
+	fs.limit = limit
+	for q := range fs.ends {
+		fs.ends[q].first, fs.ends[q].last = noFrame, noFrame
+	}
+}
+
+func (fs *frames) push(q queue, n uint32) {
+	f, ends := &fs.all[n], &fs.ends[q]
+	if f.queue, f.earlier, f.later = q, ends.last, noFrame; ends.len == 0 {
+		ends.first = n
+	} else {
+		fs.all[ends.last].later = n
+	}
+	ends.last, ends.len = n, ends.len+1
+}
+
+func (fs *frames) remove(n uint32) {
+	f := &fs.all[n]
+	ends := &fs.ends[f.queue]
+	if f.earlier == noFrame {
+		ends.first = f.later
+	} else {
+		fs.all[f.earlier].later = f.later
+	}
+	if f.later == noFrame {
+		ends.last = f.earlier
+	} else {
+		fs.all[f.later].earlier = f.earlier
+	}
+	f.queue, ends.len = noQueue, ends.len-1
+}
+
+func (c *Cache) slotOf(n uint32) *atomic.Uint64 {
+	f := &c.frames.all[n]
+	return &c.files[f.file].slots[f.page]
+}
+
+// takeLocked returns a frame that no slot names, unless all are being filled.
+func (c *Cache) takeLocked() (n uint32, ok bool) {
+	fs := &c.frames
+	if n = fs.ends[freeQueue].first; n != noFrame {
+		fs.remove(n)
+		return n, true
+	}
+	if len(fs.all) < fs.limit {
+		if fs.all = append(fs.all, frame{}); len(fs.all) == leastBytes/PageBytes {
+			close(c.grown)
+			c.grown = make(chan struct{})
+		}
+		return uint32(len(fs.all) - 1), true
+	}
+	// Where every page is in use, a search for one that is not would hold the lock for several passes over all.
+	const mostSpared = 256
+	for spared := 0; ; spared++ {
+		from := mainQueue
+		if fs.ends[smallQueue].len > len(fs.all)/smallShare || fs.ends[mainQueue].len == 0 {
+			from = smallQueue
+		}
+		if n = fs.ends[from].first; n == noFrame {
+			return 0, false
+		}
+		fs.remove(n)
+		at := c.slotOf(n)
+		s := slot(at.Load())
+		switch {
+		case s.uses() > 0 && from == smallQueue && spared < mostSpared:
+			at.Store(uint64(s &^ usesMask))
+		case s.uses() > 0 && spared < mostSpared:
+			at.Store(uint64(s - oneUse))
+		case from == smallQueue:
+			fs.dropped++
+			at.Store(uint64(newSlot(ghost, 0, fs.dropped)))
+			return n, true
+		default:
+			at.Store(uint64(absent))
+			return n, true
+		}
+		fs.push(mainQueue, n)
+	}
+}
+
+// remembers reports whether a slot is the ghost of a page that left the small queue lately.
+func (fs *frames) remembers(s slot) bool {
+	return s.state() == ghost && int(fs.dropped-s.stamp()) < len(fs.all)
+}
+
+// Resize sets the most bytes that the cache may hold, up to those that it was made with. It gives back what it has beyond
+// that, as far as the last frame that is being filled.
+func (c *Cache) Resize(bytes int64) {
+	const step = hugePageBytes / PageBytes // between which the lock is free
+	limit := int(min(max(bytes, PageBytes), int64(len(c.arena))) / PageBytes)
+	for more := true; more; {
+		c.mu.Lock()
+		fs, before := &c.frames, len(c.frames.all)
+		for fs.limit = limit; len(fs.all) > max(limit, before-step) && fs.all[len(fs.all)-1].queue != noQueue; {
+			n := uint32(len(fs.all) - 1)
+			if fs.all[n].queue != freeQueue {
+				c.slotOf(n).Store(uint64(absent))
+			}
+			fs.remove(n)
+			fs.all = fs.all[:n]
+		}
+		giveBack(c.arena, len(fs.all)*PageBytes, before*PageBytes)
+		more = len(fs.all) == before-step
+		c.mu.Unlock()
+	}
+}

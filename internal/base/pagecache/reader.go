@@ -1,0 +1,214 @@
+package pagecache
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/vfs"
+)
+
+// Reader is one goroutine's reading of any files of one cache, such as one search. Its zero value is ready. It must be
+// Reset before any of those files is closed, if it is to be used again.
+type Reader struct {
+	// Stop, if not nil, is polled during a wait for the disk.
+	Stop func() bool
+
+	cache  *Cache // once it has read through one
+	wanted []wanted
+	hits   uint64
+	// counted has the frames whose use by this reading has been counted, plus 1. A reading goes back to the same page
+	// many times, which says nothing about the next.
+	counted [256]uint32
+	fence   atomic.Uint32
+	timer   *time.Timer
+	page    []byte // for a file that is read in place
+}
+
+// wanted is a page that the next batch will read.
+type wanted struct {
+	file *File
+	page uint32
+}
+
+// Reset ends a reading, and forgets what it wanted.
+func (r *Reader) Reset() {
+	if c := r.cache; c != nil {
+		if c.hits.Add(r.hits); c.Cold() {
+			c.cold.Add(-1)
+		}
+		r.counted = [len(r.counted)]uint32{}
+	}
+	clear(r.wanted)
+	r.Stop, r.cache, r.wanted, r.hits, r.timer = nil, nil, r.wanted[:0], 0, nil
+}
+
+// Warm says that some bytes will soon be read. It prefetches those that the cache holds, and wants the others.
+func (r *Reader) Warm(f *File, at, n uint64) {
+	if !f.Prefetch(at, n) {
+		r.Want(f, at, n)
+	}
+}
+
+// Want has the next miss bring in some bytes too, if the cache lacks them. It costs no system call. A batch has room
+// for only so many pages, and takes those that were wanted last.
+func (r *Reader) Want(f *File, at, n uint64) {
+	if n == 0 {
+		return
+	}
+	first := at / PageBytes
+	for page := first; page < min(pageCount(at+n), uint64(len(f.slots)), first+batchPages); page++ {
+		w := wanted{f, uint32(page)}
+		if slot(f.slots[page].Load()).state() >= loading || len(r.wanted) > 0 && r.wanted[len(r.wanted)-1] == w {
+			continue
+		}
+		if len(r.wanted) == 2*batchPages {
+			r.wanted = r.wanted[:copy(r.wanted, r.wanted[batchPages:])]
+			clear(r.wanted[batchPages : 2*batchPages])
+		}
+		r.wanted = append(r.wanted, w)
+	}
+}
+
+// Start sends for what is wanted, and does not wait.
+func (r *Reader) Start() {
+	if len(r.wanted) > 0 {
+		r.send(smallQueue)
+	}
+}
+
+// Preload brings in some bytes with large reads, as pages that are known to be useful. It passes over unsound ones.
+func (r *Reader) Preload(f *File, at, n uint64) error {
+	for end := at + n; at < end; at = at&^(PageBytes-1) + batchPages*PageBytes {
+		if r.Want(f, at, end-at); len(r.wanted) == 0 {
+			continue
+		}
+		if r.Stop != nil && r.Stop() {
+			return ErrStopped
+		}
+		if err := r.wait(r.send(mainQueue)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Read fills dst with checked bytes from an offset. They must all lie within the file.
+func (r *Reader) Read(f *File, dst []byte, at uint64) error {
+	_ = f.bytes[at : at+uint64(len(dst))]
+	for len(dst) > 0 {
+		n := min(uint64(len(dst)), PageBytes-at%PageBytes)
+		if f.slots == nil {
+			if err := r.readInPlace(f, dst[:n], at); err != nil {
+				return err
+			}
+		} else if !r.copyHeld(f, dst[:n], at) {
+			if err := r.bringIn(f, at, uint64(len(dst))); err != nil {
+				return err
+			}
+			continue
+		}
+		dst, at = dst[n:], at+n
+	}
+	return nil
+}
+
+// copyHeld fills dst from within one page, and reports whether the cache held that throughout.
+func (r *Reader) copyHeld(f *File, dst []byte, at uint64) bool {
+	place := &f.slots[at/PageBytes]
+	s := slot(place.Load())
+	if s.state() != held {
+		return false
+	}
+	copy(dst, f.cache.frame(s.frame())[at%PageBytes:])
+	if runtime.GOARCH != "amd64" { // other processors may put the copy off until after the load below, but not past a store
+		r.fence.Store(0)
+	}
+	if (slot(place.Load())^s)&^usesMask != 0 {
+		return false
+	}
+	if r.cache, r.hits = f.cache, r.hits+1; s&usesMask != usesMask && r.count(s.frame()) {
+		place.CompareAndSwap(uint64(s), uint64(s+oneUse))
+	}
+	return true
+}
+
+// count notes that the reading has used a frame, and reports whether that is new.
+func (r *Reader) count(frame uint32) bool {
+	last := &r.counted[frame%uint32(len(r.counted))]
+	if *last == frame+1 {
+		return false
+	}
+	*last = frame + 1
+	return true
+}
+
+func (r *Reader) readInPlace(f *File, dst []byte, at uint64) error {
+	from := f.bytes[at:]
+	if f.check != nil {
+		page := uint32(at / PageBytes)
+		if r.page == nil {
+			r.page = make([]byte, PageBytes)
+		}
+		content := r.page[:f.pageLen(page)]
+		if !vfs.Touch(func() { copy(content, f.bytes[at&^(PageBytes-1):]) }) {
+			return ErrUnreadable
+		}
+		if from = content[at%PageBytes:]; !f.check(page, content) {
+			return ErrUnsound
+		}
+	}
+	if !vfs.Touch(func() { copy(dst, from) }) {
+		return ErrUnreadable
+	}
+	return nil
+}
+
+// bringIn waits for the first page of some bytes, and sends for the others with it. The page may be gone again by the
+// time that it returns.
+func (r *Reader) bringIn(f *File, at, n uint64) error {
+	if f.closed.Load() {
+		return ErrUnreadable
+	}
+	c, first := f.cache, wanted{f, uint32(at / PageBytes)}
+	r.Want(f, at, n)
+	r.wanted = append(r.wanted, first) // the last has the first claim to a frame
+	b := r.send(smallQueue)
+	if b == nil || !b.has(first) {
+		b = c.batchToAwait(first)
+	}
+	if err := r.wait(b); err != nil || b == nil {
+		return err
+	}
+	return b.errorOf(first)
+}
+
+// pollEvery is the time between calls of Stop.
+const pollEvery = 5 * time.Millisecond
+
+// wait returns once a batch, which may be nil, has ended.
+func (r *Reader) wait(b *batch) error {
+	if b == nil || b.ended() {
+		return nil
+	}
+	c, start := b.cache, time.Now()
+	c.waits.Add(1)
+	defer func() { c.waited.Add(uint64(time.Since(start))) }()
+	if r.Stop == nil {
+		<-b.done
+		return nil
+	}
+	if r.timer == nil {
+		r.timer = time.NewTimer(pollEvery)
+	}
+	defer r.timer.Stop()
+	for !r.Stop() {
+		r.timer.Reset(pollEvery)
+		select {
+		case <-b.done:
+			return nil
+		case <-r.timer.C:
+		}
+	}
+	return ErrStopped
+}
