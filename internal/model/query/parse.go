@@ -17,7 +17,8 @@ import (
 //	and     = not { ["AND"] not }
 //	not     = ("NOT" | "-") not | "(" or ")" | quoted | prefix* | word { word }
 //
-// Words that follow each other, or that punctuation joins, are a phrase.
+// Words that follow each other, or that punctuation joins, are a phrase. A star makes a prefix of the word before it,
+// which stays in the phrase of its term or its quotes.
 func ParseText(text string) (*Query, error) {
 	switch {
 	case len(text) > MaxTextSize:
@@ -45,7 +46,7 @@ func AnyPhrase(entries []string) string {
 	var quoted []string
 	for _, entry := range entries {
 		if strings.TrimSpace(entry) != "" {
-			quoted = append(quoted, `"`+strings.ReplaceAll(entry, `"`, " ")+`"`)
+			quoted = append(quoted, `"`+strings.NewReplacer(`"`, " ", "*", " ").Replace(entry)+`"`)
 		}
 	}
 	return strings.Join(quoted, ",")
@@ -56,8 +57,7 @@ type tokenKind uint8
 const (
 	end tokenKind = iota
 	bare
-	quoted
-	prefix
+	quoted // or any other term that does not join its neighbours in a phrase
 	and
 	or
 	not
@@ -68,6 +68,7 @@ const (
 type token struct {
 	kind  tokenKind
 	words []string
+	stars []int // which of the words are prefixes
 }
 
 // parser keeps the first error, after which it sees only the end of the text.
@@ -122,9 +123,11 @@ func (p *parser) scan() {
 		p.rest, p.token = operand, token{kind: not}
 	case text[0] == '"':
 		inside, rest, closed := strings.Cut(p.rest, `"`)
-		if p.rest, p.token = rest, (token{quoted, words.Split(inside)}); !closed {
+		if p.rest = rest; !closed {
 			p.fail(errors.New("a quote is not closed"))
+			return
 		}
+		p.scanPhrase(inside)
 	default:
 		term, rest := cutTerm(text)
 		p.rest = rest
@@ -143,14 +146,34 @@ func (p *parser) scanTerm(term string) {
 		p.token = token{kind: or}
 	case term == "NOT":
 		p.token = token{kind: not}
-	case strings.Contains(stem, "*") || (starred && len(words.Split(stem)) == 0):
-		p.fail(fmt.Errorf("in %.40q, * may only follow the start of a word, as in eros*", term))
-	case starred && words.EndsUnspaced(stem): // where words have no ends, a phrase already finds longer ones
-		p.token = token{quoted, words.Split(stem)}
+	case strings.Contains(stem, "*") || starred && !endsInWord(stem):
+		p.fail(misplacedStar(term))
 	case starred:
-		p.token = token{prefix, words.Split(stem)}
+		p.scanPhrase(term)
 	default:
-		p.token = token{bare, words.Split(term)}
+		p.token = token{kind: bare, words: words.Split(term)}
+	}
+}
+
+// scanPhrase reads words in a row, of which those before a star are prefixes.
+func (p *parser) scanPhrase(text string) {
+	p.token = token{kind: quoted}
+	for rest, starred := text, true; starred; {
+		var before string
+		before, rest, starred = strings.Cut(rest, "*")
+		p.token.words = append(p.token.words, words.Split(before)...)
+		if !starred {
+			return
+		}
+		rest = strings.TrimLeft(rest, "*")
+		switch starOf(before, rest) {
+		case strayStar:
+			p.fail(misplacedStar(text))
+			return
+		case prefixStar:
+			p.token.stars = append(p.token.stars, len(p.token.words)-1)
+		case plainStar:
+		}
 	}
 }
 
@@ -192,13 +215,9 @@ func (p *parser) not(depth int) *Query {
 		return inside
 	case len(first.words) == 0:
 		p.fail(errors.New("a word is missing: each side of AND, OR or a comma needs one, as do NOT, quotes, parentheses and each entry of a list"))
-	case p.accept(prefix):
-		last := len(first.words) - 1
-		start := &Query{Op: Prefix, Words: first.words[last:]}
-		if last == 0 {
-			return start
-		}
-		return join(And, []*Query{phrase(first.words[:last]), start})
+	case first.stars != nil:
+		p.advance()
+		return pattern(first.words, first.stars)
 	default:
 		for p.advance(); first.kind == bare && p.token.kind == bare; p.advance() {
 			first.words = append(first.words, p.token.words...)
@@ -213,4 +232,20 @@ func phrase(list []string) *Query {
 		return &Query{Op: Word, Words: list}
 	}
 	return &Query{Op: Phrase, Words: list}
+}
+
+// pattern is phrase for words of which some are prefixes.
+func pattern(list []string, prefixes []int) *Query {
+	var kids []*Query
+	from := 0
+	for _, at := range prefixes {
+		if from < at {
+			kids = append(kids, phrase(list[from:at]))
+		}
+		kids, from = append(kids, &Query{Op: Prefix, Words: list[at : at+1]}), at+1
+	}
+	if from < len(list) {
+		kids = append(kids, phrase(list[from:]))
+	}
+	return join(Pattern, kids)
 }

@@ -53,6 +53,7 @@ const (
 	Archive              // the name of the record's archive passes Test; see In
 	Sequence             // a phrase with a choice of words at each place: two or more Kids, each an Or of Words
 	Centred              // the footprint's centre, by which it is counted in a tile, lies in Region
+	Pattern              // a phrase with a prefix in it: two or more Kids in a row, each a Prefix, a Word, an Or of Words, a Phrase or a Sequence
 
 	ops
 )
@@ -151,8 +152,8 @@ func (q *Query) MatchMetered(r *record.Record, m work.Meter) bool {
 		return !q.Kids[0].MatchMetered(r, m)
 	case Word, Phrase:
 		return words.HasPhrase(r.Text, q.Words, m)
-	case Sequence:
-		return q.matchSequence(r.Text, m)
+	case Sequence, Pattern:
+		return q.matchInRow(r.Text, m)
 	case Prefix:
 		return words.HasPrefix(r.Text, q.Words[0], m)
 	case Tags:

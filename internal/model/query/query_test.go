@@ -18,22 +18,28 @@ func show(q *Query) string {
 }
 
 var grammar = map[string]string{
-	" ":                    "",
-	"Érosion":              "erosion",
-	"storm surge, oil":     `or("storm surge" oil)`,
-	"salt-marsh":           `"salt marsh"`,
-	"salt -marsh":          "and(salt not(marsh))",
-	"salt - marsh & pond":  `"salt marsh pond"`,
-	"a OR b AND NOT c":     "or(a and(b not(c)))",
-	"NOT a AND b":          "and(not(a) b)",
-	"a NOT b c":            `and(a not("b c"))`,
-	"(a,b) AND -(c OR d)":  "and(or(a b) not(or(c d)))",
-	`"a, OR b*" c -"d e"`:  `and("a or b" c not("d e"))`,
-	"this and that or not": `"this and that or not"`,
-	"EROS* OR sea wal*":    "or(eros* and(sea wal*))",
-	"Kane'ohe O‘ah*":       "and(kaneohe oah*)",
-	"海岸 侵食*":               `and("海 岸" "侵 食")`,
-	"salt-mar*":            "and(salt mar*)",
+	" ":                      "",
+	"Érosion":                "erosion",
+	"storm surge, oil":       `or("storm surge" oil)`,
+	"salt-marsh":             `"salt marsh"`,
+	"salt -marsh":            "and(salt not(marsh))",
+	"salt - marsh & pond":    `"salt marsh pond"`,
+	"a OR b AND NOT c":       "or(a and(b not(c)))",
+	"NOT a AND b":            "and(not(a) b)",
+	"a NOT b c":              `and(a not("b c"))`,
+	"(a,b) AND -(c OR d)":    "and(or(a b) not(or(c d)))",
+	`"a, OR b*" c -"d e"`:    `and(pattern("a or" b*) c not("d e"))`,
+	"this and that or not":   `"this and that or not"`,
+	"EROS* OR sea wal*":      "or(eros* and(sea wal*))",
+	"Kane'ohe O‘ah*":         "and(kaneohe oah*)",
+	"海岸 侵食*":                 `and("海 岸" "侵 食")`,
+	"salt-mar*":              "pattern(salt mar*)",
+	"storm Sentinel-2*":      "and(storm pattern(sentinel 2*))",
+	`"sea wal*"`:             "pattern(sea wal*)",
+	`"wal*"`:                 "wal*",
+	`"(se*) wall of ston**"`: `pattern(se* "wall of" ston*)`,
+	`"5*3 m * net"`:          `"5 3 m net"`,
+	`"海*岸"`:                  `"海 岸"`,
 }
 
 func TestParseText(t *testing.T) {
@@ -43,7 +49,7 @@ func TestParseText(t *testing.T) {
 		}
 	}
 	for _, text := range []string{
-		"(a", "a)", "()", `"a`, `""`, "a AND", "OR a", "a,,b", "NOT", "*", "*a", "a*b", "?!", "\xff",
+		"(a", "a)", "()", `"a`, `""`, "a AND", "OR a", "a,,b", "NOT", "*", "*a", "a*b", "a-*", `"a*b"`, `"sea *all"`, `"a-*"`, `"a"*`, "?!", "\xff",
 		strings.Repeat("(", 65) + "a" + strings.Repeat(")", 65), strings.Repeat("NOT ", 65) + "a",
 		strings.Repeat("a ", MaxWords+1), strings.Repeat("a", MaxTextSize+1),
 	} {
@@ -57,6 +63,7 @@ func TestTextMatch(t *testing.T) {
 	for text, want := range map[string]bool{
 		"erosion": true, "eros": false, "eros*": true, "rosion*": false, "sea wall": true, "wall sea": false,
 		"survey fresh": false, "survey AND fresh": true, "erosion -wall": false, "oil, wall": true, "-oil": true,
+		"sea-wal*": true, "erosion-wal*": false, "wall-se*": false, `"fr* erosion s* w*"`: true, `"surv* fresh"`: false, `"se* survey"`: true, "-sea-wal*": false,
 	} {
 		if tree, _ := ParseText(text); tree.Match(&record.Record{Text: "seas survey\nfresh erosion sea wall"}) != want {
 			t.Errorf("%s: want %v", text, want)

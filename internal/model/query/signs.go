@@ -54,7 +54,7 @@ func hidesMinus(term string) bool {
 func checkSigns(term, rest string) error {
 	first, _ := utf8.DecodeRuneInString(term)
 	last, _ := utf8.DecodeLastRuneInString(term)
-	bearsOnGroup := opensGroup(rest) && !unicode.In(last, unicode.L, unicode.N, unicode.M) && !strings.ContainsRune(wordEnds, last)
+	bearsOnGroup := opensGroup(rest) && !inWord(last) && !strings.ContainsRune(wordEnds, last)
 	if bearsOnGroup || hidesMinus(term) || strings.ContainsRune(foreignOperators, first) {
 		return notSyntax(term)
 	}
@@ -63,7 +63,7 @@ func checkSigns(term, rest string) error {
 
 // checkLoneSigns refuses a term with no word, unless it lies within a phrase or ends an operand.
 func checkLoneSigns(signs string, before, after tokenKind) error {
-	followsOperand := before == bare || before == quoted || before == prefix || before == shut
+	followsOperand := before == bare || before == quoted || before == shut
 	endsOperand := followsOperand && (after == end || after == shut || after == or || after == and)
 	if strings.Trim(signs, conjunctions) == "" || before == bare && after == bare || endsOperand {
 		return nil

@@ -3,7 +3,6 @@ package query
 import (
 	"fmt"
 
-	"tidewater/internal/base/work"
 	"tidewater/internal/model/words"
 )
 
@@ -46,25 +45,4 @@ func (s *stemmer) rewrite(q *Query) *Query {
 		return q
 	}
 	return join(Sequence, choices)
-}
-
-// isChoice reports whether q can be a kid of a Sequence.
-func (q *Query) isChoice() bool {
-	for _, kid := range q.Kids {
-		if kid.Op != Word {
-			return false
-		}
-	}
-	return q.Op == Or
-}
-
-func (q *Query) matchSequence(text string, m work.Meter) bool {
-	var choice []string
-	return words.HasSequence(text, len(q.Kids), func(i int) []string {
-		choice = choice[:0]
-		for _, kid := range q.Kids[i].Kids {
-			choice = append(choice, kid.Words[0])
-		}
-		return choice
-	}, m)
 }

@@ -10,7 +10,7 @@ import (
 func TestStemmed(t *testing.T) {
 	r := &record.Record{Text: "oil spills flooded marshes\nstudies 2020"}
 	for text, want := range map[string]bool{
-		"spill": true, "flooding AND study": true, "oiled spill floods marsh": true, "study 2020": true, "spi*": true,
+		"spill": true, "flooding AND study": true, "oiled spill floods marsh": true, "study 2020": true, "spi*": true, `"oiled spi* floods"`: true, "marsh-spi*": false,
 		"spill oil": false, "marsh study": false, "oil flood": false, "oil -spilled": false, "oil -(spill flood)": false, "spilling*": false,
 	} {
 		plain, _ := ParseText(text)

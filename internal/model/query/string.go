@@ -25,5 +25,5 @@ func (q *Query) String() string {
 var formats = [ops]string{
 	And: "and(%s)", Or: "or(%s)", Not: "not(%s)", Word: "%s", Phrase: `"%s"`, Prefix: "%s*", Tags: "tags(%q)", IDs: "ids(%q)",
 	Intersects: "intersects(%s)", Within: "within(%s)", Centred: "centred(%s)", During: "during(%s)",
-	Property: "property(%s)", ID: "id(%s)", Archive: "archive(%s)", Sequence: "sequence(%s)",
+	Property: "property(%s)", ID: "id(%s)", Archive: "archive(%s)", Sequence: "sequence(%s)", Pattern: "pattern(%s)",
 }

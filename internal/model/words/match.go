@@ -20,43 +20,51 @@ func HasPrefix(text, prefix string, m work.Meter) bool { return find(text, prefi
 // follows every word of the position before its own, and a part also follows the part before it.
 func HasPhrase(text string, phrase []string, m work.Meter) bool {
 	if len(phrase) == 1 {
-		return findWord(text, phrase[0], 0, m) >= 0
+		return findWord(text, phrase[0], false, 0, m) >= 0
 	}
-	return HasSequence(text, len(phrase), func(i int) []string { return phrase[i : i+1] }, m)
+	return HasSequence(text, len(phrase), func(i int) Choice { return Choice{Words: phrase[i : i+1]} }, m)
 }
 
-// HasSequence is HasPhrase for a phrase of n words, of which number i may be any of choice(i).
-func HasSequence(text string, n int, choice func(i int) []string, m work.Meter) bool {
+// Choice is what may stand at one place of a phrase: any of Words, or if Prefix is set, any word that starts with one.
+type Choice struct {
+	Words  []string
+	Prefix bool
+}
+
+// HasSequence is HasPhrase for a phrase of n places, of which number i takes choice(i).
+func HasSequence(text string, n int, choice func(i int) Choice, m work.Meter) bool {
 	var room [2][16]int
 	ends, next := room[0][:0], room[1][:0] // where the phrase so far ends
-	for _, word := range choice(0) {
-		for at := findWord(text, word, 0, m); at >= 0; at = findWord(text, word, at+1, m) {
+	first := choice(0)
+	for _, word := range first.Words {
+		for at := findWord(text, word, first.Prefix, 0, m); at >= 0; at = findWord(text, word, first.Prefix, at+1, m) {
 			ends = append(ends, at)
 		}
 	}
 	for i := 1; i < n && len(ends) > 0 && !m.Stops(len(ends)); i++ {
 		slices.Sort(ends)
 		ends = slices.Compact(ends)
-		for _, word := range choice(i) {
-			next = appendFollowers(next, text, ends, word, m)
+		c := choice(i)
+		for _, word := range c.Words {
+			next = appendFollowers(next, text, ends, word, c.Prefix, m)
 		}
 		ends, next = next, ends[:0]
 	}
 	return len(ends) > 0
 }
 
-// findWord is find for a whole word.
-func findWord(text, word string, from int, m work.Meter) int {
+// findWord is find for a whole word, unless prefix is set.
+func findWord(text, word string, prefix bool, from int, m work.Meter) int {
 	at := find(text, word, from, m)
-	for at >= 0 && !isWordAt(text, at, word) {
+	for at >= 0 && !isWordAt(text, at, word, prefix) {
 		at = find(text, word, at+1, m)
 	}
 	return at
 }
 
-func isWordAt(text string, at int, word string) bool {
+func isWordAt(text string, at int, word string, prefix bool) bool {
 	rest, ok := strings.CutPrefix(text[at:], word)
-	return ok && (rest == "" || rest[0] <= ' ')
+	return ok && (prefix || rest == "" || rest[0] <= ' ')
 }
 
 // find returns the offset of the first word at or after from that starts with prefix, or -1.
@@ -80,11 +88,11 @@ func find(text, prefix string, from int, m work.Meter) int {
 }
 
 // appendFollowers appends the offsets at which word follows any of the words that start at some ascending offsets.
-func appendFollowers(dst []int, text string, starts []int, word string, m work.Meter) []int {
+func appendFollowers(dst []int, text string, starts []int, word string, prefix bool, m work.Meter) []int {
 	passed := -1 // the end of the last position whose successor has been searched
 	for _, start := range starts {
 		at := wordEnd(text, start)
-		if at < len(text) && text[at] == Then && isWordAt(text, at+1, word) {
+		if at < len(text) && text[at] == Then && isWordAt(text, at+1, word, prefix) {
 			dst = append(dst, at+1)
 		}
 		if at > passed { // the words of one position all have the same successor
@@ -93,7 +101,7 @@ func appendFollowers(dst []int, text string, starts []int, word string, m work.M
 			}
 			passed = at
 			for more := at < len(text) && text[at] == ' '; more; more = at < len(text) && Shares(text[at]) {
-				if isWordAt(text, at+1, word) {
+				if isWordAt(text, at+1, word, prefix) {
 					dst = append(dst, at+1)
 				}
 				at = wordEnd(text, at+1)

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/model/words"
 )
 
-// docTest is a condition that terms cannot decide: one on a property or an id, or a place or
+// docTest is a condition that terms cannot decide: one on a property or an id, a query.Pattern, or a place or
 // a time that the walk of the tree does not apply. Columns and envelopes say which docs
 // surely meet it and which may, and the few in between are read.
 type docTest struct {
@@ -155,7 +155,7 @@ func (t *docTest) sort(leaf uint32, want uint64) (sure, unsure uint64) {
 			want = keep(leaf, want, func(doc uint32) bool { return t.query.Test.Has(property.OfTime(t.source.sortOf(doc))) })
 		}
 		return want &^ t.unsure[i], want & t.unsure[i]
-	case op != query.Property && op != query.ID:
+	case op != query.Property && op != query.ID && op != query.Pattern:
 		switch t.source.relate(t.query, leaf) {
 		case geo.Outside:
 			return 0, 0
@@ -213,6 +213,9 @@ func (seg *reader) meets(t *docTest, doc uint32, s *searcher) bool {
 		return t.query.Test.Passes(&t.reader, seg.text, s.meter)
 	case query.During:
 		return rows.overlaps(doc, t.query.Span)
+	case query.Pattern:
+		whole := seg.recordFor(s, doc)
+		return whole != nil && t.query.MatchMetered(whole, s.meter)
 	case query.ID:
 		r.ID = seg.id(doc)
 	default:

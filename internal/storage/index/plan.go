@@ -119,6 +119,9 @@ func (p *plan) compileNode(t *query.Query) (c *condition) {
 	case query.Sequence:
 		c = p.new(opPhrase)
 		c.text = t
+	case query.Pattern: // a prefix has no positions, so the docs that have all parts are read
+		c = p.new(opAnd)
+		c.add(p.compileTest(t))
 	case query.IDs:
 		return p.anyOf(opIDs, t.Words)
 	case query.Tags:

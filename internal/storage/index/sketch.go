@@ -118,7 +118,7 @@ func (k *Sketch) mayMeet(q *query.Query, zone int) bool {
 		return !slices.ContainsFunc(q.Words, func(word string) bool { return !mayHave(word) && !words.HasRadicalForm(word) })
 	case query.Tags:
 		return slices.ContainsFunc(q.Words, mayHave)
-	case query.And, query.Sequence:
+	case query.And, query.Sequence, query.Pattern:
 		return k.mayMeetAll(q.Kids, zone)
 	case query.Or:
 		return slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return k.mayMeet(kid, zone) })

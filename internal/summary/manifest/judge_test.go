@@ -45,13 +45,13 @@ func TestWhatRulesOut(t *testing.T) {
 	for _, text := range []string{
 		"erosion", "flooding", "erosion OR kelp", "erosion AND tidewater", `"erosion at tidewater"`, `NOT "tidewater erosion"`, "NOT erosion", "NOT kelp",
 		"kelp OR NOT erosion", "NOT (NOT kelp AND NOT erosion)", "NOT (kelp AND seal)", "xy*", "eros*", "erosion*",
-		"tidewater*", "flood*", "floodin*", strings.Join(absent, " OR "),
+		"tidewater*", "flood*", "floodin*", "erosion-at-tide*", `"eros* at"`, "NOT erosion-tide*", strings.Join(absent, " OR "),
 	} {
 		check(text, textQuery(text), manifest.None)
 	}
 	for _, text := range []string{
 		"kelp", "kelp OR seal", "erosion AND kelp", "erosion AND flooding", `"erosion kelp"`, `"tidewater erosion"`, `"erosion tidewater"`, "kelp AND NOT erosion", "NOT (NOT kelp)",
-		"NOT (erosion OR NOT kelp)", "(erosion AND kelp) OR (flooding AND seal)", "kelp*", "erode*", "erosive*", "erosions*",
+		"NOT (erosion OR NOT kelp)", "(erosion AND kelp) OR (flooding AND seal)", "kelp*", "erode*", "erosive*", "erosions*", "erosion-kelp*", `"tidewater erosion a*"`,
 		"kelp AND (" + strings.Repeat("erosion OR ", 70) + "seal)",
 	} {
 		check(text, textQuery(text), manifest.Words)

@@ -182,7 +182,7 @@ func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 	switch {
 	case q.Op == query.Not:
 		return p.needOf(q.Kids[0], !negated)
-	case q.Op == query.And || q.Op == query.Or || q.Op == query.Sequence && !negated:
+	case q.Op == query.And || q.Op == query.Or || (q.Op == query.Sequence || q.Op == query.Pattern) && !negated:
 		kids := make([]need, len(q.Kids))
 		for i, kid := range q.Kids {
 			kids[i] = p.needOf(kid, negated)

@@ -14,26 +14,25 @@ const root = (folded: string): string =>
     .replace(/(?<=...)[ey]$/, "")
     .replace(/(.)\1$/, "$1");
 
-interface Phrase {
-  words: string[];
-  /** The last word may go on. */
-  prefix: boolean;
-}
+/** A word of a search, with the star that makes it a prefix. */
+const searchedWord = new RegExp(`(?:${word.source})\\*?`, "gu");
+
+type Phrase = string[];
 
 /** The phrases of a search as it is sent, without those that must not occur. */
 function phrasesOf(q: string): Phrase[] {
   const [phrases, negated] = [new Array<Phrase>(), [false]];
   let not = false;
-  for (const [term] of q.matchAll(/"[^"]*"\*?|[()-]|[^\s(),"]+/g)) {
+  for (const [term] of q.matchAll(/"[^"]*"|[()-]|[^\s(),"]+/g)) {
     const unwanted: boolean = negated.at(-1) !== not;
     if (term === "(") negated.push(unwanted);
     else if (term === ")") negated.length = Math.max(negated.length - 1, 1);
     else if (!unwanted && !/^(AND|OR|NOT|-)$/.test(term)) {
-      phrases.push({ words: fold(term).match(word) ?? [], prefix: term.endsWith("*") });
+      phrases.push(fold(term).match(searchedWord) ?? []);
     }
     not = (term === "NOT" || term === "-") && !not;
   }
-  return phrases.filter(({ words }) => words.length > 0);
+  return phrases.filter((words) => words.length > 0);
 }
 
 export class Marker {
@@ -53,7 +52,7 @@ export class Marker {
     const folded = words.map(([text]) => fold(text));
     const found: [number, number][] = [];
     for (let at = 0; at < words.length; at++) {
-      const length = Math.max(...this.phrases.map((p) => (this.standsAt(p, folded, at) ? p.words.length : 0)));
+      const length = Math.max(...this.phrases.map((p) => (this.standsAt(p, folded, at) ? p.length : 0)));
       if (length === 0) continue;
       const [first, last] = [words[at], words[(at += length - 1)]];
       found.push([first.index, last.index + last[0].length]);
@@ -61,10 +60,10 @@ export class Marker {
     return found;
   }
 
-  private standsAt({ words, prefix }: Phrase, text: string[], at: number): boolean {
+  private standsAt(words: Phrase, text: string[], at: number): boolean {
     return words.every((wanted, i) => {
       const found = text[at + i] ?? "";
-      if (prefix && i === words.length - 1) return found.startsWith(wanted);
+      if (wanted.endsWith("*")) return found.startsWith(wanted.slice(0, -1));
       return found === wanted || (this.stem && found[0] === wanted[0] && root(found) === root(wanted));
     });
   }
