@@ -26,6 +26,7 @@ def properties(i):
     p = {"datetime": f"{day}T00:00:00Z", "kind": ["Wreck", "spill", "O'Neil"][i % 3], "serial": 2**31 + i, "felt": i % 2 == 0}
     p["surveyed"] = str(date(2020, 1, 1) - timedelta(i))
     p["updated"] = f"{p['surveyed']}T12:30:00Z"
+    p.update({"shape": [i, 2], "bands": [i + 0.12345678901234568, 2**40], "flags": [True, False], "crew": ['a,"b"', "(2:c)"]})
     if i % 10:
         p["mag"] = i % 7 + (0.6 if i < 50 else 0)
     if i < 20:

@@ -88,6 +88,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## Matching and ranking
 
+- [A star left its phrase, so a delete removed other records](star-left-its-phrase.md)
 - [Some legal areas could never be searched](costly-geometry.md) **(open)**
 - [The bound on one archive's sway changed honest pages, and did not hold](weights-not-of-one-index.md) **(open)**
 - [A pause, a stopped member or `max_fanout` changed a complete page by relevance](weights-without-a-member.md) **(open)**
@@ -641,6 +642,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 
 ## The HTTP API and its clients
 
+- [An order by a text, conditions at `/collections`, and lists through GDAL were passed over](answers-passed-over-the-question.md)
 - [A mirror with no tokens yet refused a search with no coverage](no-coverage-before-the-tokens.md)
 - [A mirror's `/metrics` failed while it was opening](metrics-of-an-opening-mirror.md)
 - [GDAL got too few rows, or none](gdal-got-too-few-rows.md) **(open)**

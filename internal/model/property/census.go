@@ -83,6 +83,9 @@ func (e *Entry) widen(k Kind, low, high uint32) {
 	e.kinds, e.bins[k] = e.kinds|1<<k, [2]uint32{low, high}
 }
 
+// HasOrdinals reports whether the property has a value by which records can be sorted.
+func (e *Entry) HasOrdinals() bool { return e.hasBins(Number) || e.hasBins(Time) }
+
 // MayReach reports whether some number of the property may be as large in size as a positive one.
 func (e *Entry) MayReach(size string) bool {
 	return e.hasBins(Number) && (e.bins[Number][0] <= OfNumber("-"+size).bin() || e.bins[Number][1] >= OfNumber(size).bin())

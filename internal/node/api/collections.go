@@ -80,6 +80,13 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if listsLayers(r) {
+		p = params{cursorParam: p[cursorParam]}
+	}
+	wanted, err := p.collectionTest()
+	if err != nil {
+		return err
+	}
 	rest, err := s.catalog(r)
 	if err != nil {
 		return err
@@ -90,6 +97,7 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	} else if last != "" {
 		rest = slices.DeleteFunc(rest[1:], func(m node.Member) bool { return m.Archive <= last })
 	}
+	rest = slices.DeleteFunc(rest, func(m node.Member) bool { return !wanted(m) })
 	page := make([]map[string]any, min(limit, query.MaxLimit, len(rest)))
 	for i := range page {
 		page[i] = describe(rest[i], base)
@@ -121,18 +129,31 @@ func extentOf(m node.Member) (bbox []float64, interval []string) {
 	return bbox, []string{max(m.Span.Start, record.MinTime).String(), min(m.Span.End, record.MaxTime).String()}
 }
 
-func describe(m node.Member, base string) map[string]any {
-	bbox, known := extentOf(m)
-	if bbox == nil {
+// shownExtent is extentOf with the whole world for a box that is not known.
+func shownExtent(m node.Member) (bbox []float64, interval []string) {
+	if bbox, interval = extentOf(m); bbox == nil {
 		bbox = []float64{geo.World.West, geo.World.South, geo.World.East, geo.World.North}
 	}
+	return bbox, interval
+}
+
+// headings returns the title and the description of a collection, as plain text.
+func headings(m node.Member) (title, description string) {
+	if m.Archive == everyArchive {
+		return "All archives", "The records of every archive. Each names its own archive as its collection."
+	}
+	return cmp.Or(m.About.Title, m.Archive), cmp.Or(m.About.Description, "The records of the archive "+m.Archive+".")
+}
+
+func describe(m node.Member, base string) map[string]any {
+	bbox, known := shownExtent(m)
 	interval := make([]*string, 2) // open at both ends, unless known
 	for i := range known {
 		interval[i] = &known[i]
 	}
-	title, description := cmp.Or(m.About.Title, m.Archive), cmp.Or(literal(m.About.Description), "The records of the archive "+m.Archive+".")
-	if m.Archive == everyArchive {
-		title, description = "All archives", "The records of every archive. Each names its own archive as its collection."
+	title, description := headings(m)
+	if m.About.Description != "" {
+		description = literal(description)
 	}
 	self := collectionURL(base, m.Archive)
 	collection := map[string]any{

@@ -129,7 +129,7 @@ func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
 	if s.fields != nil {
 		b = s.fields.appendRecord(b[:start], gjson.ParseBytes(b[start:]))
 	}
-	return s.hideIDFromGDAL(b, start)
+	return s.hideIDFromGDAL(s.quoteListsForGDAL(b, start), start)
 }
 
 func (s *search) appendLinks(b []byte, result *planner.Result, base string) []byte {

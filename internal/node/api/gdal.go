@@ -57,6 +57,29 @@ func (s *search) appendGDALPadding(b []byte, result *planner.Result) []byte {
 	return append(append(append(b, `"padding":"`...), strings.Repeat(" ", gdalSniff)...), `",`...)
 }
 
+// quoteListsForGDAL turns each list among the further properties of a record, which b holds from start on, into its JSON as a string.
+// GDAL parses that for a column of lists, and keeps it in a column of text, where it would write a real list as "(2:1.5,3)".
+func (s *search) quoteListsForGDAL(b []byte, start int) []byte {
+	if !s.forGDAL {
+		return b
+	}
+	feature := string(b[start:])
+	b = b[:start]
+	copied := 0
+	for name, value := range gjson.Get(feature, "properties").ForEach {
+		if _, typed := coreTypes[name.Str]; value.IsArray() && !typed {
+			b = appendString(append(b, feature[copied:value.Index]...), value.Raw)
+			copied = value.Index + len(value.Raw)
+		}
+	}
+	return append(b, feature[copied:]...)
+}
+
+// listsLayers holds for a request by which GDAL or QGIS looks for a layer. They add the parameters of the layer's address to it.
+func listsLayers(r *http.Request) bool {
+	return namesQGIS(r) || namesGDAL(r) && r.Header.Get("Accept") == jsonType && r.Header.Get("Accept-Encoding") == "gzip"
+}
+
 // timeForGDAL matches all text that GDAL may take for a date or a time.
 var timeForGDAL = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^\s*(?:[-+]?\d+[-/]\d+[-/]\d|[-+T\d]+:\d|T\d{4})`)

@@ -10,6 +10,8 @@ import (
 var conformsTo = []string{
 	"https://api.stacspec.org/v1.0.0/core",
 	"https://api.stacspec.org/v1.0.0/collections",
+	"https://api.stacspec.org/v1.0.0-rc.1/collection-search",
+	"https://api.stacspec.org/v1.0.0-rc.1/collection-search#free-text",
 	"https://api.stacspec.org/v1.0.0/item-search",
 	"https://api.stacspec.org/v1.0.0/item-search#fields",
 	"https://api.stacspec.org/v1.0.0/item-search#filter",
@@ -22,6 +24,7 @@ var conformsTo = []string{
 	"https://api.stacspec.org/v1.0.0/ogcapi-features/extensions/transaction",
 	"https://api.stacspec.org/v0.3.0/aggregation",
 	"https://api.stacspec.org/v0.3.0/aggregation#filter",
+	"http://www.opengis.net/spec/ogcapi-common-2/1.0/conf/simple-query",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/core",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/geojson",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/oas30",

@@ -51,7 +51,7 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 		if archive := r.PathValue("archive"); archive != "" && result.Coverage.Status == coverage.Complete && !s.isCollection(archive) {
 			return nil, s.unknown(r, &result, archive)
 		}
-		return &result, nil
+		return &result, s.checkSortable(asked, result.Hits)
 	})
 }
 

@@ -78,3 +78,20 @@ func TestWholeNumbersAreInTheirExactOrderAcrossArchivesShelvesAndPages(t *testin
 		}
 	}
 }
+
+func TestAnOrderByTextsIsRefusedAndSpoilsNoOrderByNumbers(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 2)
+	write(t, c.Nodes[0], feature("a", `"title":"bare"`), feature("b", `"platform":"aqua","depth":"deep","seen":true,"size":"n/a","title":"odd"`), feature("c", `"size":2`))
+	write(t, c.Nodes[1], feature("d", `"depth":3`))
+	c.Settle()
+	for search, want := range map[string]string{
+		"sortby=platform": "BadRequest", "sortby=-platform&limit=1": "BadRequest", "sortby=seen": "BadRequest", "sortby=depth&q=odd": "BadRequest",
+		"sortby=depth": "d", "sortby=size": "c", "sortby=size&q=odd": "b", "sortby=absent": "a", "sortby=platform&collections=a0001": "d",
+	} {
+		clustertest.Eventually(t, search+" gives "+want, func() bool {
+			reply := get(t, c.Nodes[1].URL+"/search?"+search)
+			return reply.Get("code").Str+reply.Get("features.0.id").Str == want
+		})
+	}
+}
