@@ -3,8 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"runtime"
-	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -32,17 +30,16 @@ func newLoadCommand() *cobra.Command {
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	o.register(cmd)
-	flags := cmd.Flags()
+	flags, usual := cmd.Flags(), load.Defaults()
 	flags.Int64Var(&o.spec.Records, "records", 1_000_000, "records in the whole cluster")
 	flags.StringVar(&o.spec.Name, "corpus", corpus.Field, "field, with the traits of real collections, the tidier standard, or measured, which adds properties to field")
 	flags.Int64Var(&o.spec.Most, "most", 0, "cap each archive near this many records, such as what one disk holds")
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
-	flags.StringVar(&o.Host, "host", "", "load only the nodes and shelves whose url names this host")
 	flags.IntVar(&o.Batch, "batch", 0, "records a request (default 2000, or 40000 for an archive of 200000 or more)")
 	flags.BoolVar(&o.AsArrived, "as-arrived", false, "do not sort the records of large archives by region and time first")
-	flags.IntVar(&o.AtOnce, "at-once", (runtime.GOMAXPROCS(0)+2)/3, "archives being loaded at one time; 0 is all, which is slower")
-	flags.IntVar(&o.Connections, "connections", 2*runtime.GOMAXPROCS(0), "requests in flight")
-	flags.IntVar(&o.PerArchive, "per-archive", 4, "the most requests in flight to one node")
+	flags.IntVar(&o.AtOnce, "at-once", usual.AtOnce, "archives being loaded at one time; 0 is all, which is slower")
+	flags.IntVar(&o.Connections, "connections", usual.Connections, "requests in flight")
+	flags.IntVar(&o.PerArchive, "per-archive", usual.PerArchive, "the most requests in flight to one node")
 	flags.BoolVar(&o.quiet, "quiet", false, "show no progress bar")
 	return cmd
 }
@@ -75,24 +72,16 @@ func (o *loadOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	here := func(n testbed.Node) bool { return o.Host == "" || n.Host() == o.Host }
-	for number, node := range cluster.Nodes {
-		if here(node) || !o.AsArrived && slices.ContainsFunc(node.Shelves, here) {
-			o.Archives = append(o.Archives, number)
-		}
-	}
-	result := loadResult{Nodes: len(o.Archives)}
-	for _, number := range o.Archives {
-		result.Records += c.Members[number].Size
-	}
-	if result.Nodes == 0 {
-		return fmt.Errorf("no node's url names the host %s", o.Host)
-	}
+	result := loadResult{Nodes: len(cluster.Nodes), Records: c.Records}
 	bar := progressbar.NewOptions64(result.Records, progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionShowCount(),
 		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(!o.quiet))
 	o.Progress = func(records int) { _ = bar.Add(records) } // a bar that cannot be drawn is no reason to stop
 	before, began := cluster.Processes(), time.Now()
-	if err := load.Run(cmd.Context(), cluster, c, o.Options); err != nil {
+	loader, err := load.New(cluster, c, o.Options)
+	if err != nil {
+		return err
+	}
+	if err := loader.Run(cmd.Context()); err != nil {
 		return err
 	}
 	result.Seconds, result.CPUSeconds = time.Since(began).Seconds(), cluster.Processes().CPUSince(before)

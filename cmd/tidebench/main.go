@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newRecordCommand(), newNemesisCommand(), newNoteCommand(), newJudgeCommand())
 	root.AddCommand(newAbridgeCommand(), newSimulateCommand(), newEmulateCommand())
-	root.AddCommand(newLayOutCommand(), newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), newRequestsCommand(), &cobra.Command{
+	root.AddCommand(newLayOutCommand(), newHostsCommand(), newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), newRequestsCommand(), &cobra.Command{
 		Use:   "places",
 		Short: "Print the corpus's named bays and seas as GeoJSON",
 		Args:  cobra.NoArgs,

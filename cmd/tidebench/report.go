@@ -1,17 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/testing/tidebench/driver"
-	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -57,7 +52,6 @@ func (j *judging) judge(cmd *cobra.Command, cluster *testbed.Cluster, log *drive
 
 func newReportCommand() *cobra.Command {
 	var j judging
-	var share, shares string
 	cmd := &cobra.Command{
 		Use:   "report --dir D LOG...",
 		Short: "Check and sum up a run that several drivers shared",
@@ -75,23 +69,11 @@ func newReportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if share != "" {
-				var part oracle.Part
-				if part.Number, part.Of, err = parseShare(share); err != nil {
-					return err
-				}
-				return driver.ScanShare(cmd.OutOrStdout(), cluster, log, j.standard.ClockSlack, part)
-			}
-			if j.standard.Shares, err = readShares(shares); err != nil {
-				return err
-			}
 			_, err = j.judge(cmd, cluster, log)
 			return err
 		},
 	}
 	j.register(cmd)
-	cmd.Flags().StringVar(&share, "share", "", "as machine K/N, only scan an Nth of the records, and print the result for --scans")
-	cmd.Flags().StringVar(&shares, "scans", "", "a folder with the result of every --share, to use in place of scanning here")
 	return cmd
 }
 
@@ -101,22 +83,4 @@ func parseShare(text string) (number, of int, _ error) {
 		return 0, 0, fmt.Errorf("--share %s: give K/N, with K from 0 to N-1", text)
 	}
 	return number, of, nil
-}
-
-func readShares(dir string) (shares []io.Reader, err error) {
-	if dir == "" {
-		return nil, nil
-	}
-	files, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range files {
-		data, err := os.ReadFile(filepath.Join(dir, file.Name()))
-		if err != nil {
-			return nil, err
-		}
-		shares = append(shares, bytes.NewReader(data))
-	}
-	return shares, nil
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,21 +25,26 @@ import (
 type Driver struct {
 	cluster *testbed.Cluster
 	corpus  *corpus.Corpus
-	loaded  time.Time
+	loaded  testbed.Load
 	engine  engine.Engine
 	ledger  *testbed.Ledger
 	// Searches and writes have connections of their own, so that slow writes cannot fail a search.
 	searches, writes *pool
 
-	usable []int // the nodes that get requests, in order
-	asked  []int // those of them that get searches
+	numbers map[string]int // of the archives
+	usable  []int          // the nodes that get requests, in order
+	asked   []int          // those of them that get searches
+	// Watch, if it is set, is told of each timed search, by many goroutines at once.
+	Watch func(complete bool, latency time.Duration)
+	// gone is set by Shun.
+	gone atomic.Pointer[[]string]
 	// pick draws which of those gets a search.
 	pick func(dice *corpus.Dice, nodes int) int
 }
 
 // Open prepares to drive a cluster. Options are as for engine.For, and archives to avoid get no requests.
 func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, error) {
-	d := &Driver{cluster: cluster, pick: (*corpus.Dice).Below}
+	d := &Driver{cluster: cluster, pick: (*corpus.Dice).Below, numbers: map[string]int{}}
 	connections, err := connectionsFor(2)
 	if err != nil {
 		return nil, err
@@ -50,7 +56,7 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 		return nil, err
 	}
 	for number, node := range cluster.Nodes {
-		if !slices.Contains(avoid, node.Archive) {
+		if d.numbers[node.Archive] = number; !slices.Contains(avoid, node.Archive) {
 			d.usable = append(d.usable, number)
 		}
 	}
@@ -111,10 +117,30 @@ func (d *Driver) Expect(down []string) error {
 	return nil
 }
 
+// Shun has later searches pass over the nodes of hosts that are known to be lost, as their clients would. It may be called during a run.
+func (d *Driver) Shun(hosts []string) { d.gone.Store(&hosts) }
+
+// choose draws the node that gets a search.
+func (d *Driver) choose(dice *corpus.Dice) (planner int) {
+	const draws = 20
+	gone := d.gone.Load()
+	for range draws {
+		if planner = d.asked[d.pick(dice, len(d.asked))]; gone == nil || len(*gone) == 0 || !slices.Contains(*gone, d.cluster.Nodes[planner].Host()) {
+			break
+		}
+	}
+	return planner
+}
+
+// KeepLedgerAs names the ledger after a shared run, so that another machine can ask for it.
+func (d *Driver) KeepLedgerAs(plan Plan) error {
+	return d.ledger.Rename(d.cluster.Path(testbed.LedgerOf(plan.Seed, plan.Share)))
+}
+
 // Settle waits until the load has been over for some time. For the length of a lease, an answer may rightly
 // lack loaded records, and the oracle can say little.
 func (d *Driver) Settle(ctx context.Context, since time.Duration) error {
-	return sleepUntil(ctx, d.loaded.Add(since))
+	return sleepUntil(ctx, d.loaded.Loaded.Add(since))
 }
 
 // Close ends the driver's connections and its ledger.
@@ -159,7 +185,7 @@ func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) (_ engine.G
 	const tries = 3
 	request := d.engine.Search(x.body, q)
 	for try := 1; ; try++ {
-		planner = d.asked[d.pick(&dice, len(d.asked))]
+		planner = d.choose(&dice)
 		err := d.searches.clients[planner].do(x, request, searchTimeout)
 		if err == nil {
 			break

@@ -35,9 +35,13 @@ type Outcome struct {
 	Second            int32         // of the run in which it was due
 	Eligible, Asked   int32
 	Outranked, Probes int32
+	Missing           []uint16 // the numbers of the first mostMissing archives that it lacked
+	Planner           uint16
 	Status            uint8
 	Count, Explain    bool // as the query had them; Probes is known only with Explain
 }
+
+const mostMissing = 64
 
 // The values of Outcome.Status.
 const (
@@ -132,6 +136,15 @@ func readLog(path string) (*Log, error) {
 
 // MergeLogs reads the logs that the drivers of one run saved. It needs all of them.
 func MergeLogs(paths []string) (*Log, error) {
+	all, err := MergeSomeLogs(paths)
+	if err == nil && all.Plan.Shares != len(paths) {
+		err = fmt.Errorf("the run had %d shares: give one log for each share of one run", all.Plan.Shares)
+	}
+	return all, err
+}
+
+// MergeSomeLogs is MergeLogs for a run whose other drivers were lost. Their searches count for nothing.
+func MergeSomeLogs(paths []string) (*Log, error) {
 	all, seen := NewLog(Plan{}), map[int]bool{}
 	for i, path := range paths {
 		l, err := readLog(path)
@@ -142,7 +155,7 @@ func MergeLogs(paths []string) (*Log, error) {
 		if l.Plan.Share = 0; i == 0 {
 			all.Plan = l.Plan
 		}
-		if l.Plan != all.Plan || seen[share] || l.Plan.Shares != len(paths) {
+		if l.Plan != all.Plan || seen[share] {
 			return nil, fmt.Errorf("%s is share %d/%d: give one log for each share of one run", path, share, l.Plan.Shares)
 		}
 		seen[share] = true

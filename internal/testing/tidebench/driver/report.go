@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"io"
 	"maps"
 	"math"
 	"slices"
@@ -23,8 +22,8 @@ type Standard struct {
 	DownFrom time.Duration
 	// Baseline, if not nil, is a run of the same searches with every node up.
 	Baseline *Log
-	// Shares, if there are any, were written by ScanShare and stand in for the scan.
-	Shares []io.Reader
+	// Lost are the hosts that were lost, each with the second of the run in which it was last heard.
+	Lost map[string]int32
 }
 
 // passShare of the searches must be good, and of the writes acknowledged, for a run to pass.
@@ -46,7 +45,7 @@ type Report struct {
 	Rate     float64 `json:"rate"`
 	Duration float64 `json:"seconds"`
 	Passed   bool    `json:"passed"`
-	// Goodput is good answers a second, less the share that the sample shows to be wrong.
+	// Goodput is good answers a second, less the share that the sample shows to be wrong or thinned.
 	Goodput float64             `json:"goodput"`
 	All     Searches            `json:"all"`
 	Kinds   map[string]Searches `json:"kinds"`
@@ -57,6 +56,7 @@ type Report struct {
 	Upserts       Writes              `json:"upserts"`
 	Deletes       Writes              `json:"deletes"`
 	Outage        *Outage             `json:"outage,omitempty"`
+	Loss          *Loss               `json:"loss,omitempty"`
 	Troubles      map[string]int      `json:"troubles"`
 	Wrong         []Wrong             `json:"wrong"`
 	Spoiled       Spoiled             `json:"spoiled"`
@@ -92,6 +92,7 @@ type Searches struct {
 	Probes    float64 `json:"mean_probes"`
 	Checked   int     `json:"checked"`
 	Wrong     int     `json:"wrong"`
+	Thinned   int     `json:"thinned,omitempty"` // complete, but of an archive that may lack records which belong in them
 	WithMatch float64 `json:"with_match"`
 	Holders   float64 `json:"mean_holders"`
 	// AskedPerHolder is a ratio of sums, over the answers that were not refused.
@@ -155,22 +156,34 @@ type Judged struct {
 // Assess checks the log's sample with the oracle, and sums the run up. The cluster's folder must hold the
 // ledger of every driver that ever wrote to it.
 func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, error) {
+	if len(log.Samples) == 0 {
+		return AssessJudged(cluster, log, nil, standard)
+	}
+	e, err := ReadEvidence(cluster, log.Samples, standard.ClockSlack)
+	if err != nil {
+		return nil, err
+	}
+	return AssessJudged(cluster, log, e.Judged(e.Oracle.Judge(e.Searches)), standard)
+}
+
+// AssessJudged sums up a run whose sample has been checked, or is not to be.
+func AssessJudged(cluster *testbed.Cluster, log *Log, judged []Judged, standard Standard) (*Report, error) {
 	down, err := numbersOf(cluster, standard.Down)
 	if err != nil {
 		return nil, err
 	}
-	c, loaded, err := cluster.Corpus()
+	c, _, err := cluster.Corpus()
 	if err != nil {
 		return nil, err
 	}
-	judged, err := judge(cluster, c, loaded, log.Samples, standard)
-	if err != nil {
-		return nil, err
-	}
-	running := *log
-	running.Writes = toRunningNodes(log.Writes, down)
+	running, losses := *log, lossesOf(cluster, standard.Lost)
+	running.Writes = toRunningNodes(log.Writes, slices.Concat(down, losses.withoutMachine))
 	r := Summarise(c, &running, judged, standard)
 	r.Spoiled, r.SpoiledByHost = log.Spoiled, log.Spoiled.byHost(cluster)
+	if len(standard.Lost) > 0 {
+		r.Loss = losses.sum(log, standard)
+		r.Loss.Writes = len(log.Writes) - len(running.Writes)
+	}
 	if len(down) == 0 {
 		return r, nil
 	}
@@ -208,9 +221,9 @@ func Summarise(c *corpus.Corpus, log *Log, judged []Judged, standard Standard) *
 	all := slices.Concat(slices.Collect(maps.Values(log.Searches))...)
 	r.All = standard.sum(all, judged)
 	r.Uncounted[allKinds], r.Counted[allKinds] = standard.split(all, judged)
-	r.Goodput = r.All.Good * float64(r.All.Sent) / seconds * (1 - ratio(r.All.Wrong, r.All.Checked))
+	r.Goodput = r.All.Good * float64(r.All.Sent) / seconds * (1 - ratio(r.All.Wrong+r.All.Thinned, r.All.Checked))
 	acked := r.Upserts.Acked*float64(r.Upserts.Sent) + r.Deletes.Acked*float64(r.Deletes.Sent)
-	r.Passed = r.All.Good >= passShare && r.All.Wrong == 0 && acked >= passShare*float64(len(writes))
+	r.Passed = r.All.Good*(1-ratio(r.All.Thinned, r.All.Checked)) >= passShare && r.All.Wrong == 0 && acked >= passShare*float64(len(writes))
 
 	bySecond, delays := make([][]Outcome, int(math.Ceil(seconds))), make([]time.Duration, len(all))
 	for i, o := range all {
@@ -229,6 +242,20 @@ func Summarise(c *corpus.Corpus, log *Log, judged []Judged, standard Standard) *
 	return r
 }
 
+// ByMinute sums up the searches that were due in each minute of a run.
+func (s Standard) ByMinute(log *Log) (sums []Searches) {
+	minutes := make([][]Outcome, int(math.Ceil(log.Plan.Duration.Minutes())))
+	for _, outcomes := range log.Searches {
+		for _, o := range outcomes {
+			minutes[o.Second/60] = append(minutes[o.Second/60], o)
+		}
+	}
+	for _, outcomes := range minutes {
+		sums = append(sums, s.sum(outcomes, nil))
+	}
+	return sums
+}
+
 // split sums up the searches without a count, and those with one.
 func (s Standard) split(outcomes []Outcome, sample []Judged) (uncounted, counted Searches) {
 	part := func(count bool) Searches {
@@ -237,6 +264,13 @@ func (s Standard) split(outcomes []Outcome, sample []Judged) (uncounted, counted
 	}
 	return part(false), part(true)
 }
+
+func (s Standard) good(o Outcome) bool {
+	return o.Latency <= s.Limit && (o.Status == complete || o.Status == partial && s.Partial)
+}
+
+// IsLate reports whether a reply breaks the promise of its deadline.
+func (s Standard) IsLate(latency time.Duration) bool { return latency > s.Limit+lateBy }
 
 func (s Standard) sum(outcomes []Outcome, sample []Judged) Searches {
 	var statuses [refused + 1]int
@@ -248,10 +282,10 @@ func (s Standard) sum(outcomes []Outcome, sample []Judged) Searches {
 		if o.Explain && o.Status != failed {
 			probes, explained = probes+int(o.Probes), explained+1
 		}
-		if o.Latency <= s.Limit && (o.Status == complete || o.Status == partial && s.Partial) {
+		if s.good(o) {
 			good++
 		}
-		if o.Latency > s.Limit+lateBy {
+		if s.IsLate(o.Latency) {
 			late++
 		}
 	}
@@ -266,6 +300,8 @@ func (s Standard) sum(outcomes []Outcome, sample []Judged) Searches {
 	for _, j := range sample {
 		if j.Wrong != nil {
 			sum.Wrong++
+		} else if j.Thinned && j.Coverage.Status == oracle.Complete {
+			sum.Thinned++
 		}
 		if j.Coverage.Status != oracle.Refused {
 			answers, withMatch, holders, sampleAsked = answers+1, withMatch+min(1, j.Holders), holders+j.Holders, sampleAsked+j.Coverage.Asked

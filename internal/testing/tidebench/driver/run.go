@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -25,9 +26,18 @@ type Plan struct {
 	Rate             float64 // searches a second, of all drivers together
 	Writes           float64 // records for each search
 	Warmup, Duration time.Duration
-	Sample           int  // about how many answers are kept for the oracle, by all drivers together
-	InOrder          bool // the timed searches are the mix's from its first on, as in a simulation, and not drawn at random
-	Share, Shares    int  // this driver's number, from 0, and how many there are
+	Sample           int   // about how many answers are kept for the oracle, by all drivers together
+	InOrder          bool  // the timed searches are the mix's from its first on, as in a simulation, and not drawn at random
+	Share, Shares    int   // this driver's number, from 0, and how many there are
+	From             int64 // when the warm-up is to end, in microseconds since 1970, or 0 to begin at once
+}
+
+func (p Plan) from() time.Time {
+	now := time.Now()
+	if p.From == 0 {
+		return now.Add(p.Warmup)
+	}
+	return now.Add(time.UnixMicro(p.From).Sub(now)) // with a reading of the monotonic clock
 }
 
 // A run is a Plan in progress.
@@ -61,19 +71,19 @@ func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The counters are read outside the load, which reading them would disturb. One driver does that for all.
+	// The counters are read outside the load, which reading them would disturb. Each driver reads its share.
 	var before map[string]Sent
-	counts := plan.Share == 0 && d.cluster.Engine == ""
+	counts := d.cluster.Engine == ""
 	if counts {
-		before = d.readSent(ctx)
+		before = d.readSent(ctx, plan)
 	}
 	group, running := errgroup.WithContext(ctx)
-	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: NewLog(plan), readers: make(chan reader, mostReaders)}
+	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: plan.from(), log: NewLog(plan), readers: make(chan reader, mostReaders)}
 	group.Go(func() error { return r.sendSearches(running) })
 	group.Go(func() error { return r.sendWrites(running) })
 	group.Go(func() error { return r.watchProcesses(running) })
 	if err = group.Wait(); err == nil && counts {
-		r.log.Sent = sentBetween(before, d.readSent(ctx)).Times(plan.Duration.Seconds() / (plan.Warmup + plan.Duration).Seconds())
+		r.log.Sent = sentBetween(before, d.readSent(ctx, plan)).Times(plan.Duration.Seconds() / (plan.Warmup + plan.Duration).Seconds())
 	}
 	return r.log, err
 }
@@ -163,7 +173,13 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	outcome := Outcome{
 		Second: int32(due.Sub(r.from) / time.Second), Delay: began.Sub(due), Latency: ended.Sub(due),
 		Eligible: int32(glance.Eligible), Asked: int32(glance.Asked),
-		Outranked: int32(glance.Outranked), Probes: int32(glance.Probes), Count: q.Count, Explain: q.Explain,
+		Outranked: int32(glance.Outranked), Probes: int32(glance.Probes), Count: q.Count, Explain: q.Explain, Planner: uint16(planner),
+	}
+	for _, archive := range glance.Missing[:min(len(glance.Missing), mostMissing)] {
+		outcome.Missing = append(outcome.Missing, uint16(r.numbers[archive]))
+	}
+	if r.Watch != nil {
+		r.Watch(glance.Status == oracle.Complete, outcome.Latency)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -175,10 +191,35 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	}
 }
 
-func (r *run) sendWrites(ctx context.Context) error {
+// drawWrites calls send with each write when it is due. Given Plan.From, they follow from the plan alone.
+func (r *run) drawWrites(ctx context.Context, send func(w mix.Write, due time.Time)) error {
 	dice, writer := corpus.NewDice(r.Seed, uint64(r.Share), 3), r.mix.Writer(r.Share, r.Shares)
-	return r.arrivals(ctx, r.Rate*r.Writes/r.mix.RecordsPerWrite(), &dice, func(due time.Time) {
-		w := writer.Next(due.UnixMicro())
+	return r.arrivals(ctx, r.Rate*r.Writes/r.mix.RecordsPerWrite(), &dice, func(due time.Time) { send(writer.Next(due.UnixMicro()), due) })
+}
+
+// Replay makes the ledger of a driver that was lost. It lists every write of its plan as sent when due, and never acknowledged.
+func Replay(ctx context.Context, cluster *testbed.Cluster, plan Plan) error {
+	c, _, err := cluster.Corpus()
+	if err != nil {
+		return err
+	}
+	m, err := mix.New(c, cmp.Or(plan.Mix, c.Name), plan.Seed)
+	if err != nil {
+		return err
+	}
+	ledger, err := cluster.NewLedger()
+	if err != nil {
+		return err
+	}
+	failed := ledger.Rename(cluster.Path(testbed.LedgerOf(plan.Seed, plan.Share)))
+	err = (&run{Plan: plan, mix: m, from: plan.from()}).drawWrites(ctx, func(w mix.Write, due time.Time) {
+		failed = cmp.Or(failed, ledger.Sending(w, due.UnixMicro()))
+	})
+	return errors.Join(err, failed, ledger.Close())
+}
+
+func (r *run) sendWrites(ctx context.Context) error {
+	return r.drawWrites(ctx, func(w mix.Write, due time.Time) {
 		if _, usable := slices.BinarySearch(r.usable, w.Versions[0].Archive); usable {
 			r.group.Go(func() error { return r.timeWrite(w, due) })
 		}

@@ -77,11 +77,15 @@ func (s Sent) String() string {
 	return fmt.Sprintf("%.1f KB; by purpose, with messages: %s", total/1e3, strings.Join(parts, ", "))
 }
 
-// readSent returns the counters of each node and mirror that replies, by its URL. Release 0.3.0 has none.
-func (d *Driver) readSent(ctx context.Context) map[string]Sent {
-	const atOnce, patience = 32, 2 * time.Second
+// readSent returns the counters of each node and mirror of a driver's share that replies, by its URL.
+func (d *Driver) readSent(ctx context.Context, plan Plan) map[string]Sent {
+	const patience = 2 * time.Second
+	atOnce := 32 * plan.Shares // the nodes of a shared run are on many machines, and far away
 	var urls, tokens []string
 	for number, node := range d.cluster.Nodes {
+		if number%plan.Shares != plan.Share {
+			continue
+		}
 		if _, usable := slices.BinarySearch(d.usable, number); usable {
 			urls, tokens = append(urls, node.URL), append(tokens, node.Token)
 		}

@@ -12,16 +12,34 @@ func (s Spread) String() string {
 	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.0f ms", s.P50, s.P99, s.Max)
 }
 
-// String returns the report as a table for people.
-func (r *Report) String() string {
-	var text strings.Builder
+func (r *Report) heading() string {
 	verdict := "FAILED"
 	if r.Passed {
 		verdict = "passed"
 	}
-	fmt.Fprintf(&text, "%s mix at %.0f a second for %.0f s, %d nodes, %d %s records, seed %d: goodput %.0f, %s\n",
+	return fmt.Sprintf("%s mix at %.0f a second for %.0f s, %d nodes, %d %s records, seed %d: goodput %.0f, %s\n",
 		r.Mix, r.Rate, r.Duration, r.Nodes, r.Records, r.Corpus, r.Seed, r.Goodput, verdict)
+}
 
+// Verdict returns the lines of the report that depend on the check.
+func (r *Report) Verdict() string {
+	return r.heading() + fmt.Sprintf("  %.2f%% good, %d late; %d of %d checked answers are wrong\n", 100*r.All.Good, r.All.Late, r.All.Wrong, r.All.Checked) + r.findings()
+}
+
+func (r *Report) findings() (text string) {
+	if r.All.Thinned > 0 {
+		text = fmt.Sprintf("%d of %d checked answers needed records whose load never ended, and that share is not good\n", r.All.Thinned, r.All.Checked)
+	}
+	for _, wrong := range r.Wrong[:min(len(r.Wrong), 5)] {
+		text += fmt.Sprintf("WRONG: %.600s\n  for %.300s\n", wrong.Why, wrong.Query)
+	}
+	return text
+}
+
+// String returns the report as a table for people.
+func (r *Report) String() string {
+	var text strings.Builder
+	text.WriteString(r.heading())
 	rows := "kind\tsent\tgood%\tcomplete%\tpartial%\trefused%\tfailed%\tp50 ms\tp99 ms\tmax ms\teligible\tasked\t" +
 		"checked\twrong\tmatch%\tholders\tasked/holder\t\n"
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
@@ -46,6 +64,9 @@ func (r *Report) String() string {
 	if r.Outage != nil {
 		text.WriteString(r.Outage.String())
 	}
+	if r.Loss != nil {
+		text.WriteString(r.Loss.String())
+	}
 	if r.Processes > 0 {
 		fmt.Fprintf(&text, "%d node processes: %.2f cores, %.0f µs of CPU a search with its writes; anonymous memory mean %.0f, max %.0f MiB\n",
 			r.Processes, r.NodeCores, r.NodeCores*r.Duration*1e6/float64(max(1, r.All.Sent)), r.MeanAnonMiB, r.MaxAnonMiB)
@@ -58,10 +79,7 @@ func (r *Report) String() string {
 	for _, trouble := range troubles[:min(len(troubles), 8)] {
 		fmt.Fprintf(&text, "%8d x %s\n", r.Troubles[trouble], trouble)
 	}
-	for _, wrong := range r.Wrong[:min(len(r.Wrong), 5)] {
-		fmt.Fprintf(&text, "WRONG: %.600s\n  for %.300s\n", wrong.Why, wrong.Query)
-	}
-	return text.String()
+	return text.String() + r.findings()
 }
 
 func writeTable(text *strings.Builder, rows string) {

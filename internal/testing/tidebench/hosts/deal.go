@@ -13,15 +13,13 @@ type Wanted struct {
 	// An archive of over ShelfRecords has shelves that each hold about that many, with their copies. Zero means no shelves.
 	ShelfRecords int64
 	ShelfCopies  int
-	// DiskBytes is what each host has free, or zero for no limit.
-	DiskBytes int64
 }
 
 // Deal says where each process runs.
 type Deal struct {
 	Hosts   []string // of the nodes, then of the mirrors, and then of the shelves, as cluster.Spec takes them
 	Shelves []int    // how many each archive has
-	Loads   []Load   // in the order of the hosts given
+	Loads   []Load   // in the order of the servers given
 }
 
 // Load is what one host was dealt.
@@ -46,17 +44,19 @@ const (
 	shelf
 )
 
-// To deals the heaviest process first, each to the host that is then least loaded for its cores. An archive's shelves are in
+// To deals the heaviest process first, each to the host that is then least loaded for its speed. An archive's shelves are in
 // its node's site, on hosts that have no other process of it. Its mirror is in another site, if there are several.
 func (w Wanted) To(hosts []Host) (*Deal, error) {
 	d := &Deal{}
 	for _, h := range hosts {
-		d.Loads = append(d.Loads, Load{Host: h})
+		if !h.Driver {
+			d.Loads = append(d.Loads, Load{Host: h})
+		}
 	}
 	processes := w.processes(d)
 	d.Hosts = make([]string, len(processes))
 	slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(b.weight, a.weight) })
-	oneSite := !slices.ContainsFunc(hosts, func(h Host) bool { return h.Site != hosts[0].Site })
+	oneSite := !slices.ContainsFunc(d.Loads, func(l Load) bool { return l.Site != d.Loads[0].Site })
 	type placed struct {
 		Host
 		kind kind
@@ -73,7 +73,7 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 			clashes := slices.ContainsFunc(siblings[p.archive], func(s placed) bool {
 				return s.Name == l.Name || !oneSite && (s.Site == l.Site) == (s.kind == mirror || p.kind == mirror)
 			})
-			fits := w.DiskBytes == 0 || l.plus(p.Needs).PeakBytes() <= w.DiskBytes
+			fits := l.DiskBytes == 0 || l.plus(p.Needs).PeakBytes() <= l.DiskBytes
 			if fits && !clashes && (best == nil || l.with(p, all) < best.with(p, all)) {
 				best = l
 			}
@@ -123,10 +123,10 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	return all
 }
 
-// with returns each core's share of all the weight, records or bytes, whichever is most, were the host to take a process.
+// with returns its share of all the weight, records or bytes, whichever is most, for its speed, were the host to take a process.
 func (l *Load) with(p process, all Needs) float64 {
 	n := l.plus(p.Needs)
-	return max(n.weight/all.weight, float64(n.Records)/float64(all.Records), float64(n.Bytes)/float64(all.Bytes)) / float64(l.Cores)
+	return max(n.weight/all.weight, float64(n.Records)/float64(all.Records), float64(n.Bytes)/float64(all.Bytes)) / l.Speed
 }
 
 func (l *Load) take(p process) {

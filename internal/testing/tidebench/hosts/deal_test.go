@@ -14,7 +14,7 @@ func TestADealIsEvenAndKeepsCopiesApart(t *testing.T) {
 		fmt.Fprintf(&list, "h%d s%d 4 server\r\n", i, i%3)
 	}
 	servers, err := Parse(list.String() + "\nd s0 2 driver\n")
-	if err != nil || len(servers) != 60 {
+	if err != nil || len(servers) != 61 {
 		t.Fatal(len(servers), err)
 	}
 	c, err := corpus.New(corpus.Spec{Seed: 1, Archives: 1000, Records: 1e9})
@@ -65,16 +65,16 @@ func TestBadListsOfHostsAreRefused(t *testing.T) {
 func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 	for seed := range uint64(8) {
 		var servers []Host
-		dice, speed := corpus.NewDice(seed), 0
+		dice, speed := corpus.NewDice(seed), 0.0
 		for i := range 165 {
-			servers = append(servers, Host{fmt.Sprint("h", i), fmt.Sprint("s", i%3), 30 + dice.Below(31)})
-			speed += servers[i].Cores
+			servers = append(servers, Host{Name: fmt.Sprint("h", i), Site: fmt.Sprint("s", i%3), Speed: float64(30 + dice.Below(31)), DiskBytes: 22e9})
+			speed += servers[i].Speed
 		}
 		c, err := corpus.New(corpus.Spec{Seed: seed, Archives: 1000, Records: 1e10})
 		if err != nil {
 			t.Fatal(err)
 		}
-		w := Wanted{ShelfRecords: 16e6, ShelfCopies: 1, DiskBytes: 22e9}
+		w := Wanted{ShelfRecords: 16e6, ShelfCopies: 1}
 		for _, a := range c.Members {
 			w.Sizes = append(w.Sizes, a.Size)
 		}
@@ -83,7 +83,7 @@ func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, l := range d.Loads {
-			if share := float64(l.Records) / 1e10 * float64(speed) / float64(l.Cores); l.PeakBytes() > w.DiskBytes || share > 1.25 {
+			if share := float64(l.Records) / 1e10 * speed / l.Speed; l.PeakBytes() > l.DiskBytes || share > 1.25 {
 				t.Errorf("%+v has %.2f times its share of the records", l, share)
 			}
 		}

@@ -1,4 +1,4 @@
-// Package hosts deals the processes of a test network to machines, by the sizes of their archives and by site.
+// Package hosts deals the processes of a test network to machines, by the sizes of their archives, by speed and by site.
 package hosts
 
 import (
@@ -7,14 +7,20 @@ import (
 	"strings"
 )
 
-// Host is a machine that runs nodes, mirrors or shelves.
+// Host is a machine of a test network.
 type Host struct {
 	Name, Site string
 	Cores      int
+	// Driver says that it sends the traffic. Any other is a server, which runs nodes, mirrors or shelves.
+	Driver bool
+	// Speed is how much work it does, in any unit that all share. Parse takes the cores for it.
+	Speed float64
+	// DiskBytes is what it has free, or zero for no limit.
+	DiskBytes int64
 }
 
-// Parse reads lines of "NAME SITE CORES ROLE", and returns the hosts whose role is server. The other role is driver.
-func Parse(text string) (servers []Host, _ error) {
+// Parse reads lines of "NAME SITE CORES ROLE", where the role is server or driver.
+func Parse(text string) (all []Host, _ error) {
 	seen := map[string]bool{}
 	for line := range strings.Lines(text) {
 		words := strings.Fields(line)
@@ -28,9 +34,8 @@ func Parse(text string) (servers []Host, _ error) {
 		if err != nil || cores < 1 || seen[words[0]] {
 			return nil, fmt.Errorf("%s must be listed once, and with at least one core", words[0])
 		}
-		if seen[words[0]] = true; words[3] == "server" {
-			servers = append(servers, Host{words[0], words[1], cores})
-		}
+		seen[words[0]] = true
+		all = append(all, Host{Name: words[0], Site: words[1], Cores: cores, Driver: words[3] == "driver", Speed: float64(cores)})
 	}
-	return servers, nil
+	return all, nil
 }

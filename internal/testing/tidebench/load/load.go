@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +27,8 @@ import (
 
 // Options tune a load.
 type Options struct {
-	Archives    []int  // the numbers of those to load
-	Host        string // unless it is empty, the only one whose shelves are loaded
+	Host        string // unless it is empty, the only one whose nodes and shelves are loaded
+	Peers       Peers  // with Host
 	Batch       int    // records a request, or 0 for what suits each archive
 	AsArrived   bool   // no archive is sorted first, or built on its shelves
 	AtOnce      int    // the most archives being sent to their nodes at one time, or 0 for all
@@ -36,69 +38,105 @@ type Options struct {
 	Progress func(records int)
 }
 
+// Defaults returns the options that suit this machine's cores.
+func Defaults() Options {
+	cores := runtime.GOMAXPROCS(0)
+	return Options{AtOnce: (cores + 2) / 3, Connections: 2 * cores, PerArchive: 4}
+}
+
 // patience is how long one request is tried again while its node is busy or unreachable.
 const patience = 2 * time.Minute
 
-type loader struct {
+// Loader loads the archives of one host, or all.
+type Loader struct {
 	Options
 	cluster  *testbed.Cluster
 	corpus   *corpus.Corpus
 	engine   engine.Engine
 	client   *http.Client
 	inFlight chan struct{} // holds a token for each batch being made or sent
+
+	// The biggest come first, since the load cannot end before they do.
+	own    []int // the archives whose nodes are here
+	builds []*build
+	taking sync.Mutex // guards the pieces that builds have begun
+
+	whole, failed sync.Map // by archive
 }
 
-// Run loads archives of the corpus into their nodes, and notes the corpus in the cluster's folder.
-// The biggest start first, since the load cannot end before they do.
-func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, options Options) error {
+// New prepares a load.
+func New(cluster *testbed.Cluster, c *corpus.Corpus, options Options) (*Loader, error) {
 	api, err := engine.For(cluster, c, "")
-	if err != nil {
-		return err
-	}
-	if err := cluster.RequireRunning(options.Archives); err != nil {
-		return err
-	}
-	if err := cluster.SetCorpus(c.Spec); err != nil {
-		return err
-	}
-	l := &loader{options, cluster, c, api, &http.Client{Transport: &http.Transport{
-		MaxIdleConnsPerHost: options.PerArchive, MaxIdleConns: options.Connections, DisableCompression: true,
-	}}, make(chan struct{}, options.Connections)}
-	defer l.client.CloseIdleConnections()
-	if err := l.toEach(ctx, api.BeforeLoad); err != nil {
-		return err
-	}
-	var shelved, others []int
-	bySize := func(a, b int) int { return cmp.Compare(c.Members[b].Size, c.Members[a].Size) }
-	for _, archive := range slices.SortedFunc(slices.Values(l.Archives), bySize) {
-		if l.onShelves(archive) {
-			shelved = append(shelved, archive)
-		} else {
-			others = append(others, archive)
+	l := &Loader{Options: options, cluster: cluster, corpus: c, engine: api, inFlight: make(chan struct{}, options.Connections)}
+	l.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: options.PerArchive, MaxIdleConns: options.Connections, DisableCompression: true}}
+	for archive, node := range cluster.Nodes {
+		if l.isHere(node) {
+			l.own = append(l.own, archive)
+		}
+		if l.onShelves(archive) && slices.ContainsFunc(node.Shelves, l.isHere) {
+			l.builds = append(l.builds, l.newBuild(archive))
 		}
 	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return l.buildShelved(groupCtx, shelved) })
-	group.Go(func() error { return l.loadThroughNodes(groupCtx, others) })
-	if err := group.Wait(); err != nil {
+	bySize := func(a, b int) int { return cmp.Compare(c.Members[b].Size, c.Members[a].Size) }
+	slices.SortStableFunc(l.own, bySize)
+	slices.SortStableFunc(l.builds, func(a, b *build) int { return bySize(a.Archive, b.Archive) })
+	return l, err
+}
+
+func (l *Loader) isHere(n testbed.Node) bool { return l.Host == "" || n.Host() == l.Host }
+
+// onShelves reports whether an archive is built on its shelves.
+func (l *Loader) onShelves(archive int) bool {
+	return l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived
+}
+
+func (l *Loader) lost() []string {
+	if l.Peers == nil {
+		return nil
+	}
+	return l.Peers.Lost()
+}
+
+// Run loads a whole cluster from one machine, and notes the corpus in its folder.
+func (l *Loader) Run(ctx context.Context) error {
+	if err := l.cluster.RequireRunning(l.own); err != nil {
 		return err
 	}
-	for _, archive := range shelved { // only now, so that no host is idle while it has other archives to load
-		if err := l.awaitAdoption(ctx, archive); err != nil {
+	if err := l.cluster.SetCorpus(l.corpus.Spec); err != nil {
+		return err
+	}
+	if err := l.toEach(ctx, l.engine.BeforeLoad); err != nil {
+		return err
+	}
+	if err := l.Fill(ctx); err != nil {
+		return err
+	}
+	for _, b := range l.builds {
+		if err := l.awaitAdoption(ctx, b.Archive); err != nil {
 			return err
 		}
 	}
-	if err := l.toEach(ctx, api.AfterLoad); err != nil {
+	if err := l.toEach(ctx, l.engine.AfterLoad); err != nil {
 		return err
 	}
-	return cluster.SetCorpus(c.Spec)
+	return l.cluster.SetCorpus(l.corpus.Spec)
+}
+
+// Fill builds this host's pieces, and sends its other archives to their nodes. One that fails does not stop the others.
+func (l *Loader) Fill(ctx context.Context) error {
+	defer l.client.CloseIdleConnections()
+	l.dealOwn(ctx)
+	var group errgroup.Group
+	group.Go(func() error { return l.BuildShelved(ctx) })
+	group.Go(func() error { return l.loadThroughNodes(ctx) })
+	return group.Wait()
 }
 
 // toEach sends every node its requests, in order.
-func (l *loader) toEach(ctx context.Context, requests func(archive int) []engine.Request) error {
+func (l *Loader) toEach(ctx context.Context, requests func(archive int) []engine.Request) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.Connections)
-	for _, archive := range l.Archives {
+	for _, archive := range l.own {
 		group.Go(func() error {
 			for _, request := range requests(archive) {
 				if err := l.insist(ctx, archive, request, func(status int, _ []byte) bool { return status == http.StatusOK }); err != nil {
@@ -116,7 +154,7 @@ func (l *loader) toEach(ctx context.Context, requests func(archive int) []engine
 const sortedRecords, largeRecords, largeBatch, usualBatch = 2 * index.MaxDocs, 200_000, 40_000, 2000
 
 // order returns how many records go in a request, and the index of the record to send in each place.
-func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ error) {
+func (l *Loader) order(archive int) (batch int64, at func(n int64) uint64, _ error) {
 	size := l.corpus.Members[archive].Size
 	if batch = int64(cmp.Or(l.Batch, largeBatch)); l.AsArrived || size < largeRecords {
 		batch = int64(cmp.Or(l.Batch, usualBatch))
@@ -132,16 +170,27 @@ func (l *loader) order(archive int) (batch int64, at func(n int64) uint64, _ err
 	return batch, func(n int64) uint64 { return uint64(all[n]) }, err
 }
 
-func (l *loader) loadThroughNodes(ctx context.Context, archives []int) error {
-	group, ctx := errgroup.WithContext(ctx)
+func (l *Loader) loadThroughNodes(ctx context.Context) error {
+	var group errgroup.Group
 	group.SetLimit(cmp.Or(l.AtOnce, -1))
-	for _, archive := range archives {
-		group.Go(func() error { return l.loadArchive(ctx, archive) })
+	for _, archive := range slices.DeleteFunc(slices.Clone(l.own), l.onShelves) {
+		group.Go(func() error {
+			err := l.cluster.RequireRunning([]int{archive})
+			if err == nil {
+				err = l.loadArchive(ctx, archive)
+			}
+			if err != nil {
+				l.failed.Store(archive, true)
+			} else {
+				l.whole.Store(archive, true)
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }
 
-func (l *loader) loadArchive(ctx context.Context, archive int) error {
+func (l *Loader) loadArchive(ctx context.Context, archive int) error {
 	batch, at, err := l.order(archive)
 	if err != nil {
 		return err
@@ -155,7 +204,7 @@ func (l *loader) loadArchive(ctx context.Context, archive int) error {
 }
 
 // feed sends batches of an archive until all of its records are taken.
-func (l *loader) feed(ctx context.Context, archive int, batch int64, at func(n int64) uint64, taken *atomic.Int64) error {
+func (l *Loader) feed(ctx context.Context, archive int, batch int64, at func(n int64) uint64, taken *atomic.Int64) error {
 	var write mix.Write
 	for size, room := l.corpus.Members[archive].Size, 0; ; {
 		end := taken.Add(batch)
@@ -180,7 +229,7 @@ func (l *loader) feed(ctx context.Context, archive int, batch int64, at func(n i
 }
 
 // insist sends a request until it is done, or refused for good.
-func (l *loader) insist(ctx context.Context, archive int, request engine.Request, done func(status int, reply []byte) bool) error {
+func (l *Loader) insist(ctx context.Context, archive int, request engine.Request, done func(status int, reply []byte) bool) error {
 	node, began := l.cluster.Nodes[archive], time.Now()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		status, reply, err := l.send(ctx, node, request)
@@ -197,7 +246,7 @@ func (l *loader) insist(ctx context.Context, archive int, request engine.Request
 	}
 }
 
-func (l *loader) send(ctx context.Context, node testbed.Node, r engine.Request) (status int, reply []byte, err error) {
+func (l *Loader) send(ctx context.Context, node testbed.Node, r engine.Request) (status int, reply []byte, err error) {
 	request, err := http.NewRequestWithContext(ctx, r.Method, node.URL+r.Path, bytes.NewReader(r.Body))
 	if err != nil {
 		return 0, nil, err

@@ -1,101 +1,195 @@
 package load
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/model/schema"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/storage/shelf/shelver"
-	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/sorted"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
-// onShelves reports whether an archive is built on its shelves.
-func (l *loader) onShelves(archive int) bool {
-	return l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived
+// Peers are the other hosts of a load.
+type Peers interface {
+	// Hand returns what Loader.Hand does on another host.
+	Hand(ctx context.Context, host string, archive, slice, piece int) (sorted.Hand, error)
+	// Lost lists the hosts that no longer answer.
+	Lost() []string
 }
 
-// buildShelved makes the final segments of some archives, in that order. All share one builder for each core, so that
-// none is idle while an archive's last pieces are made. No record passes through a node.
-func (l *loader) buildShelved(ctx context.Context, archives []int) error {
-	builders, ctx := errgroup.WithContext(ctx)
-	builders.SetLimit(runtime.GOMAXPROCS(0))
-	var err error
-	for i := 0; i < len(archives) && err == nil; i++ {
-		err = l.startPieces(ctx, builders, archives[i])
-	}
-	return cmp.Or(builders.Wait(), err)
+// A build is this host's part in making the final segments of one archive, in its shelves' folders. The host of each
+// shelf deals one slice of the records to the pieces, and the builder of a piece collects its hand of every slice.
+type build struct {
+	sorted.Share
+	name    string
+	shelves []testbed.Node
+	dealer  func() (*sorted.Dealer, error)
+	slices  []func() ([]sorted.Hand, error) // each deals one, once
+	dealt   []atomic.Bool                   // by slice: it is dealt here, or was for want of its host
+	begun   map[int]bool                    // by piece
 }
 
-// startPieces returns once builders have begun all that an archive's shelves on this host lack.
-func (l *loader) startPieces(ctx context.Context, builders *errgroup.Group, archive int) error {
+func (l *Loader) newBuild(archive int) *build {
 	shelves, size := l.cluster.Nodes[archive].Shelves, l.corpus.Members[archive].Size
-	if l.Host != "" && !slices.ContainsFunc(shelves, func(shelf testbed.Node) bool { return shelf.Host() == l.Host }) {
-		return nil
+	b := &build{
+		Share:   sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: shelver.SegmentDocs(len(shelves), size)},
+		shelves: shelves, dealt: make([]atomic.Bool, len(shelves)), begun: map[int]bool{},
 	}
-	share := sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: shelver.SegmentDocs(len(shelves), size)}
-	// The pieces are dealt in turn, so that each shelf has a like share of the busy regions.
-	share.Takes = func(number int) bool { return l.Host == "" || shelves[number%len(shelves)].Host() == l.Host }
-	name := fmt.Sprintf("tidebench-%016x-of-%d", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, share.PieceRecords)), size)
-	pieces, err := share.Pieces()
-	for _, p := range pieces {
-		builders.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
+	b.name = fmt.Sprintf("tidebench-%016x-of-%d", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, b.PieceRecords)), size)
+	b.dealer = sync.OnceValues(b.Dealer)
+	for slice, shelf := range shelves {
+		b.dealt[slice].Store(l.isHere(shelf))
+		b.slices = append(b.slices, sync.OnceValues(func() ([]sorted.Hand, error) {
+			d, err := b.dealer()
+			if err != nil {
+				return nil, err
 			}
-			defer l.Progress(len(p.Records))
-			data, piece := vfs.OS(l.cluster.DataDir(shelves[p.Number%len(shelves)])), fmt.Sprintf("%s.%d-%d", name, p.Number, p.Rest)
-			if files, err := data.List("."); err != nil || slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, piece+".seg") }) {
-				return err // an earlier attempt has built it
-			}
-			return server.Offer(data, piece, func(w io.Writer) error { return share.WritePiece(w, p.Records) })
-		})
+			return d.Deal(slice, len(shelves)), nil
+		}))
 	}
-	return cmp.Or(err, ctx.Err())
+	return b
 }
 
-// awaitAdoption returns once an archive has adopted, sketched and folded the segments of all its shelves.
-func (l *loader) awaitAdoption(ctx context.Context, archive int) error {
-	const stalled = shelver.LoadPatience
-	var network struct {
-		Archive string
-		Shelves *schema.Shelves
+// Hand returns the records of a piece that are in one slice of an archive.
+func (l *Loader) Hand(archive, slice, piece int) (sorted.Hand, error) {
+	at := slices.IndexFunc(l.builds, func(b *build) bool { return b.Archive == archive })
+	if at < 0 || slice < 0 || slice >= len(l.builds[at].slices) {
+		return nil, fmt.Errorf("this host deals no slice %d of archive %d", slice, archive)
 	}
-	// The host of each shelf asks, and the reply describes every member.
-	pause := time.Second / 2 * time.Duration(1+len(l.cluster.Nodes[archive].Shelves)/8+len(l.cluster.Nodes)/100)
-	for adopted, since := int64(0), time.Now(); ctx.Err() == nil; clock.Sleep(ctx, pause) {
-		err := l.insist(ctx, archive, engine.Request{Method: http.MethodGet, Path: "/network"}, func(status int, reply []byte) bool {
-			return status == http.StatusOK && json.Unmarshal(reply, &network) == nil && network.Shelves != nil
-		})
-		if err != nil {
+	hands, err := l.builds[at].slices[slice]()
+	if err != nil {
+		return nil, err
+	}
+	if piece < 0 || piece >= len(hands) {
+		return nil, fmt.Errorf("archive %d has no piece %d", archive, piece)
+	}
+	return hands[piece], nil
+}
+
+// dealOwn deals this host's slices, for which other hosts will wait.
+func (l *Loader) dealOwn(ctx context.Context) {
+	for _, b := range l.builds {
+		for slice, shelf := range b.shelves {
+			if l.isHere(shelf) && ctx.Err() == nil {
+				_, _ = b.slices[slice]() // whoever needs it gets the error
+			}
+		}
+	}
+}
+
+// collect joins a piece's hands. It deals a slice itself if that one's host is lost or slow.
+func (l *Loader) collect(ctx context.Context, b *build, piece int) (sorted.Hand, error) {
+	const atOnce, patience = 32, 20 * time.Second
+	hands := make([]sorted.Hand, len(b.shelves))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for slice, shelf := range b.shelves {
+		group.Go(func() (err error) {
+			if !b.dealt[slice].Load() && !slices.Contains(l.lost(), shelf.Host()) {
+				asking, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				if hands[slice], err = l.Peers.Hand(asking, shelf.Host(), b.Archive, slice, piece); err == nil || ctx.Err() != nil {
+					return err
+				}
+			}
+			b.dealt[slice].Store(true)
+			hands[slice], err = l.Hand(b.Archive, slice, piece)
 			return err
-		}
-		switch s, size := network.Shelves, l.corpus.Members[archive].Size; {
-		case s.ShelvedRecords >= size && s.Offered+s.Unsketched == 0 && !s.AnyWord:
-			return nil
-		case s.ShelvedRecords > adopted:
-			adopted, since = s.ShelvedRecords, time.Now()
-		case s.ShelvedRecords >= size && time.Since(since) > stalled:
-			return fmt.Errorf("%s has all its records, but has not ended its fold, or lacks %d sketches: see its log", network.Archive, s.Unsketched)
-		case s.HeadRecords > 0 || time.Since(since) > stalled:
-			return fmt.Errorf("%s has adopted %d of %d records, and has %d others. It must have none, and the load must run on the host of each shelf. %s",
-				network.Archive, s.ShelvedRecords, size, s.HeadRecords, strings.Join(s.Problems, ". "))
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(hands...), err
+}
+
+// shelfOf returns the shelf that is to have a piece, unless all are lost. Pieces are dealt in turn, so that each shelf has a
+// like share of the busy regions. Those of a lost shelf go to the shelves after it, one each.
+func shelfOf(shelves []testbed.Node, piece int, lost []string) (testbed.Node, bool) {
+	n := len(shelves)
+	for try, at := 0, piece%n; try <= n; try, at = try+1, (piece+piece/n+1+try)%n {
+		if !slices.Contains(lost, shelves[at].Host()) {
+			return shelves[at], true
 		}
 	}
-	return ctx.Err()
+	return testbed.Node{}, false
+}
+
+// next takes the piece to build next, if any is left. The largest archive comes first on every host, since its fold is the
+// longest, and begins with its last piece.
+func (l *Loader) next() (_ *build, piece int, shelf testbed.Node, _ error) {
+	l.taking.Lock()
+	defer l.taking.Unlock()
+	lost := l.lost()
+	for _, b := range l.builds {
+		d, err := b.dealer()
+		if err != nil {
+			return nil, 0, shelf, err
+		}
+		for piece := range d.Division.Pieces() {
+			if shelf, ok := shelfOf(b.shelves, piece, lost); ok && !b.begun[piece] && l.isHere(shelf) {
+				b.begun[piece] = true
+				return b, piece, shelf, nil
+			}
+		}
+	}
+	return nil, 0, shelf, nil
+}
+
+// BuildShelved makes the pieces that this host's shelves lack, with a builder for each core. No record passes through a node.
+// Call it again when a host has been lost: a piece is the same file wherever it is built, so its archive takes that for a copy.
+func (l *Loader) BuildShelved(ctx context.Context) error {
+	var builders errgroup.Group
+	for range runtime.GOMAXPROCS(0) {
+		builders.Go(func() error {
+			for ctx.Err() == nil {
+				b, piece, shelf, err := l.next()
+				if b == nil {
+					return err
+				}
+				if err := l.buildPiece(ctx, b, piece, vfs.OS(l.cluster.DataDir(shelf))); err != nil {
+					return fmt.Errorf("piece %d of %s: %w", piece, l.cluster.Nodes[b.Archive].Archive, err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return builders.Wait()
+}
+
+// roomForRecord is the bytes that must be free for each record of a piece, so that no load fills a disk which other archives share.
+const roomForRecord = 400
+
+func (l *Loader) buildPiece(ctx context.Context, b *build, number int, data vfs.FS) error {
+	hand, err := l.collect(ctx, b, number)
+	if err != nil {
+		return err
+	}
+	files, err := data.List(".")
+	if err != nil {
+		return err
+	}
+	for _, p := range b.PiecesOf(number, hand) {
+		name := fmt.Sprintf("%s.%d-%d", b.name, p.Number, p.Rest)
+		if !slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, name+".seg") }) { // of an earlier attempt
+			if room := data.Room(); room < roomForRecord*int64(len(p.Records)) {
+				return fmt.Errorf("the disk has only %d MB free", room/1e6)
+			}
+			if err := server.Offer(data, name, func(w io.Writer) error { return b.WritePiece(w, p.Records) }); err != nil {
+				return err
+			}
+		}
+		l.Progress(len(p.Records))
+	}
+	return nil
 }

@@ -43,6 +43,8 @@ type Item struct {
 type Verdict struct {
 	Holders int   // archives that hold a match, missing ones included
 	Wrong   error // nil for a right answer
+	// Thinned says that a record whose load never ended belongs in the answer, which was free to lack it.
+	Thinned bool
 }
 
 // Oracle knows what every archive held at every moment, as far as its clients can know.
@@ -52,15 +54,16 @@ type Oracle struct {
 	numbers map[string]int
 	loaded  int64
 	history history
-	changes int
 	skipped float64               // the share of each archive's loaded records, from the first, that a scan leaves out
 	only    func(corpus.Key) bool // which of the corpus's records were loaded; nil for all
+	// unloaded says, by archive, that its load never ended. It may hold any of the corpus's records, or none.
+	unloaded []bool
 }
 
 // New returns the oracle of a loaded corpus, given the name of each archive, the moment at which the load
 // ended, and all changes since.
 func New(c *corpus.Corpus, names []string, loaded int64, changes []Change) *Oracle {
-	o := &Oracle{corpus: c, names: names, loaded: loaded, numbers: map[string]int{}, history: newHistory(len(names), changes), changes: len(changes)}
+	o := &Oracle{corpus: c, names: names, loaded: loaded, numbers: map[string]int{}, history: newHistory(len(names), changes), unloaded: make([]bool, len(names))}
 	for number, name := range names {
 		o.numbers[name] = number
 	}
@@ -70,7 +73,7 @@ func New(c *corpus.Corpus, names []string, loaded int64, changes []Change) *Orac
 // Judge returns a verdict for each search.
 func (o *Oracle) Judge(searches []Search) []Verdict {
 	searches = o.prepare(searches)
-	return o.verdicts(searches, o.scan(searches, Part{Of: 1}))
+	return o.verdicts(searches, o.scan(searches, o.everything))
 }
 
 // prepare returns a copy of the searches that knows which archives each missed.
@@ -91,7 +94,7 @@ func (o *Oracle) prepare(searches []Search) []Search {
 func (o *Oracle) verdicts(searches []Search, tallies []tally) []Verdict {
 	verdicts := make([]Verdict, len(searches))
 	for i, found := range tallies {
-		verdicts[i] = Verdict{count(found.holders), o.judge(&searches[i], &found)}
+		verdicts[i] = Verdict{count(found.holders), o.judge(&searches[i], &found), o.thinned(&searches[i], &found)}
 	}
 	return verdicts
 }
@@ -110,6 +113,23 @@ func (o *Oracle) Only(loaded func(corpus.Key) bool) *Oracle {
 	return &only
 }
 
+// Unloaded notes the archives whose load never ended.
+func (o *Oracle) Unloaded(archives []int) {
+	for _, archive := range archives {
+		o.unloaded[archive] = true
+	}
+}
+
+// thinned reports whether the first match that may never have been loaded would count, or could stand on the page.
+func (o *Oracle) thinned(s *Search, found *tally) bool {
+	if found.unloaded == nil {
+		return false
+	}
+	page, _ := o.checkItems(s) // judge reports the error
+	return s.Query.Count || s.Query.GroupBy != "" || s.Query.Order == mix.Relevance || len(page) < s.Query.PageSize() ||
+		found.unloaded[0].compare(page[len(page)-1]) <= 0
+}
+
 // Matches calls visit, from many goroutines, with each record that matches a query once all changes are made.
 func (o *Oracle) Matches(queries []*mix.Query, visit func(query int, r *corpus.Record)) {
 	searches, nobody := make([]Search, len(queries)), make([]bool, len(o.names))
@@ -117,7 +137,7 @@ func (o *Oracle) Matches(queries []*mix.Query, visit func(query int, r *corpus.R
 		searches[i] = Search{Query: q, Began: Never - 1, Ended: Never - 1, Answer: Answer{AsOf: Never}, missing: nobody}
 		searches[i].visit = func(r *corpus.Record) { visit(i, r) }
 	}
-	o.scan(searches, Part{Of: 1})
+	o.scan(searches, o.everything)
 }
 
 func count(flags []bool) (n int) {

@@ -217,7 +217,7 @@ func TestOracleAgreesWithTwinOnEveryKind(t *testing.T) {
 			searches, holders = append(searches, s, tooMany), append(holders, len(archives))
 		}
 	}
-	verdicts := New(w.corpus, w.names, 0, nil).Judge(searches)
+	verdicts := judgeBothWays(t, New(w.corpus, w.names, 0, nil), searches)
 	for i, want := range holders {
 		name := string(searches[2*i].Query.AppendJSON(nil, ""))
 		wantVerdict(t, name, verdicts[2*i], "")
@@ -232,7 +232,7 @@ func TestOrdersGroupsAndLaterPagesAreChecked(t *testing.T) {
 	w := theTwin()
 	check := func(s Search, want string) {
 		t.Helper()
-		wantVerdict(t, string(s.Query.AppendJSON(nil, "")), New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], want)
+		wantVerdict(t, string(s.Query.AppendJSON(nil, "")), judgeBothWays(t, New(w.corpus, w.names, 0, nil), []Search{s})[0], want)
 	}
 	for _, order := range []mix.Order{mix.Oldest, mix.Relevance} {
 		q := everything()
@@ -330,7 +330,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	} {
 		s, _ := w.answer(q)
 		plant(&s)
-		wantVerdict(t, want, New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], want)
+		wantVerdict(t, want, judgeBothWays(t, New(w.corpus, w.names, 0, nil), []Search{s})[0], want)
 	}
 }
 
@@ -366,7 +366,7 @@ func TestOutrankedArchivesMustHoldNothingForThePage(t *testing.T) {
 			s := c.Search
 			s.Coverage = Coverage{Status: Complete, Ratio: 1, Members: 8, Eligible: 8, Asked: asked, Answered: 7, Outranked: 1}
 			c.plant(&s)
-			wantVerdict(t, name, New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], c.want)
+			wantVerdict(t, name, judgeBothWays(t, New(w.corpus, w.names, 0, nil), []Search{s})[0], c.want)
 		}
 	}
 }
@@ -378,7 +378,7 @@ func TestEveryHolderIsListedAsEligible(t *testing.T) {
 		s, all := w.answer(m.Query(0))
 		s.Coverage.Eligible, s.Coverage.Asked, s.Coverage.Answered = 7, 7, 7
 		s.Coverage.EligibleArchives = slices.DeleteFunc(slices.Clone(w.names), func(name string) bool { return name == all[0].Archive })
-		wantVerdict(t, "a holder left out", New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], "is not listed")
+		wantVerdict(t, "a holder left out", judgeBothWays(t, New(w.corpus, w.names, 0, nil), []Search{s})[0], "is not listed")
 	}
 }
 
@@ -414,14 +414,14 @@ func TestWritesShowAsTheirTimingAllows(t *testing.T) {
 		{"delete in flight", []Change{remove(top, 1400, 2500)}, "", "not as it was", ""},
 		{"delete afterwards", []Change{remove(top, 3500, 3600)}, "", "not as it was", "lacks"},
 	} {
-		verdicts := New(w.corpus, w.names, 0, story.changes).Judge([]Search{before, inserted, deleted})
+		verdicts := judgeBothWays(t, New(w.corpus, w.names, 0, story.changes), []Search{before, inserted, deleted})
 		for i, want := range []string{story.before, story.inserted, story.deleted} {
 			wantVerdict(t, fmt.Sprint(story.name, ", answer ", i), verdicts[i], want)
 		}
 	}
-	wantVerdict(t, "load after as_of", New(w.corpus, w.names, 1500, nil).Judge([]Search{deleted})[0], "")
+	wantVerdict(t, "load after as_of", judgeBothWays(t, New(w.corpus, w.names, 1500, nil), []Search{deleted})[0], "")
 	replaced := []Change{{corpus.Version{Key: top, Stamp: stamp}, false, 10, 20}}
-	wantVerdict(t, "old content", New(w.corpus, w.names, 0, replaced).Judge([]Search{before})[0], "deleted or replaced")
+	wantVerdict(t, "old content", judgeBothWays(t, New(w.corpus, w.names, 0, replaced), []Search{before})[0], "deleted or replaced")
 }
 
 // BenchmarkMixes also reports how many archives truly match at full size.

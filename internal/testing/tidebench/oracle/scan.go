@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"iter"
 	"maps"
 	"math"
 	"runtime"
@@ -16,7 +17,8 @@ type tally struct {
 	sure, unsure int64
 	first        map[wording][]position // the first page of the sure matches of each wording
 	groups       groups
-	holders      []bool // by archive: it has a sure match
+	holders      []bool     // by archive: it has a sure match
+	unloaded     []position // the first match, if any, of those that are unsure because their load never ended
 }
 
 func (o *Oracle) newTallies(searches []Search) []tally {
@@ -33,6 +35,14 @@ func (t *tally) place(p position) {
 	t.first[p.Wording] = slices.Insert(first, at, p)[:min(len(first)+1, t.limit)]
 }
 
+func (t *tally) noteUnloaded(matches ...position) {
+	for _, p := range matches {
+		if t.unloaded == nil || p.compare(t.unloaded[0]) < 0 {
+			t.unloaded = []position{p}
+		}
+	}
+}
+
 // contenders returns the sure matches that may belong on the page.
 func (t *tally) contenders() []position {
 	return slices.Concat(slices.Collect(maps.Values(t.first))...)
@@ -43,6 +53,7 @@ func (t *tally) add(o *tally) {
 	for _, p := range o.contenders() {
 		t.place(p)
 	}
+	t.noteUnloaded(o.unloaded...)
 	for key, n := range o.groups {
 		t.groups.add(key, n.Sure, n.Unsure)
 	}
@@ -55,6 +66,7 @@ func (t *tally) add(o *tally) {
 type stretch struct {
 	archive  int
 	from, to uint64
+	changed  bool // only those that a write has named
 }
 
 const stretchSize = 100_000
@@ -71,8 +83,18 @@ type scanner struct {
 	leads    []lead
 }
 
-// scan generates every version of every record of a part, on all cores, and tries it against the searches.
-func (o *Oracle) scan(searches []Search, part Part) []tally {
+// everything yields all records.
+func (o *Oracle) everything(yield func(stretch) bool) {
+	for archive := range o.names {
+		size := uint64(o.corpus.Members[archive].Size)
+		if !yield(stretch{archive, size, math.MaxUint64, true}) || !yield(stretch{archive, uint64(o.skipped * float64(size)), size, false}) {
+			return
+		}
+	}
+}
+
+// scan generates every version of some records, on all cores, and tries it against the searches.
+func (o *Oracle) scan(searches []Search, records iter.Seq[stretch]) []tally {
 	sieve, stretches := newSieve(o.corpus, searches), make(chan stretch)
 	scanners := make([]*scanner, runtime.GOMAXPROCS(0))
 	var scanning sync.WaitGroup
@@ -85,18 +107,11 @@ func (o *Oracle) scan(searches []Search, part Part) []tally {
 			}
 		})
 	}
-	number := 0
-	deal := func(s stretch) {
-		if number++; number%part.Of == part.Number {
-			stretches <- s
+	for s := range records {
+		for ; !s.changed && s.to-s.from > stretchSize; s.to -= stretchSize {
+			stretches <- stretch{s.archive, s.to - stretchSize, s.to, false}
 		}
-	}
-	for archive := range o.names {
-		size := uint64(o.corpus.Members[archive].Size)
-		deal(stretch{archive, size, math.MaxUint64})
-		for first := uint64(o.skipped * float64(size)); size > first; size -= min(size, stretchSize) {
-			deal(stretch{archive, max(size-min(size, stretchSize), first), size})
-		}
+		stretches <- s
 	}
 	close(stretches)
 	scanning.Wait()
@@ -111,16 +126,16 @@ func (o *Oracle) scan(searches []Search, part Part) []tally {
 // scanStretch goes backwards, as later indexes tend to be newer and so few records displace a page.
 func (s *scanner) scanStretch(part stretch) {
 	changes := s.history.between(part.archive, part.from, part.to)
-	loaded := part.from < uint64(s.corpus.Members[part.archive].Size)
-	for index := part.to; index > part.from && (loaded || len(changes) > 0); {
-		if index--; !loaded {
+	size := uint64(s.corpus.Members[part.archive].Size)
+	for index := part.to; index > part.from && (!part.changed || len(changes) > 0); {
+		if index--; part.changed {
 			index = changes[len(changes)-1].Index
 		}
 		first := len(changes)
 		for first > 0 && changes[first-1].Index == index {
 			first--
 		}
-		for version := range s.lives(corpus.Key{Archive: part.archive, Index: index}, loaded, changes[first:]) {
+		for version := range s.lives(corpus.Key{Archive: part.archive, Index: index}, index < size, changes[first:]) {
 			s.try(&version)
 		}
 		changes = changes[:first]
@@ -148,6 +163,11 @@ func (s *scanner) try(version *life) {
 		found := min(version.shows(search), matches(search.Query, archive, r))
 		if found == no || wasPassed(search.Query, r, s.names[r.Archive], archive) {
 			continue
+		}
+		if found == yes && s.unloaded[r.Archive] && r.Stamp == 0 {
+			if found = unsure; !search.missing[r.Archive] {
+				t.noteUnloaded(positionOf(search.Query, r, s.names[r.Archive], archive.ID(r.Index)))
+			}
 		}
 		if found == yes {
 			t.holders[r.Archive] = true

@@ -3,9 +3,9 @@
 package sorted
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
-	"math"
 	"runtime"
 	"slices"
 
@@ -40,37 +40,77 @@ type Piece struct {
 	Records      []uint32 // their indexes, in ascending order
 }
 
-// Pieces returns those of the share. It draws the time and bay of every record of the
-// archive, on all cores, and holds up to eight bytes for each one of the share.
+// Pieces returns those of the share. It draws the time and bay of every record of the archive, on all cores.
 func (s Share) Pieces() (pieces []Piece, _ error) {
-	size := int(s.Corpus.Members[s.Archive].Size)
-	if size > math.MaxUint32 {
-		return nil, fmt.Errorf("an archive of %d records is too large to sort", size)
+	d, err := s.Dealer()
+	if err != nil {
+		return nil, err
 	}
-	division := s.divide(size)
-	found := make([][][]uint32, division.Pieces()) // by piece and chunk
-	chunks := (size + chunkRecords - 1) / chunkRecords
-	for piece := range found {
-		if s.Takes == nil || s.Takes(piece) {
-			found[piece] = make([][]uint32, chunks)
-		}
-	}
-	d := s.newDealer(division, func(piece int) bool { return found[piece] != nil })
-	onAllCores(chunks, func(chunk int) {
-		m := maker{Share: s}
-		for i := chunk * chunkRecords; i < min((chunk+1)*chunkRecords, size); i++ {
-			if own := found[d.pieceOf(&m, uint32(i))]; own != nil {
-				own[chunk] = append(own[chunk], uint32(i))
-			}
-		}
-	})
-	for piece := range found {
-		for rest, records := range slices.Collect(slices.Chunk(slices.Concat(found[piece]...), s.PieceRecords)) {
-			pieces = append(pieces, Piece{piece, rest, records})
-		}
-		found[piece] = nil
+	for number, hand := range d.Deal(0, 1) {
+		pieces = append(pieces, s.PiecesOf(number, hand)...)
 	}
 	return pieces, nil
+}
+
+// Hand lists records of one piece. The hands of successive slices of an archive are joined by appending them.
+//
+//	run...  each a count, and then so many differences from the index before, or from 0, all as uvarints
+type Hand []byte
+
+// Deal returns, by the number of each piece, its records in one of some equal slices of the archive. It works on all cores.
+func (d *Dealer) Deal(slice, of int) []Hand {
+	size := int(d.Corpus.Members[d.Archive].Size)
+	from, to := size*slice/of, size*(slice+1)/of
+	chunks := make([][]Hand, (to-from+chunkRecords-1)/chunkRecords)
+	onAllCores(len(chunks), func(chunk int) {
+		m, found := maker{Share: d.Share}, make([][]uint32, d.Division.Pieces())
+		for i := from + chunk*chunkRecords; i < min(from+(chunk+1)*chunkRecords, to); i++ {
+			if piece := d.pieceOf(&m, uint32(i)); d.taken[piece] {
+				found[piece] = append(found[piece], uint32(i))
+			}
+		}
+		for _, records := range found {
+			chunks[chunk] = append(chunks[chunk], handOf(records))
+		}
+	})
+	hands := make([]Hand, d.Division.Pieces())
+	for _, chunk := range chunks {
+		for piece, hand := range chunk {
+			hands[piece] = append(hands[piece], hand...)
+		}
+	}
+	return hands
+}
+
+func handOf(records []uint32) (h Hand) {
+	if len(records) == 0 {
+		return nil
+	}
+	h, before := binary.AppendUvarint(nil, uint64(len(records))), uint32(0)
+	for _, index := range records {
+		h, before = binary.AppendUvarint(h, uint64(index-before)), index
+	}
+	return h
+}
+
+// PiecesOf returns the pieces that have one number, given its hands of the whole archive.
+func (s Share) PiecesOf(number int, hand Hand) (pieces []Piece) {
+	next := func() uint32 {
+		value, n := binary.Uvarint(hand)
+		hand = hand[n:]
+		return uint32(value)
+	}
+	var all []uint32
+	for len(hand) > 0 {
+		for count, index := next(), uint32(0); count > 0; count-- {
+			index += next()
+			all = append(all, index)
+		}
+	}
+	for records := range slices.Chunk(all, s.PieceRecords) {
+		pieces = append(pieces, Piece{number, len(pieces), records})
+	}
+	return pieces
 }
 
 // Planned returns how many records a piece is meant to have, if it may have at most so many.

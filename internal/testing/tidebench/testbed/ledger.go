@@ -50,6 +50,12 @@ func (c *Cluster) NewLedger() (*Ledger, error) {
 	return l, l.write([]byte(ledgerHeader))
 }
 
+// LedgerOf returns the name, for Path, of the ledger that one of a run's drivers keeps.
+func LedgerOf(seed uint64, share int) string { return fmt.Sprintf("writes-%d-%d", seed, share) }
+
+// Rename moves the ledger, which stays open.
+func (l *Ledger) Rename(path string) error { return os.Rename(l.file.Name(), path) }
+
 // Sending notes a write that is about to be sent, at a moment in microseconds since 1970.
 func (l *Ledger) Sending(w mix.Write, now int64) error {
 	kind := byte(sentUpsert)

@@ -33,11 +33,16 @@ func (n Node) Host() string {
 	return address.Hostname()
 }
 
+// MirrorHost is Host for the node's mirror.
+func (n Node) MirrorHost() string { return Node{URL: n.MirrorURL}.Host() }
+
 // Cluster is a folder with a cluster.json.
 type Cluster struct {
 	Engine string // empty for Tidewater
 	Nodes  []Node
-	dir    string
+	// ShelfCopies is how many shelves have each segment, if whoever opened the cluster knows.
+	ShelfCopies int `json:"-"`
+	dir         string
 }
 
 // Open reads the cluster.json of a folder.
@@ -85,11 +90,17 @@ const corpusFile = "corpus.json"
 // contents is the corpus that a cluster holds.
 type contents struct {
 	corpus.Spec
-	Loaded time.Time `json:"loaded"` // when SetCorpus was last called
+	Load
 }
 
-// Corpus returns the corpus that SetCorpus named, and when its loading ended.
-func (c *Cluster) Corpus() (_ *corpus.Corpus, loaded time.Time, err error) {
+// Load says how the loading of a corpus ended.
+type Load struct {
+	Loaded   time.Time `json:"loaded"`
+	Unloaded []int     `json:"unloaded,omitempty"` // archives that may lack records, as their machines were lost or late
+}
+
+// Corpus returns the corpus that SetCorpus named, and how its loading ended.
+func (c *Cluster) Corpus() (_ *corpus.Corpus, loaded Load, err error) {
 	var spec contents
 	if err := readJSON(c.Path(corpusFile), &spec); errors.Is(err, fs.ErrNotExist) {
 		return nil, loaded, fmt.Errorf("%w; run `tidebench load` first", err)
@@ -100,7 +111,7 @@ func (c *Cluster) Corpus() (_ *corpus.Corpus, loaded time.Time, err error) {
 		return nil, loaded, fmt.Errorf("%s is for %d nodes, but the cluster has %d", c.Path(corpusFile), spec.Archives, len(c.Nodes))
 	}
 	generated, err := corpus.New(spec.Spec)
-	return generated, spec.Loaded, err
+	return generated, spec.Load, err
 }
 
 // SetCorpus notes a corpus as its loading starts and ends. A load may be repeated, but the oracle could not
@@ -121,7 +132,12 @@ func (c *Cluster) SetCorpus(spec corpus.Spec) error {
 		return fmt.Errorf("the cluster holds %d %s records of seed %d and the writes of %d runs; load a new one, or remove %s if you have emptied it",
 			before.Records, before.Name, before.Seed, len(ledgers), c.Path(""))
 	}
-	data, err := json.Marshal(contents{spec, time.Now()})
+	return c.SetLoaded(spec, Load{Loaded: time.Now()})
+}
+
+// SetLoaded notes how a load ended, which may have been on other machines.
+func (c *Cluster) SetLoaded(spec corpus.Spec, load Load) error {
+	data, err := json.Marshal(contents{spec, load})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,183 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/testing/tidebench/gauge"
+	"tidewater/internal/testing/tidebench/load"
+	"tidewater/internal/testing/tidebench/sorted"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// load ends when every archive is ready or can get no further, or at its limit.
+func (m *machine) load(ctx context.Context) error {
+	began, err := m.begin(ctx, "load", nil)
+	if err != nil {
+		return err
+	}
+	at := meeting{deadline: began.At.Add(m.LoadLimit), decide: func(ended *mark, all []seen) error {
+		for archive := range m.cluster().Nodes {
+			if !slices.ContainsFunc(all, func(s seen) bool { return slices.Contains(s.Whole, archive) }) {
+				ended.Unloaded = append(ended.Unloaded, archive)
+			}
+		}
+		ended.Text = m.loadTable(began, ended, all)
+		return nil
+	}}
+	ended, err := m.end(ctx, "load", at, m.fill)
+	if err != nil {
+		return err
+	}
+	m.loader.Store(nil)
+	debug.FreeOSMemory() // for the page cache
+	return m.cluster().SetLoaded(m.Alliance.Corpus, testbed.Load{Loaded: ended.At, Unloaded: ended.Unloaded})
+}
+
+// fill loads this machine's share. Until the step ends it then builds its part of any shelf that is lost.
+func (m *machine) fill(ctx context.Context, ready func(bool)) error {
+	p := m.processes.Load()
+	if len(p.dirs) == 0 {
+		return nil
+	}
+	c, _, err := p.cluster.Corpus()
+	if err != nil {
+		return err
+	}
+	m.revive(ctx)
+	if all, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil { // builders make much garbage
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(all/5*2))))
+	}
+	options := load.Defaults()
+	options.Host, options.Peers = m.Host, m
+	options.Progress = func(records int) { m.update(func(own *report) { own.Records += int64(records) }) }
+	loader, err := load.New(p.cluster, c, options)
+	if err != nil {
+		return err
+	}
+	m.loader.Store(loader)
+	built := make(chan struct{})
+	go func() {
+		m.note(loader.Fill(ctx))
+		m.update(func(own *report) { own.Built = time.Now() })
+		close(built)
+		for debug.FreeOSMemory(); clock.Sleep(ctx, m.beat()); {
+			m.note(loader.BuildShelved(ctx))
+		}
+	}()
+	for building := true; clock.Sleep(ctx, m.beat()); {
+		select {
+		case <-built:
+			building = false
+		default:
+		}
+		m.revive(ctx)
+		ready(m.noteStates(loader.States(ctx), building))
+	}
+	return nil
+}
+
+// noteStates reports how far this machine's archives are, and whether it is ready.
+func (m *machine) noteStates(states []load.State, building bool) (ready bool) {
+	var whole []int
+	var waiting load.State
+	for _, s := range states {
+		if s.Whole {
+			whole = append(whole, s.Archive)
+		}
+		if waiting.Awaits == "" {
+			waiting = s
+		}
+	}
+	disk, free := m.processes.Load().diskUse(), vfs.OS(m.Dir).Room()
+	m.update(func(own *report) {
+		own.Whole, own.Disk, own.PeakBytes, own.Free = whole, disk, max(own.PeakBytes, disk.all()), min(cmp.Or(own.Free, free), free)
+		if building {
+			own.Doing = "building"
+		} else if waiting.Awaits != "" {
+			own.Doing, own.Awaited = "awaiting "+waiting.Awaits, fmt.Sprintf("%s, which awaited %s", m.cluster().Nodes[waiting.Archive].Archive, waiting.Awaits)
+		}
+	})
+	return !building && waiting.Awaits == ""
+}
+
+// Hand implements load.Peers.
+func (m *machine) Hand(ctx context.Context, host string, archive, slice, piece int) (sorted.Hand, error) {
+	return m.get(ctx, m.Patience, host, fmt.Sprintf("/hand/%d/%d/%d", archive, slice, piece))
+}
+
+func (m *machine) serveHand(r *http.Request, _ []byte) ([]byte, error) {
+	var archive, slice, piece int
+	if _, err := fmt.Sscanf(r.URL.Path, "/hand/%d/%d/%d", &archive, &slice, &piece); err != nil {
+		return nil, err
+	}
+	for {
+		if loader := m.loader.Load(); loader != nil {
+			return loader.Hand(archive, slice, piece)
+		}
+		if !clock.Sleep(r.Context(), time.Second/10) { // another machine may begin a little sooner
+			return nil, r.Context().Err()
+		}
+	}
+}
+
+func (m *machine) loadTable(began, ended *mark, all []seen) string {
+	t, loads, records := m.timesOf(began, ended, all), m.marks.named("deal ends").Layout.Loads, float64(m.Alliance.Corpus.Records)
+	var speed, cores float64
+	var disk diskUse
+	var peaks, foreseen int64
+	var fullest *server
+	for i, s := range t.servers {
+		speed, cores, foreseen, peaks = speed+loads[s.Name].Speed, cores+float64(s.Cores), foreseen+loads[s.Name].Bytes, peaks+s.PeakBytes
+		disk = diskUse{disk.Segments + s.Disk.Segments, disk.Tiers + s.Disk.Tiers, disk.Kept + s.Disk.Kept, disk.Other + s.Disk.Other}
+		if fullest == nil || s.PeakBytes > fullest.PeakBytes {
+			fullest = &t.servers[i]
+		}
+	}
+	if fullest == nil {
+		return t.heading("")
+	}
+	used := t.between(began.At, ended.At)
+	var text strings.Builder
+	text.WriteString(t.heading(fmt.Sprintf("The limit is %.0f s, were every core to build each of %.0f records once, at its measured speed, and do nothing else", records/speed, records)))
+	text.WriteString(t.phases(phase{"its share built", func(s *server) time.Time { return s.Built }}, phase{"its archives ready", t.ready}))
+	fmt.Fprintf(&text, "CPU for a record: %.1f µs in tidebench, %.1f in the cluster's processes, %.1f in all. Evenly dealt, that would take %.0f s\n",
+		1e6*used[gauge.Own]/records, 1e6*used[gauge.Served]/records, 1e6*used.Busy()/records, used.Busy()/cores)
+	fmt.Fprintf(&text, "GB on disk: %.2f of segments, %.2f of tiers, %.2f of kept layers and %.2f of other files, for %.2f foreseen; %.2f were written\n",
+		gb(disk.Segments), gb(disk.Tiers), gb(disk.Kept), gb(disk.Other), gb(foreseen), used[gauge.BytesWritten]/1e9)
+	fmt.Fprintf(&text, "The machines' peaks add up to %.2f times that. The highest was %.2f GB on %s, for %.2f foreseen, which left %.1f free\n",
+		float64(peaks)/float64(max(disk.all(), 1)), gb(fullest.PeakBytes), fullest.Name, gb(loads[fullest.Name].PeakBytes()), gb(fullest.Free))
+	text.WriteString(t.last(func(s *server) string {
+		l, mean := loads[s.Name], float64(len(t.servers))
+		why := fmt.Sprintf("%.2f times the mean speed, and %.2f times the mean records", l.Speed/speed*mean, float64(s.Records)/records*mean)
+		if waited := t.ready(s).Sub(s.Built); !s.Built.IsZero() && s.Awaited != "" {
+			why += fmt.Sprintf("; built after %.0f s, and then waited %.0f s for %s", s.Built.Sub(began.At).Seconds(), waited.Seconds(), s.Awaited)
+		}
+		return why
+	}))
+	text.WriteString(t.byMinute(began.At, ended.At, "", func(int, gauge.Reading) string { return "" }))
+	if len(ended.Unloaded) > 0 {
+		var names []string
+		var size int64
+		c, _, _ := m.cluster().Corpus() // the load has read it
+		for _, archive := range ended.Unloaded {
+			if names = append(names, m.cluster().Nodes[archive].Archive); c != nil {
+				size += c.Members[archive].Size
+			}
+		}
+		fmt.Fprintf(&text, "NOT LOADED WHOLE: %s, with %.2f%% of the records\n", some(names), 100*float64(size)/records)
+	}
+	return text.String()
+}
+
+func gb(bytes int64) float64 { return float64(bytes) / 1e9 }

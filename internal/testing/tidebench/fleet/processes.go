@@ -1,0 +1,154 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/tidebench/gauge"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// upLimit is how long the run waits for processes that are not ready.
+const upLimit = 3 * time.Minute
+
+// processes are those of the cluster that belong on this machine.
+type processes struct {
+	cluster *testbed.Cluster
+	nodes   []cluster.Node
+	dirs    []string           // of the mirrors and shelves too
+	cpu     map[string]float64 // seconds, by the id of each that has run; only read uses it
+}
+
+func (m *machine) findProcesses() error {
+	if m.processes.Load() != nil {
+		return nil
+	}
+	c, err := cluster.Load(m.Dir)
+	if err != nil {
+		return err
+	}
+	p := &processes{cpu: map[string]float64{}}
+	if p.cluster, err = testbed.Open(m.Dir); err != nil {
+		return err
+	}
+	p.cluster.ShelfCopies = m.Alliance.ShelfCopies
+	p.nodes, _ = c.On(m.Host) // a machine may have none
+	for _, n := range slices.Concat(p.nodes, c.Mirrors(m.Host), c.Shelves(m.Host)) {
+		p.dirs = append(p.dirs, filepath.Join(m.Dir, n.Dir))
+	}
+	m.processes.Store(p)
+	return nil
+}
+
+func (m *machine) cluster() *testbed.Cluster { return m.processes.Load().cluster }
+
+func (m *machine) tidewater(ctx context.Context, args ...string) error {
+	if output, err := exec.CommandContext(ctx, m.Program, args...).CombinedOutput(); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+func (m *machine) up(ctx context.Context, step string) error {
+	if err := m.simple(ctx, step, upLimit, m.start); err != nil {
+		return err
+	}
+	m.revive(ctx) // for a machine that rejoins
+	return nil
+}
+
+func (m *machine) start(ctx context.Context) error {
+	if len(m.processes.Load().dirs) == 0 {
+		return nil
+	}
+	return m.tidewater(ctx, "cluster", "up", "--dir", m.Dir, "--host", m.Host, "--wait", (2 * m.Patience).String())
+}
+
+func (m *machine) down(ctx context.Context) error {
+	return m.tidewater(ctx, "cluster", "down", "--dir", m.Dir)
+}
+
+// revive starts the processes that have stopped, and reports that as a trouble.
+func (m *machine) revive(ctx context.Context) {
+	for _, dir := range m.processes.Load().dirs {
+		if pid, _ := config.Running(dir); pid == 0 && ctx.Err() == nil {
+			m.note(fmt.Errorf("%s was not running, and is started again", filepath.Base(dir)))
+			m.note(m.start(ctx))
+			return
+		}
+	}
+}
+
+// watch keeps the gauges of this machine's report, and its status, up to date.
+func (m *machine) watch(ctx context.Context) {
+	for clock.Sleep(ctx, m.beat()) {
+		m.read()
+		if err := m.publish(); ctx.Err() == nil {
+			m.note(err)
+		}
+	}
+}
+
+func (m *machine) read() {
+	reading := gauge.Read()
+	own, _ := testbed.ReadUsage("self")
+	reading[gauge.Own] = own.CPUSeconds
+	if p := m.processes.Load(); p != nil {
+		for _, dir := range p.dirs {
+			pid, _ := config.Running(dir)
+			if usage, ok := testbed.ReadUsage(strconv.Itoa(pid)); ok {
+				p.cpu[strconv.Itoa(pid)] = usage.CPUSeconds
+			}
+		}
+		for _, seconds := range p.cpu {
+			reading[gauge.Served] += seconds
+		}
+	}
+	pairs := m.pairs.heard()
+	m.update(func(own *report) { own.Moment, own.Gauge, own.Pairs = time.Now(), reading, pairs })
+}
+
+// diskUse is the bytes of a machine's files, by kind.
+type diskUse struct{ Segments, Tiers, Kept, Other int64 }
+
+func (d diskUse) all() int64 { return d.Segments + d.Tiers + d.Kept + d.Other }
+
+// eachFile visits the files of the machine's processes, but for those that a merge removes meanwhile.
+func (p *processes) eachFile(visit func(path string, size int64)) {
+	for _, dir := range p.dirs {
+		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				if info, err := entry.Info(); err == nil {
+					visit(path, info.Size())
+				}
+			}
+			return nil
+		})
+	}
+}
+
+func (p *processes) diskUse() (d diskUse) {
+	p.eachFile(func(path string, size int64) {
+		switch filepath.Ext(path) {
+		case ".seg":
+			d.Segments += size
+		case ".tier":
+			d.Tiers += size
+		case ".layers":
+			d.Kept += size
+		default:
+			d.Other += size
+		}
+	})
+	return d
+}

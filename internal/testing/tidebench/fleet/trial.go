@@ -1,0 +1,267 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/gauge"
+	"tidewater/internal/testing/tidebench/hosts"
+)
+
+// A trial is one rate, which the drivers that were there at its start share. The mark of its end adds who was lost.
+type trial struct {
+	Plan    driver.Plan
+	Drivers []string         // by share
+	Lost    map[string]int32 // as in driver.Standard
+}
+
+// A tally counts one driver's searches of a minute, for the status.
+type tally struct{ Sent, Good, Late int }
+
+// trials returns those that have ended.
+func (m *machine) trials() (ended []*trial) {
+	for _, mark := range m.marks.all() {
+		if mark.Trial != nil && strings.HasSuffix(mark.Name, " ends") {
+			ended = append(ended, mark.Trial)
+		}
+	}
+	return ended
+}
+
+func (t *trial) from() time.Time { return time.UnixMicro(t.Plan.From) }
+
+func (t *trial) logOf(share int) string { return fmt.Sprintf("log-%d-%d", t.Plan.Seed, share) }
+
+func (m *machine) trial(ctx context.Context, s Step) error {
+	if m.marks.named(s.Name+" begins") == nil {
+		m.revive(ctx)
+	}
+	began, err := m.begin(ctx, s.Name, func(began *mark, all []seen) error { return m.planTrial(s, began, all) })
+	if err != nil {
+		return err
+	}
+	t := began.Trial
+	at := meeting{deadline: t.from().Add(t.Plan.Duration + time.Minute + m.Patience), decide: func(ended *mark, all []seen) error {
+		ended.Trial = &trial{t.Plan, t.Drivers, map[string]int32{}}
+		for i, h := range m.Hosts {
+			// A machine that fell silent too late to count as lost has spoiled searches all the same.
+			if heard := all[i].heard; !h.Driver && (slices.Contains(ended.Lost, h.Name) || time.Since(heard) > m.Patience/2) {
+				ended.Trial.Lost[h.Name] = int32(max(heard.Sub(t.from()), 0) / time.Second)
+			}
+		}
+		ended.Text = m.trialTable(ctx, began, ended, all)
+		return nil
+	}}
+	if _, err = m.end(ctx, s.Name, at, func(ctx context.Context, _ func(bool)) error { return m.offer(ctx, t) }); err == nil && m.isDriver() {
+		go m.copyLogs(ctx, t) // in case their drivers are lost before the check
+	}
+	return err
+}
+
+func (m *machine) planTrial(s Step, began *mark, all []seen) error {
+	loaded := m.marks.named("load ends")
+	if loaded == nil {
+		return errors.New("the step load must come first")
+	}
+	t := &trial{Plan: m.Plan}
+	for i, h := range m.Hosts {
+		if h.Driver && all[i].At == began.Name && !slices.Contains(began.Lost, h.Name) {
+			t.Drivers = append(t.Drivers, h.Name)
+		}
+	}
+	notice := max(time.Second+4*m.beat(), time.Until(loaded.At.Add(m.Settle-t.Plan.Warmup)))
+	t.Plan.Seed, t.Plan.Mix, t.Plan.Rate, t.Plan.Duration = s.Seed, s.Mix, s.Rate, s.Duration
+	t.Plan.Shares, t.Plan.From = len(t.Drivers), time.Now().Add(notice+t.Plan.Warmup).UnixMicro()
+	began.Trial = t
+	return nil
+}
+
+// near returns the servers to which a driver sends searches: those of its site, and of any that has no driver.
+func (m *machine) near(drivers []string) (servers []string) {
+	driven := map[string]bool{}
+	for _, h := range m.Hosts {
+		driven[h.Site] = driven[h.Site] || slices.Contains(drivers, h.Name)
+	}
+	for _, h := range m.Hosts {
+		if h.Site == m.Hosts[m.self].Site || !driven[h.Site] {
+			servers = append(servers, h.Name)
+		}
+	}
+	return servers
+}
+
+// offer is a driver's part of a trial. A server only stays until the end.
+func (m *machine) offer(ctx context.Context, t *trial) (err error) {
+	plan, c := t.Plan, m.cluster()
+	if plan.Share = slices.Index(t.Drivers, m.Host); plan.Share < 0 {
+		clock.Sleep(ctx, time.Until(t.from().Add(plan.Duration)))
+		return nil
+	}
+	if time.Now().After(t.from().Add(time.Second)) {
+		return errors.New("this driver came too late for its share")
+	}
+	d, err := driver.Open(c, "", nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	if err := d.KeepLedgerAs(plan); err != nil {
+		return err
+	}
+	if err := d.AskOnly(m.near(t.Drivers)); err != nil {
+		m.note(fmt.Errorf("searches go to every site: %w", err))
+	}
+	if m.BusyPlanners {
+		d.FavourFirstNodes()
+	}
+	var counting sync.Mutex
+	minutes := make([]tally, (plan.Duration+time.Minute-1)/time.Minute)
+	d.Watch = func(complete bool, latency time.Duration) {
+		counting.Lock()
+		defer counting.Unlock()
+		n := &minutes[min(int(time.Since(t.from())/time.Minute), len(minutes)-1)]
+		if n.Sent++; complete && latency <= m.Standard.Limit {
+			n.Good++
+		} else if m.Standard.IsLate(latency) {
+			n.Late++
+		}
+	}
+	offering, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for going := true; going; going = clock.Sleep(offering, m.beat()) {
+			d.Shun(m.Lost())
+			counting.Lock()
+			m.update(func(own *report) { own.Minutes = slices.Clone(minutes) })
+			counting.Unlock()
+		}
+	}()
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	log, err := d.Run(ctx, plan)
+	if err != nil {
+		return err
+	}
+	return log.Save(c.Path(t.logOf(plan.Share)))
+}
+
+// fetch copies a file of the run from the first of some machines that has it, unless this one does.
+func (m *machine) fetch(ctx context.Context, name string, from ...string) (err error) {
+	const limit = 2 * time.Minute
+	if _, err = os.Stat(m.cluster().Path(name)); err == nil {
+		return nil
+	}
+	for try := range 2 * len(from) {
+		if host := from[try%len(from)]; host != m.Host && !slices.Contains(m.Lost(), host) {
+			var data []byte
+			if data, err = m.getUnlessLost(ctx, limit, host, "/files/"+name); err == nil {
+				m.saving.Lock()
+				defer m.saving.Unlock()
+				return vfs.WriteFile(vfs.OS(m.cluster().Path("")), name, data)
+			}
+		}
+	}
+	return err
+}
+
+func (m *machine) getUnlessLost(ctx context.Context, limit time.Duration, host, path string) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for clock.Sleep(ctx, m.beat()) && !slices.Contains(m.Lost(), host) {
+			continue
+		}
+		cancel()
+	}()
+	return m.get(ctx, limit, host, path)
+}
+
+// copyLogs returns the paths of those logs of a trial that any driver still has.
+func (m *machine) copyLogs(ctx context.Context, t *trial) []string {
+	paths := make([]string, len(t.Drivers))
+	var copying sync.WaitGroup
+	for share, host := range t.Drivers {
+		copying.Go(func() {
+			if m.fetch(ctx, t.logOf(share), append([]string{host}, t.Drivers...)...) == nil {
+				paths[share] = m.cluster().Path(t.logOf(share))
+			}
+		})
+	}
+	copying.Wait()
+	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
+}
+
+// readLogs merges them. Whole says that none is lost.
+func (m *machine) readLogs(ctx context.Context, t *trial) (_ *driver.Log, whole bool, _ error) {
+	paths := m.copyLogs(ctx, t)
+	if len(paths) == 0 {
+		return nil, false, errors.New("no driver has a log of it")
+	}
+	log, err := driver.MergeSomeLogs(paths)
+	return log, len(paths) == len(t.Drivers), err
+}
+
+// assess sums a trial up. One that has lost a driver was not offered its rate, and so does not pass.
+func (m *machine) assess(t *trial, log *driver.Log, whole bool, judged []driver.Judged) (*driver.Report, error) {
+	standard := m.Standard
+	standard.Lost = t.Lost
+	r, err := driver.AssessJudged(m.cluster(), log, judged, standard)
+	if err == nil && !whole {
+		r.Passed = false
+	}
+	return r, err
+}
+
+func (m *machine) trialTable(ctx context.Context, began, ended *mark, all []seen) string {
+	trial, t := ended.Trial, m.timesOf(began, ended, all)
+	log, whole, err := m.readLogs(ctx, trial)
+	var r *driver.Report
+	if err == nil {
+		r, err = m.assess(trial, log, whole, nil)
+	}
+	if err != nil {
+		return t.heading(err.Error())
+	}
+	from, to := trial.from(), trial.from().Add(trial.Plan.Duration)
+	used, searches := t.between(from, to), float64(max(r.All.Sent, 1))
+	var text strings.Builder
+	text.WriteString(t.heading(fmt.Sprintf("A search with its writes took %.1f ms of CPU and %.0f reads, so the limit of these cores is %.0f a second",
+		1e3*used.Busy()/searches, used[gauge.Reads]/searches, searches/r.Duration*(used.Seconds()-used[gauge.Stolen])/used.Busy())))
+	if !whole {
+		text.WriteString("A DRIVER WAS LOST. Its searches are not counted, and from then on they were not sent\n")
+	}
+	fmt.Fprintf(&text, "Before the check: %v", r)
+	minutes := m.Standard.ByMinute(log)
+	text.WriteString(t.byMinute(from, to, "sent\tgood%\tlate\tp50 ms\tp99 ms\tasks\tCPU ms an ask\treads an ask\t", func(minute int, used gauge.Reading) string {
+		s := minutes[minute]
+		asks := max(s.Asked*float64(s.Sent)*(1-s.Failed), 1)
+		return fmt.Sprintf("%d\t%.2f\t%d\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t", s.Sent, 100*s.Good, s.Late, s.Latency.P50, s.Latency.P99, asks, 1e3*used[gauge.Served]/asks, used[gauge.Reads]/asks)
+	}))
+	text.WriteString(t.busiest(from, to, m.marks.named("deal ends").Layout.Loads, r.SpoiledByHost))
+	return text.String()
+}
+
+// busiest describes the servers with the least idle time, and those at 90% and at half, since they make the slowest replies.
+func (t *times) busiest(from, to time.Time, loads map[string]hosts.Load, spoiled driver.Spoiled) string {
+	servers := slices.SortedFunc(slices.Values(t.servers), func(a, b server) int {
+		return cmp.Compare(a.between(from, to).Percent(gauge.Idle), b.between(from, to).Percent(gauge.Idle))
+	})
+	rows := "machine\tplace\t" + usageHeads + "members\tshelves\tµs a record\tsearches that lacked it\t\n"
+	for i, s := range servers {
+		if l := loads[s.Name]; i < listed || i == len(servers)/10 || i == len(servers)/2 {
+			rows += fmt.Sprintf("%s\t%d of %d\t%s%d\t%d\t%.1f\t%d\t\n", s.Name, i+1, len(servers), usage(s.between(from, to), to.Sub(from)),
+				l.Members, l.Shelves, 1e6*float64(l.Cores)/l.Speed, spoiled.Missing[s.Name])
+		}
+	}
+	return align(rows)
+}

@@ -1,0 +1,119 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/hosts"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// pairRound is how often a machine sends a packet to each other one. Some networks forget a pair that is idle for 30 s.
+const pairRound = 10 * time.Second
+
+func (m *machine) warm(ctx context.Context) error {
+	if m.isDriver() {
+		return m.awaitFilters(ctx)
+	}
+	m.revive(ctx)
+	m.readFiles(ctx)
+	return nil
+}
+
+// awaitFilters returns once planners have ruled each archive out by a word, but for those of lost machines.
+func (m *machine) awaitFilters(ctx context.Context) error {
+	d, err := driver.Open(m.cluster(), "", nil)
+	if err != nil {
+		return err
+	}
+	defer d.Close() // it has written nothing
+	left := slices.Clone(m.cluster().Nodes)
+	for ; ctx.Err() == nil; clock.Sleep(ctx, 2*m.beat()) {
+		lost := m.Lost()
+		isLost := func(n testbed.Node) bool { return slices.Contains(lost, n.Host()) }
+		d.Shun(lost)
+		eligible, ok := d.Unfiltered(rand.Uint64())
+		left = slices.DeleteFunc(left, func(n testbed.Node) bool {
+			return ok && !slices.Contains(eligible, n.Archive) || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
+		})
+		if len(left) == 0 {
+			break
+		}
+		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), left[0].Archive))
+	}
+	return nil
+}
+
+// readFiles reads the end of each segment, where its indexes are, and then the word filters, as days of searches would have.
+func (m *machine) readFiles(ctx context.Context) {
+	for _, percents := range []map[string]int64{{".seg": int64(m.WarmPercent)}, {".tier": 100, ".layers": 100}} {
+		m.processes.Load().eachFile(func(path string, size int64) {
+			if tail := size * percents[filepath.Ext(path)] / 100; tail > 0 && ctx.Err() == nil {
+				if file, err := os.Open(path); err == nil { // a merge may have removed it
+					_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(file, size-tail, tail), make([]byte, 1<<20))
+					_ = file.Close()
+				}
+			}
+		})
+	}
+}
+
+// pairs keeps the path between every two machines in use, with one small datagram in each round.
+type pairs struct {
+	conn net.PacketConn
+	mu   sync.Mutex
+	last map[string]time.Time // by sender
+}
+
+func warmPairs(ctx context.Context, c *caller, all []hosts.Host, self int) (*pairs, error) {
+	conn, err := net.ListenPacket("udp", c.address(all[self].Name))
+	if err != nil {
+		return nil, err
+	}
+	p := &pairs{conn: conn, last: map[string]time.Time{}}
+	go p.listen()
+	go func() {
+		for i := self + 1; clock.Sleep(ctx, min(pairRound/time.Duration(len(all)), time.Second/10)); i++ {
+			if to, err := net.ResolveUDPAddr("udp", c.address(all[i%len(all)].Name)); err == nil {
+				_, _ = conn.WriteTo([]byte{0}, to) // a packet that fails shows in the other's count
+			}
+		}
+	}()
+	return p, nil
+}
+
+func (p *pairs) listen() {
+	for packet := make([]byte, 1); ; {
+		_, from, err := p.conn.ReadFrom(packet)
+		if err != nil {
+			return
+		}
+		p.mu.Lock()
+		p.last[from.String()] = time.Now()
+		p.mu.Unlock()
+	}
+}
+
+// heard returns from how many machines, with this one, a packet came in the last rounds.
+func (p *pairs) heard() (n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, at := range p.last {
+		if time.Since(at) < 5*pairRound/2 {
+			n++
+		}
+	}
+	return n
+}
+
+func (p *pairs) close() { _ = p.conn.Close() }

@@ -1,0 +1,76 @@
+package hosts
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/local/corpus"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// Alliance is what to lay out. Its Sizes are those of its corpus.
+type Alliance struct {
+	Corpus corpus.Spec
+	Wanted
+	BasePort int
+}
+
+// Deal deals the alliance to those of the hosts that are servers.
+func (a Alliance) Deal(hosts []Host) (*Deal, error) {
+	c, err := corpus.New(a.Corpus)
+	if err != nil {
+		return nil, err
+	}
+	for _, archive := range c.Members {
+		a.Sizes = append(a.Sizes, archive.Size)
+	}
+	d, err := a.To(hosts)
+	if err != nil {
+		return nil, err
+	}
+	return d, a.spec(d).Check()
+}
+
+func (a Alliance) spec(d *Deal) cluster.Spec {
+	return cluster.Spec{
+		Nodes: a.Corpus.Archives, Hosts: d.Hosts, BasePort: a.BasePort, Mirrors: a.Mirrors,
+		Shelving: cluster.Shelving{Shelves: d.Shelves, Copies: a.ShelfCopies},
+	}
+}
+
+// Write makes the folder of a cluster.
+func (a Alliance) Write(dir string, d *Deal) error {
+	if _, err := cluster.Init(dir, a.spec(d)); err != nil {
+		return err
+	}
+	made, err := testbed.Open(dir)
+	if err != nil {
+		return err
+	}
+	return made.SetCorpus(a.Corpus)
+}
+
+// String sums the deal up in a few lines.
+func (d *Deal) String() string {
+	var all Load
+	for _, l := range d.Loads {
+		all.Needs, all.Members, all.Shelves = all.plus(l.Needs), all.Members+l.Members, all.Shelves+l.Shelves
+		all.Cores, all.Speed = all.Cores+l.Cores, all.Speed+l.Speed
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d servers with %d cores have %d members and %d shelves, on %d ports: about %.1f GB, and up to %.1f in the load\n",
+		len(d.Loads), all.Cores, all.Members, all.Shelves, 2*len(d.Hosts), float64(all.Bytes)/1e9, float64(all.PeakBytes())/1e9)
+	fullest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(a.PeakBytes(), b.PeakBytes()) })
+	longest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(float64(a.Records)/a.Speed, float64(b.Records)/b.Speed) })
+	fmt.Fprintf(&text, "the fullest is %v\nthe last to load will be %v, which for its speed is %.2f times the mean\n",
+		fullest, longest, float64(longest.Records)/longest.Speed*all.Speed/float64(all.Records))
+	return text.String()
+}
+
+func (l Load) String() string {
+	return fmt.Sprintf("%s in %s: %d members, %d shelves, %d records, about %.1f GB, and up to %.1f in the load",
+		l.Name, l.Site, l.Members, l.Shelves, l.Records, float64(l.Bytes)/1e9, float64(l.PeakBytes())/1e9)
+}
