@@ -257,8 +257,8 @@ def check_guards() -> None:
     urllib.request.urlopen(urllib.request.Request(f"{OWNER['url']}/collections/{OWNER['archive']}/items/nestsn-7", b'{"properties": {"tidewater:visibility": "own"}}',
                                                   {"Authorization": "Bearer " + OWNER["token"], "Content-Type": "application/json"}, method="PATCH")).close()
     sql("UPDATE nests SET id = 'N-007', changed = now() WHERE id = 'n-7'")
-    until("a hidden row under a new id is refused", lambda: "would publish" in state("nests").get("problem", ""))
-    assert "N-007" not in stored("nests")
+    until("a hidden row under a new id is loaded", lambda: "N-007" in stored("nests"))
+    assert stored("nests")["N-007"]["properties"]["tidewater:visibility"] == "own"
 
 
 def changes_logged(source: str) -> int:

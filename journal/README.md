@@ -77,6 +77,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [aggregation](aggregation.md) | Counts by group |
 | [orders](orders.md) | Sorting by a property or by distance, and a property's figures for each group |
 | [hidden](hidden.md) | Records that not everyone may see |
+| [held-back](held-back.md) | Holding back new rows, in place of guessing which is a hidden record |
 | [changes](changes.md) | What changed, and forwarding it |
 
 ## Storing and searching one archive

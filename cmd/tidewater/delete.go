@@ -38,7 +38,7 @@ A delete cannot be undone, so try it with --dry-run.`,
   tidewater delete --token-file harbor/write.token --dry-run "test entry" --until 2019`,
 		RunE: func(cmd *cobra.Command, words []string) error {
 			if err := refuseEmpty(cmd, words); err != nil {
-				return usageError{err}
+				return usagef("%w; nothing was deleted", err)
 			}
 			return runDelete(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
@@ -58,16 +58,16 @@ A delete cannot be undone, so try it with --dry-run.`,
 }
 
 // refuseEmpty refuses a flag or word with an empty value, as by a shell variable
-// that is not set. Taken for no condition, it would delete more than was meant.
+// that is not set. Taken for no condition, it would change more than was meant.
 func refuseEmpty(cmd *cobra.Command, words []string) (err error) {
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		list, isList := f.Value.(pflag.SliceValue)
 		if f.Value.String() == "" || isList && (len(list.GetSlice()) == 0 || slices.Contains(list.GetSlice(), "")) {
-			err = fmt.Errorf("--%s is empty; nothing was deleted", f.Name)
+			err = fmt.Errorf("--%s is empty", f.Name)
 		}
 	})
 	if err == nil && slices.ContainsFunc(words, func(word string) bool { return strings.TrimSpace(word) == "" }) {
-		err = errors.New("a word is empty; nothing was deleted")
+		err = errors.New("a word is empty")
 	}
 	return err
 }

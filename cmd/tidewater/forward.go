@@ -122,6 +122,8 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 		if o.Written+o.Deleted > before {
 			progressed = time.Now()
 		}
+		printHeldBack(notes, o.HeldBack, o.Source)
+		o.HeldBack = 0
 		switch {
 		case errors.Is(err, sender.ErrLost):
 			return fmt.Errorf("%w. Go on with --from now, which skips the changes so far, or with --from start, which sends every record as it is here", err)

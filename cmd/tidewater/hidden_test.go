@@ -143,6 +143,7 @@ func TestVisibilitySticksToASource(t *testing.T) {
 		}
 	}
 	load(0, "2 added", 1)
+	o.expect(0, "not held back", "publish", "--source", "birds", "--new-rows", "public")
 	load(0, "new setting to 2 records", 0, "--visibility", "members")
 	rows = "id,time,title\na,2020-01-01,plover nest\nb,2020-01-02,tern nest\nc,2020-01-03,gull nest\n"
 	load(0, "1 added, 0 replaced, 2 unchanged", 0)
@@ -159,6 +160,7 @@ func TestVisibilitySticksToASource(t *testing.T) {
 			t.Fatal(name, "has made records public")
 		}
 	}
+	o.expect(0, "Published 3 records", "publish", "--source", "birds") // any of them may have been the one that was hidden by itself
 	load(0, "4 replaced", 3, "--embargo-until", "none")
 
 	load(2, "--visibility must be public, members or own", 3, "--visibility", "private")

@@ -150,9 +150,8 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Hidden > 0 {
 		fmt.Fprintf(out, "Hid %s, as asked by rows that are not loaded.\n", counted(r.Hidden, "record"))
 	}
-	unobeyed := r.RefusedWishes(len(r.Unobeyed))
 	if r.Refusal != nil {
-		return errors.Join(printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}, unobeyed)
+		return printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}
 	}
 	done := "Loaded"
 	if o.load.DryRun {
@@ -161,15 +160,13 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	}
 	fmt.Fprintf(out, "\n%s %s into %s: %d added, %d replaced, %d unchanged, %d deleted.\n",
 		done, counted(r.Saved(), "record"), printable(o.node.Archive), r.Added, r.Replaced, r.Unchanged, r.Deleted)
-	printNotes(out, []note{
-		{r.Adopted, "unchanged, and given this source"},
-		{r.Moved, "hidden, as they were when a sync deleted them, or as their edited rows are"},
-	})
+	printNotes(out, []note{{r.Adopted, "unchanged, and given this source"}})
+	printHeldBack(out, r.HeldBack, o.load.Source)
 	if r.Inherited != (sources.Access{}) && r.Saved() > 0 {
 		fmt.Fprintln(out, printable("  All were hidden under another source, so this one has the setting "+strings.TrimSpace(r.Inherited.Visibility+" "+r.Inherited.Embargo)))
 	}
 	o.printUndo(out, r)
-	errs := []error{printRowNotes(out, r.Summary), unobeyed}
+	errs := []error{printRowNotes(out, r.Summary)}
 	if r.Conflicts > 0 {
 		errs = append(errs, fmt.Errorf("left out %s that would change %w or of none. To keep both, "+
 			"add --id-prefix; to let the file win, add --replace", counted(r.Conflicts, "row"), errOthersRecords))

@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newImportCommand(),
 		newDeleteCommand(),
+		newPublishCommand(),
 		newForwardCommand(),
 		newPurgeCommand(),
 		newExportCommand(),

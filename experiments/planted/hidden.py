@@ -5,6 +5,7 @@ STORE = Tests("storage/store", "TestEachReaderSees|IsSentNoHiddenRecord")
 MANIFEST = Tests("summary/manifest", "TestOwnRecordsLeave|FromAnEmbargosEnd|TestHidingARecord|TestAProofAboutPublicRecords")
 READERS = (sim("TestWhoSeesAHiddenRecord|TestAnArchiveThatCannotEndAnEmbargo"),)
 COMMANDS = (Tests("../cmd/tidewater", "TestHidingARecordWaits|TestVisibilitySticksToASource"),)
+GUARDS = (Tests("node/api", "GuardTheirSources"), Tests("testing/sourcetest", "TestNoEditOfAHiddenRow|TestPublishingTakesOnly|TestHidingIsRemembered|TestNothingThatABoatSays"))
 TESTS = (MANIFEST, STORE)
 
 FAULTS = [
@@ -27,4 +28,9 @@ FAULTS = [
     Fault("Reader: any member's token shows own records", "search/answer/reader.go", "j.From.Member() == a.cfg.Admission.Self()", "true", READERS),
     Fault("Reader: an ask with no token is a member's", "search/answer/reader.go", "return property.Public", "return property.Members", READERS),
     Fault("Source: new rows do not take its setting", "model/sources/write.go", "if moves || w.Stored == nil {", "if moves {", COMMANDS),
+    Fault("Guard: a hiding is not noted", "node/api/sourceguard.go", "op.Record != nil && op.Record.HasAccess {", "false {", GUARDS),
+    Fault("Guard: the records of 0.5.0 are not read", "node/api/sourceguard.go", "err == nil && !allPublic(snap, nil) {", "false {", GUARDS),
+    Fault("Guard: a purge forgets the hidden ids", "storage/store/purge.go", "next.past.purged = purged", "next.past.purged = purged[:0]", GUARDS),
+    Fault("Guard: a boat's word counts", "node/api/sourceforward.go", "sources.Write.HeldBackFromSender", "sources.Write.HeldBack", GUARDS),
+    Fault("Guard: a hiding passes for holding back", "model/sources/write.go", "return wishes{own: value.Str}", "return wishes{own: value.Str, held: is.held}", GUARDS),
 ]

@@ -18,7 +18,7 @@ import (
 // no conflicts. With dryRun, nothing is written. After an Error with status 503, the same call may be made again.
 func (c Client) Import(ctx context.Context, archive string, lines []byte, access sources.Access, intent sources.Intent) (result sources.Imported, err error) {
 	options := url.Values{"replace": {strconv.FormatBool(intent.Replace)}, "dry_run": {strconv.FormatBool(intent.DryRun)}}
-	for name, set := range map[string]bool{"keep": intent.Keep, "keep_all": intent.Keep && intent.KeepAll, "restores": intent.Restores} {
+	for name, set := range map[string]bool{"keep": intent.Keep, "keep_all": intent.Keep && intent.KeepAll, "restores": intent.Restores, "unguarded": intent.Unguarded} {
 		if set {
 			options.Set(name, "true")
 		}

@@ -17,3 +17,15 @@ func (c Client) Restrict(ctx context.Context, archive string, r sources.Restrict
 	}
 	return result, err
 }
+
+// ErrNoGuards is the error of Publish at a node of 0.5.0 or earlier.
+var ErrNoGuards = errors.New("the node runs a release that holds no rows back")
+
+// Publish may be called again at any time.
+func (c Client) Publish(ctx context.Context, archive string, p sources.Publication) (result sources.Published, err error) {
+	err = c.exchange(ctx, "/collections/"+archive+"/publish", p, &result)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
+		err = ErrNoGuards
+	}
+	return result, err
+}

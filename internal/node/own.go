@@ -93,3 +93,11 @@ func (n *host) LastAudiences(ids []string) (map[string]property.Audience, error)
 	}
 	return records.LastAudiences(ids)
 }
+
+func (n *host) LastHidden(ids []string) (map[string]store.GoneHidden, error) {
+	records, err := n.awaitShown()
+	if err != nil {
+		return nil, err
+	}
+	return records.LastHidden(ids)
+}

@@ -92,10 +92,8 @@ type Report struct {
 	// These count rows that were left out: those that equal a record of another source, that would change one
 	// of another source or of none, and that would change one of another part.
 	Foreign, Conflicts, Kept int
-	// Hidden counts the records that were hidden for rows that are not loaded, and Moved the added ones that are hidden as they were in another source.
-	Hidden, Moved int
-	// Unobeyed has the ids of the records that such rows would hide, were they not taken for another table's.
-	Unobeyed []string
+	// Hidden counts the records that were hidden for rows that are not loaded, and HeldBack the new rows that the node hides by a sources.Guard.
+	Hidden, HeldBack int
 	// Inherited is the setting that the source has taken from the one that had its records.
 	Inherited sources.Access
 	sources.Deletion
@@ -163,7 +161,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	if err := p.makeIfNeeded(ctx); err != nil {
 		return report, err
 	}
-	if err := errors.Join(p.notePart(), p.readDeparted(), p.readSuccessors(ctx)); err != nil {
+	if err := p.notePart(); err != nil {
 		return report, err
 	}
 	switch {
@@ -183,13 +181,13 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		}
 	}
 	if err == nil && report.Refusal == nil {
-		report.Refusal, err = p.exposure(ctx)
+		report.Refusal, err = p.askForGuard(ctx)
 	}
 	if err == nil && report.Refusal == nil {
 		report.Refusal, err = p.inheritSetting(ctx)
 	}
 	if err == nil && report.Refusal != nil && !l.DryRun {
-		err = p.obeyAll(ctx, &report)
+		report.Hidden, err = p.obeyAll(ctx)
 	}
 	// A dry run goes on to list what a large delete would take.
 	if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {
@@ -240,10 +238,6 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		if err := p.dropOldBoxes(ctx, b); err != nil {
 			return err
 		}
-		moved, err := p.coverMoved(ctx, b)
-		if err != nil {
-			return err
-		}
 		result, err := p.write(ctx, b)
 		if err != nil {
 			return err
@@ -251,16 +245,13 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		mu.Lock()
 		defer mu.Unlock()
 		report.add(result)
-		report.Moved += moved
 		b.rejectLeftOut(&result, &l)
 		for _, id := range result.Kept {
 			p.unloaded.add(id, b.wishes[id])
 		}
 		return nil
 	})
-	if err == nil && l.Append && report.Kept > 0 {
-		err = p.obeyOwnRows(ctx, &report)
-	} else if err == nil {
+	if err == nil {
 		report.Hidden, err = p.obey(ctx)
 	}
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
@@ -282,5 +273,5 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 func (r *Report) add(batch sources.Imported) {
 	r.Added, r.Replaced, r.Unchanged = r.Added+batch.Added, r.Replaced+batch.Replaced, r.Unchanged+batch.Unchanged-batch.Foreign
 	r.Adopted, r.Foreign, r.Conflicts = r.Adopted+batch.Adopted, r.Foreign+batch.Foreign, r.Conflicts+len(batch.Conflicts)
-	r.Kept += len(batch.Kept)
+	r.Kept, r.HeldBack = r.Kept+len(batch.Kept), r.HeldBack+batch.HeldBack
 }

@@ -43,12 +43,8 @@ type plan struct {
 	// isFirst says that the source had no records, and inherited is the setting that it takes from its former name.
 	isFirst   bool
 	inherited sources.Access
-	// departed has the values of the hidden records that other sources have deleted, by the hashes of their ids.
-	departed map[uint64]sources.Access
-	// successors has the source's hidden records by their times, if the file is a saved copy.
-	successors map[uint64][]successor
-	// neighbours are then the notes that tell some of those from its rows.
-	neighbours []departed
+	// unguarded says that the source held back no new rows when the load began.
+	unguarded bool
 	// emptied has the answers of wasEmptied, by source.
 	emptied  sync.Map
 	unloaded wishes
@@ -108,23 +104,16 @@ func (p *plan) close() {
 	}
 }
 
-// makeIfNeeded spares a part whose rows all have ids the comparison, unless one may be a hidden record or unfinished.
+// makeIfNeeded spares a part whose rows all have ids the comparison, unless one may be unfinished.
 func (p *plan) makeIfNeeded(ctx context.Context) error {
 	if l := p.load; l.Sync || !p.isBackup && (!l.isPart() || !p.layout.idNamed || p.layout.mayHaveCollections || p.mayBeUnfinished()) {
 		return p.make(ctx)
 	} else if l.Edits {
 		return nil
 	}
-	own := client.Selection{Source: p.load.Source}
-	has, err := p.to.hasAny(ctx, own)
-	if p.isFirst = !has; err != nil || !has || p.isBackup {
-		return err
-	}
-	own.Search.Filter = sources.MayHideItself
-	if has, err = p.to.hasAny(ctx, own); err != nil || !has {
-		return err
-	}
-	return p.make(ctx)
+	has, err := p.to.hasAny(ctx, client.Selection{Source: p.load.Source})
+	p.isFirst = !has
+	return err
 }
 
 // mayBeDerived holds for a stored id that looks derived, unless the file's own ids look so too.

@@ -30,7 +30,7 @@ func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 	if !p.isFirst || p.isBackup || given.Visibility != "" && given.Embargo != "" {
 		return nil, nil
 	}
-	if hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: isHidden}}); err != nil || !hides {
+	if hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: sources.MayBeHidden}}); err != nil || !hides {
 		return nil, err
 	}
 	rows, err := p.sampleRows(ctx)

@@ -32,7 +32,7 @@ func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
 func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
 	l := p.load
 	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || p.rivalled() != nil || l.Append && !l.Replace}
-	intent.KeepAll, intent.Restores = !l.Append, p.isFirst && b.exported
+	intent.KeepAll, intent.Restores, intent.Unguarded = !l.Append, p.isFirst && b.exported, p.unguarded
 	result, err := p.importInTurn(ctx, b.lines, intent)
 	if err != nil || len(result.Kept) == 0 {
 		return result, err

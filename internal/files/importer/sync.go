@@ -166,11 +166,6 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 
 // prepareDelete returns the current versions of the records that the file lacks, once any copy of them is saved.
 func (p *plan) prepareDelete(ctx context.Context) (versions []sources.Version, err error) {
-	if !p.load.DryRun {
-		if err := p.noteDeparted(ctx); err != nil {
-			return nil, fmt.Errorf("noting which of the records to be deleted are hidden: %w", err)
-		}
-	}
 	err = p.save(ctx, &p.saved, client.Selection{Source: p.load.Source}, p.lacking, func(held sources.Listed) {
 		p.load.Leaving(held)
 		versions = append(versions, held.Version)

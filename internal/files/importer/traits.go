@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 
@@ -152,11 +154,16 @@ func sameTime(row, stored gjson.Result) bool {
 	return !slices.ContainsFunc([]string{"properties.datetime", "properties.start_datetime"}, func(path string) bool { return row.Get(path).Str != stored.Get(path).Str })
 }
 
+// spelledTime matches what a column of dates, years or times of day may hold. An import keeps those beside the time that it has read.
+var spelledTime = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(?:.{0,24}\d:\d\d.{0,20}|\d{1,4}[-/. ]\w{1,9}[-/. ]\d{1,4}|\w{3,9} \d\d?, \d{4}|(?:19|20)\d\d|[12]\d{7,13})$`)
+})
+
 // agrees reports whether a row has its record's time and position, and its value in each column that both have, but for other times.
 func agrees(row, stored gjson.Result) bool {
 	columns, properties := row.Get("properties").Map(), stored.Get("properties")
 	for name, was := range properties.ForEach {
-		if is, has := columns[name.Str]; has && is.String() != was.String() && !sources.MayBeTime(was.String()) && !isMade(name.Str, was, properties) {
+		if is, has := columns[name.Str]; has && is.String() != was.String() && !spelledTime().MatchString(was.String()) && !isMade(name.Str, was, properties) {
 			return false
 		}
 	}

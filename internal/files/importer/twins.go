@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/model/sources"
 )
 
-var derivedForm = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^" + sources.DerivedID) })
+var derivedForm = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[0-9a-f]{24}(?:-\d+)?$`) })
 
 // isDerived holds for an id that has the form of a row's hash.
 func isDerived(id, prefix string) bool {

@@ -138,7 +138,7 @@ func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(
 	var giveUp time.Time
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
 		err := request(ctx)
-		if err == nil || !client.MayPass(err, evenUnanswered) || maxBytes(err) > 0 || errors.Is(err, errCannotKeep) || ctx.Err() != nil {
+		if err == nil || !client.MayPass(err, evenUnanswered) || maxBytes(err) > 0 || errors.Is(err, errCannotKeep) || errors.Is(err, client.ErrNoGuards) || ctx.Err() != nil {
 			return err
 		}
 		if giveUp.IsZero() {

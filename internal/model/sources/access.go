@@ -28,13 +28,19 @@ const (
 	senderVisibilityMark = "tidewater:sender_visibility"
 	senderEmbargoMark    = "tidewater:sender_embargo_until"
 
+	// These repeat a record's own value while that only holds it back. See Guard.
+	heldVisibilityMark = "tidewater:own_visibility_held"
+	heldEmbargoMark    = "tidewater:own_embargo_held"
+
 	// uneditedMark is on a forwarded record that was last written only to change who may see it. It is a sequence of
 	// this archive since which nothing else has written the record, so every other write removes it.
 	uneditedMark = "tidewater:source_unedited_since"
 )
 
 // Marks are the properties that say where a record's visibility and embargo came from. They count only under the record's source.
-var Marks = []string{VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark, senderVisibilityMark, senderEmbargoMark, uneditedMark}
+var Marks = []string{
+	VisibilityMark, EmbargoMark, ownVisibilityMark, ownEmbargoMark, senderVisibilityMark, senderEmbargoMark, heldVisibilityMark, heldEmbargoMark, uneditedMark,
+}
 
 // NoEmbargo lifts a source's embargo, as the visibility public lifts its visibility.
 const NoEmbargo = "none"
@@ -129,12 +135,6 @@ func (a Access) Stricter(b Access) Access {
 	return Access{visibilityRule.stricter(a.Visibility, b.Visibility), embargoRule.stricter(a.Embargo, b.Embargo)}
 }
 
-// MayHideItself is a filter in CQL2. It takes every record that has a value of its own, and of the rest only those under an embargo.
-const MayHideItself = `"` + ownVisibilityMark + `" IN ('own', 'members') OR "` + property.EmbargoName + `" IS NOT NULL OR ` +
-	`"` + property.VisibilityName + `" = 'members' AND "` + VisibilityMark + `" IS NULL AND "` + senderVisibilityMark + `" IS NULL OR ` +
-	`"` + property.VisibilityName + `" = 'own' AND ("` + VisibilityMark + `" IS NULL OR "` + VisibilityMark + `" <> 'own') AND ` +
-	`("` + senderVisibilityMark + `" IS NULL OR "` + senderVisibilityMark + `" <> 'own')`
-
 // Carriers is for a row that enters another source, and so loses its marks. For each of the two properties
 // that must then take its value from a mark, it returns the name of that mark.
 func Carriers(valueOf func(name string) string) map[string]string {
@@ -158,20 +158,20 @@ func Carriers(valueOf func(name string) string) map[string]string {
 
 // rule is how one of the two properties is stored.
 type rule struct {
-	name, mark, ownMark, senderMark string
-	lifted                          string // the setting that ends a source's
-	of                              func(Access) string
-	strictness                      func(value string) int64 // highest for a value that means nothing, which hides its record
+	name, mark, ownMark, senderMark, heldMark string
+	lifted                                    string // the setting that ends a source's
+	of                                        func(Access) string
+	strictness                                func(value string) int64 // highest for a value that means nothing, which hides its record
 }
 
 var (
 	visibilityRule = rule{
-		property.VisibilityName, VisibilityMark, ownVisibilityMark, senderVisibilityMark, property.Public.String(),
+		property.VisibilityName, VisibilityMark, ownVisibilityMark, senderVisibilityMark, heldVisibilityMark, property.Public.String(),
 		func(a Access) string { return a.Visibility },
 		func(value string) int64 { return int64(audienceOf(value)) },
 	}
 	embargoRule = rule{
-		property.EmbargoName, EmbargoMark, ownEmbargoMark, senderEmbargoMark, NoEmbargo,
+		property.EmbargoName, EmbargoMark, ownEmbargoMark, senderEmbargoMark, heldEmbargoMark, NoEmbargo,
 		func(a Access) string { return a.Embargo },
 		func(value string) int64 {
 			until, typ := property.ParseTime(value)
@@ -194,8 +194,16 @@ func (r rule) stricter(a, b string) string {
 
 func (r rule) names() []string { return []string{r.name, r.mark, r.ownMark, r.senderMark} }
 
-// wishes are a record's values under one rule. Any may be empty.
-type wishes struct{ own, source, sender string }
+// wishes are a record's values under one rule. Any may be empty. Held equals own if that only holds the record back.
+type wishes struct{ own, source, sender, held string }
+
+// heldIfOwn ends the holding back of a record whose own value has become another.
+func (p wishes) heldIfOwn() wishes {
+	if p.held != p.own {
+		p.held = ""
+	}
+	return p
+}
 
 // cover is the stricter of the values that are not the record's own.
 func (r rule) cover(p wishes) string { return r.stricter(p.source, p.sender) }
@@ -203,14 +211,14 @@ func (r rule) cover(p wishes) string { return r.stricter(p.source, p.sender) }
 func (r rule) holds(p wishes) string { return r.stricter(r.cover(p), p.own) }
 
 func (r rule) read(values map[string]string) wishes {
-	p := wishes{values[r.name], values[r.mark], values[r.senderMark]}
+	p := wishes{values[r.name], values[r.mark], values[r.senderMark], values[r.heldMark]}
 	switch cover := r.cover(p); {
 	case cover == "":
 		p.own = r.stricter(p.own, values[r.ownMark])
 	case p.own == "" || r.strictness(p.own) == r.strictness(cover):
 		p.own = values[r.ownMark]
 	}
-	return p
+	return p.heldIfOwn()
 }
 
 // carried is what a record takes to another source: the value that held, as its own.
@@ -221,7 +229,7 @@ func accessIn(feature []byte) map[string]string {
 	values := map[string]string{}
 	for name, value := range gjson.GetBytes(feature, "properties").ForEach {
 		for _, r := range rules {
-			if value.Type != gjson.Null && slices.Contains(r.names(), name.Str) {
+			if value.Type != gjson.Null && (slices.Contains(r.names(), name.Str) || name.Str == r.heldMark) {
 				values[name.Str] = r.stricter(values[name.Str], cmp.Or(value.Str, value.Raw))
 			}
 		}
@@ -236,7 +244,7 @@ func settle(feature []byte, choose func(r rule, is wishes) wishes) []byte {
 		changes[uneditedMark] = nil
 	}
 	for _, r := range rules {
-		p := choose(r, r.read(is))
+		p := choose(r, r.read(is)).heldIfOwn()
 		if p.source == r.lifted {
 			p.source = ""
 		}
@@ -244,7 +252,7 @@ func settle(feature []byte, choose func(r rule, is wishes) wishes) []byte {
 		if holds != r.cover(p) {
 			p.own = ""
 		}
-		for name, wanted := range map[string]string{r.name: holds, r.mark: p.source, r.ownMark: p.own, r.senderMark: p.sender} {
+		for name, wanted := range map[string]string{r.name: holds, r.mark: p.source, r.ownMark: p.own, r.senderMark: p.sender, r.heldMark: p.held} {
 			switch wanted {
 			case is[name]:
 			case "":

@@ -40,7 +40,7 @@ type Forward struct {
 	Reached Position `json:"reached,omitzero"`
 	// DryRun only asks which of the changes would be refused. Batch is then the last. 0.4.0 refuses such a request.
 	DryRun bool `json:"dry_run,omitzero"`
-	// Leaving lists records whose deletes are still to come. A new Feature may be one of them. With no changes, it asks which are Hidden.
+	// Leaving is read only by 0.5.0, which has no Guard. It lists records whose deletes are still to come. A new Feature may be one of them. With no changes, it asks which are Hidden.
 	// Beside Features, a list of MostLeaving stands for all of the source's records, so that a request stays small enough for a poor line.
 	Leaving []string `json:"leaving,omitempty"`
 }
@@ -59,8 +59,8 @@ type Forwarded struct {
 	Left []Conflict `json:"left,omitempty"`
 	// Hidden lists those of the Leaving that the archive hides by a value of their own.
 	Hidden []string `json:"hidden,omitempty"`
-	// Covered gives, by the id of a new record, a hidden one that it may be, and whose own values it has therefore taken.
-	Covered map[string]string `json:"covered,omitempty"`
+	// HeldBack counts the written records that a Guard hides.
+	HeldBack int `json:"held_back,omitzero"`
 	// Invalid says, by id, why the archive cannot take a record.
 	Invalid map[string]string `json:"invalid,omitempty"`
 }

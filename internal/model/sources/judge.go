@@ -36,6 +36,8 @@ type Intent struct {
 	KeepAll bool
 	// Restores says that its rows are an export of their source, which had no records when the import began. Each has its own setting.
 	Restores bool
+	// Unguarded says that their source held back no new rows when the import began. So its own hidden rows hold back none of the rest.
+	Unguarded bool
 	// Forward says that its rows may be copies of this archive's own records, so it adopts none.
 	Forward bool
 	// DryRun has it write nothing.

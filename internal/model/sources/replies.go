@@ -9,6 +9,8 @@ type Imported struct {
 	Added     int `json:"added"`
 	Replaced  int `json:"replaced"`
 	Unchanged int `json:"unchanged"`
+	// HeldBack counts those of the added and replaced records that a Guard hides.
+	HeldBack int `json:"held_back"`
 	// Of the unchanged records, Adopted took the import's source, and Foreign kept another.
 	Adopted   int        `json:"adopted"`
 	Foreign   int        `json:"foreign"`
@@ -32,6 +34,7 @@ func (i *Imported) Add(later Imported) {
 	i.Added, i.Replaced, i.Unchanged = i.Added+later.Added, i.Replaced+later.Replaced, i.Unchanged+later.Unchanged
 	i.Adopted, i.Foreign, i.Conflicts = i.Adopted+later.Adopted, i.Foreign+later.Foreign, append(i.Conflicts, later.Conflicts...)
 	i.Left, i.Kept, i.IdleMS = append(i.Left, later.Left...), append(i.Kept, later.Kept...), later.IdleMS
+	i.HeldBack += later.HeldBack
 	i.Reign, i.Moment, i.Overtaken = later.Reign, later.Moment, i.Overtaken || later.Overtaken
 }
 

@@ -27,7 +27,12 @@ type Setting interface {
 
 // Imported is for a row of an import, which may give its source a setting. A row with no value of its own keeps its record's.
 func (w Write) Imported(given Access) []byte {
-	return w.settle(given, func(_ rule, is, was wishes) string { return cmp.Or(is.own, was.own) })
+	return w.settle(given, func(_ rule, is, was wishes) wishes {
+		if is.own == "" {
+			return was
+		}
+		return is
+	})
 }
 
 // Replaced is for a whole record, whose own values are those that it has.
@@ -37,11 +42,11 @@ func (w Write) Replaced() []byte {
 
 // ownOfCopy returns the own value of a whole record, which may have been read here and edited. A value that was edited is
 // its own, even if that equals its source's.
-func (w Write) ownOfCopy(r rule, is, was wishes) string {
+func (w Write) ownOfCopy(r rule, is, was wishes) wishes {
 	if stated := r.holds(is); w.Stored != nil && r.cover(is) == r.cover(was) && r.strictness(stated) != r.strictness(r.holds(was)) {
-		return r.stricter(is.own, r.of(Stated(w.Row)))
+		is.own = r.stricter(is.own, r.of(Stated(w.Row)))
 	}
-	return is.own
+	return is
 }
 
 // Uncovers reports whether a whole record would leave a source that hides it, and does not say who may see it then.
@@ -81,17 +86,17 @@ func (w Write) Patched(changes gjson.Result) ([]byte, error) {
 		return patchOf(kept), nil
 	}
 	repeats := func(mark string) bool { return named[mark].Exists() && stored[mark] != "" }
-	return w.settle(Access{}, func(r rule, is, was wishes) string {
+	return w.settle(Access{}, func(r rule, is, was wishes) wishes {
 		value, own := named[r.name], named[r.ownMark]
 		switch {
 		case value.Exists() && (repeats(r.mark) || repeats(r.senderMark)):
 			return w.ownOfCopy(r, is, was)
 		case value.Exists():
-			return value.Str
+			return wishes{own: value.Str}
 		case own.Exists():
-			return own.String()
+			return wishes{own: own.String()}
 		}
-		return was.own
+		return wishes{own: was.own, held: is.held}
 	}), nil
 }
 
@@ -114,7 +119,7 @@ func (w Write) Forwarded() []byte {
 func (w Write) Restricted(given Access) []byte {
 	before := w.before()
 	return settle(w.Row, func(r rule, _ wishes) wishes {
-		return wishes{before(r).own, r.stricter(before(r).source, r.of(given)), before(r).sender}
+		return wishes{before(r).own, r.stricter(before(r).source, r.of(given)), before(r).sender, before(r).held}
 	})
 }
 
@@ -122,7 +127,11 @@ func (w Write) Restricted(given Access) []byte {
 func (w Write) Hidden(own Access) []byte {
 	before := w.before()
 	return settle(w.Row, func(r rule, _ wishes) wishes {
-		return wishes{r.stricter(before(r).own, r.of(own)), before(r).source, before(r).sender}
+		p := before(r)
+		if r.of(own) != "" {
+			p.own, p.held = r.stricter(p.own, r.of(own)), ""
+		}
+		return p
 	})
 }
 
@@ -130,7 +139,7 @@ func (w Write) Hidden(own Access) []byte {
 func (w Write) HiddenBySender(stated Access) []byte {
 	before := w.before()
 	return settle(w.Row, func(r rule, _ wishes) wishes {
-		return wishes{before(r).own, before(r).source, r.stricter(before(r).sender, r.of(stated))}
+		return wishes{before(r).own, before(r).source, r.stricter(before(r).sender, r.of(stated)), before(r).held}
 	})
 }
 
@@ -149,7 +158,8 @@ func (w Write) before() func(rule) wishes {
 }
 
 // settle gives the row its source's setting, and the own value that a function chooses from the row's wishes and the stored ones.
-func (w Write) settle(given Access, own func(r rule, is, was wishes) string) []byte {
+// An old copy of a record that was held back does not make a later hiding pass for that.
+func (w Write) settle(given Access, choose func(r rule, is, was wishes) wishes) []byte {
 	before, moves := w.before(), w.moves()
 	return settle(w.Row, func(r rule, is wishes) wishes {
 		was := before(r)
@@ -159,7 +169,11 @@ func (w Write) settle(given Access, own func(r rule, is, was wishes) string) []b
 		if moves || w.Stored == nil {
 			was.source = r.of(w.Source.Remembered())
 		}
-		p := wishes{own(r, is, was), cmp.Or(r.of(given), was.source), was.sender}
+		chosen := choose(r, is, was)
+		p := wishes{chosen.own, cmp.Or(r.of(given), was.source), was.sender, chosen.held}
+		if w.Stored != nil && was.held == "" {
+			p.held = ""
+		}
 		if r.strictness(is.sender) > r.strictness(was.sender) {
 			p.own = r.stricter(p.own, is.sender)
 		}

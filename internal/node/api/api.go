@@ -44,8 +44,9 @@ type Node interface {
 	Pairing() *register.Status
 	Snapshot() (*store.Snapshot, error)
 	ChangedSince(_ *store.Snapshot, seq uint64, ids []string) (map[string]bool, error)
-	// LastAudiences is as for a store.Store.
+	// LastAudiences and LastHidden are as for a store.Store.
 	LastAudiences(ids []string) (map[string]property.Audience, error)
+	LastHidden(ids []string) (map[string]store.GoneHidden, error)
 	Ready() error
 	Members() []node.Member
 	ShowMembers(context.Context) ([]node.Member, error)
@@ -72,6 +73,7 @@ type server struct {
 	order    *writeorder.Order
 	rewrites rewrites
 	imported importTimes
+	surveyor surveyor
 	shares   *shares.Gate
 	rounds   shares.Rounds
 
@@ -133,7 +135,8 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
 		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
 		"/collections/{archive}/restrict":     {"POST": write(fenced(s.restrictSource))},
-		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "keep", "keep_all", "restores", "dry_run", sinceParam, visibilityParam, embargoParam)},
+		"/collections/{archive}/publish":      {"POST": write(s.publish)},
+		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "keep", "keep_all", "restores", "unguarded", "dry_run", sinceParam, visibilityParam, embargoParam)},
 		"/collections/{archive}/forward":      {"POST": write(s.takeForwarded)},
 		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
 		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},

@@ -110,6 +110,9 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 				return err
 			}
 		}
+		if err = s.noteGuards(ctx, b.ops); err != nil {
+			return err
+		}
 		if len(b.ops) > 0 {
 			b.ops[0].Age = func() time.Duration { return time.Since(placeIn(ctx).Arrived().Earliest) }
 			if b.ops[0].Queued = queued; b.ops[0].Kind == store.Delete {

@@ -118,7 +118,7 @@ func (n *fakeNode) Write(_ context.Context, ops []store.Op) (core.Ack, error) {
 		if op.Kind == store.Delete {
 			delete(n.records, op.ID)
 			n.deleted[op.ID] = true
-		} else {
+		} else if op.Record != nil {
 			n.records[op.ID] = op.Record
 		}
 	}
@@ -292,6 +292,10 @@ func (*fakeNode) Shelves() *schema.Shelves  { return nil }
 
 func (n *fakeNode) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map[string]bool, error) {
 	return n.store.ChangedSince(snap, seq, ids)
+}
+
+func (n *fakeNode) LastHidden(ids []string) (map[string]store.GoneHidden, error) {
+	return n.store.LastHidden(ids)
 }
 
 func (n *fakeNode) LastAudiences(ids []string) (map[string]property.Audience, error) {

@@ -17,17 +17,18 @@ import (
 // forwarded is a sources.Forward that is being served.
 type forwarded struct {
 	sources.Forward
-	node    Node
-	archive string
-	rows    []store.Op
-	reply   sources.Forwarded
+	server *server
+	rows   []store.Op
+	reply  sources.Forwarded
 	// stated is who may see each record at its sender.
 	stated map[string]sources.Access
+	// held has the ids of the rows that are held back.
+	held map[string]bool
 }
 
 // takeForwarded serves another node's tidewater forward.
 func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
-	f := forwarded{node: s.node, archive: s.cfg.Archive}
+	f := forwarded{server: s}
 	switch err := readStrictly(w, r, maxSearchSize, &f.Forward); {
 	case err != nil:
 		return err
@@ -46,6 +47,9 @@ func (s *server) takeForwarded(w http.ResponseWriter, r *http.Request) error {
 		written = nil
 	} else if err := s.noteSetting(r, f.Source, sources.Access{}); err != nil {
 		return err
+	}
+	if len(f.Deleted) > 0 {
+		s.noteDeleters(r, written)
 	}
 	if err := s.commitChosen(w, r, idsOf(written), f.plan); err != nil {
 		return err
@@ -100,14 +104,8 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	case !f.DryRun && last == f.After && f.Batch.Number > last.Number && len(f.Features)+len(f.Deleted) == 0:
 		f.reply.Last = f.Batch
 		return []store.Op{store.BatchOp(f.Source, f.Batch, last)}, nil
-	case last != f.Batch:
+	case last != f.Batch, len(f.rows) == 0:
 		return nil, nil
-	case len(f.rows) == 0:
-		hidden, err := f.hiddenAmong(snap, f.Leaving)
-		for _, h := range hidden {
-			f.reply.Hidden = append(f.reply.Hidden, h.id)
-		}
-		return nil, err
 	}
 	plan := f.planWrites
 	if len(f.Deleted) > 0 {
@@ -117,7 +115,7 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	if err != nil || f.DryRun {
 		return nil, err
 	}
-	changed, err := f.node.ChangedSince(snap, begunAt, changing)
+	changed, err := f.server.node.ChangedSince(snap, begunAt, changing)
 	if errors.Is(err, store.ErrForgotten) {
 		return nil, problemf(http.StatusGone, "the archive no longer knows what has changed since this batch began; nothing was written")
 	} else if err != nil {
@@ -138,7 +136,9 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 	}
 	f.reply.Conflicts = slices.DeleteFunc(f.reply.Conflicts, func(c sources.Conflict) bool { return changed[c.ID] })
 	f.reply.Overtaken = slices.DeleteFunc(changing, func(id string) bool { return !changed[id] })
-	return append(overtaken, slices.DeleteFunc(ops, func(op store.Op) bool { return changed[op.ID] })...), err
+	ops = slices.DeleteFunc(ops, func(op store.Op) bool { return changed[op.ID] })
+	f.reply.HeldBack = countHeld(ops, f.held)
+	return append(overtaken, ops...), err
 }
 
 // planWrites returns the ops of an import, and the ids whose records those would change.
@@ -146,7 +146,8 @@ func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing [
 	if err := restrictForwarded(snap, f.Source, f.rows); err != nil {
 		return nil, nil, err
 	}
-	if err := f.coverSuccessors(snap); err != nil {
+	held, err := f.server.holdBack(snap, f.rows, false, sources.Write.HeldBackFromSender)
+	if f.held = held; err != nil {
 		return nil, nil, err
 	}
 	ops, result, err := planImport(snap, f.rows, sources.Intent{Forward: true})

@@ -20,7 +20,8 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	keep, errKeep := p.flag("keep")
 	keepAll, errKeepAll := p.flag("keep_all")
 	restores, errRestores := p.flag("restores")
-	if err := cmp.Or(errReplace, errDryRun, errKeep, errKeepAll, errRestores); err != nil {
+	unguarded, errUnguarded := p.flag("unguarded")
+	if err := cmp.Or(errReplace, errDryRun, errKeep, errKeepAll, errRestores, errUnguarded); err != nil {
 		return err
 	}
 	access := sources.Access{Visibility: p.first(visibilityParam), Embargo: p.first(embargoParam)}
@@ -48,10 +49,14 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 				s.imported.note(rows[0].Record.Source(), since)
 			}
 		}
-		if err = restrict(snap, rows, access, restores); err == nil {
-			overtaken := rival != nil
+		var held map[string]bool
+		overtaken := rival != nil
+		if err = restrict(snap, rows, access, restores); err == nil && len(rows) > 0 {
+			held, err = s.holdBack(snap, rows, unguarded && !overtaken, sources.Write.HeldBack)
+		}
+		if err == nil {
 			ops, result, err = planImport(snap, rows, sources.Intent{Replace: replace, Keep: keep || overtaken, KeepAll: keepAll || overtaken, Rival: rival})
-			result.Overtaken = overtaken
+			result.Overtaken, result.HeldBack = overtaken, countHeld(ops, held)
 		}
 		if err == nil && !dryRun {
 			err = s.markUnedited(snap, ops)

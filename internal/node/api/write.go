@@ -127,7 +127,11 @@ func (s *server) replacement(body []byte, id string, parse func([]byte) (*record
 }
 
 func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
-	err := s.commit(w, r, store.Op{Kind: store.Delete, ID: r.PathValue("id"), If: precondition(r)})
+	op := store.Op{Kind: store.Delete, ID: r.PathValue("id"), If: precondition(r)}
+	if s.surveyor.hides.Load() {
+		s.noteDeleters(r, naming([]string{op.ID}))
+	}
+	err := s.commit(w, r, op)
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}

@@ -89,6 +89,9 @@ func (s *Sources) follow(ctx context.Context, i int) {
 		if done != (changes{}) || before.Failing && err == nil {
 			log.Info("read a source", "added", done.added, "replaced", done.replaced, "deleted", done.deleted, "took", time.Since(began).Round(time.Millisecond))
 		}
+		if done.heldBack > 0 {
+			log.Warn("new rows are held back, since they may be hidden records under new ids; 'tidewater publish --source NAME' publishes them", "rows", done.heldBack)
+		}
 		if !clock.Sleep(ctx, pause) {
 			return
 		}

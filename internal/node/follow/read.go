@@ -51,7 +51,7 @@ func (b *badRows) add(row importer.BadRow) {
 }
 
 // changes counts records.
-type changes struct{ added, replaced, deleted int }
+type changes struct{ added, replaced, deleted, heldBack int }
 
 // catchUp reads what has changed, if that is enough, and otherwise everything.
 func (r *reader) catchUp(ctx context.Context, node client.Client) (done changes, err error) {
@@ -109,9 +109,8 @@ func (r *reader) load(ctx context.Context, im *importer.Import, to *importer.Upl
 	l.Source, l.Replace, l.NoBackup, l.BackupDir = r.Name, r.Replace, r.NoBackup, filepath.Join(r.dir, config.SavedDir)
 	l.Followed, l.Progress, l.Leaving = true, func(int64) {}, func(sources.Listed) {}
 	report, err := im.Load(ctx, to, l)
-	*done = changes{done.added + report.Added, done.replaced + report.Replaced + report.Hidden, done.deleted + report.Deleted}
-	const mostNamed = 100
-	return cmp.Or(err, errors.Join(shortfall(&report, r.bad), report.RefusedWishes(mostNamed)))
+	*done = changes{done.added + report.Added, done.replaced + report.Replaced + report.Hidden, done.deleted + report.Deleted, done.heldBack + report.HeldBack}
+	return cmp.Or(err, shortfall(&report, r.bad))
 }
 
 // shortfall says why a load has not made the archive follow its source, or returns nil.

@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/model/sources"
 )
 
-// An edit of a row with no id is a delete and a new record, which may come in that order. If the receiver hides the old
-// record, it must still have that when the new one arrives, and be told that it is leaving.
+// An edit of a row with no id is a delete and a new record, which may come in that order. If a receiver of 0.5.0 hides the old
+// record, it must still have that when the new one arrives, and be told that it is leaving. A later one names no record as hidden.
 
 // holdBackHidden moves the batch's deletes of such records to state.Leaving, and returns the rest of its changes.
 func (s *Sender) holdBackHidden(ctx context.Context) ([]change, error) {

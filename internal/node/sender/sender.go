@@ -55,6 +55,8 @@ type Sender struct {
 
 	// Written and Deleted count the changes that were acknowledged.
 	Written, Deleted int
+	// HeldBack counts those of the written records that the receiver hides, since it has hidden others of this source.
+	HeldBack int
 	// GivenUp counts the deletes that were not made, and may have been of this node's own records.
 	GivenUp int
 
@@ -292,9 +294,7 @@ func (s *Sender) report(req sources.Forward, reply sources.Forwarded) (refused [
 		s.Deleted += len(req.Deleted) - len(reply.Overtaken) - len(reply.Left)
 	}
 	refused = s.noteLeft(reply.Left, req)
-	for _, id := range slices.Sorted(maps.Keys(reply.Covered)) {
-		s.Note(fmt.Sprintf("%q is hidden at %s, since it may be the record %q, which is hidden there", id, s.receiver, reply.Covered[id]))
-	}
+	s.HeldBack += reply.HeldBack
 	for _, c := range reply.Conflicts {
 		refused = append(refused, c.ID)
 		s.Note(fmt.Sprintf("%q was not taken: %s has a different record with that id, which is not from this node", c.ID, s.receiver))

@@ -182,6 +182,8 @@ func decodeCatalogue(body []byte) (_ *catalogue, err error) {
 			c.past.read(&f)
 		case tagRehidden:
 			c.past.rehidden = slices.Clone(f.Blob())
+		case tagPurged:
+			c.past.purged = slices.Clone(f.Blob())
 		case tagLoss:
 			c.past.loss = f.Uint()
 		case tagSenders:

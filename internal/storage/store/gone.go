@@ -44,6 +44,7 @@ type past struct {
 	recent  []byte     // the gone of the entries that are not flushed
 	// rehidden is the part of recent that a replay cannot find again; see noteRehiddenLocked.
 	rehidden []byte
+	purged   []byte // what a purge has left of the gone; see hiddenGone
 }
 
 // day is the first write of a date.
@@ -76,7 +77,7 @@ func (p *past) note(e *decoded, forwarded func() uint64) {
 	if n := len(p.days); n == 0 || p.days[n-1].seq < e.Seq && p.days[n-1].time/daySeconds != e.time/daySeconds {
 		p.days = append(slices.Clip(p.days), day{e.Seq, e.time})
 		for len(p.days) > keptDays+1 && e.time-p.days[1].time >= keptDays*daySeconds && (forwarded == nil || p.days[1].seq-1 <= forwarded()) {
-			p.horizon, p.days = max(p.horizon, p.days[1].seq-1), p.days[1:]
+			p.horizon, p.purged, p.days = max(p.horizon, p.days[1].seq-1), goneSince(p.purged, p.days[1].seq-1), p.days[1:]
 		}
 	}
 	add := func(id string, had holder) {
@@ -126,6 +127,10 @@ func (s *Store) Gone(after uint64, yield func(seq uint64, audience property.Audi
 		return err
 	}
 	defer s.working.RUnlock()
+	return s.gone(after, yield)
+}
+
+func (s *Store) gone(after uint64, yield func(seq uint64, audience property.Audience, id []byte) bool) error {
 	for {
 		list, last, err := s.nextGone(after)
 		rest := eachGone(list, func(seq uint64, audience property.Audience, id []byte) bool {
@@ -310,6 +315,7 @@ const (
 	tagGone     = 8*wire.Field | wire.Blob | wire.Required
 	tagLoss     = 31*wire.Field | wire.Number
 	tagRehidden = 40*wire.Field | wire.Blob
+	tagPurged   = 53*wire.Field | wire.Blob
 )
 
 func (p *past) append(b []byte) []byte {
@@ -323,6 +329,9 @@ func (p *past) append(b []byte) []byte {
 	b = wire.AppendUint(b, tagLoss, p.loss)
 	if len(p.rehidden) > 0 {
 		b = wire.AppendBlob(b, tagRehidden, p.rehidden)
+	}
+	if len(p.purged) > 0 {
+		b = wire.AppendBlob(b, tagPurged, p.purged)
 	}
 	return wire.AppendBlob(wire.AppendBlob(wire.AppendUint(b, tagHorizon, p.horizon), tagDays, days), tagGone, lists)
 }

@@ -147,12 +147,14 @@ func (s *Store) followPurge(p *patrol) error {
 
 // beginEra returns the number of the last file that was begun in an earlier era.
 func (s *Store) beginEra(upTo uint64) (lastOldFile uint64) {
+	purged, upTo := s.hiddenGone.beforePurge(s, upTo)
 	s.bulking.Lock() // every batch that has borrowed an old book is then staged
 	defer s.bulking.Unlock()
 	s.lock()
 	defer s.unlock()
 	next := s.draft()
 	next.era++
+	next.past.purged = purged
 	next.past.horizon = max(next.past.horizon, min(next.past.lastGone(), upTo)) // so the next flush removes them
 	s.publish(next)
 	s.retireLogsLocked()

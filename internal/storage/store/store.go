@@ -163,6 +163,8 @@ type Store struct {
 	patrol   patrol
 	counters counters
 	unread   sync.Map // when each list of gone records first failed to read, by its number
+
+	hiddenGone hiddenGone
 }
 
 func (s *Store) lock()   { s.turn <- struct{}{} }

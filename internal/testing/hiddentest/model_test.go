@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/testing/clustertest"
 )
@@ -59,6 +61,35 @@ func (r modelled) holds() levels { return stricter(r.own, r.set) }
 type archive struct {
 	node
 	records map[string]modelled
+	// guards has, by source, the strictest own values that its records have had.
+	guards map[string]levels
+}
+
+// holdsBack checks that each of a source's new rows is at least as hidden as its guard wants where its cells say nothing, and publishes them.
+func (a archive) holdsBack(source, storedAs string, added map[string]levels) {
+	a.t.Helper()
+	for id, cells := range added {
+		got := levelsIn(gjson.Get(a.write(http.StatusOK, http.MethodGet, "/items/"+id, ""), "properties"))
+		if least := cells.or(a.guards[source]); stricter(got, least) != got {
+			a.t.Fatalf("the new record %s has %v, and not at least %v", id, got, least)
+		}
+	}
+	a.publish(storedAs)
+}
+
+// newAmong returns those of some rows whose ids no record has.
+func (a archive) newAmong(rows map[string]levels) map[string]levels {
+	added := maps.Clone(rows)
+	maps.DeleteFunc(added, func(id string, _ levels) bool { _, has := a.records[id]; return has })
+	return added
+}
+
+func levelsIn(properties gjson.Result) (got levels) {
+	for i, name := range names {
+		until, _, _ := strings.Cut(properties.Get(name).Str, "T")
+		got[i] = max(slices.Index(spellings[i], until), 0)
+	}
+	return got
 }
 
 func (a archive) remembered(source string) (set levels) {
@@ -90,6 +121,9 @@ func (a archive) take(source string, given levels, rows map[string]levels) {
 // compare checks each record's values, and what each kind of reader finds.
 func (a archive) compare(other node) {
 	a.t.Helper()
+	for _, r := range a.records {
+		a.guards[r.source] = stricter(a.guards[r.source], r.own)
+	}
 	for _, reader := range []struct {
 		at    node
 		token string
@@ -102,11 +136,7 @@ func (a archive) compare(other node) {
 		clustertest.Eventually(a.t, "a search is complete", func() bool {
 			found := reader.at.sees(a.node, reader.token)
 			for id, properties := range found {
-				var got levels
-				for i, name := range names {
-					got[i] = max(slices.Index(spellings[i], properties.Get(name).Str), 0)
-				}
-				if !slices.Contains(want, id) || got != a.records[id].holds() {
+				if !slices.Contains(want, id) || levelsIn(properties) != a.records[id].holds() {
 					a.t.Fatalf("a reader of level %d finds %s in %s as %s, and it should be %+v", reader.level, id, a.Archive, properties, a.records[id])
 				}
 			}
@@ -157,11 +187,13 @@ func (p *play) load() string {
 	if p.IntN(3) == 0 {
 		given = levels{}
 	}
+	added := p.boat.newAmong(rows)
 	if p.boat.take(source, given, rows); p.IntN(3) == 0 {
 		args = append(args, "--sync", "--delete-many")
 		maps.DeleteFunc(p.boat.records, func(id string, r modelled) bool { _, has := rows[id]; return r.source == source && !has })
 	}
 	p.boat.load(0, "", slices.Concat(args, given.flags(), []string{"--source", source, p.table("table.csv", rows)})...)
+	p.boat.holdsBack(source, source, added)
 	return fmt.Sprint("import ", source, args, given, rows)
 }
 
@@ -195,7 +227,12 @@ func (p *play) put() string {
 }
 
 func (p *play) forward() string {
-	clustertest.MustRun(p.boat.t, "forward", "--dir", p.boat.folder, "--to", p.shore.URL, "--token", p.shore.Token)
+	_, source, _ := strings.Cut(clustertest.MustRun(p.boat.t, "forward", "--dir", p.boat.folder, "--to", p.shore.URL, "--token", p.shore.Token), "as the source ")
+	rows := map[string]levels{}
+	for id := range p.boat.records {
+		rows[id] = silent
+	}
+	p.shore.holdsBack("boat", strings.TrimSuffix(source, ".\n"), p.shore.newAmong(rows))
 	maps.DeleteFunc(p.shore.records, func(id string, _ modelled) bool { _, has := p.boat.records[id]; return !has })
 	for id, r := range p.boat.records {
 		p.shore.records[id] = modelled{"boat", p.shore.records[id].own, r.holds()}
@@ -224,15 +261,17 @@ func (p *play) follow() string {
 	p.followed[fmt.Sprint("f", p.IntN(len(p.followed)))] = p.anyLevels()
 	p.followed[newest] = p.anyLevels()
 	p.table("followed.csv", p.followed)
+	added := p.boat.newAmong(p.followed)
 	p.boat.take("followed", levels{1, unsaid}, p.followed)
 	clustertest.Eventually(p.boat.t, "the source is read", func() bool { return p.boat.sees(p.boat.node, p.boat.Token)[newest].Exists() })
+	p.boat.holdsBack("followed", "followed", added)
 	return fmt.Sprint("follow ", p.followed)
 }
 
 func TestEveryRecordHasTheStricterOfItsOwnValueAndItsSources(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 3})
-	at := func(i int) archive { return archive{nodeOf(t, c, i), map[string]modelled{}} }
+	at := func(i int) archive { return archive{nodeOf(t, c, i), map[string]modelled{}, map[string]levels{}} }
 	p := &play{Rand: rand.New(rand.NewPCG(1, 2)), boat: at(0), shore: at(1), library: at(2), followed: map[string]levels{"f0": silent}}
 	p.boat.follow("followed", p.table("followed.csv", p.followed), `visibility = "members"`)
 	c.Up()

@@ -111,6 +111,12 @@ func (n node) load(code int, says string, args ...string) {
 	}
 }
 
+// publish ends the holding back of a source's records that have some words.
+func (n node) publish(source string, words ...string) {
+	n.t.Helper()
+	clustertest.MustRun(n.t, append([]string{"publish", "--url", n.URL, "--token", n.Token, "--source", source}, words...)...)
+}
+
 // follow adds a source to the settings of a node that has yet to start.
 func (n node) follow(name, path, more string) {
 	settings := filepath.Join(n.folder, config.SettingsFile)

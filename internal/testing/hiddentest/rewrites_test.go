@@ -36,10 +36,12 @@ func otherIDs(n node) {
 	sync(0, "", rows, "--id-prefix", "old-")
 	n.patch("old-i1", "tidewater:visibility", "own")
 	for _, flags := range [][]string{nil, {"--id-prefix", "new-"}, {"--id", "tag"}} {
-		sync(1, "would publish", rows, flags...)
-		sync(1, "would publish", strings.Replace(rows, "nest", "nests", 1), flags...)
+		sync(0, "Held back", rows, flags...)
+		sync(0, "", strings.Replace(rows, "nest", "nests", 1), flags...)
+		n.shows("ids")
 	}
 	sync(0, "", "i2,blue,"+place+",pier\ni3,red,"+place+",dune\n", "--id-prefix", "old-")
+	n.publish("ids")
 	n.shows("ids", "dune", "pier")
 }
 
@@ -123,8 +125,10 @@ func TestAppendUnderOtherIDsPublishesNoCopy(t *testing.T) {
 	n.load(0, "", "--source", "parts", "--id-prefix", "old-", file)
 	n.patch("old-a", "tidewater:visibility", "own")
 	for _, flags := range [][]string{nil, {"--id-prefix", "new-"}, {"--id", "id"}, {"--id", "none"}} {
-		n.load(1, "would publish", append(flags, "--source", "parts", "--append", file)...)
+		n.load(0, "", append(flags, "--source", "parts", "--append", file)...)
+		n.shows("parts")
 	}
-	n.load(0, "", "--source", "parts", "--id-prefix", "new-", "--append", n.file("u.csv", "id,date,lat,lon,title\na,"+place+",pier\n"))
+	n.load(0, "", "--source", "parts", "--id-prefix", "new-", "--append", n.file("u.csv", "id,date,lat,lon,title\nb,"+place+",pier\n"))
+	n.publish("parts", "pier")
 	n.shows("parts", "pier")
 }

@@ -59,8 +59,9 @@ func misnamed(n node) {
 	}
 	n.load(1, "hides nothing", "--source", "names", n.file("t.json", collection))
 	n.load(0, "1 added", "--source", "names", n.file("t.ndjson", beside))
-	n.load(0, "1 added", "--source", "names", n.file("t.csv", "id,date,lat,lon,title,Tidewater visibility (m)\nm3,"+place+",dive,2.5\n"))
-	n.shows("names", "dive")
+	n.shows("names")
+	n.load(0, "1 added", "--source", "dives", n.file("t.csv", "id,date,lat,lon,title,Tidewater visibility (m)\nm3,"+place+",dive,2.5\n"))
+	n.shows("dives", "dive")
 }
 
 func badOrGone(n node) {
@@ -79,21 +80,21 @@ func edited(n node) {
 		n.t.Helper()
 		n.load(code, says, "--source", "edited", "--sync", "--delete-many", path)
 	}
-	const column, refusal = ",tidewater:visibility", "would publish the hidden record"
+	const column = ",tidewater:visibility"
 	sync(0, "", table(column, "eagle nset,own", "beach,"))
-	sync(1, refusal, table("", "eagle nest", "beach"))
-	sync(1, refusal, table(",observer", "eagle nset,crew", "beach,crew"))
-	n.load(1, refusal, "--source", "edited", "--append", table(",observer", "eagle nset,crew", "beach,crew"))
+	sync(0, "Held back 1 new row", table("", "eagle nest", "beach"))
 	n.shows("edited", "beach")
-	sync(0, "", table("", "eagle nset", "beaches"))
-	sync(0, "", table(column, "eagle nest,own", "beaches,", "dune,"))
+	sync(0, "Held back 2 new rows", table(",observer", "eagle nset,crew", "beach,crew"))
+	n.load(0, "Held back 2 new rows", "--source", "edited", "--append", table(",observer", "eagle nest,crew", "beaches,crew"))
+	n.shows("edited")
+	n.load(0, "", "--source", "edited", "--sync", "--delete-many", "--new-layout", table(column, "eagle nest,own", "beaches,public", "dune,public"))
 	n.shows("edited", "beaches", "dune")
 }
 
 func respelled(n node) {
 	n.load(0, "", "--source", "ids", n.file("t.csv", "id,date,lat,lon,title\n007,"+place+",nest\n100,"+place+",beach\n"))
 	n.patch("007", "tidewater:embargo_until", "2090-01-01")
-	n.load(1, "would publish", "--source", "ids", "--sync", n.file("t.csv", "id,date,lat,lon,title\n7,"+place+",nest\n100,"+place+",beach\n"))
+	n.load(0, "Held back 1 new row", "--source", "ids", "--sync", "--whole", n.file("t.csv", "id,date,lat,lon,title\n7,"+place+",nest\n100,"+place+",beach\n"))
 	n.shows("ids", "beach")
 }
 

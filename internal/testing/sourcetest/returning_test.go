@@ -13,8 +13,8 @@ func TestAHiddenRecordWhoseRowWasMissingComesBackHidden(t *testing.T) {
 	boat.hide("log0")
 	shore.hide("log1")
 	boat.syncAndForward(shore, log(3))
-	shore.hides(boat.syncAndForward(shore, log(0)), "nest 0", "nest 1")
-	boat.hides("log", "nest 0")
+	shore.hides(boat.syncAndForward(shore, log(0)), "nest 0", "nest 1", "nest 2")
+	boat.hides("log", "nest 0", "nest 1", "nest 2")
 }
 
 // undoOfAHiding returns an archive that has undone a sync which gave the row of a nest with no id another text.
@@ -29,13 +29,12 @@ func undoOfAHiding(t *testing.T, edited string) *archive {
 
 func TestAnUndoPublishesNoRowThatWasEditedAndHidden(t *testing.T) {
 	t.Parallel()
-	undoOfAHiding(t, "2024,37.12,-76,secret,own").hides("log", "nest", "secret")
+	undoOfAHiding(t, "2024,37.12,-76,secret,own").hides("log", "buoy", "nest", "secret")
 }
 
-// This is expected to fail. It ends in an error once its bug no longer shows.
-func TestKnownUndoThatPublishesARewrittenRow(t *testing.T) {
+func TestAnUndoPublishesNoRowThatWasRewrittenAndHidden(t *testing.T) {
 	t.Parallel()
-	undoOfAHiding(t, "2024,37,-76,secret,own").hides("log", "secret")
+	undoOfAHiding(t, "2024,37,-76,secret,own").hides("log", "buoy", "nest", "secret")
 }
 
 func nestsFrom(first int) string { return "id,date,title\n" + numbered("#,2024,nest #", first, 9) }
@@ -64,20 +63,24 @@ func TestARecordThatWasPublicAtItsLastDeleteComesBackPublic(t *testing.T) {
 	t.Parallel()
 	a := start(t)
 	a.loadAs("log", 0, "", nestsFrom(0))
+	a.publish("log", "not held back", "--new-rows", "public")
 	for _, visibility := range []string{"own", "public"} {
 		a.patch("log0", `"tidewater:visibility":"`+visibility+`"`)
 		a.loadAs("log", 0, "1 deleted", nestsFrom(1), "--sync")
 		a.loadAs("log", 0, "1 added", nestsFrom(0), "--sync")
+		if visibility == "own" {
+			a.hides("log", "nest 0")
+		}
 	}
 	a.hides("log")
 }
 
-// This is expected to fail, as is the next. Each ends in an error once its bug no longer shows.
-func TestKnownEmbargoThatBecomesAShoresHiding(t *testing.T) {
+func TestABoatsEmbargoDoesNotBecomeAShoresHiding(t *testing.T) {
 	t.Parallel()
-	returnUnderEmbargo(t).hides("", "nest 0")
+	returnUnderEmbargo(t).hides("")
 }
 
+// This is expected to fail. It ends in an error once its bug no longer shows.
 func TestKnownUndoThatMakesASettingARecordsOwn(t *testing.T) {
 	t.Parallel()
 	undoOfATakeOver(t, func(*archive) {}).hides("log", "nest 0")
@@ -122,11 +125,12 @@ func TestABoatsOwnDeleteDoesNotPassForTheShores(t *testing.T) {
 
 const sightings, ploverAndPier = "date,lat,lon,title,tidewater:visibility\n", "2024,37,-76,plover,own\n2023,38,-75,pier,\n"
 
-func TestAnUndoHidesNoNeighbourOfAHiddenRow(t *testing.T) {
+func TestANeighbourOfAHiddenRowThatAnUndoBringsBackCanBePublished(t *testing.T) {
 	t.Parallel()
 	a := start(t)
 	a.loadAs("log", 0, "", sightings+"2024,37,-76,gull,\n"+ploverAndPier)
 	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", sightings+ploverAndPier, "--sync")))
+	a.publish("log", "Published 1 record")
 	a.hides("log", "plover")
 }
 

@@ -97,11 +97,12 @@ func TestABoatsEditPublishesNothingThatTheShoreHides(t *testing.T) {
 	}
 	// The delete comes a page before the write.
 	boat.expect(0, "", "delete", "turtel")
-	shore.hides(sync("2024-05-01,37.12,-76.43,turtel", 1500, 1502), "turtel")
+	shore.hides(sync("2024-05-01,37.12,-76.43,turtel", 1500, 1502), "buoy 1500", "buoy 1501", "turtel")
 
 	// The write comes a run before the delete.
 	boat.loadAs("log", 0, "", "date,lat,lon,title\n2024-05-01,37.12,-76.43,turtle\n2024-05-01,38,-75,pier\n", "--append")
-	shore.hides(boat.forward(shore, 0, "is hidden at"), "turtel", "turtle")
+	shore.publish(boat.forward(shore, 0, "Held back 2 new rows"), "Published 3 records", "buoy OR pier")
+	shore.hides(source, "turtel", "turtle")
 }
 
 func TestABoatKeepsNoDeleteOfANamesakesRecord(t *testing.T) {

@@ -39,75 +39,22 @@ func TestAnotherTableIsNoRenamedColumn(t *testing.T) {
 	onOneNode(t, tests)
 }
 
-func TestAnotherTablesRowsHideNoRecordsOfTheirIDs(t *testing.T) {
-	t.Parallel()
-	const head = "id,date,title,vessel,gear,tidewater:visibility\n"
-	casts, nests := numbered("#,2024,cast #,Petrel,CTD,", 0, 20), "0,,nest,Petrel,CTD,own\n"+numbered("#,2025,nest #,Petrel,CTD,own", 1, 4)
-	tests := map[string]func(*archive){}
-	for name, c := range map[string]struct {
-		flag, text string
-		hidden     []string
-	}{
-		"other columns":   {"--sync", strings.Replace(head, "gear", "beach", 1) + nests, nil},
-		"a large delete":  {"--sync", head + nests, nil},
-		"a longer part":   {"--append", head + nests + numbered("#,2025,nest #,Petrel,CTD,", 20, 40), nil},
-		"one of its own":  {"--append", head + nests + "4,2024,withheld,,,own\n", []string{"cast 4"}},
-		"corrected times": {"--append", head + numbered("#,2025,cast #,Petrel,CTD,own", 0, 3), []string{"cast 0", "cast 1", "cast 2"}},
-		"blanked rows":    {"--append", head + numbered("#,2000,withheld,,,own", 0, 3) + casts[strings.Index(casts, "3,2024"):], []string{"cast 0", "cast 1", "cast 2"}},
-	} {
-		tests[name] = func(a *archive) {
-			a.loadAs(name, 0, "", head+casts)
-			a.loadAs(name, 1, "", c.text, c.flag)
-			a.hides(name, c.hidden...)
-		}
-	}
-	onOneNode(t, tests)
-}
-
-func TestAWishInARefusedFileIsObeyedOrRefusedByName(t *testing.T) {
+func TestEveryWishInARefusedFileIsObeyed(t *testing.T) {
 	t.Parallel()
 	const head = "id,date,lat,lon,title,battery,tidewater:visibility\n"
 	tests := map[string]func(*archive){}
 	for _, flag := range []string{"sync", "append"} {
-		nextDay := func(a *archive, source, title string) string {
-			a.loadAs(source, 0, "", head+numbered("#,2024,37.#1,-76,"+title+",9#,", 0, 10))
-			a.hide(source + "1")
-			row := "#,2025,37.#2,-76," + title + ",8#,"
-			return a.loadAs(source, 1, "", head+numbered(row+"own", 0, 2)+numbered(row, 2, 4), "--"+flag)
-		}
-		tests[flag+" with names"] = func(a *archive) {
-			if out := nextDay(a, flag+"named", "Turtle no. #."); strings.Contains(out, "NOT hidden") {
-				a.t.Error(out)
-			}
-			a.hides(flag+"named", "Turtle no. 0.", "Turtle no. 1.")
-		}
-		tests[flag+" with none"] = func(a *archive) {
-			if out := nextDay(a, flag, "turtle"); !strings.Contains(out, `another table's: ["`+flag+`0"]`) {
-				a.t.Error(out)
-			}
+		tests[flag] = func(a *archive) {
+			a.loadAs(flag, 0, "", head+numbered("#,2024,37.#1,-76,turtle #,9#,", 0, 10))
+			const row = "#,2025,37.#2,-76,withheld,8#,"
+			a.loadAs(flag, 1, "Hid 2 records", head+numbered(row+"own", 0, 2)+numbered(row, 2, 4), "--"+flag)
+			a.hides(flag, "turtle 0", "turtle 1")
 		}
 	}
 	onOneNode(t, tests)
 }
 
-func TestAHiddenRecordThatAgesOutHidesNoNewRows(t *testing.T) {
-	t.Parallel()
-	boat, shore := start(t), start(t)
-	const head, row = "date,lat,lon,title,vessel,gear,observer\n", "20#-06-01,37.#,-76,cast #,Petrel,CTD,"
-	log := func(first int) string {
-		return head + numbered(row+"Ann", first, first+2) + numbered(row+"Bob", first+2, first+4)
-	}
-	source := boat.syncAndForward(shore, log(10))
-	shore.hideTitled(source, "cast 10")
-	shore.hides(boat.syncAndForward(shore, strings.Replace(log(10), "2010-06-01,37.10", "2009-06-01,38", 1)), "cast 10")
-	shore.hides(boat.syncAndForward(shore, log(14)))
-
-	// No public record is left to show which values tell nothing.
-	shore.hideTitled(source, "cast")
-	shore.hides(boat.syncAndForward(shore, head+numbered(row+"Ann", 18, 21)))
-}
-
-func TestACorrectionCountsOnceWhereverAnImportRepeatsIt(t *testing.T) {
+func TestABoatsCorrectedRowsAreHiddenOnShore(t *testing.T) {
 	t.Parallel()
 	boat, shore := start(t), start(t)
 	const log = "date,title,notes,remarks,tags\n2024,nest,turtel eggs behind the dune,marked with two stakes and some tape,sand;beech\n"
@@ -124,8 +71,9 @@ func TestACorrectionOfManyHiddenRecordsPublishesNone(t *testing.T) {
 	const nests = 1200
 	log := "date,lat,lon,title\n" + numbered("2024-06-01,37.#1,-76,nest #", 0, nests) + numbered("2024-06-01,38.#1,-76,buoy #", 0, 9)
 	shore.hideTitled(boat.syncAndForward(shore, log), "nest")
-	hidden := shore.hidden(boat.syncAndForward(shore, strings.ReplaceAll(log, "06-01", "06-02")))
-	if len(hidden) != nests || hidden[0] != "nest 0" {
+	source := boat.syncAndForward(shore, strings.ReplaceAll(log, "06-01", "06-02"))
+	shore.publish(source, "Published 9 records", "buoy")
+	if hidden := shore.hidden(source); len(hidden) != nests || hidden[0] != "nest 0" {
 		t.Errorf("%d records are hidden, and not the %d nests", len(hidden), nests)
 	}
 }
@@ -147,19 +95,6 @@ func TestABoatsSourceKeepsItsSettingWhenTheShoreEmptiesIt(t *testing.T) {
 	shore.expect(0, "", "delete", "--all")
 	shore.restrict(sources.Restriction{Source: source, Embargo: "2090-01-01"})
 	shore.hides(voyage(3), "Tern")
-}
-
-// This is expected to fail. It ends in an error once its bug no longer shows.
-func TestKnownNewRowThatPassesForACorrectedTime(t *testing.T) {
-	t.Parallel()
-	boat, shore := start(t), start(t)
-	log := func(first int) string { return "date,title,vessel\n" + numbered("20#,ping,Petrel", first, first+3) }
-	for id, rec := range shore.records(boat.syncAndForward(shore, log(10))) {
-		if strings.Contains(rec.Raw, `"2010-`) {
-			shore.hide(id)
-		}
-	}
-	shore.hides(boat.syncAndForward(shore, log(11)), "ping")
 }
 
 // This is expected to fail. It ends in an error once its bug no longer shows.

@@ -1,0 +1,50 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/storage/store"
+)
+
+// publish serves a sources.Publication.
+func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
+	var asked sources.Publication
+	switch err := readStrictly(w, r, maxSearchSize, &asked); {
+	case err != nil:
+		return err
+	case asked.Source == "" || len(asked.Source) > record.MaxSourceSize:
+		return badRequest("source must have 1 to %d bytes; nothing was written", record.MaxSourceSize)
+	case len(asked.IDs) > query.MaxLimit || slices.Contains(asked.IDs, ""):
+		return badRequest("ids must list at most %d records; nothing was written", query.MaxLimit)
+	case !slices.Contains([]string{"", sources.NewRowsPublic, sources.NewRowsHeld}, asked.NewRows):
+		return badRequest("new_rows must be %s or %s; nothing was written", sources.NewRowsPublic, sources.NewRowsHeld)
+	}
+	if asked.NewRows != "" {
+		turn := store.GuardOp(asked.Source, func(g sources.Guard) sources.Guard {
+			g.Off = asked.NewRows == sources.NewRowsPublic
+			return g
+		})
+		if _, err := s.node.Write(r.Context(), []store.Op{turn}); err != nil {
+			return s.refusal(r, err)
+		}
+	}
+	named := naming(asked.IDs)
+	var reply sources.Published
+	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
+		all, errGuards := s.guardsIn(snap)
+		ops, err := rewritten(snap, named, asked.Source, func(_ string, w sources.Write) []byte { return w.Published() })
+		err = cmp.Or(errGuards, err, s.markUnedited(snap, ops))
+		first := firstBytes(ops, cmp.Or(asked.MaxBytes, mostRestrictedBytes))
+		reply = sources.Published{Published: len(first), More: len(first) < len(ops), HoldsBack: all[asked.Source].OfNewRows(snap.Clock()) != sources.Access{}}
+		return first, err
+	})
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, reply)
+}
