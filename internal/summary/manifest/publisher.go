@@ -209,13 +209,17 @@ func (p *Publisher) widen(w write) (done func()) {
 	}
 	p.mu.Unlock()
 	for s, records := range w.batches {
+		var passed passedKeys
+		if w.keyed {
+			passed = p.lookUp(records)
+		}
 		p.mu.Lock()
 		if b == p.backlog {
 			b.add(s, records, w.keyed)
 		}
 		due, lost := widened, p.words.lost
 		if w.keyed {
-			p.words.widen(records, &s.Cells)
+			p.words.widen(records, &s.Cells, passed)
 		} else {
 			p.words.giveUp()
 		}

@@ -110,7 +110,6 @@ type vocabulary struct {
 	// known has some of the keys that the base passes, or the other tiers' runs or pending have, each at its low bits. Most of a write's keys are common ones.
 	known   [knownKeys]entry.Key
 	unknown []entry.Key
-	finder  tier.Finder
 }
 
 // giveUp makes the vocabulary lost.
@@ -120,11 +119,11 @@ func (v *vocabulary) giveUp() {
 }
 
 // widen covers some records, which lie in those cells.
-func (v *vocabulary) widen(records []*record.Record, in *cells.Set) {
+func (v *vocabulary) widen(records []*record.Record, in *cells.Set, passed passedKeys) {
 	if v.lost {
 		return
 	}
-	v.pending.open().AddSifted(records, v.admit)
+	v.pending.open().AddSifted(records, func(keys []entry.Key) []entry.Key { return v.admit(keys, passed) })
 	for _, l := range v.listings() {
 		l.open = l.open.Widen(in, maxOpen)
 	}
@@ -148,30 +147,30 @@ func (v *vocabulary) settle(now time.Duration) {
 // inBase marks a known key that the base passes, in place of its kind.
 const inBase entry.Key = 3
 
-// admit makes sure that the stack or newest passes each of some keys, and returns those that the base does not.
-func (v *vocabulary) admit(keys []entry.Key) []entry.Key {
-	known := func(k entry.Key) *entry.Key { return &v.known[k>>2%knownKeys] }
-	kept, unknown := keys[:0], v.unknown[:0]
+func (v *vocabulary) knownAt(k entry.Key) *entry.Key { return &v.known[k>>2%knownKeys] }
+
+// admit makes sure that the stack or newest passes each of some keys, and returns those that the base is not known to.
+func (v *vocabulary) admit(keys []entry.Key, passed passedKeys) []entry.Key {
+	kept, unknown, base := keys[:0], v.unknown[:0], v.stack.base()
 	for _, k := range keys {
-		if *known(k) == k && k != 0 {
+		switch known := v.knownAt(k); {
+		case *known == k && k != 0:
 			kept = append(kept, k)
-		} else if *known(k) != k|inBase {
-			unknown = append(unknown, k)
-		}
-	}
-	if base := v.stack.base(); base != nil {
-		unknown = v.finder.Absent(base, unknown, func(k entry.Key) {
-			*known(k) = k | inBase
+		case *known == k|inBase:
+		case passed.has(base, k):
+			*known = k | inBase
 			for _, l := range v.earlier {
 				if l.stack.base() != base {
 					l.list(itemOf(k, v.owner))
 				}
 			}
-		})
+		default:
+			unknown = append(unknown, k)
+		}
 	}
 	for _, l := range v.listings() {
 		for _, k := range unknown {
-			*known(k) = k
+			*v.knownAt(k) = k
 			l.list(itemOf(k, v.owner))
 		}
 	}

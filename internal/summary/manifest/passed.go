@@ -1,0 +1,45 @@
+package manifest
+
+import (
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
+)
+
+// passedKeys is those of a write's keys that a base was found to pass. They are looked up before the publisher's lock is
+// taken, since that may wait for the disk. A key that is left out is only listed once more.
+type passedKeys struct {
+	base *tier.Tier
+	keys []entry.Key // in order
+}
+
+func (p passedKeys) has(base *tier.Tier, k entry.Key) bool {
+	_, found := slices.BinarySearch(p.keys, k)
+	return found && base == p.base
+}
+
+// lookUp returns which of the keys of some records the base passes. The caller does not hold mu.
+func (p *Publisher) lookUp(records []*record.Record) (passed passedKeys) {
+	new(entry.Builder).AddSifted(records, func(keys []entry.Key) []entry.Key {
+		p.mu.Lock()
+		v := p.words
+		if passed.base = v.stack.base(); passed.base == nil || v.lost {
+			keys = nil
+		}
+		keys = slices.DeleteFunc(keys, func(k entry.Key) bool {
+			known := *v.knownAt(k)
+			if known == k|inBase {
+				passed.keys = append(passed.keys, k)
+			}
+			return known == k|inBase || known == k && k != 0
+		})
+		p.mu.Unlock()
+		slices.Sort(keys)
+		new(tier.Finder).Absent(passed.base, slices.Compact(keys), func(k entry.Key) { passed.keys = append(passed.keys, k) })
+		return nil
+	})
+	slices.Sort(passed.keys)
+	return passed
+}
