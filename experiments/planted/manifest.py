@@ -46,7 +46,7 @@ FAULTS = [
     Fault("Tiers: one is kept on another bottom", "summary/tier/reader.go", "if len(lower) > 0 {", "if false {"),
     Fault("Tiers: a prefix must be in the tier of its words", "summary/manifest/sightings.go", "case p.timed&bit != 0 && key < timedKeys:", "case key < timedKeys:"),
     Fault("Tiers: one is lost when they merge", "summary/manifest/stack.go", "range s[kept:] {", "range s[min(kept+1, len(s)):] {"),
-    Fault("Tiers: a damaged page is believed", "summary/tier/reader.go", "r.careful && l.mapped &&", "false &&"),
+    Fault("Tiers: a damaged page is believed", "summary/tier/reader.go", "case r.careful:", "case false:"),
     Fault("Folds: the bottom tier is merged from runs that lack what it passes", "summary/manifest/fold.go", "hasRun: len(d.stack) > 0 && ", "hasRun: "),
     Fault("Folds: the pending entries are left out", "summary/manifest/fold.go", "append(f.inputs.runs, f.pending...)", "append(f.inputs.runs, f.pending[:0]...)"),
     Fault("Folds: the store is read only after the whole stack", "summary/manifest/fold.go", "source.StagedRuns(f.live[:merged].through()", "source.StagedRuns(f.live.through()"),

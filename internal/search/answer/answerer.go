@@ -259,7 +259,10 @@ func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byt
 		return nil, store.ErrStopped
 	case j.Work.Op == ask.OpProve:
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
-		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs())
+		s.payload, err = manifest.ProveWithin(s.payload[:0], j.Work.Payload, a.cfg.Layers, a.roomForProofs(), func() bool { return a.stops(j, now) })
+		if err == nil && j.Yields() {
+			err = store.ErrStopped
+		}
 		return s.payload, err
 	case j.Work.Token && a.cfg.Disowned != nil && a.cfg.Disowned(j.From): // an answer without the own records would pass for complete
 		return nil, errNotCurrent

@@ -187,7 +187,7 @@ func (w *world) answer(l parcel) {
 	switch req.Op {
 	case ask.OpProve:
 		w.probes++
-		reply.Payload, err = manifest.ProveWithin(nil, req.Payload, keeper{w, l.to.Member()}, cmp.Or(w.proofRoom, 1<<20))
+		reply.Payload, err = manifest.ProveWithin(nil, req.Payload, keeper{w, l.to.Member()}, cmp.Or(w.proofRoom, 1<<20), nil)
 		must(w.t, err)
 	case ask.OpStats:
 		reply.Payload = o.stats(w.decode(req.Payload))

@@ -141,6 +141,9 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best k
 			best, found = keeperChoice{id, r.Path, takes}, true
 		}
 	}
+	if !found && p.pruner.Missed(q.key) && !slices.Contains(q.keepers, p.self) {
+		return keeperChoice{p.self, p.net.routeTo(leaderOf(p.self)).Path, near}, true
+	}
 	return best, found
 }
 

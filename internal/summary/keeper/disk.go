@@ -42,7 +42,8 @@ type disk struct {
 	leftover          map[wire.NodeID][]slot
 }
 
-// scan opens the packs of an earlier run, and removes those that a crash tore.
+// scan opens the packs of an earlier run, and removes those that a crash tore. It loads their layers now, since a
+// Tick must not wait for the disk.
 func (k *Keeper) scan() error {
 	names, err := k.cfg.FS.List(".")
 	k.leftover = map[wire.NodeID][]slot{}
@@ -59,7 +60,8 @@ func (k *Keeper) scan() error {
 		}
 		k.packs = append(k.packs, p)
 		for _, s := range slots {
-			k.leftover[s.owner], p.live = append(k.leftover[s.owner], s), p.live+int64(len(s.data))
+			s.loaded, s.err = s.load()
+			k.leftover[s.owner], p.live = append(k.leftover[s.owner], s), p.live+int64(s.size)
 		}
 	}
 	return err
@@ -99,7 +101,7 @@ func (k *Keeper) restore(id layerID, below *tier.Name) bool {
 		return false
 	}
 	s := left[at]
-	l, err := s.load()
+	l, err := s.loaded, s.err
 	if k.forget(id.owner, same); k.check(err) {
 		k.put(id.owner, copyOf{Slice: manifest.SliceNamed(k, id.owner, id.slice, below).With(l), pack: s.pack})
 	}
@@ -112,7 +114,7 @@ func (k *Keeper) forget(id wire.NodeID, unwanted func(slot) bool) {
 		if !unwanted(s) {
 			return false
 		}
-		s.pack.live -= int64(len(s.data))
+		s.pack.live -= int64(s.size)
 		return true
 	})
 	if delete(k.leftover, id); len(left) > 0 {
@@ -188,7 +190,7 @@ func (k *Keeper) tidy() {
 			k.pursue(id)
 		}
 	}
-	k.repack(k.worthMerging())
+	k.repack(k.inMemory(k.worthMerging()))
 	k.packs = slices.DeleteFunc(k.packs, func(p *pack) bool {
 		if p.live == 0 {
 			k.check(k.cfg.FS.Remove(p.name))
@@ -210,21 +212,43 @@ func (k *Keeper) worthMerging() (merged []*pack) {
 	return merged
 }
 
-// repack writes one pack with the copies that are on the heap or in old.
-func (k *Keeper) repack(old []*pack) {
-	if k.onHeap == 0 && len(old) == 0 || k.onHeap <= heapBytes && k.now < k.nextPack {
-		return
+// inMemory returns some packs if their layers can be copied with no wait for the disk. If not it sends for them, and has
+// the next Tick try again.
+func (k *Keeper) inMemory(packs []*pack) []*pack {
+	if len(packs) == 0 || k.onHeap <= heapBytes && k.now < k.nextPack {
+		return nil
 	}
-	var layers []ownedLayer
+	var f tier.Fetcher
+	for _, l := range k.layersOf(packs) {
+		f.ForStore(l.Layer)
+	}
+	if !f.Fetch(tier.AtOnce) {
+		k.nextTidy = k.now + tidyEvery/20
+		return nil
+	}
+	return packs
+}
+
+// layersOf returns the copies that are on the heap or in some packs.
+func (k *Keeper) layersOf(packs []*pack) (layers []ownedLayer) {
 	for i := range k.owners {
 		for slice := range k.owners[i].held.all {
 			for _, c := range k.owners[i].copies(slice) {
-				if c.until == 0 && (c.pack == nil || slices.Contains(old, c.pack)) {
+				if c.until == 0 && (c.pack == nil || slices.Contains(packs, c.pack)) {
 					layers = append(layers, ownedLayer{wire.NodeID(i), c.Top()})
 				}
 			}
 		}
 	}
+	return layers
+}
+
+// repack writes one pack with the copies that are on the heap or in old.
+func (k *Keeper) repack(old []*pack) {
+	if k.onHeap == 0 && len(old) == 0 || k.onHeap <= heapBytes && k.now < k.nextPack {
+		return
+	}
+	layers := k.layersOf(old)
 	if len(layers) == 0 {
 		return
 	}

@@ -221,6 +221,7 @@ func (k *Keeper) send(to wire.MachineID, message []byte) {
 
 // Receive takes a message whose first byte is FirstMessage or more.
 func (k *Keeper) Receive(now time.Duration, from wire.MachineID, body []byte) (err error) {
+	k.prepare(body)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.now = now

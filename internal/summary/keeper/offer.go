@@ -123,6 +123,9 @@ func (k *Keeper) appendLayer(dst []byte, slice int, name *tier.Name) []byte {
 	if s == nil {
 		return dst
 	}
+	var f tier.Fetcher
+	f.ForSent(s.Top(), 0, maxOffer)
+	f.Fetch(tier.AtOnce)
 	with := wire.AppendNested(dst, tagLayer, func(dst []byte) []byte {
 		dst, sound = s.Top().AppendSent(s.Top().Append(binary.AppendUvarint(dst, uint64(k.cfg.Self))), 0, maxOffer)
 		return dst

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/tier"
@@ -61,9 +62,12 @@ func writePack(file io.Writer, layers []ownedLayer) error {
 // slot is the place of a layer in a pack.
 type slot struct {
 	layerID
-	label tier.Label
-	pack  *pack
-	data  []byte
+	label    tier.Label
+	pack     *pack
+	at, size int
+	// For one that an earlier run left: what load returned.
+	loaded *tier.Layer
+	err    error
 }
 
 // readPack returns the layers of a file, unchecked.
@@ -73,10 +77,9 @@ func readPack(file []byte) ([]slot, error) {
 		r.Fail()
 	}
 	slots := make([]slot, r.Count(packAlign))
-	sizes := make([]int, len(slots))
 	for i := range slots {
 		s := &slots[i]
-		s.owner, sizes[i] = r.NodeID(), r.Int(tier.MaxLayerSize)
+		s.owner, s.size = r.NodeID(), r.Int(tier.MaxLayerSize)
 		copy(s.name[:], r.Take(len(s.name)))
 		s.label = tier.ReadLabel(&r)
 		s.slice = int(s.label.Slice)
@@ -86,7 +89,8 @@ func readPack(file []byte) ([]slot, error) {
 	}
 	for i := range slots {
 		r.Take((r.Len() - len(file)) & (packAlign - 1))
-		slots[i].data = r.Take(sizes[i])
+		slots[i].at = len(file) - r.Len()
+		r.Take(slots[i].size)
 	}
 	if r.Done() != nil {
 		return nil, vfs.ErrCorrupt
@@ -98,6 +102,7 @@ func readPack(file []byte) ([]slot, error) {
 type pack struct {
 	name    string
 	mapping vfs.Mapping
+	file    *pagecache.File
 	size    int64 // of its layers
 	live    int64 // bytes of it that are held, or left over and not yet given up
 	// users counts the keeper and each opened layer. A search may still be
@@ -117,12 +122,16 @@ func openPack(fs vfs.FS, name string) (*pack, []slot, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, mapping.Close())
 	}
-	p := &pack{name: name, mapping: mapping}
+	return newPack(name, mapping, slots), slots, nil
+}
+
+func newPack(name string, mapping vfs.Mapping, slots []slot) *pack {
+	p := &pack{name: name, mapping: mapping, file: pagecache.Shared().Open(mapping, uint64(len(mapping.Bytes())), nil)}
 	p.users.Store(1)
 	for i := range slots {
-		slots[i].pack, p.size = p, p.size+int64(len(slots[i].data))
+		slots[i].pack, p.size = p, p.size+int64(slots[i].size)
 	}
-	return p, slots, nil
+	return p
 }
 
 func (p *pack) release() {
@@ -134,12 +143,12 @@ func (p *pack) release() {
 // load returns the slot's layer. It checks a small one at once. Damage to a large one is found as it is used.
 func (s slot) load() (*tier.Layer, error) {
 	s.pack.users.Add(1)
-	l, err := tier.Load(s.label, s.data, s.pack.release)
+	l, err := tier.Load(s.label, tier.Extent{File: s.pack.file, At: s.at, Size: s.size}, s.pack.release)
 	switch {
 	case err != nil:
 	case l.Name != s.name:
 		err = vfs.ErrCorrupt
-	case len(s.data) <= smallPack:
+	case s.size <= smallPack:
 		err = l.Verify()
 	}
 	return l, err

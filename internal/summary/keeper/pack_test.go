@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/entry/entrytest"
@@ -28,6 +29,14 @@ func someTier(salt uint64) *tier.Tier {
 	return must(tier.Build(entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(1, 1)), 10)), nil, tier.Options{Salt: salt}))
 }
 
+// inMemory is a file that is read in place.
+type inMemory struct {
+	vfs.Mapping
+	data []byte
+}
+
+func (m inMemory) Bytes() []byte { return m.data }
+
 func samplePack() (_ []byte, layers []ownedLayer) {
 	var file bytes.Buffer
 	layers = []ownedLayer{{7, someTier(1).Slice(3).Top()}, {300, someTier(2).Slice(9).Top()}}
@@ -38,9 +47,8 @@ func TestAPackGivesBackItsOwnLayersOrNone(t *testing.T) {
 	file, layers := samplePack()
 	loaded := func(file []byte) (n int) {
 		slots, _ := readPack(file)
+		newPack("", inMemory{data: file}, slots)
 		for i, s := range slots {
-			s.pack = new(pack)
-			s.pack.users.Store(1)
 			if l, err := s.load(); err == nil {
 				var got, want bytes.Buffer
 				if n++; errors.Join(l.Store(&got), layers[i].Store(&want)) != nil || got.String() != want.String() || s.owner != layers[i].owner || l.Name != layers[i].Name {
@@ -68,9 +76,10 @@ func FuzzReadPack(f *testing.F) {
 	mutate.Add(f, file)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		slots, _ := readPack(file)
+		p := newPack("", inMemory{data: file}, slots)
 		for _, s := range slots {
-			if l, err := tier.Load(s.label, s.data, nil); err == nil && l.Size() != len(s.data) {
-				t.Errorf("%d bytes for a layer of %d", len(s.data), l.Size())
+			if l, err := tier.Load(s.label, tier.Extent{File: p.file, At: s.at, Size: s.size}, nil); err == nil && l.Size() != s.size {
+				t.Errorf("%d bytes for a layer of %d", s.size, l.Size())
 			}
 		}
 	})

@@ -181,10 +181,15 @@ func (k *Keeper) firstLacking(id wire.NodeID, among sliceSet) (_ *tier.Listed, l
 	return nil, 0
 }
 
-// open indexes a layer as it was sent. It returns nil if it lacks a sound copy of the layers below.
+// open indexes a layer as it was sent. It returns nil if it lacks a sound copy of the layers below, or for a small
+// one if those are not in memory.
 func (k *Keeper) open(id wire.NodeID, label tier.Label, sent []byte, most int) (*tier.Slice, error) {
 	below := manifest.SliceNamed(k, id, int(label.Slice), &label.Below)
 	if below == nil && label.Below != (tier.Name{}) {
+		return nil, nil
+	}
+	var f tier.Fetcher
+	if f.ForOpen(&label, below); !f.Fetch(tier.AtOnce) && len(sent) <= chunkSize { // it is cheaper to fetch again than to hold the lock
 		return nil, nil
 	}
 	l, err := k.opener(label, sent, below, most)

@@ -62,7 +62,7 @@ type sentChunk struct {
 }
 
 // serve answers with as many whole layers as fit in a chunk, or else with some chunks of the first. If the limits allow
-// none, or the member should wait for this node to fetch them, it answers "later".
+// none, the disk has yet to give them, or the member should wait for this node to fetch them, it answers "later".
 func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, c chunkID, top *tier.Name, chunks int) {
 	const messageCost = 2 << 10
 	member := to.Member()
@@ -88,7 +88,8 @@ func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, c chunkID, top *tier.N
 		if n <= 0 || before > empty && (before+n > most || c.offset > 0) {
 			break
 		}
-		if !k.spend(member, limit, int64(n/speed), before+n > smallAnswer) {
+		var f tier.Fetcher
+		if f.ForSent(l, c.offset, n); !f.Fetch(tier.AtOnce) || !k.spend(member, limit, int64(n/speed), before+n > smallAnswer) {
 			if before == empty {
 				k.out[0] = msgLater
 			}
@@ -99,6 +100,8 @@ func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, c chunkID, top *tier.N
 			k.out = k.out[:before]
 			break
 		}
+		f.ForSent(l, c.offset+n, n) // for the next request
+		f.Fetch(tier.AtOnce)
 	}
 	if len(k.out) > smallAnswer {
 		k.lastSent[member] = sentChunk{c, k.now}

@@ -206,7 +206,7 @@ func (p *Publisher) adoptKeysLocked(d *draft, now time.Duration) (urgency, error
 		if err != nil {
 			return current, err
 		}
-		if slow {
+		if o.AtOnce = !slow; slow {
 			p.mu.Unlock()
 		}
 		if next, err = next.push(runs, o); slow {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
 )
@@ -84,9 +84,11 @@ func (fs *files) mapTier(t *ownTier, shape tier.Shape, sizes [entry.Slices]int, 
 		}
 	}
 	var layers [entry.Slices]*tier.Layer
-	r := wire.NewReader(mapping.Bytes())
+	in := tier.Extent{File: pagecache.Shared().Open(mapping, uint64(len(mapping.Bytes())), nil)}
 	for slice, size := range sizes {
-		l, failed := tier.Load(tier.Label{Shape: shape, Slice: uint8(slice)}, r.Take(size), release)
+		in.At += in.Size
+		in.Size = min(size, len(mapping.Bytes())-in.At)
+		l, failed := tier.Load(tier.Label{Shape: shape, Slice: uint8(slice)}, in, release)
 		if failed == nil && len(mapping.Bytes()) <= checkedBytes {
 			failed = l.Verify()
 		}
@@ -96,6 +98,7 @@ func (fs *files) mapTier(t *ownTier, shape tier.Shape, sizes [entry.Slices]int, 
 	}
 	if err == nil {
 		t.Tier = tier.Crown(layers[:], below)
+		t.Crest()
 	}
 	return err
 }

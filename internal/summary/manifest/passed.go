@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/entry"
@@ -20,8 +21,11 @@ func (p passedKeys) has(base *tier.Tier, k entry.Key) bool {
 	return found && base == p.base
 }
 
+// lookUpTime is the longest that one write waits for the disk to find its keys.
+const lookUpTime = 50 * time.Millisecond
+
 // lookUp returns which of the keys of some records the base passes. The caller does not hold mu.
-func (p *Publisher) lookUp(records []*record.Record) (passed passedKeys) {
+func (p *Publisher) lookUp(records []*record.Record, stop func() bool) (passed passedKeys) {
 	new(entry.Builder).AddSifted(records, func(keys []entry.Key) []entry.Key {
 		p.mu.Lock()
 		v := p.words
@@ -37,7 +41,7 @@ func (p *Publisher) lookUp(records []*record.Record) (passed passedKeys) {
 		})
 		p.mu.Unlock()
 		slices.Sort(keys)
-		new(tier.Finder).Absent(passed.base, slices.Compact(keys), func(k entry.Key) { passed.keys = append(passed.keys, k) })
+		new(tier.Finder).Find(passed.base, slices.Compact(keys), stop, func(k entry.Key) { passed.keys = append(passed.keys, k) })
 		return nil
 	})
 	slices.Sort(passed.keys)

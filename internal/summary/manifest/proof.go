@@ -124,9 +124,11 @@ type prover struct {
 	want   tier.Want
 	floor  tier.Floor
 	area   cells.Area
-	proof  []byte
-	claims int // of this request so far
-	full   int // the length of the reply at which it stops proving
+	batch  []claimed
+	todo   []*claimed // those of the batch that are to be tried
+	proofs []byte     // of the batch
+	claims int        // of this request so far
+	full   int        // the length of the reply at which it stops proving
 
 	tells bool   // the request has tagMeant
 	meant uint64 // of the stacks that it has vouched for so far
@@ -136,13 +138,14 @@ var provers = sync.Pool{New: func() any { return &prover{area: cells.Area{}} }}
 
 // Prove is a keeper's side: it appends the reply to a request.
 func Prove(dst, request []byte, layers Layers) ([]byte, error) {
-	return ProveWithin(dst, request, layers, maxProofBytes)
+	return ProveWithin(dst, request, layers, maxProofBytes, nil)
 }
 
-// ProveWithin is Prove, but stops proving once the reply has some bytes.
-func ProveWithin(dst, request []byte, layers Layers, bytes int) ([]byte, error) {
+// ProveWithin is Prove, but stops proving once the reply has some bytes, or once stop ends a wait for the disk.
+func ProveWithin(dst, request []byte, layers Layers, bytes int, stop func() bool) ([]byte, error) {
 	p, _ := provers.Get().(*prover)
 	defer provers.Put(p)
+	defer p.End()
 	p.claims, p.full = 0, len(dst)+min(bytes, maxProofBytes)
 	p.tells, p.meant = false, 0
 	f := wire.NewFields(request)
@@ -153,7 +156,10 @@ func ProveWithin(dst, request []byte, layers Layers, bytes int) ([]byte, error) 
 		case tagProbe:
 			r := wire.NewReader(f.Blob())
 			p.readWant(&r)
-			dst = p.proveClaims(dst, &r, layers)
+			for owner := int64(0); r.Len() > 0; {
+				p.readClaims(&r, &owner, layers)
+				dst = p.proveClaims(dst, stop)
+			}
 			f.Check(r.Done())
 		default:
 			f.Unknown()
@@ -186,43 +192,89 @@ func (p *prover) readWant(r *wire.Reader) {
 	}
 }
 
-func (p *prover) proveClaims(dst []byte, r *wire.Reader, layers Layers) []byte {
+// claimed is a claim as its keeper sees it.
+type claimed struct {
+	slice    *tier.Slice
+	sure     bool // a head has named the slice
+	state    tier.Outcome
+	from, to int // its proof, in prover.proofs
+}
+
+// batchClaims is how many claims share their waits for the disk.
+const batchClaims = 16 * tier.WarmRun
+
+// readClaims makes the next claims the batch. Owner is that of the one before.
+func (p *prover) readClaims(r *wire.Reader, owner *int64, layers Layers) {
 	var held [tier.WarmRun][]*tier.Slice
 	var serials [tier.WarmRun]tier.Serial
-	var run [tier.WarmRun]tier.LookUp
-	var sure [tier.WarmRun]bool
-	for owner := int64(0); r.Len() > 0; {
+	for p.batch = p.batch[:0]; r.Len() > 0 && len(p.batch) < batchClaims; {
 		n := 0
-		for ; n < len(run) && r.Len() > 0; n++ {
-			owner += r.Varint()
+		for ; n < len(held) && r.Len() > 0; n++ {
+			*owner += r.Varint()
 			serials[n] = tier.Serial(r.Byte())
 			serials[n] |= tier.Serial(r.Byte()) << 8
-			if p.claims++; owner < 0 || owner > math.MaxInt32 || p.claims > maxClaims {
+			if p.claims++; *owner < 0 || *owner > math.MaxInt32 || p.claims > maxClaims {
 				r.Fail()
-				return dst
+				return
 			}
-			held[n] = layers.Held(wire.NodeID(owner), p.want.Key.Slice())
+			held[n] = layers.Held(wire.NodeID(*owner), p.want.Key.Slice())
 		}
 		warmHeld(held[:n])
 		for i := range n {
-			run[i].Key = p.want.Key
-			run[i].Slice, sure[i] = bySerial(held[i], serials[i])
-		}
-		tier.Warm(run[:n])
-		for i, u := range run[:n] {
-			state := NotHeld
-			if p.proof = p.proof[:0]; u.Slice != nil && len(dst) < p.full {
-				p.proof, state = p.Prove(p.proof, u.Slice, &p.want, p.floor)
-			}
-			if state == Proved && sure[i] && p.tells {
-				p.meant += summand(&u.Slice.Name)
-			} else if state == Proved {
-				state = unconfirmed
-			}
-			dst = append(binary.AppendUvarint(dst, uint64(len(p.proof))<<2|uint64(state)), p.proof...)
+			slice, sure := bySerial(held[i], serials[i])
+			p.batch = append(p.batch, claimed{slice: slice, sure: sure, state: NotHeld})
 		}
 	}
+}
+
+// proveClaims appends the answers to the batch.
+func (p *prover) proveClaims(dst []byte, stop func() bool) []byte {
+	defer clear(p.batch)
+	p.todo, p.proofs = p.todo[:0], p.proofs[:0]
+	for i := range p.batch {
+		if c := &p.batch[i]; c.slice != nil {
+			p.todo = append(p.todo, c)
+		}
+	}
+	for round := 0; p.tryClaims(p.full-len(dst)) && round < tier.MostRounds && p.Await(stop); {
+		round++
+	}
+	for _, c := range p.batch {
+		if len(dst) >= p.full {
+			c = claimed{state: NotHeld}
+		}
+		if c.state == Proved && c.sure && p.tells {
+			p.meant += summand(&c.slice.Name)
+		} else if c.state == Proved {
+			c.state = unconfirmed
+		}
+		dst = append(binary.AppendUvarint(dst, uint64(c.to-c.from)<<2|uint64(c.state)), p.proofs[c.from:c.to]...)
+	}
 	return dst
+}
+
+// tryClaims proves those of todo that need no disk, until the proofs have some bytes. It reports whether any is left.
+func (p *prover) tryClaims(bytes int) bool {
+	var run [tier.WarmRun]tier.LookUp
+	left := p.todo[:0]
+	for claims := range slices.Chunk(p.todo, len(run)) {
+		if len(p.proofs) >= bytes {
+			return false
+		}
+		for i, c := range claims {
+			run[i] = tier.LookUp{Slice: c.slice, Key: p.want.Key}
+		}
+		p.Warm(run[:len(claims)])
+		for _, c := range claims {
+			c.from = len(p.proofs)
+			p.proofs, c.state = p.Prove(p.proofs, c.slice, &p.want, p.floor)
+			if c.to = len(p.proofs); p.Missed() {
+				left = append(left, c)
+			}
+		}
+	}
+	p.todo = left
+	return len(left) > 0
 }
 
 // warmHeld prefetches the latest slice of each list.

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
@@ -47,6 +48,8 @@ type Pruner struct {
 	region   *geo.Region // of the first search
 	area     cells.Area  // of that, once findArea has run
 	findArea sync.Once
+
+	missed atomic.Uint64 // a KeySet
 }
 
 // NewPruner prepares the query for a page. Bounds are in the page's order, and relevance has none.

@@ -208,10 +208,11 @@ func (p *Publisher) widen(w write) (done func()) {
 		wake = p.widenHiddenLocked(w.hidden) || wake
 	}
 	p.mu.Unlock()
+	stop := tier.After(lookUpTime)
 	for s, records := range w.batches {
 		var passed passedKeys
 		if w.keyed {
-			passed = p.lookUp(records)
+			passed = p.lookUp(records, stop)
 		}
 		p.mu.Lock()
 		if b == p.backlog {
@@ -273,7 +274,7 @@ func (p *Publisher) gradeLocked(now clock.Instant) {
 	if v := p.words; v.pending.weight().records > 0 {
 		next := v.stack
 		o, err := p.optionsLocked(p.seq)
-		if o.Sifted = next.base() != nil; err == nil {
+		if o.Sifted, o.AtOnce = next.base() != nil, true; err == nil {
 			next, err = next.push(v.pending.take(), o)
 		}
 		if err != nil { // the fold that follows mends the damage, or meets the error too and reports it

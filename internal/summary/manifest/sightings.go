@@ -118,10 +118,16 @@ func (p *Pruner) weigh(c *cover, j *Judgement, layers Layers) (w *weigher) {
 			w.learn(p, c, j, key, nil)
 		} else if findings, ok := w.prover.Look(held, &w.want); ok {
 			w.learn(p, c, j, key, findings)
+		} else if w.prover.Missed() {
+			p.missed.Or(1 << key)
 		}
 	}
 	return w
 }
+
+// Missed reports whether a key has been left Open because a layer at hand was not in memory. This node could then prove it,
+// if it is asked as a keeper, which may wait for the disk.
+func (p *Pruner) Missed(key int) bool { return p.missed.Load()>>key&1 != 0 }
 
 // Weigh returns which of a pruner's keys m has at all, as far as the layers at hand show.
 func (p *Pruner) Weigh(m *Manifest, layers Layers) Evidence {

@@ -24,6 +24,8 @@ type Options struct {
 	Lasting bool
 	// Sifted says that the run has few keys that a tier below passes, so that they are not worth looking for.
 	Sifted bool
+	// AtOnce says that the disk must not be waited for. The tiers below must be on the heap, or have their Crest.
+	AtOnce bool
 	// NoIDs leaves out the keys of ids.
 	NoIDs bool
 	// MostVisits, unless it is 0, is about how many the tier may list. The words with the most then give up their older squares for wider ones.
@@ -34,9 +36,10 @@ type Options struct {
 // a word: a search compares the words of a record within one tier.
 type Builder struct {
 	Shape
-	run   entry.Run
-	below *Tier
-	noIDs bool
+	run    entry.Run
+	below  *Tier
+	noIDs  bool
+	atOnce bool
 	// A word lists its visits if it has placedFrom records, and no more than wordVisits of them.
 	placedFrom int64
 	wordVisits int
@@ -61,13 +64,13 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 			salt: o.Salt<<16 | uint64(o.Serial), Through: o.Through, spanPrecision: maxPrecision, visitPrecision: 1,
 			neighbours: below == nil || n >= neighboursFrom,
 		},
-		run: run, below: below, noIDs: o.NoIDs, placedFrom: min(n/4096, int64(math.Sqrt(float64(n))/16)), wordVisits: math.MaxInt32,
+		run: run, below: below, noIDs: o.NoIDs, atOnce: o.AtOnce, placedFrom: min(n/4096, int64(math.Sqrt(float64(n))/16)), wordVisits: math.MaxInt32,
 	}
 	if o.Lasting || below == nil {
 		b.visitPrecision, b.since = 3, true
 	}
 	if below != nil && !o.Sifted {
-		b.finders = make([]Finder, len(below.Slice(0).Layers))
+		b.finders = b.newFinders()
 	}
 	b.chooseDetail()
 	return b, b.tune(o)
@@ -75,10 +78,26 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 
 // Twin returns a builder of the same tier, for another goroutine.
 func (b *Builder) Twin() *Builder {
-	return &Builder{
-		Shape: b.Shape, run: b.run, below: b.below, noIDs: b.noIDs, placedFrom: b.placedFrom, wordVisits: b.wordVisits, wordSpans: b.wordSpans, tileList: b.tileList,
-		finders: make([]Finder, len(b.finders)), empty: b.empty,
+	twin := &Builder{
+		Shape: b.Shape, run: b.run, below: b.below, noIDs: b.noIDs, atOnce: b.atOnce, placedFrom: b.placedFrom, wordVisits: b.wordVisits, wordSpans: b.wordSpans, tileList: b.tileList,
+		empty: b.empty,
 	}
+	if b.finders != nil {
+		twin.finders = b.newFinders()
+	}
+	return twin
+}
+
+// newFinders returns one for each tier below. A key that is not found only takes a few bits more. So they read a tier from
+// the disk only if that is not far more than the run, and otherwise make do with what is in memory.
+func (b *Builder) newFinders() []Finder {
+	const small, times = 16 << 20, 16
+	layers := b.below.Slice(0).Layers
+	finders := make([]Finder, len(layers))
+	for i, l := range layers {
+		finders[i].waits = !b.atOnce && l.Size()*entry.Slices <= small+times*len(b.run)
+	}
+	return finders
 }
 
 // omits reports whether a key is left out.
@@ -88,7 +107,8 @@ func (b *Builder) omits(k entry.Key) (omitted bool) {
 	}
 	for i := 0; i < len(b.finders) && !omitted; i++ {
 		f := &b.finders[i]
-		f.touch(func() { omitted = f.passes(b.below.Slice(k.Slice()).Layers[i], k) })
+		omitted = f.passes(b.below.Slice(k.Slice()).Layers[i], k)
+		f.forget()
 	}
 	return omitted
 }

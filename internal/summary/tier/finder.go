@@ -4,12 +4,11 @@ import (
 	"runtime"
 	"slices"
 
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/summary/entry"
 )
 
-// Finder tells an owner which keys its own tiers pass, and so every copy of them. A damaged layer passes none.
-// It is quickest for keys of one page in a row.
+// Finder tells an owner which keys its own tiers pass, and so every copy of them. A damaged layer passes none, and nor does
+// a page that is not in memory. It is quickest for keys of one page in a row.
 type Finder struct {
 	reader
 	layer *Layer
@@ -19,49 +18,45 @@ type Finder struct {
 
 func (f *Finder) passes(l *Layer, k entry.Key) bool {
 	if index := k.First(l.Shape.depth); l != f.layer || index != f.index {
-		f.careful, f.failed = true, false
+		f.careful = true
+		f.begin()
 		page, _ := f.reader.page(l, index)
-		if f.layer, f.index = l, index; f.failed || l.Damaged() {
+		if f.layer, f.index = l, index; f.failed || f.missed || l.Damaged() {
 			page = nil
 		}
 		f.page.read(page)
 	}
-	f.last = l
 	return f.page.next(&l.Shape, k, 0) >= 0
 }
 
-// Absent returns those of some keys, in their own memory, that the layers of one tier do not pass. It calls found with each other.
-func (f *Finder) Absent(t *Tier, keys []entry.Key, found func(entry.Key)) []entry.Key {
-	absent, done := keys[:0], 0
-	f.touch(func() {
-		for keys := range slices.Chunk(keys, 4*WarmRun) {
-			for _, k := range keys {
+// Find calls found with those of some keys that the layers of one tier pass, and overwrites the keys. It leaves out any for
+// which it would have to wait for the disk once stop says so.
+func (f *Finder) Find(t *Tier, keys []entry.Key, stop func() bool, found func(entry.Key)) {
+	const rounds = 3 // a bundle, then its page, and one for a page that has left the cache meanwhile
+	defer runtime.KeepAlive(t)
+	defer f.End()
+	for round, last := 0, false; len(keys) > 0; round++ {
+		again := keys[:0]
+		for run := range slices.Chunk(keys, 4*WarmRun) {
+			for _, k := range run {
 				l := t.layers[k.Slice()]
-				l.warmSummed(l.bundleAt(k.First(l.Shape.depth)))
+				l.warm(l.bundleAt(k.First(l.Shape.depth)), 2*bundleSize)
 			}
-			for _, k := range keys {
-				f.last = t.layers[k.Slice()]
-				f.last.warmSummed(number(f.last.data[f.last.bundleAt(k.First(f.last.Shape.depth)):], 0))
+			for _, k := range run {
+				f.warmPages(t.layers[k.Slice()], k)
 			}
-			for _, k := range keys {
+			f.layer = nil // its page was in the room that warming has used
+			for _, k := range run {
 				if f.passes(t.layers[k.Slice()], k) {
 					found(k)
-				} else {
-					absent = append(absent, k)
+				} else if f.missed {
+					again = append(again, k)
 				}
-				done++
 			}
 		}
-	})
-	f.layer, f.last, f.page = nil, nil, pageKeys{}
-	runtime.KeepAlive(t)
-	return append(absent, keys[done:]...)
-}
-
-// warmSummed prefetches what checking a few bytes takes.
-func (l *Layer) warmSummed(at uint32) {
-	if at &^= summedBytes - 1; at < l.sumsAt && l.mapped {
-		cpu.Prefetch(l.data[at:min(at+summedBytes, l.sumsAt)])
-		cpu.Prefetch(l.data[l.sumsAt+at/summedBytes*sumSize:][:1])
+		if keys = again; last || len(keys) == 0 {
+			return
+		}
+		last = !f.awaitIfIdle(stop) || round == rounds-1
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/entry"
 )
@@ -57,14 +58,16 @@ func ReadLabel(r *wire.Reader) (l Label) {
 //
 // A bundle is the 2^omitted pages under a stored node. Digests below that are computed when they are needed.
 type Layer struct {
-	data []byte // may fault, and be unmapped once the Layer is garbage: use it through a reader
+	data []byte // if it is on the heap
+	// Otherwise it is at an offset in a file, which can rot or be cut short at any time, and may be closed once the Layer is garbage.
+	file *pagecache.File
+	at   uint64
 	layout
-	mapped  bool // data is a file's, which can rot or be cut short at any time
 	damaged atomic.Bool
 	Label
-	Name Name // of its tier
-	root Digest
-	_    [32]byte // makes 256, so that all before the label's path is in two cache lines
+	Name  Name // of its tier
+	root  Digest
+	crest crest
 }
 
 // layout is where the parts of a stored layer begin.
@@ -112,9 +115,11 @@ func (l *Layer) checksum(at uint32, b []byte) uint32 {
 	return uint32(xxh3.HashSeed(b, l.Shape.salt^uint64(l.Slice)<<32^uint64(at)))
 }
 
-// AppendSent appends up to n bytes of the layer as it is sent, from an offset, unless they are damaged.
+// AppendSent appends up to n bytes of the layer as it is sent, from an offset, unless they are damaged, or
+// not in memory. A Fetcher brings them there.
 func (l *Layer) AppendSent(dst []byte, offset, n int) (_ []byte, ok bool) {
 	r, size := reader{careful: true}, len(dst)
+	defer r.End()
 	if !r.read([]*Layer{l}, func() {
 		dst = append(dst, r.bytes(l, uint32(headerSize+offset), uint32(min(n, l.SentSize()-offset)))...)
 	}) {
@@ -123,51 +128,61 @@ func (l *Layer) AppendSent(dst []byte, offset, n int) (_ []byte, ok bool) {
 	return dst, true
 }
 
-// Verify reads all of a layer, and returns ErrDamaged if it is.
-func (l *Layer) Verify() error {
-	r := reader{careful: true}
-	if !r.read([]*Layer{l}, func() { r.bytes(l, 0, l.sumsAt) }) {
-		return ErrDamaged
+// scan gives all of a layer but its checksums to take, a piece at a time, until that fails.
+func (l *Layer) scan(take func(at uint32, piece []byte) error) (err error) {
+	const pieceBytes = 512 * summedBytes
+	r := reader{careful: true, waits: true}
+	defer r.End()
+	for at := uint32(0); at < l.sumsAt && err == nil; at += pieceBytes {
+		var piece []byte
+		if !r.read([]*Layer{l}, func() { piece = r.bytes(l, at, min(pieceBytes, l.sumsAt-at)) }) {
+			return ErrDamaged
+		}
+		err = take(at, piece)
 	}
-	return nil
+	return err
 }
 
+// Verify reads all of a layer, and returns ErrDamaged if it is.
+func (l *Layer) Verify() error { return l.scan(func(uint32, []byte) error { return nil }) }
+
 // Store writes the Size bytes that Load takes.
-func (l *Layer) Store(w io.Writer) (err error) {
-	const pieceBytes = 512 * summedBytes
-	r, sums := reader{careful: true}, make([]byte, 0, l.Size()-int(l.sumsAt))
-	sound := r.read([]*Layer{l}, func() {
-		for at := uint32(0); at < l.sumsAt && err == nil && !r.failed; at += pieceBytes {
-			piece := r.bytes(l, at, min(pieceBytes, l.sumsAt-at))
-			for i := 0; i < len(piece); i += summedBytes {
-				sums = binary.LittleEndian.AppendUint32(sums, l.checksum(at+uint32(i), piece[i:min(i+summedBytes, len(piece))]))
-			}
-			_, err = w.Write(piece)
+func (l *Layer) Store(w io.Writer) error {
+	sums := make([]byte, 0, l.Size()-int(l.sumsAt))
+	err := l.scan(func(at uint32, piece []byte) error {
+		for i := 0; i < len(piece); i += summedBytes {
+			sums = binary.LittleEndian.AppendUint32(sums, l.checksum(at+uint32(i), piece[i:min(i+summedBytes, len(piece))]))
 		}
+		_, err := w.Write(piece)
+		return err
 	})
-	if !sound {
-		return ErrDamaged
-	}
 	if err == nil {
 		_, err = w.Write(sums)
 	}
 	return err
 }
 
-// Load returns the layer that Store wrote. It does not copy data, and reads next to none of it: each part is checked when
-// it is used. release, if not nil, runs once nothing can read data any more, so it may unmap it.
-func Load(label Label, data []byte, release func()) (*Layer, error) {
-	l := &Layer{data: data, mapped: true, Label: label}
+// Extent is where in a file a layer is stored. The file must have all those bytes.
+type Extent struct {
+	File     *pagecache.File
+	At, Size int
+}
+
+// Load returns the layer that Store wrote. It reads next to none of it: each part is checked when it is used. release, if
+// not nil, runs once nothing can read the layer any more, so it may close the file.
+func Load(label Label, in Extent, release func()) (*Layer, error) {
+	l := &Layer{file: in.File, at: uint64(in.At), Label: label}
 	if release != nil {
 		runtime.AddCleanup(l, func(release func()) { release() }, release)
 	}
 	const summed = summedBytes + sumSize
-	l.sumsAt = uint32(max(len(data)-(len(data)+summed-1)/summed*sumSize, 0))
-	r, fits := reader{careful: true}, len(data) == l.Size()
+	l.sumsAt = uint32(max(in.Size-(in.Size+summed-1)/summed*sumSize, 0))
+	r, fits := reader{careful: true, waits: true, sparse: true}, in.Size == l.Size()
+	defer r.End()
 	sound := fits && r.read([]*Layer{l}, func() {
 		h := r.bytes(l, 0, headerSize)
 		l.layout, fits = newLayout(label.Shape.depth, int64(number(h, 0)), int64(number(h, 1)), int64(number(h, 2)), uint8(number(h, 3)))
-		if fits = fits && len(data) == l.Size(); fits {
+		if fits = fits && in.Size == l.Size(); fits {
 			l.setRoot(Digest(r.bytes(l, l.nodesAt, DigestSize)))
 		}
 	})

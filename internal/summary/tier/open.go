@@ -14,6 +14,7 @@ const maxBlockBytes = 4 << 10
 
 // Open copies a layer as it was sent to the heap, and indexes it on top of the slice that its label names, which is nil at
 // the bottom. It checks only the form, and that the Size is no more than most. The caller compares its Name with a signed one.
+// It waits for the disk unless a Fetcher has.
 func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	l := &Layer{Label: label}
 	depth := label.Shape.depth
@@ -31,10 +32,12 @@ func Open(label Label, sent []byte, below *Slice, most int) (*Layer, error) {
 	(&indexer{Layer: l, hasher: h}).indexPages()
 
 	var room [8]*Layer
-	r, layers := reader{hasher: h, careful: true}, append(append(room[:0], below.layers()...), l)
+	r, layers := reader{hasher: h, careful: true, waits: true}, append(append(room[:0], below.layers()...), l)
+	defer r.End()
 	sound := r.read(layers, func() {
 		for depth -= l.omitted; depth >= entry.SliceBits; depth-- {
 			for i := range uint32(1) << (depth - entry.SliceBits) {
+				r.room = r.room[:0]
 				*(*Digest)(l.data[l.nodeAt(depth, i):]) = r.compute(layers, depth, uint32(l.Slice)<<(depth-entry.SliceBits)|i)
 			}
 		}

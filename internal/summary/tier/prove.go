@@ -91,12 +91,20 @@ func (p *Prover) bitsOf(l *Layer, id partID) []byte {
 }
 
 // Look returns what a proof would show of each tier, without making one. That is valid until the next call.
-// It reports false if a layer is damaged or unfit for use.
+// It reports false if a layer is damaged or unfit for use, or if it has Missed. It never waits for the disk, but sends for
+// what it lacks.
 func (p *Prover) Look(s *Slice, w *Want) (_ []Finding, ok bool) {
+	defer p.End()
 	p.careful = true
-	sound := p.read(s.Layers, func() { ok = p.choose(s, w, entry.Never, true) })
-	return p.findings[:min(len(s.Layers), len(p.findings))], ok && sound
+	for round, sound := 0, false; ; round++ {
+		if sound = p.read(s.Layers, func() { ok = p.choose(s, w, entry.Never, true) }); !p.Missed() || round == MostRounds || !p.awaitIfIdle(AtOnce) {
+			return p.findings[:min(len(s.Layers), len(p.findings))], ok && sound
+		}
+	}
 }
+
+// MostRounds is how often a look-up is worth trying again. Each try gets at least one step further, down to the blocks of a list.
+const MostRounds = 32
 
 // Outcome is what became of a request for a proof.
 type Outcome uint8
@@ -116,7 +124,7 @@ type Floor struct {
 	Strict bool
 }
 
-// Prove appends a proof of what a slice has of a key.
+// Prove appends a proof of what a slice has of a key. It never waits for the disk: see Missed. The caller calls End.
 func (p *Prover) Prove(dst []byte, s *Slice, w *Want, floor Floor) (_ []byte, outcome Outcome) {
 	const carefulEvery = 16 // the planner checks every proof, so a keeper need only find damage in time
 	p.careful, p.proofs = p.proofs%carefulEvery == 0, p.proofs+1
@@ -125,6 +133,7 @@ func (p *Prover) Prove(dst []byte, s *Slice, w *Want, floor Floor) (_ []byte, ou
 	sound := p.read(s.Layers, func() {
 		switch {
 		case !p.choose(s, w, floor.Time, floor.Strict):
+		case floor.Strict && p.missed: // its path may not be worth reading
 		case floor.Strict && reaches(p.findings[:len(s.Layers)], w, floor.Time):
 			outcome = NotUnderFloor
 		default:
@@ -260,7 +269,6 @@ func (p *Prover) openParts(s *Slice, w *Want, bound, floor int64) {
 func (p *Prover) appendProof(dst []byte, s *Slice, k entry.Key) []byte {
 	for i, l := range s.Layers {
 		page := &p.pages[i]
-		p.last = l
 		dst = wire.AppendBytes(dst, page.bytes)
 		for list, open := uint32(0), page.open; list < page.lists; list++ {
 			if len(open) == 0 || open[0].index != int(list) {

@@ -2,43 +2,67 @@ package tier
 
 import (
 	"encoding/binary"
+	"errors"
 	"runtime"
+	"slices"
 
-	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/summary/entry"
 )
 
-// reader reads stored layers, whose bytes may be anything if they are mapped.
+// reader reads stored layers, whose bytes may be anything if they are in a file.
 type reader struct {
 	hasher  *hasher // if it is to compute nodes
-	careful bool    // it believes no mapped byte without its checksum
-	failed  bool
-	last    *Layer // that it touched
+	careful bool    // it believes no byte of a file without its checksum
+	waits   bool    // it waits for the disk. Otherwise see fetch.go
+	sparse  bool    // it then reads no pages ahead
+	// Of the present reading: it has met damage, or a page that is not in memory.
+	failed, missed bool
+
+	room    []byte // what the reading has copied from files
+	lacking []lackedPage
+	pages   pagecache.Reader
 }
 
-// read runs f, which reads some layers, and reports whether what it read can be used. If not, one of them is now Damaged.
+func (r *reader) begin() { r.failed, r.missed, r.room = false, false, r.room[:0] }
+
+// read runs f, which reads some layers, and reports whether what it read can be used. If not, one of them is now Damaged,
+// or the reading has Missed.
 func (r *reader) read(layers []*Layer, f func()) bool {
-	mapped := false
-	for _, l := range layers {
-		if mapped = mapped || l.mapped; l.Damaged() {
-			return false
+	if r.begin(); slices.ContainsFunc(layers, (*Layer).Damaged) {
+		return false
+	}
+	f()
+	runtime.KeepAlive(layers)
+	return !r.failed && !r.missed
+}
+
+// Missed reports whether the last look-up failed for want of a page, which Await would read.
+func (r *reader) Missed() bool { return r.missed && !r.failed }
+
+// zeros stands in for an item of the index that cannot be read.
+var zeros [blockSize]byte
+
+// bytes returns n bytes of a layer. After a failure it returns zeros, and perhaps fewer.
+func (r *reader) bytes(l *Layer, at, n uint32) []byte {
+	switch {
+	case uint64(at)+uint64(n) > uint64(l.sumsAt):
+		if !r.missed { // otherwise the place may have come from zeros
+			r.fail(l)
+		}
+	case l.file == nil:
+		return l.data[at : at+n]
+	case n == 0, r.missed && at == 0:
+	case r.careful:
+		if b := r.summed(l, at, at+n); b != nil {
+			return b
+		}
+	default:
+		if b := r.copy(l, at, at+n); b != nil {
+			return b
 		}
 	}
-	if r.failed = false; !mapped {
-		f()
-	} else {
-		r.touch(f)
-	}
-	r.last = nil
-	runtime.KeepAlive(layers)
-	return !r.failed
-}
-
-// touch runs f, which may read mapped layers.
-func (r *reader) touch(f func()) {
-	if !vfs.Touch(f) {
-		r.fail(r.last)
-	}
+	return zeros[:min(n, blockSize)]
 }
 
 func (r *reader) fail(l *Layer) {
@@ -46,26 +70,58 @@ func (r *reader) fail(l *Layer) {
 	l.damaged.Store(true)
 }
 
-// zeros stands in for an item of the index that cannot be read.
-var zeros [blockSize]byte
-
-// bytes returns n bytes of a layer. After a failure it returns zeros, and perhaps fewer.
-func (r *reader) bytes(l *Layer, at, n uint32) []byte {
-	if r.last = l; uint64(at)+uint64(n) > uint64(l.sumsAt) || r.careful && l.mapped && !l.summed(at, at+n) {
-		r.fail(l)
-		return zeros[:min(n, blockSize)]
+// copy returns some bytes of a layer's file, or nil.
+func (r *reader) copy(l *Layer, from, to uint32) []byte {
+	const leastRoom, readAhead = 4 << 10, 128 << 10
+	at, n := l.at+uint64(from), int(to-from)
+	if r.pages.Stop = nil; !r.waits {
+		r.pages.Stop = AtOnce // in case the page has just left
 	}
-	return l.data[at : at+n]
+	switch {
+	case r.sparse || l.file.Holds(at, uint64(n)):
+	case r.waits:
+		r.pages.Want(l.file, at, uint64(min(readAhead, l.Size()-int(from))))
+	default:
+		r.lack(l, from, to)
+		r.missed = true
+		return nil
+	}
+	if n > cap(r.room)-len(r.room) {
+		r.room = make([]byte, 0, max(n, 2*len(r.room), leastRoom))
+	}
+	r.room = r.room[:len(r.room)+n]
+	b := r.room[len(r.room)-n : len(r.room) : len(r.room)]
+	switch err := r.pages.Read(l.file, b, at); {
+	case err == nil:
+		return b
+	case errors.Is(err, pagecache.ErrStopped):
+		r.missed = true
+	default:
+		r.fail(l)
+	}
+	return nil
 }
 
-// summed reports whether some bytes have their checksums.
-func (l *Layer) summed(from, to uint32) bool {
-	for at := from &^ (summedBytes - 1); at < to && from < to; at += summedBytes {
-		if number(l.data[l.sumsAt:], int(at/summedBytes)) != l.checksum(at, l.data[at:min(at+summedBytes, l.sumsAt)]) {
-			return false
+// summedAround widens a range of bytes to those that share checksums with it, and returns where those checksums are.
+func (l *Layer) summedAround(first, end uint32) (from, to, sumsFrom, sumsTo uint32) {
+	first, end = first/summedBytes, (end+summedBytes-1)/summedBytes
+	return first * summedBytes, min(end*summedBytes, l.sumsAt), l.sumsAt + first*sumSize, l.sumsAt + end*sumSize
+}
+
+// summed is copy for bytes that must have their checksums.
+func (r *reader) summed(l *Layer, first, end uint32) []byte {
+	from, to, sumsFrom, sumsTo := l.summedAround(first, end)
+	b, sums := r.copy(l, from, to), r.copy(l, sumsFrom, sumsTo)
+	if b == nil || sums == nil {
+		return nil
+	}
+	for i := 0; i < len(b); i += summedBytes {
+		if number(sums, i/summedBytes) != l.checksum(from+uint32(i), b[i:min(i+summedBytes, len(b))]) {
+			r.fail(l)
+			return nil
 		}
 	}
-	return true
+	return b[first-from : end-from]
 }
 
 // block returns the bits of a list, or of a block of one, given where their length is. An index follows, so that is never near the end.
@@ -102,8 +158,7 @@ func (l *Layer) bundleAt(page uint32) uint32 {
 
 // nodeAt returns where a stored node is.
 func (l *Layer) nodeAt(depth uint8, index uint32) uint32 {
-	before := uint32(1)<<(depth-entry.SliceBits) - 1
-	return l.nodesAt + (before+index&before)*DigestSize
+	return l.nodesAt + placeOf(depth, index)*DigestSize
 }
 
 func (r *reader) list(l *Layer, list uint32) []byte {
@@ -112,7 +167,9 @@ func (r *reader) list(l *Layer, list uint32) []byte {
 
 // node returns a node of the tree of the last of some layers.
 func (r *reader) node(layers []*Layer, depth uint8, index uint32) Digest {
-	if l := layers[len(layers)-1]; depth <= l.Shape.depth-l.omitted {
+	if l := layers[len(layers)-1]; depth <= l.crest.depth() {
+		return l.crest[placeOf(depth, index)]
+	} else if depth <= l.Shape.depth-l.omitted {
 		return Digest(r.bytes(l, l.nodeAt(depth, index), DigestSize))
 	}
 	return r.compute(layers, depth, index)

@@ -52,7 +52,7 @@ func (a *archive) add(t testing.TB, records []*record.Record, o Options) {
 		r := wire.NewReader(own.Append(nil))
 		l := must(Open(ReadLabel(&r), sent(own), a.kept[slice], int(a.own.LayerSize)))
 		if o.Lasting {
-			l = must(Load(l.Label, stored(l), nil))
+			l = must(Load(l.Label, extentOf(stored(l)), nil))
 		}
 		if a.kept[slice] = a.kept[slice].With(l); l.Name != a.stack[len(a.stack)-1].Name || !a.own.Cap.Fits(&a.stack[len(a.stack)-1]) {
 			t.Fatalf("slice %d is not of the listed tier", slice)
@@ -148,7 +148,8 @@ func TestFewAbsentWordsPass(t *testing.T) {
 		for range 10_000 {
 			key := entry.Key(rng.Uint64() &^ 3)
 			found, _ := new(Prover).Look(a.kept[key.Slice()], &Want{Key: key})
-			if absent := new(Finder).Absent(a.own, []entry.Key{key}, func(entry.Key) {}); found[len(found)-1].Found != (len(absent) == 0) {
+			passes := false
+			if new(Finder).Find(a.own, []entry.Key{key}, nil, func(entry.Key) { passes = true }); found[len(found)-1].Found != passes {
 				t.Fatalf("the owner and a keeper differ about key %x", key)
 			}
 			if tried += len(a.stack); slices.ContainsFunc(found, func(f Finding) bool { return f.Found }) {
@@ -211,7 +212,7 @@ func TestARottenLayerSaysTheTruthOrNothing(t *testing.T) {
 	truth, _ := new(Prover).Look(sound, w)
 	file := stored(sound.Top())
 	for at := range file {
-		s := SliceOf([]*Layer{must(Load(sound.Top().Label, file, nil))})
+		s := SliceOf([]*Layer{must(Load(sound.Top().Label, extentOf(file), nil))})
 		file[at] ^= 1 << (at % 8)
 		if seen, ok := new(Prover).Look(s, w); ok == s.Top().Damaged() || ok && !reflect.DeepEqual(seen, truth) {
 			t.Fatalf("byte %d: %v, %+v", at, ok, seen)
@@ -264,7 +265,7 @@ func FuzzProof(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := wire.NewReader(data)
 		ReadStack(&r, nil)
-		_, _ = Load(a.kept[0].Top().Label, data, nil)
+		_, _ = Load(a.kept[0].Top().Label, extentOf(data), nil)
 		if found, ok := a.check(data, w); ok && !found[0].Found {
 			t.Error("a key was hidden")
 		}

@@ -193,6 +193,9 @@ func (b *Builder) chooseDepth(s sample) {
 		if most = b.below.depth; size < pageBytes*(1<<largeDepth) {
 			pageBytes = 20
 		}
+		if b.atOnce {
+			most = min(most, crestDepth)
+		}
 	}
 	b.depth = uint8(min(max(math.Round(math.Log2(size/pageBytes)), entry.SliceBits), float64(most)))
 }

@@ -2,7 +2,6 @@ package tier
 
 import (
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/vfs"
 	"tidewater/internal/summary/entry"
 )
 
@@ -16,7 +15,7 @@ type LookUp struct {
 }
 
 // Warm prefetches what the proofs of some look-ups will read, in steps, so that their cache misses overlap.
-func Warm(run []LookUp) {
+func (p *Prover) Warm(run []LookUp) {
 	for _, u := range run {
 		for _, l := range u.Slice.layers() {
 			cpu.PrefetchStart(l, 128)
@@ -27,18 +26,27 @@ func Warm(run []LookUp) {
 	}
 	for _, u := range run {
 		for i, l := range u.Slice.layers() {
-			cpu.Prefetch(l.data[l.bundleAt(u.Key.First(l.Shape.depth)):][:2*bundleSize])
+			l.warm(l.bundleAt(u.Key.First(l.Shape.depth)), 2*bundleSize)
 			l.Shape.Warm()
 			l.warmPath(u.Key, u.Slice.Layers[i+1:])
 		}
 	}
-	vfs.Touch(func() {
-		for _, u := range run {
-			for _, l := range u.Slice.layers() {
-				l.warmPages(u.Key)
-			}
+	for _, u := range run {
+		for _, l := range u.Slice.layers() {
+			p.warmPages(l, u.Key)
 		}
-	})
+	}
+}
+
+// warm prefetches some bytes, if the layer has them.
+func (l *Layer) warm(at, n uint32) {
+	switch {
+	case uint64(at)+uint64(n) > uint64(l.sumsAt):
+	case l.file == nil:
+		cpu.Prefetch(l.data[at : at+n])
+	default:
+		l.file.Prefetch(l.at+uint64(at), uint64(n))
+	}
 }
 
 func (l *Layer) warmPath(k entry.Key, above []*Layer) {
@@ -47,18 +55,15 @@ func (l *Layer) warmPath(k entry.Key, above []*Layer) {
 		top = max(top, above[0].Shape.depth)
 	}
 	for depth := l.Shape.depth - l.omitted; depth >= top; depth-- {
-		cpu.Prefetch(l.data[l.nodeAt(depth, k.First(depth)^1):][:DigestSize])
+		l.warm(l.nodeAt(depth, k.First(depth)^1), DigestSize)
 	}
 }
 
-func (l *Layer) warmPages(k entry.Key) {
+func (r *reader) warmPages(l *Layer, k entry.Key) {
 	const mostBytes = 256
-	warm := func(from, to uint32) {
-		if from < to && int64(to) <= int64(len(l.data)) {
-			cpu.Prefetch(l.data[from:min(to, from+mostBytes)])
-		}
-	}
-	bundle := l.data[l.bundleAt(k.First(l.Shape.depth)):]
-	warm(number(bundle, 0), number(bundle, 2))
-	warm(l.listsAt+number(bundle, 1)*listSize, l.listsAt+number(bundle, 3)*listSize)
+	r.careful = false
+	r.begin()
+	bundle := r.bytes(l, l.bundleAt(k.First(l.Shape.depth)), 2*bundleSize)
+	l.warm(number(bundle, 0), min(number(bundle, 2)-number(bundle, 0), mostBytes))
+	l.warm(l.listsAt+number(bundle, 1)*listSize, min((number(bundle, 3)-number(bundle, 1))*listSize, mostBytes))
 }
