@@ -76,17 +76,13 @@ func (f *folder) close() {
 	}
 }
 
-// openStore opens the store of a folder that is held. It writes nothing that the archive's other machine may be unable to read.
+// openStore opens the store of a folder that is held.
 func (f *folder) openStore(cfg store.Config) (*store.Store, error) {
 	if err := mirror.FinishCopy(dataOf(f.dir)); err != nil {
 		return nil, err
 	}
 	cfg.FS, cfg.Archive = storeOf(f.dir), f.archive
-	s, err := store.Open(cfg)
-	if err == nil && f.hasPartner {
-		s.PeerReads(store.ReleasedFormat)
-	}
-	return s, err
+	return store.Open(cfg)
 }
 
 func storeOf(dir string) vfs.FS { return vfs.Sub(dataOf(dir), datadir.StoreDir) }

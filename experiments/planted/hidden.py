@@ -12,7 +12,6 @@ FAULTS = [
     Fault("Search: hidden docs are not left out", "storage/index/hidden.go", "deleted.mask(leaf) | d.hidden[reader].mask(leaf)", "deleted.mask(leaf)"),
     Fault("Search: a reader's docs miss later deletes", "storage/index/hidden.go", "u.docs.With(gone...)", "u.docs.With(gone[:0]...)", (STORE,)),
     Fault("Store: a restart forgets the clock", "storage/store/open.go", "= c.clock, c.hidings", "= 0, c.hidings"),
-    Fault("Store: an old mirror is sent hidden records", "storage/store/released.go", "if w.clock != 0 {", "if false {", (STORE,)),
     Fault("Hiding: the segment keeps its outline", "storage/store/narrow.go", "due := o.exposing > 0 || ", "due := ", (Tests("storage/store", "TestTheStoredOutlineLoses"),)),
     Fault("Hiding: a merge hands the census on", "storage/index/outline.go", "return dropped == 0 }", "return true }", (Tests("storage/store", "TestNoEarlierVersionOfAHiddenRecord"),)),
     Fault("Hiding: the tiers keep the words", "summary/manifest/upkeep.go", "now >= p.keysAt:", "false:"),

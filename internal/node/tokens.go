@@ -181,13 +181,12 @@ func (m *Mirror) nodeSharesTokens() bool {
 	return link != 0 && link == m.tokens.link.Load()
 }
 
-// awaitsTokens reports whether the node has yet to send its tokens: on this link, or ever. A node of 0.3.0 sends none.
+// awaitsTokens reports whether the node has yet to send its tokens: on this link, or ever.
 func (m *Mirror) awaitsTokens() bool {
 	if m.partner.errands.Up() {
 		return !m.nodeSharesTokens()
 	}
-	records := m.core.Store()
-	return m.clients.LacksTokens() && (m.Pairing() != nil || records != nil && records.PeerFormat() > store.ReleasedFormat)
+	return m.clients.LacksTokens() && (m.Pairing() != nil || m.core.Store() != nil)
 }
 
 // hearNode renews no lease that has run out, since a mirror that was paused reads old news first.

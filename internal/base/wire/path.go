@@ -8,7 +8,7 @@ type Path struct {
 	// Rate is the bytes a second that the machine's uplink carries, as it has found or its operator has capped.
 	// It is zero if the machine has not said, or has met no limit.
 	Rate uint32
-	// Offers is what the machine's last greeting said that it can do. It is zero before the first, and for a member of 0.3.0.
+	// Offers is what the machine's last greeting said that it can do. It is zero before the first.
 	Offers Offers
 	// Used is the percentage of Rate that the machine has lately sent.
 	Used  uint8
@@ -74,6 +74,7 @@ func (p Path) Grade() (g Grade) {
 }
 
 // Offers is a set of things that a machine can do. Its greeting carries them, so a released bit never changes its meaning.
+// A member of 0.5.0 looks at most of these bits, so they are sent though this release takes them for granted.
 type Offers uint32
 
 // The offers.

@@ -101,40 +101,6 @@ func (o Origin) toPiece(a, b point) float64 {
 	return at(share)
 }
 
-// ToShapeCoarsely is ToShape as 0.4.0 has it, whose asks and tokens depend on these very bits. It takes the earth to be
-// flat to choose a point on each piece of an edge, so it is too far near a pole, and on the long edges of a large shape.
-func (o Origin) ToShapeCoarsely(s Shape) float64 {
-	const budget = 4096
-	if s.encloses(point{o.Lon, o.Lat}) {
-		return 0
-	}
-	least, mostPieces := math.Inf(1), 1+budget*positionSize/len(s)
-	for p := range s.paths() {
-		from := p.at(0)
-		least = min(least, o.toPoint(from))
-		for i := range p.len() - 1 {
-			a, b := p.at(i), p.at(i+1)
-			pieces := min(1+int(p.edge(i).box().extent()), mostPieces)
-			for left := pieces - 1; left >= 0; left-- {
-				to := partWay(b, a, float64(left)/float64(pieces))
-				least, from = min(least, o.toPoint(to), o.toPoint(o.nearestBetween(from, to))), to
-			}
-		}
-	}
-	return least
-}
-
 func partWay(a, b point, share float64) point {
 	return point{a.x + float64(share*(b.x-a.x)), a.y + float64(share*(b.y-a.y))}
-}
-
-func (o Origin) nearestBetween(a, b point) point {
-	scale := cosine(o.Lat)
-	dx, dy := float64((b.x-a.x)*scale), b.y-a.y
-	length := float64(dx*dx) + float64(dy*dy)
-	if length == 0 {
-		return a
-	}
-	along := float64(math.Remainder(o.Lon-a.x, 360)*scale*dx) + float64((o.Lat-a.y)*dy)
-	return partWay(a, b, min(max(along/length, 0), 1))
 }

@@ -15,8 +15,6 @@ import (
 type Basis struct {
 	Near     geo.Origin
 	Property string
-	// Coarse wants the ranks of 0.4.0, for an ask or a token of that release: its distances, and no Position.Rest.
-	Coarse bool
 }
 
 // Lacking is the rank of a record with no footprint to measure to, or no number or time in the property. It is the lowest.
@@ -30,9 +28,6 @@ func (b *Basis) RankShape(s geo.Shape) int64 {
 	if len(s) == 0 {
 		return Lacking
 	}
-	if b.Coarse {
-		return rankOfDistance(b.Near.ToShapeCoarsely(s))
-	}
 	return rankOfDistance(b.Near.ToShape(s))
 }
 
@@ -45,13 +40,10 @@ func (p *Page) RankValue(v property.Value) (rank int64, rest int32) {
 	if !ok {
 		return Lacking, 0
 	}
-	if !p.By.Coarse {
-		rest = v.Rest()
-	}
 	if p.Order == Least {
-		return -n, -rest
+		return -n, -v.Rest()
 	}
-	return n, rest
+	return n, v.Rest()
 }
 
 // BestOf returns the best rank in a range of ordinals, in the order Greatest or Least.

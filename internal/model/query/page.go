@@ -23,8 +23,6 @@ type Page struct {
 	Groupings []bucket.Grouping
 	// Window, if not nil, leaves out the records that did not change in it. Only the machines of one archive send it.
 	Window *Window
-	// Strict makes a machine of 0.4.0 refuse the page. It is for archives with values that such a machine would misread.
-	Strict bool
 }
 
 // Rank is the plain meaning of a record's rank, which indexes must agree with.
@@ -60,9 +58,9 @@ const (
 	tagGrouping     = 9*wire.Field | wire.Blob | wire.Required // one for each
 	tagWindow       = 10*wire.Field | wire.Blob | wire.Required
 	tagBasis        = 11*wire.Field | wire.Blob | wire.Required
-	tagFine         = 12*wire.Field | wire.Number // the basis is not Coarse. Where that matters, the page is Strict too
-	tagStrict       = 13*wire.Field | wire.Number | wire.Required
-	tagAfterRest    = 14*wire.Field | wire.Number // as for tagFine
+	tagFine         = 12*wire.Field | wire.Number                 // goes with a basis. 0.5.0 leaves it out to go on from a cursor of 0.4.0
+	tagStrict       = 13*wire.Field | wire.Number | wire.Required // 0.5.0 sends it, and it means nothing
+	tagAfterRest    = 14*wire.Field | wire.Number
 )
 
 // Append appends p for ParsePage.
@@ -84,9 +82,8 @@ func (p *Page) Append(dst []byte) []byte {
 		dst = wire.AppendNested(dst, tagWindow, p.Window.append)
 	}
 	if p.By != nil {
-		dst = wire.AppendFlag(wire.AppendNested(dst, tagBasis, p.By.append), tagFine, !p.By.Coarse)
+		dst = wire.AppendFlag(wire.AppendNested(dst, tagBasis, p.By.append), tagFine, true)
 	}
-	dst = wire.AppendFlag(dst, tagStrict, p.Strict)
 	if p.Floor != nil {
 		dst = wire.AppendInt(dst, tagFloor, *p.Floor)
 	}
@@ -123,7 +120,6 @@ func ParsePage(data []byte) (p Page, err error) {
 		case tagFine:
 			fine = f.Flag()
 		case tagStrict:
-			p.Strict = f.Flag()
 		case tagAfterArchive:
 			after().Archive = string(f.Blob())
 		case tagAfterID:
@@ -143,8 +139,8 @@ func ParsePage(data []byte) (p Page, err error) {
 			f.Unknown()
 		}
 	}
-	if p.By != nil {
-		p.By.Coarse = !fine
+	if f.Err() == nil && p.By != nil && !fine {
+		return p, wire.ErrUnsupported
 	}
 	if f.Err() == nil && p.Order.HasBasis() && (p.By == nil || (p.By.Property == "") != (p.Order == Nearest) || len(p.Groupings) > 0) {
 		f.Fail()

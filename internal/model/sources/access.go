@@ -82,15 +82,6 @@ func Own(stored []byte) Access {
 	return Access{visibilityRule.read(values).own, embargoRule.read(values).own}
 }
 
-// HidesByMark reports whether a record has a value of its own that hides it, and that only a mark keeps.
-func HidesByMark(r *record.Record, now record.Time) bool {
-	if !r.HasMarks {
-		return false
-	}
-	values := accessIn(r.JSON)
-	return Access{values[ownVisibilityMark], values[ownEmbargoMark]}.Hiding(now) != Access{}
-}
-
 // SettingOf returns those that it has from its source.
 func SettingOf(stored []byte) Access {
 	values := accessIn(stored)

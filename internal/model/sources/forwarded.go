@@ -38,7 +38,7 @@ type Forward struct {
 	Deleted  []string          `json:"deleted,omitempty"`
 	// Reached is the At of the last reply that acknowledged changes.
 	Reached Position `json:"reached,omitzero"`
-	// DryRun only asks which of the changes would be refused. Batch is then the last. 0.4.0 refuses such a request.
+	// DryRun only asks which of the changes would be refused. Batch is then the last.
 	DryRun bool `json:"dry_run,omitzero"`
 	// Leaving is read only by 0.5.0, which has no Guard. It lists records whose deletes are still to come. A new Feature may be one of them. With no changes, it asks which are Hidden.
 	// Beside Features, a list of MostLeaving stands for all of the source's records, so that a request stays small enough for a poor line.
@@ -48,7 +48,7 @@ type Forward struct {
 // Forwarded is the reply. If Last is not the request's Batch, nothing was done.
 type Forwarded struct {
 	Last Batch `json:"last"`
-	// At is a position by which the request's changes were written. 0.4.0 gives none, and refuses a request with Reached.
+	// At is a position by which the request's changes were written. Releases before 0.5.0 give none.
 	At *Position `json:"at,omitzero"`
 	// Lost says that the archive no longer has all that it had at Reached. Nothing was done.
 	Lost bool `json:"lost,omitzero"`

@@ -69,7 +69,7 @@ const needsReaderToken = "this node needs a reader token, as Authorization: Bear
 
 func askForToken(w http.ResponseWriter) error { return unauthorized(w, needsReaderToken) }
 
-const noTokensYet = "this mirror has yet to get its node's tokens, which a node of 0.3.0 never sends"
+const noTokensYet = "this mirror has yet to get its node's tokens"
 
 // refuseToken is unauthorized, unless this is a mirror that cannot tell yet.
 func (s *server) refuseToken(w http.ResponseWriter, why string) error {

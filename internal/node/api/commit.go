@@ -184,8 +184,6 @@ func (s *server) refusal(r *http.Request, err error) error {
 		p, _ := errors.AsType[*problem](problemf(http.StatusRequestEntityTooLarge, "%v; nothing was written", err))
 		p.MaxBytes = core.LoneWrite
 		return p
-	case errors.Is(err, core.ErrOldMirror), errors.Is(err, core.ErrMarkWouldDrop):
-		return problemf(http.StatusConflict, "%v; nothing was written", err)
 	case errors.Is(err, witness.ErrSealed):
 		return problemf(http.StatusForbidden, "%v", err)
 	}

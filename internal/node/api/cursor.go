@@ -12,8 +12,5 @@ func resume(page query.Page, q *query.Query, text string) (query.Page, error) {
 		return page, badRequest("%s is from a search with another sortby, near or q", cursorParam)
 	}
 	page.Weights, page.After = cursor.Weights, &cursor.After
-	if cursor.Coarse {
-		page.By = &query.Basis{Near: page.By.Near, Property: page.By.Property, Coarse: true}
-	}
 	return page, nil
 }

@@ -145,7 +145,7 @@ func (s *search) appendLinks(b []byte, result *planner.Result, base string) []by
 		return b
 	}
 	cursor := query.Cursor{
-		Order: s.Page.Order, Basis: s.Page.By.Hash(), Coarse: s.Page.By != nil && s.Page.By.Coarse,
+		Order: s.Page.Order, Basis: s.Page.By.Hash(),
 		Weights: result.Weights, After: result.Hits[len(result.Hits)-1].Position,
 	}.String()
 	b = append(b, `,{"rel":"next","type":"`+geoJSONType+`","href":`...)

@@ -18,12 +18,6 @@ const (
 	lapsePoll = 10 * time.Second
 )
 
-// ErrMarkWouldDrop refuses a record that an import at the other machine would leave with only its source's hiding.
-var ErrMarkWouldDrop = errors.New("a record can be hidden both by itself and by its source only once the archive's other machine runs this release, so upgrade that first")
-
-// ErrOldMirror refuses a record with a visibility or an embargo, since a mirror of an earlier release would show it to anyone.
-var ErrOldMirror = errors.New("a record can have a visibility or an embargo, or be forwarded, only once the archive's mirror runs this release, and has connected")
-
 var errOverdue = errors.New("an embargo has ended, or a clock is wrong. The archive answers for its records again once other members confirm the time, and it can take a write")
 
 // lapser is the state of the Lapsing task.

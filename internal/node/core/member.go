@@ -126,8 +126,6 @@ type Member struct {
 	unfit      atomic.Pointer[fitAgain] // nil unless it has offered the lead
 	// doubtedUntil is the latest time from which entryClock has taken the archive's clock back.
 	doubtedUntil atomic.Int64
-
-	toldOfOldMirror atomic.Bool
 }
 
 // Open reads a member's disk. Nothing happens until its tasks are run.
@@ -190,7 +188,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
-		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorExposes: m.mirrorExposes, MirrorStraight: m.mirrorStraight,
+		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorStraight: m.mirrorStraight,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
@@ -207,7 +205,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 		Go: cfg.shelfHost().Go, Showable: m.showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
-		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime, Misplaces: m.misplaces,
+		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {

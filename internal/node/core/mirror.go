@@ -270,7 +270,7 @@ func (h host) Opened(opened *store.Store) {
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
-		Admission: admit, Today: s.latestToday, Misplaces: h.misplaces,
+		Admission: admit, Today: s.latestToday,
 	})
 	s.gate = answer.NewGate(s.Answerer, s.pendingAtMirror, func() { cfg.Wake(Showing) })
 	old := h.serving.Load()

@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/gossip"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/tier"
 )
 
@@ -103,7 +102,7 @@ func (m *Mirror) newSeat(self wire.MachineID) (*seat, error) {
 	return s, nil
 }
 
-// plansYet keeps a mirror that has just started from being ready until it has its view. Members of release 0.3.0 give it none.
+// plansYet keeps a mirror that has just started from being ready until it has its view.
 func (m *Mirror) plansYet() error {
 	const patience = 5 * time.Second
 	if s := m.seat.Load(); s != nil && !s.Gossip.Heard() && m.cfg.Clock().Mono < s.taken+patience {
@@ -138,10 +137,6 @@ func (m mirrorPublisher) SetSpread(d time.Duration) {
 
 func (m mirrorPublisher) SetCongested(is bool) {
 	m.with(func(p *manifest.Publisher) { p.SetCongested(is) })
-}
-
-func (m mirrorPublisher) SetStage(s released.Stage) {
-	m.with(func(p *manifest.Publisher) { p.SetStage(s) })
 }
 
 // SetRoster does nothing. The node may have stored a later roster, so the mirror's manifests confirm none; see standIn.

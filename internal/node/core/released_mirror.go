@@ -39,16 +39,3 @@ func (w *Write) awaitLeases() time.Duration {
 	w.beginHolding()
 	return 0
 }
-
-// mirrorExposes is as in a witness.Config.
-func (m *Member) mirrorExposes() bool {
-	if m.Leader == nil || !m.Leader.Status().Released {
-		return false
-	}
-	snap := m.Store.Snapshot()
-	defer snap.Release()
-	if snap.Restricts() && !m.toldOfOldMirror.Swap(true) {
-		m.cfg.Log.Warn("the mirror runs release 0.3.0, which enforces no visibility, so searches no longer ask it: upgrade it")
-	}
-	return snap.Restricts()
-}

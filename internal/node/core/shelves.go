@@ -2,7 +2,6 @@ package core
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"time"
 
 	"tidewater/internal/replication/register"
@@ -30,9 +29,6 @@ func (r *replica) openShelver(other ed25519.PublicKey, authority func() (bool, u
 		Store: r.Store, Host: r.cfg.Shelves, Home: r.cfg.Home, Log: r.cfg.Log, Authority: authority, Heads: heads, Widen: r.Publisher.WidenBy,
 		WantLead: func() { _ = r.Register.Admit(0) }, // it refuses, and takes note
 		Write: func(op store.Op, stop func() bool) (uint64, error) {
-			if r.Store.PeerFormat() < store.Format && !r.Register.Status().Open {
-				return 0, errors.New("the mirror has not said that its release knows of shelves")
-			}
 			woken := r.cfg.Shelves.NewSignal()
 			return finish(newWrite([]store.Op{op}, 0, woken.Notify), woken, stop)
 		},

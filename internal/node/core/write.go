@@ -59,11 +59,10 @@ type Write struct {
 	token  planner.Token
 	patience
 
-	ops       []store.Op
-	records   []*record.Record
-	deleted   []string // or hidden; from Stored on, only if the outcome says that they are
-	restricts bool     // some op does; see store.Op
-	bytes     int64    // of the records in the log, at most
+	ops     []store.Op
+	records []*record.Record
+	deleted []string // or hidden; from Stored on, only if the outcome says that they are
+	bytes   int64    // of the records in the log, at most
 	// queued says that the batch has had its place in the store's queue. It is then never tried again, since later writes of its records have been let go.
 	queued bool
 
@@ -140,7 +139,7 @@ func (w *Write) noteRestricted(r *record.Record) {
 	if w.at.Store != nil {
 		earliest = min(earliest, w.at.Store.Clock())
 	}
-	if w.restricts = true; r != nil && property.AccessOf(r).At(earliest) != property.Public {
+	if r != nil && property.AccessOf(r).At(earliest) != property.Public {
 		w.deleted = append(w.deleted, r.ID)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/model/record"
-	"tidewater/internal/model/sources"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
@@ -43,10 +41,6 @@ func (w *Write) admit() time.Duration {
 			return w.refuse(err)
 		}
 	}
-	if w.markWouldDrop() {
-		w.end(ErrMarkWouldDrop)
-		return 0
-	}
 	if w.registered = m == nil || m.paired(); w.registered {
 		return w.admitToRegister()
 	}
@@ -59,11 +53,7 @@ func (w *Write) admit() time.Duration {
 		if w.inFlight = w.bytes; w.bytes > 0 {
 			together = m.inFlight.Add(w.bytes)
 		}
-		// An archive that has a clock has taken such a record before, and ships nothing to a mirror that could not enforce it.
-		if err = m.Leader.Admit(together); err == nil && w.restricts && m.Store.Clock() == 0 && m.Store.PeerFormat() < store.Format {
-			err = ErrOldMirror
-		}
-		if err != nil {
+		if err = m.Leader.Admit(together); err != nil {
 			w.leave()
 			return w.refuse(err)
 		}
@@ -73,11 +63,6 @@ func (w *Write) admit() time.Duration {
 	w.token = planner.Token{Archive: m.Self.Archive, Incarnation: m.Witness.EraName()}
 	w.widened, w.state = m.Publisher.Widen(w.records), Storing
 	return 0
-}
-
-func (w *Write) markWouldDrop() bool {
-	s := w.at.Store
-	return s != nil && s.PeerDropsMarks() && slices.ContainsFunc(w.records, func(r *record.Record) bool { return sources.HidesByMark(r, s.Clock()) })
 }
 
 // leave gives up the write's admission.

@@ -34,14 +34,14 @@ func (s *Sender) connect(ctx context.Context) error {
 	}
 	receiver = url.PathEscape(receiver)
 	told, err := s.Receiver.Forward(ctx, receiver, sources.Forward{Source: s.Source})
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
-		return fmt.Errorf("%s runs a release that takes no forwarded records, and must be upgraded: %w", receiver, err)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound || err == nil && told.At == nil {
+		return errors.Join(fmt.Errorf("%s runs a release before 0.5.0, and must be upgraded to take forwarded records", receiver), err)
 	}
 	if err == nil {
 		s.state, err = s.firstState(receiver, told.Last)
 	}
 	if err == nil {
-		s.receiver, s.bytes, s.tellsPosition = receiver, mostBytes, told.At != nil
+		s.receiver, s.bytes = receiver, mostBytes
 		if !slices.Contains(s.state.Sources, s.Source) {
 			s.state.Sources = append(s.state.Sources, s.Source)
 		}

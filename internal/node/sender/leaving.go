@@ -14,14 +14,12 @@ import (
 func (s *Sender) holdBackHidden(ctx context.Context) ([]change, error) {
 	for {
 		unasked := slices.DeleteFunc(slices.Clone(s.state.Unsent), func(c change) bool { return !c.Unasked })
-		if len(unasked) == 0 || !s.tellsPosition {
+		if len(unasked) == 0 {
 			return s.state.Unsent, nil
 		}
 		ids := s.piece(unasked).Deleted
 		reply, err := s.request(ctx, sources.Forward{DryRun: true, Leaving: ids})
-		if !s.tellsPosition { // a machine of 0.4.0 has taken over
-			continue
-		} else if err != nil {
+		if err != nil {
 			return nil, err
 		}
 		next := s.state

@@ -38,14 +38,12 @@ func (s *Sender) review(ctx context.Context, earlier []change) error {
 // offerAgain makes a batch of only those of a request's changes that the receiver would now take. In a batch that was cut
 // short, the delete which makes room for a record could not be told from one that followed its arrival.
 func (s *Sender) offerAgain(ctx context.Context, req sources.Forward, offers []change) error {
-	var refused []string
-	if req.DryRun = true; s.tellsPosition {
-		reply, err := s.offer(ctx, req)
-		if err != nil && s.tellsPosition {
-			return err
-		}
-		refused = s.report(req, reply)
+	req.DryRun = true
+	reply, err := s.offer(ctx, req)
+	if err != nil {
+		return err
 	}
+	refused := s.report(req, reply)
 	next, wanted := s.state.withoutRefused(offers), []change(nil)
 	for _, c := range offers {
 		if slices.Contains(refused, c.ID) {

@@ -60,10 +60,9 @@ type Sender struct {
 	// GivenUp counts the deletes that were not made, and may have been of this node's own records.
 	GivenUp int
 
-	receiver      string // its archive, once the two have agreed on the last batch
-	tellsPosition bool   // its last reply had one
-	state         state
-	bytes         int // for the next request
+	receiver string // its archive, once the two have agreed on the last batch
+	state    state
+	bytes    int // for the next request
 
 	reviewed    time.Time
 	reviewAfter time.Duration
@@ -256,18 +255,13 @@ func (s *Sender) piece(unsent []change) (req sources.Forward) {
 
 // request returns a reply only if the receiver is at the state's batch, and has lost nothing.
 func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forwarded, error) {
-	if req.Source, req.Batch = s.Source, s.state.Batch; s.tellsPosition {
-		if req.Reached = s.state.Reached; len(req.Features) > 0 {
-			for _, c := range s.state.Leaving[:min(len(s.state.Leaving), sources.MostLeaving)] {
-				req.Leaving = append(req.Leaving, c.ID)
-			}
+	if req.Source, req.Batch, req.Reached = s.Source, s.state.Batch, s.state.Reached; len(req.Features) > 0 {
+		for _, c := range s.state.Leaving[:min(len(s.state.Leaving), sources.MostLeaving)] {
+			req.Leaving = append(req.Leaving, c.ID)
 		}
 	}
 	reply, err := s.Receiver.Forward(ctx, s.receiver, req)
 	switch refusal, _ := errors.AsType[*client.Error](err); {
-	case refusal != nil && refusal.Status == http.StatusBadRequest && s.tellsPosition && (req.Reached.Seq != 0 || req.DryRun || req.Leaving != nil): // a machine of 0.4.0 may have taken over
-		s.tellsPosition, req.Reached, req.Leaving = false, sources.Position{}, nil
-		return s.request(ctx, req)
 	case refusal != nil && refusal.Status == http.StatusGone:
 		return reply, lost("a batch was cut short, and the receiving archive no longer knows which of its records it has changed since")
 	case err != nil:
@@ -280,7 +274,6 @@ func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forw
 	case len(req.Features) > 0:
 		s.bytes = min(s.bytes+s.bytes/4, mostBytes)
 	}
-	s.tellsPosition = reply.At != nil
 	return reply, nil
 }
 

@@ -83,15 +83,13 @@ type Follower struct {
 	// inherited is when the searches that were answered before the store was opened are over.
 	inherited time.Duration
 
-	conn       Conn
-	run        string
-	format     int  // the node's
-	dropsMarks bool // the node has greeted without KeepsMarks
-	pairs      bool // the node can keep a register
-	refill     bool // the next Welcome asks for its files
-	fetcher    *fetcher
-	source     source
-	ships      []*ship // those that the next sync covers
+	conn    Conn
+	run     string
+	pairs   bool // the node can keep a register
+	refill  bool // the next Welcome asks for its files
+	fetcher *fetcher
+	source  source
+	ships   []*ship // those that the next sync covers
 
 	nodeRoster uint64 // the version of the node's, as of its last round
 }
@@ -204,8 +202,6 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if err := f.cfg.Host.StateSaved(); err != nil {
 		return errors.Join(err, s.Close())
 	}
-	s.PeerReads(f.format)
-	s.PeerKeepsMarks(!f.dropsMarks)
 	f.store, f.inherited = s, now.Mono+ask.MaxDeadline+ask.Hold
 	f.cfg.Host.Opened(s)
 	return nil
@@ -267,8 +263,7 @@ func (f *Follower) greet(now clock.Instant, conn Conn, m *message) error {
 		f.conn.Close()
 		f.end()
 	}
-	f.conn, f.run, f.format, f.pairs = conn, run, m.Format, m.Pairs
-	f.dropsMarks = !m.KeepsMarks
+	f.conn, f.run, f.pairs = conn, run, m.Pairs
 	if m.Hello.Roster != nil {
 		if err := f.cfg.Host.TakeRoster(m.Hello.Roster); err != nil {
 			return err
@@ -294,8 +289,6 @@ func (f *Follower) welcome(now clock.Instant) error {
 	}
 	if f.store != nil {
 		f.found.Seq, f.found.Log, f.found.Loss = f.store.Last(), surveyLog(f.store.Mark()), f.store.LastLoss()
-		f.store.PeerReads(f.format)
-		f.store.PeerKeepsMarks(!f.dropsMarks)
 	}
 	f.found.Current = f.Current()
 	f.cfg.Log.Info("the node has connected", "write", f.found.Seq, "damage", f.found.Damage)

@@ -76,8 +76,6 @@ type Status struct {
 	Roster uint64
 	// Pairs says that the mirror can keep a register.
 	Pairs bool
-	// Released says that the mirror ran release 0.3.0 when it last connected.
-	Released bool
 	// Problem says why the mirror is not storing writes as they come, or is nil.
 	Problem error
 }
@@ -208,9 +206,7 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 	case e.err != nil:
 		return e.err
 	case m.Welcome != nil && !s.shipping:
-		l.cfg.Store.PeerReads(m.Format)
-		l.cfg.Store.PeerKeepsMarks(m.KeepsMarks)
-		l.update(func(s *Status) { s.Pairs, s.Released = m.Pairs, m.Format <= store.ReleasedFormat })
+		l.update(func(s *Status) { s.Pairs = m.Pairs })
 		return l.compare(m.Welcome)
 	case m.Stored != nil:
 		return l.confirm(now, m.Stored)

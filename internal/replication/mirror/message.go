@@ -27,12 +27,12 @@ type message struct {
 	Read    *chunk   `cbor:"9,keyasint,omitempty"`
 	Chunk   *chunk   `cbor:"10,keyasint,omitempty"`
 	Corrupt bool     `cbor:"11,keyasint,omitempty"` // beside a Problem that is damage
-	// Format, beside a Hello or a Welcome, is the latest store.Format that the sender reads. Release 0.3.0 sends none.
+	// Format, beside a Hello or a Welcome, is the latest store.Format that the sender reads.
 	Format int `cbor:"20,keyasint,omitempty"`
 	// Pairs, beside a Hello or a Welcome, says that the sender can keep a register. Register is a message of that.
 	Pairs    bool   `cbor:"21,keyasint,omitempty"`
 	Register []byte `cbor:"22,keyasint,omitempty"`
-	// KeepsMarks, beside a Hello or a Welcome, says that the sender's imports keep a record's own hiding under its source's. Those of 0.4.0 do not.
+	// KeepsMarks, beside a Hello or a Welcome, says that the sender's imports keep a record's own hiding under its source's. It tells 0.5.0 and later from earlier releases.
 	KeepsMarks bool `cbor:"41,keyasint,omitempty"`
 }
 

@@ -53,6 +53,9 @@ func (p *Port) Received(conn Conn, body []byte) {
 		p.Closed(conn, takenRefusal{refusal(m.Problem), m.Welcome})
 	case m.Problem != "":
 		p.Closed(conn, refusal(m.Problem))
+	case (m.Hello != nil || m.Welcome != nil) && !m.KeepsMarks:
+		hangUp(conn, errTooOld)
+		p.Closed(conn, errTooOld)
 	case m.Register != nil:
 		p.deliver(conn, m.Register)
 	default:
@@ -99,7 +102,10 @@ type takenRefusal struct {
 
 func (t takenRefusal) Unwrap() error { return t.refusal }
 
-var errOutOfTurn = errors.New("a message came out of turn")
+var (
+	errOutOfTurn = errors.New("a message came out of turn")
+	errTooOld    = errors.New("one of this archive's two machines runs 0.4.0 or earlier, and the other a release after 0.5.0: bring the first to 0.5.0")
+)
 
 // The options are constant, so they give no error.
 var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()

@@ -155,15 +155,11 @@ func (c *Courier) Send(to register.Key, m *register.Message) {
 		m.Head, m.Delta, c.sent[to] = c.manifest.Bytes(), c.deltaLocked(c.sent[to]), delivery{base: c.manifest}
 	}
 	c.mu.Unlock()
-	switch machine := witness.ID.FirstMachine(); {
-	case m.Flags&register.Bare == 0:
-		m.Roster = r.Version()
-		c.net.Request(wire.Request{To: machine, Purpose: wire.ForRegister, Within: quorumTime}, m.Encode())
-	case c.net.Path(machine).Offers.Has(wire.OffersRegister):
-		c.net.Request(wire.Request{To: machine, Purpose: wire.ForAddendum}, m.Encode())
-	default:
-		c.net.Request(wire.Request{To: machine, Purpose: wire.ForWitness}, toReleased(m))
+	request := wire.Request{To: witness.ID.FirstMachine(), Purpose: wire.ForAddendum}
+	if m.Flags&register.Bare == 0 {
+		m.Roster, request.Purpose, request.Within = r.Version(), wire.ForRegister, quorumTime
 	}
+	c.net.Request(request, m.Encode())
 }
 
 func (c *Courier) deltaLocked(last delivery) []byte {

@@ -81,8 +81,7 @@ func (w *Witness) Receive(now clock.Instant, from wire.ReturnAddress, body []byt
 	case err != nil:
 		return err
 	case !from.Machine.IsFirst() && m.kind != inquiry:
-	case m.kind == receipt:
-		w.cfg.Courier.Deliver(w.cfg.Register, from.Machine, fromReleased(&m))
+	case m.kind == receipt: // only an addendum gets one
 	case m.kind == addendum:
 		w.inbox.put(received{from.Machine.Member(), from, now, m, fromReleased(&m)})
 		w.cfg.Wake()

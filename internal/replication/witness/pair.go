@@ -129,7 +129,7 @@ func (w *Witness) suitsPair() bool {
 // closed each write needs that mirror, which no relay serves any more. So it stays open, as for any mirror that is away.
 func (w *Witness) mirrorIsAway() bool {
 	return w.logged.Open && w.cfg.Setting == pledge.Manifest && !w.forGood && !w.accepting && w.cfg.Mirror != nil &&
-		w.newestPledge().Mirror == pledge.NameOf(w.cfg.Mirror) && !w.mirrorExposes() && !w.cfg.MirrorStraight()
+		w.newestPledge().Mirror == pledge.NameOf(w.cfg.Mirror) && !w.cfg.MirrorStraight()
 }
 
 // mayPair reports whether the next pledge may turn the register on.

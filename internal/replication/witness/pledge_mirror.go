@@ -35,8 +35,6 @@ func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 	switch {
 	case name == 0 || w.forGood || !w.trusted(): // under anything, an old copy of this node could write without the mirror
 		return 0
-	case w.mirrorExposes():
-		return 0
 	case name == leasedMirror(w.state.Own.p):
 		return name
 	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
@@ -53,10 +51,8 @@ func (w *Witness) mirrorLevel() bool {
 
 // mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.
 func (w *Witness) mayName() bool {
-	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror().Key) && !w.mirrorExposes()
+	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror().Key)
 }
-
-func (w *Witness) mirrorExposes() bool { return w.cfg.MirrorExposes != nil && w.cfg.MirrorExposes() }
 
 // drop notes that planners may go on asking a mirror that the newest pledge no longer names.
 func (w *Witness) drop(name pledge.MirrorName) {

@@ -5,40 +5,14 @@ import (
 	"tidewater/internal/replication/register"
 )
 
-// Release 0.3.0 has a bare append as an addendum, and its report as a receipt. This file translates between the two forms.
+// To a witness that has yet to greet it, a member of 0.5.0 sends a bare append as an addendum. It takes the report in either form.
 
-// toReleased encodes a bare message of the register.
-func toReleased(r *register.Message) []byte {
-	m := message{kind: addendum, nonce: r.Nonce, asker: r.Process, sent: r.Sent, round: r.Epoch, stamps: readStamps(r.Stamps), head: r.Head, delta: r.Delta, have: r.Have}
-	if r.Kind == register.Report {
-		m.kind, m.nonce, m.asker, m.confirmed = receipt, r.Process, r.Nonce, r.Flags&register.Led != 0
-		for _, l := range r.Leases {
-			m.leases.add(lease{l.Process, -l.Age})
-		}
-	}
-	return m.encode()
-}
-
-// fromReleased takes an addendum or a receipt.
+// fromReleased returns the append that an addendum stands for.
 func fromReleased(m *message) *register.Message {
-	r := &register.Message{Flags: register.Bare, Sent: m.sent, Position: register.Position{Epoch: m.round}, Rider: register.Rider{Head: m.head, Delta: m.delta, Have: m.have}}
-	if m.kind == addendum {
-		r.Kind, r.Nonce, r.Process, r.Stamps = register.Append, m.nonce, m.asker, appendStamps(m.stamps[claim], m.stamps[progress])
-		return r
+	return &register.Message{
+		Kind: register.Append, Flags: register.Bare, Nonce: m.nonce, Process: m.asker, Sent: m.sent, Position: register.Position{Epoch: m.round},
+		Rider: register.Rider{Stamps: appendStamps(m.stamps[claim], m.stamps[progress]), Head: m.head, Delta: m.delta, Have: m.have},
 	}
-	r.Kind, r.Process, r.Nonce, r.Standing = register.Report, m.nonce, m.asker, register.Voting
-	if m.confirmed {
-		r.Flags |= register.Led
-	}
-	if m.have != nil {
-		r.Lacks = 1
-	}
-	for _, l := range m.leases {
-		if l.process != 0 {
-			r.Leases = append(r.Leases, register.Lease{Process: l.process, Age: -l.at})
-		}
-	}
-	return r
 }
 
 // IsAppend reports whether a message is an append, in either form. Tests use it to lose those.

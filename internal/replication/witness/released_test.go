@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/register"
 )
 
 func TestOnlyAnAddendumIsTakenForOne(t *testing.T) {
@@ -24,11 +25,17 @@ type numbered struct {
 	wire.Net
 	from *testNode
 	open map[wire.ReturnAddress]bool
+	// released sends each bare append as an addendum.
+	released bool
 }
 
 func (n numbered) Request(r wire.Request, body []byte) bool {
 	from := wire.ReturnAddress{Machine: n.from.id.FirstMachine(), Exchange: uint64(len(n.open) + 1)}
-	n.open[from] = true
+	if n.open[from] = true; n.released && r.Purpose == wire.ForAddendum {
+		a, _ := register.Decode(body)
+		m := message{kind: addendum, nonce: a.Nonce, asker: a.Process, sent: a.Sent, round: a.Epoch, stamps: readStamps(a.Stamps), head: a.Head, delta: a.Delta, have: a.Have}
+		r.Purpose, body = wire.ForWitness, m.encode()
+	}
 	return n.from.net.nodes[r.To].take(from, r.Purpose.Kind(), body)
 }
 
@@ -41,9 +48,8 @@ func TestAnAppendOfEitherFormIsARequestThatItsReceiptAnswers(t *testing.T) {
 	for _, released := range []bool{false, true} {
 		net, open := newNet(t, 4), map[wire.ReturnAddress]bool{}
 		for _, n := range net.nodes {
-			n.cfg.Net = numbered{n.cfg.Net, n, open}
-			n.cfg.Courier.net, n.released = n.cfg.Net, released
-			n.drops = func(kind wire.Kind, _ []byte) bool { return released && kind == wire.Register }
+			n.cfg.Net = numbered{n.cfg.Net, n, open, released}
+			n.cfg.Courier.net = n.cfg.Net
 		}
 		net.nodes[0].insist("record", 0, 0)
 		net.run(20 * time.Millisecond)

@@ -23,7 +23,6 @@ const eraseAfter = 50 * time.Second
 type envelope struct {
 	to wire.ReturnAddress
 	*register.Message
-	released bool // its request came in that form
 }
 
 // ReceiveRegister takes a message about another archive's register. It answers at once a request that needs no disk, such as
@@ -162,8 +161,6 @@ func (w *Witness) sendReports() {
 		case e.Kind != register.Report:
 			w.cfg.Net.Request(wire.Request{To: e.to.Machine, Purpose: wire.ForRegister, Within: quorumTime}, e.Encode())
 		case v == register.Mute || v != register.Votes && e.Standing == register.Voting:
-		case e.released:
-			w.cfg.Net.Reply(e.to, wire.ForWitness, toReleased(e.Message))
 		case e.Flags&register.Bare != 0:
 			w.cfg.Net.Reply(e.to, wire.ForAddendum, e.Encode())
 		default:

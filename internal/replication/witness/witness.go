@@ -47,8 +47,6 @@ type Config struct {
 	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
 	Mirror      ed25519.PublicKey
 	MirrorLevel func() (level bool, saves uint64)
-	// MirrorExposes, if not nil, reports whether that mirror would show hidden records to anyone. No pledge names it then.
-	MirrorExposes func() bool
 	// MirrorStraight reports whether that mirror is connected through no relay, and has answered since the roster last changed.
 	MirrorStraight func() bool
 	// MirrorPairs reports whether that mirror can keep a register. Writing reports whether any

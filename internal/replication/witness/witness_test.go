@@ -47,7 +47,6 @@ type testNode struct {
 	setting    pledge.Kind
 	publisher  *manifest.Publisher
 	place      Place
-	released   bool                         // its links offer no register
 	drops      func(wire.Kind, []byte) bool // which of its messages are lost
 }
 
@@ -56,9 +55,6 @@ func (n *testNode) Version() manifest.Version { return n.publisher.Version() }
 func (n *testNode) Halt()                     { n.publisher.Halt() }
 
 func (n *testNode) Path(wire.MachineID) wire.Path {
-	if n.released {
-		return wire.Path{State: wire.Up}
-	}
 	return wire.Path{State: wire.Up, Offers: wire.Offered}
 }
 

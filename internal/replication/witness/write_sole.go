@@ -118,5 +118,5 @@ func (w *Witness) hearBare(now clock.Instant, in *received) {
 		k.unlogged, reply.Leases = true, k.leasesFor(d, now.Mono)
 	}
 	d.hear(now.Mono, &told)
-	k.reports = append(k.reports, envelope{in.sender, reply, in.kind == addendum})
+	k.reports = append(k.reports, envelope{in.sender, reply})
 }

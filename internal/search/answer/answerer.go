@@ -39,8 +39,6 @@ type Config struct {
 	Current func(*ask.Request) bool
 	// Disowned, if not nil, reports whether the roster has a machine under this archive, though its node does not name it.
 	Disowned func(wire.MachineID) bool
-	// Misplaces, if not nil, reports whether a planner may ask for changes from the start for a reader who has had records.
-	Misplaces func(wire.MachineID) bool
 	// Today, if not nil, returns the latest time of day that it can be. Otherwise that is the Clock's.
 	Today func() record.Time
 	// DoubtsTime, if not nil, reports whether it cannot be told which embargoes have ended.

@@ -26,9 +26,6 @@ func (a *Answerer) readChanges(j *job, req *ask.Search, q *query.Query, began ti
 	var page store.Changes
 	reply := ask.Changes{Outcome: ask.Whole}
 	wanted := store.ChangeRequest{From: *req.Since, Reader: a.readerOf(j), Query: q, Limit: req.Page.Limit, Patience: a.patience(j, began, s.trip)}
-	if a.cfg.Misplaces != nil && a.cfg.Misplaces(j.From) {
-		wanted.From.Point = wanted.From.OrUnknown()
-	}
 	if req.Bodies < wanted.Limit {
 		page, err = a.cfg.Store.Changes(snap, &s.result, wanted)
 	}

@@ -197,7 +197,6 @@ func (a *asker) askFirst(now time.Duration, p *page, taken []prospect, inWave bo
 	for i, t := range taken {
 		e, r := &exchanges[i], a.net.route(t.id)
 		e.prospect, e.subject, a.exchanges = t, len(a.exchanges), append(a.exchanges, e)
-		e.strict = a.misreading.Affects(e.manifest)
 		e.trip, a.times.slowest = max(r.RTT, 1), max(a.times.slowest, r.RTT)
 		a.silence.asked(now, &a.times, e.target, r)
 		if inWave && !r.doubtful(now) && now+r.RTT < a.times.ends {
@@ -214,7 +213,7 @@ func (a *asker) askFirst(now time.Duration, p *page, taken []prospect, inWave bo
 func (a *asker) post(e *exchange, t terms) {
 	e.sent, e.pending = t, true
 	l := letter{to: e}
-	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && a.outbox[n-1].to.strict == e.strict && t.kept == 0 {
+	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
 		l.payload = a.outbox[n-1].payload
 	} else {
 		search := ask.Search{Undeleted: a.Undeleted, ETags: a.ETags, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t)}

@@ -51,7 +51,6 @@ type counter struct {
 type question struct {
 	groupings []bucket.Grouping
 	payload   []byte
-	strict    []byte // the same with query.Page.Strict
 }
 
 // countExchange is the asks to one target, and its latest reply. The target has answered only if no table is cut.
@@ -88,16 +87,7 @@ func newCounter(now time.Duration, j *job, q *queue) *counter {
 
 func (c *counter) question(groupings []bucket.Grouping) question {
 	search := ask.Search{Page: query.Page{Count: true, Floor: new(int64(math.MaxInt64)), Groupings: groupings}}
-	strict := search
-	strict.Page.Strict = true
-	return question{groupings, search.Append(nil), strict.Append(nil)}
-}
-
-func (c *counter) payloadFor(e *countExchange) []byte {
-	if c.misreading.Affects(e.manifest) {
-		return e.sent.strict
-	}
-	return e.sent.payload
+	return question{groupings, search.Append(nil)}
 }
 
 func (c *counter) post(member int, q *question) {
@@ -139,7 +129,7 @@ func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
 		e := &c.members[c.outbox[0]]
 		e.asked, e.asks, work = true, e.asks+1, work+max(len(e.sent.payload)+len(c.encoded), stepBytes/stepAsks)
 		c.net.send(now, e.id, c.outbox[0]+e.asks*len(c.members), e.silent && e.manifest != nil && e.sent == &c.first,
-			ask.Request{Op: ask.OpSearch, After: e.after, Payload: c.payloadFor(e)})
+			ask.Request{Op: ask.OpSearch, After: e.after, Payload: e.sent.payload})
 	}
 	c.silence.prove(now, c.prober, c.unheard)
 	return min(next, c.silence.checkAt), c.pending == 0 && !c.prober.proves(c.unheard)

@@ -52,7 +52,7 @@ func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path
 	}
 	id = self.Machines[1].ID
 	path = cfg.Net.Path(id)
-	return id, path, path.State == wire.Up && path.Offers.Has(wire.OffersPlanning) && !poor(path) && !path.Halting && path.RTT > cheapTrip && path.RTT < j.Deadline/6
+	return id, path, path.State == wire.Up && !poor(path) && !path.Halting && path.RTT > cheapTrip && path.RTT < j.Deadline/6
 }
 
 // poor reports whether a line is. Behind a router any limit counts, since a line that is seldom full is often found too fast.
@@ -67,11 +67,7 @@ func (s *Search) handOver(now time.Duration) *handover {
 		return nil
 	}
 	h := &handover{job: &s.job, times: newSchedule(now, &s.job), presentBy: now + 2*s.job.patience(path.RTT) + hedgeSlack + s.job.habit.margin/2}
-	page := h.Page
-	for i := range s.plan.targets {
-		page.Strict = page.Strict || h.misreading.Affects(s.plan.targets[i].manifest)
-	}
-	o := order{Request: h.Request, Query: h.encoded, Page: page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
+	o := order{Request: h.Request, Query: h.encoded, Page: h.Page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
 	if own := s.plan.find(h.self); own != nil { // the mirror has only the manifest, which may lack the latest writes
 		o.Request.After = append(slices.Clip(h.After), Token{Archive: own.archive})
 	}

@@ -112,7 +112,6 @@ func TestASearchStaysAtTheNodeUnlessTheMirrorDoesBetter(t *testing.T) {
 		"the mirror's is poor too": func(p *pair, _ *Request) { p.mirror.link.Rate = 300_000 },
 		"the mirror is paused":     func(p *pair, _ *Request) { p.mirror.paused = true },
 		"the mirror has no view":   func(p *pair, _ *Request) { p.unready = true },
-		"the mirror is of 0.3.0":   func(p *pair, _ *Request) { p.mirror.link.Offers = 0 },
 		"the mirror was dropped": func(p *pair, _ *Request) {
 			p.planner.cfg.Disowned = func(id wire.MachineID) bool { return id == deputyID }
 		},

@@ -152,7 +152,6 @@ func (e *exchange) owed() int {
 // pageOf returns the search's page as an ask with terms t requests it: with the floor and, for a piece, the hit to
 // start after.
 func (e *exchange) pageOf(page query.Page, t terms) query.Page {
-	page.Strict = e.strict
 	if t.floor != noFloor {
 		page.Floor = &t.floor
 	}

@@ -82,7 +82,6 @@ type target struct {
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
 	copies    copies
-	strict    bool // 0.4.0 might misread its records for this search; see query.Page.Strict
 	watched   bool // Request.After has a token for it
 	silent    bool // it has no live beat
 	vouched   bool // it is silent, but its witnesses vouch for its manifest

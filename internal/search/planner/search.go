@@ -71,7 +71,6 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self.Member(), net: &s.calls, line: p.cfg.Net.Path(p.cfg.Self), prober: &s.scratch.prober,
 		ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
-		misreading: manifest.MisreadingOf(req.Query, &req.Page),
 	}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory, tray: s.scratch.tray}, ledger: &s.scratch.ledger, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(now.Mono, s.calls.inbox, req.Linger)

@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/coverage"
-	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/ask"
 )
 
@@ -42,8 +41,6 @@ type job struct {
 	lag      time.Duration // how long messages waited to be read at the start
 	self     wire.NodeID
 	roster   *roster.Roster
-
-	misreading manifest.Misreading
 
 	net    network
 	line   wire.Path // this machine's own uplink

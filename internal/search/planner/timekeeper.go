@@ -61,7 +61,7 @@ func (k *timekeeper) counts(id wire.MachineID) bool {
 	return !k.distant || k.calls.job.roster.Apart(k.calls.cfg.Self, id)
 }
 
-// hear takes the reply to any call. Release 0.4.0 gives no date, and passes, or no search would be complete during an upgrade.
+// hear takes the reply to any call.
 func (k *timekeeper) hear(c *call, reply *ask.Reply) {
 	if k.proved() || c.to == k.calls.cfg.Self {
 		return

@@ -40,15 +40,6 @@ func appendFrame(dst []byte, start uint32, payload []byte) []byte {
 	return dst
 }
 
-// Encode returns the content of a log with the given frames.
-func Encode(payloads [][]byte) []byte {
-	log := appendFrame(nil, 0, header())
-	for _, payload := range payloads {
-		log = appendFrame(log, uint32(len(log)/sectorSize), payload)
-	}
-	return log
-}
-
 func header() []byte { return binary.LittleEndian.AppendUint16([]byte(magic), Format) }
 
 func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }

@@ -54,7 +54,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	to := outputOf(w)
 	b := &builder{
 		out:      pageWriter{w: to.Writer},
-		layout:   layout{format: uint32(to.Format)},
+		layout:   layout{format: Version},
 		spill:    to.Spill,
 		outline:  outlineWriter{Outlines: Outlines{Clock: to.Clock}, runs: restrictions{}},
 		written:  writtenWriter{horizon: to.Horizon},
@@ -65,8 +65,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		ids:      newTable(docs),
 		idFilter: emptyIDFilter(docs),
 	}
-	packed := b.layout.packed()
-	b.terms = newDictionary(&b.out, packed)
+	b.terms = newDictionary(&b.out)
 	b.terms.outline = &b.outline
 	for _, d := range derived {
 		section := d.Start(docs)
@@ -76,12 +75,12 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		b.derived = append(b.derived, section)
 	}
 	if like != nil {
-		b.coder, b.layout.BookInfo = like.lend(records, packed), like.layout.BookInfo
+		b.coder, b.layout.BookInfo = like.lend(records), like.layout.BookInfo
 	}
 	if b.coder == nil {
-		b.coder, b.layout.BookInfo = train(records, packed)
+		b.coder, b.layout.BookInfo = train(records)
 	}
-	b.rows = rowWriter{out: &b.out, ids: b.coder.ids, narrow: packed}
+	b.rows = rowWriter{out: &b.out, ids: b.coder.ids}
 	const docBytes = 640 // a little more than most take in a small segment
 	b.out.buf = make([]byte, 0, min(len(b.coder.book)+docs*docBytes, writeBytes+spareBytes))
 	b.layout.Book = b.out.write(b.coder.book)
@@ -130,9 +129,7 @@ func (b *builder) closeLeaf() {
 	}
 	b.leafIDs = b.leafIDs[:0]
 	leaf := &b.leaves[(b.layout.Docs-1)>>leafBits]
-	if b.ticks = appendTicks(b.ticks, b.spans, leaf.spans); b.layout.packed() {
-		b.pins = appendPins(b.pins, b.boxes, leaf)
-	}
+	b.ticks, b.pins = appendTicks(b.ticks, b.spans, leaf.spans), appendPins(b.pins, b.boxes, leaf)
 	b.spans, b.boxes = b.spans[:0], b.boxes[:0]
 }
 
@@ -144,15 +141,14 @@ func (b *builder) startTerms() {
 		b.closeLeaf()
 	}
 	b.layout.Tree, b.bounds.envelopes = writeTree(&b.out, b.leaves, b.leaders.levels)
-	if b.layout.packed() { // so that neither the ticks nor the pins of a leaf lie in two chunks
-		b.out.write(make([]byte, -b.out.offset()%chunkBytes))
-		b.ticks = append(b.ticks, make([]byte, len(b.ticks)%chunkBytes)...)
-	}
+	// Neither the ticks nor the pins of a leaf may lie in two chunks.
+	b.out.write(make([]byte, -b.out.offset()%chunkBytes))
+	b.ticks = append(b.ticks, make([]byte, len(b.ticks)%chunkBytes)...)
 	b.layout.Ticks = b.out.write(b.ticks)
 	b.layout.Ticks.Len += b.out.write(b.pins).Len
 	b.layout.IDs = b.out.write(b.ids)
 	b.coder, b.leaves, b.leaders, b.ticks, b.pins, b.ids = nil, nil, nil, nil, nil, nil
-	b.endSection(recordsSection, uint64(fixedRecords+bit(b.layout.packed())))
+	b.endSection(recordsSection, recordsVersion)
 	b.out.align()
 	b.out.write(b.idFilter.finish())
 	b.idFilter = nil
@@ -184,7 +180,7 @@ func (b *builder) endSection(name string, version uint64) {
 func (b *builder) finish() error {
 	b.terms.finish(&b.layout.termsHead)
 	b.endSection(termsSection, words.Version)
-	if b.layout.packed() && int(b.layout.Docs) >= leastLastingDocs {
+	if int(b.layout.Docs) >= leastLastingDocs {
 		b.lasting.write(&b.out)
 		b.endSection(lastingSection, lastingVersion)
 	}

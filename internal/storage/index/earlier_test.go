@@ -44,7 +44,7 @@ func TestEarlierTermsAndColumnsGiveRightAnswersBeforeAndAfterTheirRebuild(t *tes
 
 	text, filter := func(s string) *query.Query { return must(query.ParseText(s)) }, func(s string) *query.Query { return must(cql2.Text(s)) }
 	for _, outdated := range []bool{true, false} {
-		if got := a.parts[0].Source.(*Segment).Outdated(Version); got != outdated {
+		if got := a.parts[0].Source.(*Segment).Outdated(); got != outdated {
 			t.Fatalf("Outdated() = %v", got)
 		}
 		for q, want := range map[*query.Query]int64{
@@ -107,7 +107,7 @@ func TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease(t *testing.T) 
 		t.Error("the sketch rules the segment out")
 	}
 	for _, outdated := range []bool{true, false} {
-		if got := a.parts[0].Source.(*Segment).Outdated(Version); got != outdated {
+		if got := a.parts[0].Source.(*Segment).Outdated(); got != outdated {
 			t.Fatalf("Outdated() = %v", got)
 		}
 		if got := a.parts[0].Source.(*Segment).CensusOutdated(); got != outdated {

@@ -155,12 +155,3 @@ func appendEntries(dst []byte, entries []entry, group int, offset uint64) (_ []b
 	le.PutUint32(head[groupHeadBytes-4:], checksum(head[:groupHeadBytes-4]))
 	return append(dst, make([]byte, entrySlack)...), head
 }
-
-// appendFixedEntries is appendEntries for format 4.
-func appendFixedEntries(dst []byte, entries []entry) []byte {
-	for _, e := range entries {
-		dst = le.AppendUint64(le.AppendUint32(dst, e.back), uint64(e.sort))
-		dst = le.AppendUint64(append(dst, e.reach|byte(bit(e.exact))<<7, e.words), uint64(e.where))
-	}
-	return le.AppendUint32(dst, 0)
-}

@@ -24,7 +24,7 @@ func TestTimeAndPlaceTakeAByteEach(t *testing.T) {
 	r := must(record.Parse([]byte(`{"type":"Feature","id":"r-17","properties":{"datetime":"2024-09-18T03:31:26Z"},` +
 		`"geometry":{"type":"LineString","coordinates":[[-5.711144,4.538911],[5.708376,-4.538747]]}}`)))
 	sample := bodiesOfRecords([]*record.Record{r, r})
-	c, _ := train(sample, true)
+	c, _ := train(sample)
 	body, f := sample.at(0)
 	kinds := map[pieceKind]int{}
 	for p := range pieces(body, f, c.factual, nil) {

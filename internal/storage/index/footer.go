@@ -50,8 +50,8 @@ import (
 const (
 	// Version is the segment format that this package writes.
 	Version = 5
-	// ReleasedVersion is the last that release 0.3.0 reads. It is written for a mirror that still runs that.
-	ReleasedVersion = 4
+	// releasedVersion is the one before. Releases up to 0.5.0 could write it.
+	releasedVersion = 4
 
 	magic          = "TWSG"
 	maxFooterBytes = 64 << 10 // as far as a copy is sought
@@ -114,7 +114,7 @@ type termsHead struct {
 }
 
 // packed reports whether the segment has what came with format 5: narrow entries, pins, a packed book and positions apart.
-func (l *layout) packed() bool { return l.format > ReleasedVersion }
+func (l *layout) packed() bool { return l.format > releasedVersion }
 
 // head returns the struct that a section's entry stores, or nil.
 func (l *layout) head(name string) any {
@@ -154,7 +154,7 @@ func (l *layout) footer() (b []byte, err error) {
 		}
 		b = wire.AppendBlob(b, tagSection, entry)
 	}
-	return appendTail(b, max(l.format, ReleasedVersion)), nil
+	return appendTail(b, max(l.format, releasedVersion)), nil
 }
 
 func appendTail(directory []byte, format uint32) []byte {
@@ -258,7 +258,7 @@ func (l *layout) readTagged(data []byte, sum, format uint32) (rest []byte, _ err
 	if start < 0 || footerSum(data[start:], format) != sum {
 		return nil, errFooterSum
 	}
-	if l.format = format; format != Version && format != ReleasedVersion {
+	if l.format = format; format != Version && format != releasedVersion {
 		return nil, vfs.FormatError("it", int(format), Version)
 	}
 	f := wire.NewFields(data[start:end])

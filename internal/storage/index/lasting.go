@@ -33,7 +33,7 @@ func (w *lastingWriter) add(doc uint32, reach byte) {
 }
 
 func (w *lastingWriter) write(out *pageWriter) {
-	lists, sizes := listWriter{out: out, apart: true}, make([]byte, cpu.GapSlack)
+	lists, sizes := listWriter{out: out}, make([]byte, cpu.GapSlack)
 	for _, docs := range w {
 		l := lists.write(&termPostings{docs: docs})
 		sizes = le.AppendUint32(le.AppendUint32(sizes, l.docs), uint32(l.Len))

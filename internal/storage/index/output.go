@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"io"
 
 	"tidewater/internal/model/record"
@@ -11,8 +10,6 @@ import (
 // *Output as their writer. Any other writer stands for an Output that has nothing else set.
 type Output struct {
 	io.Writer
-	// Format is Version or ReleasedVersion. Zero means Version.
-	Format int
 	// Horizon is the sequence up to which a merge need not remember when each doc was written (written.go).
 	Horizon uint64
 	// Clock is the time by which the outlines judge embargoes (audience.go).
@@ -23,10 +20,8 @@ type Output struct {
 }
 
 func outputOf(w io.Writer) Output {
-	out := Output{Writer: w}
 	if given, ok := w.(*Output); ok {
-		out = *given
+		return *given
 	}
-	out.Format = cmp.Or(out.Format, Version)
-	return out
+	return Output{Writer: w}
 }

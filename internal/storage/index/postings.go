@@ -38,7 +38,6 @@ type termPostings struct {
 // listWriter writes one list after another.
 type listWriter struct {
 	out           *pageWriter
-	apart         bool // positions come before all blocks, as in format 5
 	skips, blocks []byte
 }
 
@@ -69,17 +68,12 @@ func (w *listWriter) writeBlocks(p *termPostings) {
 			size = len(p.positions) - passed - len(skipPositions(p.positions[passed:], n))
 		}
 		width := gapWidth(docs[:n], floor)
-		if b = append(b, byte(n), byte(width)); w.apart {
-			b = appendGaps(appendUvarint(appendUvarint(b, passed), size), docs[:n], floor, width)
-		} else {
-			b = append(appendGaps(b, docs[:n], floor, width), p.positions[passed:][:size]...)
-		}
+		b = appendGaps(appendUvarint(appendUvarint(append(b, byte(n), byte(width)), passed), size), docs[:n], floor, width)
 		skips = le.AppendUint32(le.AppendUint32(skips, docs[n-1]), uint32(len(b)))
 		floor, docs, passed = docs[n-1]+1, docs[n:], passed+size
 	}
-	if w.blocks, w.skips = b, le.AppendUint32(skips, uint32(len(skips)/skipBytes)); w.apart {
-		w.out.write(p.positions)
-	}
+	w.blocks, w.skips = b, le.AppendUint32(skips, uint32(len(skips)/skipBytes))
+	w.out.write(p.positions)
 	w.out.write(w.blocks)
 	w.out.write(w.skips)
 }

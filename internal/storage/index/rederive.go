@@ -55,7 +55,7 @@ func (d *rederiver) closeRun() {
 	uses := len(d.open.occurrences)
 	file.Grow(uses * 11 / 4) // a little more than most text takes
 	out, run := pageWriter{w: &file}, new(Segment)
-	terms := newDictionary(&out, true)
+	terms := newDictionary(&out)
 	d.open.write(&terms)
 	terms.finish(&run.layout.termsHead)
 	if out.flush(len(out.buf)); out.err != nil {

@@ -98,9 +98,10 @@ func TestAnotherSegmentsEssentialsAreNotUsed(t *testing.T) {
 // The sizes put the end of the body at many places in a page and in a strip.
 func TestAnyOnePageAtTheEndOfAnEarlierSegmentCostsNoRecord(t *testing.T) {
 	setFor(t, &derived, []Section{summarySection, columnsSection})
-	for docs := 300; docs < 1300; docs += 83 {
-		a := &archive{output: Output{Format: ReleasedVersion}}
-		file := withoutSpare(a.write(newMaker(24).parsed(docs), nil))
+	for _, whole := range formatFour(t) {
+		a := new(archive)
+		a.addStored(whole)
+		file, docs := withoutSpare(whole), len(a.records[0])
 		l, _, _ := readFooter(file)
 		for _, at := range []int{int(l.Body), len(file) - 1} {
 			damaged := slices.Clone(file)

@@ -60,7 +60,6 @@ func distance(early, late record.Time) byte { return byte(bits.Len64(uint64(late
 type rowWriter struct {
 	out     *pageWriter
 	ids     *idSpelling
-	narrow  bool    // entries are those of format 5
 	start   uint64  // of the open group's rows
 	entries []entry // of the open group
 	groups  []byte  // the head of each closed group
@@ -86,7 +85,7 @@ func (w *rowWriter) add(r *row) {
 	}
 	w.out.buf = b
 	w.out.write(r.body)
-	if len(w.entries) == groupDocs || w.narrow && len(w.entries) == packedGroupDocs {
+	if len(w.entries) == packedGroupDocs {
 		w.closeGroup()
 	}
 }
@@ -97,15 +96,10 @@ func (w *rowWriter) closeGroup() {
 	for i := range w.entries {
 		w.entries[i].back = size - w.entries[i].back
 	}
-	if w.narrow {
-		var head [groupHeadBytes]byte
-		w.out.buf, head = appendEntries(w.out.buf, w.entries, len(w.groups)/groupHeadBytes, at)
-		w.groups = append(w.groups, head[:]...)
-		w.out.write(head[:])
-	} else {
-		w.out.write(appendFixedEntries(nil, w.entries))
-		w.groups = le.AppendUint64(w.groups, at)
-	}
+	var head [groupHeadBytes]byte
+	w.out.buf, head = appendEntries(w.out.buf, w.entries, len(w.groups)/groupHeadBytes, at)
+	w.groups = append(w.groups, head[:]...)
+	w.out.write(head[:])
 	w.entries = w.entries[:0]
 }
 
@@ -114,8 +108,6 @@ func (w *rowWriter) finish() extent {
 	if len(w.entries) > 0 {
 		w.closeGroup()
 	}
-	if w.narrow {
-		w.out.align()
-	}
+	w.out.align()
 	return w.out.write(w.groups)
 }

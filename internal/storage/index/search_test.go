@@ -26,7 +26,6 @@ func randomArchive(t *testing.T, m *maker) *archive {
 	var like *Segment
 	flush := func() {
 		for range 1 + m.IntN(3) {
-			a.output.Format = Version - m.IntN(4)/3
 			a.write(m.records(1+m.IntN(20<<m.IntN(9))), like)
 			if m.IntN(2) == 0 {
 				like = a.parts[m.IntN(len(a.parts))].Source.(*Segment)

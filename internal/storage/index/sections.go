@@ -40,8 +40,11 @@ type SectionWriter interface {
 // Outdated reports whether the segment's format is before the given one, or a section is missing, or was derived by other
 // code than this. Such a segment gives the same answers, but slowly, in more room or with less protection from damage.
 // Merge writes it anew with every section current.
-func (s *Segment) Outdated(format int) bool {
-	return s.Format() < format || !s.hasTerms() || !s.has(spareSection, spareVersion) ||
+func (s *Segment) Outdated() bool { return !s.layout.packed() || s.LacksSections() }
+
+// LacksSections is Outdated for any reason but the format of the file.
+func (s *Segment) LacksSections() bool {
+	return !s.hasTerms() || !s.has(spareSection, spareVersion) ||
 		!s.has(outlineSection, outlineVersion) && !s.has(summary.SectionName, summary.SectionVersion) ||
 		slices.ContainsFunc(derived, func(d Section) bool { return !s.has(d.Name, d.Version) })
 }

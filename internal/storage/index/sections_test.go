@@ -65,7 +65,7 @@ func TestStaleTermsAreNeverUsed(t *testing.T) {
 	a.writeStale(m, 100, all[1000:])
 	a.deleteSome(m)
 	for _, outdated := range []bool{true, false} {
-		if got := a.parts[0].Source.(*Segment).Outdated(Version); got != outdated {
+		if got := a.parts[0].Source.(*Segment).Outdated(); got != outdated {
 			t.Fatalf("Outdated() = %v", got)
 		}
 		for range 300 {
@@ -115,13 +115,13 @@ func TestDerivedSection(t *testing.T) {
 	merge := func(why string, outdated bool, wantAdded int) {
 		t.Helper()
 		added = 0
-		was := a.parts[0].Source.(*Segment).Outdated(Version)
+		was := a.parts[0].Source.(*Segment).Outdated()
 		a.merge(nil)
 		s := a.parts[0].Source.(*Segment)
 		column := must(io.ReadAll(s.Section(section.Name, section.Version)))
 		right := slices.EqualFunc(column, a.records[0], func(b byte, r *record.Record) bool { return b == r.ID[0] })
-		if !right || was != outdated || s.Outdated(Version) || added != wantAdded {
-			t.Errorf("%s: right %v, outdated %v and then %v, %d records read", why, right, was, s.Outdated(Version), added)
+		if !right || was != outdated || s.Outdated() || added != wantAdded {
+			t.Errorf("%s: right %v, outdated %v and then %v, %d records read", why, right, was, s.Outdated(), added)
 		}
 	}
 	a.write(m.parsed(200), nil)
@@ -153,7 +153,7 @@ func TestWhatALaterVersionWrote(t *testing.T) {
 		return withFooter(file, func(l *layout) { l.sections = append(l.sections, e) })
 	}
 	s := must(openBytes(with(sectionEntry{name: "later", version: 9, extent: extent{0, 10}})))
-	if checkDocs(t, s, a.records[0]); s.Outdated(Version) {
+	if checkDocs(t, s, a.records[0]); s.Outdated() {
 		t.Error("a section that may be skipped makes the segment outdated")
 	}
 	for name, file := range map[string][]byte{

@@ -99,9 +99,6 @@ func (s *Segment) Verify() (err error) {
 	return nil
 }
 
-// Format is the number of the file's format, or ReleasedVersion for an earlier one.
-func (s *Segment) Format() int { return int(max(s.layout.format, ReleasedVersion)) }
-
 // Size is the length of the file.
 func (s *Segment) Size() int64 { return int64(len(s.mapping.Bytes())) }
 

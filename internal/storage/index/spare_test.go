@@ -125,8 +125,8 @@ func TestDamageToAnEarlierSegmentNeverPassesForSound(t *testing.T) {
 	for _, docs := range []int{1, 10, 100} {
 		a := new(archive)
 		file := withoutSpare(a.write(newMaker(14).parsed(docs), nil))
-		if s := must(openBytes(file)); !s.Outdated(Version) || s.Verify() != nil {
-			t.Fatalf("outdated: %v; check: %v", s.Outdated(Version), s.Verify())
+		if s := must(openBytes(file)); !s.Outdated() || s.Verify() != nil {
+			t.Fatalf("outdated: %v; check: %v", s.Outdated(), s.Verify())
 		}
 		for _, run := range []int{1, 4, 8} {
 			eachHarm(t, file, run, func(t *testing.T, damaged []byte, page int) {

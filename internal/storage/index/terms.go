@@ -35,8 +35,8 @@ type dictionary struct {
 	outline *outlineWriter // if not nil, it is given each tag of a doc that is not restricted
 }
 
-func newDictionary(out *pageWriter, positionsApart bool) dictionary {
-	return dictionary{lists: listWriter{out: out, apart: positionsApart}, termWriter: termWriter{out: out}}
+func newDictionary(out *pageWriter) dictionary {
+	return dictionary{lists: listWriter{out: out}, termWriter: termWriter{out: out}}
 }
 
 // addTerm files postings, if there are any, under the next term.

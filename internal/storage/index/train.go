@@ -68,10 +68,10 @@ func (c *coder) cost(b bodies) uint32 {
 
 // lend returns the coder of s if its book suits b, and otherwise nil. A damaged book also gives nil and no error, since
 // damage to an old segment must not stop new writes.
-func (s *Segment) lend(b bodies, packed bool) *coder {
+func (s *Segment) lend(b bodies) *coder {
 	info := s.layout.BookInfo
 	if info.Docs < youngDocs && b.docs >= retrainGrowth*int(info.Docs) ||
-		packed != s.layout.packed() || packed && int(info.Docs) < packedDocs && b.docs >= packedDocs {
+		!s.layout.packed() || int(info.Docs) < packedDocs && b.docs >= packedDocs {
 		return nil
 	}
 	if c := s.coder(); c != nil && c.cost(b) <= info.Cost*3/2 {
@@ -91,11 +91,8 @@ func (s *Segment) coder() *coder {
 }
 
 // train makes a book for b.
-func train(b bodies, packed bool) (*coder, bookInfo) {
+func train(b bodies) (*coder, bookInfo) {
 	c, info := trainPhrases(b)
-	if !packed {
-		return c, info
-	}
 	with := func(packs bool) (*coder, bookInfo) {
 		book, info := c.withTables(b, int(info.Passages), packs), info
 		next := newCoder(book, info)

@@ -37,7 +37,7 @@ type catalogue struct {
 	tokens        string      // the same
 	hidings       uint64
 	shelvesExpose uint64
-	released      bool // it was read from a file of ReleasedFormat
+	released      bool // it was read from a file of releasedFormat
 }
 
 type listedSegment struct {
@@ -139,7 +139,7 @@ func findCatalogue(dir vfs.FS) (c *catalogue, numbered []string, err error) {
 
 // readCatalogue decodes a whole file, of either format.
 func readCatalogue(file []byte) (*catalogue, error) {
-	if body, err := vfs.Unwrap(catalogueName, file, ReleasedFormat); err == nil {
+	if body, err := vfs.Unwrap(catalogueName, file, releasedFormat); err == nil {
 		return decodeReleasedCatalogue(body)
 	}
 	body, err := vfs.Unwrap(catalogueName, file, catalogueFormat)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/entry"
 	"tidewater/internal/storage/shelf"
 )
@@ -246,9 +247,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(body)
 	w := write{changes: []change{{id: "a", had: publicRecord}}, staged: Staged{Size: 1}, replacing: []replacing{{publicRecord, []uint32{1, 5}}}}
 	e := logged{entry.Entry{Seq: 1, Kind: kindWrite, Body: w.appendBody(nil)}, 3}
-	released, err := appendReleasedEntry(nil, e)
-	must(f, err)
-	f.Add(released)
+	f.Add(wire.AppendBytes(wire.AppendBool(appendNumbers(nil, 1, 3, 1, 1), true), "a")) // the same as a released frame
 	f.Add(appendMark(appendEntry(appendDrop(nil, 1), &e), entry.Mark{Epoch: 1, Note: []byte("n")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, err := decodeCatalogue(data)

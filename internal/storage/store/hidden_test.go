@@ -108,16 +108,3 @@ func TestEachReaderSeesExactlyItsRecords(t *testing.T) {
 	}
 	ok(s.Close())
 }
-
-func TestAMirrorOfTheReleaseIsSentNoHiddenRecord(t *testing.T) {
-	s, err := Open(Config{FS: vfs.NewMem(), Mirrored: true, Clock: func() clock.Instant { return clock.Instant{Wall: 1e9} }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer s.Close()
-	seq, _ := s.Apply([]Op{{Record: restricted("nest", 1, property.Access{Visibility: property.Own})}})
-	_, _, shipping := s.AppendCommits(nil, 0, seq, 1<<20)
-	if _, copying := s.Image(); !errors.Is(shipping, errTooNew) || !errors.Is(copying, errTooNew) {
-		t.Errorf("shipping gives %v, and copying %v", shipping, copying)
-	}
-}

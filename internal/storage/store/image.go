@@ -71,9 +71,6 @@ func (s *Store) fillImage(image *Image) error {
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = mustExist(image.add(dir, names[i]))
 	}
-	if err == nil && s.PeerFormat() == ReleasedFormat {
-		return image.makeReleased(c)
-	}
 	maps.Copy(image.Files, c.readGoneFiles(dir))
 	return err
 }

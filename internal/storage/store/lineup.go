@@ -17,7 +17,6 @@ type lineup struct {
 	bytes     int64 // of the segments
 	largest   int64 // the bytes of one of them
 	unpurged  int   // segments of an earlier era
-	format    int   // the latest of any segment
 	bulks     int   // segments that only the log names
 	restricts bool  // some segment has restricted docs
 }
@@ -30,7 +29,7 @@ func newLineup(snap *Snapshot, l limits) *lineup {
 		}
 		if seg := snap.origins[i].segment; seg != nil {
 			seg.retain()
-			up.format, up.restricts = max(up.format, seg.Format()), up.restricts || seg.Restricts()
+			up.restricts = up.restricts || seg.Restricts()
 			up.segments, up.places[part.Source] = append(up.segments, seg), i
 			if up.bytes, up.largest = up.bytes+seg.Size(), max(up.largest, seg.Size()); snap.unpurged(i) {
 				up.unpurged++

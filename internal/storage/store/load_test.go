@@ -35,21 +35,6 @@ func TestASortedBuildRewritesEachRecordTwice(t *testing.T) {
 	}
 }
 
-func TestSegmentsStayInTheReleasedFormatUntilTheMirrorReadsMore(t *testing.T) {
-	r, m, s := rand.New(rand.NewPCG(7, 0)), new(model), mustOpen(t, vfs.NewMem())
-	for i, step := range [][2]int{{ReleasedFormat, index.ReleasedVersion}, {Format, index.Version}, {ReleasedFormat, index.Version}} {
-		s.PeerReads(step[0])
-		m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 150))
-		settle(t, s)
-		for _, seg := range s.current.Load().lineup.segments {
-			if seg.Format() != step[1] {
-				t.Errorf("step %d: a segment has format %d", i, seg.Format())
-			}
-		}
-	}
-	wantState(t, s, *m)
-}
-
 func TestEachRecordKeepsTheSequenceOfItsWrite(t *testing.T) {
 	r, s, want := rand.New(rand.NewPCG(8, 0)), openDated(t, vfs.NewMem()), map[string]uint64{}
 	for i := range 80 {

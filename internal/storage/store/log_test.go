@@ -244,10 +244,6 @@ func TestAnEntryOfAnotherKindIsABarrierAndReachesTheMirror(t *testing.T) {
 		_, err = s.Apply(ops)
 		must(t, err)
 	}
-	if _, _, err := s.AppendCommits(nil, 0, 2, 1<<20); !errors.Is(err, errTooNew) {
-		t.Errorf("shipping to a released mirror: %v", err)
-	}
-	s.PeerReads(Format)
 	commits, _, err := s.AppendCommits(nil, 0, 2, 1<<20)
 	must(t, errors.Join(err, mustOpen(t, vfs.NewMem()).Follow(commits)))
 	if s = mustOpen(t, disk.Crash(1)); !slices.Equal(applied, []string{"2 3", "2 3", "2 3"}) {
@@ -279,7 +275,7 @@ func TestAReleasedMachineIsSentItsOwnFormat(t *testing.T) {
 	for name, content := range image.Files {
 		must(t, vfs.WriteFile(copied, name, content))
 	}
-	_, err = vfs.Load(copied, catalogueName, ReleasedFormat)
+	_, err = vfs.Load(copied, catalogueName, releasedFormat)
 	must(t, err)
 	mirror := mustOpen(t, copied)
 	wantState(t, mirror, m)
@@ -289,7 +285,7 @@ func TestAReleasedMachineIsSentItsOwnFormat(t *testing.T) {
 	commits, _, err := s.AppendCommits(nil, mirror.Seq(), s.Seq(), 1<<30)
 	must(t, errors.Join(err, mirror.Follow(commits)))
 	wantState(t, mustOpen(t, copied.Crash(1)), m)
-	if _, err = vfs.Load(copied, catalogueName, ReleasedFormat); !errors.Is(err, vfs.ErrNewerFormat) {
+	if _, err = vfs.Load(copied, catalogueName, releasedFormat); !errors.Is(err, vfs.ErrNewerFormat) {
 		t.Errorf("a released program would open a log with new frames: %v", err)
 	}
 }

@@ -31,9 +31,6 @@ func newStore(cfg Config, l limits) *Store {
 		cfg.Process = rand.Uint64() | 1
 	}
 	s := &Store{cfg: cfg, limits: l, leading: make(chan struct{}, 1), turn: make(chan struct{}, 1), buffer: index.NewBuffer()}
-	if s.PeerReads(Format); cfg.Mirrored {
-		s.PeerReads(ReleasedFormat)
-	}
 	s.shelves = shelf.NewClient(cmp.Or(cfg.Shelves, shelf.Isolated()))
 	empty := &Snapshot{archive: cfg.Archive, shelves: s.shelves}
 	empty.addBuffer(s.buffer)

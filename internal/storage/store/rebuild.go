@@ -36,16 +36,7 @@ func (s *Store) Outdated() (records int64) {
 
 func (s *Store) outdated(part index.Part) bool {
 	seg, ok := part.Source.(*index.Segment)
-	return ok && seg.Outdated(s.segmentFormat())
-}
-
-// segmentFormat returns the format of new segments. Files go to the other machine as they are, so it is the released one
-// until that has announced more. A store never goes back, as it otherwise would from each start until they are linked.
-func (s *Store) segmentFormat() int {
-	if up := s.current.Load().lineup; s.PeerFormat() == ReleasedFormat && (up == nil || up.format < index.Version) {
-		return index.ReleasedVersion
-	}
-	return index.Version
+	return ok && seg.Outdated()
 }
 
 // spiller has the index.Output.Spill of a new segment. Its scratch files lose their names as soon as

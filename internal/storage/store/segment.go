@@ -107,7 +107,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
 		scratch := spiller{store: s}
 		defer scratch.close()
-		return fill(&index.Output{Writer: w, Format: s.segmentFormat(), Horizon: b.horizon, Clock: b.clock, Spill: scratch.Spill}, like)
+		return fill(&index.Output{Writer: w, Horizon: b.horizon, Clock: b.clock, Spill: scratch.Spill}, like)
 	})
 	s.full.Store(vfs.NoRoom(err))
 	var seg *segment

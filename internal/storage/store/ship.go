@@ -82,13 +82,8 @@ func (s *Store) AppendCommits(dst []byte, after, until uint64, limit int64) (_ [
 	})
 	var frame []byte
 	for _, k := range taken {
-		var failure error
-		if s.PeerFormat() == ReleasedFormat {
-			frame, failure = appendReleasedEntry(frame[:0], k.logged)
-		} else {
-			frame = appendEntry(frame[:0], &k.logged)
-		}
-		if dst, err = wire.AppendBytes(dst, frame), errors.Join(err, failure); k.seg == nil {
+		frame = appendEntry(frame[:0], &k.logged)
+		if dst = wire.AppendBytes(dst, frame); k.seg == nil {
 			dst = wire.AppendBytes(dst, "")
 			continue
 		}

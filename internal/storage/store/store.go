@@ -109,9 +109,7 @@ type Store struct {
 	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
 	retireUpTo atomic.Uint64
 	retireFrom atomic.Uint64 // a flush helps with that once this entry is shown
-	released   atomic.Bool   // the catalogue on disk is of ReleasedFormat
-	peerFormat atomic.Int64
-	dropsMarks atomic.Bool // the other machine does
+	released   atomic.Bool   // the catalogue on disk is of releasedFormat
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex

@@ -22,7 +22,7 @@ type header struct {
 	format        uint64        // in a frame, the latest that the sender reads
 }
 
-// thisFormat is the format of this release. That of 0.3.0 is zero.
+// thisFormat is the format of this release. A member of 0.5.0 takes a neighbour that names none for one of 0.3.0.
 const thisFormat = 1
 
 const (

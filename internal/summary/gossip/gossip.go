@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/keeper"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/view"
 )
 
@@ -26,7 +25,6 @@ type Publisher interface {
 	SetSpread(time.Duration)
 	ThinLine() bool
 	SetCongested(bool)
-	SetStage(released.Stage)
 	SetRoster(*roster.Roster)
 }
 
@@ -105,19 +103,17 @@ type Gossip struct {
 	adopting sync.Mutex
 	checker  checker
 
-	mu           sync.Mutex    // guards the rest
-	now          clock.Instant // of the call in progress
-	roster       *roster.Roster
-	origins      []origin      // by NodeID
-	based        set           // the origins that may have a base, for releaseBases
-	unannounced  set           // see noteAnnouncement
-	renewed      []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
-	unlisted     []unlisted    // see former.go
-	peers        []peer        // by NodeID
-	seconds      map[wire.MachineID]*peer
-	rings        [ringCount]ring
-	lastReleased map[wire.NodeID]*manifest.Manifest // see addLastReleased
-	links        []*link
+	mu       sync.Mutex    // guards the rest
+	now      clock.Instant // of the call in progress
+	roster   *roster.Roster
+	origins  []origin      // by NodeID
+	based    set           // the origins that may have a base, for releaseBases
+	renewed  []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
+	unlisted []unlisted    // see former.go
+	peers    []peer        // by NodeID
+	seconds  map[wire.MachineID]*peer
+	rings    [ringCount]ring
+	links    []*link
 	schedule
 	dates
 	spread spread
@@ -140,11 +136,9 @@ func New(cfg Config) (*Gossip, error) {
 		return nil, err
 	}
 	g := &Gossip{cfg: cfg, keeper: keeper, seconds: map[wire.MachineID]*peer{}, checker: checker{manifest.VerifyAfter, manifest.Assemble}}
-	g.lastReleased = map[wire.NodeID]*manifest.Manifest{}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)
-	cfg.Publisher.SetStage(g.stage(0))
 	return g, nil
 }
 
@@ -198,7 +192,6 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 }
 
 func (g *Gossip) tickPublisher(now clock.Instant) (manifest.Release, time.Duration) {
-	g.cfg.Publisher.SetStage(g.stage(now.Mono))
 	return g.cfg.Publisher.Tick(g.dated(now))
 }
 

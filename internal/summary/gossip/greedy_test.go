@@ -19,7 +19,7 @@ func noticesOnly(h header, r *wire.Reader) []byte {
 			_, it.version, _ = manifest.Peek(it.head)
 			it.kind = itemPressingNotice
 		}
-		out = it.append(out, h.flags, previous)
+		out = it.append(out, previous)
 	}
 	return out
 }

@@ -77,11 +77,8 @@ func readAge(r *wire.Reader, unit time.Duration) time.Duration {
 }
 
 // append encodes the item for a frame with the given flags.
-func (it *item) append(dst []byte, flags byte, previous wire.NodeID) []byte {
+func (it *item) append(dst []byte, previous wire.NodeID) []byte {
 	gap := uint64(it.origin - previous)
-	if flags&flagShort == 0 {
-		return it.appendReleased(dst, gap)
-	}
 	if it.kind == itemBeatNotice {
 		if dst = append(dst, 128|it.hops<<4|byte(min(gap, longGap))); gap >= longGap {
 			dst = binary.AppendUvarint(dst, gap-longGap)

@@ -24,7 +24,6 @@ type link struct {
 	heardAt time.Duration // when their last frame that echoed our session arrived
 	lag     time.Duration // how old that frame's echo was: about a round trip
 	roster  uint64        // the version that they last named
-	format  uint64        // the latest that they read
 	role    role          // that we give them
 	// thin and quiet are the flags of their last frame.
 	thin, quiet bool

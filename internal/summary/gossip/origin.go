@@ -193,7 +193,6 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	sameLayers := o.manifest != nil && m.SameLayers(o.manifest)
 	anchor := m.FirstBeat().Link
 	o.formerCheck, o.delta = checkOf(o.tag, o.beat.Index), o.delta[:0]
-	g.noteAnnouncement(m)
 	o.manifest, o.chain, o.signed, o.tag = m, m.Chain(), m.Signed, tag(anchor[:])
 	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
 		o.awaited = nil

@@ -207,10 +207,7 @@ func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error
 	g := f.g
 	o := &g.origins[id]
 	switch {
-	case !f.to.canTake(o) && held.version == 0:
-		f.addLastReleased(itemVersion, id)
-		return nil
-	case !f.to.canTake(o) || !held.before(o.position()):
+	case o.manifest == nil || !held.before(o.position()):
 		return nil
 	case held.version == o.chain.Version && !o.position().addendum():
 		f.add(itemBeat, id)

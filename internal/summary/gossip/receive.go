@@ -123,7 +123,6 @@ func (g *Gossip) greet(from wire.MachineID, h *header) *link {
 		l.invited, l.roster = invited, h.roster
 		l.thin, l.quiet = h.flags&flagThin != 0, h.flags&flagQuiet != 0
 	}
-	l.format = h.format
 	if !l.invited && !l.chosen {
 		g.drop(l)
 		return nil

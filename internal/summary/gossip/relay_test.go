@@ -28,7 +28,7 @@ func (n *network) rewrite(relay *node, change func(*item) bool) {
 		for it := (item{}); r.Len() > 0; {
 			it.read(&r, h.flags)
 			if changed := it; it.origin == relay.id || it.kind <= itemUnsubscribe || change(&changed) {
-				out, previous = changed.append(out, h.flags, previous), it.origin
+				out, previous = changed.append(out, previous), it.origin
 			}
 		}
 		return out
@@ -41,7 +41,7 @@ func (a *node) frameTo(b *node, items ...item) []byte {
 	a.startFrame(a.link(b.id.FirstMachine()), 0, 0)
 	out, previous := bytes.Clone(a.out), wire.NodeID(0)
 	for _, it := range items {
-		out, previous = it.append(out, flagShort, previous), it.origin
+		out, previous = it.append(out, previous), it.origin
 	}
 	return out
 }
@@ -296,7 +296,7 @@ func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
 	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 	frame := append(relay.frameTo(victim), byte(itemLater), 0, 3, 1, 2, 3)
 	it := whole(t, owner.signed())
-	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {keeper.FirstMessage + 19, 1}, it.append(frame, flagShort, 0)} {
+	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {keeper.FirstMessage + 19, 1}, it.append(frame, 0)} {
 		if err := victim.deliver(relay, body); err != nil {
 			t.Errorf("%x: %v", body, err)
 		}

@@ -50,7 +50,6 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	g.origins = append(g.origins, make([]origin, r.Slots()-len(g.origins))...)
 	g.peers = append(g.peers, make([]peer, r.Slots()-len(g.peers))...)
 	g.based.grow(r.Slots())
-	g.unannounced.grow(r.Slots())
 	for _, l := range slices.Clone(g.links) {
 		l.grow(r.Slots())
 		l.due = 0
@@ -62,7 +61,6 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 		if id := wire.NodeID(i); !g.member(id) {
 			g.forgetClaims(id)
 			g.origins[id] = origin{}
-			g.unannounced.remove(id)
 			g.caughtUp(id)
 		}
 	}

@@ -20,17 +20,13 @@ const (
 type frame struct {
 	g        *Gossip
 	to       *link
-	flags    byte
 	previous wire.NodeID
 }
 
 func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
-	h := header{flags: flags, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull, format: thisFormat, date: sinceEpoch(g.now.Wall)}
+	h := header{flags: flags | flagShort, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull, format: thisFormat, date: sinceEpoch(g.now.Wall)}
 	if l.chosen {
 		h.flags |= flagChosen
-	}
-	if l.format >= thisFormat {
-		h.flags |= flagShort
 	}
 	if g.thin {
 		h.flags |= flagThin
@@ -48,7 +44,7 @@ func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
 		h.echoedSession, h.echo = l.theirSession, echo
 	}
 	g.out = h.append(g.out[:0], msgFrame)
-	return frame{g: g, to: l, flags: h.flags}
+	return frame{g: g, to: l}
 }
 
 // add appends an item about what is held of an origin.
@@ -66,7 +62,7 @@ func (f *frame) addItem(it *item) {
 	o := &g.origins[it.origin]
 	it.hops, it.tag, it.check, it.version = o.hops, o.tag, checkOf(o.tag, o.beat.Index), o.chain.Version
 	it.beat, it.age = o.beat, g.now.Mono-o.vouched
-	g.out, f.previous = it.append(g.out, f.flags, f.previous), it.origin
+	g.out, f.previous = it.append(g.out, f.previous), it.origin
 }
 
 // flush sends l one frame with all that it is owed.
@@ -110,10 +106,7 @@ func (f *frame) addOwed(id wire.NodeID) {
 	push := l.subscribed.has(id) && g.now.Mono-l.heardAt < silence+l.lag
 	version, beat := l.owedVersion.has(id), l.owedBeat.has(id)
 	switch {
-	case !l.canTake(o):
-		if f.flags&flagListing != 0 {
-			f.addLastReleased(itemNotice, id)
-		}
+	case o.manifest == nil:
 	case version && push && len(g.out) < pushBytes && g.makeDelta(o):
 		f.addVersion(id, headOf(o.base), o.delta)
 	case beat && push && !version && o.chain.LinkSize() == manifest.LinkSize && !l.owedNotice.has(id):

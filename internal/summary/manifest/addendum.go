@@ -43,7 +43,7 @@ func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {
 		p.cfg.Wake()
 		return p.release.Manifest, nil
 	case p.due == current && m.Seq >= store.seq:
-		if len(p.words.earlier) == 0 || m.listsAll || p.formerAddenda == maxAddendum || m.ReleasedCanCheck() {
+		if len(p.words.earlier) == 0 || m.listsAll || p.formerAddenda == maxAddendum {
 			return m, nil
 		}
 		// Its layers may not have left. An addendum to the version before names older ones, and stops no beats.

@@ -80,7 +80,7 @@ func TestAHeadIsAcceptedUnderTheKeyOfTheMachineThatItNames(t *testing.T) {
 		o.cfg.Key, o.cfg.Ordinal = c.key, c.ordinal
 		o.open(2)
 		head, err := manifest.Verify(o.settle().Bytes(), c.owner, roster.Digest{})
-		if !errors.Is(err, c.want) || err == nil && (head.Machine != 1 || head.ReleasedCanCheck()) {
+		if !errors.Is(err, c.want) || err == nil && head.Machine != 1 {
 			t.Errorf("%s: %+v, %v", name, head, err)
 		}
 	}

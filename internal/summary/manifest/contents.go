@@ -91,8 +91,7 @@ func (m *Manifest) SameFolds(other *Manifest) bool {
 // contentsLocked returns the parts of the live summary, in order of tag, and sets what a head says of that summary.
 func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	s, words := p.live.Load(), p.words.listing
-	spills := h.Addendum > 0 && !h.ReleasedCanCheck()
-	if earlier := p.words.earlier; h.Addendum > 0 && len(earlier) > 0 && (spills || earlier[0].spill.size() == 0) {
+	if earlier := p.words.earlier; h.Addendum > 0 && len(earlier) > 0 {
 		words = earlier[0]
 	}
 	if words.spill.size() > 0 && h.Addendum > 0 && p.ThinLine() {
@@ -106,9 +105,6 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 		h.Cap = top.Cap
 	}
 	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps|keyGaps, s.lull
-	if h.ReleasedCanCheck() && p.until[property.Public] != 0 { // a planner of 0.3.0 would not see the embargo end
-		h.signedGaps = summary.Anything
-	}
 	contents := []content{
 		{partPledge, p.standing.Own.Part()},
 		{partHeld, pledge.Standing{Held: p.standing.Held, Site: p.standing.Site}.Append(nil)},
@@ -130,7 +126,7 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	for _, c := range contents {
 		size += len(c.bytes)
 	}
-	if !spills || words.spill.size() == 0 || size > maxPartBytes {
+	if h.Addendum == 0 || words.spill.size() == 0 || size > maxPartBytes {
 		return contents
 	}
 	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter})

@@ -3,22 +3,24 @@ package manifest_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
-	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/testing/mutate"
 )
 
 var forms = map[string]func(*owner){
-	"released": func(o *owner) { o.SetStage(released.Announcing) },
+	"released": func(*owner) {},
 	"long":     func(*owner) {},
 	"RSA":      func(o *owner) { o.UseKey(manifesttest.RSAKey(0)) },
 }
@@ -30,7 +32,20 @@ func twoVersions(form string) (o *owner, before, m *manifest.Manifest) {
 	o.write(titled("first"))
 	before = pull(nil, o.settle())
 	o.write(titled("kelp"))
-	return o, before, o.run(0).Manifest
+	if m = o.run(0).Manifest; form == "released" {
+		before, m = releasedVersions()
+	}
+	return o, before, m
+}
+
+// releasedVersions returns the same two versions as 0.5.0 signed them. The file has the head and the delta of each.
+func releasedVersions() (before, m *manifest.Manifest) {
+	lines := strings.Fields(string(must(os.ReadFile("testdata/released-form.hex"))))
+	for pair := range slices.Chunk(lines, 2) {
+		head := must(manifest.Verify(must(hex.DecodeString(pair[0])), member, roster.Digest{}))
+		before, m = m, must(manifest.Assemble(head, m, must(hex.DecodeString(pair[1]))))
+	}
+	return before, m
 }
 
 func inEachForm(t *testing.T, test func(t *testing.T, o *owner, before, m *manifest.Manifest)) {
@@ -119,7 +134,7 @@ func TestAlteredDeltasAreRefused(t *testing.T) {
 			genuine := m.AppendSince(nil, prev)
 			for delta := range spoiled(genuine) {
 				// An edit may take the same bytes from another place.
-				if got, err := manifest.Assemble(m.Head, prev, delta); err == nil && (m.ReleasedCanCheck() || !bytes.Equal(got.AppendSince(nil, nil), whole)) {
+				if got, err := manifest.Assemble(m.Head, prev, delta); err == nil && !bytes.Equal(got.AppendSince(nil, nil), whole) {
 					t.Fatalf("accepted %x", delta)
 				}
 			}
@@ -162,12 +177,15 @@ func TestBeatsCannotBeMadeUp(t *testing.T) {
 }
 
 func TestAVersionOfAnyFormFollowsOneOfAnyOther(t *testing.T) {
-	o, held, _ := twoVersions("RSA")
-	for _, stage := range []released.Stage{released.Announcing, released.Switched, released.Needing, released.Announcing} {
-		o.SetStage(stage)
-		held = pull(held, o.settle())
-		if held.ReleasedCanCheck() == (stage == released.Switched) || held.Announces() == (stage == released.Needing) {
-			t.Errorf("at stage %d the head is %+v", stage, held.Head)
+	for from := range forms {
+		for to := range forms {
+			_, held, _ := twoVersions(from)
+			o, _, m := twoVersions(to)
+			head := must(manifest.Verify(m.Bytes(), member, roster.Digest{}))
+			got := must(manifest.Assemble(head, held, must(m.AppendDelta(nil, manifest.AppendHave(nil, held)))))
+			if ruledOut(t, textQuery("kelp"), got, o) {
+				t.Errorf("the %s form has lost a word after the %s form", to, from)
+			}
 		}
 	}
 }

@@ -69,11 +69,10 @@ type Head struct {
 	anchor      Link       // link 0 of the chain of beats
 	partsDigest partDigest // see digestOf
 
-	form      form
-	announces bool // this and listed are of the released form alone
-	listed    []released.Part
-	key       *certifiedKey // of the RSA form alone
-	signed    []byte        // without the certificate
+	form   form
+	listed []released.Part // of the released form alone
+	key    *certifiedKey   // of the RSA form alone
+	signed []byte          // without the certificate
 }
 
 // Era is the full name of one start of an owner, and the write sequence that it found.
@@ -129,9 +128,7 @@ func (h *Head) appendFields(b []byte) []byte {
 	if h.Cap != [CapSize]byte{} {
 		b = wire.AppendBlob(b, headCap, h.Cap[:])
 	}
-	if h.form != releasedForm {
-		b = wire.AppendBlob(b, headParts, h.partsDigest[:])
-	}
+	b = wire.AppendBlob(b, headParts, h.partsDigest[:])
 	return wire.AppendBlob(b, headAnchor, h.anchor[:h.Chain().LinkSize()])
 }
 

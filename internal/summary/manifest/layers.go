@@ -24,7 +24,7 @@ func SliceNamed(layers Layers, owner wire.NodeID, slice int, name *tier.Name) *t
 	return nil
 }
 
-// The parts that list tiers. A member of release 0.3.0 skips both, and goes by the head, whose gaps always have AnyWord.
+// The parts that list tiers.
 //
 //	stack:  version of the entries (1) | gaps of the keys, and listsAll (1) | each tier, the bottom first
 //	next:   how many of those stay (1) | each tier that will go on them

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/summary/manifest/released"
 )
 
 const (
@@ -65,8 +64,6 @@ func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 	switch {
 	case p.due == pledged:
 		return 0
-	case p.release.Manifest == nil && p.stage == released.Unsure:
-		return p.dueSince.Mono + minGap - now.Mono
 	case p.release.Manifest == nil:
 		return 0
 	case p.due == urgent:

@@ -10,7 +10,6 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/summary/manifest/released"
 	"tidewater/internal/summary/manifest/sign"
 )
 
@@ -24,14 +23,13 @@ const (
 
 // signingKeys is the part of a Publisher's state that chooses a head's form and signs it. mu guards it.
 type signingKeys struct {
-	stage  released.Stage
 	rsa    *sign.PrivateKey // nil until it is made; never stored
 	checks int              // of the versions that were signed for writes, by all members together
 }
 
 // wantsKeyLocked reports whether MakeKey has work to do.
 func (p *Publisher) wantsKeyLocked() bool {
-	return p.rsa == nil && p.stage == released.Switched && p.members >= rsaFrom && p.checks >= keyWorth
+	return p.rsa == nil && p.members >= rsaFrom && p.checks >= keyWorth
 }
 
 // MakeKey makes the RSA key if that is due, as Config.WakeMaintain says. Until then heads have the long form.
@@ -63,13 +61,9 @@ func (p *Publisher) UseKey(key *sign.PrivateKey) {
 	}
 }
 
-// newHeadLocked starts a head, in the released form or the long one. A member of 0.3.0 would accept a second machine's in neither.
+// newHeadLocked starts a head, in the long form.
 func (p *Publisher) newHeadLocked(version Version) *Head {
-	h := &Head{Owner: p.cfg.Self, Machine: p.cfg.Ordinal, Version: version, form: longForm}
-	if p.stage != released.Switched && h.Machine == 0 {
-		h.form, h.announces = releasedForm, p.stage != released.Needing
-	}
-	return h
+	return &Head{Owner: p.cfg.Self, Machine: p.cfg.Ordinal, Version: version, form: longForm}
 }
 
 // sign completes a head with its contents, and signs it, in the RSA form if that can take the long one's place. prev is
@@ -82,11 +76,6 @@ func (k *signingKeys) sign(h *Head, prev *Manifest, contents []content, more []b
 	h = m.Head
 	signature := func(covered []byte) []byte {
 		return voi.Sign(voi.PrivateKey(machine), h.form.appendMessage(nil, alliance, covered))
-	}
-	if h.form == releasedForm {
-		covered := m.appendReleasedFields(h.appendFields(more), prev)
-		h.signed = append(covered, signature(covered)...)
-		return m, nil
 	}
 	h.partsDigest = digestOf(m.parts)
 	var carried sign.Message

@@ -16,9 +16,8 @@ type Conn struct {
 	stream  Stream
 	dialled bool     // by this end
 	circuit *Circuit // that it runs over, or nil
-	version int
 	peer    greeting // link.mu guards its standing, once the connection is the link's
-	// session is set when it becomes the link's, unless it speaks version 3.
+	// session is set when it becomes the link's.
 	session *session
 	// handshake is nil once the connection is the link's. Receive changes it, under link.mu.
 	handshake *handshake
@@ -33,7 +32,6 @@ type Conn struct {
 	said       *standing     // what the peer has been told
 	saidRate   uint32        // in the greeting
 	straighten Timer         // see straightenLocked
-	exchanges  *exchanges    // of version 3; nil before the first, and once it is given up
 
 	ended atomic.Bool // cause is set
 }

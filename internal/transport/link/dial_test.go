@@ -2,6 +2,7 @@ package link
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -133,6 +134,17 @@ func TestALinkAgreesOnAVersionOrSaysThatThereIsNone(t *testing.T) {
 			if (link.State == wire.Up) != talks || link.Unsupported == talks {
 				t.Errorf("with a peer that speaks %v, the link is %+v", speaks, link)
 			}
+		}
+	}
+}
+
+func TestAMemberBeforeTheLastReleaseIsUnsupported(t *testing.T) {
+	ours := newWorld(t, 2, 1).start(0)
+	for offers, want := range map[wire.Offers]error{wire.Offered: nil, wire.Offered &^ wire.OffersSubstitutes: errUnsupported} {
+		c := &Conn{link: ours.linkTo(1)}
+		err := c.readGreeting(greeting{process: 1, ticket: 1, offers: offers}.encode(versions{3, 4}))
+		if !errors.Is(err, want) || ours.Path(1).Unsupported != (want != nil) {
+			t.Errorf("with the offers %b: %v, and the link is %+v", offers, err, ours.Path(1))
 		}
 	}
 }

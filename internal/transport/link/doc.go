@@ -22,7 +22,6 @@
 //	reach.go, homes.go                                whether this machine can be dialled, and which relays it uses
 //	halts.go, herald.go                               whether it often stands still, and who is told of that
 //	call.go, circuit.go, relay.go                     a circuit at its ends, and at its relay
-//	v3_*.go                                           what only a member of 0.3.0 needs
 //
 // Locks are taken in this order: Core.changing, warmer.mu, homes.mu or herald.mu, one link.mu, any one of the others, and alarm.mu or random.mu.
 package link

@@ -14,9 +14,9 @@ import (
 type versions struct{ oldest, newest int }
 
 // spoken is what this build speaks.
-var spoken = versions{3, 4}
+var spoken = versions{4, 4}
 
-var errUnsupported = errors.New("the peer's release shares no version of the link with this one")
+var errUnsupported = errors.New("the peer's release cannot work with this one: bring a member of 0.4.0 or earlier to 0.5.0 first")
 
 // A greeting goes each way after the TLS handshake, the dialler's first. No
 // message is sent before both, so giving up a connection loses nothing until then.
@@ -180,8 +180,9 @@ func (c *Conn) readGreeting(b []byte) error {
 		return err
 	case err != nil || version < max(theirs.oldest, speaks.oldest):
 		version = 0
+	case c.peer.offers != 0 && !c.peer.offers.Has(wire.OffersSubstitutes): // 0.4.0 speaks this version of the link too
+		version = 0
 	}
-	c.version = version
 	return c.link.agree(version)
 }
 

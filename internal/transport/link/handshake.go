@@ -138,7 +138,7 @@ func (c *Conn) takeGreeting(b []byte) error {
 	defer l.mu.Unlock()
 	switch {
 	case errors.Is(err, errUnsupported):
-		c.greetLocked(greeting{}) // so that the dialler knows too
+		c.sayLocked(appendItem(nil, greeting{}.encode(versions{}))) // with no version, so that the dialler knows too
 		c.hangUpLocked(err)
 	case err != nil:
 		return err

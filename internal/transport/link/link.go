@@ -78,11 +78,7 @@ func (l *link) installLocked(c *Conn) {
 	l.conn, c.handshake = c, nil
 	l.connections++
 	m, now := l.core, l.core.now()
-	if c.since = now; c.version > 3 {
-		c.session = newSession(c)
-	} else {
-		c.peer.offers &^= wire.OffersRetries | wire.OffersCircuits | wire.OffersRelay | wire.OffersLongLane
-	}
+	c.since, c.session = now, newSession(c)
 	l.offers.Store(uint32(c.peer.offers))
 	l.uplink.Store(uint64(newLoad(c.peer.uplink, 0, now)))
 	c.setTripLocked(c.stream.RoundTrip(), now)
@@ -106,12 +102,6 @@ func (l *link) installLocked(c *Conn) {
 // beginLocked does what a connection does unasked, once it is the link's.
 func (c *Conn) beginLocked(now time.Duration) {
 	m, s := c.link.core, c.session
-	if s == nil {
-		if c.dialled {
-			c.tryAheadLocked()
-		}
-		return
-	}
 	if c.circuit == nil {
 		c.link.outlet.Store(s.out)
 	}
@@ -133,20 +123,15 @@ func (l *link) publishLocked(now time.Duration) {
 	l.relayed.Store(c.circuit != nil)
 	l.outboundOnly.Store(c.peer.outboundOnly)
 	l.halting.Store(c.peer.halting)
-	l.reachable.Store(c.session != nil && c.circuit == nil && !c.peer.outboundOnly)
+	l.reachable.Store(c.circuit == nil && !c.peer.outboundOnly)
 	l.straightenLocked(now)
-	if c.session != nil {
-		c.session.planReviewLocked()
-	}
+	c.session.planReviewLocked()
 }
 
 // disconnectLocked gives up the connection and all that waits for it. LinkDown follows once its stream has closed.
 func (l *link) disconnectLocked(cause error) {
 	l.conn.endLocked(cause)
-	l.conn.endExchangesLocked()
-	if s := l.conn.session; s != nil {
-		s.endLocked()
-	}
+	l.conn.session.endLocked()
 	if l.conn.straighten != nil {
 		l.conn.straighten.Stop()
 	}

@@ -20,7 +20,6 @@ const (
 // With the parities, a receiver can do without any one piece of each group.
 type cut struct {
 	length, size int
-	old          bool // as 0.3.0 has it: groups are no larger in a long body
 }
 
 // cutInto returns the cut with the fewest pieces of at most room bytes.
@@ -36,9 +35,6 @@ func divideUp(a, b int) int { return (a + b - 1) / b }
 func (c cut) whole() bool { return c.size == c.length }
 
 func (c cut) groups() int {
-	if c.old {
-		return divideUp(c.count(), groupSize)
-	}
 	return min(divideUp(c.count(), groupSize), 2+c.count()/longGroupSize)
 }
 

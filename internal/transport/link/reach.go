@@ -143,7 +143,7 @@ func (r *reach) step(now time.Duration) (ask []*link, changed bool) {
 }
 
 func (l *link) isTester() bool {
-	return l.state() == wire.Up && !l.relayed.Load() && wire.Offers(l.offers.Load()).Has(wire.OffersCircuits)
+	return l.state() == wire.Up && !l.relayed.Load()
 }
 
 func (r *reach) takeReport(from *link, reached bool, now time.Duration) {

@@ -50,12 +50,9 @@ func (c *Conn) receiveMessage(kind wire.Kind, body []byte) error {
 	if isLongKind(kind) {
 		kind = longKinds[kind-firstLongKind]
 	}
-	switch {
-	case c.session != nil && holdsChunks(kind):
+	if holdsChunks(kind) {
 		now := m.now()
 		return c.session.receive(body, &arrival{way: byStream, at: now, now: now})
-	case kind == noteKind:
-		return c.receiveNote(body)
 	}
 	m.deliver(wire.ReturnAddress{Machine: c.link.id}, kind, body)
 	return nil

@@ -116,15 +116,11 @@ func (l *link) send(out message) bool {
 
 // sendLocked sends a message as datagrams if it can, and otherwise on the stream. It reports false if that broke the connection.
 func (c *Conn) sendLocked(out message) bool {
-	switch s := c.session; {
-	case s == nil && c.oldExchangeLocked(out):
+	s := c.session
+	if out.role == isRequest && s.requestLocked(&out) || out.role == isReply && s.replyLocked(&out) {
 		return true
-	case s == nil:
-	case out.role == isRequest && s.requestLocked(&out), out.role == isReply && s.replyLocked(&out):
-		return true
-	default:
-		out = s.timedLocked(out)
 	}
+	out = s.timedLocked(out)
 	return c.cause == nil && c.streamLocked(out)
 }
 

@@ -137,8 +137,6 @@ func (m *Core) receiveDatagram(datagram []byte, in *arrival) {
 	if len(chunks) > 0 {
 		m.noteWait(in.now, in.now-in.at)
 		_ = s.receive(chunks, in) // a bad datagram is as if lost
-	} else if s == nil && in.way == byDatagram {
-		l.receiveOldDatagram(datagram, in)
 	}
 }
 

@@ -19,9 +19,8 @@ func outlineOf(seg *index.Segment) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	const anyFormat = 0
 	outline, err := shelf.EncodeOutline(s)
-	if !seg.Outdated(anyFormat) {
+	if !seg.LacksSections() {
 		outline = shelf.AsCurrent(outline)
 	}
 	return outline, err

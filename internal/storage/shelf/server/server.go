@@ -15,7 +15,6 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
-	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/transport/admission"
@@ -228,7 +227,7 @@ func (s *Server) survey(from *Session, req *shelf.Request) ([]byte, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.files)) {
 		f := s.files[name]
-		v.Files = append(v.Files, shelf.Held{Digest: f.digest, Stamp: f.stamp, Damaged: f.damaged.Load(), Outdated: f.Segment != nil && f.Outdated(index.Version), Load: f.load})
+		v.Files = append(v.Files, shelf.Held{Digest: f.digest, Stamp: f.stamp, Damaged: f.damaged.Load(), Outdated: f.Segment != nil && f.Outdated(), Load: f.load})
 	}
 	return v.Append(nil), nil
 }

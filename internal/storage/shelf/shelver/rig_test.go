@@ -174,7 +174,6 @@ func (r *rig) open(cfg store.Config) *store.Store {
 	cfg.Clock = func() clock.Instant { return clock.Instant{Mono: r.Now(), Wall: time.Now().UnixMicro()} }
 	s, err := store.Open(cfg)
 	r.must(err)
-	s.PeerReads(store.Format)
 	return s
 }
 

@@ -1,4 +1,4 @@
-// Package released has what only members of release 0.3.0 need of a manifest's format, for the next release to delete.
+// Package released has the form of a manifest that a member of 0.5.0 signs just after its start. This release reads and relays it.
 //
 // Their head is fields, followed by an Ed25519 signature of Domain, the alliance and those fields. It has the fields of
 // this package beside those of every head. Their delta has a field for each part with new bytes at its end. A link of
@@ -21,8 +21,6 @@ const (
 	TagOwner   = 1*wire.Field | wire.Required
 	TagVersion = 2*wire.Field | wire.Required
 	TagParts   = 14*wire.Field | wire.Required | wire.Blob
-	// TagAnnounces is set by an owner whose Stage is Announcing.
-	TagAnnounces = 22 * wire.Field
 )
 
 // Part describes one part of a version.
@@ -33,20 +31,9 @@ type Part struct {
 	Added  int // how many of the last bytes the version before did not have
 }
 
-// AppendParts appends the value of TagParts.
+// ReadParts reads the value of TagParts.
 //
 //	for each: tag | size | added | digest (16)
-func AppendParts(dst []byte, parts []Part) []byte {
-	for _, p := range parts {
-		for _, n := range [...]int{int(p.Tag), p.Size, p.Added} {
-			dst = binary.AppendUvarint(dst, uint64(n))
-		}
-		dst = append(dst, p.Digest[:]...)
-	}
-	return dst
-}
-
-// ReadParts reads what AppendParts wrote.
 func ReadParts(list []byte) ([]Part, error) {
 	r := wire.NewReader(list)
 	parts := make([]Part, 0, len(list)/(3+len(Part{}.Digest)))
