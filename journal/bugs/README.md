@@ -76,7 +76,6 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 | One slow witness can stop writes on a thin line that is not yet measured | [slow-witness-on-a-thin-line](slow-witness-on-a-thin-line.md) |
 | Outages that stay | [outages-that-stay](outages-that-stay.md) |
 | A heavy client gets a light one refused at another node | [light-client-in-an-empty-gate](light-client-in-an-empty-gate.md) |
-| Beside previews of 0.3.0, a node stops answering when an embargo ends | [embargo-beside-previews](embargo-beside-previews.md) |
 | Among three, an archive stops if another member does while its mirror leads | [stand-in-kept-the-lead-among-three](stand-in-kept-the-lead-among-three.md) |
 | A node that is late under its own TLS hangs up with no coverage | [hang-up-with-no-coverage](hang-up-with-no-coverage.md) |
 | A silent archive with three witnesses replaced is not ruled out | [returned-witnesses-not-named](returned-witnesses-not-named.md) |
@@ -550,6 +549,7 @@ Most of these are fixed in part. The [README](../../README.md#known-issues) says
 - [A slow clock hid a delete from followers](slow-clock-hid-a-delete.md)
 - [A mirror's wait for news of its tokens passed the deadline](token-wait-passed-the-deadline.md)
 - [One wrong clock ended an embargo, or brought one back](wrong-clock-moved-embargoes.md)
+- [Beside previews of 0.3.0, a node stopped answering when an embargo ended](embargo-beside-previews.md)
 - [A lone node's doubted clock ended new embargoes](a-doubted-clock-ended-new-embargoes.md)
 - [A node with a fast clock hid a record without waiting for searches](a-fast-clock-hid-without-waiting.md)
 - [A lone node's slow clock brought an embargo back](a-lone-slow-clock-hid-records.md)

@@ -6,6 +6,4 @@
 
 **Cause.** Another machine must confirm the time, and the previews put no date in their frames.
 
-**Open.** No cure was tried. Taking the node's own word, as a lone one does, would let one fast clock publish a record.
-
-**Test.** `gossip.TestKnownMembersThatSendNoDateConfirmNoTime`.
+**Closed** with no cure, since no release before 0.5.0 can link to this one any more. Taking the node's own word, as a lone one does, would let one fast clock publish a record.

@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/replication/witness"
 )
 
-// Beside a member of release 0.3.0, a mirror answers without being paired, under that release's lease.
+// A mirror that its node has named without pairing answers under the lease of witness.Inquirer.
 
 func (m *Mirror) inquire(s *serving) time.Duration {
 	id, admitted := m.Self()

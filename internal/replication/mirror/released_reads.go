@@ -2,7 +2,7 @@ package mirror
 
 import "math"
 
-// Only beside a member of release 0.3.0 does a mirror answer without being paired.
+// These serve a mirror that its node has named without pairing.
 
 // Showable returns the last batch that a read at the node may show, so that no later read at the mirror lacks it. It rises only
 // in a Tick, or with the Standing.

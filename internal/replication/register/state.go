@@ -121,7 +121,7 @@ var rights = [...]struct {
 
 func (s State) String() string { return rights[s].name }
 
-// Answers reports whether a lease lets the machine answer. Beside a member of release 0.3.0, a Dormant mirror has that release's lease instead.
+// Answers reports whether a lease lets the machine answer. A Dormant mirror that its node has named has another lease instead.
 func (s State) Answers() bool { return rights[s].answers }
 
 // Writing returns what the machine does with a write.

@@ -19,7 +19,7 @@
 //	           After a start it abstains, until the ward or a read quorum of its other witnesses have brought it up to date.
 //	home_      The files beside the key.
 //	data_      Those in the data folder.
-//	released_  Only members and folders of release 0.3.0, or earlier, need these.
+//	released_  A mirror that answers without being paired, and the forms of earlier releases.
 //
 // The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
 package witness

@@ -7,20 +7,20 @@ import (
 	"tidewater/internal/membership/pledge"
 )
 
-// A mirror answers without being paired only beside a member of release 0.3.0. These are the rules for naming one so.
+// A mirror answers without being paired only while a witness has yet to greet its node. These are the rules for naming one so.
 
 // MirrorTime is the longest allowed from the mirror's storing a write to a write quorum of witnesses' storing it. After
 // that the mirror is asked again.
 const MirrorTime = quorumTime
 
-// cannotPair reports whether the node has no witness, or a witness or a mirror that may run release 0.3.0. Only then does a
+// cannotPair reports whether the node has no witness, or a witness or a mirror that has yet to greet it. Only then does a
 // pledge name a mirror that is not paired.
 func (w *Witness) cannotPair() bool {
 	witnesses := w.state.Own.p.Witnesses
 	return len(witnesses) == 0 || w.cfg.Setting.Retired() || !w.cfg.MirrorPairs() || slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 
-// keepsNoRegisters reports whether a member is of release 0.3.0, or has yet to say that it is not.
+// keepsNoRegisters reports whether a member has yet to say that it keeps registers.
 func (w *Witness) keepsNoRegisters(id wire.NodeID) bool {
 	return !w.cfg.Net.Path(id.FirstMachine()).Offers.Has(wire.OffersRegister)
 }

@@ -69,22 +69,6 @@ func TestAFastClockIsConfirmedNoFurtherThanTheTrueTime(t *testing.T) {
 	}
 }
 
-// This is expected to fail. A clock at 1970 puts no date in its messages, like the previews of 0.3.0.
-func TestKnownMembersThatSendNoDateConfirmNoTime(t *testing.T) {
-	n := sharing(t, 1, 3)
-	for _, old := range n.nodes[1:] {
-		old.skew = -epoch*time.Microsecond - time.Hour
-	}
-	upgraded, heard := n.nodes[0], false
-	n.expectErrors, n.observe = true, func(a *node) { heard = heard || a == upgraded }
-	n.startAll()
-	n.run(time.Minute)
-	if today := upgraded.Today(upgraded.clock()); !heard || today.Confirmed {
-		t.Fatalf("wanted the others heard (%t), and the time unconfirmed, as the README says: %+v", heard, today)
-	}
-	t.Log("fails as expected")
-}
-
 // This is expected to fail. An archive whose embargo ends before Latest is missing until it can end that.
 func TestKnownWrongClockThatSpeaksForAllWithNoAddress(t *testing.T) {
 	for _, wrong := range []int{0, 4} {

@@ -47,7 +47,7 @@ func RunShelved(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, shelved)
 }
 
-// RunUnpaired is RunMirrored, RunCopying and RunMixed in turn, as beside release 0.3.0. It returns the first world that fails, or the last.
+// RunUnpaired is RunMirrored, RunCopying and RunMixed in turn, with World.Unpaired. It returns the first world that fails, or the last.
 func RunUnpaired(seed uint64, members int, log io.Writer) (w *World) {
 	for _, kind := range []variant{mirrored, copying, mixed} {
 		if w = run(seed, members, log, kind|unpaired); w.Err() != nil {

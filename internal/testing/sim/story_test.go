@@ -48,7 +48,7 @@ func playStories(t *testing.T, found bool) {
 	}
 }
 
-// A story with a mirror is played twice: unpaired, as beside release 0.3.0, and paired. Where a block's outcomes
+// A story with a mirror is played twice: unpaired, as before the witnesses have greeted, and paired. Where a block's outcomes
 // differ, it gives both, and this line comes between them.
 const ifPaired = "if paired:\n"
 

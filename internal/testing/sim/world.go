@@ -28,7 +28,8 @@ type World struct {
 	Weather Weather
 	// Sites, if set, has the round trips between sites, beyond the weather's. Nodes are dealt to the sites in turn.
 	Sites [][]time.Duration
-	// Unpaired has no member offer the register, like those of release 0.3.0, so that no node pairs with its mirror.
+	// Unpaired hides from each node that its witnesses keep registers, as before their first greeting. It then names its mirror
+	// without pairing, as this release and 0.5.0 both can.
 	Unpaired bool
 	// Dawdle, if set, is the longest that a write's goroutine stands still between two steps, while the node's tasks run on.
 	Dawdle time.Duration
