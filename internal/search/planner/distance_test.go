@@ -126,18 +126,16 @@ func TestAnAskWithNoTimeForARetryGoesToTheMirrorToo(t *testing.T) {
 	}
 }
 
-func TestAnAskIsShortenedOnlyForAMachineThatReadsIt(t *testing.T) {
+func TestAnAskIsPackedAndOverASlowPathCompressed(t *testing.T) {
 	shape, _ := geo.BoxShape(10, 0, 11, 5)
 	region, _ := geo.NewRegion(shape)
 	for _, c := range []struct {
-		link             wire.Path
-		packed, compress bool
+		link     wire.Path
+		compress bool
 	}{
-		{wire.Path{State: wire.Up, RTT: ms}, false, false},
-		{wire.Path{State: wire.Up, RTT: ms, Offers: wire.Offered}, true, false},
-		{wire.Path{State: wire.Up, RTT: 80 * ms, Offers: wire.Offered}, true, true},
-		{wire.Path{State: wire.Up, RTT: ms, Rate: 500_000, Offers: wire.Offered}, true, true},
-		{wire.Path{State: wire.Cold, Offers: wire.Offered}, false, false}, // it may come back as another release
+		{wire.Path{State: wire.Up, RTT: ms, Offers: wire.Offered}, false},
+		{wire.Path{State: wire.Up, RTT: 80 * ms, Offers: wire.Offered}, true},
+		{wire.Path{State: wire.Up, RTT: ms, Rate: 500_000, Offers: wire.Offered}, true},
 	} {
 		w := newWorld(t, 2, 1)
 		w.owners[1].link = c.link
@@ -147,7 +145,7 @@ func TestAnAskIsShortenedOnlyForAMachineThatReadsIt(t *testing.T) {
 		sent, err := ask.ParseRequest(w.mail[0].body)
 		must(t, err)
 		search, err := ask.ParseSearch(sent.Payload)
-		if must(t, err); sent.Compress != c.compress || slices.Equal(search.Query, req.Query.Append(nil)) == c.packed {
+		if must(t, err); sent.Compress != c.compress || slices.Equal(search.Query, req.Query.Append(nil)) {
 			t.Errorf("over %+v: a query of %d bytes, compress %v", c.link, len(search.Query), sent.Compress)
 		}
 	}

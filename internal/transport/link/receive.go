@@ -50,7 +50,7 @@ func (c *Conn) receiveMessage(kind wire.Kind, body []byte) error {
 	if isLongKind(kind) {
 		kind = longKinds[kind-firstLongKind]
 	}
-	if holdsChunks(kind) {
+	if c.session != nil && holdsChunks(kind) {
 		now := m.now()
 		return c.session.receive(body, &arrival{way: byStream, at: now, now: now})
 	}

@@ -73,7 +73,7 @@ func (b *burst) abandon(out *message) {
 // The common case is one write, on the caller's goroutine. Refill takes whatever that leaves.
 func (c *Conn) streamLocked(out message) bool {
 	l := c.link
-	if i := slices.Index(longKinds, out.kind); i >= 0 && len(out.body) > longFrom {
+	if i := slices.Index(longKinds, out.kind); i >= 0 && len(out.body) > longFrom && c.peer.offers.Has(wire.OffersLongLane) {
 		out.longKind = firstLongKind + wire.Kind(i)
 	}
 	now, allowance := l.core.now(), 0
