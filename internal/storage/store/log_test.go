@@ -264,27 +264,18 @@ func TestAnEntryOfAnotherKindIsABarrierAndReachesTheMirror(t *testing.T) {
 	}
 }
 
-func TestAReleasedMachineIsSentItsOwnFormat(t *testing.T) {
-	r := rand.New(rand.NewPCG(1, 0))
-	disk, m := filled(t, 1)
-	s, err := open(Config{FS: disk, Archive: "a", Mirrored: true}, smallLimits)
+func TestAReleasedStoreIsMigratedBeforeItsFirstWrite(t *testing.T) {
+	copied, _ := releasedStore(t, "0.3.0-dev.2")
+	_, err := vfs.Load(copied, catalogueName, releasedFormat)
 	must(t, err)
-	image, err := s.Image()
+	s := mustOpen(t, copied)
+	_, err = s.Apply(upserts(rand.New(rand.NewPCG(1, 0)), "new", 3))
 	must(t, err)
-	copied := vfs.NewMem()
-	for name, content := range image.Files {
-		must(t, vfs.WriteFile(copied, name, content))
+	want, err := contents(s)
+	must(t, err)
+	if got, err := contents(mustOpen(t, copied.Crash(1))); err != nil || !got.equal(want) {
+		t.Errorf("%d records of %d: %v", len(got.bodies), len(want.bodies), err)
 	}
-	_, err = vfs.Load(copied, catalogueName, releasedFormat)
-	must(t, err)
-	mirror := mustOpen(t, copied)
-	wantState(t, mirror, m)
-	for range 40 {
-		m.apply(t, s, randomBatch(r))
-	}
-	commits, _, err := s.AppendCommits(nil, mirror.Seq(), s.Seq(), 1<<30)
-	must(t, errors.Join(err, mirror.Follow(commits)))
-	wantState(t, mustOpen(t, copied.Crash(1)), m)
 	if _, err = vfs.Load(copied, catalogueName, releasedFormat); !errors.Is(err, vfs.ErrNewerFormat) {
 		t.Errorf("a released program would open a log with new frames: %v", err)
 	}
