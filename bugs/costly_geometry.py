@@ -1,10 +1,8 @@
 """L2: a legal `within` whose area has thin parts that cross each other in all directions, many millions of times, is never answered, at any deadline.
 
 CONTROL=1 gives the area 40 parts in place of 19,000."""
-import random
 from lib import *
 
-a, b, c = cluster(3)
 n = 20 if CONTROL else 9500
 box = lambda west, south, east, north: [[[west, south], [east, south], [east, north], [west, north], [west, south]]]
 random.seed(1)
@@ -17,9 +15,15 @@ def strip():
     return [[p[::-1] for p in ring] if random.random() < 0.5 else ring]
 
 
-strips = [strip() for _ in range(2 * n)]
-token = b.load([dict(feature("plot"), geometry={"type": "Polygon", "coordinates": box(1, 1, 9, 9)})])
-time.sleep(3)
-r = a.search({"within": {"type": "MultiPolygon", "coordinates": strips}, "after": [token], "deadline_ms": 10_000})
-assert r.status == 200 or r.json()["coverage"]["missing"][0]["reason"] == "timeout", r
-verdict(r.status != 200, "%d after %.1f s" % (r.status, r.took))
+def scene():
+    a, b, _ = up(alliance(3))
+    strips = [strip() for _ in range(2 * n)]
+    token = b.must_put(dict(record("plot"), geometry={"type": "Polygon", "coordinates": box(1, 1, 9, 9)}))
+    time.sleep(3)
+    began = time.monotonic()
+    status, body, _ = http("POST", a.url + "/search", {"within": {"type": "MultiPolygon", "coordinates": strips}, "after": [token], "deadline_ms": 10_000}, timeout=60)
+    need(status == 200 or body["coverage"]["missing"][0]["reason"] == "timeout", body)
+    return status != 200, "%d after %.1f s" % (status, time.monotonic() - began)
+
+
+main(scene)

@@ -2,29 +2,23 @@
 from lib import *
 
 
-def lone(root):
-    node, = alliance(root, 1, mirrors=0)
-    up([node])
-    return node
-
-
-def held_write(root):
+def held_write():
     """A proxy holds a whole write, whose client has given up, and passes it on after a delete. The control's proxy drops it."""
-    node = lone(root)
+    node, = up(alliance(1))
     held = record("a")
     node.must_put(held)  # the client's second try
     need(node.delete("a")[0] == 204, "the delete failed")
     if not CONTROL:
         node.put(held)
-    back = node.title(node.archive, "a") is not None
+    back = need(until(lambda: (status := node.get("a")[0]) in (200, 404) and status, 20), "the record cannot be read") == 200
     return back, "the deleted record is %s" % ("back" if back else "gone")
 
 
-def backup_keeps_purged(root):
+def backup_keeps_purged():
     """A purge does not reach a backup. The control backs up after it."""
-    node = lone(root)
+    node, = up(alliance(1))
     node.must_put(record("a", title="withdrawn"))
-    backup = os.path.join(root, "backup")
+    backup = "backup"
     if not CONTROL:
         run("backup", "--dir", node.dir, "--to", backup)
     need(node.delete("a")[0] == 204, "the delete failed")

@@ -1,24 +1,19 @@
-#!/usr/bin/env python3
 """A paired node among eight members has an uplink of 0.8 Mbit/s with 100 ms of queue, and nothing fails. It is sent a bulk of 0.7 MB,
 again 3 s after each 503, which must be acknowledged within 90 s. CONTROL=1 gives each line 20 Mbit/s.
     both     the mirror's uplink is as thin
     first    as both, but the first try must pass
-Further arguments, if any: the members, the Mbit/s and the records. Run it in a network namespace of its own; it needs `tc` with htb."""
+Further arguments, if any: the members, the Mbit/s and the records. It needs `tc` with htb."""
 from lib import *
-import random
 
 CASE = (sys.argv[1:] or ["both"])[0]
 MEMBERS, MBIT, RECORDS = map(float, sys.argv[2:] or (8, 0.8, 2000))
 
 
-def scene(root):
-    nodes = alliance(root, int(MEMBERS))
+def scene():
+    nodes = alliance(int(MEMBERS), mirrors=1)
     node, mbit = nodes[0], 20 if CONTROL else MBIT
-    sh = lambda line: subprocess.run(line, shell=True, check=True)
-    sh("ip link set lo mtu 1500 gso_max_segs 1 && tc qdisc add dev lo root handle 1: htb")
-    for i, m in enumerate([node, node.mirror], 1):
-        sh(f"tc class add dev lo parent 1: classid 1:{i} htb rate {mbit}mbit quantum 1500 && tc qdisc add dev lo parent 1:{i} bfifo limit {int(mbit * 12500)} && "
-           f"tc filter add dev lo parent 1: protocol ip u32 match ip src {m.addr.split(':')[0]} flowid 1:{i}")
+    sh("ip link set lo mtu 1500 gso_max_segs 1")
+    thin_uplinks([node, node.mirror], mbit)
     up(nodes)
     node.must_put(record("small"))
     time.sleep(5)
