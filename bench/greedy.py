@@ -213,7 +213,8 @@ def delete_beside_export(b: Bench) -> Iterator[None]:
     load(owner, [feature(f"d{i}", i) for i in range(1000)], 1000)
     yield
     with ThreadPoolExecutor(b.times) as pool:
-        exports, waits = [pool.submit(b.export) for _ in range(b.times)], []
+        exports = [pool.submit(b.export) for _ in range(b.times)]
+        waits: list[float] = []
         while not all(export.done() for export in exports):
             time.sleep(0.2)
             began = time.monotonic()
@@ -264,7 +265,7 @@ def measure(b: Bench, name: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("program", type=os.path.abspath)
+    parser.add_argument("program", type=lambda path: os.path.abspath(str(path)))
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
     parser.add_argument("--times", type=int, default=1, help="multiplies the greedy clients")
     parser.add_argument("--base-port", default="10000")

@@ -67,7 +67,8 @@ opensearch_settings=(
 )
 
 start_jvm() {
-	local home=${OPENSEARCH:?set it to the conda prefix that holds OpenSearch}/libexec/opensearch node=$dir/$(name "$1") as=()
+	local home=${OPENSEARCH:?set it to the conda prefix that holds OpenSearch}/libexec/opensearch node as=()
+	node=$dir/$(name "$1")
 	local heap=${HEAP_MIB:-$((jvms == 1 ? 16384 : 24000 / jvms))}m cores=2 settings=("${opensearch_settings[@]}")
 	((jvms > 1)) || cores=$(taskset -c "$server_cpus" nproc) # JVMs that share cores get small thread pools
 	((cores >= 4)) || settings=("${settings[@]/write.size=4/write.size=$cores}")

@@ -18,8 +18,14 @@ import sys
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeVar
+
+Json = dict[str, Any]
+Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 TARGET = 0.003
 WORDS_A_RECORD, RECORDS_A_REQUEST = 500, 100
@@ -28,32 +34,36 @@ UNIQUE = re.compile(r"\b(?:[0-9a-f]{12}|[a-z][0-9][0-9a-z]{8,})\b")
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
-def call(node, path, body=None):
+def call(node: Json, path: str, body: bytes | None = None) -> tuple[int, bytes]:
     headers = {"Authorization": "Bearer " + node["token"], "Content-Type": "application/json"}
     try:
         with DIRECT.open(urllib.request.Request(node["url"] + path, body, headers), timeout=300) as reply:
             return reply.status, reply.read()
     except urllib.error.HTTPError as error:
         if error.code != 503:
-            sys.exit(f"{node['archive']} {path}: {error.code} {error.read()[:300]}")
+            sys.exit(f"{node['archive']} {path}: {error.code} {error.read()[:300]!r}")
         return error.code, error.read()
 
 
-def search(node, **members):
-    return json.loads(call(node, "/search", json.dumps({"explain": True, **members}).encode())[1])
+def search(node: Json, **members: object) -> Json:
+    return dict(json.loads(call(node, "/search", json.dumps({"explain": True, **members}).encode())[1]))
 
 
-def each(work, items, threads=8):
+def each(work: Callable[[Item], Result], items: Iterable[Item], threads: int = 8) -> list[Result]:
     with ThreadPoolExecutor(threads) as pool:
         return list(pool.map(work, items))
 
 
-def moment(dice):
+def search_all(searches: list[tuple[Json, str]]) -> list[Json]:
+    return each(lambda s: search(s[0], q=s[1]), searches)
+
+
+def moment(dice: random.Random) -> str:
     return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(dice.randrange(1_300_000_000, 1_790_000_000)))
 
 
-def fill(nodes, args):
-    def one(node):
+def fill(nodes: list[Json], args: argparse.Namespace) -> None:
+    def one(node: Json) -> None:
         dice = random.Random(f"{args.seed} {node['archive']}")
         records = range(args.words // WORDS_A_RECORD)
         for first in records[::RECORDS_A_REQUEST]:
@@ -70,16 +80,16 @@ def fill(nodes, args):
     print(f"wrote {args.words} words to each of {len(nodes)} archives in {time.time() - began:.0f} s")
 
 
-def absent(nodes, dice, count):
+def absent(nodes: list[Json], dice: random.Random, count: int) -> list[Json]:
     """Returns the coverage of searches for words that nobody holds, from every planner in turn."""
     searches = [(nodes[i % len(nodes)], dice.randbytes(7).hex()) for i in range(count)]
-    return each(lambda s: search(s[0], q=s[1])["coverage"], searches)
+    return [page["coverage"] for page in search_all(searches)]
 
 
-def await_sync(nodes, big, dice):
+def await_sync(nodes: list[Json], big: list[str], dice: random.Random) -> None:
     """Waits until all are synced and the big archives' own filters are built: until then they match any word."""
 
-    def synced(node):
+    def synced(node: Json) -> bool:
         return all(m["synced"] and m["fresh"] for m in json.loads(call(node, "/network")[1])["members"])
 
     began = time.time()
@@ -94,18 +104,18 @@ def await_sync(nodes, big, dice):
     sys.exit("not synced after 10 minutes")
 
 
-def spread(name, values):
+def spread(name: str, values: Iterable[float]) -> None:
     ranked = sorted(values)
     print(f"  {name}: mean {statistics.fmean(ranked):.3f}, median {ranked[len(ranked) // 2]:.3f}, most {ranked[-1]:.3f}")
 
 
-def describe(title, coverages):
+def describe(title: str, coverages: list[Json]) -> None:
     print(f"{len(coverages)} {title}: {dict(collections.Counter(c['status'] for c in coverages))}")
     spread("nodes asked", [c["asked"] for c in coverages])
     spread("probes", [c.get("probes", 0) for c in coverages])
 
 
-def present(nodes, big, dice, count):
+def present(nodes: list[Json], big: list[str], dice: random.Random, count: int) -> int:
     """Returns how many words of the big archives' records were not found, and prints what the searches cost."""
     words = {}
     for i in range(100):
@@ -114,14 +124,14 @@ def present(nodes, big, dice, count):
             for word in UNIQUE.findall(record["properties"].get("description", ""))[:1]:
                 words[word] = (record["collection"], record["id"])
     searches = [(dice.choice(nodes), word) for word in dice.sample(sorted(words), min(count, len(words)))]
-    pages = each(lambda s: search(s[0], q=s[1]), searches)
+    pages = search_all(searches)
     found = [[(r["collection"], r["id"]) for r in page.get("features", [])] for page in pages]
     describe("present words", [page["coverage"] for page in pages])
     spread("holders", [len({archive for archive, _ in records}) for records in found])
     return sum(words[word] not in records for (_, word), records in zip(searches, found))
 
 
-def ask(nodes, args):
+def ask(nodes: list[Json], args: argparse.Namespace) -> None:
     dice = random.Random(args.seed)
     big = args.big or [node["archive"] for node in nodes]
     await_sync(nodes, big, dice)
@@ -134,7 +144,7 @@ def ask(nodes, args):
     print(f"  not found: {lost}\nMB at a node:")
     pages = each(lambda node: call(node, "/metrics")[1].decode(), nodes)
     for name in "kept_bytes", "kept_received_bytes_total", "manifest_bytes", "segment_bytes", "heap_inuse_bytes":
-        spread(name, [float(re.search(rf"^\w+_{name} (\S+)", page, re.M)[1]) / 1e6 for page in pages])
+        spread(name, [float(re.findall(rf"^\w+_{name} (\S+)", page, re.M)[0]) / 1e6 for page in pages])
     sys.exit(lost > 0 or max(shares) > TARGET)
 
 

@@ -30,7 +30,7 @@ def run(program: str, *args: object) -> None:
 def get(url: str) -> str:
     try:
         with urllib.request.urlopen(url, timeout=20) as reply:
-            return reply.read().decode()
+            return str(reply.read(), "utf-8")
     except OSError:
         return ""
 
@@ -90,7 +90,7 @@ alone.mkdir()
 for name in owner["dir"], owner["mirror_dir"]:
     (alone / name).symlink_to(Path("..") / name)
 
-up = [programs / "tidewater", "cluster", "up", "--dir", folder, "--wait", "5m"]
+up: list[str | Path] = [programs / "tidewater", "cluster", "up", "--dir", folder, "--wait", "5m"]
 try:
     subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
     run("tidebench", "load", "--dir", alone, "--records", records, "--seed", 3307, "--quiet")
@@ -98,7 +98,7 @@ try:
     patience = time.monotonic() + 180
     while not 0 < largest_tier(owner["dir"]) == largest_tier(owner["mirror_dir"]) and time.monotonic() < patience:
         time.sleep(5)  # for the mirror's copy
-    writes = ["run", "--dir", alone, "--rate", "1", "--writes", "100", "--duration", "180s", "--sample", "0"]
+    writes: list[str | Path] = ["run", "--dir", alone, "--rate", "1", "--writes", "100", "--duration", "180s", "--sample", "0"]
     with subprocess.Popen([programs / "tidebench", *writes], stdout=subprocess.DEVNULL):
         watch("with writes", owner["dir"], owner["url"], 50)
         watch("take-over", owner["mirror_dir"], owner["mirror_url"], 40, lambda: os.kill(pid(owner["dir"]), signal.SIGKILL))
