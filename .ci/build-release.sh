@@ -21,5 +21,12 @@ build_release() {
 
 # prebuild FOLDER fills a new folder for $PREBUILT, and waits until the disk has stored it.
 prebuild() {
-	mkdir "$1" && build_current "$1" && build_release "$1/release" && .ci/later/build "$1/later" && sync
+	local build builds=()
+	mkdir "$1" && build_current "$1" || return # first, since the others share most of its libraries
+	build_release "$1/release" &
+	builds+=($!)
+	.ci/later/build "$1/later" &
+	builds+=($!)
+	for build in "${builds[@]}"; do wait "$build" || return; done
+	sync
 }

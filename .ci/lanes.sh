@@ -4,29 +4,36 @@ logs=$(mktemp -d)
 cores_in_all=$(nproc)
 
 # What more than one lane needs is installed first, since only one apt-get can run at a time.
-if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy jq ogr2ogr 2>/dev/null; then
+if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy shellcheck jq ogr2ogr 2>/dev/null; then
 	apt-get update -qq
-	DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends iproute2 nftables strace flake8 mypy jq gdal-bin >/dev/null
+	DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends iproute2 nftables strace flake8 mypy shellcheck jq gdal-bin >/dev/null
 fi
 
-# Some tests need fixed ports, and two lanes run them. So each test binary gets a network of its own, or no lanes run side by side.
-apart=()
-if unshare --net ip link set lo up 2>/dev/null; then
-	apart=(-exec "unshare --net sh -c 'ip link set lo up && exec \"\$@\"' -")
-fi
+source .ci/apart.sh # without which no lanes run side by side
 
 # stolen prints for how many seconds a hypervisor has kept this machine's cores waiting.
 stolen() { awk '$1 == "cpu" { print int($9 / 100) }' /proc/stat; }
 
-# steps STEP... runs them in turn. The CPU time leaves out nodes that `cluster up` started.
+# steps STEP... runs them in turn, each beside a watcher of its cores and of the disk. The CPU time leaves out nodes that `cluster up` started.
 steps() {
-	local step verdict before TIMEFORMAT='%0R s, CPU %0U + %0S s'
+	local step verdict before watcher longest TIMEFORMAT='%0R s, CPU %0U + %0S s'
 	for step; do
 		verdict=ok before=$(stolen)
+		python3 .ci/stalls.py watch >>"$logs/$step.stalls" &
+		watcher=$!
 		{ time perform "$step" >"$logs/$step.log" 2>&1 </dev/null || verdict=FAIL; } 2>"$logs/$step.time"
-		printf '%-4s %-15s %s, %d s stolen\n' $verdict "$step" "$(<"$logs/$step.time")" $(($(stolen) - before)) | tee -a "$logs/verdicts"
+		kill $watcher || true
+		wait $watcher || true
+		longest=$(awk -F '\t' '$2 > ms { ms = $2; of = ", of " $3 } END { print ms + 0 " ms" of }' "$logs/$step.stalls")
+		printf '%-4s %-15s %s, %d s stolen, longest stall %s\n' $verdict "$step" "$(<"$logs/$step.time")" $(($(stolen) - before)) "$longest" | tee -a "$logs/verdicts"
 	done
 }
+
+# explained STEP prints a step's output, with the stalls beside each violation.
+explained() { python3 .ci/stalls.py explain "$logs/$1.stalls" <"$logs/$1.log"; }
+
+# listed KIND prints the tests that results.py has listed as slow or as failed, with their steps.
+listed() { (cd "$logs" && awk -F '\t' -v kind="$1" '$1 == kind { $1 = ""; print substr($0, 2), "(" FILENAME ")" }' -- *.log); }
 
 # side_by_side LANE... A lane is a share of the cores, in 32nds, and the steps that run in turn on them.
 # No two lanes share a core, so a test of deadlines is never starved by another lane.
@@ -40,7 +47,7 @@ side_by_side() {
 		mapfile -t -O ${#cores[@]} cores < <(seq "${range%-*}" "${range#*-}")
 	done
 	set -m # each lane is a process group, and does not ignore SIGINT
-	trap 'for job in $(jobs -p); do kill -- "-$job"; done; exit 1' INT TERM
+	trap 'for lane in $(jobs -p); do kill -- "-$lane"; done; exit 1' INT TERM
 	for lane; do
 		read -ra words <<<"$lane"
 		first=$((dealt * cores_in_all / 32)) dealt=$((dealt + words[0]))
@@ -61,16 +68,19 @@ report() {
 			else
 				failed=$((failed + 1))
 				printf '\n== %s failed; this is %s\n' "$step" "$logs/$step.log"
-				grep -Ev '^(ok|\?) +\s' "$logs/$step.log" || true
+				explained "$step" | grep -Ev '^(ok +|\? +|slow|skip)\s' || true
 			fi
 		done
 	done
+	printf '\n== the slowest tests\n'
+	listed slow | sort -rn | sed -n 1,15p
 	for step in $(awk '$1 == "FAIL" { print $2 }' "$logs/verdicts"); do # for a reader who is shown only the end
 		printf '\n== %s in short\n' "$step"
-		{ grep -E 'VIOLATED|--- FAIL' "$logs/$step.log" | head -n 5 || true; tail -n 6 "$logs/$step.log"; } | cut -c -200
+		{ explained "$step" | grep -E 'VIOLATED|--- FAIL|sent [0-9]+ to |stalls near' | head -n 9 || true; tail -n 6 "$logs/$step.log"; } | cut -c -200
 	done
 	printf '\n%d passed, %d failed\n' $passed $failed
 	grep ^FAIL "$logs/verdicts" || true
+	listed failed | sed 's/^/failed: /'
 	grep -h '^SKIPPED' "$logs"/*.log || true
 	echo "$SECONDS s in all; every step's output is in $logs"
 	((failed == 0))

@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by a script that runs "${nemesis[@]}", with partitions where this machine allows them. The programs are in $work.
 source .ci/build-release.sh
 work=$(mktemp -d)

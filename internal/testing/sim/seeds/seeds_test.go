@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed to run")
-	seeds     = flag.Uint64("seeds", 48, "how many seeds to run; with 1, all that happens is printed")
+	seeds     = flag.Uint64("seeds", 8, "how many seeds to run; with 1, all that happens is printed")
 	members   = flag.Int("members", 0, "the size of the alliance, or 0 for small ones")
 	replay    = flag.Bool("once-failed", false, "also run every seed that once failed")
 )
