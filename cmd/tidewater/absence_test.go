@@ -9,7 +9,9 @@ import (
 )
 
 func TestOnlyAnAdmittedMirrorSaysWhatTheAllianceLacks(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	await := func(want int, paths ...string) {

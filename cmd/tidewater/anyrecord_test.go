@@ -45,7 +45,9 @@ func oddRecord(random *rand.Rand, n int) string {
 }
 
 func TestWhateverTheAPIAcceptsSurvivesAnExportAndAnImport(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 2)
 	from, to := ownerOf(t, c, 0), ownerOf(t, c, 1)
 	random := rand.New(rand.NewPCG(9, 9))
@@ -103,7 +105,9 @@ func TestWhateverTheAPIAcceptsSurvivesAnExportAndAnImport(t *testing.T) {
 }
 
 func TestADatetimeThatWasEditedInAnExportWithoutItsSpanIsListed(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	o.expect(0, "1 added", "import", o.file("log", "id,date\na,2024-03-14\n"))
 	for _, name := range []string{"out.csv", "out.geojson"} {

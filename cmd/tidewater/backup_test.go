@@ -12,7 +12,9 @@ import (
 )
 
 func TestLostDataIsNotBackedUpAndARestoreWithdrawsAcceptLoss(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 3)
 	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
 	to := func() string { return filepath.Join(t.TempDir(), "backup") }
@@ -40,7 +42,9 @@ func TestLostDataIsNotBackedUpAndARestoreWithdrawsAcceptLoss(t *testing.T) {
 }
 
 func TestDataThatNoMarkVouchesForIsNotPassedOffAsWhole(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	dir, to := c.Folder(0), func() string { return filepath.Join(t.TempDir(), "backup") }
 	newLedger(t, c.Nodes[0]).write("r", 3)
@@ -91,7 +95,9 @@ func writeProtect(t *testing.T, dir string) {
 }
 
 func TestBackupAndRestoreOnlyReadTheirSource(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
 	l.write("bulk", 3000)

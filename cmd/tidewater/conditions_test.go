@@ -10,7 +10,9 @@ import (
 )
 
 func TestDeleteObeysOrRefusesEveryCondition(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	n := clustertest.Start(t, 1).Nodes[0]
 	var lines []byte
 	for i, tag := range []string{"oil, crude", "oil", "crude", "1,2-dichloroethane", "1"} {

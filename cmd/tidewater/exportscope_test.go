@@ -14,7 +14,9 @@ import (
 )
 
 func TestAnOwnerCanExportAfterItsRemoval(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 3)
 	c.Settle()
 	o, other := ownerOf(t, c, 2), ownerOf(t, c, 0)

@@ -24,7 +24,9 @@ func embargoed(d time.Duration) string {
 }
 
 func TestAnAllianceWithHiddenRecordsAnswersAsOneWithoutThem(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	var alliances [3]*clustertest.Cluster // with what the public sees, with what members see too, and with all
 	for i := range alliances {
 		c := clustertest.Start(t, 3)
@@ -132,7 +134,9 @@ func TestHiddenRecordsStayAtTheHeadAndAMirrorEndsTheirEmbargo(t *testing.T) {
 }
 
 func TestVisibilitySticksToASource(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	o := ownerOf(t, c, 0)
 	rows := "id,time,title,tidewater:visibility\na,2020-01-01,plover nest,\nb,2020-01-02,tern nest,own\n"
@@ -193,7 +197,9 @@ func TestHidingARecordWaitsForTheSearchesThatHoldIt(t *testing.T) {
 }
 
 func TestAFollowedSourceHasTheVisibilityOfItsSettings(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 1})
 	path := filepath.Join(c.Folder(0), "tidewater.toml")
 	settings, err := os.ReadFile(path)

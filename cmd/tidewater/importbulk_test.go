@@ -12,7 +12,9 @@ import (
 )
 
 func TestABulkImportTakesSeveralFilesAndMayBeRunAgain(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c, dir := clustertest.Start(t, 1), t.TempDir()
 	write := func(name string, first, rows int, last string) string {
 		table := []byte("id,date,lon,lat,notes\n")

@@ -7,7 +7,9 @@ import (
 )
 
 func TestASyncDeletesEvenOneLastRowOnlyIfTheFileIsWhole(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	o.run("import", "--source", "log", o.file("log", "id,date\n"+numbered("r#,2024-03-01", 0, 10)))
 	cut := o.file("log", "id,date\n"+numbered("r#,2024-03-01", 0, 9))

@@ -68,31 +68,37 @@ func main() {
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
 	useWarden()
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
 
+// run runs one command, and returns its exit code.
+func run(ctx context.Context, args []string, stdout *os.File, stderr io.Writer) int {
 	// An error from before this hook is about the command line, and so is a usageError.
 	root, understood := newRootCommand(), false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkRepeats(cmd, os.Args[1:]), checkCommonFlags(cmd))
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkRepeats(cmd, args), checkCommonFlags(cmd))
 		if understood = err == nil; !understood {
 			return err
 		}
 		return refuseRootFor(cmd)
 	}
-	out := &watchedOutput{file: os.Stdout}
+	out := &watchedOutput{file: stdout}
+	root.SetArgs(args)
 	root.SetOut(out)
+	root.SetErr(stderr)
 	cmd, err := root.ExecuteContextC(ctx)
 	if failed := out.failure.Load(); failed != nil && (err == nil || errors.Is(err, errPartial)) {
 		err = *failed
 	}
 	if err == nil {
-		return
+		return 0
 	}
-	fmt.Fprintln(os.Stderr, errorPrefix+err.Error())
+	fmt.Fprintln(stderr, errorPrefix+err.Error())
 	if _, misused := errors.AsType[usageError](err); misused || !understood {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
-		os.Exit(exitUsage)
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		return exitUsage
 	}
-	os.Exit(exitCode(err))
+	return exitCode(err)
 }
 
 func exitCode(err error) int {

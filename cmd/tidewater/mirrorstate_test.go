@@ -19,7 +19,9 @@ import (
 )
 
 func TestStatusSaysWhyNeitherANodeNorItsMirrorAnswers(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
 	c.Up()
 	newLedger(t, c.Nodes[0]).write("r", 1)

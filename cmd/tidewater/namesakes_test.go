@@ -10,7 +10,9 @@ import (
 )
 
 func TestRowsOfOneIDInSeveralCollectionsKeepTheirRecords(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const fish, birds, crabs = "3,Fish,2020-03-03,cod\n", "3,Birds,2019-03-03,tern\n", "3,Crabs,2018-03-03,edible\n"
 	bad := func(row string) string { return strings.Replace(row, "-03,", "-33,", 1) }

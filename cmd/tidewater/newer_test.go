@@ -60,7 +60,9 @@ func inNewerFormat(path string, file []byte) []byte {
 }
 
 func TestANewerFormatOfAnyFileIsRefusedAndNothingIsTouched(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 3)
 	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
 	l.write("bulk", 3000)

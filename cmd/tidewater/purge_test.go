@@ -26,7 +26,9 @@ func filesWith(t *testing.T, dir, text string) (names []string) {
 }
 
 func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
@@ -75,7 +77,9 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 }
 
 func TestAStoppedNodeIsPurgedUnlessItsDataIsOld(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	l, dir, old := newLedger(t, c.Nodes[0]), c.Folder(0), filepath.Join(t.TempDir(), "old")
 	l.write("kept", 3000)
@@ -100,7 +104,9 @@ func TestAStoppedNodeIsPurgedUnlessItsDataIsOld(t *testing.T) {
 }
 
 func TestAPurgeLeavesNoEarlierSummary(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
 	var ndjson []byte

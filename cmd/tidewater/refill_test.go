@@ -17,7 +17,9 @@ import (
 )
 
 func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
 	c.Up()
 	l, dir, saved, second := newLedger(t, c.Nodes[0]), c.Folder(0), t.TempDir(), newCharter(t, c)
@@ -44,7 +46,9 @@ func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {
 }
 
 func TestAPairedNodeMovesToANewCharter(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
@@ -109,7 +113,9 @@ func newCharter(t *testing.T, c *clustertest.Cluster) string {
 }
 
 func TestARestoreAfterAMoveOfTheRunningNodeIsNotLeftBehind(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	l, backup := newLedger(t, c.Nodes[0]), filepath.Join(t.TempDir(), "backup")

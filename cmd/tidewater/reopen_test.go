@@ -11,7 +11,9 @@ import (
 )
 
 func TestACleanStopAfterALoadLeavesAManifestThatRulesOut(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 4)
 	c.Settle()
 	var lines []byte
@@ -68,7 +70,9 @@ func TestNoVersionFallsWhenANodeReopensToCopyFromItsMirror(t *testing.T) {
 }
 
 func TestAMirroredNodeStartsAfterASecondTakeover(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
 	c.Up()
 	l := newLedger(t, c.Nodes[0])

@@ -162,7 +162,9 @@ func TestWithoutAMarkADamagedNodeIsNotRepairedFromAnOlderMirror(t *testing.T) {
 }
 
 func TestRestoreAndPurgeLeaveTheOperatorsFoldersAlone(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	dir := c.Folder(0)
 	in := func(name string) string { return filepath.Join(dir, name) }
@@ -185,7 +187,9 @@ func TestRestoreAndPurgeLeaveTheOperatorsFoldersAlone(t *testing.T) {
 }
 
 func TestARestoreThatCannotSetTheFormerDataAsideChangesNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	dir, saved := c.Folder(0), filepath.Join(t.TempDir(), "saved")
 	data := filepath.Join(dir, config.DataDir)

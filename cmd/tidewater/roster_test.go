@@ -39,7 +39,9 @@ func TestANodeRefusesAStepBeforeTheLastHasSettled(t *testing.T) {
 }
 
 func TestANodeRemovedWhileDownLearnsOfIt(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 3)
 	c.Settle()
 	c.Stop(2)

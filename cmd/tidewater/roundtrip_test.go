@@ -13,7 +13,9 @@ import (
 )
 
 func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c, dir := clustertest.Start(t, 4), t.TempDir()
 	run := func(node int, args ...string) clustertest.Result {
 		return clustertest.Run(t, append([]string{args[0], "--url", c.Nodes[node].URL, "--token", c.Nodes[node].Token}, args[1:]...)...)
@@ -44,7 +46,9 @@ func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
 }
 
 func TestARecordOfNearlyTheLargestSizeImportsAgain(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c, dir := clustertest.Start(t, 1), t.TempDir()
 	first, again, node := filepath.Join(dir, "first.ndjson"), filepath.Join(dir, "again.ndjson"), c.Nodes[0]
 	line := `{"type":"Feature","id":"big","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","data":"` + strings.Repeat("x", record.MaxSize-250) + `"}}` + "\n"

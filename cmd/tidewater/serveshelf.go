@@ -5,12 +5,12 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
@@ -41,7 +41,7 @@ func serveStatus(ctx context.Context, addr string, status http.Handler) error {
 		<-ctx.Done()
 		return nil
 	}
-	listener, err := net.Listen("tcp", addr)
+	listener, err := sockets.Listen(addr)
 	if err != nil {
 		return err
 	}

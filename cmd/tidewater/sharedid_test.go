@@ -8,7 +8,9 @@ import (
 )
 
 func TestAnIDOfSeveralArchivesNamesNoOneRecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 2)
 	for i, want := range []int{http.StatusOK, http.StatusConflict} {
 		o := ownerOf(t, c, i)

@@ -67,20 +67,17 @@ func (a *shelvedArchive) wantRecordsAt(node int) {
 	}
 }
 
-func (a *shelvedArchive) stop(processes ...cluster.Node) {
-	_, err := a.Down(processes)
-	check(a.t, err)
-}
-
 func (a *shelvedArchive) wipe(processes ...cluster.Node) {
-	a.stop(processes...)
+	a.StopProcesses(processes...)
 	for _, p := range processes {
 		check(a.t, os.RemoveAll(filepath.Join(a.NodeDir(p), config.DataDir)))
 	}
 }
 
 func TestAShelvedArchiveIsSyncedPurgedAndServedByItsMirror(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newShelvedArchive(t, cluster.Spec{Nodes: 4, Mirrors: true})
 	shelves := a.Shelves("")
 	a.wipe(shelves[0])
@@ -103,7 +100,7 @@ func TestAShelvedArchiveIsSyncedPurgedAndServedByItsMirror(t *testing.T) {
 	if status := clustertest.MustRun(t, "status", "--url", a.node.URL); !strings.Contains(status, "retired") {
 		t.Errorf("status says:\n%s", status)
 	}
-	a.stop(a.Nodes[0], shelves[1], shelves[2])
+	a.StopProcesses(a.Nodes[0], shelves[1], shelves[2])
 	clustertest.Eventually(t, "the mirror answers", func() bool {
 		page, err := (&client.Client{URL: a.Nodes[1].URL}).Search(t.Context(), client.Search{Limit: 1000})
 		return err == nil && len(page.Features) == len(a.want)
@@ -112,17 +109,18 @@ func TestAShelvedArchiveIsSyncedPurgedAndServedByItsMirror(t *testing.T) {
 }
 
 func TestAShelvedArchiveIsRestoredOntoEmptyMachines(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newShelvedArchive(t, cluster.Spec{Nodes: 1})
 	for _, flag := range []string{"--to", "--into"} {
 		saved := filepath.Join(t.TempDir(), "saved")
-		a.stop(a.Shelves("")[0])
+		a.StopProcesses(a.Shelves("")[0])
 		clustertest.MustRun(t, "backup", "--dir", a.Folder(0), flag, saved)
 		a.wipe(a.Processes()...)
 		wantFailure(t, exitFailure, "none is running", "restore", "--dir", a.Folder(0), "--from", saved)
 		for _, shelf := range a.Shelves("") {
-			_, err := a.Launcher.Start(a.NodeDir(shelf))
-			check(t, err)
+			a.LaunchProcess(shelf)
 			clustertest.Eventually(t, "the shelf runs", func() bool { return strings.Contains(clustertest.TextAt(shelf.URL+"/readyz"), "waiting to hear") })
 		}
 		clustertest.MustRun(t, "restore", "--dir", a.Folder(0), "--from", saved)

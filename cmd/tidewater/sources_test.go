@@ -96,7 +96,9 @@ func TestAFileCannotDisplaceAnothersRecords(t *testing.T) {
 }
 
 func TestSyncLeavesExactlyTheFilesRows(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 2)
 	for i, r := range [][3]string{
 		{"log-v1", "log-v2", "0 added, 1 replaced, 2 unchanged, 1 deleted"},
@@ -116,7 +118,9 @@ func TestSyncLeavesExactlyTheFilesRows(t *testing.T) {
 }
 
 func TestSyncKeepsWhatItCouldNotRead(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const header, a, b, c = "id,date,title\n", "a,2020-01-01,A\n", "b,2020-01-02,B\n", "c,2020-01-03,C\n"
 	feature := func(id string) string {
@@ -148,7 +152,9 @@ func TestSyncKeepsWhatItCouldNotRead(t *testing.T) {
 }
 
 func TestSyncOfAFileThatWasCutInALastCell(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	for _, whole := range []string{
 		"id,date,title\na,2020-01-01,Ramp\nb,2020-01-02,Dune sur|vey\nc,2020-01-03,Bluff\n",
@@ -164,7 +170,9 @@ func TestSyncOfAFileThatWasCutInALastCell(t *testing.T) {
 }
 
 func TestASyncOfACutFileCanBeUndone(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const kept = "Date,Lat,Lon,Vessel,Name,Notes,Depth,Tags\n03/14/2020,41.5,-70.6,Ada,Ramp,fine,1,a|b\n"
 	whole := o.file("whole", kept+"04/01/2020 09:30,,,<Bo>,=Dune,NA,007,\n04/02/2020,3,,,,,,\n05/02/2020,1,2,,,\"two\nlines\",2.50,c\n")
@@ -215,7 +223,9 @@ func TestSyncOfAFileThatItsWriterHasNotFinished(t *testing.T) {
 }
 
 func TestRecordsWithoutASource(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	// As an earlier release stored them: with neither mark.
 	var lines []byte
@@ -273,7 +283,9 @@ func TestRivalImportsNeverBothWin(t *testing.T) {
 }
 
 func TestDelete(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 2), 0)
 	const rows = 25_000 // more than a page of a listing
 	var table strings.Builder

@@ -11,7 +11,9 @@ import (
 )
 
 func TestStatusSaysWhyAnotherMemberIsNotReady(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 5)
 	newLedger(t, c.Nodes[1]).write("r", 1)
 	says := func(text string) {
@@ -25,7 +27,9 @@ func TestStatusSaysWhyAnotherMemberIsNotReady(t *testing.T) {
 }
 
 func TestTheMetricsShowABackup(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	const name = "\ntidewater_last_backup_timestamp_seconds "
 	before := clustertest.TextAt(c.Nodes[0].URL + "/metrics")

@@ -45,7 +45,9 @@ func (o *owner) keeps(source string, before []string) {
 }
 
 func TestSyncDeletesOnlyOnProofOfTheSameWholeTable(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const row, feature = "r#,2024-03-01,41.5,-70.6,Tern", `{"type":"Feature","id":"r#","geometry":null,"properties":{"datetime":"2024-03-01T00:00:00Z","title":"Tern"}},`
 	const header = "id,date,lat,lon,vessel\n"
@@ -98,7 +100,9 @@ func TestSyncDeletesOnlyOnProofOfTheSameWholeTable(t *testing.T) {
 }
 
 func TestSyncOfALargeShareMustBeConfirmed(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	table := func(rows int) string { return o.file("log", "id,date\n"+numbered("r#,2024-03-01", 0, rows)) }
 	o.expect(0, "100 added", "import", "--source", "s", table(100))
@@ -151,7 +155,9 @@ func TestSyncOfAFileThatIsOutdatedMeanwhile(t *testing.T) {
 }
 
 func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const span = "title,datetime,start_datetime,end_datetime\na,2020-01-02T09:30:00Z,2020-01-01T00:00:00Z,2020-02-01T00:00:00Z\n"
 	const photo = "year,month,day,DateTimeOriginal\n2021,4,3,2021-04-03 09:30:00\n"

@@ -22,7 +22,9 @@ func TestVouchWorksOnAFullDisk(t *testing.T) {
 }
 
 func TestVouchFailsUntilARefillHasEnded(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
 	c.Up()
 	l, vouch := newLedger(t, c.Nodes[0]), []string{"vouch", "--dir", c.Folder(0)}

@@ -140,7 +140,9 @@ func TestChangesGoOnFromShelvesAndAfterATakeOver(t *testing.T) {
 }
 
 func TestWatchRepeatsWhatItsCommandFailedAndStopsAtAPurgeOrALoss(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c, dir := clustertest.Start(t, 1), t.TempDir()
 	n, state := c.Nodes[0], filepath.Join(dir, "cursor")
 	watch := func(flags ...string) []string {

@@ -183,7 +183,9 @@ func TestNodesMoveToANewCharterWithTheirKeysAndRecords(t *testing.T) {
 }
 
 func TestANewStewardTakesOverFromALeakedKey(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 3)
 	l, url := newLedger(t, c.Nodes[2]), c.Nodes[0].URL
 	l.write("r", 2)

@@ -93,7 +93,9 @@ func TestARowThatAKilledWriterHasCutReplacesNoRecord(t *testing.T) {
 }
 
 func TestSyncWithNoEarlierOrder(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const header, row = "id,date\n", "r#,2024-03-01"
 	o.expect(0, "100 added", "import", "--source", "s", o.file("log", header+numbered(row, 0, 100))) // each run has a new state folder

@@ -35,7 +35,9 @@ func TestAnOldFolderUndoesNothingAmongThreeMembers(t *testing.T) {
 }
 
 func TestAnOperatorVouchesForADiskThatPartnersCannotConfirm(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 3)
 	l := newLedger(t, c.Nodes[0])
 	l.write("before", 1)

@@ -8,7 +8,9 @@ import (
 )
 
 func TestNoCommandTakesAWrongTokenForNone(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	nodes := clustertest.Start(t, 2).Nodes
 	n, follower := nodes[0], nodes[1]
 	clustertest.WriteSites(t, n, clustertest.Sites("dune", 20, 1, "")+clustertest.Sites("nest", 30, 1, clustertest.ForOwn))

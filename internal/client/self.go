@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+
+	"tidewater/internal/base/sockets"
 )
 
 // Own returns a client for the process that holds a node's port, by which it reaches that port.
@@ -16,8 +18,8 @@ func Own(listen string, secure bool) Client {
 	}
 	_, port, _ := net.SplitHostPort(listen)
 	return Client{URL: scheme + "://localhost:" + port, transport: &http.Transport{
-		DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, network, listen)
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return sockets.Dial(ctx, new(net.Dialer), listen)
 		},
 		// The other end is this process, whose certificate is for its public name and may have expired.
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // see above

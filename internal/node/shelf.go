@@ -44,7 +44,7 @@ func OpenShelf(dir string, cfg *config.Shelf, log *slog.Logger) (_ *Shelf, err e
 func (s *Shelf) Run(ctx context.Context) error {
 	defer s.host.Close()
 	defer s.Close()
-	listener, err := shelflink.Listen(ctx, s.cfg.Listen)
+	listener, err := shelflink.Listen(s.cfg.Listen)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"syscall"
+
+	"tidewater/internal/base/sockets"
 )
 
 var errInward = errors.New("a server on the Internet leads on to a private address, whose content an import would publish")
@@ -37,8 +39,8 @@ func (f *fence) allow(_, address string, _ syscall.RawConn) error {
 // newClient returns the client of one download.
 func newClient() *http.Client {
 	f, transport := new(fence), http.DefaultTransport.(*http.Transport).Clone()
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := (&net.Dialer{Control: f.allow}).DialContext(ctx, network, address)
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := sockets.Dial(ctx, &net.Dialer{Control: f.allow}, address)
 		if err == nil {
 			f.reached(conn.RemoteAddr().String())
 		}

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/shelf/shelver"
@@ -124,13 +125,13 @@ var forking sync.RWMutex
 func tryListen(addr string) error {
 	forking.RLock()
 	defer forking.RUnlock()
-	ln, err := net.Listen("tcp", addr)
+	ln, err := sockets.Listen(addr)
 	if err != nil {
 		return err
 	}
 	// A process that other code starts meanwhile has a copy. On Linux a shutdown frees the port for that too.
-	raw, err := ln.(*net.TCPListener).SyscallConn()
-	if err == nil {
+	if tcp, ok := ln.(*net.TCPListener); ok {
+		raw, _ := tcp.SyscallConn() // it fails only for a nil listener
 		err = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RD) })
 	}
 	return errors.Join(err, ln.Close())

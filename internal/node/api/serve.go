@@ -40,7 +40,7 @@ type Port struct {
 	order   *writeorder.Order
 	transit *memory.Budget
 
-	listener *port.Listener
+	listener port.Clients
 	server   *http.Server
 	relay    port.Relay
 	ended    chan error // takes why the server stopped

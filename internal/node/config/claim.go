@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,11 +24,33 @@ const LockFile = "lock"
 // ErrClaimed reports a folder that another process has.
 var ErrClaimed = errors.New("a node is already running")
 
+func errClaimedBy(pid int, dir string) error {
+	return fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
+}
+
+// ownClaims has the names of the locks that this process holds. The kernel does not show a process its own, and drops
+// one as soon as that process closes any descriptor of the file.
+var ownClaims sync.Map
+
+func nameOfLock(dir string) string {
+	device, inode := LockName(dir)
+	return device + inode
+}
+
+func isOwnClaim(dir string) bool {
+	name := nameOfLock(dir)
+	_, own := ownClaims.Load(name)
+	return own && name != ""
+}
+
 // Claim takes a node's folder for this process and writes its pid file. It
 // fails if another process has the folder, or its data.
 func Claim(dir string) (release func(), err error) { return claim(dir, os.OpenFile) }
 
 func claim(dir string, openToWrite func(string, int, fs.FileMode) (*os.File, error)) (release func(), err error) {
+	if isOwnClaim(dir) {
+		return nil, errClaimedBy(os.Getpid(), dir)
+	}
 	kind := int16(unix.F_WRLCK)
 	lock, err := openToWrite(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if isReadOnlyShelf(dir, err) {
@@ -58,7 +81,10 @@ func claim(dir string, openToWrite func(string, int, fs.FileMode) (*os.File, err
 		_ = lock.Close()
 		return nil, err
 	}
+	name := nameOfLock(dir)
+	ownClaims.Store(name, nil)
 	return func() {
+		defer ownClaims.Delete(name)
 		_ = os.Remove(pidFile)
 		releaseData()
 		_ = lock.Close()
@@ -78,7 +104,7 @@ func lockAlone(lock *os.File, kind int16, dir string) error {
 		return err
 	}
 	if pid, unknown := holder(lock, dir); err != nil || pid != 0 || unknown != nil {
-		return fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
+		return errClaimedBy(pid, dir)
 	}
 	return nil
 }
@@ -118,8 +144,10 @@ func LockName(dir string) (device, inode string) {
 }
 
 // Running returns the process that has claimed a node's folder, or 0.
-// The claimant itself must not call it: closing the file would drop its lock.
 func Running(dir string) (pid int, err error) {
+	if isOwnClaim(dir) {
+		return os.Getpid(), nil
+	}
 	lock, err := os.Open(filepath.Join(dir, LockFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil

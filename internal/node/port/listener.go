@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/node/port/socket"
@@ -46,16 +47,34 @@ type Listener struct {
 	cleared atomic.Pointer[chan struct{}]
 }
 
-// Listen opens a port for a server of NewServer.
-func Listen(address string) (*Listener, error) {
+// Clients is a port from which a server of NewServer takes its connections.
+type Clients interface {
+	net.Listener
+	// Drain is described at [Listener.Drain].
+	Drain(ctx context.Context, srv *http.Server, patience time.Duration) error
+}
+
+// plain is a port on a network that is not the kernel's, and so can neither date requests nor follow replies.
+type plain struct{ net.Listener }
+
+func (plain) Drain(ctx context.Context, srv *http.Server, _ time.Duration) error {
+	return srv.Shutdown(ctx)
+}
+
+// Listen opens a port, which on the system's network is a *Listener.
+func Listen(address string) (Clients, error) {
 	// Both defaults would slow the accepting, which stands between a node's waking and its first reply.
 	options := net.ListenConfig{KeepAlive: -1}
 	options.SetMultipathTCP(false)
-	listener, err := options.Listen(context.Background(), "tcp", address)
+	listener, err := sockets.ListenWith(&options, address)
 	if err != nil {
 		return nil, err
 	}
-	dated, err := arrival.NewListener(listener.(*net.TCPListener))
+	tcp, ofKernel := listener.(*net.TCPListener)
+	if !ofKernel {
+		return plain{listener}, nil
+	}
+	dated, err := arrival.NewListener(tcp)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

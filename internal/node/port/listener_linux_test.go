@@ -24,7 +24,7 @@ func asleep(t *testing.T) *Listener {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = b.Close() })
-	return b
+	return b.(*Listener)
 }
 
 func wake(t *testing.T, b *Listener, handler http.Handler) {

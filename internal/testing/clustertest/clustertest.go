@@ -1,17 +1,12 @@
-// Package clustertest runs real clusters for end-to-end tests: the real
-// program, one process for each node, on free ports.
+// Package clustertest runs clusters for end-to-end tests: the real program, one process for each node, on free ports.
+// A test that begins with RanVirtually gets the same program linked into its own process, under a virtual clock.
 package clustertest
 
 import (
-	"bytes"
-	"errors"
-	"io/fs"
+	"context"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -20,89 +15,44 @@ import (
 	"tidewater/internal/node/config"
 )
 
-// patience only ends a test that would otherwise hang.
-const patience = 90 * time.Second
+const (
+	// patience only ends a test that would otherwise hang.
+	patience = 90 * time.Second
+	pollTime = 20 * time.Millisecond
+)
 
-// build leaves the program in Go's build cache, so test packages share one
-// link step and have nothing to remove.
-var build = sync.OnceValues(func() (string, error) {
-	if err := dependOnSources(); err != nil {
-		return "", err
-	}
-	var complaints bytes.Buffer
-	cmd := exec.Command("go", "run", "-exec", "echo", "tidewater/cmd/tidewater")
-	cmd.Stderr = &complaints
-	// The first run fills the cache from a temporary folder, and the second names the cached file.
-	if err := cmd.Run(); err != nil {
-		return "", errors.Join(err, errors.New(complaints.String()))
-	}
-	path, err := exec.Command(cmd.Path, cmd.Args[1:]...).Output()
-	return strings.TrimSpace(string(path)), err
-})
+// servers runs the nodes, mirrors and shelves of a cluster.
+type servers interface {
+	launch(dir string) error
+	up(context.Context) error
+	down([]cluster.Node) error
+	close() error
+}
 
-// dependOnSources lists the program's folders. `go test` sees that, and so does
-// not reuse a cached result after a change to code that the test does not import.
-func dependOnSources() error {
-	mod, err := exec.Command("go", "env", "GOMOD").Output()
-	for _, dir := range []string{"cmd", "internal"} {
-		err = errors.Join(err, filepath.WalkDir(filepath.Join(filepath.Dir(string(mod)), dir),
-			func(_ string, _ fs.DirEntry, err error) error { return err }))
-	}
+// realServers gives each a process.
+type realServers struct{ *cluster.Temporary }
+
+func (r realServers) up(ctx context.Context) error {
+	return r.Up(ctx, r.Launcher, r.Processes(), patience)
+}
+func (r realServers) close() error { return r.Close() }
+
+func (r realServers) launch(dir string) error {
+	_, err := r.Launcher.Start(dir)
 	return err
 }
 
-// Binary returns the path of the tidewater program, built from this checkout.
-func Binary(t testing.TB) string {
-	t.Helper()
-	path, err := build()
-	if err != nil {
-		t.Fatalf("build tidewater: %v", err)
-	}
-	return path
-}
-
-// Result is the outcome of one command.
-type Result struct {
-	Stdout, Stderr string
-	Code           int
-}
-
-// Run runs the tidewater program to its end.
-func Run(t testing.TB, args ...string) Result {
-	t.Helper()
-	var stdout, stderr strings.Builder
-	cmd := exec.Command(Binary(t), args...)
-	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+t.TempDir()) // where a sync saves what it deletes
-	if err := cmd.Run(); cmd.ProcessState == nil {
-		t.Fatal(err)
-	}
-	return Result{stdout.String(), stderr.String(), cmd.ProcessState.ExitCode()}
-}
-
-// MustRun is Run for a command that must succeed, and returns its output.
-func MustRun(t testing.TB, args ...string) string {
-	t.Helper()
-	r := Run(t, args...)
-	if r.Code != 0 {
-		t.Fatalf("tidewater %s: exit code %d\n%s%s", strings.Join(args, " "), r.Code, r.Stdout, r.Stderr)
-	}
-	return r.Stdout
-}
-
-// WantFailure is Run for a command that must end with an exit code and a complaint.
-func WantFailure(t *testing.T, code int, text string, args ...string) {
-	t.Helper()
-	if r := Run(t, args...); r.Code != code || !strings.Contains(r.Stderr, text) {
-		t.Errorf("tidewater %s: got %+v, want code %d and %q", strings.Join(args, " "), r, code, text)
-	}
+func (r realServers) down(processes []cluster.Node) error {
+	_, err := r.Down(processes)
+	return err
 }
 
 // Cluster is a cluster that ends with its test. Its methods name nodes by their index in Nodes,
 // and mirrors by the number that MirrorOf gives.
 type Cluster struct {
 	*cluster.Temporary
-	t testing.TB
+	servers servers
+	t       testing.TB
 }
 
 // Start runs a cluster of n nodes, and returns when all are ready.
@@ -116,20 +66,21 @@ func Start(t testing.TB, n int) *Cluster {
 // New writes a cluster without starting it.
 func New(t testing.TB, spec cluster.Spec) *Cluster {
 	t.Helper()
-	temporary, err := cluster.NewTemporary(Binary(t), spec)
-	if err != nil {
-		t.Fatal(err)
+	if linked != nil {
+		return newLinked(t, spec)
 	}
-	return adopt(t, temporary)
+	temporary, err := cluster.NewTemporary(Binary(t), spec)
+	Check(t, err)
+	return adopt(t, temporary, realServers{temporary})
 }
 
-func adopt(t testing.TB, temporary *cluster.Temporary) *Cluster {
-	c := &Cluster{temporary, t}
+func adopt(t testing.TB, temporary *cluster.Temporary, servers servers) *Cluster {
+	c := &Cluster{temporary, servers, t}
 	t.Cleanup(func() {
 		if t.Failed() {
 			c.showLogs()
 		}
-		c.check(temporary.Close())
+		c.check(servers.close())
 	})
 	return c
 }
@@ -150,22 +101,32 @@ func (c *Cluster) Folder(i int) string { return c.NodeDir(c.process(i)) }
 // Up starts every node that is not running, and waits until all are ready.
 func (c *Cluster) Up() {
 	c.t.Helper()
-	c.check(c.Temporary.Up(c.t.Context(), c.Launcher, c.Processes(), patience))
+	c.check(c.servers.up(c.t.Context()))
 }
 
 // Launch starts node i without waiting for it to be ready.
 func (c *Cluster) Launch(i int) {
 	c.t.Helper()
-	_, err := c.Launcher.Start(c.Folder(i))
-	c.check(err)
+	c.LaunchProcess(c.process(i))
 	Eventually(c.t, "the node claims its folder", func() bool { return c.pid(i) != 0 })
+}
+
+// LaunchProcess starts a node, a mirror or a shelf, and waits for nothing.
+func (c *Cluster) LaunchProcess(p cluster.Node) {
+	c.t.Helper()
+	c.check(c.servers.launch(c.NodeDir(p)))
 }
 
 // Stop shuts node i down cleanly.
 func (c *Cluster) Stop(i int) {
 	c.t.Helper()
-	_, err := c.Down([]cluster.Node{c.process(i)})
-	c.check(err)
+	c.StopProcesses(c.process(i))
+}
+
+// StopProcesses shuts nodes, mirrors or shelves down cleanly, all at once.
+func (c *Cluster) StopProcesses(processes ...cluster.Node) {
+	c.t.Helper()
+	c.check(c.servers.down(processes))
 }
 
 // Kill ends node i as a crash would, and waits until it is gone.
@@ -190,6 +151,7 @@ func (c *Cluster) Resume(i int) {
 
 func (c *Cluster) signal(i int, signal syscall.Signal) (pid int) {
 	c.t.Helper()
+	needsProcesses(c.t, "a signal")
 	if pid = c.pid(i); pid == 0 {
 		c.t.Fatalf("%s is not running", c.process(i).Archive)
 	}
@@ -233,12 +195,15 @@ func (c *Cluster) showLogs() {
 // crash matches the first line that Go writes when a program crashes.
 var crash = regexp.MustCompile(`(?m)^(panic|fatal error|runtime|SIG[A-Z]+): `)
 
-// Eventually polls until holds is true.
+// Eventually polls until holds is true. After a poll that took long, as one that starts a process does, it rests for twice as long.
 func Eventually(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+	const longestRest = 200 * time.Millisecond
+	deadline := time.Now().Add(patience)
+	for began := time.Now(); !holds(); began = time.Now() {
 		if time.Now().After(deadline) {
 			t.Fatalf("never happened: %s", what)
 		}
+		time.Sleep(min(max(2*time.Since(began), pollTime), longestRest))
 	}
 }

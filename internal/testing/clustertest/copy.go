@@ -15,7 +15,7 @@ func NewOnPorts(t testing.TB, spec cluster.Spec) (c *Cluster) {
 	Eventually(t, "the cluster's ports are free", func() bool {
 		temporary, err := cluster.NewTemporary(Binary(t), spec)
 		if err == nil && temporary.Ports.Base == spec.BasePort {
-			c = adopt(t, temporary)
+			c = adopt(t, temporary, realServers{temporary})
 		} else if err != nil || temporary.Close() != nil {
 			t.Fatal("make a cluster:", err)
 		}

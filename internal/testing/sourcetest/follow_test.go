@@ -24,7 +24,7 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("XDG_STATE_HOME", state); err != nil {
 		panic(err)
 	}
-	m.Run()
+	clustertest.Main(m, nil)
 }
 
 // set adds lines to the node's settings.

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"tidewater/internal/base/sockets"
 )
 
 const (
@@ -42,7 +44,7 @@ func (d *Dialer) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
-		return d.TCP.DialContext(ctx, "tcp", addr)
+		return sockets.Dial(ctx, &d.TCP, addr)
 	}
 	ips, err := d.Resolve(ctx, host)
 	if err != nil {
@@ -100,7 +102,7 @@ func (d *Dialer) connectToAny(ctx context.Context, ips []netip.Addr, port string
 		var next <-chan time.Time
 		if len(ips) > 0 {
 			go func(addr string) {
-				conn, err := d.TCP.DialContext(ctx, "tcp", addr)
+				conn, err := sockets.Dial(ctx, &d.TCP, addr)
 				outcomes <- outcome{conn, err}
 			}(net.JoinHostPort(ips[0].Unmap().String(), port))
 			trying, ips, next = trying+1, ips[1:], time.After(headStart)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/link"
@@ -102,7 +103,7 @@ func newMesh(cfg Config, wrap func(link.Port) link.Port) (_ *Mesh, err error) {
 func Listen(addr string) (net.Listener, error) {
 	listen := net.ListenConfig{KeepAlive: -1}
 	listen.SetMultipathTCP(false) // it lacks the options that tune sets
-	listener, err := listen.Listen(context.Background(), "tcp", addr)
+	listener, err := sockets.ListenWith(&listen, addr)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}

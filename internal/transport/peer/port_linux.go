@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/transport/link"
 )
 
@@ -34,7 +35,7 @@ type port struct {
 }
 
 func openPort(addr *net.TCPAddr) (*port, error) {
-	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: addr.IP, Port: addr.Port, Zone: addr.Zone})
+	conn, err := sockets.ListenUDP(&net.UDPAddr{IP: addr.IP, Port: addr.Port, Zone: addr.Zone})
 	if err != nil {
 		return nil, err
 	}

@@ -73,9 +73,10 @@ func (s *stream) Addrs() (local, remote netip.Addr) {
 
 // KeepAlive does nothing on a mesh that listens on loopback, and so sends no probes.
 func (s *stream) KeepAlive(idle, patience time.Duration) {
-	if probes := s.mesh.dialer.TCP.KeepAliveConfig; probes.Enable {
+	tcp, isTCP := s.socket.Conn.(*net.TCPConn)
+	if probes := s.mesh.dialer.TCP.KeepAliveConfig; probes.Enable && isTCP {
 		probes.Idle, probes.Interval = idle, patience
-		_ = s.socket.Conn.(*net.TCPConn).SetKeepAliveConfig(probes) // fails only once closed
+		_ = tcp.SetKeepAliveConfig(probes) // fails only once closed
 	}
 }
 

@@ -77,7 +77,7 @@ func (r *running) open(t testing.TB) {
 	key, public := keyOf(2)
 	_, head := keyOf(1)
 	ctx, cancel := context.WithCancel(context.Background())
-	listener, err := shelflink.Listen(ctx, r.at.Addr)
+	listener, err := shelflink.Listen(r.at.Addr)
 	must(t, err)
 	r.Host, r.at = shelflink.NewHost(key), layout.Shelf{Key: public, Addr: listener.Addr().String()}
 	r.server, err = server.Open(server.Config{Home: r.home, Data: r.data, Heads: []layout.Key{head, firstMirror}, Host: r, Cores: 2, Nonce: rand.Uint64(), Failed: func(error) {}})

@@ -11,14 +11,15 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/transport/mtls"
 )
 
 // Listen opens a shelf's port.
-func Listen(ctx context.Context, addr string) (net.Listener, error) {
-	return (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(ctx, "tcp", addr)
+func Listen(addr string) (net.Listener, error) {
+	return sockets.ListenWith(&net.ListenConfig{KeepAliveConfig: keepAlive}, addr)
 }
 
 // Serve gives the calls that reach a listener to a shelf, until ctx ends. It closes the listener. Refused is told of each connection that was not let in.
