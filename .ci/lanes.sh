@@ -33,7 +33,7 @@ steps() {
 explained() { python3 .ci/stalls.py explain "$logs/$1.stalls" <"$logs/$1.log"; }
 
 # listed KIND prints the tests that results.py has listed as slow or as failed, with their steps.
-listed() { (cd "$logs" && awk -F '\t' -v kind="$1" '$1 == kind { $1 = ""; print substr($0, 2), "(" FILENAME ")" }' -- *.log); }
+listed() { (cd "$logs" && awk -F '\t' -v kind="$1" '$1 == kind { $1 = ""; print substr($0, 2), "(" substr(FILENAME, 3) ")" }' ./*.log); }
 
 # side_by_side LANE... A lane is a share of the cores, in 32nds, and the steps that run in turn on them.
 # No two lanes share a core, so a test of deadlines is never starved by another lane.

@@ -62,15 +62,15 @@ def watch_disk() -> None:
 
 def explain(notes: Path) -> None:
     rows = (line.split("\t") for line in notes.read_text().splitlines())
-    stalls = sorted((int(began) // 1000, int(length), what) for began, length, what in rows)
+    stalls = sorted(((int(length), int(began) // 1000, what) for began, length, what in rows), reverse=True)
     sys.stdin = open(0, errors="replace")
     for line in sys.stdin:
         print(line, end="")
         if violation := re.search(r"sent (\d+) to \S+: (?:the reply came (\d+) ms after)?", line):
             sent = int(violation[1]) // 1000
             ended = sent + LONGEST_DEADLINE_MS + int(violation[2] or 0)
-            near = [f"{what} for {length} ms at {began - sent:+} ms" for began, length, what in stalls if sent <= began + length and began <= ended]
-            print("      stalls near that request:", ", ".join(near) or "none")
+            near = [f"{what} for {length} ms at {began - sent:+} ms" for length, began, what in stalls if sent <= began + length and began <= ended]
+            print(f"      {len(near)} stalls near that request, the longest first:", ", ".join(near[:5]))
 
 
 def cause(longest: float) -> None:
