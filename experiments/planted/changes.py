@@ -2,7 +2,7 @@
 from fault import Fault, Tests, sim
 
 STORE = Tests("storage/store", "TestACopyThatFollows|TestAPurgeOrALostList")
-COMMANDS = (Tests("../cmd/tidewater", "TestChangesSkipNothing|TestWatchRepeats"),)
+COMMANDS = (Tests("command", "TestChangesSkipNothing|TestWatchRepeats"),)
 FORWARD = (Tests("testing/forwardtest", "TestForwardingUndoesNothing"),)
 TESTS = (STORE,)
 

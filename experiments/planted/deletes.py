@@ -5,7 +5,7 @@ REMOTE = sim("TestADeleteWaitsForARemoteClient")
 OWNER = (Tests("search/answer"), REMOTE)
 PLANNER = (Tests("search/planner", "Release|Recall"), REMOTE)
 HANDED = (Tests("search/planner", "Handed|OnlyItsOwnNode"),)
-REAL = Tests("../cmd/tidewater", "TestNoByteOfAReplyIsSentAgain|TestADeleteWaitsUntilAClient")
+REAL = Tests("command", "TestNoByteOfAReplyIsSentAgain|TestADeleteWaitsUntilAClient")
 SOCKET = (Tests("node/port/delivery"), REAL)
 
 FAULTS = [

@@ -2,7 +2,7 @@
 from fault import Fault, Tests, sim
 
 TESTS = (sim("TestStories/^(snapshot|stewards|restart|disk)"), Tests("replication/witness"))
-CARDS = (Tests("../cmd/tidewater", "TestOnlyANewcomerThatIsBound"),)
+CARDS = (Tests("command", "TestOnlyANewcomerThatIsBound"),)
 BINDING = (Tests("replication/witness", "TestABindingRefuses"),)
 
 FAULTS = [

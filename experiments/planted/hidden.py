@@ -4,7 +4,7 @@ from fault import Fault, Tests, sim
 STORE = Tests("storage/store", "TestEachReaderSees|IsSentNoHiddenRecord")
 MANIFEST = Tests("summary/manifest", "TestOwnRecordsLeave|FromAnEmbargosEnd|TestHidingARecord|TestAProofAboutPublicRecords")
 READERS = (sim("TestWhoSeesAHiddenRecord|TestAnArchiveThatCannotEndAnEmbargo"),)
-COMMANDS = (Tests("../cmd/tidewater", "TestHidingARecordWaits|TestVisibilitySticksToASource"),)
+COMMANDS = (Tests("command", "TestHidingARecordWaits|TestVisibilitySticksToASource"),)
 GUARDS = (Tests("node/api", "GuardTheirSources"), Tests("testing/sourcetest", "TestNoEditOfAHiddenRow|TestPublishingTakesOnly|TestHidingIsRemembered|TestNothingThatABoatSays"))
 TESTS = (MANIFEST, STORE)
 

@@ -2,7 +2,7 @@
 from fault import Fault, Tests, sim
 
 TESTS = (Tests("search/answer"), sim("TestReadsBesideWrites"))
-VERSIONS = (Tests("node", "TestAVersionIsShown"), Tests("../cmd/tidewater", "TestNoVersionFalls"))
+VERSIONS = (Tests("node", "TestAVersionIsShown"), Tests("command", "TestNoVersionFalls"))
 
 FAULTS = [
     Fault("No reply waits for the mirror", "search/answer/parked.go", "if a.cfg.Showable == nil || ", "if true || "),

@@ -1,9 +1,0 @@
-package main
-
-import (
-	"testing"
-
-	"tidewater/internal/testing/clustertest"
-)
-
-func TestMain(m *testing.M) { clustertest.Main(m, run) }

@@ -1,0 +1,88 @@
+package command
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
+	"tidewater/internal/node/steward"
+	"tidewater/internal/replication/mirror"
+	"tidewater/internal/replication/salvage"
+	"tidewater/internal/replication/witness"
+)
+
+func newAcceptLossCommand() *cobra.Command {
+	var dir string
+	var withoutMirror bool
+	cmd := &cobra.Command{
+		Use: "accept-loss", Short: "Let a stopped node go on from whatever its disk holds", Args: cobra.NoArgs,
+		Long: `A node whose data lacks writes that it acknowledged stays in recovery. If no
+newer copy exists, stop it and run this: its next start goes on from the disk
+as it is. The missing records stay lost, and records deleted since come back.
+
+Of its mirror's writes, a node gives up only those that it has already reported
+as lacking. So start it first, and run this once it asks for it.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return runAcceptLoss(dir, withoutMirror, cmd.OutOrStdout())
+		},
+	}
+	dirFlag(cmd, &dir, "the node's folder")
+	cmd.Flags().BoolVar(&withoutMirror, "without-mirror", false, "if no witness can tell, as under a new key or charter: also give up whatever only its mirror has")
+	return cmd
+}
+
+// checkNotForeign refuses data whose mirror may have taken writes that no witness of this node can report.
+func checkNotForeign(f *folder) error {
+	if !f.hasOpenRegister() {
+		return nil
+	}
+	if isAbsent(filepath.Join(f.dir, config.RosterFile)) { // a node that has yet to join
+		return mirror.ErrForeign
+	}
+	cfg, members, err := loadMember(f.dir)
+	if err == nil && core.HasForeignLog(dataOf(f.dir), cfg.Key, members) { // a start checks again, and reports any error
+		return mirror.ErrForeign
+	}
+	return nil
+}
+
+func runAcceptLoss(dir string, withoutMirror bool, out io.Writer) error {
+	if _, err := config.LoadSettings(dir); err != nil { // a mirror has none
+		return err
+	}
+	f, err := openFolder(dir, toHold)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	if err := checkNotForeign(f); err != nil && !withoutMirror {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if err := steward.NoteUse(dir); err != nil {
+		return err
+	}
+	data := filepath.Join(dir, config.DataDir)
+	shelves, hangUp := accessFor(dir)
+	defer hangUp()
+	damage, err := salvage.AcceptLoss(vfs.OS(dir), vfs.OS(data), shelves, rand.Reader)
+	if err == nil && withoutMirror {
+		err = witness.AcceptLossOfMirror(vfs.OS(dir))
+	}
+	if errors.Is(err, vfs.ErrCorrupt) {
+		return fmt.Errorf("%w; restore a backup, or move %s away and run this again to start empty", err, data)
+	} else if err != nil {
+		return fmt.Errorf("%w; run this again once that is put right", err)
+	}
+	for _, cause := range damage {
+		fmt.Fprintln(out, "Set aside:", cause)
+	}
+	_, err = fmt.Fprintf(out, "At its next start, %s goes on from what its disk holds.\n", f.archive)
+	return err
+}
