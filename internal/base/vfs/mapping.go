@@ -46,7 +46,7 @@ func (m *osMapping) Resident(at, n uint64) []byte {
 	for from := at - at%size; from < at+n; from += uint64(len(room)) * size {
 		part := m.data[from:min(from+uint64(len(room))*size, at+n)]
 		pages := room[:(uint64(len(part))+size-1)/size]
-		//nolint:gosec,staticcheck // package unix has no wrapper
+		//nolint:gosec // package unix has no wrapper
 		_, _, failed := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))
 		if failed != 0 || slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 }) {
 			return nil
