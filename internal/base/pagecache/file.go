@@ -72,6 +72,12 @@ func (f *File) sound(page uint32, content []byte) bool {
 	return f.check == nil || f.check(page, content)
 }
 
+// InPlace reports whether the file is read where it is, and not through frames.
+func (f *File) InPlace() bool { return f.slots == nil }
+
+// Cold is that of the file's cache, unless it is read in place.
+func (f *File) Cold() bool { return !f.InPlace() && f.cache.Cold() }
+
 // Holds reports whether some bytes can be read without a wait.
 func (f *File) Holds(at, n uint64) bool {
 	for page := at / PageBytes; page < min(pageCount(at+n), uint64(len(f.slots))); page++ {

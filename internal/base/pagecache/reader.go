@@ -102,7 +102,7 @@ func (r *Reader) Read(f *File, dst []byte, at uint64) error {
 			if err := r.readInPlace(f, dst[:n], at); err != nil {
 				return err
 			}
-		} else if !r.copyHeld(f, dst[:n], at) {
+		} else if !r.CopyHeld(f, dst[:n], at) {
 			if err := r.bringIn(f, at, uint64(len(dst))); err != nil {
 				return err
 			}
@@ -113,8 +113,11 @@ func (r *Reader) Read(f *File, dst []byte, at uint64) error {
 	return nil
 }
 
-// copyHeld fills dst from within one page, and reports whether the cache held that throughout.
-func (r *Reader) copyHeld(f *File, dst []byte, at uint64) bool {
+// CopyHeld is Read for bytes within one page, if the cache holds that. It reports whether it did, and never waits.
+func (r *Reader) CopyHeld(f *File, dst []byte, at uint64) bool {
+	if f.slots == nil {
+		return false
+	}
 	place := &f.slots[at/PageBytes]
 	s := slot(place.Load())
 	if s.state() != held {

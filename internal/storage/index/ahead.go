@@ -1,53 +1,30 @@
 package index
 
-import (
-	"sync"
+// A search says what it will read next, so that the waits for memory overlap, and so that one batch of reads brings in
+// all that the cache lacks. Only speed depends on anything here.
 
-	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/memory"
-)
-
-// A search says what it will read next, so that the waits for memory overlap, and those for the disk if that is busy.
-// Page faults would read one page at a time. Only speed depends on anything here.
-
-// warm prefetches what read will need.
+// warm prefetches what read will need, or has the next miss bring it in.
 func (p *pages) warm(at, n uint64) {
-	p.fetch(extent{at, n})
-	p.prefetch(extent{at, n})
-}
-
-func (p *pages) prefetch(e extent) {
-	if p.chunks != nil {
-		p.chunks.warm(p.origin + e.At)
-		cpu.Prefetch(p.mapped[e.At&^(chunkBytes-1) : min((e.At+e.Len+chunkBytes-1)&^(chunkBytes-1), uint64(len(p.mapped)))])
+	if e := (extent{at, n}); !p.prefetch(e) {
+		p.want(e)
 	}
 }
 
-// warmInRun is warm for one of several extents in ascending order. It joins neighbours into a run, so that the disk
-// gets one request for them, and returns the run that is still to be fetched.
-func (p *pages) warmInRun(run, next extent) extent {
-	if p.prefetch(next); run.Len > 0 && pageCount(run.At+run.Len) >= next.At/pageBytes {
-		return extent{run.At, next.At + next.Len - run.At}
-	}
-	p.fetch(run)
-	return next
+// prefetch is warm for bytes that may not be needed, and so are not worth a read. It reports whether they are in memory.
+func (p *pages) prefetch(e extent) bool {
+	from, to := e.At&^(chunkBytes-1), min((e.At+e.Len+chunkBytes-1)&^(chunkBytes-1), uint64(len(p.mapped)))
+	return !p.searches || p.cached.Prefetch(from, to-min(from, to))
 }
 
-// fetch asks a busy disk for pages without waiting. That takes a system call, so it skips those that were used lately.
-func (p *pages) fetch(e extent) {
-	if p.disk == nil || e.Len == 0 {
-		return
-	}
-	first, end := e.At+e.Len, uint64(0)
-	for page := e.At &^ (pageBytes - 1); page < e.At+e.Len; page += pageBytes {
-		if !p.chunks.markUsed(p.origin + page) {
-			first, end = min(first, page), page+1
-		}
-	}
-	if first < end {
-		p.disk.Fetch(first, end)
+// want has the next miss bring in some bytes.
+func (p *pages) want(e extent) {
+	if p.searches {
+		p.cache.Want(p.cached, e.At, e.Len)
 	}
 }
+
+// cold reports whether it pays to work out what will be wanted.
+func (p *pages) cold() bool { return p.searches && p.cached.Cold() }
 
 // stream follows reads that go forwards, to tell when they use page after page.
 type stream struct {
@@ -61,7 +38,7 @@ type stream struct {
 func (p *pages) readAhead(s *stream, at, end uint64) {
 	const leastRun, mostAhead = 2, 32
 	page := at / pageBytes
-	if p.disk == nil || page == s.last {
+	if page == s.last || !p.cold() {
 		return
 	}
 	if page > s.last+2 {
@@ -71,7 +48,7 @@ func (p *pages) readAhead(s *stream, at, end uint64) {
 	if ahead := min(page-s.start, mostAhead); ahead >= leastRun && s.fetched <= page+ahead/2 {
 		from := max(s.fetched, page) * pageBytes
 		if s.fetched = page + 1 + ahead; from < end {
-			p.fetch(extent{from, min(s.fetched*pageBytes, end) - from})
+			p.want(extent{from, min(s.fetched*pageBytes, end) - from})
 		}
 	}
 }
@@ -94,18 +71,7 @@ func (c *condition) seekAhead(end uint32) {
 		common.stream.sought = doc
 		if block := common.findBlock(doc); block > 0 && block < common.blocks {
 			start := common.end(block - 1)
-			common.pages.fetch(extent{common.first + uint64(start), uint64(common.end(block) - start)})
+			common.pages.want(extent{common.first + uint64(start), uint64(common.end(block) - start)})
 		}
-	}
-}
-
-var physicalMemory = sync.OnceValue(memory.Physical)
-
-// favour has the kernel keep in memory a part of the segment that is in constant use. A miss then reads up to
-// megabytes, so it does that only if the like parts of all open segments fit in a sixth of the memory.
-func (s *Segment) favour(e extent) {
-	const least, memoryShare = 1 << 20, 6
-	if e.Len >= least && float64(e.Len)/float64(s.layout.Body)*float64(bytesOpen()) <= float64(physicalMemory()/memoryShare) {
-		s.mapping.Favour(e.At, e.At+e.Len)
 	}
 }

@@ -24,7 +24,7 @@ func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 func (s *Segment) Digest() (_ Digest, err error) {
 	defer guard(&err, trapFaults())
 	hash := sha256.New()
-	for chunk := range slices.Chunk(s.mapping.Bytes(), spareBytes) {
+	for chunk := range slices.Chunk(s.body.whole(), spareBytes) {
 		hash.Write(chunk)
 	}
 	return Digest(hash.Sum(nil)), nil

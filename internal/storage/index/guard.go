@@ -6,12 +6,14 @@ import (
 	"runtime/debug"
 )
 
-// An inner loop panics with one of these two, and the nearest guard turns it into an error.
+// An inner loop panics with one of these, and the nearest guard turns it into an error.
 type (
 	// damage is a page that fails its checksum.
 	damage string
 	// malformed is bytes that passed their checksum and make no sense.
 	malformed string
+	// stopped is a wait for the disk that the reading's stop function has ended.
+	stopped struct{}
 )
 
 // fault is the runtime's error for mapped memory that cannot be read. That of a nil pointer has no address.
@@ -31,6 +33,8 @@ func guard(err *error, trapped bool) {
 	debug.SetPanicOnFault(trapped)
 	switch cause := recover().(type) {
 	case nil:
+	case stopped:
+		*err = ErrStopped
 	case damage, fault:
 		*err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
 	case malformed, runtime.Error:

@@ -90,19 +90,14 @@ func (f idFilter) probe(id Key, n uint64) (has, sound bool) {
 // expectIDs counts the ids that are sought in the segment. Each would bring in one page of the filter from the disk. So
 // once they come to one for every fetchShare pages, it has the disk read the filter whole, which is far quicker.
 func (s *Segment) expectIDs(n int) {
-	const (
-		fetchShare = 64
-		step       = 128 << 10 // Linux may ignore any more of one request
-	)
+	const fetchShare = 64
 	enough := int64(len(s.idFilter) / pageBytes / fetchShare)
 	if s.idsSought.Load() >= enough {
 		return
 	}
 	if sought := s.idsSought.Add(int64(n)); sought >= enough && sought-int64(n) < enough {
 		e := s.layout.section(idFilterSection)
-		s.favour(e.extent)
-		for at, end := e.At, e.At+e.Len; at < end; at += step {
-			s.mapping.Fetch(at, min(at+step, end))
-		}
+		s.body.favour(e.extent)
+		s.body.fetch(e.extent)
 	}
 }

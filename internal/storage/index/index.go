@@ -18,7 +18,7 @@
 // test first (leaves.go), and keeps the best matches (collect.go). footer.go has the layout of the file.
 //
 // Each page of a segment has a checksum. Inner loops report damage by a panic, which the exported functions turn into
-// an error (guard.go). window.go says how bytes are checked.
+// an error (guard.go). pagefile.go says how bytes are read and checked.
 package index
 
 import (

@@ -55,7 +55,7 @@ func (s *Segment) deriveLastPage(fromParity []byte) []byte {
 	out := pageWriter{w: io.Discard}
 	out.write(asItLies)
 	out.flush(len(out.buf))
-	unchecked := &Segment{layout: s.layout, mapping: s.mapping, body: newBody(asItLies, out.sums)}
+	unchecked := &Segment{layout: s.layout, body: mappedBody(s.body.mapping, asItLies, out.sums)}
 	asItLies = append(asItLies, fromParity...)
 	derived := []Section{summarySection, columnsSection} // of the segments that have no spare section
 	for i := len(derived) - 1; i >= 0 && uint64(len(content)) < s.layout.Body-start; i-- {

@@ -35,37 +35,37 @@ func addParity(parity []byte, at uint64, page []byte) []byte {
 
 // restore returns what a page that fails its checksum held, or nil if that cannot be told. The result has always passed
 // a checksum: damage can make a page agree with its parity, as when both are zeroed.
-func (b *body) restore(damaged uint32) []byte {
-	asItLies := make([]byte, len(b.page(damaged)))
-	readable := copyMapped(asItLies, b.page(damaged))
-	if readable && hasSum(b.spareSums, damaged, asItLies) {
+func (f *pagefile) restore(damaged uint32) []byte {
+	asItLies := make([]byte, len(f.page(damaged)))
+	readable := copyMapped(asItLies, f.page(damaged))
+	if readable && hasSum(f.spareSums, damaged, asItLies) {
 		return asItLies
 	}
-	page := b.fromParity(damaged)
+	page := f.fromParity(damaged)
 	switch {
-	case page != nil && (hasSum(b.sums, damaged, page) || hasSum(b.spareSums, damaged, page)):
+	case page != nil && (hasSum(f.sums, damaged, page) || hasSum(f.spareSums, damaged, page)):
 		return page
-	case b.rebuiltSums == nil:
-	case readable && hasSum(b.rebuiltSums(), damaged, asItLies):
+	case f.rebuiltSums == nil:
+	case readable && hasSum(f.rebuiltSums(), damaged, asItLies):
 		return asItLies
-	case page != nil && hasSum(b.rebuiltSums(), damaged, page):
+	case page != nil && hasSum(f.rebuiltSums(), damaged, page):
 		return page
 	}
 	return nil
 }
 
 // fromParity returns the XOR of a page's parity and the other pages under it, unchecked, or nil if any cannot be read.
-func (b *body) fromParity(damaged uint32) []byte {
-	if len(b.parity) == 0 {
+func (f *pagefile) fromParity(damaged uint32) []byte {
+	if len(f.parity) == 0 {
 		return nil
 	}
 	defer ignoreFault()
 	at := uint64(damaged) * pageBytes
-	page := slices.Clone(b.parity[parityAt(at):][:len(b.page(damaged))])
+	page := slices.Clone(f.parity[parityAt(at):][:len(f.page(damaged))])
 	block := at / blockBytes * blockBytes
-	for other := block + at%stripBytes; other < min(block+blockBytes, uint64(len(b.bytes))); other += stripBytes {
+	for other := block + at%stripBytes; other < min(block+blockBytes, uint64(len(f.bytes))); other += stripBytes {
 		if n := uint32(other / pageBytes); n != damaged {
-			subtle.XORBytes(page, page, b.page(n))
+			subtle.XORBytes(page, page, f.page(n))
 		}
 	}
 	return page
@@ -77,20 +77,20 @@ func (b *body) fromParity(damaged uint32) []byte {
 //
 // The pages must give a parity with the checksum that the footer has. That leaves only changes to pages which cancel
 // out under one parity. A CRC is linear, so the changes to those pages' checksums then cancel out too.
-func (b *body) rebuildSums(paritySum uint32, last []byte) (sums []byte) {
+func (f *pagefile) rebuildSums(paritySum uint32, last []byte) (sums []byte) {
 	var parity []byte
 	changes := map[uint64]uint32{} // by offset in the parity, where any page differs from its stored checksum
 	buf := make([]byte, pageBytes)
-	for n := range uint32(pageCount(uint64(len(b.bytes)))) {
-		at, page := uint64(n)*pageBytes, buf[:len(b.page(n))]
-		if last != nil && at+pageBytes >= uint64(len(b.bytes)) {
+	for n := range uint32(pageCount(uint64(len(f.bytes)))) {
+		at, page := uint64(n)*pageBytes, buf[:len(f.page(n))]
+		if last != nil && at+pageBytes >= uint64(len(f.bytes)) {
 			page = last
-		} else if !copyMapped(page, b.page(n)) {
+		} else if !copyMapped(page, f.page(n)) {
 			return nil
 		}
 		sum, stored := checksum(page), make([]byte, 4)
 		parity, sums = addParity(parity, at, page), le.AppendUint32(sums, sum)
-		if copyMapped(stored, b.sums[4*uint64(n):]); le.Uint32(stored) != sum {
+		if copyMapped(stored, f.sums[4*uint64(n):]); le.Uint32(stored) != sum {
 			// The last page may be short, and counts as if zeros filled it.
 			table, zeros := crc32.MakeTable(crc32.Castagnoli), make([]byte, pageBytes-len(page))
 			changes[parityAt(at)] ^= crc32.Update(sum, table, zeros) ^ crc32.Update(le.Uint32(stored), table, zeros)

@@ -18,15 +18,15 @@ type reader struct {
 	text  []byte // if it was parsed
 }
 
-// wary returns a reader that checks whole pages, for bytes that no search is likely to need.
+// wary returns a reader of the mapping, for a few bytes that no search waits for.
 func (s *Segment) wary() *reader {
-	return &reader{Segment: s, pages: pages{body: &s.body, windows: new(windows), mapped: s.body.bytes}}
+	return &reader{Segment: s, pages: pages{pagefile: &s.body, windows: new(windows), mapped: s.body.bytes}}
 }
 
 // scanner is like wary, for reading much of the segment in order.
 func (s *Segment) scanner() *reader {
 	r := s.wary()
-	r.pages.mapped = s.mapping.Bytes()[:s.layout.Body:s.layout.Body]
+	r.pages.mapped = s.body.inOrder()
 	return r
 }
 
@@ -44,16 +44,19 @@ var readings = sync.Pool{New: func() any { return new(reading) }}
 // beginReading starts a reading, which the caller must end.
 func beginReading() *reading { return readings.Get().(*reading) }
 
+// until has the reading's waits for the disk end with ErrStopped once stop, which may be nil, says so.
+func (r *reading) until(stop func() bool) *reading {
+	r.windows.cache.Stop = stop
+	return r
+}
+
 func (r *reading) of(s *Segment) *reader {
 	if r.n == len(r.readers) {
 		r.readers = append(r.readers, new(reader))
 	}
 	next := r.readers[r.n]
 	r.n++
-	next.Segment, next.pages = s, pages{body: &s.body, windows: &r.windows, mapped: s.body.bytes, chunks: shared.chunks.Load()}
-	if next.pages.chunks.diskBusy.Load() {
-		next.pages.disk = s.mapping
-	}
+	next.Segment, next.pages = s, pages{pagefile: &s.body, windows: &r.windows, mapped: s.body.bytes, searches: s.body.cached != nil}
 	return next
 }
 

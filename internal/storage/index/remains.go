@@ -43,7 +43,8 @@ func readEssentials(encoded []byte) (e essentials, ok bool) {
 // With returns a segment of the same file that is fit only for Unreadable and Mend, and spares no effort to read it.
 // Encoded is its Essentials. They may be missing, or another's.
 func (s *Segment) With(encoded []byte) *Segment {
-	helped := &Segment{layout: s.layout, mapping: s.mapping, body: s.body}
+	helped := &Segment{layout: s.layout, body: s.body}
+	helped.body.cached = nil
 	helped.heldBook.Store(s.heldBook.Load())
 	if e, ok := readEssentials(encoded); ok && e.Body == s.layout.Body && e.recordsHead == s.layout.recordsHead {
 		helped.use(e)
@@ -84,7 +85,7 @@ func Remains(m vfs.Mapping, size int64, encoded []byte) (_ *Segment, err error) 
 	if e.Body > uint64(len(data)) {
 		e.Body = uint64(len(data)) &^ (pageBytes - 1)
 	}
-	s := &Segment{layout: e.layout, mapping: m, body: newBody(data[:e.Body:e.Body], nil)}
+	s := &Segment{layout: e.layout, body: mappedBody(m, data[:e.Body:e.Body], nil)}
 	s.body.cutShort = true
 	s.use(e)
 	return s, nil
@@ -106,7 +107,7 @@ func withoutFooter(m vfs.Mapping) (*Segment, error) {
 			continue
 		}
 		for _, find := range []func(*Segment) bool{(*Segment).findRecordsByHeads, (*Segment).findRecords} {
-			if s := (&Segment{mapping: m, layout: layout{Body: uint64(end)}, body: newBody(data[:end:end], data[end:])}); find(s) {
+			if s := (&Segment{layout: layout{Body: uint64(end)}, body: mappedBody(m, data[:end:end], data[end:])}); find(s) {
 				return s, nil
 			}
 		}

@@ -23,7 +23,7 @@ func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 	}()
 	defer guard(&err, trapFaults())
 	at := uint64(piece) * ScrubBytes
-	stored, err := s.mapping.ReadDisk(at, ScrubBytes)
+	stored, err := s.body.readDisk(at, ScrubBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -36,11 +36,11 @@ func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 		page++
 	}
 	// What follows the body is checked in memory, so the disk must have the same.
-	if rest := stored[inBody:]; len(rest) > 0 && !bytes.HasPrefix(s.mapping.Bytes()[at+inBody:], rest) {
+	if rest := stored[inBody:]; len(rest) > 0 && !bytes.HasPrefix(s.body.whole()[at+inBody:], rest) {
 		panic(damage("its end differs on the disk"))
 	}
 	if piece == s.Pieces()-1 {
-		l, _, err := readFooter(s.mapping.Bytes())
+		l, _, err := readFooter(s.body.whole())
 		if err != nil || l.badFooter || checksum(s.body.parity) != s.layout.ParitySum {
 			panic(damage("its parity or its footer fails its checksum"))
 		}

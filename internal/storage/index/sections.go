@@ -86,14 +86,14 @@ func (b checkedBody) ReadAt(p []byte, at int64) (n int, err error) {
 	defer guard(&err, trapFaults())
 	from, to := uint64(at), uint64(at)+uint64(len(p))
 	if from/ahead != to/ahead {
-		b.segment.mapping.Fetch(from, min(to+ahead, b.segment.layout.Body))
+		b.segment.body.fetch(extent{from, min(to+ahead, b.segment.layout.Body) - from})
 	} else if len(p) > pageBytes {
-		b.segment.mapping.Fetch(from, to)
+		b.segment.body.fetch(extent{from, to - from})
 	}
 	read := beginReading()
 	defer read.end()
 	pages := &read.of(b.segment).pages
-	pages.chunks = nil
+	pages.searches = false
 	for part := range slices.Chunk(p, ahead) {
 		n += copy(part, pages.read(&pages.brief, from+uint64(n), uint64(len(part))))
 	}

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"sync"
 	"sync/atomic"
 	"unique"
 
@@ -19,8 +18,7 @@ type Segment struct {
 	root         envelope
 	badRoot      bool                     // the stored one cannot be read, and root rules nothing out
 	foundOffsets atomic.Pointer[[]uint64] // see offsets.go
-	mapping      vfs.Mapping
-	body         body
+	body         pagefile
 	layout       layout
 	staleTerms   bool                 // see stale.go
 	ideographs   atomic.Pointer[bool] // see hasIdeographs
@@ -28,7 +26,6 @@ type Segment struct {
 	levels       levels
 	idFilter     idFilter
 	idsSought    atomic.Int64 // see expectIDs
-	searched     atomic.Bool
 	allSieves    atomic.Pointer[[]sieve]
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
 	heldTables   atomic.Pointer[tables]
@@ -60,26 +57,14 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	if l.Docs > 0 && !unlessDamaged(func() { s.wary().envelope(s.levels.top, 0, &s.root) }) {
 		s.root, s.badRoot = widestEnvelope, true
 	}
-	makeRoomFor(s)
+	s.body.openCached()
 	return s, nil
 }
 
 // newSegment returns a segment with the body that a layout describes in data, which is m's content.
 func newSegment(m vfs.Mapping, data []byte, l layout) *Segment {
-	rest := data[:l.footerAt()]
-	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
-	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasAlikeTerms()
-	s.body.parity = rest[uint64(len(rest))-l.Parity:]
-	if s.body.spareSums = l.spareSums(s.body.bytes); l.Parity > 0 {
-		whole := s.body
-		whole.bytes = m.Bytes()[:l.Body]
-		s.body.rebuiltSums = sync.OnceValue(func() []byte {
-			if whole.spareSums != nil {
-				return whole.rebuildSpareSums(l)
-			}
-			return whole.rebuildSums(l.ParitySum, nil)
-		})
-	}
+	s := &Segment{layout: l, levels: levelsOver(l.Docs), body: openPagefile(m, data, l)}
+	s.staleTerms = !s.hasAlikeTerms()
 	return s
 }
 
@@ -100,7 +85,7 @@ func (s *Segment) Verify() (err error) {
 }
 
 // Size is the length of the file.
-func (s *Segment) Size() int64 { return int64(len(s.mapping.Bytes())) }
+func (s *Segment) Size() int64 { return int64(len(s.body.whole())) }
 
 // Fullness is the share that s takes of what one segment may hold, in bytes of postings or in
 // distinct terms. A merge of segments whose shares come to no more than 1 is within both limits.
@@ -158,8 +143,9 @@ func (s *reader) book() book {
 func (s *Segment) sharedBook() book {
 	held := s.heldBook.Load()
 	if e := s.layout.Book; held == nil {
-		s.mapping.Fetch(e.At, e.At+e.Len)
-		held = new(unique.Make(wire.Lent(s.wary().pages.read(new(window), e.At, e.Len))))
+		read := beginReading()
+		defer read.end()
+		held = new(unique.Make(wire.Lent(read.of(s).pages.read(new(window), e.At, e.Len))))
 		s.heldBook.Store(held)
 	}
 	return wire.Borrowed(held.Value())

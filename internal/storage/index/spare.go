@@ -66,18 +66,18 @@ func (l *layout) spareSums(body []byte) []byte {
 //
 // The spare section follows from those pages, so it is worked out again, and the whole must give a parity with the
 // checksum that the footer has. Changes that cancel out in the parity still change the spare checksums.
-func (b *body) rebuildSpareSums(l layout) []byte {
+func (f *pagefile) rebuildSpareSums(l layout) []byte {
 	spare, paritySum := l.section(spareSection), l.ParitySum
 	out, page := pageWriter{w: io.Discard}, make([]byte, pageBytes)
 	for n := range uint32(spare.At / pageBytes) {
-		if !copyMapped(page, b.page(n)) {
+		if !copyMapped(page, f.page(n)) {
 			return nil
 		}
 		out.write(page)
 	}
 	l.sections, l.ParitySum = slices.Clone(l.sections[:len(l.sections)-1]), 0
 	out.writeSpare(&l)
-	if out.flush(len(out.buf)); out.err != nil || checksum(out.parity) != paritySum || len(out.parity) != len(b.parity) {
+	if out.flush(len(out.buf)); out.err != nil || checksum(out.parity) != paritySum || len(out.parity) != len(f.parity) {
 		return nil
 	}
 	// A CRC does not notice a change to some bytes that are followed by their own CRC. So where the parity has a page's
@@ -85,7 +85,7 @@ func (b *body) rebuildSpareSums(l layout) []byte {
 	stored := make([]byte, 4)
 	for n := range spare.At / pageBytes {
 		at := parityAt(spare.At + 4*n)
-		if at == parityAt(n*pageBytes)+pageBytes && (!copyMapped(stored, b.parity[at:]) || !bytes.HasPrefix(out.parity[at:], stored)) {
+		if at == parityAt(n*pageBytes)+pageBytes && (!copyMapped(stored, f.parity[at:]) || !bytes.HasPrefix(out.parity[at:], stored)) {
 			return nil
 		}
 	}

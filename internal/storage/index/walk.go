@@ -38,9 +38,6 @@ func (seg *reader) search(s *searcher) {
 func (s *searcher) enter(seg *reader) bool {
 	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
 	s.memo, s.sought, s.near, s.inside = nil, false, 0, nil
-	if l := &seg.layout; !seg.searched.Load() && !seg.searched.Swap(true) {
-		seg.favour(extent{l.Tree.At, l.Tree.Len + l.Ticks.Len})
-	}
 	return s.bind(seg, seg.layout.Docs)
 }
 
@@ -152,7 +149,7 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
 			break
 		}
-		if s.segment.pages.disk != nil && d&doubtArea == 0 {
+		if d&doubtArea == 0 && s.segment.pages.cold() {
 			root.seekAhead(end << leafBits)
 		}
 		mask := docsOfLeaf(s.segment.layout.Docs, leaf)

@@ -4,33 +4,83 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/query"
 )
 
-// useChunkSums gives the test a cache with that many rows.
-func useChunkSums(t *testing.T, rows int) *chunkSums {
-	c := &chunkSums{sums: make([][pageChunks]atomic.Uint32, rows), used: make([]atomic.Uint32, rows)}
-	before := shared.chunks.Swap(c)
-	t.Cleanup(func() { shared.chunks.Store(before) })
+// useCache has the segments that the test opens share a cache of that many pages.
+func useCache(t testing.TB, pages int64) *pagecache.Cache {
+	c := pagecache.New(pages * pageBytes)
+	setFor(t, &pageCache, func() *pagecache.Cache { return c })
 	return c
 }
 
-func TestFetchingAheadChangesNoAnswer(t *testing.T) {
+// onDisk is a real file of which the kernel has nothing in memory.
+type onDisk struct{ vfs.DiskMapping }
+
+func (onDisk) Resident(_, _ uint64) []byte { return nil }
+
+func openOnDisk(t testing.TB, file []byte) *Segment {
+	dir := vfs.OS(t.TempDir())
+	must(0, vfs.WriteFile(dir, "segment", file))
+	mapping := must(dir.Map("segment"))
+	t.Cleanup(func() { mapping.Close() })
+	return must(Open(onDisk{mapping.(vfs.DiskMapping)}))
+}
+
+// Searches take frames from under one another, and some give up while they wait.
+func TestSearchesThroughATinyCacheAgreeWithAScan(t *testing.T) {
 	m, a := newMaker(31), new(archive)
-	a.write(m.records(30_000), nil)
-	c := useChunkSums(t, 2)
-	for range 300 {
-		c.diskBusy.Store(true)
-		q, p := m.query(a.records[0])
-		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+	c := useCache(t, 48)
+	var parts []Part
+	for _, docs := range []int{12_000, 2000} {
+		parts = append(parts, Part{Source: openOnDisk(t, a.write(m.records(docs), nil))})
+	}
+	var workers sync.WaitGroup
+	var gaveUp atomic.Int64
+	for seed := range uint64(4) {
+		workers.Go(func() {
+			for m, n := newMaker(seed), 0; n < 40; n++ {
+				q, p := m.query(a.records[0])
+				polls := m.IntN(4)
+				if got, err := Search(parts, ownArchive, q, p, func() bool { polls--; return polls < 0 }); errors.Is(err, ErrStopped) {
+					gaveUp.Add(1)
+				} else {
+					a.check(t, q, p, must(got, err))
+				}
+				a.check(t, q, p, must(Search(parts, ownArchive, q, p, nil)))
+			}
+		})
+	}
+	if workers.Wait(); gaveUp.Load() == 0 || c.Stats().Reads == 0 {
+		t.Errorf("%d searches gave up, and %+v", gaveUp.Load(), c.Stats())
 	}
 }
 
-// A real file is spoilt and mended all the while that it is searched, through a cache in which every page collides.
+func TestASearchRestoresAPageThatTheDiskGivesWrong(t *testing.T) {
+	a := new(archive)
+	sound := a.write(newMaker(34).records(700), nil)
+	useCache(t, 256)
+	alarms := 0
+	for at := 0; at < int(a.parts[0].Source.(*Segment).layout.Body); at += 3 * pageBytes {
+		damaged := slices.Clone(sound)
+		damaged[at+100]++
+		s := openOnDisk(t, damaged)
+		s.OnDamage(func() { alarms++ })
+		must(0, searchAndRead(t, a, s, &query.Query{}, query.Page{Limit: 700}))
+	}
+	if alarms == 0 {
+		t.Error("no search met the damage")
+	}
+}
+
+// A real file is spoilt and mended all the while that it is searched, through a cache that holds next to nothing.
 func TestDamageDuringASearchIsNeverAWrongAnswer(t *testing.T) {
 	a, dir := new(archive), t.TempDir()
 	sound := a.write(newMaker(32).records(2000), nil)
@@ -39,10 +89,10 @@ func TestDamageDuringASearchIsNeverAWrongAnswer(t *testing.T) {
 	must(file.Write(sound))
 	mapping := must(vfs.OS(dir).Map("segment"))
 	defer mapping.Close()
+	useCache(t, 8)
 	s := must(Open(mapping))
 	var alarms, answers atomic.Int64
 	s.OnDamage(func() { alarms.Add(1) })
-	useChunkSums(t, 8)
 
 	var workers sync.WaitGroup
 	busy := func() bool { return (alarms.Load() < 300 || answers.Load() < 300) && !t.Failed() }
