@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node"
@@ -47,6 +48,7 @@ func newServeCommand() *cobra.Command {
 			}
 			addThreadsForDisk(dir)
 			ctx := cmd.Context()
+			go pagecache.Shared().FollowMemory(ctx)
 			if hosted {
 				ctx = whileHosted(ctx, dir, cmd.InOrStdin())
 			}

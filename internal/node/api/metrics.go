@@ -12,6 +12,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"tidewater/docs"
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/node/config"
 )
@@ -33,8 +34,25 @@ func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	metrics.WriteCounterUint64(&samples, metricPrefix+"over_share_total", s.overShare.Load())
 	s.writeUpkeep(&samples)
 	s.writeSources(&samples)
-	metrics.WriteProcessMetrics(&samples)
+	writeProcess(&samples)
 	return s.sendDocument(w, r, metricsType, withMetadata(samples.String(), metricHelp(docs.Metrics)))
+}
+
+// writeProcess writes the figures of the process, whether it is a node, a mirror or a shelf.
+func writeProcess(w io.Writer) {
+	metrics.WriteProcessMetrics(w)
+	cache := pagecache.Shared()
+	s := cache.Stats()
+	metrics.WriteGaugeUint64(w, metricPrefix+"cache_bytes", uint64(s.Bytes))
+	metrics.WriteGaugeUint64(w, metricPrefix+"cache_limit_bytes", uint64(s.Limit))
+	metrics.WriteCounterUint64(w, metricPrefix+"cache_hits_total", s.Hits)
+	metrics.WriteCounterUint64(w, metricPrefix+"cache_misses_total", s.Misses)
+	metrics.WriteCounterUint64(w, metricPrefix+"disk_reads_total", s.Reads)
+	metrics.WriteCounterUint64(w, metricPrefix+"disk_read_bytes_total", s.ReadBytes)
+	metrics.WriteCounterUint64(w, metricPrefix+"disk_waits_total", s.Waits)
+	metrics.WriteCounterFloat64(w, metricPrefix+"disk_wait_seconds_total", s.WaitTime.Seconds())
+	metrics.WriteGaugeUint64(w, metricPrefix+"disk_queue_reads", uint64(s.Queued))
+	metrics.WriteGaugeFloat64(w, metricPrefix+"disk_queue_seconds", cache.Backlog().Seconds())
 }
 
 // writeUpkeep writes what an operator must see to in time.

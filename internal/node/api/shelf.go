@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"net/http"
 
-	"github.com/VictoriaMetrics/metrics"
-
 	"tidewater/docs"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/node/config"
@@ -50,7 +48,7 @@ func (p shelfPort) ready(http.ResponseWriter, *http.Request) error {
 func (p shelfPort) metrics(w http.ResponseWriter, r *http.Request) error {
 	var samples bytes.Buffer
 	if p.shelf.WriteMetrics(&samples); isLocal(r) || p.hasToken(r) {
-		metrics.WriteProcessMetrics(&samples)
+		writeProcess(&samples)
 	}
 	send(w, http.StatusOK, metricsType, withMetadata(samples.String(), metricHelp(docs.Metrics)))
 	return nil
