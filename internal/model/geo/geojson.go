@@ -28,7 +28,7 @@ func ParseGeoJSON(data []byte) (Shape, error) {
 
 // FromJSON is ParseGeoJSON for a value from JSON that is known to be valid.
 func FromJSON(geometry gjson.Result) (Shape, error) {
-	shape, _, err := WithHeights(geometry)
+	shape, _, err := Read(nil, geometry, false)
 	return shape, err
 }
 
@@ -38,18 +38,14 @@ type Heights struct {
 	Known     bool // every position has one
 }
 
-// WithHeights is FromJSON that also gives the range of heights.
-func WithHeights(geometry gjson.Result) (Shape, Heights, error) { return build(geometry, false) }
-
-// FromStored is WithHeights for the geometry of a stored record. It must accept all that any release has stored, so it
-// does not look at a bbox, on which the shape does not depend.
-func FromStored(geometry gjson.Result) (Shape, Heights, error) { return build(geometry, true) }
-
-func build(geometry gjson.Result, stored bool) (Shape, Heights, error) {
+// Read is FromJSON that also gives the range of heights, and builds the shape in the memory of a buffer if that has room.
+// The geometry of a stored record must be accepted if any release has stored it. So its bbox, on which the shape does not
+// depend, is not looked at.
+func Read(buffer []byte, geometry gjson.Result, stored bool) (Shape, Heights, error) {
 	if geometry.Type == gjson.Null {
 		return nil, Heights{}, nil
 	}
-	b := builder{shape: make(Shape, 0, 2+positionSize), heights: Heights{math.Inf(1), math.Inf(-1), true}, stored: stored}
+	b := builder{shape: slices.Grow(buffer[:0], 2+positionSize), heights: Heights{math.Inf(1), math.Inf(-1), true}, stored: stored}
 	if err := b.geometry(geometry, 0); err != nil || b.vertices == 0 {
 		return nil, Heights{}, err
 	}

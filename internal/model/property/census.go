@@ -103,43 +103,65 @@ func (e *Entry) addText(hash uint16) {
 
 // CensusOf returns the census of some records.
 func CensusOf(records []*record.Record) Census {
-	if !slices.ContainsFunc(records, func(r *record.Record) bool { return r.HasExtras }) {
-		return Census{}
-	}
-	var c Census
+	var c Counter
 	var reader Reader
-	var folded []byte
-	var index map[string]int
-	at := 0 // of the last property, since records tend to have theirs in one order
-	visit := func(name string, v Value, t Type) {
-		switch n := len(c.Listed); {
-		case len(name) > maxListedName:
-			c.More = c.More || t&Member == 0 // which a schema needs to know
-			return
-		case at+1 < n && c.Listed[at+1].Name == name:
-			at++
-		case at >= n || c.Listed[at].Name != name:
-			var known bool
-			if at, known = index[name]; !known {
-				if at = n; index == nil {
-					index = map[string]int{}
-				}
-				c.Listed = append(c.Listed, Entry{Name: strings.Clone(name)})
-				index[c.Listed[n].Name] = n
-			}
-		}
-		e := &c.Listed[at]
-		e.Types |= t
-		if e.widen(v.Kind(), v.bin(), v.bin()); v.Kind() == Text && !e.manyTexts {
-			folded = appendFolded(folded[:0], string(v), censusFold)
-			e.addText(hashText(wire.Lent(folded)))
-		}
-	}
 	for _, r := range records {
-		reader.Extras(r, visit)
+		reader.Extras(r, c.Add)
 	}
-	slices.SortFunc(c.Listed, func(a, b Entry) int { return compareNames(a.Name, b.Name) })
-	return c.cut()
+	return c.Census()
+}
+
+// Counter takes a census, one value at a time. The zero Counter has counted none.
+type Counter struct {
+	closed Census
+	open   Census         // whose properties are in the order in which they came
+	index  map[string]int // of those
+	at     int            // of the last, since records tend to have their properties in one order
+	folded []byte
+}
+
+// Add is the Visitor for Reader.Extras.
+func (c *Counter) Add(name string, v Value, t Type) {
+	switch listed := c.open.Listed; {
+	case len(name) > maxListedName:
+		c.open.More = c.open.More || t&Member == 0 // which a schema needs to know
+		return
+	case c.at < len(listed) && listed[c.at].Name == name:
+	case c.at+1 < len(listed) && listed[c.at+1].Name == name:
+		c.at++
+	default:
+		c.at = c.indexOf(name)
+	}
+	e := &c.open.Listed[c.at]
+	e.Types |= t
+	bin := v.bin()
+	if e.widen(v.Kind(), bin, bin); v.Kind() == Text && !e.manyTexts {
+		c.folded = appendFolded(c.folded[:0], string(v), censusFold)
+		e.addText(hashText(wire.Lent(c.folded)))
+	}
+}
+
+func (c *Counter) indexOf(name string) int {
+	const mostOpen = 32 * MaxListed // each value may have a name of its own
+	if at, known := c.index[name]; known {
+		return at
+	}
+	if len(c.index) == mostOpen {
+		c.Census()
+	}
+	if c.index == nil {
+		c.index = map[string]int{}
+	}
+	name = strings.Clone(name)
+	c.index[name], c.open.Listed = len(c.open.Listed), append(c.open.Listed, Entry{Name: name})
+	return len(c.open.Listed) - 1
+}
+
+// Census returns that of all values so far.
+func (c *Counter) Census() Census {
+	slices.SortFunc(c.open.Listed, func(a, b Entry) int { return compareNames(a.Name, b.Name) })
+	c.closed, c.open, c.index = c.closed.With(c.open.cut()), Census{}, nil
+	return c.closed
 }
 
 // MayOmit reports whether some record may have a property of that name, though c does not list it.

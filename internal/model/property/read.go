@@ -1,11 +1,12 @@
 package property
 
 import (
+	"bytes"
 	"math"
+	"strconv"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/base/work"
 	"tidewater/internal/model/record"
@@ -38,6 +39,7 @@ type Visitor func(name string, v Value, t Type)
 // Reader reads stored bodies. The zero Reader is ready, and it reuses its memory.
 type Reader struct {
 	name, value []byte
+	unescaped   []byte
 	only        string // if not empty, the one property that is wanted
 	visit       Visitor
 	meter       work.Meter
@@ -64,25 +66,27 @@ func (r *Reader) Types(body []byte) map[string]Type {
 func (r *Reader) read(body []byte, only string, m work.Meter, visit Visitor) {
 	const bytesPerUnit = 32
 	if r.name, r.only, r.meter, r.visit = r.name[:0], only, m, visit; !m.Stops(len(body) / bytesPerUnit) {
-		r.members(gjson.Get(wire.Lent(body), "properties"))
+		r.members(rawjson.Value(wire.Lent(bytes.TrimLeft(body, " \t\r\n"))).From("properties"))
 	}
 }
 
 // members reads an object, whose name with a dot is r.name unless it is the record's properties.
-func (r *Reader) members(object gjson.Result) {
+func (r *Reader) members(object rawjson.Value) {
 	outer := len(r.name)
-	for key, value := range object.ForEach {
+	for key, value := range object.Members() {
 		if r.meter.Stops(1) {
 			return
 		}
-		if outer+len(key.Str) > MaxName || outer == 0 && (key.Str == "" || r.only == "" && record.IsCore(key.Str)) {
+		name := key.Text()
+		isCore := outer == 0 && record.IsCore(name)
+		if outer+len(name) > MaxName || outer == 0 && name == "" || isCore && r.only == "" {
 			continue
 		}
-		r.name = append(r.name[:outer], key.Str...)
+		r.name = append(r.name[:outer], name...)
 		if r.only == "" || r.only == string(r.name) {
-			r.values(&value, Type(min(outer, 1))*Member)
+			r.values(value, Type(min(outer, 1))*Member)
 		}
-		if value.Type == gjson.JSON && value.IsObject() && (outer > 0 || !record.IsCore(key.Str)) {
+		if value.IsObject() && !isCore {
 			if r.name = append(r.name, '.'); r.only == "" || strings.HasPrefix(r.only, string(r.name)) {
 				r.members(value)
 			}
@@ -90,55 +94,58 @@ func (r *Reader) members(object gjson.Result) {
 	}
 }
 
-func (r *Reader) values(v *gjson.Result, with Type) {
-	if v.Type != gjson.JSON || !v.IsArray() {
+func (r *Reader) values(v rawjson.Value, with Type) {
+	if !v.IsList() {
 		r.scalar(v, with)
 		return
 	}
 	empty := true
-	for _, entry := range v.ForEach {
+	for _, entry := range v.Members() {
 		if r.meter.Stops(1) {
 			return
 		}
-		r.scalar(&entry, with|List)
-		empty = empty && entry.Type == gjson.Null
+		r.scalar(entry, with|List)
+		empty = empty && entry.IsNull()
 	}
 	if empty {
 		r.emit(append(r.value[:0], byte(Other)), with|List)
 	}
 }
 
-func (r *Reader) scalar(v *gjson.Result, with Type) {
+func (r *Reader) scalar(v rawjson.Value, with Type) {
 	b := r.value[:0]
-	switch v.Type {
-	case gjson.Null:
-	case gjson.Number:
-		r.emit(appendNumber(b, v.Raw, v.Num), numberType(v)|with)
-	case gjson.String:
-		t, typ := ParseTime(v.Str)
+	switch {
+	case v.IsNull():
+	case v.IsNumber():
+		f, _ := strconv.ParseFloat(string(v), 64) // out of range, it is an infinity
+		r.emit(appendNumber(b, string(v), f), numberType(string(v), f)|with)
+	case v.IsString():
+		text := v.TextIn(&r.unescaped)
+		t, typ := ParseTime(text)
 		switch {
 		case typ != 0:
-			if strings.ContainsAny(v.Str, "tz") { // common clients read no time there
+			if strings.ContainsAny(text, "tz") { // common clients read no time there
 				typ = String
 			}
 			r.emit(appendTime(b, t), typ|with)
-		case spellsNumber(v.Str):
-			r.emit(appendNumber(b, v.Str, v.Float()), String|with)
+		case spellsNumber(text):
+			f, _ := strconv.ParseFloat(text, 64)
+			r.emit(appendNumber(b, text, f), String|with)
 			fallthrough
 		default:
 			typ = String
 		}
-		r.emit(append(append(b, byte(Text)), v.Str...), typ|with)
-	case gjson.True, gjson.False:
-		r.emit(append(b, OfBoolean(v.Type == gjson.True)...), Flag|with)
-	case gjson.JSON:
+		r.emit(append(append(b, byte(Text)), text...), typ|with)
+	case v.IsObject() || v.IsList():
 		r.emit(append(b, byte(Other)), Object|with)
+	default:
+		r.emit(append(b, OfBoolean(v == "true")...), Flag|with)
 	}
 }
 
-func numberType(v *gjson.Result) Type {
-	switch size := math.Abs(v.Num); {
-	case v.Num != math.Trunc(v.Num) || strings.ContainsAny(v.Raw, ".eE"):
+func numberType(text string, f float64) Type {
+	switch size := math.Abs(f); {
+	case f != math.Trunc(f) || strings.ContainsAny(text, ".eE"):
 		return Real
 	case size <= math.MaxInt32:
 		return Integer

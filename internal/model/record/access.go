@@ -10,8 +10,6 @@ import (
 
 	"github.com/agnivade/levenshtein"
 	"github.com/tidwall/gjson"
-
-	"tidewater/internal/base/wire"
 )
 
 // isMark holds for the properties in which package sources keeps where a visibility or an embargo came from.
@@ -21,18 +19,17 @@ func isMark(name string) bool {
 
 // checkAccessNames refuses a wish to hide the record that would not be obeyed: one whose name is doubled, misplaced or nearly right.
 func (p *parser) checkAccessNames() error {
-	text := wire.Lent(p.text)
 	for _, outer := range p.outer {
-		name := unquoted(outer.key.in(text))
+		name := p.nameOf(outer)
 		if name != "properties" {
-			if err := checkOutside(name, outer.value.in(text)); err != nil {
+			if err := checkOutside(name, string(p.in(outer.value))); err != nil {
 				return err
 			}
 			continue
 		}
 		var seen accessNames
 		for _, m := range p.inner[outer.from:outer.to] {
-			if err := seen.check(unquoted(m.key.in(text)), m.value.in(text)); err != nil {
+			if err := seen.check(p.nameOf(m), string(p.in(m.value))); err != nil {
 				return err
 			}
 		}
@@ -84,7 +81,8 @@ func checkInside(name, value string) error {
 		return nil
 	}
 	// Most links and assets have none of these, and are not walked.
-	if !slices.ContainsFunc([]string{"isib", "ISIB", "mbargo", "MBARGO", ownPrefix}, func(part string) bool { return strings.Contains(value, part) }) {
+	if !hasTellingLetter(value) ||
+		!slices.ContainsFunc([]string{"isib", "ISIB", "mbargo", "MBARGO", ownPrefix}, func(part string) bool { return strings.Contains(value, part) }) {
 		return nil
 	}
 	for key, inner := range gjson.Parse(value).ForEach {
@@ -141,7 +139,7 @@ func AccessMeant(name string) string {
 	if isCutName(name) {
 		return VisibilityProperty
 	}
-	if len(name) < len(ours+"vis") {
+	if len(name) < len(ours+"vis") || !hasTellingLetter(name) || name == TextProperty || name == SourceProperty {
 		return ""
 	}
 	var room [64]byte
@@ -163,4 +161,9 @@ func AccessMeant(name string) string {
 		}
 	}
 	return ""
+}
+
+// hasTellingLetter reports whether a text has a b or a w. Without one it spells neither "tidewater", "visib" nor "embargo".
+func hasTellingLetter(text string) bool {
+	return strings.IndexByte(text, 'b')&strings.IndexByte(text, 'w')&strings.IndexByte(text, 'B')&strings.IndexByte(text, 'W') != -1
 }

@@ -8,9 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
-	"tidewater/internal/model/geo"
+	"tidewater/internal/base/rawjson"
 )
 
 // A stored body is a compact Feature without the members that the node sets.
@@ -38,9 +36,9 @@ func (p *parser) writeBody(r *Record) error {
 		return err
 	}
 	switch {
-	case p.bbox.Type != gjson.Null:
-		b = appendMember(b, `"bbox"`, p.bbox.Raw)
-	case len(r.Shape) > 0 && (len(b) > 1 || !isPlainPoint(p.geometry.Raw)):
+	case !p.bbox.IsNull():
+		b = appendMember(b, `"bbox"`, p.bbox)
+	case len(r.Shape) > 0 && (len(b) > 1 || !isPlainPoint(string(p.geometry))):
 		box := r.Shape.Bounds()
 		corners := []float64{box.West, box.South, box.East, box.North}
 		if h := p.heights; h.Known { // RFC 7946 gives a box the dimensions of its geometry
@@ -52,17 +50,17 @@ func (p *parser) writeBody(r *Record) error {
 		}
 		b = append(b[:len(b)-1], "],"...)
 	}
-	geometry := cmp.Or(p.geometry.Raw, "null")
+	geometry := cmp.Or(p.geometry, "null")
 	if len(b) == 1 && len(r.Shape) == 0 { // an empty point must not pass for a plain one
 		b = appendMember(appendMember(b, `"type"`, `"Feature"`), `"geometry"`, geometry)
 	} else {
 		b = appendMember(appendMember(b, `"geometry"`, geometry), `"type"`, `"Feature"`)
 	}
-	b = appendMember(b, `"id"`, p.id.Raw)
-	if p.datetime.Exists() {
-		b = appendMember(b, `"properties"`, p.properties.Raw)
+	b = appendMember(b, `"id"`, p.id)
+	if p.datetime != "" {
+		b = appendMember(b, `"properties"`, p.properties)
 	} else { // STAC requires the member
-		b = append(append(append(b, `"properties":{"datetime":null,`...), p.properties.Raw[1:]...), ',')
+		b = append(append(append(b, `"properties":{"datetime":null,`...), p.properties[1:]...), ',')
 	}
 	for pair := range slices.Chunk(p.others, 2) {
 		b = appendMember(b, pair[0], pair[1])
@@ -71,11 +69,11 @@ func (p *parser) writeBody(r *Record) error {
 	if p.buffer = b; len(b) > MaxSize {
 		return errTooLarge
 	}
-	r.JSON = bytes.Clone(b)
+	r.JSON = p.batch.keep(b)
 	return nil
 }
 
-func appendMember(b []byte, key, value string) []byte {
+func appendMember(b []byte, key, value rawjson.Value) []byte {
 	return append(append(append(append(b, key...), ':'), value...), ',')
 }
 
@@ -87,25 +85,25 @@ func isPlainPoint(geometry string) bool {
 
 // appendLinksAndAssets appends both members, or neither if both are empty.
 func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
-	if p.assets.Type != gjson.Null && !p.assets.IsObject() {
+	if !p.assets.IsNull() && !p.assets.IsObject() {
 		return nil, errors.New("assets must be a JSON object")
 	}
-	if p.links.Type != gjson.Null && !p.links.IsArray() {
+	if !p.links.IsNull() && !p.links.IsList() {
 		return nil, errors.New("links must be a list")
 	}
 	var links []string
-	written := p.links.Array()
-	for _, link := range written {
+	var written []rawjson.Value
+	for _, link := range p.links.Members() {
 		if !link.IsObject() {
 			return nil, errors.New("each link must be a JSON object")
 		}
-		if !isNavigation(link.Get("rel").Str) {
-			links = append(links, link.Raw)
+		if written = append(written, link); !isNavigation(link.Get("rel").Text()) {
+			links = append(links, string(link))
 		}
 	}
 	assets := "{}"
 	if p.assets.IsObject() {
-		assets = p.assets.Raw
+		assets = string(p.assets)
 	}
 	if len(links) == 0 && assets == "{}" {
 		return b, nil
@@ -120,7 +118,7 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return appendMember(appendMember(b, `"links"`, kept), `"assets"`, assets), nil
+	return appendMember(appendMember(b, `"links"`, rawjson.Value(kept)), `"assets"`, rawjson.Value(assets)), nil
 }
 
 // ParseSent reads a stored body that another member sent, which becomes the record's JSON without a copy.
@@ -131,7 +129,7 @@ func ParseSent(body []byte) (*Record, error) {
 	if err := p.checkJSON(body, MaxSize); err != nil {
 		return nil, err
 	}
-	r, err := p.read(geo.FromStored)
+	r, err := p.read(true)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +146,7 @@ func (p *parser) hasStoredForm(body []byte) bool {
 		return false
 	}
 	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok {
-		return (rest[0] == ']' || rest[0] == '{') && isListOfObjects(p.links) && (!p.assets.Exists() || p.assets.IsObject())
+		return (rest[0] == ']' || rest[0] == '{') && isListOfObjects(p.links) && (p.assets == "" || p.assets.IsObject())
 	}
 	if rest, ok := bytes.CutPrefix(body, []byte(pointBody)); ok {
 		position, _, _ := bytes.Cut(rest, []byte("]"))
@@ -156,14 +154,14 @@ func (p *parser) hasStoredForm(body []byte) bool {
 			return false
 		}
 	}
-	return !p.links.Exists() && !p.assets.Exists()
+	return p.links == "" && p.assets == ""
 }
 
-func isListOfObjects(list gjson.Result) bool {
-	for _, v := range list.ForEach {
+func isListOfObjects(list rawjson.Value) bool {
+	for _, v := range list.Members() {
 		if !v.IsObject() {
 			return false
 		}
 	}
-	return list.IsArray()
+	return list.IsList()
 }

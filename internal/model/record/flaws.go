@@ -10,6 +10,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/rawjson"
 )
 
 // An edit replaces the bytes from start to end of a JSON text.
@@ -172,7 +174,7 @@ func isOddTime[T string | []byte](text T) bool {
 }
 
 func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {
-	if _, ok := appendStrings(nil, list); ok && list.Type != gjson.String {
+	if _, ok := appendStrings(nil, rawjson.Value(list.Raw)); ok && list.Type != gjson.String {
 		return flaws
 	}
 	var kept []string

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/rawjson"
 )
 
 // nowhere is the href of a stored asset or link that has none.
@@ -84,13 +86,13 @@ func (base urlParts) resolve(ref urlParts) string {
 }
 
 // ownAddress returns a Feature's self link, if it is absolute and not one that a node made.
-func ownAddress(links []gjson.Result) (_ urlParts, ok bool) {
+func ownAddress(links []rawjson.Value) (_ urlParts, ok bool) {
 	for i, link := range links {
-		if link.Get("rel").Str != "self" {
+		if link.Get("rel").Text() != "self" {
 			continue
 		}
-		href := link.Get("href").Str
-		if i == 0 && len(links) > 1 && links[1].Get("rel").Str == "parent" && strings.HasPrefix(href, links[1].Get("href").Str+"/items/") {
+		href := link.Get("href").Text()
+		if i == 0 && len(links) > 1 && links[1].Get("rel").Text() == "parent" && strings.HasPrefix(href, links[1].Get("href").Text()+"/items/") {
 			return urlParts{}, false // as AppendItem begins
 		}
 		base := splitURL(href)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -13,7 +14,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
 
-	"tidewater/internal/base/wire"
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/model/geo"
 )
 
@@ -21,18 +22,20 @@ import (
 type parser struct {
 	feature
 	scanner
-	heights  geo.Heights
-	buffer   []byte
-	radicals uint32   // in the text so far
-	others   []string // keys and values, as written, of members that we do not read
+	batch             *Batch // which keeps the records, or nil
+	heights           geo.Heights
+	buffer, unescaped []byte
+	radicals          uint32          // in the text so far
+	others            []rawjson.Value // keys and values of members that we do not read
 }
 
 type feature struct {
-	kind, id, geometry, bbox, properties, links, assets gjson.Result
-	datetime, start, end                                gjson.Result
-	title, description, keywords, instruments           gjson.Result
-	marks, source                                       gjson.Result
-	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
+	kind, id, geometry, bbox, properties, links, assets rawjson.Value
+	datetime, start, end                                rawjson.Value
+	title, description, keywords, instruments           rawjson.Value
+	marks, source                                       rawjson.Value
+	members                                             []member // of the properties
+	repeated                                            string   // one of our own properties that appears twice, which earlier releases stored
 	hasExtras, hasAccess, hasMarks                      bool
 	hasNodesMember                                      bool // one that the node sets, and never stores
 }
@@ -41,17 +44,19 @@ var parsers = sync.Pool{New: func() any { return new(parser) }}
 
 // Parse reads a Feature that is to be written, and refuses what this release
 // does not store. The record shares no memory with data.
-func Parse(data []byte) (*Record, error) { return parseNew(data, (*parser).checkAccessNames) }
+func Parse(data []byte) (*Record, error) { return parseNew(data, true) }
 
 // ParseRewritten is Parse for a record whose names have been accepted before, perhaps by an earlier release.
 // A misnamed visibility in it must not keep it from being hidden.
-func ParseRewritten(data []byte) (*Record, error) {
-	return parseNew(data, func(*parser) error { return nil })
-}
+func ParseRewritten(data []byte) (*Record, error) { return parseNew(data, false) }
 
-func parseNew(data []byte, checkNames func(*parser) error) (*Record, error) {
+func parseNew(data []byte, checkNames bool) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
+	return p.parseNew(data, checkNames)
+}
+
+func (p *parser) parseNew(data []byte, checkNames bool) (*Record, error) {
 	err := p.checkJSON(data, MaxWritten)
 	if err == nil && p.spaced {
 		err = p.checkJSON(pretty.Ugly(data), MaxWritten)
@@ -59,9 +64,9 @@ func parseNew(data []byte, checkNames func(*parser) error) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := p.read(geo.WithHeights)
-	if err == nil {
-		err = checkNames(p)
+	r, err := p.read(false)
+	if err == nil && checkNames {
+		err = p.checkAccessNames()
 	}
 	if err == nil {
 		err = p.writeBody(r)
@@ -83,7 +88,7 @@ func ParseStored(body []byte) (*Record, error) {
 	if err := p.checkJSON(body, MaxSize); err != nil {
 		return nil, err
 	}
-	r, err := p.read(geo.FromStored)
+	r, err := p.read(true)
 	if err != nil {
 		return nil, err
 	}
@@ -108,19 +113,27 @@ func (p *parser) checkJSON(data []byte, most int) error {
 
 // read makes a record, all but its JSON, of the text that was scanned. It shares no memory with that.
 // It serves stored records too, so it may refuse only what every release has refused.
-func (p *parser) read(shapeOf func(gjson.Result) (geo.Shape, geo.Heights, error)) (r *Record, err error) {
+func (p *parser) read(stored bool) (*Record, error) {
 	p.feature, p.others = feature{}, p.others[:0]
-	if err := p.split(wire.Lent(p.text)); err != nil {
+	if err := p.split(); err != nil {
 		return nil, err
 	}
-	r = &Record{HasExtras: p.hasExtras, HasAccess: p.hasAccess, HasMarks: p.hasMarks, Undated: p.datetime.Type == gjson.Null}
+	r := p.batch.newRecord()
+	r.HasExtras, r.HasAccess, r.HasMarks, r.Undated = p.hasExtras, p.hasAccess, p.hasMarks, p.datetime.IsNull()
 	if err := p.readID(r); err != nil {
 		return nil, err
 	}
-	if r.Shape, p.heights, err = shapeOf(p.geometry); err != nil {
+	const usualShape = 1 << 10
+	p.buffer = slices.Grow(p.buffer[:0], usualShape)
+	shape, heights, err := geo.Read(p.buffer, gjson.Parse(string(p.geometry)), stored)
+	if err != nil {
 		return nil, fmt.Errorf("geometry: %w", err)
 	}
-	if err := cmp.Or(p.readTime(r), p.readText(r)); err != nil {
+	r.Shape, p.heights = p.batch.keep(shape), heights
+	if err := p.readTime(r); err != nil {
+		return nil, err
+	}
+	if err := p.readText(r); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -153,36 +166,35 @@ func NestsTooDeep(data []byte) bool {
 
 // split finds the members that we read. One that appears twice is refused,
 // since a client might read the other value than the index did.
-func (p *parser) split(text string) error {
-	if text[p.skipSpace(0)] != '{' {
+func (p *parser) split() error {
+	if p.text[p.skipSpace(0)] != '{' {
 		return errors.New("a record must be a JSON object")
 	}
-	var properties []member
 	for _, m := range p.outer {
-		name := unquoted(m.key.in(text))
+		name := p.nameOf(m)
 		if member := p.member(name); member != nil {
-			if err := setOnce(member, name, m.value.in(text)); err != nil {
+			if err := setOnce(member, name, p.in(m.value)); err != nil {
 				return err
 			}
 			if member == &p.properties {
-				properties = p.inner[m.from:m.to]
+				p.members = p.inner[m.from:m.to]
 			}
 		} else if setByNode(name) {
 			p.hasNodesMember = true
 		} else {
-			p.others = append(p.others, m.key.in(text), m.value.in(text))
+			p.others = append(p.others, p.in(m.key), p.in(m.value))
 		}
 	}
-	if p.kind.Str != "Feature" {
+	if p.kind.Text() != "Feature" {
 		return errors.New(`a record must have "type": "Feature"`)
 	}
 	if !p.properties.IsObject() {
 		return errors.New(`a record needs a "properties" object with a datetime`)
 	}
-	for _, m := range properties {
-		name := unquoted(m.key.in(text))
+	for _, m := range p.members {
+		name := p.nameOf(m)
 		if member := p.property(name); member != nil {
-			if err := setOnce(member, name, m.value.in(text)); err != nil {
+			if err := setOnce(member, name, p.in(m.value)); err != nil {
 				if !strings.HasPrefix(name, ownPrefix) {
 					return err
 				}
@@ -196,15 +208,15 @@ func (p *parser) split(text string) error {
 	return nil
 }
 
-func setOnce(member *gjson.Result, name, value string) error {
-	if member.Exists() {
+func setOnce(member *rawjson.Value, name string, value rawjson.Value) error {
+	if *member != "" {
 		return fmt.Errorf("member %q appears twice", name)
 	}
-	setResult(member, value)
+	*member = value
 	return nil
 }
 
-func (f *feature) member(name string) *gjson.Result {
+func (f *feature) member(name string) *rawjson.Value {
 	switch name {
 	case "type":
 		return &f.kind
@@ -224,7 +236,7 @@ func (f *feature) member(name string) *gjson.Result {
 	return nil
 }
 
-func (f *feature) property(name string) *gjson.Result {
+func (f *feature) property(name string) *rawjson.Value {
 	switch name {
 	case "datetime":
 		return &f.datetime
@@ -249,25 +261,24 @@ func (f *feature) property(name string) *gjson.Result {
 }
 
 func (p *parser) readID(r *Record) error {
-	id := p.id.Str
-	if p.id.Type == gjson.Number { // GeoJSON allows it, and STAC needs a string
-		id = p.id.Raw
-		p.id.Raw = `"` + id + `"`
+	id := p.id.Text()
+	if p.id.IsNumber() { // GeoJSON allows it, and STAC needs a string
+		id, p.id = string(p.id), `"`+p.id+`"`
 	}
 	switch {
 	case id == "":
 		return errors.New(`a record needs an "id" that is a string and not empty`)
 	case len(id) > MaxIDSize:
 		return fmt.Errorf("id is longer than %d bytes", MaxIDSize)
-	case strings.Contains(id, replacement) && strings.Count(id, replacement) > replacementsWritten(p.id.Raw):
+	case p.odd && strings.Count(id, replacement) > replacementsWritten(string(p.id)):
 		// Different ids would be read as the same one, and replace each other.
 		return errors.New("id holds half of a surrogate pair")
 	}
-	r.ID = strings.Clone(id)
+	r.ID = p.batch.keepText(id)
 	return nil
 }
 
-// replacement is what gjson reads half of a surrogate pair as.
+// replacement is what half of a surrogate pair is read as.
 const replacement = "\ufffd"
 
 // replacementsWritten counts those that a JSON string really has, escaped or not.
@@ -298,11 +309,15 @@ func (p *parser) readTime(r *Record) error {
 	return nil
 }
 
-func optionalTime(name string, v gjson.Result) (t Time, present bool, err error) {
-	if v.Type == gjson.Null {
+func optionalTime(name string, v rawjson.Value) (t Time, present bool, err error) {
+	if v.IsNull() {
 		return 0, false, nil
 	}
-	if t, err = ParseTime(v.String()); err != nil {
+	text := string(v)
+	if v.IsString() {
+		text = v.Text()
+	}
+	if t, err = ParseTime(text); err != nil {
 		return 0, false, fmt.Errorf("%s: %w", name, err)
 	}
 	return t, true, nil

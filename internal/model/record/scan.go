@@ -3,9 +3,9 @@ package record
 import (
 	"encoding/binary"
 	"math/bits"
-	"strings"
 
-	"github.com/tidwall/gjson"
+	"tidewater/internal/base/rawjson"
+	"tidewater/internal/base/wire"
 )
 
 // A scanner validates a JSON text (RFC 8259), and in the same pass finds the members of its outer two
@@ -14,8 +14,8 @@ type scanner struct {
 	text  []byte
 	outer []member // of the root, if it is an object
 	inner []member // of the objects among those
-	// spaced says that there is white space between tokens.
-	spaced bool
+	// spaced says that there is white space between tokens, and escapes that some string has a backslash.
+	spaced, escapes bool
 	// odd says that there is a \u escape, an exponent, a very long number or deep nesting. See tokenFlaws.
 	odd bool
 }
@@ -127,7 +127,7 @@ func (s *scanner) list(i, depth int) int {
 
 func (s *scanner) quoted(i int) int {
 	for i = skipPlain(s.text, i+1); s.at(i) == '\\'; i = skipPlain(s.text, i) {
-		switch s.at(i + 1) {
+		switch s.escapes = true; s.at(i + 1) {
 		case '"', '\\', '/', 'b', 'f', 'n', 'r', 't':
 			i += 2
 		case 'u':
@@ -199,21 +199,11 @@ func (s *scanner) digits(start int) int {
 }
 
 // in returns a token of a valid text.
-func (t token) in(text string) string { return text[t.start:t.end] }
+func (s *scanner) in(t token) rawjson.Value { return rawjson.Value(wire.Lent(s.text[t.start:t.end])) }
 
-// unquoted returns the value of a valid JSON string.
-func unquoted(raw string) string {
-	if strings.IndexByte(raw, '\\') >= 0 {
-		return gjson.Parse(raw).Str
+func (s *scanner) nameOf(m member) string {
+	if s.escapes {
+		return s.in(m.key).Text()
 	}
-	return raw[1 : len(raw)-1]
-}
-
-// setResult is gjson.Parse for exactly one valid value.
-func setResult(r *gjson.Result, raw string) {
-	if raw[0] == '"' {
-		r.Type, r.Raw, r.Str = gjson.String, raw, unquoted(raw)
-	} else {
-		*r = gjson.Parse(raw)
-	}
+	return wire.Lent(s.text[m.key.start+1 : m.key.end-1])
 }

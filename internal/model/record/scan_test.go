@@ -39,8 +39,8 @@ func FuzzScan(f *testing.F) {
 				want = append(want, key.Str, value.Raw)
 			}
 			for _, m := range members {
-				got = append(got, unquoted(m.key.in(text)), m.value.in(text))
-				if value := gjson.Parse(m.value.in(text)); outer && value.IsObject() {
+				got = append(got, s.nameOf(m), string(s.in(m.value)))
+				if value := gjson.Parse(string(s.in(m.value))); outer && value.IsObject() {
 					same(s.inner[m.from:m.to], value, false)
 				}
 			}

@@ -12,14 +12,14 @@ func (p *parser) checkNew(r *Record) error {
 	if p.repeated != "" {
 		return fmt.Errorf("member %q appears twice", p.repeated)
 	}
-	if _, ok := appendStrings(nil, p.marks); !ok {
+	if _, ok := appendStrings(make([]string, 0, 32), p.marks); !ok {
 		return fmt.Errorf("%s must be a list of names of properties", TextProperty)
 	}
-	if p.source.Type != gjson.Null && (p.source.Str == "" || len(p.source.Str) > MaxSourceSize) {
+	if source := p.source.Text(); !p.source.IsNull() && (source == "" || len(source) > MaxSourceSize) {
 		return fmt.Errorf("%s must be a string of 1 to %d bytes", SourceProperty, MaxSourceSize)
 	}
 	var flaws []flaw
-	if len(p.others) > 0 || p.links.Exists() || p.assets.Exists() || isOddTime(p.datetime.Str) || isOddTime(p.start.Str) || isOddTime(p.end.Str) {
+	if len(p.others) > 0 || p.links != "" || p.assets != "" || isOddTime(p.datetime.Text()) || isOddTime(p.start.Text()) || isOddTime(p.end.Text()) {
 		flaws = memberFlaws(r.JSON)
 	}
 	if flaws == nil && p.odd {
@@ -28,8 +28,8 @@ func (p *parser) checkNew(r *Record) error {
 	if flaws != nil {
 		return errors.New(flaws[0].why)
 	}
-	if p.bbox.Type != gjson.Null {
-		return r.Shape.CheckBBox(p.bbox)
+	if !p.bbox.IsNull() {
+		return r.Shape.CheckBBox(gjson.Parse(string(p.bbox)))
 	}
 	return nil
 }

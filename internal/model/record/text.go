@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/tidwall/gjson"
-
+	"tidewater/internal/base/rawjson"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/words"
 )
 
@@ -17,11 +16,11 @@ var instrumentMark, keywordMark = InstrumentTerm(""), KeywordTerm("")
 
 func (p *parser) readText(r *Record) error {
 	p.buffer, p.radicals = p.buffer[:0], 0
-	for i, field := range [...]*gjson.Result{&p.title, &p.description} {
-		if field.Type != gjson.Null && field.Type != gjson.String {
+	for i, field := range [...]rawjson.Value{p.title, p.description} {
+		if !field.IsNull() && !field.IsString() {
 			return fmt.Errorf("%s must be a string", [...]string{"title", "description"}[i])
 		}
-		p.addField(field.Str)
+		p.addField(field.TextIn(&p.unescaped))
 	}
 	var room [16]string
 	tags, ok := appendStrings(room[:0], p.keywords)
@@ -38,42 +37,51 @@ func (p *parser) readText(r *Record) error {
 	p.addMarked()
 	r.Radicals = p.radicals
 	// The text and the terms of the tags share one allocation.
-	p.buffer = bytes.TrimSuffix(p.buffer, []byte{'\n'})
-	starts := append(make([]int, 0, len(room)+1), len(p.buffer))
+	b := bytes.TrimSuffix(p.buffer, []byte{'\n'})
+	starts := append(make([]int, 0, len(room)+1), len(b))
 	for i, tag := range tags {
 		mark := instrumentMark
 		if i < keywords {
 			mark = keywordMark
 		}
-		p.buffer = appendAll(p.buffer, mark, words.FoldTag(tag))
-		starts = append(starts, len(p.buffer))
+		b = words.AppendTag(append(b, mark...), tag)
+		starts = append(starts, len(b))
 	}
-	all := string(p.buffer)
+	if source := p.source.Text(); source != "" {
+		b = appendAll(b, sourceMark, source)
+		tags, starts = append(tags, ""), append(starts, len(b))
+	}
+	all := wire.Lent(p.batch.keep(b))
 	for i := range tags {
 		tags[i] = all[starts[i]:starts[i+1]]
 	}
-	if p.source.Str != "" {
-		tags = append(tags, SourceTerm(p.source.Str))
+	if p.buffer = b; len(tags) > 1 {
+		slices.Sort(tags)
 	}
-	slices.Sort(tags)
-	r.Text, r.Tags = all[:starts[0]], append(r.Tags, slices.Compact(tags)...)
+	r.Text, r.Tags = all[:starts[0]], p.batch.keepTags(slices.Compact(tags))
 	return nil
 }
 
 // addMarked adds the strings of the properties that TextProperty names, in the order of the properties.
 func (p *parser) addMarked() {
-	if !p.marks.Exists() {
+	if p.marks == "" {
 		return
 	}
 	var room [32]string
 	names, _ := appendStrings(room[:0], p.marks)
 	slices.Sort(names)
-	for key, value := range p.properties.ForEach {
-		if _, marked := slices.BinarySearch(names, key.Str); !marked || value.IsObject() || isAlwaysText(key.Str) {
+	for _, m := range p.members {
+		value := p.in(m.value)
+		if !value.IsString() && !value.IsList() {
 			continue
 		}
-		for _, v := range value.ForEach { // a value that is no list yields itself
-			p.addField(v.Str)
+		name := p.nameOf(m)
+		if _, marked := slices.BinarySearch(names, name); !marked || isAlwaysText(name) {
+			continue
+		}
+		p.addField(value.TextIn(&p.unescaped))
+		for _, entry := range value.Members() {
+			p.addField(entry.TextIn(&p.unescaped))
 		}
 	}
 }
@@ -101,31 +109,15 @@ func countWords(text string) (n int) {
 }
 
 // appendStrings takes a list of strings, or a lone string as a list of one.
-func appendStrings(dst []string, list gjson.Result) ([]string, bool) {
-	if list.Type == gjson.Null {
-		return dst, true
+func appendStrings(dst []string, list rawjson.Value) ([]string, bool) {
+	if list.IsString() {
+		return append(dst, list.Text()), true
 	}
-	if plain, ok := appendPlainStrings(dst, list.Raw); ok {
-		return plain, true
-	}
-	for _, v := range list.ForEach {
-		if v.Type != gjson.String {
+	for _, v := range list.Members() {
+		if !v.IsString() {
 			return nil, false
 		}
-		dst = append(dst, v.Str)
+		dst = append(dst, v.Text())
 	}
-	return dst, !list.IsObject()
-}
-
-// appendPlainStrings takes a valid list of strings that has no escapes, and no space between them.
-func appendPlainStrings(dst []string, list string) (_ []string, ok bool) {
-	if strings.IndexByte(list, '\\') >= 0 {
-		return nil, false
-	}
-	for before := `["`; strings.HasPrefix(list, before); before = `,"` {
-		var text string
-		text, list, _ = strings.Cut(list[len(before):], `"`)
-		dst = append(dst, text)
-	}
-	return dst, list == "]"
+	return dst, list.IsNull() || list.IsList()
 }

@@ -2,7 +2,6 @@ package words
 
 import (
 	"strings"
-	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -28,7 +27,7 @@ const (
 // a spelling, joints and spaces.
 func appendFolded(dst []byte, text string) []byte {
 	for _, r := range text {
-		folded := foldedRune(r)
+		folded := characterFor(r).folded
 		if n := len(dst); n >= 2 && dst[n-1] == apostrophe && isDigit(dst[n-2]) && folded != "" {
 			if dst[n-1] = ' '; folded == "s" { // feet and minutes end their number, as in 5'10
 				dst[n-1] = pluralJoint
@@ -37,21 +36,6 @@ func appendFolded(dst []byte, text string) []byte {
 		dst = append(dst, folded...)
 	}
 	return norm.NFC.Bytes(dst) // joins what was written apart: Hangul's letters, and kana and their voicing marks
-}
-
-// foldedRunes remembers foldRune for the characters in common use, which makes text that is not ASCII several times quicker.
-var foldedRunes [1 << 16]atomic.Pointer[string]
-
-func foldedRune(r rune) string {
-	if int(r) >= len(foldedRunes) {
-		return foldRune(r)
-	}
-	folded := foldedRunes[r].Load()
-	if folded == nil {
-		folded = new(foldRune(r))
-		foldedRunes[r].Store(folded)
-	}
-	return *folded
 }
 
 func foldRune(r rune) string {
@@ -130,11 +114,20 @@ var plain = map[rune]string{
 
 // FoldTag folds the case of a whole tag. Accents and punctuation still count,
 // but composed and decomposed accents become the same.
-func FoldTag(tag string) string {
-	if !strings.ContainsFunc(tag, func(r rune) bool { return r >= utf8.RuneSelf }) {
-		return strings.ToLower(tag)
+func FoldTag(tag string) string { return string(AppendTag(make([]byte, 0, 64), tag)) }
+
+// AppendTag appends the result of FoldTag.
+func AppendTag(dst []byte, tag string) []byte {
+	folded, all := append(dst, tag...), byte(0)
+	for i, c := range folded[len(dst):] {
+		if all |= c; c-'A' < 26 {
+			folded[len(dst)+i] = c | 0x20
+		}
 	}
-	var folded []byte
+	if all < utf8.RuneSelf {
+		return folded
+	}
+	folded = folded[:len(dst)]
 	for tag != "" {
 		end := strings.IndexFunc(tag, func(r rune) bool { return !unicode.Is(known, r) })
 		if end < 0 {
@@ -144,5 +137,5 @@ func FoldTag(tag string) string {
 		folded = append(folded, norm.NFC.String(FoldCase(norm.NFD.String(tag[:end])))...)
 		folded, tag = append(folded, tag[end:end+n]...), tag[end+n:]
 	}
-	return string(folded)
+	return folded
 }

@@ -12,8 +12,15 @@ import (
 // rules (UAX #29), which keep an apostrophe between letters, and cut after each character
 // of Chinese, hiragana, Thai and the like. A search for several of those is then a phrase.
 func appendUnicode(dst []byte, start int, text string) []byte {
+	if quick, ok := appendByRoles(dst, start, text); ok {
+		return quick
+	}
 	var room [64]byte
-	for segments := segmenter.FromBytes(appendFolded(room[:0], text)); segments.Next(); {
+	return appendSegments(dst, start, appendFolded(room[:0], text))
+}
+
+func appendSegments(dst []byte, start int, folded []byte) []byte {
+	for segments := segmenter.FromBytes(folded); segments.Next(); {
 		for rest := segments.Value(); len(rest) > 0; {
 			n := wordLen(rest)
 			dst, rest = appendWord(dst, start, rest[:n]), rest[n:]

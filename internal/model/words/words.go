@@ -2,11 +2,7 @@
 // are matched by. Pruning and matching must both use it.
 package words
 
-import (
-	"slices"
-	"strings"
-	"unicode/utf8"
-)
+import "strings"
 
 // Version changes whenever some text would give different words or tags. Stored
 // segments name it, and are rebuilt if theirs is another.
@@ -57,35 +53,6 @@ func Append(dst []byte, text string) []byte {
 		dst = dst[:len(dst)-1]
 	}
 	return dst
-}
-
-// simple folds the bytes that need no look at their neighbours: to a small letter, a digit or a space. The rest are 0.
-var simple = func() (folded [256]byte) {
-	for c := range byte(utf8.RuneSelf) {
-		switch {
-		case isAlphanumeric(c):
-			folded[c] = c | 0x20 // digits have that bit already
-		case c != '\'' && c != '`':
-			folded[c] = ' '
-		}
-	}
-	return folded
-}()
-
-// appendSimple appends the simple bytes that text starts with, and returns how many those are.
-// It keeps a space only after a word, without a branch, which would go wrong at each word's end.
-func appendSimple(dst []byte, text string, inWord bool) (_ []byte, n int) {
-	dst = slices.Grow(dst, len(text))
-	out, size, keep := dst[len(dst):len(dst)+len(text)], 0, 0
-	if inWord {
-		keep = 1
-	}
-	for ; n < len(text) && simple[text[n]] != 0; n++ {
-		c := simple[text[n]]
-		letter := int(' '-int32(c)) >> 8 & 1
-		out[size], size, keep = c, size+(letter|keep), letter
-	}
-	return dst[:len(dst)+size], n
 }
 
 func isAlphanumeric(c byte) bool { return (c|0x20)-'a' < 26 || isDigit(c) }
