@@ -3,6 +3,7 @@ from fault import Fault, Tests
 
 TESTS = (Tests("summary/entry", "Test"), Tests("summary/tier", "Test"), Tests("summary/manifest", "TestNoMatchIsEliminated|TestAManifestWithNoStack"))
 MANY_USES = (Tests("summary/manifest", "TestNoMatchIsEliminatedAmongWordsWithManyUses"),)
+BUILD = (Tests("storage/index", "TestABuild"),)
 
 FAULTS = [
     Fault("Negation: NOT word needs the word", "summary/manifest/pruner.go", "case negated, q.Op", "case q.Op"),
@@ -57,7 +58,7 @@ FAULTS = [
     Fault("Marks: a future record counts as of the epoch", "summary/tier/mark.go", "return age >> futureBits", "return 0"),
     Fault("Areas: a box's last row is left out", "summary/cells/square.go", "y <= b.North; y++", "y < max(b.North, b.South+1); y++"),
     Fault("Spans: a sort time before the span is left out", "summary/entry/postings.go", "min(r.Span.Start, r.Sort)", "r.Span.Start"),
-    Fault("Spans: a batch forgets its earlier records", "summary/entry/postings.go", "earliest = min(earliest, d.start)", "_ = d"),
+    Fault("Spans: a batch forgets its earlier records", "summary/entry/tally.go", "last.Start = min(last.Start, t.earliest)", "_ = last"),
     Fault("Spans: a merge forgets the earlier records", "summary/entry/entry.go", "min(rest.Start, s.Start)", "max(rest.Start, s.Start)"),
     Fault("Spans: a start is rounded inward", "summary/tier/uses.go", "s.latestOf(next.last+1, s.spanPrecision) + 1", "s.latestOf(next.last, s.spanPrecision)"),
     Fault("Spans: the last, which covers many records, has a badge", "summary/tier/uses.go", " || e.CoversEarlier(i)", " || i < 0", MANY_USES),
@@ -71,6 +72,8 @@ FAULTS = [
     Fault("Neighbours: a closed first block has none", "summary/tier/uses.go", "; from == 0 {", "; false {", MANY_USES),
     Fault("Neighbours: folding drops half", "summary/entry/neighbours.go", "n[0]|n[1], n[2]|n[3]", "n[0]|n[1], n[2]", MANY_USES),
     Fault("Spans: the sort time must be in the search's span", "summary/manifest/sightings.go", " || p.need.latest(&t, until) >= from", ""),
+    Fault("Neighbours: a build forgets those of earlier chunks", "storage/index/uses.go", "a, b, c, d := n[0], n[1], n[2], n[3]", "var a, b, c, d uint64", BUILD),
+    Fault("Neighbours: a build takes one word of a position for all", "storage/index/invert.go", "marks[i-1], marks[i] = anyMark, anyMark", "_ = marks", BUILD),
     Fault("Neighbours: a merge keeps the last", "summary/entry/entry.go", "e.Neighbours.Union(o.Neighbours)", "o.Neighbours"),
     Fault("Neighbours: only the last word of a position counts", "summary/entry/records.go", "AllNeighbours, append(shared, Before(key))", "AllNeighbours, append(shared[:0], Before(key))"),
     Fault("Open records: they bound nothing", "summary/manifest/judge.go", "max(p.latestInTiers(j, sightings), j.open)", "p.latestInTiers(j, sightings)"),

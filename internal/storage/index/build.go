@@ -1,86 +1,160 @@
 package index
 
 import (
+	"errors"
+	"fmt"
 	"io"
-	"math"
+	"strings"
 
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
+	keys "tidewater/internal/summary/entry"
 )
 
-// Build writes a segment of that many records in one pass, and holds few of them at a time. They must have distinct ids,
-// and should be in the order of Arrange. At returns the i'th. It is called for a sample, and then for each in turn.
-func Build(w io.Writer, docs int, at func(i int) *record.Record, like *Segment) (err error) {
+// ErrRepeatedID means that two records for one segment have the same id.
+var ErrRepeatedID = errors.New("two records have one id")
+
+// Build writes a segment of that many Features in one pass, and holds few of them at a time. They should be in the order
+// of Arrange. Feature returns the JSON of the i'th, which need last only until the next call. It is called for a sample,
+// and then for each in turn. One that record.Parse refuses is an error, and so is a repeated id.
+func Build(w io.Writer, docs int, feature func(i int) []byte, like *Segment) (err error) {
 	defer guard(&err, trapFaults())
-	var f facts
-	b, err := newBuilder(w, bodies{docs, func(i int) ([]byte, *facts) {
-		r := at(i)
-		return r.JSON, f.ofRecord(r)
-	}}, like)
+	var parsed, sampled record.Batch
+	var failed error
+	parse := func(into *record.Batch, i int) *record.Record {
+		r, err := into.Parse(feature(i))
+		if err == nil {
+			return r
+		}
+		if failed == nil {
+			failed = fmt.Errorf("record %d: %w", i+1, err)
+		}
+		return new(record.Record)
+	}
+	sample := func(i int) *record.Record {
+		sampled.Reset()
+		return parse(&sampled, i)
+	}
+	const usualUses = 32
+	b, err := newRecordBuilder(w, docs, docs*usualUses, sample, like)
 	if err != nil {
 		return err
 	}
-	anew := rederiver{builder: b}
-	in := &input{newTerms: true, sections: make([]*io.SectionReader, len(derived))}
-	// Parsing, inverting and coding each take a batch in turn, since all their tables would not fit in the CPU's cache.
-	var batch []*record.Record
-	var rows []row
-	for next := 0; next < docs && b.out.err == nil; {
-		batch, rows = batch[:0], rows[:0]
-		for size := 0; next < docs && size < writeBytes; next++ {
-			r := at(next)
-			batch, rows, size = append(batch, r), append(rows, row{shape: r.Shape, sort: r.Sort, span: r.Span}), size+len(r.JSON)
-		}
-		for i, r := range batch {
-			anew.add(in, b.layout.Docs+uint32(i), &rows[i], r)
-		}
-		for i, r := range batch {
-			rows[i].body = b.encode(r.JSON, f.ofRecord(r))
-			rows[i].id = f.id
-			b.addRow(&rows[i])
+	b.mayRepeat = func(earlier, doc uint32) {
+		if id := strings.Clone(sample(int(doc)).ID); id == sample(int(earlier)).ID {
+			b.out.fail(fmt.Errorf("%w: records %d and %d are both %.80q", ErrRepeatedID, earlier+1, doc+1, id))
 		}
 	}
-	anew.closeRun()
-	b.startTerms()
-	var poll poller
-	if mergeTerms([]*builder{b}, anew.runs, &poll); poll.err != nil {
-		return poll.err
+	for next := 0; failed == nil && next < docs && b.out.err == nil; parsed.Reset() {
+		for ; next < docs && !b.full(); next++ {
+			b.queue(parse(&parsed, next), 0)
+		}
+		b.addQueued()
 	}
-	return b.finish()
+	if failed != nil {
+		return failed
+	}
+	return b.finishAll()
 }
 
-// Division deals records out to segments as a Cut would, before any is written. It goes by a sample, so the sizes of
-// its pieces are only estimates.
-type Division struct {
-	regions *Regions
-	starts  []uint64               // the least key of each piece but the first
-	before  [math.MaxUint8 + 2]int // how many of those lie in earlier regions
+// recordBuilder is a builder that is fed with parsed records, and derives all else from them.
+type recordBuilder struct {
+	*builder
+	inverter   *inverter
+	byproducts *Byproducts
+	facts      facts
+	textBytes  uint64
+
+	// The records that wait to be added, their rows, and their bytes of JSON.
+	queued      []*record.Record
+	rows        []row
+	queuedBytes int
 }
 
-// NewDivision divides that many records, of which sample is a random part, into pieces of about pieceDocs.
-func NewDivision(sample []Place, docs, pieceDocs int) *Division {
-	all := &Bounds{Docs: docs}
-	for _, p := range sample {
-		all.marks = append(all.marks, p.mark())
+// queueBytes is how many bytes of records are added together. Parsing, inverting and coding each take all of them in
+// turn, since the tables of all three do not fit in the CPU's cache.
+var queueBytes = 512 << 10
+
+// newRecordBuilder starts a segment of so many docs, with about so many uses of terms. Sample returns the record of a doc,
+// which need last only until the next call.
+func newRecordBuilder(w io.Writer, docs, uses int, sample func(i int) *record.Record, like *Segment) (*recordBuilder, error) {
+	inner, err := newBuilder(w, bodiesOfRecords(docs, sample), like)
+	if err != nil {
+		return nil, err
 	}
-	d := &Division{regions: RegionsOf([]*Bounds{all}, pieceDocs)}
-	keys, pieces := d.regions.Keys(all), (docs+pieceDocs-1)/pieceDocs
-	for piece := 1; piece < pieces; piece++ {
-		d.starts = append(d.starts, keys[len(keys)*piece/pieces])
+	b := &recordBuilder{builder: inner, byproducts: outputOf(w).Byproducts}
+	var entries *keys.Postings
+	if b.byproducts != nil {
+		entries, b.survey = keys.NewPostings(docs), newSurvey(docs)
 	}
-	for region := range len(d.before) - 1 {
-		d.before[region+1] = countUpTo(d.starts, cutKey(uint8(region), record.MinTime))
-	}
-	return d
+	b.inverter = newInverter(uses, entries)
+	return b, nil
 }
 
-// Pieces is the number of pieces. Some may get no record.
-func (d *Division) Pieces() int { return len(d.starts) + 1 }
+func bodiesOfRecords(docs int, at func(i int) *record.Record) bodies {
+	var f facts
+	return bodies{docs, func(i int) ([]byte, *facts) {
+		r := at(i)
+		return r.JSON, f.ofRecord(r)
+	}}
+}
 
-// RegionOf returns the number of the region that a record lies in.
-func (d *Division) RegionOf(p Place) uint8 { return d.regions[p.mark().tile] }
+// queue takes the record of the next doc, and the sequence of its write. It must last until addQueued returns.
+func (b *recordBuilder) queue(r *record.Record, seq uint64) {
+	b.queued, b.queuedBytes = append(b.queued, r), b.queuedBytes+len(r.JSON)
+	b.rows = append(b.rows, row{id: wire.Borrowed(r.ID), shape: r.Shape, sort: r.Sort, span: r.Span, seq: seq})
+	b.textBytes += uint64(len(r.Text))
+	for _, tag := range r.Tags {
+		b.textBytes += uint64(len(tag))
+	}
+}
 
-// PieceOf returns the piece of a record of that region and sort time.
-func (d *Division) PieceOf(region uint8, sort record.Time) int {
-	first, end := d.before[region], d.before[int(region)+1]
-	return first + countUpTo(d.starts[first:end], cutKey(region, sort))
+func (b *recordBuilder) full() bool { return b.queuedBytes >= queueBytes }
+
+func (b *recordBuilder) addQueued() {
+	if b.textBytes > maxListBytes { // the inverter counts in 32 bits
+		b.out.fail(fmt.Errorf("%w: over %d bytes of text", ErrTooLarge, maxListBytes))
+		return
+	}
+	first := b.layout.Docs
+	for i, r := range b.queued {
+		warmAhead(b.queued[i+1:], func(r *record.Record) string { return r.Text })
+		b.rows[i].words = b.inverter.add(first+uint32(i), r)
+	}
+	for i, r := range b.queued {
+		warmAhead(b.queued[i+1:], func(r *record.Record) string { return wire.Lent(r.JSON) })
+		b.addRecord(first+uint32(i), r, nil)
+		b.rows[i].body = b.encode(r.JSON, b.facts.ofRecord(r))
+		b.addRow(&b.rows[i])
+	}
+	b.queued, b.rows, b.queuedBytes = b.queued[:0], b.rows[:0], 0
+}
+
+// finishAll writes the terms and all that follows them, once every record has been added.
+func (b *recordBuilder) finishAll() error {
+	if b.out.err != nil {
+		return b.out.err
+	}
+	if b.startTerms(); b.byproducts != nil {
+		b.terms.sketcher = b.survey.sketcher()
+	}
+	b.inverter.write(&b.terms)
+	entries := b.inverter.entries
+	b.inverter = nil
+	if err := b.finish(); err != nil || b.byproducts == nil {
+		return err
+	}
+	*b.byproducts = Byproducts{Entries: entries.Run(), Sketch: b.terms.sketcher.encode(true)}
+	return nil
+}
+
+// warmAhead prefetches some text of the next record, and what else of it lies apart.
+func warmAhead(next []*record.Record, text func(*record.Record) string) {
+	if len(next) > 0 {
+		r := next[0]
+		cpu.PrefetchString(text(r)[:min(len(text(r)), 2*warmBytes)])
+		cpu.PrefetchString(r.ID)
+		cpu.Prefetch(r.Shape[:min(len(r.Shape), warmBytes)])
+	}
 }

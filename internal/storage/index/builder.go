@@ -14,7 +14,7 @@ import (
 )
 
 // builder writes a segment's sections in order: the book, each row, each term with
-// its postings, and the derived sections. Write and Merge differ only in how they feed it.
+// its postings, and the derived sections. A recordBuilder and a merge differ only in how they feed it.
 type builder struct {
 	out    pageWriter
 	layout layout
@@ -39,6 +39,11 @@ type builder struct {
 	lasting lastingWriter
 	bounds  Bounds
 	sample  []mark // for the bounds
+
+	survey *survey // if the segment's sketch is wanted
+	// mayRepeat, if not nil, is told of a few pairs of docs. Among them are all that have the same id.
+	mayRepeat func(earlier, doc uint32)
+	extras    property.Reader
 
 	terms   dictionary
 	derived []SectionWriter // in the order of the list of that name
@@ -97,6 +102,25 @@ func (b *builder) encode(body []byte, f *facts) []byte {
 	return b.coded
 }
 
+// addRecord gives a record to the outlines, and to each derived section that is not among those reused from its segment.
+// It comes before the addRow of that doc. Its further properties are read once, for both the census and the columns.
+func (b *builder) addRecord(doc uint32, r *record.Record, reused []*io.SectionReader) {
+	census := b.outline.addRecord(doc, r)
+	for i, section := range b.derived {
+		switch columns, ok := section.(*columnsWriter); {
+		case reused != nil && reused[i] != nil:
+		case ok:
+			columns.addAndCount(doc, r, census)
+			census = nil
+		default:
+			section.Add(doc, r)
+		}
+	}
+	if census != nil {
+		b.extras.Extras(r, census.Add)
+	}
+}
+
 // addRow adds the next doc and returns its number.
 func (b *builder) addRow(r *row) uint32 {
 	doc := b.layout.Docs
@@ -115,7 +139,9 @@ func (b *builder) addRow(r *row) uint32 {
 	cpu.PrefetchAt(&b.ids[home(id.hash, uint64(len(b.ids)))])
 	cpu.PrefetchAt(b.idFilter.block(b.idFilter.blockOf(id)))
 	s := envelopeOf(r)
-	b.leaves[doc>>leafBits].add(&s)
+	if b.leaves[doc>>leafBits].add(&s); b.survey != nil {
+		b.survey.addDoc(doc, r, &s)
+	}
 	if b.spans, b.boxes = append(b.spans, r.span), append(b.boxes, s.box); len(b.spans) == leafDocs {
 		b.closeLeaf()
 	}
@@ -124,7 +150,7 @@ func (b *builder) addRow(r *row) uint32 {
 
 func (b *builder) closeLeaf() {
 	for i, id := range b.leafIDs {
-		b.ids.add(id.hash, b.layout.Docs-uint32(len(b.leafIDs)-i))
+		b.ids.add(id.hash, b.layout.Docs-uint32(len(b.leafIDs)-i), b.mayRepeat)
 		b.idFilter.add(id)
 	}
 	b.leafIDs = b.leafIDs[:0]

@@ -42,7 +42,10 @@ type inputBlock struct {
 	first uint32   // the least of its new docs
 }
 
-func (w *columnsWriter) Add(doc uint32, r *record.Record) {
+func (w *columnsWriter) Add(doc uint32, r *record.Record) { w.addAndCount(doc, r, nil) }
+
+// addAndCount is Add, and also gives the values to a census, unless that is nil.
+func (w *columnsWriter) addAndCount(doc uint32, r *record.Record, census *property.Counter) {
 	if !r.HasExtras && !r.Undated || w.scratch.err != nil {
 		return
 	}
@@ -52,7 +55,7 @@ func (w *columnsWriter) Add(doc uint32, r *record.Record) {
 	w.last = doc >> columnBits
 	b := w.opened(w.last)
 	w.gathered -= b.size()
-	b.addRecord(&w.reader, uint16(doc%(1<<columnBits)), r)
+	b.addRecord(&w.reader, uint16(doc%(1<<columnBits)), r, census)
 	w.gathered += b.size()
 }
 
@@ -223,13 +226,16 @@ func (b *blockBuilder) intern(name string, v property.Value) uint32 {
 	return b.terms.intern(keyOf(b.term))
 }
 
-func (b *blockBuilder) addRecord(reader *property.Reader, doc uint16, r *record.Record) {
+func (b *blockBuilder) addRecord(reader *property.Reader, doc uint16, r *record.Record, census *property.Counter) {
 	add := func(name string, v property.Value) { b.uses = append(b.uses, valueUse{b.intern(name, v), doc}) }
 	if r.Undated {
 		add("", undatedDocs)
 	}
 	values := 0
-	reader.Extras(r, func(name string, v property.Value, _ property.Type) {
+	reader.Extras(r, func(name string, v property.Value, t property.Type) {
+		if census != nil {
+			census.Add(name, v, t)
+		}
 		if values++; values <= mostValues {
 			add(name, v)
 		}

@@ -244,7 +244,7 @@ func (v *View) columnsAt(leaf uint32, _ *property.Test) (b columnBlock, first, e
 		var builder blockBuilder
 		var reader property.Reader
 		for doc, r := range v.records[first<<leafBits : end<<leafBits] {
-			builder.addRecord(&reader, uint16(doc), r)
+			builder.addRecord(&reader, uint16(doc), r, nil)
 		}
 		encoded, _ = v.buffer.columns.blocks.LoadOrStore(first, builder.encode())
 	}

@@ -23,7 +23,7 @@ func TestFactsKeepTheirSpelling(t *testing.T) {
 func TestTimeAndPlaceTakeAByteEach(t *testing.T) {
 	r := must(record.Parse([]byte(`{"type":"Feature","id":"r-17","properties":{"datetime":"2024-09-18T03:31:26Z"},` +
 		`"geometry":{"type":"LineString","coordinates":[[-5.711144,4.538911],[5.708376,-4.538747]]}}`)))
-	sample := bodiesOfRecords([]*record.Record{r, r})
+	sample := bodiesOfRecords(2, func(int) *record.Record { return r })
 	c, _ := train(sample)
 	body, f := sample.at(0)
 	kinds := map[pieceKind]int{}
@@ -41,7 +41,7 @@ func FuzzBodyCoding(f *testing.F) {
 		f.Add(r.JSON, []byte(r.ID), int64(r.Sort), []byte(r.Shape))
 	}
 	f.Add([]byte(`{"a\",":"b","":[-0.001e7, " abcdefghijkl abcdefghijklm Z é",""":`), []byte("abc"), int64(0), []byte(geo.Point(0.001, 0)))
-	sample := bodiesOfRecords(records)
+	sample := bodiesOfRecords(len(records), func(i int) *record.Record { return records[i] })
 	plain, info := trainWith(sample, nil)
 	copying, longer := trainWith(sample, slices.Concat(records[0].JSON, records[1].JSON))
 	// A book of version 2 has phrases in its first slots.

@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -95,17 +94,5 @@ func TestAHintNeverMisordersAnID(t *testing.T) {
 	}
 	if decided < 40_000 {
 		t.Errorf("hints decided only %d", decided)
-	}
-}
-
-func TestSectionsMadeAsideAreTheSame(t *testing.T) {
-	records := newMaker(3).records(asideDocs)
-	var files [2]bytes.Buffer
-	for i := range files {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1 + i))
-		must(Write(&files[i], records, nil))
-	}
-	if !bytes.Equal(files[0].Bytes(), files[1].Bytes()) {
-		t.Error("the segments differ")
 	}
 }

@@ -3,6 +3,8 @@ package index
 import (
 	"math/bits"
 	"slices"
+
+	"tidewater/internal/base/cpu"
 )
 
 // lexicon numbers distinct strings from 0. Unlike a map it holds no pointers, so the garbage collector never scans it,
@@ -44,6 +46,31 @@ func (l *lexicon) intern(key Key) uint32 {
 		l.interned++
 	}
 	return uint32(*slot) - 1
+}
+
+// lexiconSteps is the length of intern's chain of dependent reads: the slot, the string's end, and its text.
+const lexiconSteps = 3
+
+// warm prefetches what intern reads in one of those steps, for a key with that hash.
+func (l *lexicon) warm(hash uint32, step int) {
+	if len(l.slots) == 0 {
+		return
+	}
+	switch slot := &l.slots[int(hash)&(len(l.slots)-1)]; {
+	case step == 0:
+		cpu.PrefetchLine(slot)
+	case *slot == 0:
+	case step == 1:
+		cpu.PrefetchLine(&l.ends[uint32(*slot)-1])
+	default:
+		l.warmText(uint32(*slot) - 1)
+	}
+}
+
+func (l *lexicon) warmText(n uint32) {
+	if end := l.ends[n]; end > 0 {
+		cpu.PrefetchLine(&l.arena[end-1])
+	}
 }
 
 // push gives the next number to a string, which intern will not find.

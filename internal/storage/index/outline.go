@@ -102,25 +102,27 @@ type outlineWriter struct {
 	restricted docSet
 	runs       restrictions
 
-	// The records that wait to be outlined, or only for a census, and their bytes.
-	waiting   [property.Audiences][]*record.Record
-	uncounted []*record.Record
-	bytes     int
+	census property.Counter // of the docs that are not restricted
+
+	// The records that wait to be outlined, and their bytes.
+	waiting [property.Audiences][]*record.Record
+	bytes   int
 }
 
-// addRecord comes before the addRow of that doc.
-func (w *outlineWriter) addRecord(doc uint32, r *record.Record) {
+// addRecord comes before the addRow of that doc. It returns the census that needs the record's further properties, or nil.
+func (w *outlineWriter) addRecord(doc uint32, r *record.Record) *property.Counter {
 	if !r.HasExtras {
-		return
+		return nil
 	}
-	if access := property.AccessOf(r); access == (property.Access{}) {
-		w.uncounted = append(w.uncounted, r)
-	} else {
-		w.restricted.add(doc)
-		w.runs[access] = append(w.runs[access], doc)
-		w.waiting[access.At(w.Clock)] = append(w.waiting[access.At(w.Clock)], r)
+	access := property.AccessOf(r)
+	if access == (property.Access{}) {
+		return &w.census
 	}
+	w.restricted.add(doc)
+	w.runs[access] = append(w.runs[access], doc)
+	w.waiting[access.At(w.Clock)] = append(w.waiting[access.At(w.Clock)], r.Clone())
 	w.countWaiting(r)
+	return nil
 }
 
 func (w *outlineWriter) countWaiting(r *record.Record) {
@@ -136,14 +138,13 @@ func (w *outlineWriter) addRow(doc uint32, r *row) {
 }
 
 func (w *outlineWriter) takeWaiting() {
-	w.open.AddCensus(property.CensusOf(w.uncounted))
 	for audience, records := range w.waiting {
 		if len(records) > 0 {
 			w.cover(property.Audience(audience), summary.OutlineOf(records))
 		}
 		w.waiting[audience] = nil
 	}
-	w.uncounted, w.bytes = nil, 0
+	w.bytes = 0
 }
 
 func (w *outlineWriter) cover(audience property.Audience, more *summary.Summary) {
@@ -156,6 +157,7 @@ func (w *outlineWriter) cover(audience property.Audience, more *summary.Summary)
 // finish returns the section "outline".
 func (w *outlineWriter) finish() ([]byte, error) {
 	w.takeWaiting()
+	w.open.AddCensus(w.census.Census())
 	w.cover(property.Public, w.open.Outline())
 	section := binary.AppendUvarint(nil, uint64(w.Clock))
 	for audience, outline := range w.Of {

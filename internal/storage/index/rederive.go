@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// runOccurrences is how many uses of terms a merge inverts at a time, at about 20 bytes each.
+// runOccurrences is how many uses of terms a merge inverts at a time, at up to 20 bytes each.
 var runOccurrences = 4 << 20
 
 // rederiver derives from the records, during a merge, the terms and sections that an input lacks or has in an outdated
@@ -15,7 +15,7 @@ var runOccurrences = 4 << 20
 // any input.
 type rederiver struct {
 	builder *builder
-	open    inverter
+	open    *inverter // nil until some record needs it
 	runs    []*input
 }
 
@@ -32,27 +32,24 @@ func reusableSections(s *Segment, dropped int) []*io.SectionReader {
 
 // add takes a record of an input, whose row is about to become that doc of the new segment.
 func (d *rederiver) add(in *input, doc uint32, next *row, r *record.Record) {
-	d.builder.outline.addRecord(doc, r)
-	for i, w := range d.builder.derived {
-		if in.sections[i] == nil {
-			w.Add(doc, r)
-		}
-	}
-	if !in.newTerms {
+	if d.builder.addRecord(doc, r, in.sections); !in.newTerms {
 		return
 	}
-	if next.words = d.open.add(doc, r); len(d.open.occurrences) >= runOccurrences {
+	if d.open == nil {
+		d.open = newInverter(max(int(in.layout.Words), len(r.Text)), nil)
+	}
+	if next.words = d.open.add(doc, r); d.open.count >= runOccurrences {
 		d.closeRun()
 	}
 }
 
 // closeRun encodes the terms gathered so far as a run.
 func (d *rederiver) closeRun() {
-	if len(d.open.occurrences) == 0 {
+	if d.open == nil || d.open.count == 0 {
 		return
 	}
 	var file bytes.Buffer
-	uses := len(d.open.occurrences)
+	uses := d.open.count
 	file.Grow(uses * 11 / 4) // a little more than most text takes
 	out, run := pageWriter{w: &file}, new(Segment)
 	terms := newDictionary(&out)

@@ -2,8 +2,6 @@ package index
 
 import (
 	"cmp"
-	"encoding/binary"
-	"maps"
 	"slices"
 
 	"tidewater/internal/base/cpu"
@@ -144,105 +142,4 @@ func ParseSketch(encoded []byte) (*Sketch, error) {
 		r.Fail()
 	}
 	return k, r.Done()
-}
-
-// Sketch returns an encoded Sketch, which covers deleted docs too. It reads every row and every posting.
-func (s *Segment) Sketch(stop func() bool) (encoded []byte, err error) {
-	defer guard(&err, trapFaults())
-	r, poll := s.scanner(), poller{stop: stop}
-	zones := r.surveyZones(&poll)
-	var filter idFilter
-	if !s.staleTerms {
-		keys := r.termKeys(listZones(zones, r.mostListed()), &poll)
-		filter = emptyIDFilter(len(keys))
-		for _, key := range keys {
-			filter.add(key)
-		}
-	}
-	encoded = binary.AppendUvarint(le.AppendUint64(nil, summary.SectionVersion), uint64(len(zones)))
-	for _, z := range zones {
-		encoded = wire.AppendBool(z.append(encoded), z.listed)
-	}
-	return wire.AppendBytes(encoded, []byte(filter)), poll.err
-}
-
-// surveyed is a zone while its sketch is made.
-type surveyed struct {
-	zone
-	docs []uint32 // all of them, or else more than can be listed
-}
-
-func (s *reader) mostListed() int { return s.Len()/listedShare + leafDocs }
-
-// surveyZones returns the segment's zones, of which none is listed yet.
-func (s *reader) surveyZones(poll *poller) (zones []*surveyed) {
-	const speckBit = 1 << (2 * districtBits)
-	byCell := map[uint64]*surveyed{}
-	add := func(cell uint64, e *envelope, docs ...uint32) {
-		z := byCell[cell]
-		if z == nil {
-			z = new(surveyed)
-			byCell[cell] = z
-		}
-		if z.add(e); len(z.docs) <= s.mostListed() {
-			z.docs = append(z.docs, docs...)
-		}
-	}
-	var r row
-	for doc := uint32(0); doc < s.layout.Docs && !poll.step(); doc++ {
-		r = s.row(r.shape, doc)
-		e := envelopeOf(&r)
-		add(PlaceOf(r.shape, r.sort).Cell%(1<<eraShift)&^speckBit>>(2*zoneBits), &e, doc)
-	}
-	for len(byCell) > mostZones {
-		finer := byCell
-		byCell = map[uint64]*surveyed{}
-		for cell, z := range finer {
-			add(cell>>1, &z.envelope, z.docs...)
-		}
-	}
-	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
-		zones = append(zones, byCell[cell])
-	}
-	return zones
-}
-
-// listZones marks the zones with the fewest docs as listed, up to so many docs, and returns the zone of each of those.
-func listZones(zones []*surveyed, room int) map[uint32]int {
-	for _, z := range slices.SortedStableFunc(slices.Values(zones), func(a, b *surveyed) int { return len(a.docs) - len(b.docs) }) {
-		room -= len(z.docs)
-		z.listed = room >= 0
-	}
-	zoneOf := map[uint32]int{}
-	for i, z := range zones {
-		for n := 0; z.listed && n < len(z.docs); n++ {
-			zoneOf[z.docs[n]] = i
-		}
-	}
-	return zoneOf
-}
-
-// termKeys returns the key of each term in the whole segment, and in each listed zone that has it.
-func (s *reader) termKeys(zoneOf map[uint32]int, poll *poller) (keys []Key) {
-	var listed docSet
-	for _, doc := range slices.Sorted(maps.Keys(zoneOf)) {
-		listed.add(doc)
-	}
-	var c cursor
-	var zones []int
-	for terms := s.termsFrom(0, nil); terms.next() && !poll.spend(int(terms.list.docs)); {
-		zones = append(zones[:0], anyZone)
-		for c.reset(s, terms.list); c.load(0); {
-			for _, doc := range c.docs[:c.n] {
-				if listed.has(doc) {
-					zones = append(zones, zoneOf[doc])
-				}
-			}
-		}
-		slices.Sort(zones)
-		for _, zone := range slices.Compact(zones) {
-			keys = append(keys, keyOf(terms.term).in(zone))
-		}
-	}
-	return keys
 }

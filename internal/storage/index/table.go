@@ -21,9 +21,13 @@ func home(hash uint32, size uint64) uint64 { return 4 * (uint64(hash) * (size / 
 
 func fingerprint(hash uint32) uint32 { return max(hash<<docBits, 1<<docBits) }
 
-func (t table) add(hash, value uint32) {
+// add files a value. It tells alike, unless that is nil, of each earlier one that may have the same key.
+func (t table) add(hash, value uint32, alike func(earlier, value uint32)) {
 	at := home(hash, uint64(len(t)))
-	for le.Uint32(t[at:]) != 0 {
+	for slot := le.Uint32(t[at:]); slot != 0; slot = le.Uint32(t[at:]) {
+		if slot&^valueMask == fingerprint(hash) && alike != nil {
+			alike(slot&valueMask, value)
+		}
 		if at += 4; at == uint64(len(t)) {
 			at = 0
 		}

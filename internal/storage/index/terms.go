@@ -32,7 +32,8 @@ func sortKey[T string | []byte](term T) uint64 {
 type dictionary struct {
 	lists listWriter
 	termWriter
-	outline *outlineWriter // if not nil, it is given each tag of a doc that is not restricted
+	outline  *outlineWriter // if not nil, it is given each tag of a doc that is not restricted
+	sketcher *sketcher      // if not nil, it is given each term
 }
 
 func newDictionary(out *pageWriter) dictionary {
@@ -42,7 +43,10 @@ func newDictionary(out *pageWriter) dictionary {
 // addTerm files postings, if there are any, under the next term.
 func (d *dictionary) addTerm(term []byte, p *termPostings) {
 	if len(p.docs) > 0 {
-		d.add(term, d.lists.write(p))
+		if d.add(term, d.lists.write(p)); d.sketcher != nil {
+			d.sketcher.addDocs(p.docs)
+			d.sketcher.endTerm(term)
+		}
 	}
 	if d.outline != nil && isTag(term) && slices.ContainsFunc(p.docs, func(doc uint32) bool { return !d.outline.restricted.has(doc) }) {
 		d.outline.open.AddTerm(string(term))
@@ -89,7 +93,7 @@ func (w *termWriter) finish(l *termsHead) {
 	}
 	t := newTable(len(w.hashes))
 	for i, hash := range w.hashes {
-		t.add(hash, uint32(i/blockTerms))
+		t.add(hash, uint32(i/blockTerms), nil)
 	}
 	l.TermIndex = w.out.write(w.index)
 	w.out.align()

@@ -138,7 +138,7 @@ func trainWith(b bodies, passages []byte) (*coder, bookInfo) {
 			}
 		}
 	}
-	kept := commonest(counts)
+	kept := commonest(counts, maxPhrases-factKinds)
 	book := append(bookOf(&phrases, kept), passages...)
 	info := bookInfo{Phrases: uint32(factKinds + len(kept)), Passages: uint32(len(passages)), Docs: uint32(b.docs), Hash: xxh3.Hash(book)}
 	c := newCoder(book, info)
@@ -166,16 +166,16 @@ func (c *coder) withTables(b bodies, passages int, packs bool) book {
 	return append(packed, c.book[at:]...)
 }
 
-// commonest returns the phrases that recur, so ordered that those in most use
+// commonest returns the numbers of up to so many phrases or terms that recur, those in most use first. In a book, those
 // have the short codes and share cache lines.
-func commonest(counts []uint32) (kept []uint32) {
+func commonest(counts []uint32, most int) (kept []uint32) {
 	for phrase, count := range counts {
 		if count > 1 {
 			kept = append(kept, uint32(phrase))
 		}
 	}
 	slices.SortFunc(kept, func(a, b uint32) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
-	return kept[:min(len(kept), maxPhrases-factKinds)]
+	return kept[:min(len(kept), most)]
 }
 
 func bookOf(phrases *lexicon, kept []uint32) book {

@@ -1,12 +1,9 @@
 package index
 
 import (
-	"fmt"
 	"io"
-	"runtime"
 
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 )
 
@@ -35,75 +32,25 @@ func (v *View) Write(w io.Writer, deleted Bitmap, like *Segment) (moved []uint32
 
 func write(w io.Writer, records []*record.Record, sequenceOf func(i int32) uint64, like *Segment) (docs []uint32, err error) {
 	defer guard(&err, trapFaults())
-	all := bodiesOfRecords(records)
-	b, err := newBuilder(w, all, like)
+	order, uses := byPlace(records), 0
+	for _, r := range records {
+		const usualWord = 6
+		uses += 1 + len(r.Tags) + len(r.Text)/usualWord
+	}
+	b, err := newRecordBuilder(w, len(records), uses, func(i int) *record.Record { return records[i] }, like)
 	if err != nil {
 		return nil, err
 	}
-	if size := termBytes(records); size > maxListBytes { // the inverter counts in 32 bits
-		return nil, fmt.Errorf("%w: %d bytes of text", ErrTooLarge, size)
-	}
-	// Each section, the terms and the bodies have a pass, since all their tables would not fit in the CPU's cache.
-	order := byPlace(records)
-	for i, section := range b.derived {
-		if len(records) < asideDocs || runtime.GOMAXPROCS(0) == 1 {
-			addAll(section, records, order)
-			continue
-		}
-		a := setAside(section, records, order)
-		defer func() { <-a.done }()
-		b.derived[i] = a
-	}
-	terms := newInverter(records)
-	lengths := make([]uint32, len(records))
-	for doc, i := range order {
-		warmAhead(records, order[doc+1:], func(r *record.Record) string { return r.Text })
-		lengths[i] = terms.add(uint32(doc), records[i])
-	}
 	docs = make([]uint32, len(records))
-	for doc, i := range order {
-		warmAhead(records, order[doc+1:], func(r *record.Record) string { return wire.Lent(r.JSON) })
-		r := records[i]
-		body, f := all.at(int(i))
-		b.outline.addRecord(uint32(doc), r)
-		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f), sequenceOf(i)})
-	}
-	b.startTerms()
-	terms.write(&b.terms)
-	return docs, b.finish()
-}
-
-// warmAhead prefetches for the records that come next, which lie far apart: one's text, and the one after that itself.
-func warmAhead(records []*record.Record, next []int32, text func(*record.Record) string) {
-	if len(next) < 2 {
-		return
-	}
-	cpu.PrefetchAt(records[next[1]])
-	r := records[next[0]]
-	cpu.PrefetchString(text(r)[:min(len(text(r)), 2*warmBytes)])
-	cpu.PrefetchString(r.ID)
-	cpu.Prefetch(r.Shape[:min(len(r.Shape), warmBytes)])
-	if len(r.Tags) > 0 {
-		cpu.PrefetchAt(&r.Tags[0])
-	}
-}
-
-func termBytes(records []*record.Record) (size uint64) {
-	for _, r := range records {
-		size += uint64(len(r.Text))
-		for _, tag := range r.Tags {
-			size += uint64(len(tag))
+	for doc := 0; doc < len(order) && b.out.err == nil; b.addQueued() {
+		for ; doc < len(order) && !b.full(); doc++ {
+			const ahead = 8 // records lie far apart
+			cpu.PrefetchAt(records[order[min(doc+ahead, len(order)-1)]])
+			b.queue(records[order[doc]], sequenceOf(order[doc]))
+			docs[order[doc]] = uint32(doc)
 		}
 	}
-	return size
-}
-
-func bodiesOfRecords(records []*record.Record) bodies {
-	var f facts
-	return bodies{len(records), func(i int) ([]byte, *facts) {
-		r := records[i]
-		return r.JSON, f.ofRecord(r)
-	}}
+	return docs, b.finishAll()
 }
 
 // byPlace returns the indexes of records in the order of a segment.

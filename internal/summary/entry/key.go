@@ -49,7 +49,10 @@ const golden = 0x9e3779b97f4a7c15
 func newKey(hash uint64, kind Kind) Key { return Key(hash&^3) | Key(kind) }
 
 // WordKey returns the key of a word, or of a term from record.Record.Tags.
-func WordKey(term string) Key { return newKey(xxh3.HashString(term), Word) }
+func WordKey(term string) Key { return WordKeyOfHash(xxh3.HashString(term)) }
+
+// WordKeyOfHash is WordKey for a caller that has the term's XXH3 hash.
+func WordKeyOfHash(hash uint64) Key { return newKey(hash, Word) }
 
 // EmptyKey returns the key that the empty word has in one slice of a tier. Every record has that word. A run has it once,
 // under the key of slice 0.

@@ -1,11 +1,8 @@
 package entry
 
 import (
-	"cmp"
-	"math/bits"
 	"slices"
 
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
@@ -17,7 +14,8 @@ type Postings struct {
 	docs    []doc
 	squares []cells.Square         // each that a record touches, once
 	numbers map[cells.Square]int32 // their indexes
-	touched []int32                // those indexes, for one doc after another
+	touched []int32                // those indexes, for one doc of several squares after another
+	last    int32                  // the index of the last square
 
 	keys   []Key     // of prefixes and ids, with repeats
 	words  []located // in bodies
@@ -25,9 +23,16 @@ type Postings struct {
 	bodies []byte
 	start  []byte // of the last word
 
-	entry     Entry
+	tally     Tally
+	sorter    sorter
+	batch     [64]doc
 	footprint []cells.Square
-	visitAt   []int32 // for each of squares: one more than its index in entry.Visits, or 0
+	visitAt   []int32 // for each of squares: one more than its index in the visits being counted, or 0
+}
+
+// NewPostings returns an empty one with room for so many records.
+func NewPostings(records int) *Postings {
+	return &Postings{docs: make([]doc, 0, records)}
 }
 
 // doc is a record. Its squares are those from touched[from] up to touched[from+squares]. Most have one, and
@@ -56,18 +61,19 @@ func Ceiling(t record.Time) int64 { return -Floor(-t) }
 // AddRecord takes a record with about so many words, and returns its number. It reads only its id, shape and times.
 func (p *Postings) AddRecord(r *record.Record, words int) uint32 {
 	if id := IDKey(r.ID); len(p.keys) == 0 || p.keys[len(p.keys)-1] != id {
-		p.keys = append(p.keys, id)
+		p.keys = append(roomy(p.keys, 1), id)
 	}
 	p.findSquares(r.Shape, min(max(mostVisits/(words+1), cells.FewSquares), mostSquares))
 	p.docs = append(p.docs, doc{
 		start: Floor(min(r.Span.Start, r.Sort)), end: Ceiling(max(r.Span.End, r.Sort)), from: uint32(len(p.touched)), squares: int16(len(p.footprint)),
 		badge: int16((uint64(r.Sort)*golden>>(64-BadgeBits) + uint64(len(p.docs))) % (1 << BadgeBits)),
 	})
-	for _, s := range p.footprint {
-		p.touched = append(p.touched, p.numberOf(s))
-	}
 	if len(p.footprint) == 1 {
-		p.docs[len(p.docs)-1].from = uint32(p.touched[len(p.touched)-1])
+		p.docs[len(p.docs)-1].from = uint32(p.numberOf(p.footprint[0]))
+	} else {
+		for _, s := range p.footprint {
+			p.touched = append(p.touched, p.numberOf(s))
+		}
 	}
 	return uint32(len(p.docs) - 1)
 }
@@ -93,8 +99,8 @@ func (p *Postings) findSquares(shape geo.Shape, most int) {
 }
 
 func (p *Postings) numberOf(s cells.Square) int32 {
-	if last := len(p.touched) - 1; last >= 0 && p.squares[p.touched[last]] == s {
-		return p.touched[last]
+	if int(p.last) < len(p.squares) && p.squares[p.last] == s {
+		return p.last
 	}
 	number, known := p.numbers[s]
 	if !known {
@@ -104,72 +110,45 @@ func (p *Postings) numberOf(s cells.Square) int32 {
 		number = int32(len(p.squares))
 		p.numbers[s], p.squares, p.visitAt = number, append(p.squares, s), append(p.visitAt, 0)
 	}
+	p.last = number
 	return number
 }
 
 // AddTerm takes a word or a tag, with the numbers of the records that have it. It is quickest for terms in byte order.
 func (p *Postings) AddTerm(term string, isWord bool, docs []uint32, neighbours Neighbours) {
-	if len(docs) == 0 {
-		return
+	if len(docs) > 0 {
+		p.Count(&p.tally, docs)
+		p.AddTally(term, isWord, &p.tally, neighbours)
 	}
+}
+
+// AddTally is AddTerm for records that have been counted, of which there must be some. It makes the tally empty.
+func (p *Postings) AddTally(term string, isWord bool, t *Tally, neighbours Neighbours) {
 	if isWord {
 		shared := 0
 		for shared < min(len(term), len(p.start)) && term[shared] == p.start[shared] {
 			shared++
 		}
-		p.keys, p.start = appendPrefixes(p.keys, term, shared), append(p.start[:0], term[:min(len(term), maxPrefix)]...)
+		p.keys, p.start = appendPrefixes(roomy(p.keys, maxPrefix), term, shared), append(p.start[:0], term[:min(len(term), maxPrefix)]...)
 	}
-	p.addWord(WordKey(term), docs, neighbours)
+	p.addBody(WordKey(term), t, neighbours)
 }
 
 func (p *Postings) addWord(key Key, docs []uint32, neighbours Neighbours) {
-	e := &p.entry
-	*e = Entry{Records: int64(len(docs)), Neighbours: neighbours, Spans: e.Spans[:0], Visits: e.Visits[:0]}
-	// Spans that end before cutoff are not among the last. Beginning at the newer end spares most of the sorting.
-	cutoff, earliest, at, step := Never, Whenever, 0, 1
-	if p.docs[docs[0]].end < p.docs[docs[len(docs)-1]].end {
-		at, step = len(docs)-1, -1
+	p.Count(&p.tally, docs)
+	p.addBody(key, &p.tally, neighbours)
+}
+
+func (p *Postings) addBody(key Key, t *Tally, neighbours Neighbours) {
+	p.words, p.bodies = append(roomy(p.words, 1), located{key, len(p.bodies)}), t.appendBody(roomy(p.bodies, 256), neighbours, &p.sorter)
+}
+
+// roomy doubles the capacity of a slice that lacks room for n more. Growing by a quarter, as append does, would copy each element four times.
+func roomy[T any](s []T, n int) []T {
+	if len(s)+n <= cap(s) {
+		return s
 	}
-	const docsAhead = 16 // a word's records lie far apart
-	for i := range min(len(docs), docsAhead) {
-		cpu.PrefetchLine(&p.docs[docs[at+i*step]])
-	}
-	for ; 0 <= at && at < len(docs); at += step {
-		if ahead := at + step*docsAhead; uint(ahead) < uint(len(docs)) {
-			cpu.PrefetchLine(&p.docs[docs[ahead]])
-		}
-		d := &p.docs[docs[at]]
-		if d.end < cutoff {
-			earliest = min(earliest, d.start)
-		} else if e.Spans = append(e.Spans, Span{d.start, d.end, d.badge}); len(e.Spans) == 2*FewSpans && e.CoversEarlier(FewSpans-1) {
-			slices.SortFunc(e.Spans, laterFirst)
-			if e.trimSpans(); len(e.Spans) == FewSpans {
-				cutoff = e.Spans[FewSpans-1].End
-			}
-		}
-		squares := []int32{int32(d.from)}
-		if d.squares != 1 {
-			squares = p.touched[d.from:][:d.squares]
-		}
-		for _, square := range squares {
-			if visit := p.visitAt[square]; visit > 0 {
-				e.Visits[visit-1].widen(d.end, d.start)
-			} else {
-				e.Visits = append(e.Visits, Visit{cells.Square(square), d.end, d.start})
-				p.visitAt[square] = int32(len(e.Visits))
-			}
-		}
-	}
-	for i, v := range e.Visits { // which so far have the indexes of their squares
-		p.visitAt[v.Square], e.Visits[i].Square = 0, p.squares[v.Square]
-	}
-	slices.SortFunc(e.Visits, bySquare)
-	slices.SortFunc(e.Spans, laterFirst)
-	e.trimSpans()
-	last := &e.Spans[len(e.Spans)-1]
-	last.Start = min(last.Start, earliest)
-	e.limit()
-	p.words, p.bodies = append(p.words, located{key, len(p.bodies)}), e.appendBody(p.bodies)
+	return slices.Grow(s, len(s)+n)
 }
 
 // Run returns the entries of all that was added, and makes p empty. It keeps p's memory.
@@ -200,7 +179,7 @@ func (p *Postings) takeTerms(records int) Run {
 		starts[i], p.words[i].at = p.words[i].at, i
 	}
 	starts[words] = len(p.bodies)
-	slices.Sort(p.keys) // in place, since there may be several for each word
+	sortKeys(p.keys)
 	p.sorted = sortByKey(p.sorted, p.words)
 	sorted, keys := p.sorted, slices.Compact(p.keys)
 	bodyOf := func(l located) []byte { return p.bodies[starts[l.at]:starts[l.at+1]] }
@@ -229,34 +208,4 @@ func joinBodies(a, b []byte) []byte {
 	(&Cursor{body: slices.Grow(b, overrun)}).Read(&part)
 	sum.add(&part)
 	return sum.appendBody(nil)
-}
-
-// sortByKey deals keys into buckets of a few by their first bits, which are uniform, and sorts each.
-func sortByKey(spare, all []located) []located {
-	shift := 64 - max(bits.Len(uint(len(all)))-1, 1)
-	starts := make([]int32, 1<<(64-shift)+1)
-	for _, l := range all {
-		starts[l.key>>shift]++
-	}
-	for i := 1; i < len(starts); i++ {
-		starts[i] += starts[i-1]
-	}
-	sorted := slices.Grow(spare[:0], len(all))[:len(all)]
-	for _, l := range all {
-		starts[l.key>>shift]--
-		sorted[starts[l.key>>shift]] = l
-	}
-	const few = 16
-	for i, end := range starts[1:] {
-		if end-starts[i] > few {
-			slices.SortFunc(sorted[starts[i]:end], func(a, b located) int { return cmp.Compare(a.key, b.key) })
-		}
-	}
-	for i, l := range sorted { // an insertion sort, in which none has far to go
-		for ; i > 0 && sorted[i-1].key > l.key; i-- {
-			sorted[i] = sorted[i-1]
-		}
-		sorted[i] = l
-	}
-	return sorted
 }

@@ -83,6 +83,9 @@ func (s *Server) sketch(req *shelf.Request, stop func() bool) ([]byte, error) {
 		return nil, lack{byte(shelf.LacksFiles)}
 	}
 	defer f.release()
+	if made := s.byproduct(f, sketchSuffix); made != nil {
+		return made, nil
+	}
 	return f.Sketch(stop)
 }
 

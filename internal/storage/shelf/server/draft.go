@@ -10,6 +10,7 @@ import (
 	"regexp"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 )
@@ -118,7 +119,8 @@ var loadName = regexp.MustCompile(`^[a-z0-9-]{1,64}\.[a-z0-9-]{1,32}$`)
 
 // Offer writes a segment into the data folder of a shelf, which may be running, for the archive to adopt as part of a
 // layout.Load. So a load can be built on all the shelves at once, and none of it passes through the head. Load is
-// the load's name, a dot, and the name of this piece.
+// the load's name, a dot, and the name of this piece. If fill gives its writer to index.Build or index.Write, the
+// shelf is spared reading the segment for its entries and its sketch.
 func Offer(data vfs.FS, load string, fill func(io.Writer) error) error {
 	if !loadName.MatchString(load) {
 		return fmt.Errorf("%q cannot name a load and a piece: use small letters, digits and hyphens", load)
@@ -128,11 +130,15 @@ func Offer(data vfs.FS, load string, fill func(io.Writer) error) error {
 		return err
 	}
 	defer d.discard()
-	if err = fill(d); err == nil {
+	var made index.Byproducts
+	if err = fill(&index.Output{Writer: d, Byproducts: &made}); err == nil {
 		err = d.sync()
 	}
 	if err != nil {
 		return err
+	}
+	if err := writeByproducts(data, d.digest(), &made); err != nil {
+		return errors.Join(err, removeByproducts(data, d.digest()))
 	}
 	return d.publish(load)
 }

@@ -88,6 +88,10 @@ func (s *Server) derive(names []layout.Name) []derived {
 			defer d.done.Notify()
 			if f := s.use(name, s.cfg.Host.Now()); f != nil {
 				defer f.release()
+				if made := s.takeEntries(f); made != nil {
+					d.runs, d.err = []terms.Run{made}, nil
+					return
+				}
 				source := index.Part{Source: f.Segment}.Summary()
 				d.err = source.Runs(0, func(run terms.Run) error { d.runs = append(d.runs, run); return nil })
 			}

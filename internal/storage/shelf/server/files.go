@@ -40,6 +40,7 @@ type file struct {
 	*index.Segment // nil if it is too damaged to open
 	digest         layout.Digest
 	load           string
+	openedAt       time.Duration
 	mapping        vfs.Mapping
 	refs           atomic.Int32
 	damaged        atomic.Bool
@@ -58,7 +59,7 @@ func (f *file) release() {
 
 // open maps a file, and puts it in place of any other with its name. The caller holds changing.
 func (s *Server) open(digest layout.Digest, load string) error {
-	f, name := &file{digest: digest, load: load, stamp: s.serial.Add(1)}, FileName(digest, load)
+	f, name := &file{digest: digest, load: load, openedAt: s.cfg.Host.Now(), stamp: s.serial.Add(1)}, FileName(digest, load)
 	f.refs.Store(1)
 	s.mu.Lock()
 	tried := s.files[digest.Name()]
@@ -103,6 +104,9 @@ func (s *Server) replace(name layout.Name, f *file) (old *file) {
 }
 
 func (s *Server) remove(f *file) error {
+	if err := removeByproducts(s.cfg.Data, f.digest); err != nil {
+		return err
+	}
 	if err := s.cfg.Data.Remove(FileName(f.digest, f.load)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -110,7 +114,7 @@ func (s *Server) remove(f *file) error {
 }
 
 // scan opens the files that have appeared in the folder or have failed to open, and forgets those that have gone from it.
-func (s *Server) scan() error {
+func (s *Server) scan(starting bool) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	names, err := s.cfg.Data.List(".")
@@ -139,6 +143,7 @@ func (s *Server) scan() error {
 			}
 		}
 	}
+	s.sweepByproducts(names, starting)
 	return nil
 }
 

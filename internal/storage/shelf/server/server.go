@@ -100,7 +100,7 @@ func Open(cfg Config) (*Server, error) {
 	if err := s.removeDrafts(); err != nil {
 		return nil, err
 	}
-	if err := s.scan(); err != nil {
+	if err := s.scan(true); err != nil {
 		return nil, err
 	}
 	for range admission.Workers(cfg.Cores) {
@@ -210,7 +210,7 @@ func (s *Server) survey(from *Session, req *shelf.Request) ([]byte, error) {
 	const idleTime = time.Hour
 	s.endTransfers(func(t transfer) bool { return req.Afresh && t.draft != nil || s.cfg.Host.Now()-t.usedAt > idleTime })
 	s.removeLeftovers()
-	if err := s.scan(); err != nil {
+	if err := s.scan(false); err != nil {
 		return nil, err
 	}
 	v := shelf.Inventory{Room: s.cfg.Data.Room(), Drafts: int(s.drafts.Load())}

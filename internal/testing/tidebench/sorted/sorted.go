@@ -4,7 +4,6 @@ package sorted
 
 import (
 	"encoding/binary"
-	"fmt"
 	"io"
 	"runtime"
 	"slices"
@@ -136,7 +135,7 @@ func (s Share) WritePiece(w io.Writer, piece []uint32) error {
 	for doc, i := range index.Arrange(places) {
 		arranged[doc] = piece[i]
 	}
-	return index.Build(w, len(piece), func(i int) *record.Record { return m.record(arranged[i]) }, nil)
+	return index.Build(w, len(piece), func(i int) []byte { return m.feature(arranged[i]) }, nil)
 }
 
 func onAllCores(n int, do func(i int)) {
@@ -174,12 +173,9 @@ func placeOf(b corpus.Box, seconds int64) index.Place {
 	return index.PlaceOfBox(box, record.Time(seconds*micro))
 }
 
-func (m *maker) record(number uint32) *record.Record {
+// feature returns the JSON of a record, which is valid until the next call.
+func (m *maker) feature(number uint32) []byte {
 	m.Corpus.Fill(&m.made, m.version(number))
 	m.json = m.Corpus.AppendJSON(m.json[:0], &m.made)
-	r, err := record.Parse(m.json)
-	if err != nil {
-		panic(fmt.Sprintf("the corpus made a record that cannot be read: %v", err))
-	}
-	return r
+	return m.json
 }

@@ -1,0 +1,100 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/words"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
+)
+
+// A load leaves the index.Byproducts of a segment beside it, as DIGEST.entries and DIGEST.sketch, so that the shelf need
+// not read the segment for them. They are only a cache: one that is absent, damaged or of another version is derived from
+// the segment. So they are not synced, and no release need read another's.
+//
+//	| content | XXH3 of that, seeded with the file's name and the versions, 16 bytes |
+//
+// The sketch stays as long as its segment. The entries are far larger, and go once a fold has read them.
+const (
+	entriesSuffix, sketchSuffix = ".entries", ".sketch"
+	byproductSumBytes           = 16
+	// entriesLife is how long entries wait for a fold, which may have taken them from another copy of the segment.
+	entriesLife = 24 * time.Hour
+)
+
+func byproductSum(name string, content []byte) []byte {
+	sum := xxh3.Hash128Seed(content, xxh3.HashString(fmt.Sprint(name, summary.SectionVersion, words.Version, terms.Version))).Bytes()
+	return sum[:]
+}
+
+func writeByproducts(dir vfs.FS, digest layout.Digest, made *index.Byproducts) error {
+	write := func(suffix string, content []byte) error {
+		if content == nil {
+			return nil
+		}
+		name := digest.String() + suffix
+		f, err := dir.Create(name)
+		if err != nil {
+			return err
+		}
+		_, errContent := f.Write(content)
+		_, errSum := f.Write(byproductSum(name, content))
+		return errors.Join(errContent, errSum, f.Close())
+	}
+	return errors.Join(write(entriesSuffix, made.Entries), write(sketchSuffix, made.Sketch))
+}
+
+// byproduct returns the content of one, or nil.
+func (s *Server) byproduct(f *file, suffix string) []byte {
+	name := f.digest.String() + suffix
+	data, err := vfs.ReadFile(s.cfg.Data, name)
+	if end := len(data) - byproductSumBytes; err == nil && end > 0 && slices.Equal(data[end:], byproductSum(name, data[:end])) {
+		return data[:end]
+	}
+	return nil
+}
+
+// takeEntries returns the entries that a load has left for a segment, or nil, and removes their file.
+func (s *Server) takeEntries(f *file) terms.Run {
+	run := s.byproduct(f, entriesSuffix)
+	_ = s.cfg.Data.Remove(f.digest.String() + entriesSuffix) // or else it goes when it is old, or with its segment
+	return run
+}
+
+func removeByproducts(dir vfs.FS, digest layout.Digest) error {
+	for _, suffix := range [...]string{entriesSuffix, sketchSuffix} {
+		if err := dir.Remove(digest.String() + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// sweepByproducts removes, among the files of the data folder, old entries and whatever has no segment. A load writes
+// byproducts just before their segment, so the latter are swept only at a start. The caller holds changing.
+func (s *Server) sweepByproducts(names []string, starting bool) {
+	for _, name := range names {
+		suffix := path.Ext(name)
+		if suffix != entriesSuffix && suffix != sketchSuffix {
+			continue
+		}
+		digest, _, ok := parseFileName(strings.TrimSuffix(name, suffix) + segmentSuffix)
+		s.mu.Lock()
+		f := s.files[digest.Name()]
+		s.mu.Unlock()
+		if ok && (f == nil && starting || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > f.openedAt+entriesLife) {
+			_ = s.cfg.Data.Remove(name) // a later sweep tries again
+		}
+	}
+}
