@@ -69,14 +69,29 @@ func gridLine(fraction float64) uint32 { return min(uint32(fraction*(1<<gridBits
 
 // hilbert is the distance of a cell along the curve.
 func hilbert(x, y uint32) (d uint64) {
-	for bit := gridBits - 1; bit >= 0; bit-- {
-		right, up := x>>bit&1, y>>bit&1
-		d = d<<2 | uint64(3*right^up)
-		// In the lower quadrants the curve is transposed, and in the lower
-		// right one mirrored too. Masks do it without unpredictable branches.
-		lower := up - 1
-		turn := (x^y)&lower ^ -right&lower
-		x, y = x^turn, y^turn
+	step := uint16(0)
+	for shift := gridBits - 4; shift >= 0; shift -= 4 {
+		step = hilbertSteps[step&0x300|uint16(x>>shift&15<<4|y>>shift&15)]
+		d = d<<8 | uint64(uint8(step))
 	}
 	return d
 }
+
+// hilbertSteps takes a turn of the curve and four bits each of x and y to the next turn and eight bits of the distance.
+// In the lower quadrants the curve is transposed, and in the lower right one mirrored too.
+var hilbertSteps = func() (steps [1 << 10]uint16) {
+	for i := range uint16(len(steps)) {
+		transposed, mirrored, d := i>>8&1, i>>9, uint16(0)
+		for bit := 3; bit >= 0; bit-- {
+			right, up := i>>(4+bit)&1^mirrored, i>>bit&1^mirrored
+			if transposed == 1 {
+				right, up = up, right
+			}
+			if d = d<<2 | (3*right ^ up); up == 0 {
+				transposed, mirrored = transposed^1, mirrored^right
+			}
+		}
+		steps[i] = mirrored<<9 | transposed<<8 | d
+	}
+	return steps
+}()

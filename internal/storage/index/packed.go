@@ -138,13 +138,34 @@ func (c *coder) pack(dst, body []byte, f *facts, counts *frequencies) []byte {
 	return w.finish()
 }
 
+// known writes the facts and the phrases of the book that some pieces begin with, and returns their number. Nearly all
+// pieces are such, so it is a loop by itself, whose variables stay in registers.
+func (w *symbolWriter) known(pieces []piece) (n int) {
+	c, out := w.coder, slices.Grow(w.bytes, 8*len(pieces)+8)
+	size, pending, held, before := uint(len(out)), w.pending, w.held, w.before
+	for out = out[:cap(out)]; n < len(pieces) && pieces[n].isKnown(); n++ {
+		class := classOfPhrase(int(pieces[n].value))
+		code := c.encodings[c.after[before]][class]
+		pending |= (uint64(code>>8) | uint64(uint16(pieces[n].value)-firstPhrase[class])<<(code%64)) << (held % 8)
+		held, before = held+uint(uint8(code))+uint(phraseBits[class]), class
+		le.PutUint64(out[size:size+8], pending)
+		size, pending, held = size+held/8, pending>>(held&56), held%8
+	}
+	w.bytes, w.pending, w.held, w.before = out[:size], pending, held, before
+	return n
+}
+
+// isKnown holds for a phrase of the book, and for a fact, since the first phrases stand for those.
+func (p *piece) isKnown() bool { return (p.kind == phrasePiece || p.kind == factPiece) && p.value >= 0 }
+
 func (w *symbolWriter) pieces(body []byte, pieces []piece) {
-	for _, p := range pieces {
-		if p.kind == phrasePiece && p.value >= 0 || p.kind == factPiece { // the first phrases stand for the facts
-			w.phrase(int(p.value))
-			continue
-		}
+	for i := 0; i < len(pieces); i++ {
+		p := &pieces[i]
 		switch text := body[p.at:][:p.n]; {
+		case p.isKnown() && w.counts == nil:
+			i += w.known(pieces[i:]) - 1
+		case p.isKnown():
+			w.phrase(int(p.value))
 		case p.kind == idPiece:
 			w.class(codeID)
 		case p.kind == copyPiece:
@@ -182,7 +203,8 @@ func (w *symbolWriter) word(piece []byte) bool {
 	if plain[1]-'A' < 26 {
 		plain[1], form = plain[1]+'a'-'A', form+2
 	}
-	if slices.ContainsFunc(plain[1:][:n], func(c byte) bool { return c-'a' >= 26 }) {
+	low, high, mask := le.Uint64(plain[1:]), le.Uint64(plain[9:]), &firstBytes[n]
+	if nonSmall(low)&mask[0]|nonSmall(high)&mask[1] != 0 {
 		return false
 	}
 	if form >= classBare {
@@ -193,10 +215,23 @@ func (w *symbolWriter) word(piece []byte) bool {
 		}
 	}
 	w.class(codeLetters + n - 1)
-	for _, letter := range plain[1:][:n] {
-		w.put(uint64(letter-'a'), 5)
-	}
+	w.put(fiveBits(low, mask[0]), 5*uint(min(n, 8)))
+	w.put(fiveBits(high, mask[1]), 5*uint(max(n-8, 0)))
 	return true
+}
+
+// nonSmall has the top bit of each of eight bytes that is not from a to z.
+func nonSmall(v uint64) uint64 {
+	low := v &^ byteTops
+	return byteTops & (v | ^(low + (0x80-'a')*eachByte) | (low + (0x7f-'z')*eachByte))
+}
+
+// fiveBits packs the small letters among eight bytes that a mask has.
+func fiveBits(v, mask uint64) uint64 {
+	v -= 'a' * eachByte & mask
+	v = v&0x001f_001f_001f_001f | v>>3&0x03e0_03e0_03e0_03e0
+	v = v&0x3ff_000003ff | v>>6&0xffc00_000ffc00
+	return v&0xfffff | v>>32<<20
 }
 
 // unpack is decode for a packed book.
