@@ -2,14 +2,20 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/client"
 )
 
 // partNote remembers which derived ids a file has given to a source. Such a row has the id of any equal row in
@@ -145,3 +151,25 @@ func (p *plan) continues(earlier []uint64) bool {
 func startsWith(all, part []uint64) bool { return slices.Equal(all[:min(len(part), len(all))], part) }
 
 func endsWith(all, part []uint64) bool { return slices.Equal(all[max(len(all)-len(part), 0):], part) }
+
+// followCodes has a part read some of its columns as codes if another part has shown that they are, by a leading zero.
+func (p *plan) followCodes(ctx context.Context, columns []string) error {
+	if !p.load.Append || len(columns) == 0 {
+		return nil
+	}
+	var tests []string
+	for _, name := range columns {
+		tests = append(tests, fmt.Sprintf(`"%s" BETWEEN '00' AND '0:'`, strings.ReplaceAll(name, `"`, `""`)))
+	}
+	has, err := p.to.hasAny(ctx, client.Selection{Source: p.load.Source, Search: client.Search{Filter: strings.Join(tests, " OR ")}})
+	refusal, _ := errors.AsType[*client.Error](err)
+	switch unnamed := refusal != nil && refusal.Status == http.StatusBadRequest; { // a filter cannot name every column
+	case len(columns) > 1 && (has || unnamed):
+		return cmp.Or(p.followCodes(ctx, columns[:len(columns)/2]), p.followCodes(ctx, columns[len(columns)/2:]))
+	case has:
+		p.TakeAsCodes(columns[0])
+	case !unnamed:
+		return err
+	}
+	return nil
+}

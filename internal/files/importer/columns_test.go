@@ -294,7 +294,7 @@ func TestEveryColumnOfTextIsSearched(t *testing.T) {
 		{"other-columns.csv", Options{}, "grounding at the north jetty/the hull held and a light sheen was seen/diesel/trawler|" +
 			"fuel dock overflow/sorbent pads were laid/gasoline/sloop", ""},
 		{"other-columns.csv", Options{Text: []string{"commodity"}}, "grounding at the north jetty/diesel|fuel dock overflow/gasoline", ""},
-		{"date,name,notes,timezone,seen,n,code,instruments,type\n2020-01-15,a,b,America/New_York,2021-01-01T00:00:00Z,5,007,lidar,c\n", Options{}, "a/b/lidar/007/c", ""},
+		{"date,name,notes,timezone,seen,n,code,instruments,type\n2020-01-15,a,b,America/New_York,2021-01-01T00:00:00Z,5,007,lidar,c\n", Options{End: "none"}, "a/b/lidar/007/c", ""},
 		{`{"type":"Feature","properties":{"date":"2020-01-15","description":"a","b":"c","d":["e","f"],"g":{"h":"i"},"j":1,"tidewater:source":"s"}}` + "\n", Options{}, "a/c/e/f", ""},
 		{"date,title,tidewater:text,kept,added\n2020-01-15,a,\"[\"\"kept\"\"]\",b,c\n", Options{}, "a/b/c", ""},
 	})

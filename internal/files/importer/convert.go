@@ -50,7 +50,9 @@ type converter struct {
 	// written is the title and the description of the row, and marked the names of its other text.
 	written [2]string
 	marked  []string
-	doubt   error // about the first of the row's numbers that has two readings
+	// lossy has the columns of which the title, the description or the tags hold only the texts.
+	lossy []string
+	doubt error // about the first of the row's numbers that has two readings
 }
 
 func (c *converter) convert(r *row) (f feature) {
@@ -138,24 +140,24 @@ func (c *converter) writeRest(f *feature, r *row) error {
 		}
 	}
 	c.parts = l.partsOf(it, &c.options)
-	b = c.appendText(b)
-	c.marked, c.doubt = c.marked[:0], nil
-	b = c.appendTags(b, "keywords", c.parts.keywords)
-	b = c.appendTags(b, "instruments", c.parts.instruments)
+	c.marked, c.lossy, c.doubt = c.marked[:0], c.lossy[:0], nil
+	if b, err = c.appendAllTags(c.appendText(b)); err != nil {
+		return err
+	}
 	f.rest = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
 	return c.doubt
 }
 
 func (c *converter) appendText(b []byte) []byte {
-	columns, l := c.item.columns, &c.parts
-	title := columns.prose(cmp.Or(l.title, "title"))
+	l := &c.parts
+	title := c.prose(cmp.Or(l.title, "title"), " / ")
 	b = appendProse(b, "title", title)
 	var text field
 	if len(l.text) == 0 {
-		text = columns.prose("description")
+		text = c.prose("description", "\n")
 	}
 	for _, name := range l.text {
-		switch f := columns.prose(name); {
+		switch f := c.prose(name, "\n"); {
 		case text.text == "" && (f.text != "" || name == "description"):
 			text = f
 		case f.text != "" && !hasParagraph(text.text, f.text): // as in an exported table
@@ -176,20 +178,28 @@ func appendProse(b []byte, name string, f field) []byte {
 	return b
 }
 
-func (c *converter) appendTags(b []byte, name, column string) []byte {
-	f := c.item.columns.get(cmp.Or(column, name))
-	if f.name == name && strings.HasPrefix(f.json, "[") {
-		return appendJSON(appendKey(b, name), f.json)
+func (c *converter) appendAllTags(b []byte) ([]byte, error) {
+	b, err := c.appendTags(b, "keywords", c.parts.keywords)
+	if err != nil {
+		return b, err
 	}
-	tags := spreadsheet.SplitList(f.text)
+	return c.appendTags(b, "instruments", c.parts.instruments)
+}
+
+func (c *converter) appendTags(b []byte, name, column string) ([]byte, error) {
+	f := c.item.columns.get(cmp.Or(column, name))
+	if f.name == name && isListOfTexts(f.json) {
+		return appendJSON(appendKey(b, name), f.json), nil
+	}
+	tags, err := c.tags(name, f)
 	if len(tags) == 0 {
-		return b
+		return b, err
 	}
 	b = append(appendKey(b, name), '[')
 	for _, tag := range tags {
 		b = append(appendString(b, tag), ',')
 	}
-	return append(b[:len(b)-1], ']')
+	return append(b[:len(b)-1], ']'), nil
 }
 
 // appendColumns keeps every column that the record does not already hold under
@@ -211,7 +221,10 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand b
 		case "keywords":
 			held = name == cmp.Or(c.parts.keywords, name)
 		case "instruments":
-			if held = name == cmp.Or(c.parts.instruments, name); held {
+			held = name == cmp.Or(c.parts.instruments, name)
+			if held && slices.Contains(c.lossy, name) && !l.textNamed {
+				c.marked = append(c.marked, name)
+			} else if held {
 				c.mark(name, f)
 			}
 		default:
@@ -220,7 +233,7 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand b
 			}
 			continue
 		}
-		if !held && f.text != "" {
+		if (!held || slices.Contains(c.lossy, name)) && f.text != "" {
 			for name = "source_" + name; c.item.columns.get(name).name != ""; {
 				name = "source_" + name
 			}

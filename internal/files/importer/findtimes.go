@@ -62,7 +62,7 @@ func (t *timeLayout) findStart(s *sample) error {
 	case len(named) == 1:
 		t.start = named[0]
 	case len(named) > 1:
-		return fmt.Errorf("which of %s is the time of a record? Name it with --time", strings.Join(named, ", "))
+		return fmt.Errorf("which of %s is the time of a record? Name it with --time, and any end with --end", strings.Join(named, ", "))
 	default: // its rows will say what is wrong with them
 		t.start = cmp.Or(s.find(timeNames, func(name string) bool { return !t.isNamed(name) }), s.first(func(name string) bool {
 			_, ok := dates.ParseEpoch(s.header(name))

@@ -35,22 +35,16 @@ func (fs fields) get(name string) field {
 	return field{}
 }
 
-// value is the text of a field that cannot hold prose, where more words mean "missing".
+// value is the text of a field that cannot hold prose, where more words mean "missing". A dotted name may lead into an object.
 func (fs fields) value(name string) string {
-	if text := fs.get(name).text; text != "None" && text != "-" && !isNotANumber(text) {
+	f := fs.get(name)
+	if f.name == "" && strings.Contains(name, ".") {
+		f = fs.nested(name)
+	}
+	if text := f.text; text != "None" && text != "-" && !isNotANumber(text) {
 		return text
 	}
 	return ""
-}
-
-// prose is get with a list of strings as its lines, since the escapes of JSON would break words.
-func (fs fields) prose(name string) field {
-	f := fs.get(name)
-	var lines []string
-	if strings.HasPrefix(f.json, "[") && json.Unmarshal([]byte(f.json), &lines) == nil {
-		f.text = strings.Join(lines, "\n")
-	}
-	return f
 }
 
 // item is a row of any format, as named values.

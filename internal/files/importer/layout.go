@@ -26,6 +26,9 @@ type layout struct {
 	// zoneColumns are no text, or "new york" would find every row in that zone.
 	zoneColumns map[string]bool
 	wordColumns map[string]bool
+	// codes says of each column in signs whether its numbers are text.
+	codes map[string]bool
+	signs columnSigns
 
 	// hasTimeColumn says which of stacTimeNames the file has as columns.
 	hasTimeColumn [len(stacTimeNames)]bool
@@ -113,7 +116,7 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	if isTable {
 		im.chooseNumbers(s, t)
 	}
-	return nil
+	return im.chooseCodes(ctx, s)
 }
 
 func hasComma(text string) bool { return strings.Contains(text, ",") }

@@ -158,6 +158,9 @@ func CheckSource(name string) error {
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
 	p := im.newPlan(to, &l)
 	defer p.close()
+	if err := p.followCodes(ctx, im.WholeNumbers()); err != nil {
+		return report, err
+	}
 	if err := p.makeIfNeeded(ctx); err != nil {
 		return report, err
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // mark makes a property searchable, if it holds text that the title and the
-// description do not. That depends on its name and value alone, and not on its
+// description do not. That depends on its value and its column's alone, and not on its
 // part in the layout, so an export imports with the same marks.
 func (c *converter) mark(name string, f field) {
 	text := f.text
@@ -24,7 +24,8 @@ func (c *converter) mark(name string, f field) {
 	} else if text == c.written[0] || hasParagraph(c.written[1], text) || text != "" && strings.IndexByte("{[", text[0]) >= 0 && gjson.Valid(text) {
 		return
 	}
-	if text != "" && !c.layout.textNamed && !isQuantity(text) && !isTimestamp(text) && !c.layout.zoneColumns[f.name] {
+	isCode := c.layout.codes[f.name] && allDigits(text) && !c.layout.times.uses(f.name)
+	if text != "" && !c.layout.textNamed && (isCode || !isQuantity(text) && !isTimestamp(text)) && !c.layout.zoneColumns[f.name] {
 		c.marked = append(c.marked, name)
 	}
 }

@@ -234,7 +234,7 @@ func (n *numberLayout) markOfThreeDecimals(usual string, own *spellings) string 
 
 // numberIn returns a cell as a JSON number, or "" if it is text.
 func (l *layout) numberIn(f field) (string, error) {
-	if f.json != "" || f.name == l.id {
+	if f.json != "" || f.name == l.id || l.codes[f.name] {
 		return "", nil
 	}
 	isText := f.name == l.keywords || f.name == l.instruments || f.name == l.title || slices.Contains(l.text, f.name)

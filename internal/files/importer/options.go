@@ -38,7 +38,7 @@ type Options struct {
 	MultilineCells bool // a quoted cell is one even if each of its lines could be a row of text
 }
 
-// noColumn is given for the id, a time of day or an end, to say that no column holds it.
+// noColumn is given for the id, a time of day, an end or tags, to say that no column holds it.
 const noColumn = "none"
 
 type namedColumn struct {

@@ -42,6 +42,10 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 		}
 		if box := findBox(s); lon != "" && (lon == box[0].degrees || lon == box[2].degrees) { // that is only a corner
 			lon, lat = "", ""
+		} else if pair, _ := findPair(s); lon+lat+p.shape+pair+box[0].degrees == "" && !s.hasMember("geometry") {
+			if lon, lat, doubt = findNestedPoint(s); doubt != nil {
+				return doubt
+			}
 		}
 	}
 	if (lon == "") != (lat == "") {

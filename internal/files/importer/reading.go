@@ -41,6 +41,9 @@ func (r *Reading) Open(ctx context.Context, file *os.File) (_ *Import, err error
 			return nil, ErrUnlike
 		}
 	}
+	if err == nil {
+		err = part.checkCodes(ctx)
+	}
 	part.layout.mayHaveCollections = filled["collection"]
 	part.gather(ctx, r.whole.survey())
 	return &part, err

@@ -94,7 +94,8 @@ func (s *sample) resolve(o *Options) error {
 		switch {
 		case at >= 0:
 			*c.name = s.names[at]
-		case *c.name == noColumn && (isOneOf(c.flag, "time-of-day end end-time-of-day") || c.flag == "id" && !s.hasMember("id")):
+		case *c.name == noColumn && (isOneOf(c.flag, "time-of-day end end-time-of-day keywords instruments") || c.flag == "id" && !s.hasMember("id")):
+		case isOneOf(c.flag, "lon lat") && len(s.values(*c.name)) > 0: // a dotted name
 		case c.flag == "id" && *c.name == "id" && s.hasMember("id"):
 			*c.name = ""
 		default:

@@ -108,6 +108,8 @@ func (im *Import) detectFormat() (format, error) {
 		return nil, p.err
 	case head == "":
 		return nil, ErrEmpty
+	case strings.HasPrefix(head, "%PDF-"):
+		return nil, errors.New("this is a PDF, which cannot be imported: save its table as CSV, or write a record that links to it")
 	case strings.Contains(head[:min(len(head), 64)], "\x00"):
 		return nil, errors.New("this is not a text file: unpack it; give --encoding utf-16le if it is UTF-16; or, if it is a .dbf or other GIS data, " + convertAdvice)
 	case startsJSON(head):

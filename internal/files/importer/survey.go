@@ -61,6 +61,9 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	if needed.Load() {
 		times.orderNote = map[dates.Order]string{dates.DayFirst: "day first", dates.MonthFirst: "month first"}[order()]
 	}
+	if err := times.askAboutEnd(s, &im.options); err != nil {
+		return errors.Join(ctx.Err(), err)
+	}
 	im.Choices = append(im.describeSheet(), im.describe(s)...)
 	return nil
 }
@@ -95,7 +98,7 @@ func (im *Import) gather(ctx context.Context, e *evidence) *evidence {
 
 // firstQuestion asks once what would otherwise be asked about most rows.
 func (im *Import) firstQuestion(s *sample) (first error) {
-	questions := 0
+	questions, c := 0, converter{Import: im}
 	for i := range s.items {
 		_, err := im.layout.times.read(s.items[i].columns)
 		var placedBy [2]string
@@ -106,6 +109,10 @@ func (im *Import) firstQuestion(s *sample) (first error) {
 			if err == nil && !slices.Contains(placedBy[:], f.name) {
 				_, err = im.layout.numberIn(f)
 			}
+		}
+		if err == nil {
+			c.item, c.parts = s.items[i], im.layout.partsOf(&s.items[i], &im.options)
+			_, err = c.appendAllTags(nil)
 		}
 		if isQuestion(err) {
 			if questions++; first == nil {

@@ -118,7 +118,7 @@ func TestACellIsReadAsItIsStored(t *testing.T) {
 		{styled{1234.567, `#,##0.0 "days";[Red]-0`}, false, "1234.567"}, {styled{0.125, 9}, false, "0.125"}, {styled{2139, "00000"}, false, "02139"},
 		{0.30000000000000004, false, "0.3"}, {0.000012000000000000002, false, "0.000012"}, {123456789012345, false, "123456789012345"}, {"1E-05", false, "0.00001"}, {"1E5", false, "1E5"},
 	} {
-		r := load(t, workbook(t, c.from1904, []any{"id", "date", "cell"}, []any{"a", "2020", c.cell}), Options{Time: "date"})
+		r := load(t, workbook(t, c.from1904, []any{"id", "date", "cell"}, []any{"a", "2020", c.cell}), Options{Time: "date", End: "none"})
 		if got := r.pick("properties.cell"); got != c.want {
 			t.Errorf("%+v: got %q, %s", c, got, r.problems())
 		}

@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,11 +33,6 @@ func saysEnd(name string) bool {
 	return hasWord(name, strings.TrimSuffix(endWords, " to")) || at >= 0 && saysOnly(strings.Join(words[at+1:], " "), "date time year month day", "")
 }
 
-var otherEnds = regexp.MustCompile(`^(?:(?:dat[aeo]|datum|fecha|valid)(?:de|di)?)?(?:thru|through|till|fin|fine|fim|ende?|einde?|slutt?|bis|hasta)(?:dat[eo]|datum)?$`)
-
-// maySayEnd holds for a name that is nothing but a rarer word for an end, and one for a date: date_de_fin, but not fin_clip_date.
-func maySayEnd(name string) bool { return otherEnds.MatchString(key(name)) }
-
 // saysAmount holds for a name under which 1:10 is no time of day.
 func saysAmount(name string) bool {
 	return hasWord(name, "duration elapsed ratio scale") || hasWord(name, "to") && strings.HasPrefix(key(name), "timeto") && !saysEnd(name)
@@ -53,8 +47,11 @@ func saysOnly(name, words, other string) bool {
 
 // unused returns the columns that give no part of the time, and that suit.
 func (t *timeLayout) unused(s *sample, suits func(name string) bool) []string {
-	used := append(t.columns(), t.id, t.dayOfYear, t.dayAndMonth, t.minute, t.second, t.endMonth, t.endDay)
-	return s.filter(func(name string) bool { return !slices.Contains(used, name) && suits(name) })
+	return s.filter(func(name string) bool { return name != t.id && !t.uses(name) && suits(name) })
+}
+
+func (t *timeLayout) uses(name string) bool {
+	return slices.Contains(t.columns(), name) || slices.Contains([]string{t.dayOfYear, t.dayAndMonth, t.minute, t.second, t.endMonth, t.endDay}, name)
 }
 
 // mostly holds if over half of a column's values pass a test, leaving out words such as "unknown".
@@ -116,7 +113,7 @@ func (t *timeLayout) findUnused(s *sample, o *Options) (err error) {
 	}
 	if err == nil && t.endClock == "" && (timed || t.startClock != "") && s.share(t.end, hasOwnClock) == 0 && o.EndTimeOfDay != noColumn {
 		clocks := t.unused(s, func(name string) bool {
-			return (saysEnd(name) || (saysStart(t.startClock) || t.clockMayBeWords) && follows(s, t.startClock, name, "2000-01-01 ")) && holdsClocks(name) && !t.isOfOtherDate(s, name)
+			return (saysEnd(name) || (saysStart(t.startClock) || t.clockMayBeWords) && follows(s, t.startClock, name)) && holdsClocks(name) && !t.isOfOtherDate(s, name)
 		})
 		t.endClock, err = t.settle(clocks, "last time of day", "--end-time-of-day", func(name string) bool {
 			return saysEnd(name) && saysOnly(name, endWords, t.start+" "+t.startClock)
@@ -131,13 +128,10 @@ func (t *timeLayout) isOfOtherDate(s *sample, clock string) bool {
 	return !slices.Contains([]string{"", clock, t.start, t.end, t.day, t.dayAndMonth}, date)
 }
 
-// findUnusedEnd takes or asks about a column of later times, if its name or that of the start suggests a span.
+// findUnusedEnd takes or asks about a column of times whose name speaks of an end. Those with other names are left to askAboutEnd.
 func (t *timeLayout) findUnusedEnd(s *sample) (err error) {
 	ends := t.unused(s, func(name string) bool {
-		if !saysEnd(name) && !isOneOf(key(name), endNames) {
-			return (saysStart(t.start) || maySayEnd(name)) && !saysStart(name) && !slices.ContainsFunc(wordsOf(name), isBookkeeping) && s.mostly(name, isDate) && follows(s, t.start, name, "")
-		}
-		return s.mostly(name, func(v string) bool { return isDate(v) || v == endless || isTime(v) && hasWord(name, "date "+yearNames) })
+		return (saysEnd(name) || isOneOf(key(name), endNames)) && s.mostly(name, func(v string) bool { return isDate(v) || v == endless || isTime(v) && hasWord(name, "date "+yearNames) })
 	})
 	if open := t.unused(s, func(name string) bool { return holdsOpenEnds(s, name) }); len(ends) == 0 && len(open) > 0 {
 		return dates.Question(fmt.Sprintf("%.80q has only words such as %.40q. Write %s for a record that has not ended, or give --end %s", open[0], s.values(open[0])[0], endless, noColumn))
@@ -163,19 +157,17 @@ func holdsOpenEnds(s *sample, name string) bool {
 		}) > 0
 }
 
-// follows holds if a column's times are later than another's in some rows, and earlier in hardly any. Each is read after a prefix.
-func follows(s *sample, start, end, prefix string) bool {
-	return slices.ContainsFunc([]dates.Order{dates.DayFirst, dates.MonthFirst}, func(order dates.Order) bool {
-		reader := dates.Reader{FirstYear: 1950, Order: func() dates.Order { return order }}
-		var rows [3]int // earlier, equal and later
-		for _, it := range s.items {
-			from, err := reader.Read(prefix+it.columns.value(start), "")
-			if to, endErr := reader.Read(prefix+it.columns.value(end), ""); err == nil && endErr == nil {
-				rows[cmp.Compare(to.Start, from.Start)+1]++
-			}
+// follows holds if a column's times of day are later than another's in some rows, and earlier in hardly any.
+func follows(s *sample, start, end string) bool {
+	const day = "2000-01-01 "
+	var rows [3]int // earlier, equal and later
+	for _, it := range s.items {
+		from, err := dates.Reader{}.Read(day+it.columns.value(start), "")
+		if to, endErr := (dates.Reader{}).Read(day+it.columns.value(end), ""); err == nil && endErr == nil {
+			rows[cmp.Compare(to.Start, from.Start)+1]++
 		}
-		return rows[2] > rows[0]*4
-	})
+	}
+	return rows[2] > rows[0]*4
 }
 
 // withYear completes a date such as 3-Apr.

@@ -177,7 +177,7 @@ func TestAnEndThatIsNamedInOtherWordsIsAQuestion(t *testing.T) {
 		{"date,Enddatum" + row, Options{}, "", `--end "Enddatum"`},
 		{"date,thru" + row, Options{}, "", `--end "thru"`},
 		{"date,thru" + row, Options{End: "thru"}, "2015-03-01..2019-06-30", ""},
-		{"date,fin_clip_date" + row, Options{}, "2015-03-01", ""},
+		{"date,fin_clip_date" + row, Options{}, "", `--end "fin_clip_date"`},
 	})
 }
 
@@ -224,14 +224,13 @@ func TestAColumnNamedPropertiesDisplacesNoOther(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("id").Str }, []reading{{row, Options{}, "e2775a7e3b642021b679f152", ""}})
 }
 
-// Each of these has a datum, a zone, an end or a stand-in day that is not known, where any other word or day could stand. They are expected to fail.
+// Each of these has a datum, a zone or a stand-in day that is not known, where any other word or day could stand. They are expected to fail.
 func TestKnownWordsInAColumnsNameThatArePassedOver(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return showTime(r) + r.Get("geometry.coordinates").Raw }, []reading{
 		{"date,Cape_lat,Cape_lon\n2023-01-02,-34,18\n", Options{}, "2023-01-02[18,-34]", ""},
 		{",,West of the meridian\ndate,lat,lon\n2023-01-02,37,76\n", Options{}, "2023-01-02[76,37]", ""},
 		{",West\ndate,wkt\n2023-01-02,POINT(76 37)\n", Options{}, "2023-01-02[76,37]", ""},
 		{"id,date_time_ship\na,2023-01-02 09:30\n", Options{}, "2023-01-02T09:30", ""},
-		{"date,recovered\n2015-03-01,2019-06-30\n", Options{}, "2015-03-01", ""},
 		{"time\n2024-06-05 09:30\n2024-06-05 10:30\n", Options{}, "2024-06-05T09:30|2024-06-05T10:30", ""},
 	})
 }

@@ -47,7 +47,7 @@ func TestTheUpperRowOfAHeaderIsNotPassedOver(t *testing.T) {
 }
 
 func TestATitleWithCommasIsNoUpperRow(t *testing.T) {
-	const place, days = "\nid,date,lon,lat\na,2023-04-02,76.3,37.1\n", "\nid,Date,Sampler,Date\na,2023-04-02,Al,2023-04-05\n"
+	const place, days = "\nid,date,lon,lat\na,2023-04-02,76.3,37.1\n", "\nid,Date,Sampler,Date\na,2023-04-02,Al,2023-04-02\n"
 	checkReadings(t, idOfRecord, []reading{
 		{"Transect,South" + place, Options{}, "a", ""},
 		{"Wind,W,," + place, Options{}, "a", ""},

@@ -48,7 +48,7 @@ func TestAFileWithOneReadingGetsNoQuestion(t *testing.T) {
 	checkReadings(t, showTime, []reading{
 		{"date,tow_duration,time_to_surface\n2024-05-01,0:30,0:10\n", Options{}, "2024-05-01", ""},
 		{"datetime,country\n2024-05-01 09:30,EST\n", Options{}, "2024-05-01T09:30", ""},
-		{"date,sent_to_lab\n2024-05-01,2024-05-03\n", Options{}, "2024-05-01", ""},
+		{"date,sent_to_lab\n2024-05-01,2024-05-03\n", Options{End: "none"}, "2024-05-01", ""},
 		{"date,to_date\n2024-05-01,2024-05-03\n", Options{}, "2024-05-01..2024-05-03", ""},
 		{"# Eastern Tropical Pacific time-series\nid,datetime\na,2024-05-01 09:30\n", Options{}, "2024-05-01T09:30", ""},
 		{feature + `"timestamp":"2026-01-05T09:30:00Z","properties":{"time":1714555800000}}` + "\n", Options{}, "2024-05-01T09:30", ""},

@@ -96,8 +96,12 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		return Replaced
 	}
 	remade := !intent.KeepAll && repeatsColumns(was) && repeatsColumns(is)
+	retyped := func(name string) bool { // an import types a cell by all of its column
+		a, b := was.Get("properties."+gjson.Escape(name)), is.Get("properties."+gjson.Escape(name))
+		return !intent.KeepAll && a.Type == gjson.Number && b.Type == gjson.String && a.Raw == b.Str
+	}
 	isFree := func(name string) bool {
-		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty)
+		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty) || retyped(name)
 	}
 	if !sameJSON(was, is, isFree) || intent.KeepAll && isLaxer(Own(rec.JSON), Own(stored)) ||
 		intent.Rival != nil && isLaxer(SettingOf(rec.JSON), SettingOf(stored)) {

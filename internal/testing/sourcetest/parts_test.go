@@ -48,3 +48,38 @@ func TestAPartThatWasNeverNotedMayGrow(t *testing.T) {
 	a.haul(0, "1 added", "may", 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
 	a.haul(1, "have no id", "july", 40, 41)
 }
+
+func TestAPartReadsCodesAsItsSourceDoes(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	const head = "date,gauge,\"say \"\"n\"\"\"\n"
+	for _, row := range []string{"2021,4005,1", "2022,0912,2", "2023,4006,3"} {
+		a.load(0, "1 added", "--source", "log", "--append", a.file(row[:4], head+row+"\n"))
+	}
+	a.load(0, "1 replaced", "--source", "log", "--append", a.file("2021", head+"2021,4005,1\n"))
+	a.holds("log", 3)
+	for _, rec := range a.records("log") {
+		if p := rec.Get("properties").Map(); p["gauge"].Str == "" || p[`say "n"`].Num == 0 {
+			t.Error(rec)
+		}
+	}
+}
+
+// This is expected to fail. It ends in an error once its bug no longer shows.
+func TestKnownPartThatKeepsItsCodesAsNumbers(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	a.loadAs("log", 0, "", "id,date,gauge\n1,2021,4005\n", "--append")
+	a.loadAs("log", 0, "", "id,date,gauge\n2,2022,0912\n", "--append")
+	if got := a.records("log")["log1"].Get("properties.gauge").Raw; got != "4005" {
+		t.Errorf("this known bug no longer shows: the first part has %s", got)
+	}
+}
+
+func TestNamingAnEndLaterDoublesNoRow(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	const rows = "date,recovered,title\n2015-03-01,2019-08-01,mooring\n"
+	a.loadAs("log", 0, "1 added", rows, "--end", "none")
+	a.loadAs("log", 0, "0 added, 1 replaced", rows, "--end", "recovered")
+}
