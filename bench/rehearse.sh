@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs `tidebench hosts` on this machine, with a network namespace for each host, and prints its report. Needs Linux, root and iproute2.
 #
-#   bench/rehearse.sh WORK TIDEBENCH FLAG... STEP...     with the flags and steps of `tidebench hosts`; WORK is a new folder
+#   bench/rehearse.sh WORK TIDEBENCH FLAG... STEP...     with the flags and steps of `tidebench hosts`
 #
 # The hosts are s1, s2... and the drivers d1, d2..., dealt to the sites in turn. Their packets have at most 1,500 bytes.
 #
@@ -13,11 +13,11 @@
 #   SLOW            servers that share each core with a busy loop
 #   LOSE            such as 's2/load/5 d1/trial 7/3': each host vanishes so many seconds into a step
 #   REPLACE         such as 's2/20': so many seconds later it is back, with an empty disk
-#   KEEP            if set, the hosts' data stays in WORK
+#   KEEP            if set, the hosts' data stays in WORK, where a later run can go on from `up`
 set -euo pipefail
 (($# >= 3)) || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 1; }
 [[ ${REHEARSING:-} ]] || REHEARSING=1 exec unshare --net --mount "$0" "$@"
-mkdir "$1"
+mkdir -p "$1" && rm -f "$1"/{names,hosts,*/status}
 work=$(realpath "$1") tidebench=$(realpath "$2") arguments=("${@:3}") cores=${CORES:-1} sites=${SITES:-1} groups=()
 mapfile -t servers < <(seq -f 's%g' "${SERVERS:-4}")
 mapfile -t drivers < <(seq -f 'd%g' "${DRIVERS:-2}")

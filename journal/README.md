@@ -224,6 +224,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | Current | Subject |
 | --- | --- |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
+| [many-machines](many-machines.md) | A run of 600 machines that needs no person, and goes on without those that are lost |
 | [field](field.md) | A yardstick with the traits of real collections |
 | [crowd](crowd.md) | Why 1,000 nodes on one machine failed by a hair, and what is left |
 | [whole-machine](whole-machine.md) | Sessions for busy nodes, spaced rounds that gained nothing, and the rate after the new formats |
@@ -231,6 +232,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Record | Subject |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | The load and the searches of 0.5.0, on four servers within one machine |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.4.0 cost 1,000 nodes, a pair's writes and an import |
 | [full-size](full-size.md) | A billion records, all mirrored, with the new planner and register; machines whose networks jam |
 | [versions-and-survey](versions-and-survey.md) | The fixed cost of versions, and the rate on the `survey` mix |

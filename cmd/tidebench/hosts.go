@@ -48,6 +48,7 @@ Later steps can be given in a later command. Every driver keeps the files status
 	o.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "the cluster's folder on this machine, which is empty before the first step")
+	flags.StringSliceVar(&o.SpareDirs, "spare-dir", nil, "a folder on a further disk, for the processes that do not fit in --dir")
 	flags.StringVar(&o.Out, "out", "", "the folder for the status, the report and the log (default: --dir)")
 	flags.StringVar(&o.Host, "host", "", "this machine's name in --hosts")
 	flags.StringVar(&o.Secret, "secret", "", "a word that only this run's machines know, since they pass its keys to each other")

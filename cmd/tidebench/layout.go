@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +17,7 @@ import (
 // dealing holds the flags of the commands that deal an alliance to machines.
 type dealing struct {
 	list   string
-	diskGB float64
+	diskGB []float64
 	hosts.Alliance
 }
 
@@ -30,13 +32,13 @@ func (o *dealing) register(cmd *cobra.Command) {
 	flags.BoolVar(&o.Mirrors, "mirrors", false, "give each archive a mirror, in another site")
 	flags.Int64Var(&o.ShelfRecords, "shelf-records", 0, "give larger archives shelves that each hold about this many records (default: no shelves)")
 	flags.IntVar(&o.ShelfCopies, "shelf-copies", shelver.DefaultCopies, "how many shelves have each segment")
-	flags.Float64Var(&o.diskGB, "disk-gb", 0, "deal no machine more than fits in so much disk, at the peak of the load (default: no limit)")
+	flags.Float64SliceVar(&o.diskGB, "disk-gb", nil, "deal no machine more than fits on disks of these sizes, at the peak of the load (default: no limit)")
 	cobra.CheckErr(cmd.MarkFlagRequired("hosts"))
 }
 
 func (o *dealing) readHosts() ([]hosts.Host, error) {
-	if o.ShelfCopies < 1 || !(o.diskGB >= 0) {
-		return nil, fmt.Errorf("--shelf-copies must be at least 1, and --disk-gb not below 0")
+	if o.ShelfCopies < 1 || len(o.diskGB) > 0 && !(slices.Min(o.diskGB) > 0) {
+		return nil, errors.New("--shelf-copies must be at least 1, and --disk-gb above 0")
 	}
 	list, err := os.ReadFile(o.list)
 	if err != nil {
@@ -47,7 +49,9 @@ func (o *dealing) readHosts() ([]hosts.Host, error) {
 		return nil, fmt.Errorf("%s: %w", o.list, err)
 	}
 	for i := range all {
-		all[i].DiskBytes = int64(o.diskGB * 1e9)
+		for _, gb := range o.diskGB {
+			all[i].Disks = append(all[i].Disks, int64(gb*1e9))
+		}
 	}
 	return all, nil
 }
@@ -74,7 +78,8 @@ func newLayOutCommand() *cobra.Command {
 			if fmt.Fprint(cmd.OutOrStdout(), deal); dir == "" {
 				return nil
 			}
-			return o.Write(dir, deal)
+			_, err = o.Write(dir, deal)
+			return err
 		},
 	}
 	o.register(cmd)

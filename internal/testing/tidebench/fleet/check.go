@@ -102,9 +102,9 @@ func (m *machine) prepareScan(ctx context.Context, began *mark) (err error) {
 		return err
 	}
 	var samples []driver.Sample
-	for _, t := range m.trials() {
+	for _, t := range m.trials(ends) {
 		if slices.ContainsFunc(m.marks.all(), func(m *mark) bool {
-			return m.Check != nil && strings.HasSuffix(m.Name, " ends") && slices.Contains(m.Check.Seeds, t.Plan.Seed)
+			return m.Check != nil && strings.HasSuffix(m.Name, ends) && slices.Contains(m.Check.Seeds, t.Plan.Seed)
 		}) {
 			continue
 		}
@@ -133,7 +133,7 @@ func (m *machine) prepareScan(ctx context.Context, began *mark) (err error) {
 func (m *machine) gatherLedgers(ctx context.Context) (replayed []string, _ error) {
 	var group errgroup.Group
 	var noting sync.Mutex
-	for _, t := range m.trials() {
+	for _, t := range m.trials(begins) {
 		for share, host := range t.Drivers {
 			group.Go(func() error {
 				plan, name := t.Plan, testbed.LedgerOf(t.Plan.Seed, share)

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +28,7 @@ import (
 // A layout is a new cluster's folder, and what each machine was dealt.
 type layout struct {
 	Files map[string][]byte // by path; of the copies of the roster, only the steward's
+	Disks map[string]int    // by the folder of each process
 	Loads map[string]hosts.Load
 }
 
@@ -42,14 +43,40 @@ func (m *machine) deal(ctx context.Context) error {
 		if m.isDriver() {
 			return nil
 		}
+		disks, err := m.measureDisks()
+		if err != nil {
+			return err
+		}
 		speed, err := measureSpeed(m.Alliance.Corpus.Name, m.Measure)
-		m.update(func(own *report) { own.Speed, own.Free = speed, vfs.OS(m.Dir).Room() })
+		m.update(func(own *report) { own.Speed, own.Disks = speed, disks })
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	return m.unpack(ctx, ended.Layout)
+}
+
+// spareBytes of each disk are not dealt. They are for logs, and for the writes of trials.
+const spareBytes = 400e6
+
+func (m *machine) dirs() []string { return append([]string{m.Dir}, m.SpareDirs...) }
+
+// measureDisks returns the bytes that may be dealt in each folder. Those on one file system share its room.
+func (m *machine) measureDisks() (disks []int64, _ error) {
+	taken, most := map[any]int64{}, m.Hosts[m.self].Disks
+	for i, dir := range m.dirs() {
+		var stat syscall.Stat_t
+		if err := errors.Join(os.MkdirAll(dir, 0o750), syscall.Stat(dir, &stat)); err != nil {
+			return nil, err
+		}
+		room := max(vfs.OS(dir).Room()-spareBytes-taken[stat.Dev], 0)
+		if i < len(most) {
+			room = min(room, most[i])
+		}
+		disks, taken[stat.Dev] = append(disks, room), taken[stat.Dev]+room
+	}
+	return disks, nil
 }
 
 // measureSpeed returns how many records all cores make into small segments in a second. They are the same on every machine.
@@ -85,7 +112,7 @@ func (m *machine) layOut(began, ended *mark, all []seen) error {
 	var speeds []float64
 	for i, h := range m.Hosts {
 		if s := all[i]; s.At == ended.Name && s.Speed > 0 && !slices.Contains(ended.Lost, h.Name) {
-			h.Speed, h.DiskBytes = s.Speed, min(cmp.Or(h.DiskBytes, s.Free), s.Free)
+			h.Speed, h.Disks = s.Speed, s.Disks
 			servers, speeds = append(servers, h), append(speeds, 1e6*float64(h.Cores)/s.Speed)
 		}
 	}
@@ -98,10 +125,11 @@ func (m *machine) layOut(began, ended *mark, all []seen) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if err := m.Alliance.Write(dir, deal); err != nil {
+	disks, err := m.Alliance.Write(dir, deal)
+	if err != nil {
 		return err
 	}
-	ended.Layout = &layout{map[string][]byte{}, map[string]hosts.Load{}}
+	ended.Layout = &layout{map[string][]byte{}, disks, map[string]hosts.Load{}}
 	for _, l := range deal.Loads {
 		ended.Layout.Loads[l.Name] = l
 	}
@@ -114,6 +142,18 @@ func (m *machine) layOut(began, ended *mark, all []seen) error {
 		}
 		return err
 	})
+}
+
+// moveTo makes a new folder a link to one of its name on another disk.
+func moveTo(disk, dir string) error {
+	target, err := filepath.Abs(filepath.Join(disk, filepath.Base(dir)))
+	if err = errors.Join(err, os.MkdirAll(target, 0o700)); err != nil {
+		return err
+	}
+	if err := os.Symlink(target, dir); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // unpack writes this machine's folders, unless it has them.
@@ -133,6 +173,13 @@ func (m *machine) unpack(ctx context.Context, l *layout) error {
 		return err
 	}
 	p := m.processes.Load()
+	for _, dir := range p.dirs {
+		if disk := l.Disks[filepath.Base(dir)]; disk > 0 && disk < len(m.dirs()) {
+			if err := moveTo(m.dirs()[disk], dir); err != nil {
+				return err
+			}
+		}
+	}
 	for name, data := range l.Files {
 		if folder := path.Dir(name); folder == "bench" || slices.Contains(p.dirs, filepath.Join(m.Dir, folder)) {
 			if err := write(name, data); err != nil {

@@ -27,13 +27,14 @@ import (
 
 // Config describes a run. All of its machines must have the same, but for Host and the paths.
 type Config struct {
-	Hosts    []hosts.Host
-	Host     string
-	Port     int
-	Secret   string
-	Dir, Out string // for the cluster, and for the status and the report
-	Program  string // tidewater
-	Alliance hosts.Alliance
+	Hosts     []hosts.Host
+	Host      string
+	Port      int
+	Secret    string
+	Dir, Out  string   // for the cluster, and for the status and the report
+	SpareDirs []string // on further disks
+	Program   string   // tidewater
+	Alliance  hosts.Alliance
 
 	Patience     time.Duration // after so much silence a machine is lost
 	Measure      time.Duration // how long each machine's speed is measured
@@ -70,7 +71,8 @@ type machine struct {
 // facts are the parts of a report that some step needs.
 type facts struct {
 	Speed     float64   `json:",omitempty"` // records that it builds in a second
-	Free      int64     `json:",omitempty"` // bytes of disk
+	Disks     []int64   `json:",omitempty"` // bytes that were free on each, before the deal
+	Free      int64     `json:",omitempty"` // the fewest that were on any, in the load
 	Records   int64     `json:",omitempty"` // that it has loaded
 	Built     time.Time `json:",omitzero"`  // when it had loaded all
 	Whole     []int     `json:",omitempty"` // its archives that have all their records
@@ -152,22 +154,26 @@ func (m *machine) doing(what string) { m.update(func(own *report) { own.Doing = 
 // note reports a trouble, after which the run goes on.
 func (m *machine) note(err error) {
 	if err != nil && !errors.Is(err, context.Canceled) {
-		m.log.Warn("going on", "after", err)
-		m.update(func(own *report) { own.Trouble = fmt.Sprintf("%s: %.300s", own.Step, err) })
+		m.update(func(own *report) {
+			if trouble := fmt.Sprintf("%s: %.300s", own.Step, err); trouble != own.Trouble {
+				own.Trouble = trouble
+				m.log.Warn("going on", "after", err)
+			}
+		})
 	}
 }
 
 // begin waits until all machines have come to a step.
 func (m *machine) begin(ctx context.Context, step string, decide func(*mark, []seen) error) (*mark, error) {
 	m.log.Info("step", "name", step)
-	name := step + " begins"
+	name := step + begins
 	m.update(func(own *report) { own.Step, own.At, own.Doing = step, name, "waiting to begin" })
 	return m.await(ctx, meeting{name: name, deadline: time.Now().Add(4 * m.Patience), decide: decide})
 }
 
 // end does this machine's work of a step, until the chair ends that. Work that is not done by then is cancelled.
 func (m *machine) end(ctx context.Context, step string, at meeting, work func(ctx context.Context, ready func(bool)) error) (*mark, error) {
-	at.name = step + " ends"
+	at.name = step + ends
 	working, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ready := func(ready bool) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"runtime/debug"
 	"slices"
@@ -99,7 +100,10 @@ func (m *machine) noteStates(states []load.State, building bool) (ready bool) {
 			waiting = s
 		}
 	}
-	disk, free := m.processes.Load().diskUse(), vfs.OS(m.Dir).Room()
+	disk, free := m.processes.Load().diskUse(), int64(math.MaxInt64)
+	for _, dir := range m.dirs() {
+		free = min(free, vfs.OS(dir).Room())
+	}
 	m.update(func(own *report) {
 		own.Whole, own.Disk, own.PeakBytes, own.Free = whole, disk, max(own.PeakBytes, disk.all()), min(cmp.Or(own.Free, free), free)
 		if building {

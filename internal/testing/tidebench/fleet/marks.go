@@ -14,6 +14,9 @@ import (
 	"tidewater/internal/base/vfs"
 )
 
+// Each step has two marks, whose names are its own with these endings.
+const begins, ends = " begins", " ends"
+
 // A mark is one decision of a run, such as that a step has ended. Only the fields of its step are set.
 type mark struct {
 	Name   string

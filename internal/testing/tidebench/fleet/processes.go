@@ -123,10 +123,10 @@ type diskUse struct{ Segments, Tiers, Kept, Other int64 }
 
 func (d diskUse) all() int64 { return d.Segments + d.Tiers + d.Kept + d.Other }
 
-// eachFile visits the files of the machine's processes, but for those that a merge removes meanwhile.
+// eachFile visits the files of the machine's processes, on any disk, but for those that a merge removes meanwhile.
 func (p *processes) eachFile(visit func(path string, size int64)) {
 	for _, dir := range p.dirs {
-		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		_ = filepath.WalkDir(dir+"/", func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
 				if info, err := entry.Info(); err == nil {
 					visit(path, info.Size())

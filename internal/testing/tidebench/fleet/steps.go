@@ -52,7 +52,7 @@ func ParseSteps(words []string) (steps []Step, _ error) {
 
 // run passes quickly through the steps that have ended, so a machine that starts again with the same ones rejoins the others.
 func (m *machine) run(ctx context.Context, steps []Step) error {
-	for _, t := range m.trials() {
+	for _, t := range m.trials(ends) {
 		if slices.ContainsFunc(steps, func(s Step) bool { return s.Seed == t.Plan.Seed }) {
 			break
 		}

@@ -78,7 +78,7 @@ func (t *times) ready(s *server) time.Time {
 }
 
 func (t *times) heading(remark string) string {
-	text := fmt.Sprintf("%s: %.0f s on %d servers", strings.TrimSuffix(t.ended.Name, " ends"), t.ended.At.Sub(t.began.At).Seconds(), len(t.servers))
+	text := fmt.Sprintf("%s: %.0f s on %d servers", strings.TrimSuffix(t.ended.Name, ends), t.ended.At.Sub(t.began.At).Seconds(), len(t.servers))
 	if len(t.ended.Lost) > 0 {
 		text += ", without " + some(t.ended.Lost)
 	}
@@ -95,20 +95,20 @@ type phase struct {
 func (t *times) phases(all ...phase) string {
 	rows := "seconds until\thalf\t90%\tlast\t" + usageHeads + "\n"
 	for _, p := range all {
-		var ends []time.Duration
+		var took []time.Duration
 		for i := range t.servers {
 			end := p.ended(&t.servers[i])
 			if end.IsZero() {
 				end = t.ended.At
 			}
-			ends = append(ends, end.Sub(t.began.At))
+			took = append(took, end.Sub(t.began.At))
 		}
-		if slices.Sort(ends); len(ends) == 0 {
+		if slices.Sort(took); len(took) == 0 {
 			return ""
 		}
-		at := func(share float64) time.Duration { return ends[int(math.Ceil(share*float64(len(ends))))-1] }
+		at := func(share float64) time.Duration { return took[int(math.Ceil(share*float64(len(took))))-1] }
 		rows += fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%s\n", p.name, at(0.5).Seconds(), at(0.9).Seconds(), at(1).Seconds(),
-			usage(t.between(t.began.At, t.began.At.Add(at(0.9))), at(0.9)*time.Duration(len(ends))))
+			usage(t.between(t.began.At, t.began.At.Add(at(0.9))), at(0.9)*time.Duration(len(took))))
 	}
 	return align(rows)
 }

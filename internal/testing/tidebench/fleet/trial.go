@@ -29,14 +29,14 @@ type trial struct {
 // A tally counts one driver's searches of a minute, for the status.
 type tally struct{ Sent, Good, Late int }
 
-// trials returns those that have ended.
-func (m *machine) trials() (ended []*trial) {
+// trials returns those that have a mark with this ending. One that was broken off has begun, and has made writes, but never ends.
+func (m *machine) trials(ending string) (all []*trial) {
 	for _, mark := range m.marks.all() {
-		if mark.Trial != nil && strings.HasSuffix(mark.Name, " ends") {
-			ended = append(ended, mark.Trial)
+		if mark.Trial != nil && strings.HasSuffix(mark.Name, ending) {
+			all = append(all, mark.Trial)
 		}
 	}
-	return ended
+	return all
 }
 
 func (t *trial) from() time.Time { return time.UnixMicro(t.Plan.From) }
@@ -44,7 +44,7 @@ func (t *trial) from() time.Time { return time.UnixMicro(t.Plan.From) }
 func (t *trial) logOf(share int) string { return fmt.Sprintf("log-%d-%d", t.Plan.Seed, share) }
 
 func (m *machine) trial(ctx context.Context, s Step) error {
-	if m.marks.named(s.Name+" begins") == nil {
+	if m.marks.named(s.Name+begins) == nil {
 		m.revive(ctx)
 	}
 	began, err := m.begin(ctx, s.Name, func(began *mark, all []seen) error { return m.planTrial(s, began, all) })

@@ -18,6 +18,7 @@ type Wanted struct {
 // Deal says where each process runs.
 type Deal struct {
 	Hosts   []string // of the nodes, then of the mirrors, and then of the shelves, as cluster.Spec takes them
+	Disks   []int    // likewise: which of its host's disks each is on
 	Shelves []int    // how many each archive has
 	Loads   []Load   // in the order of the servers given
 }
@@ -27,6 +28,7 @@ type Load struct {
 	Host
 	Members, Shelves int // a member is a node or a mirror
 	Needs
+	peaks []int64 // by disk
 }
 
 // A process has its place in Deal.Hosts.
@@ -44,48 +46,77 @@ const (
 	shelf
 )
 
-// To deals the heaviest process first, each to the host that is then least loaded for its speed. An archive's shelves are in
-// its node's site, on hosts that have no other process of it. Its mirror is in another site, if there are several.
+// To deals the process that needs most disk first, each to the host that is then least loaded for its speed. An archive's
+// shelves are in its node's site, on hosts that have no other process of it. Its mirror is in another site, if there are several.
 func (w Wanted) To(hosts []Host) (*Deal, error) {
 	d := &Deal{}
 	for _, h := range hosts {
 		if !h.Driver {
-			d.Loads = append(d.Loads, Load{Host: h})
+			d.Loads = append(d.Loads, Load{Host: h, peaks: make([]int64, len(h.Disks))})
 		}
 	}
 	processes := w.processes(d)
-	d.Hosts = make([]string, len(processes))
-	slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(b.weight, a.weight) })
-	oneSite := !slices.ContainsFunc(d.Loads, func(l Load) bool { return l.Site != d.Loads[0].Site })
-	type placed struct {
-		Host
-		kind kind
-	}
-	siblings := make([][]placed, len(w.Sizes))
+	d.Hosts, d.Disks = make([]string, len(processes)), make([]int, len(processes))
 	var all Needs
 	for _, p := range processes {
 		all = all.plus(p.Needs)
 	}
+	slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(b.PeakBytes(), a.PeakBytes()) })
+	homes, several := w.homes(d)
+	used := make([][]*Load, len(w.Sizes)) // by archive
 	for _, p := range processes {
 		var best *Load
 		for i := range d.Loads {
-			l := &d.Loads[i]
-			clashes := slices.ContainsFunc(siblings[p.archive], func(s placed) bool {
-				return s.Name == l.Name || !oneSite && (s.Site == l.Site) == (s.kind == mirror || p.kind == mirror)
-			})
-			fits := l.DiskBytes == 0 || l.plus(p.Needs).PeakBytes() <= l.DiskBytes
-			if fits && !clashes && (best == nil || l.with(p, all) < best.with(p, all)) {
+			l, home := &d.Loads[i], homes[p.archive]
+			suits := home == "" || !several || (l.Site == home) != (p.kind == mirror)
+			if suits && l.diskFor(p) >= 0 && (best == nil || l.with(p, all) < best.with(p, all)) && !slices.Contains(used[p.archive], l) {
 				best = l
 			}
 		}
 		if best == nil {
-			return nil, fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves", w.Sizes[p.archive], d.Shelves[p.archive])
+			return nil, fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves. All need %.1f GB, and up to %.1f in the load",
+				w.Sizes[p.archive], d.Shelves[p.archive], float64(all.Bytes)/1e9, float64(all.PeakBytes())/1e9)
 		}
-		best.take(p)
-		d.Hosts[p.place], siblings[p.archive] = best.Name, append(siblings[p.archive], placed{best.Host, p.kind})
+		d.Hosts[p.place], d.Disks[p.place], used[p.archive] = best.Name, best.take(p), append(used[p.archive], best)
+		homes[p.archive] = cmp.Or(homes[p.archive], best.Site) // a node comes before its mirror
 	}
 	w.swapSome(d)
 	return d, nil
+}
+
+// homes gives each archive with shelves a site, the largest first, so that the sites get records in proportion to their speed.
+func (w Wanted) homes(d *Deal) (homes []string, several bool) {
+	type site struct {
+		name           string
+		hosts          int
+		speed, records float64
+	}
+	var sites []site
+	for _, l := range d.Loads {
+		at := slices.IndexFunc(sites, func(s site) bool { return s.name == l.Site })
+		if at < 0 {
+			at, sites = len(sites), append(sites, site{name: l.Site})
+		}
+		sites[at].hosts, sites[at].speed = sites[at].hosts+1, sites[at].speed+l.Speed
+	}
+	homes, archives := make([]string, len(w.Sizes)), make([]int, len(w.Sizes))
+	for i := range archives {
+		archives[i] = i
+	}
+	slices.SortStableFunc(archives, func(a, b int) int { return cmp.Compare(w.Sizes[b], w.Sizes[a]) })
+	for _, archive := range archives {
+		var best *site
+		size := float64(w.Sizes[archive])
+		for i := range sites {
+			if s := &sites[i]; s.hosts > d.Shelves[archive] && (best == nil || (s.records+size)/s.speed < (best.records+size)/best.speed) {
+				best = s
+			}
+		}
+		if best != nil && d.Shelves[archive] > 0 {
+			homes[archive], best.records = best.name, best.records+size
+		}
+	}
+	return homes, len(sites) > 1
 }
 
 // swapSome has every other node change places with its mirror. Otherwise the sites that are listed first would have most nodes.
@@ -93,6 +124,7 @@ func (w Wanted) swapSome(d *Deal) {
 	for archive, n := 0, len(w.Sizes); w.Mirrors && archive < n; archive += 2 {
 		if d.Shelves[archive] == 0 {
 			d.Hosts[archive], d.Hosts[n+archive] = d.Hosts[n+archive], d.Hosts[archive]
+			d.Disks[archive], d.Disks[n+archive] = d.Disks[n+archive], d.Disks[archive]
 		}
 	}
 }
@@ -123,17 +155,30 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	return all
 }
 
-// with returns its share of all the weight, records or bytes, whichever is most, for its speed, were the host to take a process.
+// with returns its share of all the weight or records, whichever is more, for its speed, were the host to take a process.
 func (l *Load) with(p process, all Needs) float64 {
 	n := l.plus(p.Needs)
-	return max(n.weight/all.weight, float64(n.Records)/float64(all.Records), float64(n.Bytes)/float64(all.Bytes)) / l.Speed
+	return max(n.weight/all.weight, float64(n.Records)/float64(all.Records)) / l.Speed
 }
 
-func (l *Load) take(p process) {
-	l.Needs = l.plus(p.Needs)
-	if p.kind == shelf {
+// diskFor returns the first of the host's disks that has room for a process, or a negative number.
+func (l *Load) diskFor(p process) int {
+	for disk, free := range l.Disks {
+		if l.peaks[disk]+p.PeakBytes() <= free {
+			return disk
+		}
+	}
+	return -len(l.Disks) // with none listed there is no limit
+}
+
+func (l *Load) take(p process) (disk int) {
+	if disk = l.diskFor(p); l.Disks != nil {
+		l.peaks[disk] += p.PeakBytes()
+	}
+	if l.Needs = l.plus(p.Needs); p.kind == shelf {
 		l.Shelves++
 	} else {
 		l.Members++
 	}
+	return disk
 }

@@ -67,7 +67,7 @@ func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 		var servers []Host
 		dice, speed := corpus.NewDice(seed), 0.0
 		for i := range 165 {
-			servers = append(servers, Host{Name: fmt.Sprint("h", i), Site: fmt.Sprint("s", i%3), Speed: float64(30 + dice.Below(31)), DiskBytes: 22e9})
+			servers = append(servers, Host{Name: fmt.Sprint("h", i), Site: fmt.Sprint("s", i%3), Speed: float64(30 + dice.Below(31)), Disks: []int64{22e9}})
 			speed += servers[i].Speed
 		}
 		c, err := corpus.New(corpus.Spec{Seed: seed, Archives: 1000, Records: 1e10})
@@ -83,9 +83,38 @@ func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, l := range d.Loads {
-			if share := float64(l.Records) / 1e10 * speed / l.Speed; l.PeakBytes() > l.DiskBytes || share > 1.25 {
+			if share := float64(l.Records) / 1e10 * speed / l.Speed; l.PeakBytes() > 22e9 || share > 1.25 {
 				t.Errorf("%+v has %.2f times its share of the records", l, share)
 			}
 		}
+	}
+}
+
+// The machines of a run that takes 1,000 core-hours in 50 minutes, less its drivers. They differ in speed by twice.
+func TestSixtyBillionRecordsFitOnTwelveHundredCores(t *testing.T) {
+	var servers []Host
+	dice := corpus.NewDice(1)
+	for cores, count := range [...]int{2: 546, 4: 15, 8: 3} {
+		for range count {
+			i := len(servers)
+			servers = append(servers, Host{fmt.Sprint("h", i), fmt.Sprint("s", i%3), cores, false, float64(cores) * (1 + dice.Float()), []int64{22e9, 8e9}})
+		}
+	}
+	a := Alliance{corpus.Spec{Name: corpus.Field, Seed: 7, Archives: 1000, Records: 6e10}, Wanted{ShelfRecords: 30e6, ShelfCopies: 1}, 2000}
+	d, err := a.Deal(servers)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var speed float64
+	for _, h := range servers {
+		speed += h.Speed
+	}
+	for _, l := range d.Loads {
+		if share := float64(l.Records) / 6e10 * speed / l.Speed; l.peaks[0] > 22e9 || l.peaks[1] > 8e9 || share > 1.25 {
+			t.Errorf("%v has %.2f times its share of the records, and %v on its disks", l, share, l.peaks)
+		}
+	}
+	if _, err := a.Deal(servers[:300]); err == nil {
+		t.Error("it fitted on disks that are smaller than its segments")
 	}
 }

@@ -15,8 +15,8 @@ type Host struct {
 	Driver bool
 	// Speed is how much work it does, in any unit that all share. Parse takes the cores for it.
 	Speed float64
-	// DiskBytes is what it has free, or zero for no limit.
-	DiskBytes int64
+	// Disks has the bytes that are free on each, or is nil for no limit. A process keeps all its files on one.
+	Disks []int64
 }
 
 // Parse reads lines of "NAME SITE CORES ROLE", where the role is server or driver.

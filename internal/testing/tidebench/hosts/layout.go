@@ -41,16 +41,21 @@ func (a Alliance) spec(d *Deal) cluster.Spec {
 	}
 }
 
-// Write makes the folder of a cluster.
-func (a Alliance) Write(dir string, d *Deal) error {
-	if _, err := cluster.Init(dir, a.spec(d)); err != nil {
-		return err
+// Write makes the folder of a cluster. It returns, by the folder of each process, the disk that it belongs on.
+func (a Alliance) Write(dir string, d *Deal) (disks map[string]int, _ error) {
+	c, err := cluster.Init(dir, a.spec(d))
+	if err != nil {
+		return nil, err
+	}
+	disks = map[string]int{}
+	for place, process := range slices.Concat(c.Nodes, c.Mirrors(""), c.Shelves("")) {
+		disks[process.Dir] = d.Disks[place]
 	}
 	made, err := testbed.Open(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return made.SetCorpus(a.Corpus)
+	return disks, made.SetCorpus(a.Corpus)
 }
 
 // String sums the deal up in a few lines.

@@ -1,6 +1,8 @@
 package hosts
 
 import (
+	"math"
+
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/summary/manifest"
@@ -22,8 +24,8 @@ const (
 
 	// These are bytes a record. A fold has its inputs and their merge on the disk together, for up to foldedRecords.
 	segmentBytes, foldBytes, foldedRecords = 147, 45, 1 << 28
-	// A tier takes tierBytes for each record, and as much again for each of the first denseRecords.
-	tierBytes, denseRecords = 6, 16_000_000
+	// A shelf keeps entryBytes beside each record that it has built, until the archive's fold has read them.
+	entryBytes = 20
 )
 
 // PeakBytes returns the disk that is needed if all folds run at once.
@@ -37,9 +39,21 @@ func needsOfRecords(records int64) Needs {
 	return Needs{Records: records, Bytes: segmentBytes * records, weight: float64(records)}
 }
 
-func bytesOfTiers(records int64) int64 { return tierBytes * (records + min(records, denseRecords)) }
+// tierSizes are measured: the records of a tier, and its bytes for each. Larger tiers keep less detail.
+var tierSizes = [...]struct{ records, bytes float64 }{{1e5, 52}, {8e6, 13.5}, {foldedRecords, 1.8}}
 
-// upkeepAmong returns what any member of an alliance needs, whatever its own size. Its bytes are the layers that it keeps.
+// bytesOfTiers follows a power law between the nearest two of tierSizes.
+func bytesOfTiers(records int64) int64 {
+	each := float64(records) / math.Ceil(float64(records)/foldedRecords)
+	a, b := tierSizes[0], tierSizes[1]
+	if each > b.records {
+		a, b = b, tierSizes[2]
+	}
+	return int64(float64(records) * a.bytes * math.Pow(b.bytes/a.bytes, math.Log(each/a.records)/math.Log(b.records/a.records)))
+}
+
+// upkeepAmong returns what any member of an alliance needs, whatever its own size. Its bytes are a keeper's layers,
+// since any member may become one.
 func upkeepAmong(sizes []int64) (n Needs) {
 	for _, size := range sizes {
 		n.weight, n.Bytes = n.weight+memberWeight*float64(size)/float64(len(sizes)), n.Bytes+bytesOfTiers(size)
@@ -62,5 +76,6 @@ func needsOfShelf(size int64, copies, number, shelves int) Needs {
 	planned := sorted.Planned(shelver.SegmentDocs(shelves, size))
 	pieces := (int(size) + planned - 1) / planned
 	own := (pieces - number + shelves - 1) / shelves
-	return needsOfRecords(size*int64(own)/int64(pieces) + size*int64(copies-1)/int64(shelves))
+	built := size * int64(own) / int64(pieces)
+	return needsOfRecords(built + size*int64(copies-1)/int64(shelves)).plus(Needs{scratch: entryBytes * built})
 }

@@ -125,40 +125,70 @@ func shelfOf(shelves []testbed.Node, piece int, lost []string) (testbed.Node, bo
 	return testbed.Node{}, false
 }
 
-// next takes the piece to build next, if any is left. The largest archive comes first on every host, since its fold is the
-// longest, and begins with its last piece.
-func (l *Loader) next() (_ *build, piece int, shelf testbed.Node, _ error) {
+// A task is to build one piece in a shelf's folder.
+type task struct {
+	*build
+	piece int
+	data  vfs.FS
+}
+
+func (t task) nameOf(rest int) string { return fmt.Sprintf("%s.%d-%d", t.name, t.piece, rest) }
+
+// isBuilt reports whether an earlier attempt has built a segment.
+func (t task) isBuilt(rest int) bool {
+	files, _ := t.data.List(".") // a folder that cannot be read fails the build
+	return slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, t.nameOf(rest)+".seg") })
+}
+
+// hasRoom keeps a load from filling a disk that other archives share.
+func (t task) hasRoom() bool {
+	const recordBytes, spareBytes = 180, 200e6
+	return t.data.Room() > recordBytes*int64(t.PieceRecords)+spareBytes || t.isBuilt(0)
+}
+
+// next takes the piece to build next. The largest archive comes first on every host, since its fold is the longest, and
+// begins with its last piece. With none left it returns no build, and an error if some lack room.
+func (l *Loader) next() (_ task, short error) {
 	l.taking.Lock()
 	defer l.taking.Unlock()
 	lost := l.lost()
 	for _, b := range l.builds {
 		d, err := b.dealer()
 		if err != nil {
-			return nil, 0, shelf, err
+			return task{}, err
 		}
 		for piece := range d.Division.Pieces() {
-			if shelf, ok := shelfOf(b.shelves, piece, lost); ok && !b.begun[piece] && l.isHere(shelf) {
-				b.begun[piece] = true
-				return b, piece, shelf, nil
+			shelf, ok := shelfOf(b.shelves, piece, lost)
+			if !ok || b.begun[piece] || !l.isHere(shelf) {
+				continue
 			}
+			if t := (task{b, piece, vfs.OS(l.cluster.DataDir(shelf))}); t.hasRoom() {
+				b.begun[piece] = true
+				return t, nil
+			}
+			short = fmt.Errorf("the disk of %s has no room for a piece", shelf.Dir)
 		}
 	}
-	return nil, 0, shelf, nil
+	return task{}, short
 }
 
 // BuildShelved makes the pieces that this host's shelves lack, with a builder for each core. No record passes through a node.
-// Call it again when a host has been lost: a piece is the same file wherever it is built, so its archive takes that for a copy.
+// Call it again after an error, since folds free room, and when a host has been lost.
+// A piece is the same file wherever it is built, so its archive takes that for a copy.
 func (l *Loader) BuildShelved(ctx context.Context) error {
 	var builders errgroup.Group
 	for range runtime.GOMAXPROCS(0) {
 		builders.Go(func() error {
 			for ctx.Err() == nil {
-				b, piece, shelf, err := l.next()
-				if b == nil {
+				t, err := l.next()
+				if t.build == nil {
 					return err
 				}
-				if err := l.buildPiece(ctx, b, piece, vfs.OS(l.cluster.DataDir(shelf))); err != nil {
-					return fmt.Errorf("piece %d of %s: %w", piece, l.cluster.Nodes[b.Archive].Archive, err)
+				if err := l.buildPiece(ctx, t); err != nil {
+					l.taking.Lock()
+					defer l.taking.Unlock()
+					delete(t.begun, t.piece)
+					return fmt.Errorf("piece %d of %s: %w", t.piece, l.cluster.Nodes[t.Archive].Archive, err)
 				}
 			}
 			return ctx.Err()
@@ -167,25 +197,14 @@ func (l *Loader) BuildShelved(ctx context.Context) error {
 	return builders.Wait()
 }
 
-// roomForRecord is the bytes that must be free for each record of a piece, so that no load fills a disk which other archives share.
-const roomForRecord = 400
-
-func (l *Loader) buildPiece(ctx context.Context, b *build, number int, data vfs.FS) error {
-	hand, err := l.collect(ctx, b, number)
+func (l *Loader) buildPiece(ctx context.Context, t task) error {
+	hand, err := l.collect(ctx, t.build, t.piece)
 	if err != nil {
 		return err
 	}
-	files, err := data.List(".")
-	if err != nil {
-		return err
-	}
-	for _, p := range b.PiecesOf(number, hand) {
-		name := fmt.Sprintf("%s.%d-%d", b.name, p.Number, p.Rest)
-		if !slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, name+".seg") }) { // of an earlier attempt
-			if room := data.Room(); room < roomForRecord*int64(len(p.Records)) {
-				return fmt.Errorf("the disk has only %d MB free", room/1e6)
-			}
-			if err := server.Offer(data, name, func(w io.Writer) error { return b.WritePiece(w, p.Records) }); err != nil {
+	for _, p := range t.PiecesOf(t.piece, hand) {
+		if !t.isBuilt(p.Rest) {
+			if err := server.Offer(t.data, t.nameOf(p.Rest), func(w io.Writer) error { return t.WritePiece(w, p.Records) }); err != nil {
 				return err
 			}
 		}
