@@ -56,7 +56,7 @@ func newSocket(tcp net.Conn) (*socket, error) {
 	s := &socket{Conn: tcp, raw: raw, handshaking: true}
 	s.write = func(fd uintptr) bool {
 		var n int
-		n, s.writeErr = writeNow(fd, s.unsent)
+		n, s.writeErr = dial.WriteNow(fd, s.unsent)
 		s.unsent = s.unsent[n:]
 		return !s.mustWait || n > 0 || s.writeErr != nil
 	}
@@ -110,7 +110,7 @@ func (s *socket) awaitRecord() error {
 	var n int
 	var failure error
 	err := s.raw.Read(func(fd uintptr) bool {
-		n, _, _, failure = readNow(fd, s.unread[held:cap(s.unread)])
+		n, _, _, failure = dial.ReadNow(fd, s.unread[held:cap(s.unread)])
 		return n > 0 || failure != nil
 	})
 	s.unread = s.unread[:held+n]

@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"errors"
-	"io"
 	"syscall"
 	"time"
 
@@ -20,31 +18,6 @@ func tune(fd uintptr) {
 // shareSourcePorts has no counterpart on macOS.
 func shareSourcePorts(_, _ string, _ syscall.RawConn) error { return nil }
 
-// readNow reads what has arrived, which may be nothing. more is false when
-// another read would find neither data nor the end of the stream. macOS does not
-// say when a stream's data arrived.
-func readNow(fd uintptr, p []byte) (n int, more bool, arrived int64, err error) {
-	n, err = unix.Read(int(fd), p)
-	switch {
-	case errors.Is(err, unix.EAGAIN):
-		return 0, false, 0, nil
-	case err != nil:
-		return 0, false, 0, err
-	case n == 0:
-		return 0, false, 0, io.EOF
-	}
-	return n, true, 0, nil
-}
-
-// writeNow writes what the kernel has room for, which may be nothing.
-func writeNow(fd uintptr, p []byte) (int, error) {
-	n, err := unix.Write(int(fd), p)
-	if errors.Is(err, unix.EAGAIN) {
-		return 0, nil
-	}
-	return max(n, 0), err
-}
-
 // limitResendWait has no counterpart on macOS.
 func limitResendWait(uintptr, time.Duration) {}
 
@@ -57,5 +30,5 @@ func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
 	return time.Duration(info.Srtt) * time.Millisecond, time.Duration(info.Srtt+4*info.Rttvar) * time.Millisecond
 }
 
-// kernelArrivals is never called, since readNow gives no timestamps.
+// kernelArrivals is never called, since dial.ReadNow gives no timestamps.
 func kernelArrivals(uintptr) (early uint32, quiet time.Duration) { return 0, 0 }

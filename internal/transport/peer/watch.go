@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/link"
 )
 
@@ -57,7 +58,7 @@ func (s *stream) drain(r *reader) error {
 	}
 	for {
 		held := copy(r.raw[:], socket.unread)
-		n, more, arrived, err := readNow(r.fd, r.raw[held:])
+		n, more, arrived, err := dial.ReadNow(r.fd, r.raw[held:])
 		if err != nil {
 			return err
 		}

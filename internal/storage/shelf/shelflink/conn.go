@@ -12,10 +12,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/storage/shelf"
 )
 
@@ -35,20 +38,32 @@ const (
 // keepAlive ends an idle connection within 20 s of when the other machine has gone.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 5 * time.Second, Count: 3}
 
-// outbox is the frames that wait for a connection. Senders never block, and those that come together share a write.
+// outbox is the frames that wait for a connection. Senders never block. On a quiet connection a sender writes its own
+// frame, which wakes no other thread. On a busy one a goroutine writes, so that those which come together share a write.
 type outbox struct {
 	mu      sync.Mutex
 	queued  []byte
+	hurried bool // some of that must go at once
 	ready   chan struct{}
 	wroteAt time.Time
 	linger  *time.Timer // runs while all that is queued is unhurried
+
+	writing sync.Mutex // guards the rest, and the flushing of the socket
+	conn    *tls.Conn  // or nil
+	socket  *socket
+	frames  []byte // that were written last
 }
+
+// A connection is quiet if it has had no write for quietAfter. A sender then writes up to ownBytes itself.
+const quietAfter, ownBytes = 200 * time.Microsecond, 64 << 10
 
 func newOutbox() outbox {
-	return outbox{ready: make(chan struct{}, 1), linger: time.NewTimer(time.Hour)}
+	linger := time.NewTimer(time.Hour)
+	linger.Stop()
+	return outbox{ready: make(chan struct{}, 1), linger: linger}
 }
 
-// put reports false if there is no room.
+// put reports false if there is no room. The caller then calls send, with no lock held.
 func (o *outbox) put(call uint64, body []byte) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -57,26 +72,85 @@ func (o *outbox) put(call uint64, body []byte) bool {
 		o.queued = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(o.queued, uint32(len(body))), call), body...)
 	}
 	if wait := shelf.Linger - time.Since(o.wroteAt); call%2 == 0 || wait <= 0 {
-		signal(o.ready).Notify()
+		o.hurried = true
 	} else if first {
 		o.linger.Reset(wait)
 	}
 	return fits
 }
 
-// take returns all that is queued, and reuses the memory of an earlier result.
-func (o *outbox) take(earlier []byte) (frames []byte) {
+// send writes what must go at once, or has it written.
+func (o *outbox) send() {
+	o.mu.Lock()
+	hurried, quiet := o.hurried, time.Since(o.wroteAt) >= quietAfter
+	o.mu.Unlock()
+	if hurried && !(quiet && o.writeNow()) {
+		signal(o.ready).Notify()
+	}
+}
+
+// writeNow reports whether it has written all that was queued, for which it does not wait.
+func (o *outbox) writeNow() (all bool) {
+	if !o.writing.TryLock() {
+		return false
+	}
+	defer o.writing.Unlock()
+	if o.conn == nil || len(o.socket.unsent) > 0 || !o.take(ownBytes) {
+		return false
+	}
+	_, err := o.conn.Write(o.frames)
+	if err == nil {
+		all, err = o.socket.flush(false)
+	}
+	if err != nil {
+		_ = o.socket.Close()
+	}
+	return all
+}
+
+// take moves all that is queued to frames, unless that is over some bytes.
+func (o *outbox) take(most int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if frames, o.queued = o.queued, earlier[:0]; len(frames) > 0 {
+	if len(o.queued) > most {
+		return false
+	}
+	if o.frames, o.queued, o.hurried = o.queued, o.frames[:0], false; len(o.frames) > 0 {
 		o.wroteAt = time.Now()
 	}
 	o.linger.Stop()
-	return frames
+	return true
+}
+
+// writeAll writes what is queued, and any rest of a sender's own write.
+func (o *outbox) writeAll() error {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.take(math.MaxInt)
+	for piece := range slices.Chunk(o.frames, ownBytes) {
+		if len(piece) >= longTransfer {
+			tuning.WakeMonitor()
+		}
+		if _, err := o.conn.Write(piece); err != nil {
+			return err
+		}
+		if _, err := o.socket.flush(true); err != nil {
+			return err
+		}
+	}
+	if cap(o.frames) > keptBuffer {
+		o.frames = nil
+	}
+	_, err := o.socket.flush(true)
+	return err
 }
 
 // exchange writes the outbox to a connection and gives its frames to receive, until either fails. It closes the connection.
 func (o *outbox) exchange(conn *tls.Conn, receive func(call uint64, body []byte)) error {
+	o.writing.Lock()
+	o.conn, o.socket = conn, conn.NetConn().(*socket)
+	o.socket.endHandshake()
+	o.writing.Unlock()
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	ended := make(chan struct{})
@@ -84,19 +158,12 @@ func (o *outbox) exchange(conn *tls.Conn, receive func(call uint64, body []byte)
 	defer conn.NetConn().Close()
 	writing.Go(func() {
 		defer conn.NetConn().Close()
-		for frames := []byte(nil); ; {
+		for o.writeAll() == nil {
 			select {
 			case <-ended:
 				return
 			case <-o.ready:
 			case <-o.linger.C:
-			}
-			frames = o.take(frames)
-			if _, err := conn.Write(frames); err != nil {
-				return
-			}
-			if cap(frames) > keptBuffer {
-				frames = nil
 			}
 		}
 	})

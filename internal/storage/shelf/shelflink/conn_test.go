@@ -18,12 +18,14 @@ func TestOnlyUnhurriedFramesWaitAndOnlyAfterAWrite(t *testing.T) {
 			began := time.Now()
 			for _, call := range step.calls {
 				o.put(call, nil)
+				o.send()
 			}
 			select {
 			case <-o.ready:
 			case <-o.linger.C:
 			}
-			if frames := len(o.take(nil)) / headerBytes; frames != len(step.calls) || time.Since(began) != step.wait {
+			o.take(maxQueued)
+			if frames := len(o.frames) / headerBytes; frames != len(step.calls) || time.Since(began) != step.wait {
 				t.Errorf("%v: %d frames after %v", step.calls, frames, time.Since(began))
 			}
 		}

@@ -98,12 +98,13 @@ func (h *Host) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func
 	}
 	l := h.lineFor(route{to.Key, to.Addr, lane}, now)
 	call, err := l.send(request, odd, done, now)
-	if err != nil {
+	if l.out.send(); err != nil {
 		done(nil, err)
 	}
 	return func() {
 		if l.take(call) != nil {
 			l.out.put(call, nil)
+			l.out.send()
 		}
 	}
 }
@@ -159,8 +160,12 @@ func (h *Host) connect(ctx context.Context, r route) (*tls.Conn, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTime)
 	defer cancel()
-	conn := tls.Client(raw, cfg)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	socket, err := newSocket(raw)
+	conn := tls.Client(socket, cfg)
+	if err == nil {
+		err = conn.HandshakeContext(ctx)
+	}
+	if err != nil {
 		_ = raw.Close()
 		return nil, err
 	}

@@ -41,10 +41,14 @@ func Serve(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, s
 		running.Go(func() {
 			defer raw.Close()
 			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-			conn := tls.Server(raw, cfg)
+			socket, err := newSocket(raw)
+			conn := tls.Server(socket, cfg)
 			greeting, cancel := context.WithTimeout(ctx, handshakeTime)
 			defer cancel()
-			if err := conn.HandshakeContext(greeting); err != nil {
+			if err == nil {
+				err = conn.HandshakeContext(greeting)
+			}
+			if err != nil {
 				refused(fmt.Errorf("%s: %w", raw.RemoteAddr(), err))
 				return
 			}
@@ -86,6 +90,7 @@ func serveCalls(conn *tls.Conn, s *server.Server) {
 			if take(call); !out.put(call, reply) {
 				_ = conn.NetConn().Close()
 			}
+			out.send()
 		})
 		mu.Lock()
 		defer mu.Unlock()
