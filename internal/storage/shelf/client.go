@@ -99,6 +99,7 @@ type peer struct {
 	pinged   atomic.Int64 // likewise for the first OpPing
 	calledAt atomic.Int64 // when its last call was sent
 	usual    [costs]atomic.Int64
+	lost     atomic.Int32 // how many in a thousand of its latest calls were outrun by a later one to another copy
 
 	mu sync.Mutex
 	// told is how many deletions of each segment it is thought to have.
@@ -114,6 +115,20 @@ func (p *peer) heard(reached bool) {
 func (p *peer) patience(class cost) time.Duration {
 	return leastPatience[class] + 4*time.Duration(p.usual[class].Load())
 }
+
+// ended counts a call that was answered, or outrun. One that is outrun is cancelled, so its time never shows in the usual.
+func (p *peer) ended(outrun bool) {
+	const memory, most = 16, 300 // from the most, seven calls in time clear a shelf's name
+	lost := p.lost.Load()
+	if outrun {
+		p.lost.Store(min(lost+(1000-lost)/memory, most))
+	} else if lost > 0 {
+		p.lost.Store(lost * (memory - 1) / memory)
+	}
+}
+
+// halts reports whether a shelf is outrun far more often than chance would have it: four times in a row, or in one call of five.
+func (p *peer) halts() bool { return p.lost.Load() > 200 }
 
 // lagsBehind reports whether a shelf's usual call would be a slow one for another, and for long enough to be noticed.
 func (p *peer) lagsBehind(other *peer) bool {

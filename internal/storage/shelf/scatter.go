@@ -140,11 +140,13 @@ func (s *scatter) choose(segment int, now time.Duration) (best int) {
 	return best
 }
 
-// avoids reports whether another copy of a segment is much faster than a shelf. It is still tried now and then, to learn when that ends.
+// avoids reports whether another copy of a segment is much faster or steadier than a shelf. It is still tried now and then, to learn when that ends.
 func (s *scatter) avoids(p *peer, segment int, now time.Duration) bool {
 	const tryEvery = time.Second
 	return now < time.Duration(p.calledAt.Load())+tryEvery &&
-		slices.ContainsFunc(s.table.Segments[segment].Copies, func(other int) bool { return p.lagsBehind(s.peers[other]) })
+		slices.ContainsFunc(s.table.Segments[segment].Copies, func(other int) bool {
+			return p.lagsBehind(s.peers[other]) || p.halts() && !s.peers[other].halts()
+		})
 }
 
 // patience returns how long a call may take before it is slow. It goes by the fastest copy, since a shelf that is always slow is never
@@ -288,6 +290,7 @@ func (s *scatter) receive(a arrival[*call]) error {
 	case err == nil:
 		s.peers[c.shelf].confirm(s.table, c.segments)
 		s.peers[c.shelf].took(c.class, s.host.Now()-c.sentAt)
+		s.peers[c.shelf].ended(false)
 		s.cancelRivals(c)
 		return nil
 	case errors.Is(err, errLacksDeletions) && !c.whole:
@@ -329,7 +332,9 @@ func (s *scatter) cancelRivals(answered *call) {
 	for _, segment := range answered.segments {
 		for s.copies[segment].asked != 0 {
 			rival := s.calls[slices.IndexFunc(s.calls, func(c *call) bool { return slices.Contains(c.segments, segment) })]
-			s.abandon(rival)
+			if s.abandon(rival); rival.sentAt < answered.sentAt {
+				s.peers[rival.shelf].ended(true)
+			}
 			s.send(s.unasked(rival.segments, answered.segments)) // the rival's own shelf is left to ask
 		}
 	}
