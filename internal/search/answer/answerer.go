@@ -32,6 +32,8 @@ type Config struct {
 	Clock  clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
+	// Backlog, if not nil, returns how long the oldest unfinished read has waited for the disk.
+	Backlog func() time.Duration
 	// Admission is told how long asks wait and what they report, and says which to turn away.
 	Admission *admission.Controller
 	// Current reports whether the store is known to hold every acknowledged
@@ -59,7 +61,7 @@ type Config struct {
 	Cores int
 	// Wake says that Serve has work. It must not block.
 	Wake func()
-	// Go runs a function beside the caller. It is used only if the store has shelved records.
+	// Go runs a function beside the caller. It is used only if the store has shelved records, or the disk a backlog.
 	Go func(func())
 	// Lasting, if not nil, is called again and again while an ask that has run for over lastingAfter goes on. It must not block.
 	Lasting func()
@@ -100,6 +102,9 @@ type job = admission.Job[ask.Request]
 // New returns an Answerer for a store that has just been opened.
 func New(cfg Config) *Answerer {
 	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Admission.Self(), cfg.Cores)}
+	if cfg.Backlog != nil {
+		a.queue.FollowDisk(cfg.Backlog)
+	}
 	if cfg.HearsOfAllDeletes {
 		a.lately.known = cfg.Clock().Mono
 	}
@@ -153,7 +158,9 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 	if !a.cfg.Admission.AskTooLate(now.Mono, sender.Waited, req.Budget) &&
 		a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono, from), req.Bid) &&
 		a.queue.Push(&job{Work: req, From: from, Exchange: sender.Exchange, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
-		a.cfg.Wake()
+		if a.cfg.Wake(); a.queue.NeedsWorker() {
+			a.cfg.Go(a.serveWhileNeeded)
+		}
 		return nil
 	}
 	a.Stats.Shed.Add(1)
@@ -187,6 +194,13 @@ func (a *Answerer) Serve() (more bool) {
 	end := a.cfg.Clock().Mono
 	a.cfg.Admission.Worked(start, end)
 	return a.queue.Done(end, j, again)
+}
+
+// serveWhileNeeded stands in for the workers that wait for the disk.
+func (a *Answerer) serveWhileNeeded() {
+	for a.queue.NeedsWorker() {
+		a.Serve()
+	}
 }
 
 // serve replies to an ask, or reports that it is to be run again.

@@ -78,10 +78,11 @@ func (c *Controller) note(now, lag, wait time.Duration) {
 	c.lag = min(lag, most)
 }
 
-// AdmitAsk notes how long an ask waits to be read, and then for a worker. It reports whether its bid meets this node's own price,
+// AdmitAsk notes how long an ask waits to be read, for a worker, and for the disk. It reports whether its bid meets this node's own price,
 // and the price of its member's line. The wait to be read does not count at a node that is merely slow.
 func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) bool {
 	c.passage.noteSearch(now)
+	lag += queued.Disk
 	c.note(now, lag, lag+queued.Common)
 	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now))
 }

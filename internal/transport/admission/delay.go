@@ -13,6 +13,8 @@ type Delay struct {
 	Common time.Duration
 	// Line is the longer wait that the member which asks has by itself, as far as that has lasted, or else zero.
 	Line time.Duration
+	// Disk is how much longer than usual a job then waits for each of its reads.
+	Disk time.Duration
 }
 
 // start is the start of a short job.
@@ -52,6 +54,7 @@ func (n *newest) common(now time.Duration, self wire.NodeID) time.Duration {
 
 // Delay returns the delay for a job that has just come from a machine, and notes it.
 func (q *Queue[T]) Delay(now time.Duration, from wire.MachineID) (d Delay) {
+	d.Disk = diskLag(q.backlog())
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var newest time.Duration

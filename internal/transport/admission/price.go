@@ -7,7 +7,7 @@
 // The method is congestion pricing (Kelly 1998), with a proportional-integral controller on queue delay as in PIE
 // (RFC 8033), and one priority for all the asks of a search as in DAGOR (Zhou et al. 2018). The terms:
 //
-//	lag    how long a process waits for the CPU, as the time that messages lie in its sockets
+//	lag    how long a process waits for the CPU, as the time that messages lie in its sockets, or for a disk that is behind
 //	wait   an ask's lag and its time in the Queue together, or the time before a search begins
 //	price  how scarce time is: zero below capacity, and each unit divides the load by about e
 //	bid    the highest price at which a search or a write runs, from its cost and one random draw

@@ -59,8 +59,9 @@ type flow[T any] struct {
 // greedy one delays mainly itself. Only some of the workers may be on long jobs, so short ones never
 // wait for those, and members share those places too (long.go). It is safe for concurrent use.
 type Queue[T any] struct {
-	self  wire.NodeID
-	cores int
+	self    wire.NodeID
+	cores   int
+	backlog func() time.Duration // of the disk (disk.go)
 
 	mu      sync.Mutex
 	flows   []*flow[T] // by member
@@ -79,11 +80,13 @@ type Queue[T any] struct {
 	virtual time.Duration // used, of the flow that was served last
 	most    time.Duration // used, of any flow
 	cost    time.Duration // the smoothed time of a short job
+	// round is the longest backlog of late, which was seen at roundAt.
+	round, roundAt time.Duration
 }
 
 // NewQueue returns a queue for a machine of the member self, with so many cores.
 func NewQueue[T any](self wire.NodeID, cores int) *Queue[T] {
-	return &Queue[T]{self: self, cores: cores}
+	return &Queue[T]{self: self, cores: cores, backlog: noBacklog}
 }
 
 // longPlaces lets long jobs use every core, and one wait for the disk.
@@ -184,6 +187,9 @@ func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if !j.Long() && now-j.started < q.allowance(now) {
+		return false
+	}
 	if !j.long.Swap(true) {
 		q.countLong(j.member(), 1)
 	}
@@ -245,5 +251,5 @@ func (q *Queue[T]) Wait() time.Duration {
 }
 
 func (q *Queue[T]) wait(jobs int) time.Duration {
-	return q.cost * time.Duration(jobs) / time.Duration(q.cores)
+	return q.cost * time.Duration(jobs) / time.Duration(q.width())
 }

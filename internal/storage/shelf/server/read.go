@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/binary"
 	"runtime"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/bug"
@@ -40,7 +41,9 @@ func (s *Server) enqueue(r read) (cancel func()) {
 		r.release()
 		r.reply(s.refusal(index.ErrStopped))
 	}
-	s.work.Notify()
+	if s.work.Notify(); s.queue.NeedsWorker() {
+		s.cfg.Host.Go(s.serveWhileNeeded)
+	}
 	return func() { s.queue.Cancel(j.From, j.ID) }
 }
 
@@ -71,6 +74,23 @@ func (s *Server) serveReads() {
 		default:
 			s.work.Wait(time.Hour)
 		}
+	}
+}
+
+// standIns has the buffers of the goroutines that serveWhileNeeded.
+var standIns = sync.Pool{New: func() any { return new(worker) }}
+
+// serveWhileNeeded stands in for the workers that wait for the disk.
+func (s *Server) serveWhileNeeded() {
+	w := standIns.Get().(*worker)
+	for w.Server, w.result.Share = s, nil; s.queue.NeedsWorker(); {
+		if j := s.queue.Pop(s.cfg.Host.Now()); j != nil {
+			w.serve(j)
+		}
+	}
+	s.work.Notify() // for any job that it has queued again
+	if cap(w.reply) <= maxScratch {
+		standIns.Put(w)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/shelf"
@@ -91,6 +92,7 @@ func Open(cfg Config) (*Server, error) {
 	cfg.Memory = cmp.Or(cfg.Memory, 1<<30)
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
 	s.serial.Store(cfg.Nonce >> 1)
+	s.queue.FollowDisk(pagecache.Shared().Backlog)
 	if err := vfs.LoadCBOR(cfg.Home, ordersFile, ordersFormat, &s.orders); errors.Is(err, vfs.ErrCorrupt) {
 		cfg.Failed(err) // the next survey replaces it
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
