@@ -211,7 +211,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		n.threads.followDisk(ctx, vfs.Faults)
+		n.threads.follow(ctx, vfs.Faults, cpu.NewShare())
 		return nil
 	})
 	group.Go(func() error {

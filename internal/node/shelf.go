@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/vfs"
@@ -22,9 +23,10 @@ import (
 // Shelf is one running shelf. It is safe for concurrent use.
 type Shelf struct {
 	*server.Server
-	host  *shelflink.Host
-	cfg   *config.Shelf
-	noisy *slog.Logger
+	host    *shelflink.Host
+	cfg     *config.Shelf
+	noisy   *slog.Logger
+	threads threads
 }
 
 // OpenShelf reads the shelf in dir. Run must follow.
@@ -34,7 +36,7 @@ func OpenShelf(dir string, cfg *config.Shelf, log *slog.Logger) (_ *Shelf, err e
 		heads = append(heads, layout.Key(cfg.MirrorKey))
 	}
 	s.Server, err = server.Open(server.Config{
-		Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Archive: cfg.Archive, Heads: heads, Host: s.host,
+		Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Archive: cfg.Archive, Heads: heads, Host: s.host, Pressed: s.threads.lendForShelf,
 		Cores: runtime.GOMAXPROCS(0), Memory: memory.Physical(), Nonce: rand.Uint64(), Failed: func(err error) { s.noisy.Error("work failed", "error", err) },
 	})
 	return s, err
@@ -50,7 +52,7 @@ func (s *Shelf) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.host.Go(func() { new(threads).followDisk(ctx, vfs.Faults) })
+	s.host.Go(func() { s.threads.follow(ctx, vfs.Faults, cpu.NewShare()) })
 	return shelflink.Serve(ctx, listener, s.cfg.Key, s.Server, func(err error) { s.noisy.Warn("refused a connection", "error", err) })
 }
 

@@ -26,7 +26,8 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
-	forDisk    int // the least that followDisk wants
+	forDisk    int  // the least that follow wants
+	rests      bool // it has so little to do that one thread is best, unless it has borrowed
 	// Each of these is made once at a time.
 	forQueue, forStarved, forLasting loan
 }
@@ -47,7 +48,9 @@ func (t *threads) applyLocked() {
 	}
 	n := t.base
 	if n < min(sharedThreads, runtime.NumCPU()) {
-		n = min(n+max(t.lent, 0), runtime.NumCPU())
+		if n = min(n+max(t.lent, 0), runtime.NumCPU()); t.rests && t.lent <= 0 {
+			n = 1
+		}
 	}
 	runtime.GOMAXPROCS(max(n, t.forDisk))
 }
@@ -56,10 +59,15 @@ func (t *threads) applyLocked() {
 // so runs nothing in its place (journal/out-of-memory.md).
 const ThreadsPerCore = 3
 
-// followDisk gives any process ThreadsPerCore while it often waits for pages, as when others have taken the memory that
-// cached its files. Faults returns how often it has so far. A crowded node does without, since looking would wake it.
-func (t *threads) followDisk(ctx context.Context, faults func() uint64) {
+// A tuned process rests once it has used under restBelow of a core at restLooks looks in a row, and until it uses twice
+// that. With a second thread, each message that ends a sleep wakes both, and one of them only to look for work (journal/wake-ups.md).
+const restBelow, restLooks = 0.2, 3
+
+// follow gives any process ThreadsPerCore while it often waits for mapped pages, as in a merge on a slow disk, and lets
+// a tuned one rest. Faults returns how often it has waited so far. A crowded node does without, since looking would wake it.
+func (t *threads) follow(ctx context.Context, faults func() uint64, share *cpu.Share) {
 	const lookEvery, manyFaults, calmLooks = 200 * time.Millisecond, 10, 50
+	began, idle := time.Now(), 0
 	for before, calm, wait := faults(), calmLooks, lookEvery; !tuning.Crowded() && clock.Sleep(ctx, wait); {
 		now, wanted := faults(), 0
 		if calm++; now-before >= manyFaults*uint64(wait/lookEvery) {
@@ -71,9 +79,14 @@ func (t *threads) followDisk(ctx context.Context, faults func() uint64) {
 		if before = now; calm < calmLooks {
 			wanted = ThreadsPerCore * cpu.Cores
 		}
+		if cores := share.At(time.Since(began)); cores < restBelow {
+			idle++
+		} else if cores > 2*restBelow || idle < restLooks {
+			idle = 0
+		}
 		t.mu.Lock()
-		if wanted != t.forDisk {
-			t.forDisk = wanted
+		if rests := idle >= restLooks && tuning.On(); wanted != t.forDisk || rests != t.rests {
+			t.forDisk, t.rests = wanted, rests
 			t.applyLocked()
 		}
 		t.mu.Unlock()
@@ -136,3 +149,10 @@ func (n *front) lendIfStarved() {
 // lendForLastingAsks leaves a thread idle beside the two long asks that one core may run. Go looks for
 // messages at once only while it has an idle thread, and otherwise every 10 ms.
 func (t *threads) lendForLastingAsks() { t.lendAWhile(&t.forLasting, 2, time.Second) }
+
+// lendForShelf is a shelf's server.Config.Pressed.
+func (t *threads) lendForShelf() {
+	if tuning.WakeMonitor(); tuning.On() {
+		t.lendAWhile(&t.forQueue, 1, loanTime)
+	}
+}

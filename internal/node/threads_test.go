@@ -83,7 +83,7 @@ func TestAProcessHasMoreThreadsWhileItWaitsForPages(t *testing.T) {
 		var faults atomic.Uint64
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		go threads.followDisk(ctx, func() uint64 { return faults.Add(1) })
+		go threads.follow(ctx, func() uint64 { return faults.Add(1) }, cpu.NewShare())
 		time.Sleep(time.Minute)
 		want(0)
 		faults.Add(100)
@@ -92,5 +92,36 @@ func TestAProcessHasMoreThreadsWhileItWaitsForPages(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		want(0)
+	})
+}
+
+func TestATunedProcessRestsOnOneThreadUnlessItIsBusyOrPressed(t *testing.T) {
+	if runtime.NumCPU() < 2 {
+		return
+	}
+	onOneThread(t, true, func(threads *threads, _ func(int)) {
+		runtime.GOMAXPROCS(2)
+		var percent atomic.Int64
+		var used time.Duration
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go threads.follow(ctx, func() uint64 { return 0 }, &cpu.Share{Used: func() time.Duration {
+			used += time.Second * time.Duration(percent.Load()) / 100
+			return used
+		}})
+		for _, step := range []struct {
+			percent int64
+			rests   bool
+		}{{5, true}, {30, true}, {60, false}, {30, false}, {5, true}} {
+			percent.Store(step.percent)
+			if time.Sleep(10 * time.Second); runtime.GOMAXPROCS(0) == 1 != step.rests {
+				t.Errorf("%d threads at %d%% of a core", runtime.GOMAXPROCS(0), step.percent)
+			}
+		}
+		threads.lendForShelf()
+		if synctest.Wait(); runtime.GOMAXPROCS(0) == 1 {
+			t.Error("it rests though it is pressed")
+		}
+		time.Sleep(2 * loanTime)
 	})
 }

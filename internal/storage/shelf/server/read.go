@@ -95,9 +95,14 @@ func (s *Server) serveWhileNeeded() {
 }
 
 func (w *worker) serve(j *job) {
-	w.reading.Add(1)
+	const longWait = 10 * time.Millisecond
+	var pressed sync.Once
+	if w.reading.Add(1); w.cfg.Host.Now()-j.Arrived > longWait {
+		pressed.Do(w.cfg.Pressed)
+	}
 	err := w.answer(&j.Work, func() bool {
 		if j.Long() {
+			pressed.Do(w.cfg.Pressed)
 			runtime.Gosched()
 		}
 		return w.closed.Load() || w.queue.Stops(w.cfg.Host.Now(), j)

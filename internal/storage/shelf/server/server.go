@@ -34,6 +34,8 @@ type Config struct {
 	Memory int64
 	// Nonce is a random number, drawn anew at each start.
 	Nonce uint64
+	// Pressed, if not nil, says that there is work for more than one thread: long work, or a queue. It must not block.
+	Pressed func()
 	// Failed is told of errors that no caller is waiting for.
 	Failed func(error)
 }
@@ -89,7 +91,9 @@ const (
 
 // Open reads a shelf's folders, and starts its workers.
 func Open(cfg Config) (*Server, error) {
-	cfg.Memory = cmp.Or(cfg.Memory, 1<<30)
+	if cfg.Memory = cmp.Or(cfg.Memory, 1<<30); cfg.Pressed == nil {
+		cfg.Pressed = func() {}
+	}
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
 	s.serial.Store(cfg.Nonce >> 1)
 	s.queue.FollowDisk(pagecache.Shared().Backlog)

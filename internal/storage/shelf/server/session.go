@@ -106,6 +106,9 @@ func (c *Session) Handle(request []byte, reply func([]byte)) (cancel func()) {
 	if req.Op < shelf.OpSurvey {
 		return c.enqueue(read{req, in, reply})
 	}
+	if req.Op != shelf.OpSurvey {
+		c.cfg.Pressed()
+	}
 	var cancelled atomic.Bool
 	c.cfg.Host.Go(func() {
 		defer in.release()
