@@ -46,7 +46,6 @@ func newServeCommand() *cobra.Command {
 			if memory.AllowGarbage(garbage); tuning.On() {
 				tuning.AdviseHugePages(garbage)
 			}
-			addThreadsForDisk(dir)
 			ctx := cmd.Context()
 			go pagecache.Shared().FollowMemory(ctx)
 			if hosted {
