@@ -84,7 +84,7 @@ func (o *outbox) send() {
 	o.mu.Lock()
 	hurried, quiet := o.hurried, time.Since(o.wroteAt) >= quietAfter
 	o.mu.Unlock()
-	if hurried && !(quiet && o.writeNow()) {
+	if hurried && (!quiet || !o.writeNow()) {
 		signal(o.ready).Notify()
 	}
 }
