@@ -10,12 +10,12 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/dates"
-	"tidewater/internal/files/importer"
 )
 
 type importOptions struct {
-	importer.Options
+	datafile.Options
 	loadFlags
 	dayFirst, monthFirst bool
 	print                bool
@@ -152,9 +152,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 		_ = bar.Clear() // the bar is only a comfort
 		fmt.Fprintln(errOut, printable(text))
 	}
-	output := importer.Output{
+	output := datafile.Output{
 		Writers:  1,
-		Reject:   func(bad importer.BadRow) { warn(bad.String()) },
+		Reject:   func(bad datafile.BadRow) { warn(bad.String()) },
 		Progress: func(bytes int64) { _ = bar.Set64(bytes) },
 	}
 	if o.load.Bulk && !isTerminal(errOut) {
@@ -201,7 +201,7 @@ func printLines(out io.Writer, lines []byte) error {
 	return err
 }
 
-func printRowNotes(out io.Writer, s importer.Summary) error {
+func printRowNotes(out io.Writer, s datafile.Summary) error {
 	printNotes(out, []note{
 		{s.Unplaced, "without a position, which no search by area will find"},
 		{s.Undated, "dated by --undated"},

@@ -6,28 +6,28 @@ import (
 	"fmt"
 
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/files/importer"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/remote"
 )
 
 // open opens a file, or fetches all that is at a web address.
-func (o *importOptions) open(ctx context.Context, name string) (*importer.Import, error) {
+func (o *importOptions) open(ctx context.Context, name string) (*datafile.File, error) {
 	if !remote.IsURL(name) {
-		return importer.Open(ctx, name, o.Options)
+		return datafile.Open(ctx, name, o.Options)
 	}
-	o.load.Again = func(ctx context.Context) (*importer.Import, error) { return o.download(ctx, name) }
+	o.load.Again = func(ctx context.Context) (*datafile.File, error) { return o.download(ctx, name) }
 	return o.download(ctx, name)
 }
 
-func (o *importOptions) download(ctx context.Context, name string) (*importer.Import, error) {
+func (o *importOptions) download(ctx context.Context, name string) (*datafile.File, error) {
 	file, err := vfs.ScratchFile()
 	if err != nil {
 		return nil, err
 	}
-	var im *importer.Import
+	var im *datafile.File
 	fetched, err := remote.Web(ctx, file, name)
 	if err = cmp.Or(err, fetched.CheckSystem(o.AssumeWGS84)); err == nil {
-		im, err = importer.OpenCopy(ctx, file, o.Options)
+		im, err = datafile.OpenCopy(ctx, file, o.Options)
 	}
 	if err != nil {
 		file.Close()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/sources"
@@ -121,7 +122,7 @@ func (o *loadFlags) greet(ctx context.Context, errOut io.Writer) error {
 }
 
 // run loads a file. It takes Reject and Progress from output.
-func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importer.Output, out io.Writer, warn func(string)) (importer.Report, error) {
+func (o *loadFlags) run(ctx context.Context, im *datafile.File, output datafile.Output, out io.Writer, warn func(string)) (importer.Report, error) {
 	if err := o.node.connect(ctx, warn); err != nil {
 		return importer.Report{}, err
 	}
@@ -130,7 +131,7 @@ func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importe
 	if l.DryRun {
 		l.Leaving = func(held sources.Listed) { printLeaving(out, held) }
 	}
-	r, err := im.Load(ctx, &o.node.Uploader, l)
+	r, err := l.Run(ctx, im, &o.node.Uploader)
 	if err != nil && !l.DryRun {
 		o.printUndo(out, &r)
 		err = fmt.Errorf("stopped with %s acknowledged and %d deleted; it is safe to run the import again: %w", counted(r.Saved(), "record"), r.Deleted, err)
@@ -188,7 +189,7 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 }
 
 // checkPart returns an error for a file that says that it is only a part, unless that is expected.
-func (o *loadFlags) checkPart(s importer.Summary) error {
+func (o *loadFlags) checkPart(s datafile.Summary) error {
 	if s.Part == nil || o.load.Append {
 		return nil
 	}

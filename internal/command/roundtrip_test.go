@@ -21,7 +21,7 @@ func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
 		return clustertest.Run(t, append([]string{args[0], "--url", c.Nodes[node].URL, "--token", c.Nodes[node].Token}, args[1:]...)...)
 	}
 	var want string
-	for node, name := range []string{"../files/importer/testdata/other-columns.csv", "out.csv", "out.geojson", "out.ndjson"} {
+	for node, name := range []string{"../files/datafile/testdata/other-columns.csv", "out.csv", "out.geojson", "out.ndjson"} {
 		if node > 0 {
 			name = filepath.Join(dir, name)
 			run(0, "export", "--archive", c.Nodes[0].Archive, "-o", name)

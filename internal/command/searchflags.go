@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/client"
-	"tidewater/internal/files/importer"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/config"
@@ -210,7 +210,7 @@ func (o *searchFlags) readPlaces(ctx context.Context) (_ []client.Place, err err
 		return nil, err
 	}
 	places, err := client.ReadPlaces(geoJSON)
-	if err = cmp.Or(err, importer.CheckPlaces(geoJSON)); err != nil {
+	if err = cmp.Or(err, datafile.CheckPlaces(geoJSON)); err != nil {
 		return nil, fmt.Errorf("%s: %w", source, err)
 	}
 	return places, nil

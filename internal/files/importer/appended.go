@@ -35,16 +35,16 @@ func (p *plan) notePart() error {
 	if len(p.derived) == 0 {
 		return nil
 	}
-	name, err := SourceOf(p.load.Name, p.options.Sheet)
+	name, err := SourceOf(p.load.Name, p.Sheet)
 	prefix := ""
 	if err != nil {
 		prefix = pipePrefix
 		hash := xxh3.New()
-		_, err = io.Copy(hash, io.NewSectionReader(p.file, 0, p.size))
+		_, err = io.Copy(hash, p.Content())
 		name = fmt.Sprint(hash.Sum128())
 	}
 	dir := filepath.Join(stateDir(), fmt.Sprintf("tidewater-parts-%d-%s", os.Getuid(), sourceKey(p.to.Archive, p.load.Source)))
-	p.part = partNote{filepath.Join(dir, prefix+sourceKey(name, p.options.IDPrefix)), filepath.Join(dir, "all")}
+	p.part = partNote{filepath.Join(dir, prefix+sourceKey(name, p.IDPrefix)), filepath.Join(dir, "all")}
 	if prefix == pipePrefix {
 		p.part.own = cmp.Or(p.grownPipe(dir), p.part.own)
 	}
@@ -128,7 +128,7 @@ func (p *plan) repeatsItsOwnRows() bool {
 	stored := slices.DeleteFunc(slices.Clone(p.derived), func(hash uint64) bool { return !isStored(hash) })
 	last := readHashes(p.order.path)
 	isLong := len(p.lacking) == 0 || len(last) > 0 && len(stored) >= grownRun
-	return p.shared == p.rows.summary.Records || p.continues(last) || isLong && (startsWith(p.derived, stored) || endsWith(p.derived, stored))
+	return p.shared == p.rows.Summary.Records || p.continues(last) || isLong && (startsWith(p.derived, stored) || endsWith(p.derived, stored))
 }
 
 // continues reports whether the file is an earlier one that was sorted, has grown or has rolled on, and has no other stored row.
@@ -141,7 +141,7 @@ func (p *plan) continues(earlier []uint64) bool {
 		return false
 	case slices.Equal(kept, earlier):
 		return true
-	case p.rows.summary.Repeated > 0: // in a table that has equal rows, those that seem kept could be others
+	case p.rows.Summary.Repeated > 0: // in a table that has equal rows, those that seem kept could be others
 		return false
 	}
 	return len(kept) == len(earlier) && len(kept) == len(p.derived) ||

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
-	"tidewater/internal/model/record"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/sources"
 )
 
@@ -23,8 +20,6 @@ const (
 	backupPrefix = "tidewater-deleted-"
 	// replacedPrefix begins the name of a copy of what a followed source has replaced.
 	replacedPrefix = "tidewater-replaced-"
-	// savedMember marks the records of a backup. An import takes them as they are, and chooses no columns.
-	savedMember = "tidewater:saved"
 )
 
 // backup is a file of the records that one sync replaces or deletes, one a line. Importing it brings them back.
@@ -47,7 +42,7 @@ func (p *plan) save(ctx context.Context, b *backup, s client.Selection, ids []st
 	err := p.to.fetch(ctx, s, ids, func(part []sources.Listed) {
 		for _, held := range part {
 			if visit(held); s.Whole {
-				b.add(held.Record, p.load.Source)
+				datafile.WriteSaved(b.lines, held.Record, p.load.Source) // finish has any error
 			}
 		}
 	})
@@ -103,29 +98,7 @@ func (b *backup) create(l *Load) error {
 	return err
 }
 
-func (b *backup) add(body []byte, source string) {
-	_, members, _ := bytes.Cut(record.Mended(body), []byte("{"))
-	fmt.Fprintf(b.lines, "{%q:%s,%s\n", savedMember, savedValue(body, source), members) // finish has the error
-}
-
 // finish returns once the backup would survive a crash.
 func (b *backup) finish() error {
 	return errors.Join(b.lines.Flush(), b.file.Sync(), vfs.OS(filepath.Dir(b.file.Name())).SyncDir("."))
-}
-
-// restore makes a feature of a record from a backup or an export, less its source, which the import adds.
-func (it *item) restore(f *feature) {
-	f.id = gjson.Parse(it.members.get("id").json).String()
-	for i, m := range it.members {
-		if m.name != "id" && m.name != "properties" && (i > 0 || m.name != savedMember) && (m.name != "bbox" || !it.hasLeftItsBox()) {
-			f.rest = appendJSON(appendKey(f.rest, m.name), m.json)
-		}
-	}
-	var properties []byte
-	for _, p := range it.columns {
-		if p.name != record.SourceProperty {
-			properties = appendJSON(appendKey(properties, p.name), p.json)
-		}
-	}
-	f.rest = fmt.Appendf(f.rest, `,"properties":{%s}}`, bytes.TrimPrefix(properties, []byte(",")))
 }

@@ -5,32 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/files/datafile"
 )
 
-// mostRereads bounds the further reads of a source that never stands still.
-const mostRereads = 3
+// mostRereads bounds the further reads of a source that never stands still, and rereadAfter is the pause before each.
+const mostRereads, rereadAfter = 3, time.Second
 
 var (
 	errUnsteady = errors.New("a second read has rows that the first lacked, so the source changed while it was read; sync it again")
 	errCached   = errors.New("a cache answered it with older pages, which may not fit together. Use the server's own address, or add --whole if they are all of one version")
 )
-
-// partByHeaders returns how a web server has said that some rows are not all, or nil.
-func (im *Import) partByHeaders(rows int) error {
-	switch {
-	case im.Fetched.Total > rows:
-		return fmt.Errorf("the server says that it has sent only %d of %d records", rows, im.Fetched.Total)
-	case im.Fetched.Preceded:
-		return errors.New("the server says that a page comes before the first")
-	case im.Fetched.Shifted && !im.vouched:
-		return errors.New("the server's Content-Range begins after the first row. If the answer is whole, sync it with --whole")
-	case im.Fetched.Continued && (im.Fetched.Pages == 1 || im.Fetched.Total != rows): // the total of an only page may be its own
-		return errors.New("the server says that another page follows, but gives no link to it. If the answer is whole, save it and sync the file")
-	}
-	return nil
-}
 
 // confirm leaves in p.lacking only what later reads lack too, unless the first was one snapshot with a marked end.
 // It stops once two reads have the same ids. An error is a reason to delete nothing. A refused sync only lists its deletes.
@@ -39,7 +26,7 @@ func (p *plan) confirm(ctx context.Context, refused bool) error {
 		return nil
 	}
 	for n, before := 0, p.idSum; n < mostRereads && len(p.lacking) > 0; n++ {
-		if !clock.Sleep(ctx, restClosed) {
+		if !clock.Sleep(ctx, rereadAfter) {
 			return ctx.Err()
 		}
 		sum, err := p.reread(ctx, refused)
@@ -61,7 +48,7 @@ func (p *plan) reread(ctx context.Context, refused bool) (uint64, error) {
 		return 0, err
 	}
 	defer im.Close()
-	later := im.newPlan(p.to, p.load)
+	later := newPlan(im, p.to, p.load)
 	defer later.close()
 	if err := later.make(ctx); err != nil {
 		return 0, err
@@ -88,10 +75,10 @@ func (p *plan) mayRepeatAGap(ctx context.Context) error {
 	if err := p.order.readEarlier(); err != nil {
 		return err
 	}
-	c := p.newCollector(Output{Writers: 1, Reject: func(BadRow) {}, Progress: func(int64) {}})
-	defer c.ids.close()
-	c.mark, c.renamed, c.namesakes, c.visit = p.load.mark(), p.renamed, p.namesakes, p.order.note
-	if err := p.run(ctx, c, func(context.Context, *batch) error { return nil }); err != nil {
+	c := p.NewCollector(p.load.Source, datafile.Output{Writers: 1, Reject: func(datafile.BadRow) {}, Progress: func(int64) {}})
+	defer c.Close()
+	c.Renamed, c.Yields, c.Visit = p.renamed, p.namesakes.mustYield, p.order.note
+	if err := p.Collect(ctx, c, func(context.Context, *datafile.Batch) error { return nil }); err != nil {
 		return err
 	}
 	return p.mayBeCut()

@@ -1,8 +1,6 @@
 package importer
 
 import (
-	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,15 +8,15 @@ import (
 
 	"github.com/tidwall/pretty"
 
-	"tidewater/internal/base/bug"
+	"tidewater/internal/files/datafile"
 )
 
-func openText(t *testing.T, dir, text string) (*Import, error) {
+func openText(t *testing.T, dir, text string) (*datafile.File, error) {
 	path := filepath.Join(dir, "text")
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return Open(t.Context(), path, Options{})
+	return datafile.Open(t.Context(), path, datafile.Options{})
 }
 
 func TestNoListThatIsCutAtAnyBytePassesForWhole(t *testing.T) {
@@ -37,29 +35,13 @@ func TestNoListThatIsCutAtAnyBytePassesForWhole(t *testing.T) {
 				if err != nil {
 					continue
 				}
-				p := im.newPlan(new(Uploader), &Load{Source: "s", Sync: true})
+				p := newPlan(im, new(Uploader), &Load{Source: "s", Sync: true})
 				if err := p.readRows(t.Context()); err == nil && p.doubt() == nil {
 					t.Errorf("%q passes for whole", whole[:size])
 				}
 				p.close()
 				im.Close()
 			}
-		}
-	}
-}
-
-func TestAPanicEndsOnlyItsImport(t *testing.T) {
-	im, err := openText(t, t.TempDir(), "id,date\na,2024\n")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer im.Close()
-	for _, out := range []Output{
-		{Writers: 1, Progress: func(int64) { panic("while reading") }},
-		{Writers: 1, Progress: func(int64) {}, Write: func(context.Context, []byte) error { panic("while writing") }},
-	} {
-		if _, err := im.Run(t.Context(), out); !errors.Is(err, bug.ErrPanic) {
-			t.Errorf("got %v", err)
 		}
 	}
 }

@@ -1,3 +1,7 @@
+// Package importer makes a source's records in an archive follow a file that package datafile reads.
+//
+// A Load first compares the whole file with the source, in a plan. It then writes the rows through an Uploader,
+// and a sync deletes last, if nothing casts doubt on the file.
 package importer
 
 import (
@@ -14,6 +18,7 @@ import (
 	"unicode/utf8"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/remote"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -41,7 +46,7 @@ type Load struct {
 	// Edits says that the file has only those of the source's rows that may have changed.
 	Edits bool
 	// Again, if set, reads the source anew. Sync then deletes only what that lacks too.
-	Again func(context.Context) (*Import, error)
+	Again func(context.Context) (*datafile.File, error)
 	// Whole says that the file was not cut between rows. DeleteMany says so too, and lets Sync delete a large share of the source.
 	Whole, DeleteMany bool
 	// NewLayout says that the file is the source's table, whatever its columns.
@@ -57,7 +62,7 @@ type Load struct {
 	DryRun bool
 
 	// Reject and Progress are as in Output, except that conflicts come out of order. Reject is never called concurrently.
-	Reject   func(BadRow)
+	Reject   func(datafile.BadRow)
 	Progress func(bytes int64)
 	// Accept, if set, is told the id of each row that the source holds, in turn with Reject.
 	Accept func(id string)
@@ -76,14 +81,9 @@ func (l *Load) isPart() bool { return l.Append || l.Edits }
 
 func (l *Load) saves() bool { return (l.Sync || l.Edits) && !l.NoBackup && !l.DryRun }
 
-// mark returns the last property of each record, and the two braces that end it.
-func (l *Load) mark() []byte {
-	return append(appendString(appendKey(nil, record.SourceProperty), l.Source), "}}"...)
-}
-
 // Report says what a load did. Records counts the rows that were read, conflicts included.
 type Report struct {
-	Summary
+	datafile.Summary
 	// First is the file's first record.
 	First                      []byte
 	Added, Replaced, Unchanged int
@@ -154,9 +154,9 @@ func CheckSource(name string) error {
 	return nil
 }
 
-// Load compares the whole file with its source, then writes it to a node, and only then deletes. After an error, the report says how far it came.
-func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
-	p := im.newPlan(to, &l)
+// Run compares a whole file with its source, then writes it to a node, and only then deletes. After an error, the report says how far it came.
+func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report Report, err error) {
+	p := newPlan(im, to, &l)
 	defer p.close()
 	if err := p.followCodes(ctx, im.WholeNumbers()); err != nil {
 		return report, err
@@ -204,7 +204,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	if err := p.askForRivals(ctx); err != nil {
 		return report, err
 	}
-	if !l.DryRun && !l.Edits && !im.isBackup {
+	if !l.DryRun && !l.Edits && !im.IsSavedCopy {
 		p.order.record()
 		p.savePart()
 	}
@@ -213,31 +213,36 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		defer func() { to.Access = given }()
 	}
 	var mu sync.Mutex // guards report, p.unloaded and l.Reject while rows are read and written
-	reject := func(bad BadRow) {
+	reject := func(bad datafile.BadRow) {
 		mu.Lock()
 		defer mu.Unlock()
 		l.Reject(bad)
 	}
-	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
-	defer c.ids.close()
+	c := im.NewCollector(l.Source, datafile.Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
+	defer c.Close()
 	if l.Bulk {
-		c.batchBytes, c.out.Writers = bulkBatchBytes, bulkUploaders
+		c.BatchBytes, c.Output.Writers = bulkBatchBytes, bulkUploaders
 	}
-	c.mark, c.renamed, c.namesakes, c.cutLines = l.mark(), p.renamed, p.namesakes, p.cutLines
-	c.visit = func(r *row, f *feature) {
-		if p.order.note(r, f); f.err != nil && !errors.Is(f.err, errDuplicate) {
+	c.Renamed, c.Yields, c.CutLines = p.renamed, p.namesakes.mustYield, p.cutLines
+	c.Visit = func(r *datafile.Row, f *datafile.Feature) {
+		if p.order.note(r, f); f.Err != nil && !errors.Is(f.Err, datafile.ErrDuplicate) {
 			mu.Lock()
 			defer mu.Unlock()
-			p.unloaded.add(f.id, f.wish)
+			p.unloaded.Add(f.ID, f.Wish)
 		}
 	}
 	var origins originNote
 	defer origins.close()
 	if !l.DryRun {
-		c.archive, c.source = to.Archive, l.Source
+		c.Origin = func(f *datafile.Feature) string {
+			if f.Collection == to.Archive {
+				return ""
+			}
+			return originKey(f.Collection, l.Source, f.ID)
+		}
 	}
-	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
-		origins.add(to, b.origins)
+	err = im.Collect(ctx, c, func(ctx context.Context, b *datafile.Batch) error {
+		origins.add(to, b.Origins)
 		if err := p.dropOldBoxes(ctx, b); err != nil {
 			return err
 		}
@@ -248,16 +253,16 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		mu.Lock()
 		defer mu.Unlock()
 		report.add(result)
-		b.rejectLeftOut(&result, &l)
+		l.rejectLeftOut(b, &result)
 		for _, id := range result.Kept {
-			p.unloaded.add(id, b.wishes[id])
+			p.unloaded.Add(id, b.Wishes[id])
 		}
 		return nil
 	})
 	if err == nil {
 		report.Hidden, err = p.obey(ctx)
 	}
-	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
+	if report.Summary, report.First = c.Summary, c.First; err == nil && l.Sync {
 		if err = p.sync(ctx, &report); err == nil && p.overlapped {
 			var late int
 			late, err = p.countLatecomers(ctx)

@@ -14,6 +14,9 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/files/datafile"
+	"tidewater/internal/files/idtable"
 )
 
 // rowOrder compares the order of a file's rows with that at its source's last import, and saves it for the next.
@@ -24,7 +27,7 @@ import (
 type rowOrder struct {
 	path string
 	// earlier has each id's place in the last import, from 1.
-	earlier seen
+	earlier idtable.Table
 	// reached is the earlier place of the latest row that had one. Changed is set once such a place has gone back.
 	reached uint64
 	changed bool
@@ -65,7 +68,7 @@ func (o *rowOrder) readEarlier() error {
 		if n, _ := io.ReadFull(hashes, hash); n < len(hash) {
 			break
 		}
-		_, err = o.earlier.add(string(hash), place, 0)
+		_, err = o.earlier.Add(string(hash), place, 0)
 	}
 	return err
 }
@@ -79,18 +82,18 @@ func (o *rowOrder) record() {
 }
 
 // note takes the file's next row.
-func (o *rowOrder) note(r *row, f *feature) {
-	if f.id == "" || errors.Is(f.err, errDuplicate) {
+func (o *rowOrder) note(r *datafile.Row, f *datafile.Feature) {
+	if f.ID == "" || errors.Is(f.Err, datafile.ErrDuplicate) {
 		return
 	}
 	page := 0
-	if r.ordinal == 0 { // a list shows its own end
-		page = o.pageOf(r.line)
+	if r.Ordinal == 0 { // a list shows its own end
+		page = o.pageOf(r.Line)
 	}
-	o.idGaps.note(page, o.sorted.last, f.id)
-	o.sorted.note(f.id)
-	key := orderKey(f.id)
-	if place := o.earlier.get(key); place > 0 {
+	o.idGaps.note(page, o.sorted.last, f.ID)
+	o.sorted.note(f.ID)
+	key := orderKey(f.ID)
+	if place := o.earlier.Get(key); place > 0 {
 		o.placeGaps.note(page, o.reached, place)
 		o.changed, o.reached = o.changed || place < o.reached, place
 	}
@@ -103,7 +106,7 @@ func (o *rowOrder) note(r *row, f *feature) {
 func (o *rowOrder) doubt(lacking []string) error {
 	last, unknown, between, unproven := 0, 0, 0, 0
 	for _, id := range lacking {
-		switch place := o.earlier.get(orderKey(id)); {
+		switch place := o.earlier.Get(orderKey(id)); {
 		case place == 0 && o.sorted.passed(id) || place > 0 && place < o.reached && !o.changed:
 			if !o.betweenPages(id, place) {
 				continue
@@ -189,7 +192,7 @@ func (o *rowOrder) save() {
 }
 
 func (o *rowOrder) close() {
-	_ = o.earlier.close() // it is read no more
+	_ = o.earlier.Close() // it is read no more
 	if o.next != nil {
 		o.next.Close()
 		_ = os.Remove(o.next.Name()) // it is gone if it was saved

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"tidewater/internal/files/idtable"
 )
 
 // A stored record does not say that it is a copy of another archive's. So an import notes that in the state folder, for a
@@ -50,7 +52,7 @@ func readOrigins(path string, visit func(key string) error) error {
 type originNote struct {
 	mu      sync.Mutex
 	file    *os.File
-	earlier seen
+	earlier idtable.Table
 	// err ends the noting, and not the import, since most archives never forward.
 	err error
 }
@@ -63,13 +65,13 @@ func (n *originNote) add(to *Uploader, keys []string) {
 		path := originsPath(to.Archive, to.Node.Token)
 		n.file, n.err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		n.err = cmp.Or(n.err, readOrigins(path, func(key string) error {
-			_, err := n.earlier.add(key, 1, 0)
+			_, err := n.earlier.Add(key, 1, 0)
 			return err
 		}))
 	}
 	var added []byte
 	for _, key := range keys {
-		if !n.earlier.has(key) {
+		if !n.earlier.Has(key) {
 			added = append(added, key...)
 		}
 	}
@@ -80,7 +82,7 @@ func (n *originNote) add(to *Uploader, keys []string) {
 }
 
 func (n *originNote) close() {
-	_ = n.earlier.close() // it is read no more
+	_ = n.earlier.Close() // it is read no more
 	if n.file != nil {
 		n.file.Close()
 	}

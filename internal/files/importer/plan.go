@@ -11,6 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
+	"tidewater/internal/files/idtable"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
@@ -20,12 +22,12 @@ const idsPerSearch = 1000
 
 // plan compares a whole file with its source, before anything is written.
 type plan struct {
-	*Import
+	*datafile.File
 	to   *Uploader
 	load *Load
 
 	// stored has the ids that the source had before the file was read, and held is their number.
-	stored seen
+	stored idtable.Table
 	held   int
 	// examples are ids from all over the source, and sharedExamples from all over those that the file has too.
 	examples, sharedExamples []string
@@ -47,7 +49,7 @@ type plan struct {
 	unguarded bool
 	// emptied has the answers of wasEmptied, by source.
 	emptied  sync.Map
-	unloaded wishes
+	unloaded datafile.Wishes
 	// overtaken is set once the node may have taken a later import of the source.
 	overtaken atomic.Pointer[error]
 	// overlapped says that another import of the source, perhaps an earlier one, wrote while the file was read.
@@ -58,7 +60,7 @@ type plan struct {
 // findings are what a plan has learnt from reading the file.
 type findings struct {
 	// rows has read the file once, and written nothing.
-	rows *collector
+	rows *datafile.Collector
 	// shared counts the rows whose id the source has. Of the others, strangers counts those whose id was not given to them.
 	shared, strangers int
 	// derived has the hashes of the derived ids in order, and storedDerived those of them that the source has.
@@ -84,9 +86,9 @@ type findings struct {
 
 func newFindings() findings { return findings{traits: traits{}, compared: map[string]gjson.Result{}} }
 
-func (im *Import) newPlan(to *Uploader, l *Load) *plan {
-	im.loadsInto, im.vouched = l.Source, l.Whole && im.Fetched.Pages > 0
-	p := &plan{Import: im, to: to, load: l, order: newRowOrder(to.Node.URL, l.Source, im.Fetched.PageOf)}
+func newPlan(im *datafile.File, to *Uploader, l *Load) *plan {
+	im.LoadsInto, im.Vouched = l.Source, l.Whole && im.Fetched.Pages > 0
+	p := &plan{File: im, to: to, load: l, order: newRowOrder(to.Node.URL, l.Source, im.Fetched.PageOf)}
 	p.saved.prefix, p.replaced.prefix = backupPrefix+to.Archive, replacedPrefix+sourceKey(to.Archive, l.Source)
 	return p
 }
@@ -94,19 +96,19 @@ func (im *Import) newPlan(to *Uploader, l *Load) *plan {
 func (p *plan) close() {
 	p.saved.close()
 	p.replaced.close()
-	_ = p.stored.close() // nothing is left to lose
+	_ = p.stored.Close() // nothing is left to lose
 	p.order.close()
 	if p.rows != nil {
-		_ = p.rows.ids.close()
+		_ = p.rows.Close()
 	}
 	if p.namesakes != nil {
-		_ = p.namesakes.keys.close()
+		_ = p.namesakes.keys.Close()
 	}
 }
 
 // makeIfNeeded spares a part whose rows all have ids the comparison, unless one may be unfinished.
 func (p *plan) makeIfNeeded(ctx context.Context) error {
-	if l := p.load; l.Sync || !p.isBackup && (!l.isPart() || !p.layout.idNamed || p.layout.mayHaveCollections || p.mayBeUnfinished()) {
+	if l := p.load; l.Sync || !p.IsSavedCopy && (!l.isPart() || !p.IDNamed || p.MayHaveCollections || p.mayBeUnfinished()) {
 		return p.make(ctx)
 	} else if l.Edits {
 		return nil
@@ -118,7 +120,7 @@ func (p *plan) makeIfNeeded(ctx context.Context) error {
 
 // mayBeDerived holds for a stored id that looks derived, unless the file's own ids look so too.
 func (p *plan) mayBeDerived(id string) bool {
-	return (!p.hashesAreGiven || len(p.derived) > 0) && isDerived(id, p.options.IDPrefix)
+	return (!p.hashesAreGiven || len(p.derived) > 0) && isDerived(id, p.IDPrefix)
 }
 
 // make lists the source first, so that a record which is added while the file is read is not taken for one that it lacks.
@@ -126,13 +128,13 @@ func (p *plan) make(ctx context.Context) (err error) {
 	own := client.Selection{Source: p.load.Source, IDsOnly: true}
 	var errStored error
 	err = p.to.List(ctx, own, func(held sources.Listed) {
-		_, err := p.stored.add(held.ID, 1, 0)
+		_, err := p.stored.Add(held.ID, 1, 0)
 		p.held, errStored = p.held+1, cmp.Or(errStored, err)
 	})
 	if err = cmp.Or(err, errStored); err != nil {
 		return err
 	}
-	if p.isFirst = p.held == 0; p.isFirst && !p.load.Sync && p.layout.idNamed && !p.mayBeUnfinished() { // no record can be missing, and no row has a twin
+	if p.isFirst = p.held == 0; p.isFirst && !p.load.Sync && p.IDNamed && !p.mayBeUnfinished() { // no record can be missing, and no row has a twin
 		return nil
 	}
 	if err = p.readRows(ctx); err != nil {
@@ -141,13 +143,13 @@ func (p *plan) make(ctx context.Context) (err error) {
 	if p.held > 0 {
 		listed, shared := 0, 0
 		err = p.to.List(ctx, own, func(held sources.Listed) {
-			if !p.stored.has(held.ID) {
+			if !p.stored.Has(held.ID) {
 				return
 			}
 			if listed++; listed%(p.held/idsPerSearch+1) == 0 {
 				p.examples = append(p.examples, held.ID)
 			}
-			if !p.rows.standsFor(held.ID) {
+			if !p.rows.StandsFor(held.ID) {
 				p.lacking = append(p.lacking, held.ID)
 			} else if shared++; shared%(p.shared/idsPerSearch+1) == 0 {
 				p.sharedExamples = append(p.sharedExamples, held.ID)
@@ -162,13 +164,13 @@ func (p *plan) make(ctx context.Context) (err error) {
 
 // readRows reads the file once, and again if that shows rows whose ids must not go by their order.
 func (p *plan) readRows(ctx context.Context) (err error) {
-	n := &namesakes{stored: &p.stored, prefix: p.options.IDPrefix, contests: map[string]*contest{}}
-	if t, isTable := p.format.(*table); isTable {
-		n.idAt = max(slices.Index(t.names, p.layout.id), 0)
+	n := &namesakes{stored: &p.stored, prefix: p.IDPrefix, contests: map[string]*contest{}}
+	if p.IsTable {
+		n.idAt = max(slices.Index(p.Columns, p.IDColumn), 0)
 	}
 	p.findings = newFindings()
-	p.rows, err = p.read(ctx, func(r *row, f *feature) {
-		if p.note(r, f); p.held > 0 && p.layout.mayHaveCollections {
+	p.rows, err = p.read(ctx, func(r *datafile.Row, f *datafile.Feature) {
+		if p.note(r, f); p.held > 0 && p.MayHaveCollections {
 			n.note(r, f)
 		}
 	})
@@ -176,54 +178,54 @@ func (p *plan) readRows(ctx context.Context) (err error) {
 		err = p.settleContests(ctx, n)
 	}
 	if err != nil || !n.anyQualified && len(n.contests) == 0 {
-		return cmp.Or(err, n.keys.close())
+		return cmp.Or(err, n.keys.Close())
 	}
-	_ = p.rows.ids.close() // it is read no more
+	_ = p.rows.Close() // it is read no more
 	p.namesakes, p.findings = n, newFindings()
 	p.rows, err = p.read(ctx, p.note)
 	return err
 }
 
 // read shows every row to visit, with the id that the file gives it.
-func (p *plan) read(ctx context.Context, visit func(*row, *feature)) (*collector, error) {
-	c := p.newCollector(Output{Writers: 1, Reject: func(BadRow) {}, Progress: func(int64) {}})
-	c.mark, c.namesakes, c.visit = p.load.mark(), p.namesakes, visit
-	return c, p.run(ctx, c, func(context.Context, *batch) error { return nil })
+func (p *plan) read(ctx context.Context, visit func(*datafile.Row, *datafile.Feature)) (*datafile.Collector, error) {
+	c := p.NewCollector(p.load.Source, datafile.Output{Writers: 1, Reject: func(datafile.BadRow) {}, Progress: func(int64) {}})
+	c.Yields, c.Visit = p.namesakes.mustYield, visit
+	return c, p.Collect(ctx, c, func(context.Context, *datafile.Batch) error { return nil })
 }
 
-func (p *plan) note(r *row, f *feature) {
-	p.idSum += xxh3.HashString(f.id)
-	if p.last = (lastRow{*r, *f}); r.cells != nil && !p.load.Whole && p.Fetched.Unended(max(r.line, r.lastLine)) {
+func (p *plan) note(r *datafile.Row, f *datafile.Feature) {
+	p.idSum += xxh3.HashString(f.ID)
+	if p.last = (lastRow{*r, *f}); r.Cells != nil && !p.load.Whole && p.Fetched.Unended(max(r.Line, r.LastLine)) {
 		p.unended = append(p.unended, p.last)
 	}
-	if f.err != nil {
-		if !p.stored.has(f.id) && p.unmatched == 0 {
-			p.unmatched = r.line
+	if f.Err != nil {
+		if !p.stored.Has(f.ID) && p.unmatched == 0 {
+			p.unmatched = r.Line
 		}
 		return
 	}
-	if f.derived {
-		hash := xxh3.HashString(f.id)
-		if p.derived = append(p.derived, hash); p.load.Append && p.stored.has(f.id) {
+	if f.Derived {
+		hash := xxh3.HashString(f.ID)
+		if p.derived = append(p.derived, hash); p.load.Append && p.stored.Has(f.ID) {
 			p.storedDerived = append(p.storedDerived, hash)
 		}
 	}
-	if p.held > 0 && (r.cells == nil || r.line <= headerRows+sampleRows) { // a table's header shows the rest
-		p.traits.add(f.parsed(), p.options.IDPrefix, true)
+	if p.held > 0 && (r.Cells == nil || r.Line <= datafile.FirstLines) { // a table's header shows the rest
+		p.traits.add(f.Parsed(), p.IDPrefix, true)
 	}
 	switch {
-	case p.stored.has(f.id):
+	case p.stored.Has(f.ID):
 		if p.shared++; len(p.compared) < comparedRows {
-			p.compared[f.id] = f.parsed()
-			p.hashesAreGiven = p.hashesAreGiven || !f.derived && isDerived(f.id, p.options.IDPrefix)
+			p.compared[f.ID] = f.Parsed()
+			p.hashesAreGiven = p.hashesAreGiven || !f.Derived && isDerived(f.ID, p.IDPrefix)
 		}
-	case f.derived:
-		span := spanOf(f.parsed())
+	case f.Derived:
+		span := datafile.SpanOf(f.Parsed())
 		if p.strangers++; p.span != nil {
 			span = span.Union(*p.span)
 		}
 		p.span = &span
-	case f.guessed:
+	case f.Guessed:
 		p.strangers++
 	}
 }

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
@@ -27,7 +29,7 @@ type sampledRow struct {
 // its new rows. If it has no others, it takes that setting for later ones.
 func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 	given := p.to.Access
-	if !p.isFirst || p.isBackup || given.Visibility != "" && given.Embargo != "" {
+	if !p.isFirst || p.IsSavedCopy || given.Visibility != "" && given.Embargo != "" {
 		return nil, nil
 	}
 	if hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: sources.MayBeHidden}}); err != nil || !hides {
@@ -43,7 +45,7 @@ func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 	err = p.to.fetch(ctx, client.Selection{Whole: true}, slices.Collect(maps.Keys(rows)), func(part []sources.Listed) {
 		for _, held := range part {
 			r := rows[held.ID]
-			if sources.Of(held.Record) == "" || spanOf(gjson.ParseBytes(held.Record)) != r.span {
+			if sources.Of(held.Record) == "" || datafile.SpanOf(gjson.ParseBytes(held.Record)) != r.span {
 				continue
 			}
 			known, former = known+1, sources.Of(held.Record)
@@ -80,26 +82,26 @@ func unsaid(a, given, stated sources.Access) sources.Access {
 }
 
 func flagsFor(setting sources.Access) string {
-	var visibility, embargo string
+	var flags []string
 	if setting.Visibility != "" {
-		visibility = fmt.Sprintf("--visibility %s (or public)", setting.Visibility)
+		flags = append(flags, fmt.Sprintf("--visibility %s (or public)", setting.Visibility))
 	}
 	if setting.Embargo != "" {
-		embargo = fmt.Sprintf("--embargo-until %s (or %s)", setting.Embargo, sources.NoEmbargo)
+		flags = append(flags, fmt.Sprintf("--embargo-until %s (or %s)", setting.Embargo, sources.NoEmbargo))
 	}
-	return join(" and ", visibility, embargo)
+	return strings.Join(flags, " and ")
 }
 
 // sampleRows returns rows from all over the file, by the ids that they would be stored under.
 func (p *plan) sampleRows(ctx context.Context) (map[string]sampledRow, error) {
 	var sample []sampledRow
 	seen, step := 0, 1
-	c, err := p.read(ctx, func(_ *row, f *feature) {
-		if seen++; f.err != nil || seen%step != 0 {
+	c, err := p.read(ctx, func(_ *datafile.Row, f *datafile.Feature) {
+		if seen++; f.Err != nil || seen%step != 0 {
 			return
 		}
-		rec := f.parsed()
-		sample = append(sample, sampledRow{cmp.Or(p.renamed[f.id], f.id), spanOf(rec), sources.Stated([]byte(rec.Raw))})
+		rec := f.Parsed()
+		sample = append(sample, sampledRow{cmp.Or(p.renamed[f.ID], f.ID), datafile.SpanOf(rec), sources.Stated([]byte(rec.Raw))})
 		if len(sample) == idsPerSearch {
 			for i := range len(sample) / 2 {
 				sample[i] = sample[2*i+1]
@@ -111,5 +113,5 @@ func (p *plan) sampleRows(ctx context.Context) (map[string]sampledRow, error) {
 	for _, r := range sample {
 		rows[r.id] = r
 	}
-	return rows, cmp.Or(err, c.ids.close())
+	return rows, cmp.Or(err, c.Close())
 }

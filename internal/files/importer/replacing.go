@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/sources"
 )
 
@@ -17,23 +18,23 @@ var (
 )
 
 // write sends a batch, and gives the records of a saved copy back to their owners.
-func (p *plan) write(ctx context.Context, b *batch) (sources.Imported, error) {
+func (p *plan) write(ctx context.Context, b *datafile.Batch) (sources.Imported, error) {
 	result, err := p.send(ctx, b)
 	left := len(result.Left)
 	result.Left = slices.DeleteFunc(result.Left, p.isGivenBack)
 	result.Foreign -= left - len(result.Left)
-	if err == nil && len(p.owners) > 0 && !p.load.DryRun {
+	if err == nil && len(p.Owners) > 0 && !p.load.DryRun {
 		err = p.giveBack(ctx, b, result.Kept)
 	}
 	return result, err
 }
 
 // send imports a batch. A part replaces nothing unasked, and a sync only what it has saved, while no newer import has run.
-func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
+func (p *plan) send(ctx context.Context, b *datafile.Batch) (sources.Imported, error) {
 	l := p.load
 	intent := sources.Intent{Replace: l.Replace, DryRun: l.DryRun, Keep: l.saves() || p.rivalled() != nil || l.Append && !l.Replace}
-	intent.KeepAll, intent.Restores, intent.Unguarded = !l.Append, p.isFirst && b.exported, p.unguarded
-	result, err := p.importInTurn(ctx, b.lines, intent)
+	intent.KeepAll, intent.Restores, intent.Unguarded = !l.Append, p.isFirst && b.Exported, p.unguarded
+	result, err := p.importInTurn(ctx, b.Lines, intent)
 	if err != nil || len(result.Kept) == 0 {
 		return result, err
 	}
@@ -49,8 +50,8 @@ func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
 	}
 	var edits []byte
 	at := 0
-	for line := range bytes.Lines(b.lines) {
-		if len(result.Kept) > 0 && b.rows[at].Label == result.Kept[0] {
+	for line := range bytes.Lines(b.Lines) {
+		if len(result.Kept) > 0 && b.Rows[at].Label == result.Kept[0] {
 			edits, result.Kept = append(edits, line...), result.Kept[1:]
 		}
 		at++
@@ -64,7 +65,7 @@ func (p *plan) send(ctx context.Context, b *batch) (sources.Imported, error) {
 }
 
 // rejectLeftOut lists the rows that their source does not hold, and tells Accept of the rest.
-func (b *batch) rejectLeftOut(result *sources.Imported, l *Load) {
+func (l *Load) rejectLeftOut(b *datafile.Batch, result *sources.Imported) {
 	causes := map[string]error{}
 	for _, c := range result.Conflicts {
 		if causes[c.ID] = errNoSource; c.Source != "" {
@@ -77,7 +78,7 @@ func (b *batch) rejectLeftOut(result *sources.Imported, l *Load) {
 	for _, id := range result.Kept {
 		causes[id] = errOtherPart
 	}
-	for _, row := range b.rows {
+	for _, row := range b.Rows {
 		if row.Cause = causes[row.Label]; row.Cause != nil {
 			l.Reject(row)
 		} else if l.Accept != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/sources"
 )
 
@@ -33,7 +34,7 @@ func (l *Load) Begin(url string) (end func()) {
 		return func() {}
 	}
 	return func() {
-		if isAt(l.sign, path) {
+		if datafile.IsAt(l.sign, path) {
 			_ = os.Remove(path) // the next import would
 		}
 		l.sign.Close()
@@ -57,14 +58,14 @@ func (p *plan) askForRivals(ctx context.Context) (err error) {
 	}
 	rows := p.rows
 	if rows == nil { // edits are seldom compared first
-		rows, err = p.read(ctx, func(*row, *feature) {})
-		defer rows.ids.close()
+		rows, err = p.read(ctx, func(*datafile.Row, *datafile.Feature) {})
+		defer rows.Close()
 	}
-	if err != nil || rows.first == nil {
+	if err != nil || rows.First == nil {
 		return err
 	}
 	running := time.Since(p.load.began)
-	reply, err := p.importInTurn(ctx, rows.first, sources.Intent{DryRun: true})
+	reply, err := p.importInTurn(ctx, rows.First, sources.Intent{DryRun: true})
 	p.overlapped = reply.IdleMS != nil && *reply.IdleMS < running.Milliseconds()
 	if reply.Reign != p.load.reign {
 		p.overtaken.Store(&errNewReign)
@@ -78,7 +79,7 @@ func (p *plan) askForRivals(ctx context.Context) (err error) {
 // countLatecomers counts the records that the file lacks, and that an import which overlapped this sync has added since the source was listed.
 func (p *plan) countLatecomers(ctx context.Context) (n int, err error) {
 	err = p.to.List(ctx, client.Selection{Source: p.load.Source, IDsOnly: true}, func(held sources.Listed) {
-		if !p.stored.has(held.ID) && !p.rows.standsFor(held.ID) {
+		if !p.stored.Has(held.ID) && !p.rows.StandsFor(held.ID) {
 			n++
 		}
 	})
@@ -99,18 +100,11 @@ func (p *plan) importInTurn(ctx context.Context, lines []byte, intent sources.In
 
 // rivalled returns an error if an import may have begun since Begin. A temporary folder that cannot be written shows nothing.
 func (p *plan) rivalled() error {
-	if l := p.load; errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
+	if l := p.load; errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !datafile.IsAt(l.sign, l.sign.Name()) {
 		return errRival
 	}
 	if why := p.overtaken.Load(); why != nil {
 		return *why
 	}
 	return nil
-}
-
-// isAt reports whether a path still names an open file.
-func isAt(file *os.File, path string) bool {
-	open, errOpen := file.Stat()
-	named, errNamed := os.Stat(path)
-	return errOpen == nil && errNamed == nil && os.SameFile(open, named)
 }

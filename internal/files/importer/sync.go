@@ -7,61 +7,9 @@ import (
 	"fmt"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/sources"
 )
-
-// roll is what the rows of a file say about which records it still has, beyond the ids that were loaded.
-// A sync deletes only when every row is accounted for by an id.
-type roll struct {
-	// doubt is about the first bad row that could stand for any record.
-	doubt error
-	// lastInDoubt is set if the last row so far could be the start of a longer one.
-	lastInDoubt bool
-	// cells is the most that any row has had.
-	cells int
-}
-
-func (l *roll) noteRow(r *row, f *feature) {
-	l.lastInDoubt = r.cells != nil && (f.err != nil || len(r.cells) < l.cells)
-	l.cells = max(l.cells, len(r.cells))
-}
-
-// unreadKey is the key in seen of a bad row's id. No id holds its first byte.
-func unreadKey(id string) string { return "\xfe" + id }
-
-// standsFor reports whether a row so far, good or bad, may be that of the record with an id.
-func (c *collector) standsFor(id string) bool { return c.ids.has(id) || c.ids.has(unreadKey(id)) }
-
-// noteBad protects the record of a bad row.
-func (c *collector) noteBad(r *row, f *feature) error {
-	var why string
-	switch {
-	case f.id == "" || f.derived: // a derived id changes with any edit of the row
-		why = "has no id that could be read"
-	case errors.Is(f.err, errDuplicate):
-		why = "repeats an id, perhaps in place of its own"
-	case r.cells != nil && r.lastLine > r.line:
-		why = "spans lines, which may be other rows"
-	}
-	if why != "" {
-		if c.roll.doubt == nil {
-			c.roll.doubt = fmt.Errorf("the bad row on line %d %s", r.line, why)
-		}
-		return nil
-	}
-	ids := []string{f.id, f.collection + ":" + f.id}
-	if len(r.cells) > 0 && c.prefix+r.cells[0] != f.id { // a stray delimiter before the id may have shifted it
-		for _, cell := range r.cells {
-			ids = append(ids, c.prefix+cell)
-		}
-	}
-	for _, id := range ids {
-		if _, err := c.ids.add(unreadKey(id), 1, 0); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // isLargeShare holds for over half of a source's records, or for over a quarter if those are more than ten. It never does for one or two.
 func isLargeShare(part, whole int) bool {
@@ -70,10 +18,10 @@ func isLargeShare(part, whole int) bool {
 
 // refusal says why a sync must change nothing at all, if it must not.
 func (p *plan) refusal(ctx context.Context) (why, err error) {
-	if errors.Is(p.changed(), errReplaced) { // its rows would undo newer ones
-		return errReplaced, nil
+	if errors.Is(p.Changed(), datafile.ErrReplaced) { // its rows would undo newer ones
+		return datafile.ErrReplaced, nil
 	}
-	if err := p.checkLastRows(ctx); err != nil || p.rows.summary.Records == 0 {
+	if err := p.checkLastRows(ctx); err != nil || p.rows.Summary.Records == 0 {
 		return nil, err
 	}
 	if why, err = p.otherTable(ctx); why == nil && !p.load.DeleteMany && isLargeShare(len(p.lacking), p.held) && p.doubt() == nil {
@@ -125,24 +73,24 @@ func (d *LargeDelete) Error() string {
 func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 	var leaving []sources.Version
 	if lacking := len(p.lacking); lacking == 0 {
-		report.Doubt = cmp.Or(p.rows.roll.doubt, p.rows.summary.Part)
+		report.Doubt = cmp.Or(p.rows.Roll.Doubt, p.rows.Summary.Part)
 	} else {
 		if report.Doubt = p.doubt(); report.Doubt == nil && report.Refusal == nil { // a dry run lists a large delete, whose flag answers this too
 			report.Doubt = p.mayBeCut()
 		}
 		if report.Doubt == nil {
-			report.Doubt = cmp.Or(p.awaitRest(ctx), p.confirm(ctx, report.Refusal != nil))
+			report.Doubt = cmp.Or(p.AwaitRest(ctx), p.confirm(ctx, report.Refusal != nil))
 		}
 		if report.Doubt == nil {
 			if leaving, err = p.prepareDelete(ctx); err != nil {
 				return err
 			}
 			if p.load.moment != "" {
-				if _, err := p.importInTurn(ctx, p.rows.first, sources.Intent{DryRun: true}); err != nil {
+				if _, err := p.importInTurn(ctx, p.rows.First, sources.Intent{DryRun: true}); err != nil {
 					return err
 				}
 			}
-			report.Doubt = cmp.Or(p.changed(), p.rivalled())
+			report.Doubt = cmp.Or(p.Changed(), p.rivalled())
 		}
 		if report.Doubt != nil {
 			if report.Spared = lacking; report.Replaced == 0 || p.load.Followed {
@@ -158,7 +106,7 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 		report.Deleted = len(leaving)
 		return nil
 	}
-	if report.Deletion, err = p.to.Delete(ctx, leaving); err == nil && len(leaving) > 0 && p.changed() != nil {
+	if report.Deletion, err = p.to.Delete(ctx, leaving); err == nil && len(leaving) > 0 && p.Changed() != nil {
 		return errors.New("the file changed while records were being deleted, and may have their rows again")
 	}
 	return err

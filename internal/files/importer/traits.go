@@ -1,19 +1,18 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/sources"
 )
 
@@ -23,16 +22,8 @@ const (
 	hasID       = "an id"
 )
 
-// maxTraits bounds the memory for JSON whose every record has properties of its own.
-const maxTraits = 1 << 16
-
 // traits is the layout of some records. For each column, and for a position and an id, it counts those that have it.
 type traits map[string]int
-
-func traitOf(column string) string {
-	column = strings.TrimPrefix(column, "source_")
-	return cmp.Or(key(column), strconv.Quote(column))
-}
 
 // add counts a record, and its nulls only if asked to. It leaves out what an import makes of other columns, which flags may change.
 func (t traits) add(rec gjson.Result, prefix string, nulls bool) {
@@ -44,22 +35,10 @@ func (t traits) add(rec gjson.Result, prefix string, nulls bool) {
 	}
 	properties := rec.Get("properties")
 	for name, value := range properties.ForEach {
-		if trait := traitOf(name.Str); !isMade(name.Str, value, properties) && (nulls || value.Type != gjson.Null) && (len(t) < maxTraits || t[trait] > 0) {
+		if trait := datafile.TraitOf(name.Str); !datafile.IsMade(name.Str, value, properties) && (nulls || value.Type != gjson.Null) && (len(t) < datafile.MaxTraits || t[trait] > 0) {
 			t[trait]++
 		}
 	}
-}
-
-// isMade reports whether an import may have made one of some properties from the others.
-func isMade(name string, value, properties gjson.Result) bool {
-	if name == "title" || name == "description" {
-		for other, part := range properties.ForEach {
-			if other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, part.String()) {
-				return true
-			}
-		}
-	}
-	return strings.HasPrefix(name, "tidewater:") || isOneOf(name, "datetime start_datetime end_datetime keywords instruments")
 }
 
 // otherLayout says how the file differs from the table that some records came from, or returns "". If it lacks a record, it must have all that nearly
@@ -69,8 +48,8 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 	stored, named, examples := traits{}, traits{}, 0
 	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, ids, func(part []sources.Listed) {
 		for _, held := range part {
-			stored.add(gjson.ParseBytes(held.Record), p.options.IDPrefix, false)
-			named.add(gjson.ParseBytes(held.Record), p.options.IDPrefix, true)
+			stored.add(gjson.ParseBytes(held.Record), p.IDPrefix, false)
+			named.add(gjson.ParseBytes(held.Record), p.IDPrefix, true)
 		}
 		examples += len(part)
 	})
@@ -78,16 +57,15 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 		return "", err
 	}
 	offered := maps.Clone(p.traits)
-	t, isTable := p.format.(*table)
-	if isTable { // its columns may be blank
-		for _, name := range t.names {
-			offered[traitOf(name)]++
+	if p.IsTable { // its columns may be blank
+		for _, name := range p.Columns {
+			offered[datafile.TraitOf(name)]++
 		}
 	}
-	if p.layout.position.String() != "" {
+	if p.HasPosition {
 		offered[hasPosition]++
 	}
-	if p.layout.id != "" || p.shared > 0 {
+	if p.IDColumn != "" || p.shared > 0 {
 		offered[hasID]++
 	}
 	var lost, gained []string
@@ -113,7 +91,7 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 	}
 	list := func(traits []string) string { return strings.Join(slices.Sorted(slices.Values(traits)), ", ") }
 	switch {
-	case !isTable && usual > 2 && len(gained) == 0 && slices.Equal(lost, []string{hasPosition}): // every geometry was set to null
+	case !p.IsTable && usual > 2 && len(gained) == 0 && slices.Equal(lost, []string{hasPosition}): // every geometry was set to null
 	case len(lost) > 0 && (lacks || len(gained) > 0 || len(lost)*2 > usual):
 		return fmt.Sprintf("it lacks what the source's records have (%.200s)", list(lost)), nil
 	case lacks && p.shared == 0 && len(gained)*2 > len(p.traits):
@@ -163,7 +141,7 @@ var spelledTime = sync.OnceValue(func() *regexp.Regexp {
 func agrees(row, stored gjson.Result) bool {
 	columns, properties := row.Get("properties").Map(), stored.Get("properties")
 	for name, was := range properties.ForEach {
-		if is, has := columns[name.Str]; has && is.String() != was.String() && !spelledTime().MatchString(was.String()) && !isMade(name.Str, was, properties) {
+		if is, has := columns[name.Str]; has && is.String() != was.String() && !spelledTime().MatchString(was.String()) && !datafile.IsMade(name.Str, was, properties) {
 			return false
 		}
 	}
@@ -184,12 +162,12 @@ func (p *plan) withoutRenamed(ctx context.Context, lost, gained []string) (_, _ 
 		}
 		holders := map[string][]string{}
 		for name, value := range row.Get("properties").ForEach {
-			if trait := traitOf(name.Str); slices.Contains(gained, trait) {
+			if trait := datafile.TraitOf(name.Str); slices.Contains(gained, trait) {
 				holders[value.String()] = append(holders[value.String()], trait)
 			}
 		}
 		for name, value := range stored.Get("properties").ForEach {
-			if trait := traitOf(name.Str); value.String() != "" && slices.Contains(lost, trait) {
+			if trait := datafile.TraitOf(name.Str); value.String() != "" && slices.Contains(lost, trait) {
 				filled[trait]++
 				for _, holder := range holders[value.String()] {
 					same[[2]string{trait, holder}]++

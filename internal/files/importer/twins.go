@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
@@ -35,7 +36,7 @@ type twin struct {
 func twinOf(rec gjson.Result, prefix string) (t twin, chosen bool) {
 	t.id = strings.Clone(rec.Get("id").String())
 	for name, value := range rec.Get("properties").ForEach {
-		if isOneOf(key(name.Str), idNames) {
+		if datafile.NamesIDs(name.Str) {
 			t.named = append(t.named, strings.Clone(prefix+value.String()))
 		}
 	}
@@ -44,7 +45,9 @@ func twinOf(rec gjson.Result, prefix string) (t twin, chosen bool) {
 }
 
 // fits reports whether a row that says the same may take t's id. Ids in columns are text: 1.10 is not 1.1, nor 7 007.
-func (t twin) fits(f *feature) bool { return t.derived || f.derived || slices.Contains(t.named, f.id) }
+func (t twin) fits(f *datafile.Feature) bool {
+	return t.derived || f.Derived || slices.Contains(t.named, f.ID)
+}
 
 // findTwins gives each row whose id was chosen for it, and is not stored, the id of its twin if it has one.
 //
@@ -59,14 +62,14 @@ func (p *plan) findTwins(ctx context.Context) error {
 	twins := map[xxh3.Uint128][]twin{}
 	err = p.to.fetch(ctx, client.Selection{Whole: true}, slices.Concat(p.lacking, others), func(part []sources.Listed) {
 		slices.SortFunc(part, func(a, b sources.Listed) int { return strings.Compare(a.ID, b.ID) })
-		var order orderProof
+		var order datafile.OrderProof
 		for _, held := range part {
-			order.addRecord(gjson.ParseBytes(held.Record))
+			order.AddRecord(gjson.ParseBytes(held.Record))
 		}
 		for _, held := range part {
 			rec := gjson.ParseBytes(held.Record)
-			if t, chosen := twinOf(rec, p.options.IDPrefix); chosen {
-				sum := p.layout.meaningOf(rec, order.Order)
+			if t, chosen := twinOf(rec, p.IDPrefix); chosen {
+				sum := p.MeaningIn(rec, order.Order)
 				twins[sum] = append(twins[sum], t)
 			}
 		}
@@ -76,16 +79,16 @@ func (p *plan) findTwins(ctx context.Context) error {
 	}
 	p.renamed = map[string]string{}
 	taken, storedAs := map[string]bool{}, map[uint64]uint64{}
-	c, err := p.read(ctx, func(_ *row, f *feature) {
-		if f.err != nil || !f.derived && !f.guessed || p.stored.has(f.id) {
+	c, err := p.read(ctx, func(_ *datafile.Row, f *datafile.Feature) {
+		if f.Err != nil || !f.Derived && !f.Guessed || p.stored.Has(f.ID) {
 			return
 		}
-		sum := p.layout.meaningOf(f.parsed(), p.layout.order)
+		sum := p.Meaning(f.Parsed())
 		alike := twins[sum]
 		if i := slices.IndexFunc(alike, func(t twin) bool { return t.fits(f) }); i >= 0 {
-			p.renamed[f.id], taken[alike[i].id] = alike[i].id, true
-			if f.derived && p.stored.has(alike[i].id) {
-				storedAs[xxh3.HashString(f.id)] = xxh3.HashString(alike[i].id)
+			p.renamed[f.ID], taken[alike[i].id] = alike[i].id, true
+			if f.Derived && p.stored.Has(alike[i].id) {
+				storedAs[xxh3.HashString(f.ID)] = xxh3.HashString(alike[i].id)
 			}
 			alike[i], twins[sum] = alike[0], alike[1:]
 		}
@@ -97,7 +100,7 @@ func (p *plan) findTwins(ctx context.Context) error {
 			p.derived[i], p.storedDerived = stored, append(p.storedDerived, stored)
 		}
 	}
-	return cmp.Or(err, c.ids.close())
+	return cmp.Or(err, c.Close())
 }
 
 // listOthers returns the derived ids of records of other sources, or of none, that may be twins. An archive can be far larger
@@ -109,15 +112,15 @@ func (p *plan) listOthers(ctx context.Context) (ids []string, errStored error) {
 	case p.span == nil:
 		return nil, nil
 	default: // a day more allows for another time zone
-		s.Search.Datetime = max(p.span.Start-microsPerDay, record.MinTime).String() + "/" + min(p.span.End+microsPerDay, record.MaxTime).String()
+		s.Search.Datetime = max(p.span.Start-datafile.MicrosPerDay, record.MinTime).String() + "/" + min(p.span.End+datafile.MicrosPerDay, record.MaxTime).String()
 	}
 	err := p.to.List(ctx, s, func(held sources.Listed) {
 		switch {
-		case p.stored.has(held.ID):
-		case p.rows.standsFor(held.ID):
-			_, err := p.stored.add(held.ID, 1, 0) // its row needs no twin
+		case p.stored.Has(held.ID):
+		case p.rows.StandsFor(held.ID):
+			_, err := p.stored.Add(held.ID, 1, 0) // its row needs no twin
 			errStored = cmp.Or(errStored, err)
-		case isDerived(held.ID, p.options.IDPrefix):
+		case isDerived(held.ID, p.IDPrefix):
 			ids = append(ids, held.ID)
 		}
 	})

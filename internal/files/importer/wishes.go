@@ -7,24 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 )
 
 // A row that says that it is hidden hides its record even if it is not loaded: if it is bad or left out, or its file is refused.
-
-// wishes has the values that hide some rows, by id.
-type wishes map[string]sources.Access
-
-func (w *wishes) add(id string, wish sources.Access) {
-	if id == "" || len(id) > record.MaxIDSize || wish == (sources.Access{}) {
-		return
-	}
-	if *w == nil {
-		*w = wishes{}
-	}
-	(*w)[id] = (*w)[id].Stricter(wish)
-}
 
 // surelyPast returns a time that the archive's clock has passed too.
 func surelyPast() record.Time {
@@ -56,15 +44,15 @@ func (p *plan) obey(ctx context.Context) (hidden int, _ error) {
 
 // obeyAll is obey for a file that is refused.
 func (p *plan) obeyAll(ctx context.Context) (hidden int, _ error) {
-	if _, isTable := p.format.(*table); p.held == 0 || isTable && !p.layout.hasAccess {
+	if p.held == 0 || p.IsTable && !p.HasAccess {
 		return 0, nil
 	}
-	c, err := p.read(ctx, func(_ *row, f *feature) {
-		if id := cmp.Or(p.renamed[f.id], f.id); p.stored.has(id) {
-			p.unloaded.add(id, f.wish)
+	c, err := p.read(ctx, func(_ *datafile.Row, f *datafile.Feature) {
+		if id := cmp.Or(p.renamed[f.ID], f.ID); p.stored.Has(id) {
+			p.unloaded.Add(id, f.Wish)
 		}
 	})
-	if err = cmp.Or(err, c.ids.close()); err != nil {
+	if err = cmp.Or(err, c.Close()); err != nil {
 		return 0, err
 	}
 	return p.obey(ctx)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/files/importer"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node"
@@ -67,7 +67,7 @@ func (s *server) places(w http.ResponseWriter, r *http.Request) (err error) {
 		if places, err = os.ReadFile(s.cfg.Places); err != nil {
 			return err
 		}
-		if err = importer.CheckPlaces(places); err != nil {
+		if err = datafile.CheckPlaces(places); err != nil {
 			return problemf(http.StatusInternalServerError, "the node's places file: %v", err)
 		}
 	}

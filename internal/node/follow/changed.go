@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/files/remote"
 	"tidewater/internal/model/record"
@@ -32,7 +33,7 @@ var errNeedsFull = errors.New("the changed rows do not account for the source")
 type table struct {
 	sums *remote.Sums
 	// reading and readAt are of the last full read.
-	reading *importer.Reading
+	reading *datafile.Reading
 	readAt  time.Time
 	// unheld counts the bad rows that have no record.
 	unheld int
@@ -41,7 +42,7 @@ type table struct {
 }
 
 // tableOf follows a full read. It returns nil if the next must be one too.
-func (r *reader) tableOf(ctx context.Context, im *importer.Import, to *importer.Uploader, sums *remote.Sums, began time.Time) *table {
+func (r *reader) tableOf(ctx context.Context, im *datafile.File, to *importer.Uploader, sums *remote.Sums, began time.Time) *table {
 	reading, errReading := im.Reading(ctx)
 	held, err := r.held(ctx, to)
 	t := &table{sums: sums, reading: reading, readAt: began, unheld: sums.Rows() - held}
@@ -67,7 +68,7 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 	otherBad := false
 	l := importer.Load{
 		Edits: true, DryRun: true,
-		Reject: func(row importer.BadRow) { otherBad = otherBad || !r.bad.known[keyOf(row)] },
+		Reject: func(row datafile.BadRow) { otherBad = otherBad || !r.bad.known[keyOf(row)] },
 		Accept: func(id string) { otherBad = otherBad || r.bad.labels[xxh3.HashString(id)] },
 	}
 	if err := l.Greet(ctx, to); err != nil {
@@ -82,7 +83,7 @@ func (r *reader) readChanged(ctx context.Context, to *importer.Uploader, t *tabl
 		return err
 	}
 	im, err := t.reading.Open(ctx, file)
-	if errors.Is(err, importer.ErrEmpty) && t.sums.Rows() == query.Since.Rows() {
+	if errors.Is(err, datafile.ErrEmpty) && t.sums.Rows() == query.Since.Rows() {
 		return nil
 	} else if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/client"
+	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/model/sources"
@@ -41,11 +42,11 @@ type badRows struct {
 	labels map[uint64]bool
 }
 
-func keyOf(row importer.BadRow) uint64 {
+func keyOf(row datafile.BadRow) uint64 {
 	return xxh3.HashString(row.Label + "\x00" + row.Cause.Error())
 }
 
-func (b *badRows) add(row importer.BadRow) {
+func (b *badRows) add(row datafile.BadRow) {
 	b.count, b.first, b.known[keyOf(row)] = b.count+1, cmp.Or(b.first, row.String()), true
 	b.labels[xxh3.HashString(row.Label)] = true
 }
@@ -82,7 +83,7 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 		return err
 	}
 	im, sums, err := r.open(ctx)
-	if errors.Is(err, importer.ErrEmpty) {
+	if errors.Is(err, datafile.ErrEmpty) {
 		return r.checkEmpty(ctx, to)
 	} else if err != nil {
 		return err
@@ -90,7 +91,7 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 	defer im.Close()
 	r.bad = badRows{known: map[uint64]bool{}, labels: map[uint64]bool{}}
 	if r.Postgres == "" || sums.Foreign { // only a database's own tables give a snapshot
-		l.Again = func(ctx context.Context) (*importer.Import, error) {
+		l.Again = func(ctx context.Context) (*datafile.File, error) {
 			again, _, err := r.open(ctx)
 			return again, err
 		}
@@ -105,10 +106,10 @@ func (r *reader) readAll(ctx context.Context, to *importer.Uploader, done *chang
 }
 
 // load adds to l what all of the source's loads share.
-func (r *reader) load(ctx context.Context, im *importer.Import, to *importer.Uploader, l importer.Load, done *changes) error {
+func (r *reader) load(ctx context.Context, im *datafile.File, to *importer.Uploader, l importer.Load, done *changes) error {
 	l.Source, l.Replace, l.NoBackup, l.BackupDir = r.Name, r.Replace, r.NoBackup, filepath.Join(r.dir, config.SavedDir)
 	l.Followed, l.Progress, l.Leaving = true, func(int64) {}, func(sources.Listed) {}
-	report, err := im.Load(ctx, to, l)
+	report, err := l.Run(ctx, im, to)
 	*done = changes{done.added + report.Added, done.replaced + report.Replaced + report.Hidden, done.deleted + report.Deleted, done.heldBack + report.HeldBack}
 	return cmp.Or(err, shortfall(&report, r.bad))
 }
@@ -147,8 +148,8 @@ func (r *reader) checkEmpty(ctx context.Context, to *importer.Uploader) error {
 	return err
 }
 
-func (r *reader) options() importer.Options {
-	o := importer.Options{
+func (r *reader) options() datafile.Options {
+	o := datafile.Options{
 		ID: r.ID, IDPrefix: r.IDPrefix, Time: r.Time, End: r.End, Lon: r.Lon, Lat: r.Lat, Title: r.Title, Text: r.Text,
 		Keywords: r.Keywords, Instruments: r.Instruments, Zone: r.Timezone, Undated: r.Undated,
 		TimeOfDay: r.TimeOfDay, EndTimeOfDay: r.EndTimeOfDay, FirstYear: r.FirstYear, Epoch: r.Epoch, Format: r.DateFormat,

@@ -1,0 +1,133 @@
+// Package datafile turns CSV, xlsx, GeoJSON, NDJSON and STAC files into records. It talks to no node.
+//
+// Open chooses the format and the columns from the start of a file. Run then
+// streams it: a format cuts the text into rows, converters make features of
+// them in parallel, and one goroutine assigns their ids in the file's order.
+package datafile
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/files/dates"
+	"tidewater/internal/files/remote"
+	"tidewater/internal/files/spreadsheet"
+)
+
+// File is an open file, and the decisions about how to read it.
+type File struct {
+	Outline
+	// LoadsInto is the source that the rows are being loaded into, if any.
+	LoadsInto string
+	// Vouched is set if whoever loads them says that a web server's answer is whole, which settles signs that some whole ones have too.
+	Vouched bool
+	// Choices are those decisions, for the user to check.
+	Choices []Choice
+	// Fetched is set by whoever has had the file from a web server.
+	Fetched remote.Fetched
+	// Owners has, for a saved copy, by id, the sources of those of its records that the sync took from another, or from none.
+	Owners map[string]Owner
+
+	options  Options
+	file     *os.File
+	size     int64
+	encoding encoding.Encoding
+	format   format
+	layout   layout
+	// original is the file at the path, and opened its state at first. The field file is another if it was unpacked. Both are nil for a pipe.
+	original *os.File
+	opened   fs.FileInfo
+	// namesColumns is set if any flag does.
+	namesColumns bool
+	// worksheet is set if the text is a sheet of a workbook.
+	worksheet *spreadsheet.Worksheet
+	// survey reads the whole file once, the first time that a value has two readings.
+	survey func() *evidence
+	// turns says, by line, which moment a local time means that clocks showed twice.
+	turns func() map[int]dates.Turn
+}
+
+// Open prepares the import of a file. It fails if an option does not suit the
+// file, or if most of its first rows raise a question.
+func Open(ctx context.Context, path string, o Options) (*File, error) {
+	im, err := newImport(o)
+	if err != nil {
+		return nil, err
+	}
+	if err = im.openSeekable(path); err != nil {
+		return nil, err
+	}
+	if err := im.prepare(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), im.Close())
+	}
+	return im, nil
+}
+
+// OpenCopy is Open for a scratch file that nothing will write again.
+func OpenCopy(ctx context.Context, file *os.File, o Options) (*File, error) {
+	im, err := newImport(o)
+	if err != nil {
+		return nil, err
+	}
+	im.file = file
+	if im.size, err = file.Seek(0, io.SeekEnd); err == nil {
+		err = im.prepare(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, im.Close())
+	}
+	return im, nil
+}
+
+func newImport(o Options) (*File, error) {
+	o.Text = slices.Clone(o.Text)
+	im := &File{options: o, encoding: encoding.Nop}
+	im.namesColumns = slices.ContainsFunc(o.columns(), func(c namedColumn) bool { return *c.name != "" })
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
+	if o.Encoding != "" {
+		im.encoding, _ = htmlindex.Get(o.Encoding) // which Check has found
+	}
+	return im, nil
+}
+
+// Size is that of the file once unpacked, in bytes.
+func (im *File) Size() int64 { return im.size }
+
+// Close releases the file.
+func (im *File) Close() error {
+	if im.original != nil && im.original != im.file {
+		im.original.Close()
+	}
+	return im.file.Close()
+}
+
+// openSeekable copies a pipe to disk, since the file is read more than once.
+func (im *File) openSeekable(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+		im.file, im.size, im.original, im.opened = f, info.Size(), f, info
+		return nil
+	}
+	defer f.Close()
+	if im.file, err = vfs.ScratchFile(); err != nil {
+		return err
+	}
+	if im.size, err = io.Copy(im.file, struct{ io.Reader }{f}); err != nil { // the struct makes a failure to read name the file
+		return errors.Join(err, im.Close())
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package datafile
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
+)
+
+// mark makes a property searchable, if it holds text that the title and the
+// description do not. That depends on its value and its column's alone, and not on its
+// part in the layout, so an export imports with the same marks.
+func (c *converter) mark(name string, f field) {
+	text := f.text
+	if strings.HasPrefix(f.json, "[") {
+		text = ""
+		for _, v := range gjson.Parse(f.json).ForEach {
+			if text = v.Str; text != "" {
+				break
+			}
+		}
+	} else if text == c.written[0] || hasParagraph(c.written[1], text) || text != "" && strings.IndexByte("{[", text[0]) >= 0 && gjson.Valid(text) {
+		return
+	}
+	isCode := c.layout.codes[f.name] && allDigits(text) && !c.layout.times.uses(f.name)
+	if text != "" && !c.layout.textNamed && (isCode || !isQuantity(text) && !isTimestamp(text)) && !c.layout.zoneColumns[f.name] {
+		c.marked = append(c.marked, name)
+	}
+}
+
+// isQuantity holds for 17 and for 1,250.5, but not for a code such as 007 or 12-345.
+func isQuantity(text string) bool {
+	text = strings.TrimPrefix(text, "-")
+	return strings.Trim(text, "0123456789.,") == "" && (len(text) < 2 || text[0] != '0' || !allDigits(text[1:2]))
+}
+
+// isTimestamp is isDate for text that begins with a digit. It knows the commonest dates by their shape alone.
+func isTimestamp(text string) bool {
+	if len(text) < len("1/1/2000") || len(text) > 40 || !allDigits(text[:1]) {
+		return false
+	}
+	return len(text) >= 10 && text[4] == '-' && text[7] == '-' && allDigits(text[:4]) && (len(text) == 10 || hasColon(text)) ||
+		len(text) <= 10 && strings.Count(text, "/") == 2 && strings.Trim(text, "0123456789/") == "" || isDate(text)
+}
+
+// hasParagraph reports whether part is all of text, or stands in it between blank lines.
+func hasParagraph(text, part string) bool {
+	for {
+		if rest, ok := strings.CutPrefix(text, part); ok && (rest == "" || strings.HasPrefix(rest, "\n\n")) {
+			return true
+		}
+		at := strings.Index(text, "\n\n")
+		if at < 0 || len(text) < len(part) {
+			return false
+		}
+		text = text[at+2:]
+	}
+}
+
+func (c *converter) appendMarks(b []byte) []byte {
+	if len(c.marked) == 0 {
+		return b
+	}
+	slices.Sort(c.marked)
+	b = append(appendKey(b, record.TextProperty), '[')
+	for _, name := range slices.Compact(c.marked) {
+		b = append(appendString(b, name), ',')
+	}
+	return append(b[:len(b)-1], ']')
+}

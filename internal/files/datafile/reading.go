@@ -1,0 +1,69 @@
+package datafile
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+)
+
+// ErrUnlike says that some rows could change how their whole table is read.
+var ErrUnlike = errors.New("the changed rows are not like the rest of the source")
+
+// Reading is how a whole table was read. A few rows could not show that, since columns are judged by their values.
+type Reading struct {
+	whole *File
+	// filled has the columns in which any row had a value.
+	filled map[string]bool
+}
+
+// Reading returns how the file is read. That outlasts Close.
+func (im *File) Reading(ctx context.Context) (*Reading, error) {
+	im.survey()
+	filled, err := im.filledColumns(ctx)
+	return &Reading{im, filled}, err
+}
+
+// Open is OpenCopy for some rows of the same table, in the same format. The caller closes the file.
+func (r *Reading) Open(ctx context.Context, file *os.File) (_ *File, err error) {
+	part := *r.whole
+	part.file = file
+	if part.size, err = file.Seek(0, io.SeekEnd); err != nil {
+		return nil, err
+	}
+	if part.size == 0 {
+		return nil, ErrEmpty
+	}
+	filled, err := part.filledColumns(ctx)
+	for name := range filled {
+		if !r.filled[name] {
+			return nil, ErrUnlike
+		}
+	}
+	if err == nil {
+		err = part.checkCodes(ctx)
+	}
+	part.MayHaveCollections = filled["collection"]
+	part.gather(ctx, r.whole.survey())
+	return &part, err
+}
+
+func (im *File) filledColumns(ctx context.Context) (map[string]bool, error) {
+	filled, p := map[string]bool{}, im.newPass()
+	var it item
+	for r := range p.rows(im.format) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if it.read(&r, im.format) != nil {
+			continue
+		}
+		for _, f := range slices.Concat(it.columns, it.members) {
+			if f.text != "" && !filled[f.name] {
+				filled[f.name] = true
+			}
+		}
+	}
+	return filled, p.err
+}
