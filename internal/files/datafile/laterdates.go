@@ -42,7 +42,7 @@ func (t *timeLayout) mayBeEnd(s *sample) func(string) bool {
 	return func(v string) bool {
 		whole, _, _ := strings.Cut(v, ".")
 		if !isPlainNumber(v) {
-			return hasDigit(v) && (isTime(v) || t.starts.Format != "" && !hasColon(v)) || v == endless
+			return hasDigit(v) && (isTime(v) || t.starts.Format != "" && !hasColon(v))
 		}
 		return lengths[len(whole)] || withoutPoint(v) == whole && (len(whole) == 4 || len(whole) == 8) && whole[:4] <= "2100" && isTime(whole)
 	}
@@ -65,7 +65,7 @@ func (t *timeLayout) isFollowedBy(s *sample, name string) bool {
 			}
 			span := times.span()
 			switch end, err := reader.Read(text, ""); {
-			case text == endless, err == nil && end.Start > span.End:
+			case err == nil && end.Start > span.End:
 				later++
 			case err == nil && end.End < span.Start:
 				earlier++
