@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -44,6 +45,7 @@ func (l *layout) meaningWithout(rec gjson.Result, order dates.Order, ignored fun
 			values["\x00"+name.Str] = value
 		}
 	}
+	l.unstructure(values)
 	var said []string
 	for name, value := range values {
 		if text := l.plainly(value, reader); text != "" && !ignored(name) {
@@ -52,6 +54,38 @@ func (l *layout) meaningWithout(rec gjson.Result, order dates.Order, ignored fun
 	}
 	slices.Sort(said)
 	return xxh3.HashString128(strings.Join(said, "\x00\x00"))
+}
+
+// unstructure leaves out of a record's values how the structures in its row were read, since 0.5.0 stored their syntax and found no position in one.
+// A part that was made of another column goes. Of one that stood under its own name, only the letters and digits stay.
+func (l *layout) unstructure(values map[string]gjson.Result) {
+	if parent, _, nested := strings.Cut(l.position.lon.degrees, "."); nested && values[parent].Type == gjson.JSON {
+		delete(values, "\x00geometry")
+	}
+	description := "description"
+	if len(l.text) > 0 && !slices.Contains(l.text, description) {
+		description = l.text[0]
+	}
+	for name, column := range map[string]string{"title": l.title, "description": description, "keywords": l.keywords, "instruments": l.instruments} {
+		if column != "" && column != name {
+			if values[column].Exists() {
+				delete(values, name)
+			}
+			continue
+		}
+		value, isKept := values["source_"+name]
+		if !isKept {
+			value = values[name]
+		}
+		text := value.String()
+		if isListOfTexts(value.Raw) {
+			text = fmt.Sprint(value.Value())
+		}
+		if strings.IndexAny(text, "[{") == 0 {
+			delete(values, "source_"+name)
+			values[name] = gjson.Result{Type: gjson.String, Str: "[" + strings.Join(strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) && !unicode.IsMark(r) }), "")}
+		}
+	}
 }
 
 // timeColumnsOf returns what a row had in its columns of stacTimeNames. A record has such properties even where

@@ -2,6 +2,8 @@ package datafile
 
 import (
 	"encoding/csv"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -152,5 +154,31 @@ func TestAPositionMayStandInAnObject(t *testing.T) {
 func TestAPDFIsNamed(t *testing.T) {
 	if got := load(t, "%PDF-1.4\n1 0 obj\n", Options{}); !strings.Contains(got.problems(), "is a PDF") {
 		t.Error(got.problems())
+	}
+}
+
+// The stored records are those that 0.5.0 made of the rows. A row whose id changes, as by --end, must still be known as its record.
+func TestARowMeansWhatItsRecordOfAnEarlierReleaseDoes(t *testing.T) {
+	const times = `"datetime":"2020-05-01T00:00:00Z","start_datetime":"2020-05-01T00:00:00Z","end_datetime":"2020-05-01T23:59:59.999999Z","date":"2020-05-01",`
+	for row, stored := range map[string]string{
+		`"title":{"en":"Tides","fr":"Mar\u00e9es"}`:    `"title":"{\"en\":\"Tides\",\"fr\":\"Mar\\u00e9es\"}"`,
+		`"keywords":"['salt marsh', 'tides']"`:         `"keywords":["['salt marsh'","'tides']"]`,
+		`"keywords":"盐沼，潮汐"`:                           `"keywords":["盐沼，潮汐"]`,
+		`"tags":[{"name":"tides","id":1}]`:             `"keywords":["[{\"name\":\"tides\"","\"id\":1}]"],"tags":[{"name":"tides","id":1}]`,
+		`"location":{"lat":41.25,"lon":3.5},"depth":2`: `"location":{"lat":41.25,"lon":3.5},"depth":2`,
+	} {
+		path := filepath.Join(t.TempDir(), "rows")
+		if err := os.WriteFile(path, []byte(strings.Repeat(`{"date":"2020-05-01",`+row+"}\n", 2)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		im, err := Open(t.Context(), path, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		made := gjson.Parse(loadFile(t, path, Options{}).records[0])
+		if im.Meaning(made) != im.Meaning(gjson.Parse(`{"id":"a","type":"Feature","geometry":null,"properties":{`+times+stored+`}}`)) {
+			t.Errorf("%s is not taken for %s", made, stored)
+		}
+		im.Close()
 	}
 }
