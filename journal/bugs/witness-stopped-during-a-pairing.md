@@ -13,4 +13,6 @@ Any other process first has both witnesses store its claim, so none can have beg
 
 **A wrong guess.** We first went by the node's own lease, which a clone waits out. But a clone that has dropped the mirror closes the register without that wait.
 
+**It came back** when other changes moved the simulation's timing. The witness that stopped had already voted for the first entry, so the node led. The other had yet to be caught up, and the replies to the claim served as its poll only until then. They now do for as long as they are fresh.
+
 **Test.** `sim.TestANodeWritesAlthoughAWitnessStopsWhileItPairs`.

@@ -71,9 +71,10 @@ func (m *Machine) lacksTail(p *peer) bool {
 
 // polled reports whether a leader may catch a witness up: a quorum have shown no higher epoch since that was heard to be ripe (rule 13).
 // No witness votes in a new register before that. So if one stops just after the first claim, the replies to that serve as the poll.
+// That one may have voted for the first entry before it stopped, so this goes on once the machine leads.
 func (m *Machine) polled(now clock.Instant, p *peer) bool {
 	ripeAt := p.ripeAt
-	if m.mandate.Fresh && m.state == Settling && m.reign.source == 0 && now.Mono >= m.reign.wonAt+retryLeast {
+	if m.mandate.Fresh && m.reign.source == 0 && now.Mono >= m.reign.wonAt+retryLeast {
 		ripeAt = cmp.Or(p.ripeBefore, ripeAt)
 	}
 	return p.ripeAt != 0 && !slices.ContainsFunc(m.inForce(), func(s *Setup) bool {
