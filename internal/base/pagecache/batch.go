@@ -15,6 +15,8 @@ const (
 	// batchRequests is about the most requests in a batch. Batches are served in order, so this is how far one reader
 	// can hold up another.
 	batchRequests = 64
+	// gapPages is the most pages that are read only to make one request of two.
+	gapPages = 6
 )
 
 // batch is the pages that one reader sent for at once. Each has a frame, which is the batch's alone until it ends.
@@ -33,7 +35,7 @@ type batch struct {
 type incoming struct {
 	wanted
 	frame uint32
-	queue queue // that it will join
+	queue queue // that it will join, which is freeQueue if the page has another frame
 	err   error
 }
 
@@ -64,35 +66,62 @@ func (r *Reader) send(to queue) *batch {
 	return b
 }
 
-// claim gives frames to as many pages as a batch may have, from the last backwards.
+// claim gives frames to as many pages as a batch may have, from the last backwards, and then to those in short gaps.
 func (c *Cache) claim(all []wanted, to queue) *batch {
 	b := &batch{cache: c, pages: make([]incoming, 0, min(len(all), batchPages)), done: make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	most, runs := min(batchPages, c.frames.limit/4+1), 0
 	for i := len(all) - 1; i >= 0 && len(b.pages) < most && runs <= batchRequests; i-- {
-		p := incoming{wanted: all[i], queue: to}
-		place := &p.file.slots[p.page]
-		s, ok := slot(place.Load()), false
-		if s.state() >= loading {
-			continue
-		}
-		if c.frames.remembers(s) {
-			p.queue = mainQueue
-		}
-		if p.frame, ok = c.takeLocked(); !ok {
-			break
-		}
-		if len(b.pages) == 0 || !b.pages[len(b.pages)-1].follows(p.wanted) {
+		if n := len(b.pages); b.addLocked(all[i], to) && (n == 0 || !b.pages[n-1].follows(all[i])) {
 			runs++
 		}
-		place.Store(uint64(newSlot(loading, p.frame, 0)))
-		b.pages, c.loading[p.frame] = append(b.pages, p), b
 	}
 	if len(b.pages) == 0 {
 		return nil
 	}
+	b.sort()
+	for i := range len(b.pages) - 1 {
+		from, next := b.pages[i].wanted, b.pages[i+1].wanted
+		if gap := int(next.page - from.page - 1); from.file == next.file && gap <= gapPages && len(b.pages)+gap <= most {
+			for from.page++; from.page < next.page; from.page++ {
+				b.bridgeLocked(from)
+			}
+		}
+	}
 	return b
+}
+
+// bridgeLocked adds a page that lies between two wanted ones, even if the cache has it.
+func (b *batch) bridgeLocked(w wanted) {
+	if b.addLocked(w, smallQueue) {
+		return
+	}
+	if frame, ok := b.cache.takeLocked(); ok {
+		b.pages, b.cache.loading[frame] = append(b.pages, incoming{wanted: w, frame: frame, queue: freeQueue}), b
+	}
+}
+
+func (b *batch) sort() {
+	slices.SortFunc(b.pages, func(p, q incoming) int { return p.compare(q.wanted) })
+}
+
+// addLocked gives a page a frame, and reports whether it needed one and there was one.
+func (b *batch) addLocked(w wanted, to queue) bool {
+	c, place := b.cache, &w.file.slots[w.page]
+	s := slot(place.Load())
+	if s.state() >= loading {
+		return false
+	}
+	if c.frames.remembers(s) {
+		to = mainQueue
+	}
+	frame, ok := c.takeLocked()
+	if ok {
+		place.Store(uint64(newSlot(loading, frame, 0)))
+		b.pages, c.loading[frame] = append(b.pages, incoming{wanted: w, frame: frame, queue: to}), b
+	}
+	return ok
 }
 
 // batchToAwait returns the batch that is reading a page or, if the page lacks a frame, any that will free one.
@@ -115,7 +144,7 @@ func (c *Cache) batchToAwait(w wanted) *batch {
 func (b *batch) start() {
 	c := b.cache
 	c.misses.Add(uint64(len(b.pages)))
-	slices.SortFunc(b.pages, func(p, q incoming) int { return p.compare(q.wanted) })
+	b.sort()
 	var requests []request
 	for rest := b.pages; len(rest) > 0; {
 		n := 1
@@ -161,7 +190,7 @@ func (q request) check(read int) {
 		p := &q.pages[i]
 		if size := p.file.pageLen(p.page); read < i*PageBytes+size {
 			p.err = ErrUnreadable
-		} else if !p.file.sound(p.page, q.batch.cache.frame(p.frame)[:size]) {
+		} else if p.queue != freeQueue && !p.file.sound(p.page, q.batch.cache.frame(p.frame)[:size]) {
 			p.err = ErrUnsound
 		}
 	}
@@ -184,16 +213,17 @@ func (b *batch) end() {
 	c.mu.Lock()
 	for _, p := range b.pages {
 		delete(c.loading, p.frame)
-		s, to := absent, freeQueue
-		if p.err == nil && !p.file.closed.Load() {
+		if p.queue != freeQueue && p.err == nil && !p.file.closed.Load() {
 			c.frames.entered++
-			s, to = newSlot(held, p.frame, c.frames.entered), p.queue
-		} else {
-			clear(c.frame(p.frame))
+			c.frames.all[p.frame].file, c.frames.all[p.frame].page = p.file.number, p.page
+			c.frames.push(p.queue, p.frame)
+			p.file.slots[p.page].Store(uint64(newSlot(held, p.frame, c.frames.entered)))
+			continue
 		}
-		c.frames.all[p.frame].file, c.frames.all[p.frame].page = p.file.number, p.page
-		c.frames.push(to, p.frame)
-		p.file.slots[p.page].Store(uint64(s))
+		clear(c.frame(p.frame))
+		if c.frames.push(freeQueue, p.frame); p.queue != freeQueue {
+			p.file.slots[p.page].Store(uint64(absent))
+		}
 	}
 	c.mu.Unlock()
 	close(b.done)
@@ -213,7 +243,7 @@ func (b *batch) has(w wanted) bool { return b.find(w) != nil }
 
 func (b *batch) find(w wanted) *incoming {
 	for i := range b.pages {
-		if b.pages[i].wanted == w {
+		if b.pages[i].wanted == w && b.pages[i].queue != freeQueue {
 			return &b.pages[i]
 		}
 	}

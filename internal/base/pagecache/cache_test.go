@@ -164,6 +164,17 @@ func TestWantedPagesComeInOneRoundAndNeighboursInOneRead(t *testing.T) {
 	}
 }
 
+func TestAShortGapIsReadAcrossEvenIfItIsHeld(t *testing.T) {
+	c, r := New(1<<20), new(Reader)
+	w := newTwin(t, c, "direct", 1, 9*PageBytes)
+	w.expect(t, r, 2*PageBytes, 1)
+	r.Want(w.File, 0, 1)
+	w.expect(t, r, 5*PageBytes, 1)
+	if w.expect(t, r, 0, 6*PageBytes); c.Stats().Reads != 2 || c.frames.ends[freeQueue].len != 1 {
+		t.Errorf("%d frames are free, and %+v", c.frames.ends[freeQueue].len, c.Stats())
+	}
+}
+
 func TestDamageIsReportedAndNotKept(t *testing.T) {
 	for _, how := range ways[:3] {
 		w, r := newTwin(t, New(1<<20), how, 1, 9*PageBytes), new(Reader)

@@ -1,5 +1,7 @@
 package index
 
+import "slices"
+
 // A search says what it will read next, so that the waits for memory overlap, and so that one batch of reads brings in
 // all that the cache lacks. Only speed depends on anything here.
 
@@ -23,34 +25,49 @@ func (p *pages) want(e extent) {
 	}
 }
 
+// holds reports whether some bytes can be read without a wait.
+func (p *pages) holds(e extent) bool { return !p.searches || p.cached.Holds(e.At, e.Len) }
+
 // cold reports whether it pays to work out what will be wanted.
 func (p *pages) cold() bool { return p.searches && p.cached.Cold() }
 
-// stream follows reads that go forwards, to tell when they use page after page.
-type stream struct {
-	start, last uint64 // the first and the latest page of the present run
-	fetched     uint64 // the page before which all have been asked for
-	sought      uint32 // the last doc for which seekAhead has asked
+// A disk runs out of operations long before it runs out of bytes. So a list of up to wholeBytes is read at once, as is a
+// block of terms with its lists, and a miss in a longer list reads the runBytes around it.
+const wholeBytes, runBytes = 32 << 10, 16 << 10
+
+// around returns what to read with a byte of a list.
+func around(at uint64, list extent) extent {
+	if list.Len <= wholeBytes {
+		return list
+	}
+	from := max(at&^(runBytes-1), list.At)
+	return extent{from, min(at|(runBytes-1)+1, list.At+list.Len) - from}
 }
 
-// readAhead comes before each read of a stream, which ends at end. Where pages must come from the disk, it asks for as
-// many more as the present run has used. One large read costs little more than a small one.
-func (p *pages) readAhead(s *stream, at, end uint64) {
-	const leastRun, mostAhead = 2, 32
-	page := at / pageBytes
-	if page == s.last || !p.cold() {
-		return
+// stream follows the misses of one window, to tell when they go forwards through the file.
+type stream struct {
+	end   uint64 // the address after what the last one read
+	ahead uint64 // how much more that was than it needed
+}
+
+// wantWith has a window's miss of some bytes bring in those that it is likely to need next. One that follows closely on
+// the last reads ahead, twice as far each time.
+func (p *pages) wantWith(w *window, missed extent) {
+	const leastAhead, mostAhead, streamGap = 8 << 10, 256 << 10, 16 << 10
+	s, end := &w.stream, missed.At+missed.Len
+	if p.origin+missed.At+pageBytes-s.end > max(streamGap, s.ahead)+pageBytes {
+		s.ahead = 0
+	} else {
+		s.ahead = min(max(2*s.ahead, leastAhead), mostAhead)
 	}
-	if page > s.last+2 {
-		s.start = page
+	near := extent{missed.At, missed.Len + s.ahead}
+	if w.list.Len > 0 {
+		run := around(missed.At, w.list)
+		near = extent{run.At, max(run.At+run.Len, min(end+s.ahead, w.list.At+w.list.Len)) - run.At}
 	}
-	s.last = page
-	if ahead := min(page-s.start, mostAhead); ahead >= leastRun && s.fetched <= page+ahead/2 {
-		from := max(s.fetched, page) * pageBytes
-		if s.fetched = page + 1 + ahead; from < end {
-			p.want(extent{from, min(s.fetched*pageBytes, end) - from})
-		}
-	}
+	s.end = p.origin + near.At + near.Len
+	p.want(near)
+	p.want(missed)
 }
 
 // seekAhead is for a bound AND or phrase whose rarest word sends seeks to one page after another of the next rarest.
@@ -65,13 +82,56 @@ func (c *condition) seekAhead(end uint32) {
 		return
 	}
 	for _, doc := range rare.docs[rare.i:min(rare.i+seeks, rare.n)] {
-		if doc <= common.stream.sought || doc >= end {
+		if doc <= common.sought || doc >= end {
 			continue
 		}
-		common.stream.sought = doc
+		common.sought = doc
 		if block := common.findBlock(doc); block > 0 && block < common.blocks {
 			start := common.end(block - 1)
 			common.pages.want(extent{common.first + uint64(start), uint64(common.end(block) - start)})
 		}
 	}
+}
+
+// warmParts is how many parts warmTerms takes at a time. The page may be full before the later ones are reached.
+const warmParts = 8
+
+// warmTerms prefetches what finding the query's terms will read, in those parts that their roots do not rule out. It
+// takes each step in all of them before the next, so that their misses overlap.
+func (s *searcher) warmTerms(parts []candidate) {
+	const mostConditions, mostIfCold = 4, 16
+	var room [warmParts]*reader
+	segments, conditions, cold := room[:0], s.plan.pool[:min(s.plan.used, mostConditions)], false
+	for _, next := range parts {
+		if seg, ok := s.parts[next.part].(*reader); ok {
+			if _, ok = s.screen(&seg.root, s.allDoubts()); ok {
+				segments, cold = append(segments, seg), seg.pages.cold()
+			}
+		}
+	}
+	if cold {
+		conditions = s.plan.pool[:min(s.plan.used, mostIfCold)]
+	}
+	for step := range termSteps {
+		if step == 1 && cold {
+			segments = slices.DeleteFunc(segments, s.plan.root.lacksTermIn)
+		}
+		for _, seg := range segments {
+			for _, c := range conditions {
+				if c.op == opTerm {
+					seg.warmTerm(c.key, step)
+				} else if c.op == opPrefix && step == termSteps-2 && cold && seg.termBlocks() > 0 {
+					seg.warmBlock(seg.blockOf(c.key.text))
+				}
+			}
+		}
+	}
+}
+
+// lacksTermIn reports whether a segment's table of terms shows that it lacks one without which no doc meets c.
+func (c *condition) lacksTermIn(seg *reader) bool {
+	if c.op == opTerm {
+		return !seg.mayHaveTerm(c.key)
+	}
+	return (c.op == opAnd || c.op == opPhrase) && slices.ContainsFunc(c.kids, func(kid *condition) bool { return kid.lacksTermIn(seg) })
 }

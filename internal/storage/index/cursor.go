@@ -20,7 +20,7 @@ type cursor struct {
 
 	skipWindow, blockWindow window
 	shared                  *window // in place of blockWindow, for a long block
-	stream                  stream  // of the blocks
+	sought                  uint32  // the last doc for which seekAhead has asked
 
 	apart          bool   // the list's positions lie before its blocks
 	warmed         uint64 // the offset up to which blocks have been prefetched
@@ -36,7 +36,8 @@ type cursor struct {
 }
 
 func (c *cursor) reset(s *reader, l list) {
-	c.stream, c.shared, c.apart, c.unread = stream{}, nil, s.layout.packed(), extent{}
+	c.sought, c.shared, c.apart, c.unread = 0, nil, s.layout.packed(), extent{}
+	c.skipWindow.list, c.blockWindow.list, c.positionWindow.list = l.extent, l.extent, l.extent
 	c.pages, c.list, c.blocks, c.next, c.i, c.n, c.warmed = &s.pages, l, 0, 0, 0, 0, 0
 }
 
@@ -100,8 +101,7 @@ func (c *cursor) count(from, to uint32, deleted Bitmap) (n int64) {
 				break
 			}
 			at := c.first + uint64(c.end(c.next-1))
-			c.pages.readAhead(&c.stream, at, c.skips)
-			n, from = n+int64(c.pages.read(&c.pages.brief, at, 1)[0]), last+1
+			n, from = n+int64(c.pages.read(&c.blockWindow, at, 1)[0]), last+1
 		}
 	}
 	return n
@@ -133,7 +133,6 @@ func (c *cursor) load(doc uint32) bool {
 		block, ahead = c.findBlock(doc), 2*chunkBytes
 		floor, _, start, end = c.about(block)
 	}
-	c.pages.readAhead(&c.stream, c.first+uint64(start), c.skips)
 	if to := min(c.first+uint64(end)+ahead, c.skips); to > c.warmed {
 		from := max(c.first+uint64(start), c.warmed)
 		c.pages.prefetch(extent{from, min(to-from, ahead+2*chunkBytes)})

@@ -160,19 +160,27 @@ func (l *leafRows) pointsIn(mask uint64, b geo.Box) (points, inside uint64) {
 
 // overlaps reports whether a doc's span overlaps span.
 func (l *leafRows) overlaps(doc uint32, span record.Span) bool {
+	maybe, sure := l.mayOverlap(doc, span)
+	return sure || maybe && l.row(doc).span.Overlaps(span)
+}
+
+// mayOverlap is what a doc's entry tells of that.
+func (l *leafRows) mayOverlap(doc uint32, span record.Span) (maybe, sure bool) {
 	switch sort, reach := l.sort(doc), l.reach(doc); {
 	case sort < span.Start:
-		if distance(sort, span.Start) > reach {
-			return false
-		}
+		return distance(sort, span.Start) <= reach, false
 	case sort > span.End:
-		if distance(span.End, sort) > reach {
-			return false
-		}
-	case reach != strayReach:
-		return true
+		return distance(span.End, sort) <= reach, false
+	default:
+		return true, reach != strayReach
 	}
-	return l.row(doc).span.Overlaps(span)
+}
+
+// warmRows prefetches the starts of some docs' rows.
+func (l *leafRows) warmRows(leaf uint32, mask uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		l.reader.pages.warm(l.extent(firstDoc(leaf, mask)).At, 1)
+	}
 }
 
 // row returns a doc's whole row, reusing buf for the shape.

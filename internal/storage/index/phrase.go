@@ -38,6 +38,47 @@ func (seg *reader) withPhrase(c *condition, leaf uint32, mask uint64, s *searche
 	return mask&^unsure | keep(leaf, unsure, func(doc uint32) bool { return seg.holdsPhrase(c, doc, s) })
 }
 
+// goesByRarest reports whether a bound phrase is tried on its rarest words before the others are read. That pays where
+// each of those would be a read of the disk.
+func (c *condition) goesByRarest() bool {
+	rarest := c.byRarity[0]
+	return len(c.kids) > 2 && rarest.op == opTerm && rarest.listed && rarest.cursor.pages.cold()
+}
+
+// maskByRarest is mask for such a phrase. Each of the next few words must lie as near to the rarest as it does in the
+// phrase, or nearer, since words may share a position.
+func (c *condition) maskByRarest(leaf uint32, want uint64, exact *searcher) uint64 {
+	const mostSpotted = 4
+	rarest := c.byRarity[0]
+	if want = c.byRarity[1].mask(leaf, rarest.mask(leaf, want, exact), exact); exact == nil || want == 0 {
+		return want
+	}
+	var anchors spots
+	rarest.cursor.spot(leaf, &anchors)
+	for i, kid := range c.byRarity[1:] {
+		if want = kid.mask(leaf, want, exact); want == 0 || kid.op != opTerm || i >= mostSpotted {
+			continue
+		}
+		var own spots
+		kid.cursor.spot(leaf, &own)
+		before, after, distance := &anchors, &own, slices.Index(c.kids, kid)-slices.Index(c.kids, rarest)
+		if distance < 0 {
+			before, after, distance = after, before, -distance
+		}
+		want = keep(0, want, func(doc uint32) bool {
+			reach := before.at[doc]
+			for range min(distance, 64) {
+				reach |= bits.RotateLeft64(reach, 1)
+			}
+			return reach&after.at[doc] != 0
+		})
+	}
+	if want == 0 {
+		return 0
+	}
+	return exact.binder.withPhrase(c, leaf, want, exact)
+}
+
 // spot records where the word is in each doc of a leaf. The cursor must be at its first doc in that leaf. Unlike
 // rawPositions, it leaves the positions to be read again.
 func (c *cursor) spot(leaf uint32, into *spots) {

@@ -246,6 +246,9 @@ func (c *condition) mask(leaf uint32, want uint64, exact *searcher) uint64 {
 	}
 	switch c.op {
 	case opAnd, opPhrase:
+		if c.op == opPhrase && c.goesByRarest() {
+			return c.maskByRarest(leaf, want, exact)
+		}
 		for _, kid := range c.byRarity {
 			want = kid.mask(leaf, want, exact)
 		}

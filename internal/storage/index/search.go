@@ -205,28 +205,6 @@ func (s *searcher) confine(metered, region *geo.Region) {
 	}
 }
 
-// warmParts is how many parts warmTerms takes at a time. The page may be full before the later ones are reached.
-const warmParts = 8
-
-// warmTerms prefetches what finding the query's terms will read, in those parts that their roots do not rule out. It
-// takes each step in all of them before the next, so that their cache misses overlap.
-func (s *searcher) warmTerms(parts []candidate) {
-	const mostConditions = 4
-	for step := range termSteps {
-		for _, next := range parts {
-			seg, ok := s.parts[next.part].(*reader)
-			if ok {
-				_, ok = s.screen(&seg.root, s.allDoubts())
-			}
-			for _, c := range s.plan.pool[:min(s.plan.used, mostConditions)] {
-				if ok && c.op == opTerm {
-					seg.warmTerm(c.key, step)
-				}
-			}
-		}
-	}
-}
-
 func (s *searcher) release() {
 	s.dismiss()
 	clear(s.parts)

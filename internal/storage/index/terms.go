@@ -103,9 +103,13 @@ func (w *termWriter) finish(l *termsHead) {
 
 func (s *reader) termBlocks() int { return int(s.layout.TermKeys.Len / 8) }
 
+func (s *reader) indexAt(block int) uint64 {
+	return s.layout.TermIndex.At + uint64(block)*blockIndexBytes
+}
+
 // termBlock reads a block's entries into w, and returns them with an empty list just before the first.
 func (s *reader) termBlock(w *window, i int) (entries []byte, before list) {
-	b := s.pages.read(&s.pages.brief, s.layout.TermIndex.At+uint64(i)*blockIndexBytes, blockIndexBytes)
+	b := s.pages.read(&s.pages.brief, s.indexAt(i), blockIndexBytes)
 	before.At, entries = uvarint(s.pages.read(w, le.Uint64(b), uint64(le.Uint32(b[8:]))))
 	return entries, before
 }
@@ -144,23 +148,53 @@ func (s *reader) findTerm(term Key) list {
 	return list{}
 }
 
-// termSteps is the length of findTerm's chain of dependent reads: the table, the index and the block.
-const termSteps = 3
+// termSteps is the length of the chain of dependent reads that leads to a term's postings: the table, the index, the
+// block and the list.
+const termSteps = 4
 
-// warmTerm prefetches what findTerm reads in one of those steps.
+// warmTerm prefetches what is read in one of those steps.
 func (s *reader) warmTerm(term Key, step int) {
-	if step == 0 {
+	switch {
+	case step == 0:
 		s.pages.warmSlot(s.layout.TermTable, term.hash)
-		return
-	}
-	for block := range s.pages.leads(s.layout.TermTable, term.hash) {
-		if at := s.layout.TermIndex.At + uint64(block)*blockIndexBytes; step == 1 {
-			s.pages.warm(at, blockIndexBytes)
-		} else {
-			s.pages.warm(s.pages.uint64(at), min(uint64(s.pages.uint32(at+8)), warmBytes))
+	case step < termSteps-1:
+		for block := range s.pages.leads(s.layout.TermTable, term.hash) {
+			if step == 1 {
+				s.pages.warm(s.indexAt(int(block)), blockIndexBytes)
+			} else {
+				s.warmBlock(int(block))
+			}
+			return
 		}
+	case s.pages.cold():
+		if l := s.findTerm(term); l.docs > 0 && !s.pages.holds(extent{l.At + l.Len - 1, 1}) {
+			s.pages.want(around(l.At+l.Len-1, l.extent))
+		}
+	}
+}
+
+// mayHaveTerm is false only if no doc holds a term. It reads the table alone.
+func (s *reader) mayHaveTerm(term Key) bool {
+	for range s.pages.leads(s.layout.TermTable, term.hash) {
+		return true
+	}
+	return false
+}
+
+// warmBlock prefetches a block of terms. If that takes a read, it is for the block's lists too,
+// which lie between it and the block before.
+func (s *reader) warmBlock(i int) {
+	p, index := &s.pages, s.indexAt(i)
+	block := extent{p.uint64(index), uint64(p.uint32(index + 8))}
+	if p.prefetch(extent{block.At, min(block.Len, warmBytes)}) {
 		return
 	}
+	if end := block.At + block.Len; i > 0 {
+		if lists := p.uint64(index-blockIndexBytes) + uint64(p.uint32(index-4)); end-lists <= wholeBytes {
+			block = extent{lists, end - lists}
+		}
+	}
+	p.want(block)
 }
 
 func (s *reader) findInBlock(block int, term string) list {
@@ -204,6 +238,9 @@ func (r *termReader) next() bool {
 	if len(r.entries) == 0 {
 		if r.block >= r.segment.termBlocks() {
 			return false
+		}
+		if r.segment.pages.cold() {
+			r.segment.warmBlock(r.block)
 		}
 		r.entries, r.list = r.segment.termBlock(&r.segment.pages.terms, r.block)
 		r.block++

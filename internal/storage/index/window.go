@@ -15,6 +15,8 @@ const chunkBytes = 256
 type window struct {
 	address uint64
 	bytes   []byte
+	list    extent // if it is for reading a list of postings, that list
+	stream  stream
 }
 
 // windows has a window for each thing that one goroutine may be reading at a time, in any segment.
@@ -101,22 +103,22 @@ func (p *pages) load(w *window, at, n uint64) {
 	for next := from + uint64(len(kept)); next < to; {
 		end := min(next|(pageBytes-1)+1, to)
 		dst := w.bytes[next-from : end-from]
-		if !p.searches || !p.copyCached(dst, next, to) {
+		if !p.searches || !p.copyCached(w, dst, next, to) {
 			copy(dst, p.checkedPage(uint32(next / pageBytes))[next%pageBytes:])
 		}
 		w.bytes, next = w.bytes[:end-from], end
 	}
 }
 
-// copyCached fills dst from within one page, on the way to an offset, and reports whether the cache could get that sound.
-func (p *pages) copyCached(dst []byte, at, to uint64) bool {
+// copyCached fills a part of a window from within one page, on the way to an offset, and reports whether the cache could get that sound.
+func (p *pages) copyCached(w *window, dst []byte, at, to uint64) bool {
 	if p.cache.CopyHeld(p.cached, dst, at) {
 		return true
 	}
 	if p.patches[uint32(at/pageBytes)] != nil {
 		return false
 	}
-	p.want(extent{at, to - at})
+	p.wantWith(w, extent{at, to - at})
 	err := p.cache.Read(p.cached, dst, at)
 	if errors.Is(err, pagecache.ErrStopped) {
 		panic(stopped{})

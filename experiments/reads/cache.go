@@ -1,0 +1,29 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+
+	"tidewater/internal/base/pagecache"
+	"tidewater/internal/storage/index"
+)
+
+// This file is all that needs the cache. Empty its functions to measure a commit that has none.
+
+var frames = flag.Int64("frames", 0, "MiB of the cache, which otherwise sizes itself")
+
+func startCache(ctx context.Context, _ []*index.Segment) {
+	if *frames > 0 {
+		pagecache.Shared().Resize(*frames << 20)
+	} else {
+		go pagecache.Shared().FollowMemory(ctx)
+	}
+}
+
+func cacheCounts() (reads, rounds float64) {
+	s := pagecache.Shared().Stats()
+	return float64(s.Reads), float64(s.Waits)
+}
+
+func cacheSize() string { return fmt.Sprintf(", %d MiB", pagecache.Shared().Stats().Bytes>>20) }

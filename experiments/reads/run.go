@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/internal/local/corpus"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/testing/tidebench/mix"
+)
+
+var (
+	warm    = flag.Int("warm", 30_000, "asks before those that are timed")
+	evict   = flag.Bool("evict", true, "first drop these files from the kernel's cache")
+	rate    = flag.Float64("rate", 0, "offer so many asks a second, and time the answers and a timer beside them")
+	workers = flag.Int("workers", 8, "for the warming")
+)
+
+func init() { commands["run"] = run }
+
+// cost is what some asks have taken: CPU, that in the kernel and wall time in µs, pages from the disk, and the cache's reads and waits.
+type cost struct{ asks, cpu, kernel, wall, pages, reads, rounds float64 }
+
+func costSoFar() cost {
+	var u unix.Rusage
+	must(0, unix.Getrusage(unix.RUSAGE_SELF, &u))
+	reads, rounds := cacheCounts()
+	return cost{0, float64(u.Utime.Nano()+u.Stime.Nano()) / 1e3, float64(u.Stime.Nano()) / 1e3, float64(time.Since(began)) / 1e3, float64(u.Inblock) / 8, reads, rounds}
+}
+
+var began = time.Now()
+
+func (c cost) plus(from, to cost) cost {
+	return cost{c.asks + 1, c.cpu + to.cpu - from.cpu, c.kernel + to.kernel - from.kernel, c.wall + to.wall - from.wall,
+		c.pages + to.pages - from.pages, c.reads + to.reads - from.reads, c.rounds + to.rounds - from.rounds}
+}
+
+// run is a real process that asks real files. It is meant for a memory cgroup.
+func run(c *corpus.Corpus) {
+	for _, name := range segmentNames() {
+		if fd := must(unix.Open(name, unix.O_RDONLY, 0)); *evict && !*model {
+			must(0, unix.Fsync(fd))
+			must(0, unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED))
+		}
+	}
+	segments, m := openSegments(), must(mix.New(c, *recipe, *seed))
+	plans := slices.Clone(load[[]planned](*recipe + ".plan")[:*warm+*asks])
+	startCache(context.Background(), segments)
+	var next atomic.Int64
+	var warmers sync.WaitGroup
+	for range *workers {
+		warmers.Go(func() {
+			var r index.Result
+			for n := next.Add(1) - 1; n < int64(*warm); n = next.Add(1) - 1 {
+				a := plans[n].ready(m, segments)
+				must(a.run(&r, nil))
+			}
+		})
+	}
+	if warmers.Wait(); *rate > 0 {
+		offer(plans[*warm:], m, segments)
+		return
+	}
+	var r index.Result
+	byKind, digest := map[string]cost{}, int64(0)
+	for _, p := range plans[*warm:] {
+		a := p.ready(m, segments)
+		blaming = strings.Fields(a.kind)[0]
+		before := costSoFar()
+		digest = digest*31 + must(a.run(&r, func() bool { return false }))
+		after := costSoFar()
+		for _, kind := range []string{"ALL", strings.Fields(a.kind)[0]} {
+			byKind[kind] = byKind[kind].plus(before, after)
+		}
+	}
+	s := byKind["ALL"]
+	fmt.Printf("digest %x: CPU %.0f µs (kernel %.0f), wall %.0f µs, %.1f pages, %.1f reads, %.1f rounds%s | CPU/pages/reads/rounds", uint32(digest),
+		s.cpu/s.asks, s.kernel/s.asks, s.wall/s.asks, s.pages/s.asks, s.reads/s.asks, s.rounds/s.asks, cacheSize())
+	for _, kind := range slices.Sorted(maps.Keys(byKind))[1:] {
+		s := byKind[kind]
+		fmt.Printf(" %s(%.0f) %.0f/%.1f/%.1f/%.1f", kind, s.asks, s.cpu/s.asks, s.pages/s.asks, s.reads/s.asks, s.rounds/s.asks)
+	}
+	fmt.Println()
+	printBlame(s.asks)
+}
+
+// offer runs each ask in a goroutine at its time, up to 64 at once, and stops it at its deadline.
+func offer(plans []planned, m *mix.Mix, segments []*index.Segment) {
+	fmt.Println("offering")
+	time.Sleep(time.Second) // for a script to cap the disk
+	const deadline = 750 * time.Millisecond
+	var all sync.WaitGroup
+	start, slots, took := time.Now(), make(chan struct{}, 64), make([]time.Duration, len(plans))
+	for n, p := range plans {
+		due := start.Add(time.Duration(float64(n) / *rate * 1e9))
+		time.Sleep(time.Until(due))
+		all.Go(func() {
+			slots <- struct{}{}
+			if late := func() bool { return time.Since(due) >= deadline }; !late() {
+				a := p.ready(m, segments)
+				_, _ = a.run(new(index.Result), late) // one that is stopped counts by its time
+			}
+			took[n] = time.Since(due)
+			<-slots
+		})
+	}
+	all.Wait()
+	slices.Sort(took)
+	good, _ := slices.BinarySearch(took, deadline)
+	ms := func(percent int) float64 { return took[(len(took)-1)*percent/100].Seconds() * 1e3 }
+	fmt.Printf("%.0f asks/s: %.2f%% within 750 ms, p50 %.1f, p99 %.0f, slowest %.0f ms\n", *rate, 100*float64(good)/float64(len(took)), ms(50), ms(99), ms(100))
+}
