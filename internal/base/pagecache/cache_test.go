@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tidewater/internal/base/vfs"
 )
@@ -237,6 +239,16 @@ func TestClosingWipesPagesEvenIfTheyAreBeingRead(t *testing.T) {
 	if slices.Max(c.arena) != 0 || c.frames.ends[freeQueue].len != 15 || len(c.files) != 0 {
 		t.Errorf("something is left; %d frames are free", c.frames.ends[freeQueue].len)
 	}
+}
+
+func TestAVirtualClockGoesOnAfterAReadOfTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTwin(t, New(1<<20), "direct", 1, 30*PageBytes)
+		for _, page := range []int{0, 20} {
+			w.expect(t, &Reader{Stop: func() bool { return false }}, page*PageBytes, 10)
+			time.Sleep(time.Hour)
+		}
+	})
 }
 
 func TestPagesInUseOutlastAScan(t *testing.T) {

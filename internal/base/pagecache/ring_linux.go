@@ -3,6 +3,7 @@ package pagecache
 import (
 	"os"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +18,9 @@ type ring struct {
 	signal  *os.File
 	fd      uint32 // of signal
 
-	mu   sync.Mutex
-	free []*ticket
+	mu         sync.Mutex
+	free       []*ticket
+	collecting bool
 
 	// The kernel is given the addresses of these, which on the heap do not move.
 	tickets [diskDepth]ticket
@@ -65,7 +67,6 @@ func newRing(d *disk) *ring {
 		r.tickets[i].control.data = uint64(i)
 		r.free = append(r.free, &r.tickets[i])
 	}
-	go r.collect()
 	return r
 }
 
@@ -88,6 +89,10 @@ func (r *ring) submit(requests []request) {
 			buffer: uint64(uintptr(unsafe.Pointer(&t.frames))), flags: withSignal, signal: r.fd, //nolint:gosec // for the system call
 		}
 	}
+	if !r.collecting {
+		r.collecting = true
+		go r.collect()
+	}
 	r.mu.Unlock()
 	for len(tickets) > 0 {
 		n, _, refused := unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(tickets)), uintptr(unsafe.Pointer(&tickets[0]))) //nolint:gosec // a system call
@@ -107,20 +112,31 @@ func (r *ring) redeem(t *ticket) (q request) {
 	return q
 }
 
-// collect finishes requests as the kernel does, for as long as the process lives.
+// collect finishes requests as the kernel does, until it finds none at one of its looks. It does not stay for good, since
+// a test's virtual clock stands still while any goroutine waits for the kernel.
 func (r *ring) collect() {
+	const lookEvery = 50 * time.Millisecond
 	conn, _ := r.signal.SyscallConn() // fails only for a nil file
-	// Go is woken by each signal and not by their count, so that is never read.
-	_ = conn.Read(func(uintptr) (done bool) {
-		n, _, failed := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, r.context, 0, diskDepth,
-			uintptr(unsafe.Pointer(&r.events)), uintptr(unsafe.Pointer(&r.noWait)), 0) //nolint:gosec // a system call
-		if failed != 0 || n == 0 { // with no wait, it is not interrupted
-			return false
-		}
-		for _, e := range r.events[:n] {
-			r.redeem(&r.tickets[e.data]).finish(int(max(e.result, 0)))
-		}
-		r.disk.advance(int(n))
+	for more := true; more; {
+		_ = r.signal.SetReadDeadline(time.Now().Add(lookEvery)) // fails only once it is closed
+		_ = conn.Read(r.finishEvents)                           // which the deadline ends
+		r.mu.Lock()
+		more = len(r.free) < len(r.tickets)
+		r.collecting = more
+		r.mu.Unlock()
+	}
+}
+
+// finishEvents is called at each signal. Go is woken by those and not by their count, so that is never read.
+func (r *ring) finishEvents(uintptr) (done bool) {
+	n, _, failed := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, r.context, 0, diskDepth,
+		uintptr(unsafe.Pointer(&r.events)), uintptr(unsafe.Pointer(&r.noWait)), 0) //nolint:gosec // a system call
+	if failed != 0 || n == 0 { // with no wait, it is not interrupted
 		return false
-	})
+	}
+	for _, e := range r.events[:n] {
+		r.redeem(&r.tickets[e.data]).finish(int(max(e.result, 0)))
+	}
+	r.disk.advance(int(n))
+	return false
 }
