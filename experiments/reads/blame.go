@@ -26,7 +26,18 @@ func through(m vfs.Mapping, path string) vfs.Mapping {
 	if *model {
 		return modelled{m.(vfs.DiskMapping), must(os.Open(path))}
 	}
+	if *meeting != "" && *evict {
+		return unshared{m.(vfs.DiskMapping)}
+	}
 	return m
+}
+
+// unshared is a file that gains nothing from the pages that the other process has had the kernel read.
+type unshared struct{ vfs.DiskMapping }
+
+func (m unshared) Resident(at, n uint64) []byte {
+	m.DiskMapping.Resident(at, n) // for its cost
+	return nil
 }
 
 func (m modelled) Descriptor() (int, bool) { return int(m.file.Fd()), false }

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/storage/index"
 )
 
-// This file is all that needs the cache. Empty its functions to measure a commit that has none.
+//  Empty its functions, and those of blame.go, to measure a commit that has none.
 
 var frames = flag.Int64("frames", 0, "MiB of the cache, which otherwise sizes itself")
 

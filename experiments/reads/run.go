@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +23,10 @@ import (
 var (
 	warm    = flag.Int("warm", 30_000, "asks before those that are timed")
 	evict   = flag.Bool("evict", true, "first drop these files from the kernel's cache")
-	rate    = flag.Float64("rate", 0, "offer so many asks a second, and time the answers and a timer beside them")
+	blocks  = flag.Int("blocks", 1, "how many times to time so many asks")
+	offered = flag.Int("offered", 0, "asks to offer afterwards, each with a deadline")
+	rate    = flag.Float64("rate", 250, "of those, a second")
+	meeting = flag.String("meet", "", "an empty folder, shared with one other process that runs beside this one on the same files")
 	workers = flag.Int("workers", 8, "for the warming")
 )
 
@@ -53,7 +58,7 @@ func run(c *corpus.Corpus) {
 		}
 	}
 	segments, m := openSegments(), must(mix.New(c, *recipe, *seed))
-	plans := slices.Clone(load[[]planned](*recipe + ".plan")[:*warm+*asks])
+	plans := slices.Clone(load[[]planned](*recipe + ".plan")[:*warm+*blocks**asks+*offered])
 	startCache(context.Background(), segments)
 	var next atomic.Int64
 	var warmers sync.WaitGroup
@@ -66,13 +71,34 @@ func run(c *corpus.Corpus) {
 			}
 		})
 	}
-	if warmers.Wait(); *rate > 0 {
-		offer(plans[*warm:], m, segments)
+	warmers.Wait()
+	for plans = plans[*warm:]; len(plans) > *offered; plans = plans[*asks:] {
+		meet(len(plans))
+		timeEach(plans[:*asks], m, segments)
+	}
+	if *offered > 0 {
+		meet(0)
+		offer(plans, m, segments)
+	}
+}
+
+// meet waits for the other process of a comparison, so that both meet the same noise.
+func meet(step int) {
+	if *meeting == "" {
 		return
 	}
+	prefix := filepath.Join(*meeting, fmt.Sprint(step, "-"))
+	must(0, os.WriteFile(fmt.Sprint(prefix, os.Getpid()), nil, 0o600))
+	for len(must(filepath.Glob(prefix+"*"))) < 2 {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// timeEach runs one ask at a time.
+func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	var r index.Result
 	byKind, digest := map[string]cost{}, int64(0)
-	for _, p := range plans[*warm:] {
+	for _, p := range plans {
 		a := p.ready(m, segments)
 		blaming = strings.Fields(a.kind)[0]
 		before := costSoFar()
@@ -99,6 +125,8 @@ func offer(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	time.Sleep(time.Second) // for a script to cap the disk
 	const deadline = 750 * time.Millisecond
 	var all sync.WaitGroup
+	var digest atomic.Int64
+	before := costSoFar()
 	start, slots, took := time.Now(), make(chan struct{}, 64), make([]time.Duration, len(plans))
 	for n, p := range plans {
 		due := start.Add(time.Duration(float64(n) / *rate * 1e9))
@@ -107,13 +135,16 @@ func offer(plans []planned, m *mix.Mix, segments []*index.Segment) {
 			slots <- struct{}{}
 			if late := func() bool { return time.Since(due) >= deadline }; !late() {
 				a := p.ready(m, segments)
-				_, _ = a.run(new(index.Result), late) // one that is stopped counts by its time
+				answer, _ := a.run(new(index.Result), late) // one that is stopped counts by its time
+				digest.Add(answer)
 			}
 			took[n] = time.Since(due)
 			<-slots
 		})
 	}
 	all.Wait()
+	s, n := cost{}.plus(before, costSoFar()), float64(len(plans))
+	fmt.Printf("digest %x: CPU %.0f µs (kernel %.0f), %.1f pages, %.1f reads, %.1f rounds%s; ", uint32(digest.Load()), s.cpu/n, s.kernel/n, s.pages/n, s.reads/n, s.rounds/n, cacheSize())
 	slices.Sort(took)
 	good, _ := slices.BinarySearch(took, deadline)
 	ms := func(percent int) float64 { return took[(len(took)-1)*percent/100].Seconds() * 1e3 }

@@ -169,10 +169,13 @@ func (b *batch) start() {
 func (q request) file() *File    { return q.pages[0].file }
 func (q request) offset() uint64 { return uint64(q.pages[0].page) * PageBytes }
 
+func (q request) size() uint64 {
+	return min(uint64(len(q.file().bytes))-q.offset(), uint64(len(q.pages))*PageBytes)
+}
+
 // copyResident fills the frames from the mapping if that needs no disk, as with a file that was just written.
 func (q request) copyResident() bool {
-	f := q.file()
-	from := f.disk.Resident(q.offset(), min(uint64(len(f.bytes))-q.offset(), uint64(len(q.pages))*PageBytes))
+	from := q.file().disk.Resident(q.offset(), q.size())
 	if from == nil || !vfs.Touch(func() {
 		for i, p := range q.pages {
 			copy(q.batch.cache.frame(p.frame), from[i*PageBytes:])

@@ -21,6 +21,7 @@ type Reader struct {
 	// many times, which says nothing about the next.
 	counted [256]uint32
 	fence   atomic.Uint32
+	poll    chan struct{} // timer closes it
 	timer   *time.Timer
 	page    []byte // for a file that is read in place
 }
@@ -39,8 +40,11 @@ func (r *Reader) Reset() {
 		}
 		r.counted = [len(r.counted)]uint32{}
 	}
+	if r.timer != nil {
+		r.timer.Stop()
+	}
 	clear(r.wanted)
-	r.Stop, r.cache, r.wanted, r.hits, r.timer = nil, nil, r.wanted[:0], 0, nil
+	r.Stop, r.cache, r.wanted, r.hits, r.poll, r.timer = nil, nil, r.wanted[:0], 0, nil, nil
 }
 
 // Warm says that some bytes will soon be read. It prefetches those that the cache holds, and wants the others.
@@ -201,16 +205,16 @@ func (r *Reader) wait(b *batch) error {
 		<-b.done
 		return nil
 	}
-	if r.timer == nil {
-		r.timer = time.NewTimer(pollEvery)
-	}
-	defer r.timer.Stop()
 	for !r.Stop() {
-		r.timer.Reset(pollEvery)
+		if r.poll == nil { // one timer serves all the waits that it spans, since setting one wakes a thread
+			poll := make(chan struct{})
+			r.poll, r.timer = poll, time.AfterFunc(pollEvery, func() { close(poll) })
+		}
 		select {
 		case <-b.done:
 			return nil
-		case <-r.timer.C:
+		case <-r.poll:
+			r.poll = nil
 		}
 	}
 	return ErrStopped

@@ -39,7 +39,7 @@ type ticket struct {
 type (
 	ioControl struct {
 		data                  uint64
-		_                     uint64
+		_, readFlags          uint32
 		opcode, _             uint16
 		fd                    uint32
 		buffer, count, offset uint64
@@ -71,6 +71,9 @@ func newRing(d *disk) *ring {
 }
 
 // submit hands requests to the kernel. The disk keeps their number within that of the tickets.
+//
+// The kernel is told to refuse one that it cannot take without a wait, which then takes a goroutine. So Go need not be
+// told of the call, for which it would wake its monitor and hand the processor to another thread.
 func (r *ring) submit(requests []request) {
 	const readVector, withSignal = 7, 1
 	var room [diskDepth]*ticket // each starts with its ioControl
@@ -85,7 +88,7 @@ func (r *ring) submit(requests []request) {
 		}
 		fd, _ := q.file().disk.Descriptor()
 		t.request, t.control = q, ioControl{
-			data: t.control.data, opcode: readVector, fd: uint32(fd), count: uint64(len(q.pages)), offset: q.offset(),
+			data: t.control.data, opcode: readVector, readFlags: unix.RWF_NOWAIT, fd: uint32(fd), count: uint64(len(q.pages)), offset: q.offset(),
 			buffer: uint64(uintptr(unsafe.Pointer(&t.frames))), flags: withSignal, signal: r.fd, //nolint:gosec // for the system call
 		}
 	}
@@ -95,7 +98,7 @@ func (r *ring) submit(requests []request) {
 	}
 	r.mu.Unlock()
 	for len(tickets) > 0 {
-		n, _, refused := unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(tickets)), uintptr(unsafe.Pointer(&tickets[0]))) //nolint:gosec // a system call
+		n, _, refused := unix.RawSyscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(tickets)), uintptr(unsafe.Pointer(&tickets[0]))) //nolint:gosec // a system call
 		if refused != 0 {
 			go r.disk.readAlone(r.redeem(tickets[0]))
 			n = 1
@@ -134,9 +137,15 @@ func (r *ring) finishEvents(uintptr) (done bool) {
 	if failed != 0 || n == 0 { // with no wait, it is not interrupted
 		return false
 	}
+	finished := 0
 	for _, e := range r.events[:n] {
-		r.redeem(&r.tickets[e.data]).finish(int(max(e.result, 0)))
+		if q := r.redeem(&r.tickets[e.data]); e.result >= int64(q.size()) {
+			q.finish(int(e.result))
+			finished++
+		} else { // it would have waited, or has failed
+			go r.disk.readAlone(q)
+		}
 	}
-	r.disk.advance(int(n))
+	r.disk.advance(finished)
 	return false
 }

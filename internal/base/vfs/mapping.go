@@ -47,7 +47,7 @@ func (m *osMapping) Resident(at, n uint64) []byte {
 		part := m.data[from:min(from+uint64(len(room))*size, at+n)]
 		pages := room[:(uint64(len(part))+size-1)/size]
 		//nolint:gosec // package unix has no wrapper
-		_, _, failed := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))
+		_, _, failed := unix.RawSyscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))
 		if failed != 0 || slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 }) {
 			return nil
 		}
