@@ -6,18 +6,17 @@ import (
 	"fmt"
 
 	"tidewater/internal/base/pagecache"
-	"tidewater/internal/storage/index"
 )
 
 //  Empty its functions, and those of blame.go, to measure a commit that has none.
 
 var frames = flag.Int64("frames", 0, "MiB of the cache, which otherwise sizes itself")
 
-func startCache(ctx context.Context, _ []*index.Segment) {
+func startCache(ctx context.Context) {
 	if *frames > 0 {
 		pagecache.Shared().Resize(*frames << 20)
 	} else {
-		go pagecache.Shared().FollowMemory(ctx)
+		go pagecache.Shared().Run(ctx)
 	}
 }
 

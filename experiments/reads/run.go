@@ -59,7 +59,7 @@ func run(c *corpus.Corpus) {
 	}
 	segments, m := openSegments(), must(mix.New(c, *recipe, *seed))
 	plans := slices.Clone(load[[]planned](*recipe + ".plan")[:*warm+*blocks**asks+*offered])
-	startCache(context.Background(), segments)
+	startCache(context.Background())
 	var next atomic.Int64
 	var warmers sync.WaitGroup
 	for range *workers {

@@ -47,7 +47,7 @@ func newServeCommand() *cobra.Command {
 				tuning.AdviseHugePages(garbage)
 			}
 			ctx := cmd.Context()
-			go pagecache.Shared().FollowMemory(ctx)
+			go pagecache.Shared().Run(ctx)
 			if hosted {
 				ctx = whileHosted(ctx, dir, cmd.InOrStdin())
 			}

@@ -52,9 +52,9 @@ func (w wanted) compare(other wanted) int {
 func (w wanted) follows(other wanted) bool { return w.file == other.file && w.page == other.page+1 }
 
 // send starts a batch of the wanted pages that nobody is reading yet. It returns nil if there are none, or no frames.
-func (r *Reader) send(to queue) *batch {
+func (r *Reader) send() *batch {
 	c := r.wanted[0].file.cache
-	b := c.claim(r.wanted, to)
+	b := c.claim(r.wanted)
 	clear(r.wanted)
 	if r.cache, r.wanted = c, r.wanted[:0]; b == nil {
 		return nil
@@ -62,18 +62,20 @@ func (r *Reader) send(to queue) *batch {
 	for _, p := range b.pages {
 		r.count(p.frame)
 	}
-	b.start()
+	if b.start() {
+		c.cold.Store(coldReadings)
+	}
 	return b
 }
 
 // claim gives frames to as many pages as a batch may have, from the last backwards, and then to those in short gaps.
-func (c *Cache) claim(all []wanted, to queue) *batch {
+func (c *Cache) claim(all []wanted) *batch {
 	b := &batch{cache: c, pages: make([]incoming, 0, min(len(all), batchPages)), done: make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	most, runs := min(batchPages, c.frames.limit/4+1), 0
 	for i := len(all) - 1; i >= 0 && len(b.pages) < most && runs <= batchRequests; i-- {
-		if n := len(b.pages); b.addLocked(all[i], to) && (n == 0 || !b.pages[n-1].follows(all[i])) {
+		if n := len(b.pages); b.addLocked(all[i]) && (n == 0 || !b.pages[n-1].follows(all[i])) {
 			runs++
 		}
 	}
@@ -94,7 +96,7 @@ func (c *Cache) claim(all []wanted, to queue) *batch {
 
 // bridgeLocked adds a page that lies between two wanted ones, even if the cache has it.
 func (b *batch) bridgeLocked(w wanted) {
-	if b.addLocked(w, smallQueue) {
+	if b.addLocked(w) {
 		return
 	}
 	if frame, ok := b.cache.takeLocked(); ok {
@@ -107,12 +109,13 @@ func (b *batch) sort() {
 }
 
 // addLocked gives a page a frame, and reports whether it needed one and there was one.
-func (b *batch) addLocked(w wanted, to queue) bool {
+func (b *batch) addLocked(w wanted) bool {
 	c, place := b.cache, &w.file.slots[w.page]
 	s := slot(place.Load())
 	if s.state() >= loading {
 		return false
 	}
+	to := smallQueue
 	if c.frames.remembers(s) {
 		to = mainQueue
 	}
@@ -140,8 +143,9 @@ func (c *Cache) batchToAwait(w wanted) *batch {
 	return nil
 }
 
-// start copies the runs of pages that the kernel has in memory, and sends the others to the disk.
-func (b *batch) start() {
+// start copies the runs of pages that the kernel has in memory, and sends the others to the disk. It reports whether
+// there were any.
+func (b *batch) start() (sent bool) {
 	c := b.cache
 	c.misses.Add(uint64(len(b.pages)))
 	b.sort()
@@ -159,11 +163,11 @@ func (b *batch) start() {
 	}
 	if len(requests) == 0 {
 		b.end()
-		return
+		return false
 	}
 	b.left.Store(int32(len(requests)))
-	c.cold.Store(coldReadings)
 	c.disk.read(b, requests)
+	return true
 }
 
 func (q request) file() *File    { return q.pages[0].file }

@@ -232,7 +232,7 @@ func TestClosingWipesPagesEvenIfTheyAreBeingRead(t *testing.T) {
 	w.expect(t, r, 0, 10*PageBytes)
 	resume := stall(w)
 	r.Want(w.File, 20*PageBytes, 5*PageBytes)
-	b := r.send(smallQueue)
+	b := r.send()
 	must(0, w.mapping.Close())
 	resume()
 	<-b.done
@@ -267,11 +267,19 @@ func TestPagesInUseOutlastAScan(t *testing.T) {
 	}
 }
 
-func TestPreloadTakesFewReads(t *testing.T) {
-	c := New(16 << 20)
-	w := newTwin(t, c, "direct", 1, 600*PageBytes+7)
-	must(0, new(Reader).Preload(w.File, 5, uint64(len(w.content)-5)))
-	if s := c.Stats(); !w.Holds(0, uint64(len(w.content))) || s.Reads != 10 {
+func TestAColdCacheReadsTheLikeliestPartsIntoItsSpareRoom(t *testing.T) {
+	c := New(1200 * PageBytes)
+	w, closed := newTwin(t, c, "direct", 1, 2000*PageBytes), newTwin(t, c, "direct", 2, PageBytes)
+	w.Expect(Possible, 0, 1400*PageBytes)
+	w.Expect(Certain, 1500*PageBytes+5, 300*PageBytes)
+	closed.Expect(Certain, 0, PageBytes)
+	must(0, closed.mapping.Close())
+	if c.preload(time.Minute); c.Stats().Reads != 0 {
+		t.Error("it read before any search had needed the disk")
+	}
+	w.expect(t, new(Reader), 1999*PageBytes, 1)
+	c.preload(time.Minute)
+	if s := c.Stats(); !w.Holds(1500*PageBytes+5, 300*PageBytes) || !w.Holds(0, 512*PageBytes) || !w.Holds(1999*PageBytes, 1) || s.Reads != 14 {
 		t.Errorf("%+v", s)
 	}
 }

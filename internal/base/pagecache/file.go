@@ -16,9 +16,10 @@ type File struct {
 	bytes []byte // in the mapping
 	check func(page uint32, content []byte) bool
 
-	disk   vfs.DiskMapping
-	number uint32
-	closed atomic.Bool
+	disk     vfs.DiskMapping
+	number   uint32
+	closed   atomic.Bool
+	expected [likelihoods][]part // not yet preloaded; the cache's lock guards it
 }
 
 // slot says where a page is. Only its uses change without the cache's lock.

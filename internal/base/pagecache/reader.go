@@ -77,24 +77,8 @@ func (r *Reader) Want(f *File, at, n uint64) {
 // Start sends for what is wanted, and does not wait.
 func (r *Reader) Start() {
 	if len(r.wanted) > 0 {
-		r.send(smallQueue)
+		r.send()
 	}
-}
-
-// Preload brings in some bytes with large reads, as pages that are known to be useful. It passes over unsound ones.
-func (r *Reader) Preload(f *File, at, n uint64) error {
-	for end := at + n; at < end; at = at&^(PageBytes-1) + batchPages*PageBytes {
-		if r.Want(f, at, end-at); len(r.wanted) == 0 {
-			continue
-		}
-		if r.Stop != nil && r.Stop() {
-			return ErrStopped
-		}
-		if err := r.wait(r.send(mainQueue)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Read fills dst with checked bytes from an offset. They must all lie within the file.
@@ -180,7 +164,7 @@ func (r *Reader) bringIn(f *File, at, n uint64) error {
 	c, first := f.cache, wanted{f, uint32(at / PageBytes)}
 	r.Want(f, at, n)
 	r.wanted = append(r.wanted, first) // the last has the first claim to a frame
-	b := r.send(smallQueue)
+	b := r.send()
 	if b == nil || !b.has(first) {
 		b = c.batchToAwait(first)
 	}

@@ -20,7 +20,7 @@ const (
 	headroom = 96 << 20
 )
 
-// Shared returns the cache of the process. It has the size that memory allows at first, unless FollowMemory runs.
+// Shared returns the cache of the process. It has the size that memory allows at first, unless Run is called.
 var Shared = sync.OnceValue(func() *Cache {
 	c := New(memory.Physical())
 	c.Resize(fairSize(0, memory.Spare()))
@@ -39,8 +39,8 @@ func fairSize(held, spare int64) int64 {
 	return max(size&^(hugePageBytes-1), leastBytes)
 }
 
-// FollowMemory resizes the cache as the memory of its machine or cgroup is taken and freed, until ctx ends.
-func (c *Cache) FollowMemory(ctx context.Context) {
+// Run resizes the cache as the memory of its machine or cgroup is taken and freed, and preloads it, until ctx ends.
+func (c *Cache) Run(ctx context.Context) {
 	// It looks again before a heap that grows at this rate could take what is spare.
 	const bytesPerSecond, soonest, latest = 4 << 30, 50 * time.Millisecond, 5 * time.Second
 	c.mu.Lock()
@@ -56,5 +56,8 @@ func (c *Cache) FollowMemory(ctx context.Context) {
 		spare := memory.Spare()
 		c.Resize(fairSize(c.Stats().Bytes, spare))
 		wait = min(max(time.Duration(float64(spare)/bytesPerSecond*float64(time.Second)), soonest), latest)
+		start := time.Now()
+		c.preload(wait)
+		wait -= time.Since(start)
 	}
 }

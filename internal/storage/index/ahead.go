@@ -1,6 +1,10 @@
 package index
 
-import "slices"
+import (
+	"slices"
+
+	"tidewater/internal/base/pagecache"
+)
 
 // A search says what it will read next, so that the waits for memory overlap, and so that one batch of reads brings in
 // all that the cache lacks. Only speed depends on anything here.
@@ -134,4 +138,42 @@ func (c *condition) lacksTermIn(seg *reader) bool {
 		return !seg.mayHaveTerm(c.key)
 	}
 	return (c.op == opAnd || c.op == opPhrase) && slices.ContainsFunc(c.kids, func(kid *condition) bool { return kid.lacksTermIn(seg) })
+}
+
+// expectSearches tells the cache which parts of the segment to read in while it has room.
+func (s *Segment) expectSearches() {
+	l := &s.layout
+	for how, parts := range [...][]extent{
+		pagecache.Certain:  {l.Groups, l.Tree, l.TermIndex, l.TermKeys, l.TermTable},
+		pagecache.Likely:   {l.Ticks},
+		pagecache.Possible: {l.section(termsSection).extent},
+	} {
+		for _, e := range parts {
+			s.body.cached.Expect(pagecache.Likelihood(how), e.At, e.Len)
+		}
+	}
+}
+
+// fetchTerms brings in what finding some words in some parts will read, for all together. It gives up once stop says so.
+func fetchTerms(parts []Part, words []string, stop func() bool) (err error) {
+	read := beginReading().until(stop)
+	defer read.end()
+	defer guard(&err, trapFaults())
+	for _, part := range parts {
+		if s, ok := part.Source.(*Segment); ok && s.body.cached.Cold() {
+			read.of(s)
+		}
+	}
+	for step := range termSteps {
+		for _, seg := range read.readers[:read.n] {
+			for _, word := range words {
+				if step < termSteps-1 {
+					seg.warmTerm(NewKey(word), step)
+				} else {
+					seg.findTerm(NewKey(word))
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -172,7 +172,9 @@ func (s *Segment) Bounds() (b *Bounds, err error) {
 		return b, nil
 	}
 	defer guard(&err, trapFaults())
-	if r, e := s.wary(), s.layout.section(boundsSection); e.version != boundsVersion {
+	read := beginReading()
+	defer read.end()
+	if r, e := read.of(s), s.layout.section(boundsSection); e.version != boundsVersion {
 		b = r.deriveBounds()
 	} else if b, err = ParseBounds(r.pages.read(&r.pages.brief, e.At, e.Len)); err != nil {
 		return nil, ours(err)

@@ -19,7 +19,7 @@ func changedIn(parts []Part, w *query.Window, stop func() bool) ([]Part, error) 
 			if stop != nil && stop() {
 				return nil, ErrStopped
 			}
-			docs = p.Source.writtenIn(w, p.Written)
+			docs = p.Source.writtenIn(w, p.Written, stop)
 		}
 		err := p.Source.eachRestricted(func(a property.Access, restricted ...uint32) {
 			if a.Visibility < property.Own && w.HasLapse(a.Embargo) {
@@ -41,7 +41,7 @@ func changedIn(parts []Part, w *query.Window, stop func() bool) ([]Part, error) 
 	return changed, nil
 }
 
-func (v *View) writtenIn(w *query.Window, otherwise uint64) (docs docSet) {
+func (v *View) writtenIn(w *query.Window, otherwise uint64, _ func() bool) (docs docSet) {
 	of := v.sequences(otherwise)
 	for doc := range v.size() {
 		if w.HasWrite(of(doc)) {
@@ -52,9 +52,11 @@ func (v *View) writtenIn(w *query.Window, otherwise uint64) (docs docSet) {
 }
 
 // writtenIn decodes only the blocks that their least and greatest sequences leave in doubt.
-func (s *Segment) writtenIn(w *query.Window, otherwise uint64) (docs docSet) {
+func (s *Segment) writtenIn(w *query.Window, otherwise uint64, stop func() bool) (docs docSet) {
 	const blockLeaves = writtenDocs / leafDocs
-	r, blocks := s.scanner().written(otherwise), (s.Len()+writtenDocs-1)/writtenDocs
+	read := beginReading().until(stop)
+	defer read.end()
+	r, blocks := read.of(s).written(otherwise), (s.Len()+writtenDocs-1)/writtenDocs
 	hasFloor := w.HasWrite(r.floor)
 	for block := range blocks {
 		start, least, greatest := r.head(uint64(block))

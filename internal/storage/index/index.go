@@ -89,7 +89,7 @@ type Source interface {
 	// sequences returns a function, for one goroutine under guard, that gives the sequence of each doc.
 	sequences(otherwise uint64) func(doc uint32) uint64
 	// writtenIn returns the docs whose sequences are in a window, or nil. It must run under guard.
-	writtenIn(w *query.Window, otherwise uint64) docSet
+	writtenIn(w *query.Window, otherwise uint64, stop func() bool) docSet
 	eachRestricted(yield func(property.Access, ...uint32)) error
 	summary(Part) summary.Source
 	divide(clock record.Time) (*division, error)

@@ -93,6 +93,9 @@ func (s *Segment) holdersAmong(docs Bitmap, word string) (holders int64, err err
 // WordStats returns the length in words of the live docs of some parts, and how many of them hold each of some words.
 // It gives up with ErrStopped once stop says so.
 func WordStats(parts []Part, words []string, stop func() bool) (length int64, holders []int64, _ error) {
+	if err := fetchTerms(parts, words, stop); err != nil {
+		return 0, nil, err
+	}
 	holders = make([]int64, len(words))
 	for _, part := range parts {
 		n, err := part.Words()

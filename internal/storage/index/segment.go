@@ -58,6 +58,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 		s.root, s.badRoot = widestEnvelope, true
 	}
 	s.body.openCached()
+	s.expectSearches()
 	return s, nil
 }
 
