@@ -63,8 +63,8 @@ on() {
 }
 
 start() {
-	on "$1" "$tidebench" hosts --dir "$work/$1/net" --out "$work/$1" --hosts "$work/hosts" --host "$1" --secret "$secret" "${arguments[@]}" \
-		>/dev/null 2>>"$work/$1.log"
+	on "$1" "$tidebench" hosts --dir "$work/$1/net" --spare-dir "$work/$1/spare" --out "$work/$1" \
+		--hosts "$work/hosts" --host "$1" --secret "$secret" "${arguments[@]}" >/dev/null 2>>"$work/$1.log"
 }
 
 # stop HOST ends the processes of its namespace.
@@ -97,7 +97,7 @@ clean() {
 	jobs -p | xargs -r kill 2>/dev/null || true
 	for host in "${servers[@]}" "${drivers[@]}"; do
 		while [[ $(ip netns pids "$host" 2>/dev/null) ]]; do stop "$host" && sleep 0.1; done
-		[[ ${KEEP:-} ]] || rm -rf "${work:?}/$host/net"
+		[[ ${KEEP:-} ]] || rm -rf "${work:?}/$host"/{net,spare}
 	done
 	for folder in "${groups[@]}"; do until rmdir "$folder" 2>/dev/null; do sleep 0.1; done; done
 }

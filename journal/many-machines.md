@@ -52,7 +52,7 @@ Each host still draws the sample that divides the archive, which is a 500th of i
 | Bytes | Before | Now | From |
 | --- | --- | --- | --- |
 | Tiers, a record | 6, and 12 for the first 16 million | 52 at 100,000 records, 13.5 at 8 million, 1.8 at 270 million | 49, 12.6 to 16, and 1.63 were measured. The last is the 4.9 GB of [3 billion](shelves-at-size.md) |
-| Kept layers, a member at 60 billion | 3.3 GB | 1.9 GB | The tiers, over 128 groups. Any member may become a keeper, so each is given the room |
+| Kept layers, a member at 60 billion | 3.3 GB | 1.6 GB | The tiers, over 128 groups. Any member may become a keeper, so each is given the room |
 | The largest head, at its peak | 35 GB | 20 GB | Its tiers, a fold's 12 GB, and its layers |
 
 The old rule was too high for large archives, and too low for small ones: it foresaw 4.85 GB for [16 million records](where-the-time-goes.md), which took 6.39.

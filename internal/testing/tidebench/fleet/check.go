@@ -19,7 +19,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/testing/tidebench/driver"
 	"tidewater/internal/testing/tidebench/oracle"
-	"tidewater/internal/testing/tidebench/testbed"
 )
 
 const (
@@ -136,9 +135,8 @@ func (m *machine) gatherLedgers(ctx context.Context) (replayed []string, _ error
 	for _, t := range m.trials(begins) {
 		for share, host := range t.Drivers {
 			group.Go(func() error {
-				plan, name := t.Plan, testbed.LedgerOf(t.Plan.Seed, share)
-				// The ledger of a driver that did not finish may lack its end, after a loss of power.
-				if m.fetch(ctx, t.logOf(share), host) == nil && m.fetch(ctx, name, host) == nil {
+				plan := t.Plan
+				if m.copyLedger(ctx, t, share) {
 					return nil
 				}
 				noting.Lock()

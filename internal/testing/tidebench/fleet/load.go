@@ -137,12 +137,13 @@ func (m *machine) serveHand(r *http.Request, _ []byte) ([]byte, error) {
 
 func (m *machine) loadTable(began, ended *mark, all []seen) string {
 	t, loads, records := m.timesOf(began, ended, all), m.marks.named("deal ends").Layout.Loads, float64(m.Alliance.Corpus.Records)
-	var speed, cores float64
+	var speed, cores, work float64
 	var disk diskUse
 	var peaks, foreseen int64
 	var fullest *server
 	for i, s := range t.servers {
 		speed, cores, foreseen, peaks = speed+loads[s.Name].Speed, cores+float64(s.Cores), foreseen+loads[s.Name].Bytes, peaks+s.PeakBytes
+		work += loads[s.Name].Work
 		disk = diskUse{disk.Segments + s.Disk.Segments, disk.Tiers + s.Disk.Tiers, disk.Kept + s.Disk.Kept, disk.Other + s.Disk.Other}
 		if fullest == nil || s.PeakBytes > fullest.PeakBytes {
 			fullest = &t.servers[i]
@@ -163,7 +164,7 @@ func (m *machine) loadTable(began, ended *mark, all []seen) string {
 		float64(peaks)/float64(max(disk.all(), 1)), gb(fullest.PeakBytes), fullest.Name, gb(loads[fullest.Name].PeakBytes()), gb(fullest.Free))
 	text.WriteString(t.last(func(s *server) string {
 		l, mean := loads[s.Name], float64(len(t.servers))
-		why := fmt.Sprintf("%.2f times the mean speed, and %.2f times the mean records", l.Speed/speed*mean, float64(s.Records)/records*mean)
+		why := fmt.Sprintf("%.2f times the mean speed, and %.2f times the mean work", l.Speed/speed*mean, l.Work/work*mean)
 		if waited := t.ready(s).Sub(s.Built); !s.Built.IsZero() && s.Awaited != "" {
 			why += fmt.Sprintf("; built after %.0f s, and then waited %.0f s for %s", s.Built.Sub(began.At).Seconds(), waited.Seconds(), s.Awaited)
 		}

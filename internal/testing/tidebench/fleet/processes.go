@@ -60,18 +60,18 @@ func (m *machine) tidewater(ctx context.Context, args ...string) error {
 }
 
 func (m *machine) up(ctx context.Context, step string) error {
-	if err := m.simple(ctx, step, upLimit, m.start); err != nil {
+	if err := m.simple(ctx, step, upLimit, func(ctx context.Context) error { return m.start(ctx, 2*m.Patience) }); err != nil {
 		return err
 	}
 	m.revive(ctx) // for a machine that rejoins
 	return nil
 }
 
-func (m *machine) start(ctx context.Context) error {
+func (m *machine) start(ctx context.Context, wait time.Duration) error {
 	if len(m.processes.Load().dirs) == 0 {
 		return nil
 	}
-	return m.tidewater(ctx, "cluster", "up", "--dir", m.Dir, "--host", m.Host, "--wait", (2 * m.Patience).String())
+	return m.tidewater(ctx, "cluster", "up", "--dir", m.Dir, "--host", m.Host, "--wait", wait.String())
 }
 
 func (m *machine) down(ctx context.Context) error {
@@ -83,7 +83,7 @@ func (m *machine) revive(ctx context.Context) {
 	for _, dir := range m.processes.Load().dirs {
 		if pid, _ := config.Running(dir); pid == 0 && ctx.Err() == nil {
 			m.note(fmt.Errorf("%s was not running, and is started again", filepath.Base(dir)))
-			m.note(m.start(ctx))
+			_ = m.start(ctx, m.Patience/5) // a shelf that has lost its files is not ready until they are built again
 			return
 		}
 	}

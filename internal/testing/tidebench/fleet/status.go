@@ -85,7 +85,10 @@ func (m *machine) overview() string {
 		fmt.Fprintf(&text, "%5d x %s, such as %s\n", len(doing[what]), what, strings.Join(doing[what][:min(len(doing[what]), 3)], ", "))
 	}
 	used := timesOf(m.Hosts, last, &mark{Lost: lost}, m.seen).between(time.Now().Add(-lately), time.Now())
-	fmt.Fprintf(&text, "%.1f%% of the records are loaded. Each machine hears %d or more. Lately", 100*float64(records)/float64(m.Alliance.Corpus.Records), pairs)
+	if m.own.Step == "load" {
+		fmt.Fprintf(&text, "%.1f%% of the records are loaded. ", 100*float64(records)/float64(m.Alliance.Corpus.Records))
+	}
+	fmt.Fprintf(&text, "Each machine hears %d or more. Lately", pairs)
 	for counter, name := range gauge.Shares {
 		fmt.Fprintf(&text, " %s %.0f%%", name, used.Percent(counter))
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/testing/tidebench/driver"
 	"tidewater/internal/testing/tidebench/gauge"
 	"tidewater/internal/testing/tidebench/hosts"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 // A trial is one rate, which the drivers that were there at its start share. The mark of its end adds who was lost.
@@ -65,6 +66,9 @@ func (m *machine) trial(ctx context.Context, s Step) error {
 	}}
 	if _, err = m.end(ctx, s.Name, at, func(ctx context.Context, _ func(bool)) error { return m.offer(ctx, t) }); err == nil && m.isDriver() {
 		go m.copyLogs(ctx, t) // in case their drivers are lost before the check
+		if share := slices.Index(t.Drivers, m.Host); share >= 0 {
+			go m.copyLedger(ctx, t, (share+len(t.Drivers)-1)%len(t.Drivers))
+		}
 	}
 	return err
 }
@@ -199,6 +203,12 @@ func (m *machine) copyLogs(ctx context.Context, t *trial) []string {
 	}
 	copying.Wait()
 	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
+}
+
+// copyLedger gets one driver's writes, if any driver has them. Those of one that saved no log may lack their end, after a loss of power.
+func (m *machine) copyLedger(ctx context.Context, t *trial, share int) (ok bool) {
+	from := slices.Concat(t.Drivers[share:], t.Drivers[:share])
+	return m.fetch(ctx, t.logOf(share), from...) == nil && m.fetch(ctx, testbed.LedgerOf(t.Plan.Seed, share), from...) == nil
 }
 
 // readLogs merges them. Whole says that none is lost.

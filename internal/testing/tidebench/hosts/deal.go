@@ -155,10 +155,10 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	return all
 }
 
-// with returns its share of all the weight or records, whichever is more, for its speed, were the host to take a process.
+// with returns its share of all the weight or work, whichever is more, for its speed, were the host to take a process.
 func (l *Load) with(p process, all Needs) float64 {
 	n := l.plus(p.Needs)
-	return max(n.weight/all.weight, float64(n.Records)/float64(all.Records)) / l.Speed
+	return max(n.weight/all.weight, n.Work/all.Work) / l.Speed
 }
 
 // diskFor returns the first of the host's disks that has room for a process, or a negative number.

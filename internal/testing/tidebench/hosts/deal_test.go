@@ -83,8 +83,8 @@ func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, l := range d.Loads {
-			if share := float64(l.Records) / 1e10 * speed / l.Speed; l.PeakBytes() > 22e9 || share > 1.25 {
-				t.Errorf("%+v has %.2f times its share of the records", l, share)
+			if share := l.Work / work(d) * speed / l.Speed; l.PeakBytes() > 22e9 || share > 1.25 {
+				t.Errorf("%+v has %.2f times its share of the work", l, share)
 			}
 		}
 	}
@@ -110,11 +110,18 @@ func TestSixtyBillionRecordsFitOnTwelveHundredCores(t *testing.T) {
 		speed += h.Speed
 	}
 	for _, l := range d.Loads {
-		if share := float64(l.Records) / 6e10 * speed / l.Speed; l.peaks[0] > 22e9 || l.peaks[1] > 8e9 || share > 1.25 {
-			t.Errorf("%v has %.2f times its share of the records, and %v on its disks", l, share, l.peaks)
+		if share := l.Work / work(d) * speed / l.Speed; l.peaks[0] > 22e9 || l.peaks[1] > 8e9 || share > 1.25 {
+			t.Errorf("%v has %.2f times its share of the work, and %v on its disks", l, share, l.peaks)
 		}
 	}
 	if _, err := a.Deal(servers[:300]); err == nil {
 		t.Error("it fitted on disks that are smaller than its segments")
 	}
+}
+
+func work(d *Deal) (all float64) {
+	for _, l := range d.Loads {
+		all += l.Work
+	}
+	return all
 }

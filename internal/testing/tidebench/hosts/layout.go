@@ -69,9 +69,9 @@ func (d *Deal) String() string {
 	fmt.Fprintf(&text, "%d servers with %d cores have %d members and %d shelves, on %d ports: about %.1f GB, and up to %.1f in the load\n",
 		len(d.Loads), all.Cores, all.Members, all.Shelves, 2*len(d.Hosts), float64(all.Bytes)/1e9, float64(all.PeakBytes())/1e9)
 	fullest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(a.PeakBytes(), b.PeakBytes()) })
-	longest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(float64(a.Records)/a.Speed, float64(b.Records)/b.Speed) })
+	longest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(a.Work/a.Speed, b.Work/b.Speed) })
 	fmt.Fprintf(&text, "the fullest is %v\nthe last to load will be %v, which for its speed is %.2f times the mean\n",
-		fullest, longest, float64(longest.Records)/longest.Speed*all.Speed/float64(all.Records))
+		fullest, longest, longest.Work/longest.Speed*all.Speed/all.Work)
 	return text.String()
 }
 

@@ -15,12 +15,16 @@ type Needs struct {
 	Bytes   int64 // of the files that searches read
 	scratch int64 // bytes more while the folds after a load run
 	weight  float64
+	Work    float64 // the CPU that its load takes, in records that are built on a shelf
 }
 
 const (
 	// Weight is the CPU that searches take, in records. For planning, gossip and witnessing, a member weighs memberWeight
 	// mean archives. A head holds no records, but passes on every ask, and weighs one in headShare of them.
 	memberWeight, headShare = 1.0, 5
+
+	// A record that passes through a node is nodeWork times the work of one that is built on a shelf. A head's fold is foldWork.
+	nodeWork, foldWork = 3, 0.1
 
 	// These are bytes a record. A fold has its inputs and their merge on the disk together, for up to foldedRecords.
 	segmentBytes, foldBytes, foldedRecords = 147, 45, 1 << 28
@@ -32,11 +36,11 @@ const (
 func (n Needs) PeakBytes() int64 { return n.Bytes + n.scratch }
 
 func (n Needs) plus(o Needs) Needs {
-	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.scratch + o.scratch, n.weight + o.weight}
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.scratch + o.scratch, n.weight + o.weight, n.Work + o.Work}
 }
 
 func needsOfRecords(records int64) Needs {
-	return Needs{Records: records, Bytes: segmentBytes * records, weight: float64(records)}
+	return Needs{Records: records, Bytes: segmentBytes * records, weight: float64(records), Work: float64(records)}
 }
 
 // tierSizes are measured: the records of a tier, and its bytes for each. Larger tiers keep less detail.
@@ -66,9 +70,9 @@ func upkeepAmong(sizes []int64) (n Needs) {
 func needsOfMember(size int64, shelved bool) Needs {
 	n := Needs{Bytes: bytesOfTiers(size), scratch: foldBytes * min(size, foldedRecords)}
 	if shelved {
-		return n.plus(Needs{weight: float64(size) / headShare})
+		return n.plus(Needs{weight: float64(size) / headShare, Work: foldWork * float64(size)})
 	}
-	return n.plus(needsOfRecords(size))
+	return n.plus(needsOfRecords(size)).plus(Needs{Work: (nodeWork - 1) * float64(size)})
 }
 
 // needsOfShelf returns those of one of an archive's shelves. A load deals its pieces in turn, so the first few have one more.

@@ -44,7 +44,13 @@ func (l *life) shows(s *Search) truth {
 type history [][]Change
 
 func newHistory(archives int, changes []Change) history {
-	h := make(history, archives)
+	h, sizes := make(history, archives), make([]int, archives)
+	for i := range changes {
+		sizes[changes[i].Archive]++
+	}
+	for archive, size := range sizes {
+		h[archive] = make([]Change, 0, size)
+	}
 	for _, change := range changes {
 		h[change.Archive] = append(h[change.Archive], change)
 	}

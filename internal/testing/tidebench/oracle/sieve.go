@@ -11,7 +11,8 @@ import (
 // A sieve lists the searches that a record might match, so that a scan need not try every pair. Each search
 // is filed under one thing that its matches must have.
 type sieve struct {
-	common   [][]lead // by rank, with the prefixes of that word
+	common   [][]lead          // by rank, with the prefixes of that word
+	anyLead  [commonWords]bool // for each of those; small enough to stay in a core's cache
 	words    map[corpus.Word][]lead
 	prefixes map[byte][]prefixLead // by first letter
 	records  map[corpus.Key][]lead
@@ -67,6 +68,7 @@ func newSieve(c *corpus.Corpus, searches []Search) *sieve {
 	s.common = make([][]lead, commonWords)
 	for word := corpus.Word(1); word < commonWords; word++ {
 		s.common[word] = s.appendByWord(nil, word)
+		s.anyLead[word] = s.common[word] != nil
 	}
 	return s
 }
@@ -98,8 +100,8 @@ func (s *sieve) appendLeads(dst []lead, r *corpus.Record, box corpus.Box) []lead
 	for _, word := range r.Words {
 		if word >= commonWords {
 			dst = s.appendByWord(dst, word)
-		} else if leads := s.common[word]; leads != nil {
-			dst = append(dst, leads...)
+		} else if s.anyLead[word] {
+			dst = append(dst, s.common[word]...)
 		}
 	}
 	for x := column(box.Min); x <= column(box.Max); x++ {

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"tidewater/internal/local/corpus"
@@ -103,6 +104,13 @@ func (c *Cluster) Changes() (changes []oracle.Change, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var most int64 // since growing a slice of millions takes longer than filling it
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			most += info.Size() / entrySize
+		}
+	}
+	changes = slices.Grow(changes, int(most))
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		if err != nil {
