@@ -247,7 +247,7 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand b
 func (c *converter) appendProperty(b []byte, name string, f field) []byte {
 	b = appendKey(b, name)
 	at := len(b)
-	if b = c.appendValue(b, f); (b[at] == '"' || b[at] == '[') && !sources.IsAccess(name) {
+	if b = c.appendValue(b, f); (b[at] == '"' || b[at] == '[') && !sources.IsAccess(name) && !c.isUnpacked(f.name) {
 		c.mark(name, f)
 	}
 	return b

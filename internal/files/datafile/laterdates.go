@@ -10,6 +10,9 @@ import (
 	"tidewater/internal/model/record"
 )
 
+// lastLikelyEnd is the start of the year 2101.
+const lastLikelyEnd record.Time = 4133980800e6
+
 // askAboutEnd is the last look at a file whose records have no end. Whatever its name, a column of times that come after its rows'
 // own may be one. Only a name that says when the row itself was written, or when something began, rules that out.
 func (t *timeLayout) askAboutEnd(s *sample, o *Options) error {
@@ -41,10 +44,10 @@ func (t *timeLayout) mayBeEnd(s *sample) func(string) bool {
 	}
 	return func(v string) bool {
 		whole, _, _ := strings.Cut(v, ".")
-		if !isPlainNumber(v) {
+		if !isPlainNumber(v) && !allDigits(v) {
 			return hasDigit(v) && (isTime(v) || t.starts.Format != "" && !hasColon(v))
 		}
-		return lengths[len(whole)] || withoutPoint(v) == whole && (len(whole) == 4 || len(whole) == 8) && whole[:4] <= "2100" && isTime(whole)
+		return lengths[len(whole)] || withoutPoint(v) == whole && (len(whole) == 4 || len(whole) == 8) && isTime(whole)
 	}
 }
 
@@ -65,6 +68,8 @@ func (t *timeLayout) isFollowedBy(s *sample, name string) bool {
 			}
 			span := times.span()
 			switch end, err := reader.Read(text, ""); {
+			case err == nil && end.Start > lastLikelyEnd && allDigits(withoutPoint(text)):
+				earlier++ // it is a number or a code, which speaks against the column as much
 			case err == nil && end.Start > span.End:
 				later++
 			case err == nil && end.End < span.Start:

@@ -121,3 +121,8 @@ func (c *converter) tags(flag string, f field) ([]string, error) {
 	c.lossy = append(c.lossy, f.name)
 	return tags, nil
 }
+
+// isUnpacked holds for a column whose texts are searched in the title, the description or the keywords, so that its syntax need not be.
+func (c *converter) isUnpacked(name string) bool {
+	return name != c.parts.instruments && slices.Contains(c.lossy, name)
+}

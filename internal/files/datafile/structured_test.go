@@ -66,7 +66,8 @@ func TestProseIsTheTextsOfAnyStructure(t *testing.T) {
 		`{"main":"Tide gauges","sub":"Marégraphes"}`, `"{'en': 'Tide gauges', 'fr': 'Mar\\xe9graphes'}"`,
 	} {
 		got := load(t, `{"date":"2020-05-01","title":`+value+`,"description":`+value+`}`, Options{})
-		if got.pick("properties.title") != want || got.pick("properties.description") != strings.Replace(want, " / ", "\n", 1) || got.pick("properties.source_title.@tostr") == "" {
+		if got.pick("properties.title") != want || got.pick("properties.description") != strings.Replace(want, " / ", "\n", 1) ||
+			got.pick("properties.source_title.@tostr") == "" || got.pick("properties.tidewater:text") != "" {
 			t.Errorf("%s gives %s %s", value, got.records, got.problems())
 		}
 	}
@@ -109,6 +110,7 @@ func TestLaterDatesUnderAnyNameAreAskedAbout(t *testing.T) {
 		{text: "date,recovered\n2015-03-01,2019-08-01\n2016-04-01,\n2016-04-01,still out\n"},
 		{text: "date,recovered\n2015-03-01,2019-08\n"},
 		{text: "date,recovered\n2015-03-01,20190801\n"},
+		{text: "date,recovered\n2015-03-01,13082019\n"},
 		{text: "year,recovered\n2015,2019\n"},
 		{text: "year,month,day,recovered\n2015,3,1,2 Mar 2015\n"},
 		{text: "timestamp,recovered\n1425168000,1564617600\n"},
@@ -131,7 +133,7 @@ func TestLaterDatesUnderAnyNameAreAskedAbout(t *testing.T) {
 	}
 	for _, text := range []string{
 		"date,born\n2015-03-01,2009-08-01\n", "date,updated\n2015-03-01,2019-08-01\n", "date,stamp\n2015-03-01,2015-03-01T10:00:00Z\n",
-		"date,depth,count\n2015-03-01,2300,2019.5\n", "date,end_date,checked\n2015-03-01,2016-01-01,2019-08-01\n",
+		"date,gauge\n2015-03-01,01304562\n", "date,depth,count\n2015-03-01,2300,2019.5\n", "date,end_date,checked\n2015-03-01,2016-01-01,2019-08-01\n",
 	} {
 		if got := load(t, text, Options{}); len(got.records) != 1 {
 			t.Errorf("%q gives %s", text, got.problems())
