@@ -3,6 +3,7 @@ package datafile
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 )
 
 // A column of codes, such as numbers of gauges, has cells that pass for numbers beside others that cannot be: 11162765 and 01304562, or
-// 17 and 17A. All its cells are text, so that a filter or a search treats them alike. Any row may show that, so all are read.
+// 17 and 17A. All its cells are text, so that a filter or a search treats them alike. A leading zero shows that in any row of the file.
 
 // codeSigns counts the cells of a column by what they show.
 type codeSigns struct {
@@ -38,9 +39,12 @@ func (e *codeSigns) add(text string) {
 	}
 }
 
+// hasPadded holds for whole numbers among which one has a leading zero.
+func (e *codeSigns) hasPadded() bool { return e.fractions == 0 && e.padded > 0 }
+
 // areCodes lets a few slips pass in a column of quantities, such as 5m. Among whole numbers, a leading zero is no slip.
 func (e *codeSigns) areCodes() bool {
-	return e.fractions == 0 && e.padded > 0 || e.padded+e.lettered > e.fractions && (e.padded+e.lettered)*10 > e.whole+e.fractions
+	return e.hasPadded() || e.padded+e.lettered > e.fractions && (e.padded+e.lettered)*10 > e.whole+e.fractions
 }
 
 // columnSigns has those of the columns that could be of codes.
@@ -54,37 +58,45 @@ func (all columnSigns) add(columns fields) {
 	}
 }
 
-// chooseCodes finds the columns of codes. The rest of the file is read only for those whose first rows have whole numbers, or nothing.
+// chooseCodes finds the columns of codes by the first rows. Those that have only whole numbers there, or nothing, stay in layout.wholes
+// until a later row shows otherwise.
 func (im *File) chooseCodes(ctx context.Context, s *sample) error {
-	l, all := &im.layout, columnSigns{}
+	l := &im.layout
+	l.codes, l.wholes = map[string]bool{}, columnSigns{}
 	for _, name := range s.names {
 		if !slices.Contains([]string{l.id, l.times.start, l.times.end, l.position.lon.degrees, l.position.lat.degrees}, name) {
-			all[name] = new(codeSigns)
+			l.wholes[name] = new(codeSigns)
 		}
 	}
 	for _, it := range s.items {
-		all.add(it.columns)
+		l.wholes.add(it.columns)
 	}
-	maps.DeleteFunc(all, func(name string, e *codeSigns) bool {
-		return e.whole+e.padded+e.lettered == 0 && (!s.isTable || !s.isUnseen(name)) || e.fractions*10 > 9*len(s.items)
-	})
-	if l.signs = all; s.cut && len(all) > 0 {
-		for name := range all {
-			all[name] = new(codeSigns)
-		}
-		if err := im.addSigns(ctx, all); err != nil {
-			return err
-		}
-	}
-	l.codes = map[string]bool{}
-	for name, e := range all {
+	maps.DeleteFunc(l.wholes, func(name string, e *codeSigns) bool {
 		l.codes[name] = e.areCodes()
+		return l.codes[name] || e.fractions > 0 || e.whole == 0 && (!s.isTable || !s.isUnseen(name))
+	})
+	if !s.cut {
+		return nil
 	}
-	return nil
+	later, err := im.laterCodes(ctx)
+	for _, name := range later {
+		im.TakeAsCodes(name)
+	}
+	return err
 }
 
-func (im *File) addSigns(ctx context.Context, all columnSigns) error {
-	p := im.newPass()
+// laterCodes returns those of layout.wholes in which any row has a leading zero.
+func (im *File) laterCodes(ctx context.Context) (names []string, _ error) {
+	if len(im.layout.wholes) == 0 {
+		return nil, nil
+	}
+	if p := im.newPass(); !mayHavePadded(ctx, p.text) {
+		return nil, cmp.Or(p.err, ctx.Err())
+	}
+	all, p := columnSigns{}, im.newPass()
+	for name := range im.layout.wholes {
+		all[name] = new(codeSigns)
+	}
 	var it item
 	for r := range p.rows(im.format) {
 		if p.rowsRead%chunkRows == 0 && ctx.Err() != nil {
@@ -94,39 +106,55 @@ func (im *File) addSigns(ctx context.Context, all columnSigns) error {
 			all.add(it.columns)
 		}
 	}
-	return cmp.Or(p.err, ctx.Err())
-}
-
-// WholeNumbers returns the columns of a table that have only whole numbers here, and so may be of codes in other parts of its source.
-func (im *File) WholeNumbers() (names []string) {
-	if _, isTable := im.format.(*table); !isTable {
-		return nil
-	}
-	for name, e := range im.layout.signs {
-		if e.whole > 0 && e.fractions == 0 && !im.layout.codes[name] {
+	for name, e := range all {
+		if e.hasPadded() {
 			names = append(names, name)
 		}
 	}
-	slices.Sort(names)
-	return names
+	return names, cmp.Or(p.err, ctx.Err())
+}
+
+// mayHavePadded reports whether a text has digits that stand alone, and begin with a zero or are too many for a number.
+// It spares most files a further cutting into rows, which takes far longer.
+func mayHavePadded(ctx context.Context, text io.Reader) bool {
+	var digits int // so far, or -1 within a word, a date or a fraction
+	var zero bool
+	for block := make([]byte, chunkBytes); ctx.Err() == nil; {
+		n, err := text.Read(block)
+		for _, c := range block[:n] {
+			switch {
+			case '0' <= c && c <= '9':
+				if digits == 0 {
+					zero = c == '0'
+				}
+				if digits >= 0 {
+					digits++
+				}
+			case c == '.' || c == ':' || c == '-' || c == '/' || 'a' <= c|' ' && c|' ' <= 'z':
+				digits = -1
+			case zero && digits > 1 || digits > maxDigits:
+				return true
+			default:
+				digits = 0
+			}
+		}
+		if err != nil {
+			break
+		}
+	}
+	return zero && digits > 1 || digits > maxDigits
+}
+
+// WholeNumbers returns the columns of a table that have only whole numbers here, and so may be of codes in other parts of its source.
+func (im *File) WholeNumbers() []string {
+	if _, isTable := im.format.(*table); !isTable {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(im.layout.wholes))
 }
 
 // TakeAsCodes has one of those read as text.
-func (im *File) TakeAsCodes(name string) { im.layout.codes[name] = true }
-
-// checkCodes returns ErrUnlike if some rows of a table would make a column one of codes.
-func (im *File) checkCodes(ctx context.Context) error {
-	all := columnSigns{}
-	for name, e := range im.layout.signs {
-		all[name] = new(*e)
-	}
-	if err := im.addSigns(ctx, all); err != nil {
-		return err
-	}
-	for name, e := range all {
-		if e.areCodes() && !im.layout.codes[name] {
-			return ErrUnlike
-		}
-	}
-	return nil
+func (im *File) TakeAsCodes(name string) {
+	im.layout.codes[name] = true
+	delete(im.layout.wholes, name)
 }

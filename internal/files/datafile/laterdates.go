@@ -22,7 +22,7 @@ func (t *timeLayout) askAboutEnd(s *sample, o *Options) error {
 	s = s.withLater()
 	mayBeEnd := t.mayBeEnd(s)
 	candidates := t.unused(s, func(name string) bool {
-		isRuledOut := saysStart(name) || slices.ContainsFunc(wordsOf(name), isBookkeeping) || bearsOnAccess(name)
+		isRuledOut := saysStart(name) || slices.ContainsFunc(wordsOf(name), isBookkeeping) || bearsOnAccess(name) || name == o.Changed
 		isJudged := name == "end_datetime" && t.stac || o.Time == "" && holdsBareNumbers(s, name) // see findCompanions
 		return !isRuledOut && !isJudged && s.mostly(name, mayBeEnd)
 	})

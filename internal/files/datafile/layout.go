@@ -26,9 +26,9 @@ type layout struct {
 	// zoneColumns are no text, or "new york" would find every row in that zone.
 	zoneColumns map[string]bool
 	wordColumns map[string]bool
-	// codes says of each column in signs whether its numbers are text.
-	codes map[string]bool
-	signs columnSigns
+	// codes says of a column whether its numbers are text. Wholes are those that may yet turn out so.
+	codes  map[string]bool
+	wholes columnSigns
 
 	// hasTimeColumn says which of stacTimeNames the file has as columns.
 	hasTimeColumn [len(stacTimeNames)]bool

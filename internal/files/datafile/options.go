@@ -18,6 +18,9 @@ type Options struct {
 	Title, Keywords, Instruments           string
 	Text                                   []string
 
+	// Changed is a column that says when its row was last written, and so is no end.
+	Changed string
+
 	IDPrefix string // begins every id
 
 	Zone      string // of times that name none; UTC if empty

@@ -1,6 +1,7 @@
 package datafile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -41,8 +42,9 @@ func (r *Reading) Open(ctx context.Context, file *os.File) (_ *File, err error) 
 			return nil, ErrUnlike
 		}
 	}
-	if err == nil {
-		err = part.checkCodes(ctx)
+	codes, errCodes := part.laterCodes(ctx)
+	if err = cmp.Or(err, errCodes); len(codes) > 0 {
+		return nil, ErrUnlike
 	}
 	part.MayHaveCollections = filled["collection"]
 	part.gather(ctx, r.whole.survey())

@@ -87,6 +87,8 @@ func TestAColumnOfCodesIsAllText(t *testing.T) {
 		"2021-06-01,17\n2021-06-01,17A\n":                                  `["17"` + marked,
 		"2021-06-01,17\n2021-06-01,1234567890123456\n":                     `["17"` + marked,
 		many + "2021-06-01,0912\n":                                         `["4005"` + marked,
+		many + `2021-06-01," 0912"`:                                        `["4005"` + marked,
+		many + "2021-06-01,0912":                                           `["4005"` + marked,
 		many + "2021-06-01,5m\n":                                           `[4005]`,
 		"2021-06-01,17\n2021-06-01,<5\n2021-06-01,unknown\n2021-06-01,0\n": `[17]`,
 		"2021-06-01,17\n2021-06-01,2.5\n2021-06-01,007\n":                  `[17]`,
@@ -138,6 +140,12 @@ func TestLaterDatesUnderAnyNameAreAskedAbout(t *testing.T) {
 		if got := load(t, text, Options{}); len(got.records) != 1 {
 			t.Errorf("%q gives %s", text, got.problems())
 		}
+	}
+}
+
+func TestTheColumnOfARowsLastChangeIsNoEnd(t *testing.T) {
+	if got := load(t, "date,touched\n2015-03-01,2019-08-01\n", Options{Changed: "touched"}); len(got.records) != 1 {
+		t.Error(got.problems())
 	}
 }
 

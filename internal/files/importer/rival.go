@@ -59,7 +59,7 @@ func (p *plan) askForRivals(ctx context.Context) (err error) {
 	rows := p.rows
 	if rows == nil { // edits are seldom compared first
 		rows, err = p.read(ctx, func(*datafile.Row, *datafile.Feature) {})
-		defer rows.Close()
+		err = errors.Join(err, rows.Close())
 	}
 	if err != nil || rows.First == nil {
 		return err

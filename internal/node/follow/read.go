@@ -151,7 +151,7 @@ func (r *reader) checkEmpty(ctx context.Context, to *importer.Uploader) error {
 func (r *reader) options() datafile.Options {
 	o := datafile.Options{
 		ID: r.ID, IDPrefix: r.IDPrefix, Time: r.Time, End: r.End, Lon: r.Lon, Lat: r.Lat, Title: r.Title, Text: r.Text,
-		Keywords: r.Keywords, Instruments: r.Instruments, Zone: r.Timezone, Undated: r.Undated,
+		Keywords: r.Keywords, Instruments: r.Instruments, Zone: r.Timezone, Undated: r.Undated, Changed: r.ChangedColumn,
 		TimeOfDay: r.TimeOfDay, EndTimeOfDay: r.EndTimeOfDay, FirstYear: r.FirstYear, Epoch: r.Epoch, Format: r.DateFormat,
 		DecimalMark: r.DecimalMark, Lon360: r.Lon360, AssumeWGS84: r.AssumeWGS84, Sheet: r.Sheet, Encoding: r.Encoding, LooseQuotes: r.LooseQuotes, MultilineCells: r.MultilineCells,
 	}
