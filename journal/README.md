@@ -184,6 +184,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [importing](importing.md) | Importing files that people made |
 | [columns](columns.md) | One reading for each column |
+| [structures-and-codes](structures-and-codes.md) | Lists and objects in cells, columns of codes, later dates, and the split of the importer |
 | [file-formats](file-formats.md) | Workbooks, gzip, GeoParquet, and CSV for DuckDB |
 | [sources](sources.md) | Imports that cannot lose records |
 | [cut-and-edited-files](cut-and-edited-files.md) | Files that were cut, edited or paged |
