@@ -39,7 +39,7 @@ func newServeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
-			memory.KeepNear(limits.Target)
+			memory.KeepNear(limits.Target, pagecache.Shared().Outgrown)
 			// With more cores, garbage comes faster, and more requests are in progress for a collection to scan.
 			cores := int64(runtime.GOMAXPROCS(0))
 			garbage := min(cores*cores*8<<20, limits.Target/2)

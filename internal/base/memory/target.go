@@ -15,13 +15,23 @@ const (
 
 // KeepNear sets Go's soft memory limit to target bytes, and after each collection moves it as far
 // above that as the live heap needs. It never passes a limit that was set before.
-func KeepNear(target int64) {
-	(&softLimit{target: target, most: debug.SetMemoryLimit(-1)}).adjust()
+//
+// While outgrown says that the files in use do not fit in memory, the target is at most a quarter of that. Garbage then
+// costs reads from the disk, which are dearer than collections.
+func KeepNear(target int64, outgrown func() bool) {
+	(&softLimit{usual: target, tight: min(target, Physical()/4), outgrown: outgrown, most: debug.SetMemoryLimit(-1)}).adjust()
 }
 
-type softLimit struct{ target, most, current int64 }
+type softLimit struct {
+	target, most, current int64
+	usual, tight          int64 // the two targets
+	outgrown              func() bool
+}
 
 func (k *softLimit) adjust() {
+	if k.target = k.usual; k.outgrown() {
+		k.target = k.tight
+	}
 	if limit := k.limit(read()); limit != k.current { // setting it stops the world
 		k.current = limit
 		debug.SetMemoryLimit(limit)

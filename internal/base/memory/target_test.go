@@ -23,7 +23,7 @@ func TestTheLimitFollowsTheLiveHeap(t *testing.T) {
 			runtime.GC()
 		}
 	}
-	KeepNear(target)
+	KeepNear(target, func() bool { return false })
 	held := make([]byte, 2*target)
 	collectUntil(func(limit int64) bool { return limit > 2*target+2*target/leastShare })
 	runtime.KeepAlive(held)

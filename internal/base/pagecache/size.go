@@ -16,9 +16,10 @@ const (
 	heldPerSpare = 4
 	// leastBytes is what a cache may hold however short memory is.
 	leastBytes = 8 << 20
-	// headroom is kept spare besides, for a heap that grows between two looks.
-	headroom = 96 << 20
 )
+
+// headroom is kept spare besides, for a heap that grows between two looks.
+var headroom = min(96<<20, memory.Physical()/5)
 
 // Shared returns the cache of the process. It has the size that memory allows at first, unless Run is called.
 var Shared = sync.OnceValue(func() *Cache {
@@ -37,6 +38,12 @@ func fairSize(held, spare int64) int64 {
 		size = held
 	}
 	return max(size&^(hugePageBytes-1), leastBytes)
+}
+
+// Outgrown reports whether the cache has read more from the disk than it can hold.
+func (c *Cache) Outgrown() bool {
+	s := c.Stats()
+	return s.ReadBytes > uint64(s.Limit)
 }
 
 // Run resizes the cache as the memory of its machine or cgroup is taken and freed, and preloads it, until ctx ends.
