@@ -47,6 +47,7 @@ type Cache struct {
 	disk disk
 
 	hits, misses, waits, waited atomic.Uint64
+	waiting                     atomic.Int32
 }
 
 const cacheLine = 64
@@ -91,6 +92,9 @@ func (c *Cache) Stats() Stats {
 		Bytes: int64(len(c.frames.all)) * PageBytes, Limit: int64(c.frames.limit) * PageBytes,
 	}
 }
+
+// Waiting returns how many readers are waiting for the disk.
+func (c *Cache) Waiting() int { return int(c.waiting.Load()) }
 
 // Backlog returns how long the oldest unfinished read has been waiting for the disk, or 0 if there is none.
 func (c *Cache) Backlog() time.Duration { return c.disk.backlog() }

@@ -184,6 +184,8 @@ func (r *Reader) wait(b *batch) error {
 	}
 	c, start := b.cache, time.Now()
 	c.waits.Add(1)
+	c.waiting.Add(1)
+	defer c.waiting.Add(-1)
 	defer func() { c.waited.Add(uint64(time.Since(start))) }()
 	if r.Stop == nil {
 		<-b.done

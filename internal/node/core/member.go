@@ -205,7 +205,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
-		Go: cfg.shelfHost().Go, Backlog: pagecache.Shared().Backlog, Showable: m.showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
+		Go: cfg.shelfHost().Go, Disk: pagecache.Shared(), Showable: m.showable, WakeRelease: waker(Mirroring), Problem: m.briefProblem,
 		Disowned: m.disowned, Today: m.latestToday, DoubtsTime: m.doubtsTime,
 	})
 	m.gate = answer.NewGate(m.Answerer, m.pending, waker(Showing))

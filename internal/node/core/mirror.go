@@ -267,7 +267,7 @@ func (h host) Opened(opened *store.Store) {
 	}
 	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, h.process, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
 	s.Answerer = answer.New(answer.Config{
-		Go: cfg.shelfHost().Go, Backlog: pagecache.Shared().Backlog, Store: opened, Layers: noLayers{}, Net: net, Clock: cfg.Clock, Lag: cfg.Lag,
+		Go: cfg.shelfHost().Go, Disk: pagecache.Shared(), Store: opened, Layers: noLayers{}, Net: net, Clock: cfg.Clock, Lag: cfg.Lag,
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,

@@ -32,8 +32,8 @@ type Config struct {
 	Clock  clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
-	// Backlog, if not nil, returns how long the oldest unfinished read has waited for the disk.
-	Backlog func() time.Duration
+	// Disk, if not nil, is what asks wait for.
+	Disk admission.Disk
 	// Admission is told how long asks wait and what they report, and says which to turn away.
 	Admission *admission.Controller
 	// Current reports whether the store is known to hold every acknowledged
@@ -61,7 +61,7 @@ type Config struct {
 	Cores int
 	// Wake says that Serve has work. It must not block.
 	Wake func()
-	// Go runs a function beside the caller. It is used only if the store has shelved records, or the disk a backlog.
+	// Go runs a function beside the caller. It is used only if the store has shelved records, or asks wait for the disk.
 	Go func(func())
 	// Lasting, if not nil, is called again and again while an ask that has run for over lastingAfter goes on. It must not block.
 	Lasting func()
@@ -102,8 +102,8 @@ type job = admission.Job[ask.Request]
 // New returns an Answerer for a store that has just been opened.
 func New(cfg Config) *Answerer {
 	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Admission.Self(), cfg.Cores)}
-	if cfg.Backlog != nil {
-		a.queue.FollowDisk(cfg.Backlog)
+	if cfg.Disk != nil {
+		a.queue.FollowDisk(cfg.Disk)
 	}
 	if cfg.HearsOfAllDeletes {
 		a.lately.known = cfg.Clock().Mono

@@ -84,6 +84,7 @@ func TestColdLookUpsNeverWaitAndEndAsWarmOnesDo(t *testing.T) {
 
 	find := func(in *Tier, stop func() bool) (passed []entry.Key) {
 		empty()
+		spare.bucket = 0
 		new(Finder).Find(in, slices.Clone(keys), stop, func(k entry.Key) { passed = append(passed, k) })
 		slices.Sort(passed)
 		return passed

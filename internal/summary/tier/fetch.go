@@ -3,9 +3,11 @@ package tier
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/pagecache"
+	"tidewater/internal/base/ratelimit"
 )
 
 // A layer in a file is read through the process's page cache, and a look-up never waits in the middle. It notes the pages
@@ -15,25 +17,18 @@ import (
 // lackedPage is a page of a layer's file.
 type lackedPage struct {
 	layer *Layer
-	at    uint64 // of one of the layer's bytes in it
+	at    uint64
 }
 
-// lack notes the pages of some bytes of a filed layer that are not in memory, and reports whether there are any.
-func (r *reader) lack(l *Layer, from, to uint32) bool {
-	before := len(r.lacking)
+// lack notes the pages of some bytes of a filed layer that are not in memory. Look-ups in order often lack the same ones.
+func (r *reader) lack(l *Layer, from, to uint32) {
+	const lately = 4
 	for at := l.at + uint64(from); at < l.at+uint64(to); at = at | (pagecache.PageBytes - 1) + 1 {
-		if !l.file.Holds(at, 1) {
-			r.lacking = append(r.lacking, lackedPage{l, at})
+		p := lackedPage{l, at &^ (pagecache.PageBytes - 1)}
+		if !l.file.Holds(at, 1) && !slices.Contains(r.lacking[max(len(r.lacking)-lately, 0):], p) {
+			r.lacking = append(r.lacking, p)
 		}
 	}
-	return len(r.lacking) > before
-}
-
-// lackSummed is lack for some bytes and their checksums.
-func (r *reader) lackSummed(l *Layer, from, to uint32) bool {
-	from, to, sumsFrom, sumsTo := l.summedAround(from, to)
-	bytes, sums := r.lack(l, from, to), r.lack(l, sumsFrom, sumsTo)
-	return bytes || sums
 }
 
 // Await reads the pages that were lacking since the last call, and reports whether it got to their end. Stop, unless it is
@@ -48,6 +43,11 @@ func (r *reader) Await(stop func() bool) bool {
 				r.pages.Want(p.layer.file, p.at, 1)
 			}
 			r.pages.Start()
+			for _, p := range batch {
+				if !p.layer.file.Holds(p.at, 1) {
+					r.fromDisk++
+				}
+			}
 		}
 		for _, p := range round {
 			var one [1]byte
@@ -66,14 +66,32 @@ func (r *reader) forget() {
 	r.lacking = r.lacking[:0]
 }
 
-// awaitIfIdle is Await for a look-up that only saves work. It adds nothing to a disk that is far behind.
+// spareReads limits the pages that the disk gives to the look-ups which only save work: a sixth of an ordinary disk.
+var (
+	spareReads = ratelimit.Limit{PerSecond: 500, Burst: 2000}
+	spare      = struct {
+		sync.Mutex
+		bucket ratelimit.Bucket
+		since  time.Time
+	}{since: time.Now().Add(-time.Hour)}
+)
+
+// awaitIfIdle is Await for such a look-up. It adds nothing to a disk that is behind.
 func (r *reader) awaitIfIdle(stop func() bool) bool {
-	const behind = 50 * time.Millisecond
-	if pagecache.Shared().Backlog() > behind {
+	const behind = 20 * time.Millisecond
+	spare.Lock()
+	allowed := spareReads.Has(spare.bucket, time.Since(spare.since), 1)
+	spare.Unlock()
+	if !allowed || pagecache.Shared().Backlog() > behind {
 		r.forget()
 		return false
 	}
-	return r.Await(stop)
+	r.fromDisk = 0
+	done := r.Await(stop)
+	spare.Lock()
+	defer spare.Unlock()
+	spareReads.Borrow(&spare.bucket, time.Since(spare.since), r.fromDisk)
+	return done
 }
 
 // End follows the look-ups of one search or write. The cache counts them as one use of each page.
@@ -127,7 +145,9 @@ func (f *Fetcher) ForStore(l *Layer) { f.add(l, 0, l.sumsAt) }
 func (f *Fetcher) add(l *Layer, from, to uint32) {
 	const most = 16 << 20 // more would push its own start out of a small cache
 	if l.file != nil && from < to {
-		f.lackSummed(l, from, min(to, from+most))
+		from, to, sumsFrom, sumsTo := l.summedAround(from, min(to, from+most))
+		f.lack(l, from, to)
+		f.lack(l, sumsFrom, sumsTo)
 	}
 }
 

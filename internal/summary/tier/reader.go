@@ -19,9 +19,10 @@ type reader struct {
 	// Of the present reading: it has met damage, or a page that is not in memory.
 	failed, missed bool
 
-	room    []byte // what the reading has copied from files
-	lacking []lackedPage
-	pages   pagecache.Reader
+	room     []byte // what the reading has copied from files
+	lacking  []lackedPage
+	fromDisk int64 // how many of those the kernel lacked too
+	pages    pagecache.Reader
 }
 
 func (r *reader) begin() { r.failed, r.missed, r.room = false, false, r.room[:0] }

@@ -61,6 +61,9 @@ func (l *Layer) warmPath(k entry.Key, above []*Layer) {
 
 func (r *reader) warmPages(l *Layer, k entry.Key) {
 	const mostBytes = 256
+	if l.file != nil && !l.file.Holds(l.at+uint64(l.bundleAt(k.First(l.Shape.depth))), 2*bundleSize) {
+		return
+	}
 	r.careful = false
 	r.begin()
 	bundle := r.bytes(l, l.bundleAt(k.First(l.Shape.depth)), 2*bundleSize)

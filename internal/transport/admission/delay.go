@@ -54,7 +54,7 @@ func (n *newest) common(now time.Duration, self wire.NodeID) time.Duration {
 
 // Delay returns the delay for a job that has just come from a machine, and notes it.
 func (q *Queue[T]) Delay(now time.Duration, from wire.MachineID) (d Delay) {
-	d.Disk = diskLag(q.backlog())
+	d.Disk = diskLag(q.disk.Backlog())
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var newest time.Duration

@@ -15,26 +15,49 @@ const (
 	calmBacklog = Target / 2
 )
 
-// FollowDisk tells the queue how to learn the disk's backlog. It must come before any other call.
-func (q *Queue[T]) FollowDisk(backlog func() time.Duration) { q.backlog = backlog }
+// Disk is the reads of a process.
+type Disk interface {
+	Backlog() time.Duration
+	// Waiting returns how many goroutines wait for one.
+	Waiting() int
+}
 
-func noBacklog() time.Duration { return 0 }
+type idleDisk struct{}
 
-// NeedsWorker reports whether one more goroutine should take a job, because all the Workers have one and the disk is what they wait for.
+func (idleDisk) Backlog() time.Duration { return 0 }
+func (idleDisk) Waiting() int           { return 0 }
+
+// FollowDisk tells the queue what its jobs may wait for. It must come before any other call.
+func (q *Queue[T]) FollowDisk(d Disk) { q.disk = d }
+
+// onDisk returns how many of the running jobs need not be counted, since they wait for a disk that keeps up.
+func (q *Queue[T]) onDisk() int {
+	waiting := q.disk.Waiting()
+	if waiting == 0 || q.disk.Backlog() > Target {
+		return 0
+	}
+	return min(waiting, diskWorkers)
+}
+
+// places returns how many long jobs may run. Some of the added workers always stay for short ones.
+func (q *Queue[T]) places() int { return longPlaces(q.cores) + min(q.onDisk(), diskWorkers*3/4) }
+
+// NeedsWorker reports whether one more goroutine should take a job, because all the Workers have one and some wait for the disk.
 func (q *Queue[T]) NeedsWorker() bool {
-	if backlog := q.backlog(); backlog == 0 || backlog > Target {
+	onDisk := q.onDisk()
+	if onDisk == 0 {
 		return false
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	beyond := len(q.running) - Workers(q.cores)
-	return q.jobs > 0 && beyond >= 0 && beyond < diskWorkers
+	return beyond >= 0 && beyond < onDisk && (q.jobs > 0 || q.longMayStart())
 }
 
 // allowance returns how long a job may run before it counts as long. So a cheap job stays short behind another's reads.
 // The caller holds the lock.
 func (q *Queue[T]) allowance(now time.Duration) time.Duration {
-	if backlog := q.backlog(); backlog >= q.round || now-q.roundAt > waitMemory {
+	if backlog := q.disk.Backlog(); backlog >= q.round || now-q.roundAt > waitMemory {
 		q.round, q.roundAt = backlog, now
 	}
 	return slice + freeRounds*min(q.round, 2*Target)

@@ -5,13 +5,34 @@ import (
 	"time"
 )
 
+// busyDisk is one for which every running job waits, while it has a backlog.
+type busyDisk struct {
+	backlog *time.Duration
+	queue   *Queue[int]
+}
+
+func (d busyDisk) Backlog() time.Duration { return *d.backlog }
+func (d busyDisk) Waiting() int           { return min(len(d.queue.running), int(*d.backlog)) }
+
 func queueOnDisk(backlog *time.Duration, jobs int) *Queue[int] {
 	q := NewQueue[int](0, 1)
-	q.FollowDisk(func() time.Duration { return *backlog })
+	q.FollowDisk(busyDisk{backlog, q})
 	for range jobs {
 		q.Push(&Job[int]{Deadline: time.Second})
 	}
 	return q
+}
+
+func TestLongJobsThatWaitForADiskThatKeepsUpTakeNoPlace(t *testing.T) {
+	for backlog, want := range map[time.Duration]int{0: 0, time.Millisecond: diskWorkers * 3 / 4, 2 * Target: 0} {
+		q, more := queueOnDisk(&backlog, 100), -longPlaces(1)
+		for !q.Stops(time.Second/2, q.Pop(0)) {
+			more++
+		}
+		if more != want {
+			t.Errorf("with a backlog of %v, %d more went on", backlog, more)
+		}
+	}
 }
 
 func TestMoreJobsRunOnlyWhileTheDiskIsBusyAndKeepsUp(t *testing.T) {

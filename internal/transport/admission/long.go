@@ -24,7 +24,7 @@ func (q *Queue[T]) countPlace(j *Job[T], change int) {
 	q.flows[j.member()].placed += change
 }
 
-func (q *Queue[T]) share() int { return max(longPlaces(q.cores)/max(q.rivals, 1), 1) }
+func (q *Queue[T]) share() int { return max(q.places()/max(q.rivals, 1), 1) }
 
 // outranks reports whether a job has under half of the time that another has left at some moment.
 func (j *Job[T]) outranks(other *Job[T], at time.Duration) bool {

@@ -59,9 +59,9 @@ type flow[T any] struct {
 // greedy one delays mainly itself. Only some of the workers may be on long jobs, so short ones never
 // wait for those, and members share those places too (long.go). It is safe for concurrent use.
 type Queue[T any] struct {
-	self    wire.NodeID
-	cores   int
-	backlog func() time.Duration // of the disk (disk.go)
+	self  wire.NodeID
+	cores int
+	disk  Disk
 
 	mu      sync.Mutex
 	flows   []*flow[T] // by member
@@ -86,7 +86,7 @@ type Queue[T any] struct {
 
 // NewQueue returns a queue for a machine of the member self, with so many cores.
 func NewQueue[T any](self wire.NodeID, cores int) *Queue[T] {
-	return &Queue[T]{self: self, cores: cores, backlog: noBacklog}
+	return &Queue[T]{self: self, cores: cores, disk: idleDisk{}}
 }
 
 // longPlaces lets long jobs use every core, and one wait for the disk.
@@ -157,7 +157,7 @@ func (q *Queue[T]) Pop(now time.Duration) (j *Job[T]) {
 	return j
 }
 
-func (q *Queue[T]) longMayStart() bool { return len(q.long) > 0 && q.placed < longPlaces(q.cores) }
+func (q *Queue[T]) longMayStart() bool { return len(q.long) > 0 && q.placed < q.places() }
 
 func (q *Queue[T]) popShort(now time.Duration) (j *Job[T]) {
 	next := 0
@@ -193,7 +193,7 @@ func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 	if !j.long.Swap(true) {
 		q.countLong(j.member(), 1)
 	}
-	if !j.placed && q.placed < longPlaces(q.cores) {
+	if !j.placed && q.placed < q.places() {
 		q.countPlace(j, 1)
 	}
 	j.yields = j.yields || !j.placed || j == q.displaced(now)

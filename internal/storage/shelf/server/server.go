@@ -96,7 +96,7 @@ func Open(cfg Config) (*Server, error) {
 	}
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
 	s.serial.Store(cfg.Nonce >> 1)
-	s.queue.FollowDisk(pagecache.Shared().Backlog)
+	s.queue.FollowDisk(pagecache.Shared())
 	if err := vfs.LoadCBOR(cfg.Home, ordersFile, ordersFormat, &s.orders); errors.Is(err, vfs.ErrCorrupt) {
 		cfg.Failed(err) // the next survey replaces it
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
