@@ -15,7 +15,7 @@ import (
 )
 
 // onDisk returns a copy of a tier in a real file, of which its cache holds nothing. Empty makes that so again.
-func onDisk(t *testing.T, own *Tier) (filed *Tier, cache *pagecache.Cache, empty func()) {
+func onDisk(t testing.TB, own *Tier) (filed *Tier, cache *pagecache.Cache, empty func()) {
 	dir, cache := vfs.OS(t.TempDir()), pagecache.New(64<<20)
 	file := must(dir.Create("tier"))
 	for _, l := range own.layers {
@@ -115,5 +115,26 @@ func TestATierIsBuiltOnACrestWithNoRead(t *testing.T) {
 		if l := upper.layers[7]; must(Open(l.Label, sent(l), own.Slice(7), MaxLayerSize)).Name != upper.Name {
 			t.Errorf("a keeper finds another name for a tier of %d records", records)
 		}
+	}
+}
+
+// BenchmarkProof compares a layer on the heap with one whose pages the cache holds.
+func BenchmarkProof(b *testing.B) {
+	rng := rand.New(rand.NewPCG(11, 0))
+	own := must(Build(entrytest.Run(entrytest.Records(rng, 50_000)), nil, Options{Now: entrytest.Now}))
+	filed, _, _ := onDisk(b, own)
+	for _, l := range filed.layers {
+		must(0, l.Verify())
+	}
+	for name, in := range map[string]*Tier{"heap": own, "cached": filed} {
+		b.Run(name, func(b *testing.B) {
+			var p Prover
+			var proof []byte
+			for b.Loop() {
+				w := Want{Key: entry.Key(rng.Uint64()) &^ 3}
+				p.Warm([]LookUp{{in.Slice(w.Key.Slice()), w.Key}})
+				proof, _ = p.Prove(proof[:0], in.Slice(w.Key.Slice()), &w, noFloor)
+			}
+		})
 	}
 }

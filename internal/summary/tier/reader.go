@@ -75,6 +75,14 @@ func (r *reader) fail(l *Layer) {
 func (r *reader) copy(l *Layer, from, to uint32) []byte {
 	const leastRoom, readAhead = 4 << 10, 128 << 10
 	at, n := l.at+uint64(from), int(to-from)
+	if n > cap(r.room)-len(r.room) {
+		r.room = make([]byte, 0, max(n, 2*len(r.room), leastRoom))
+	}
+	r.room = r.room[:len(r.room)+n]
+	b := r.room[len(r.room)-n : len(r.room) : len(r.room)]
+	if at%pagecache.PageBytes+uint64(n) <= pagecache.PageBytes && r.pages.CopyHeld(l.file, b, at) {
+		return b
+	}
 	if r.pages.Stop = nil; !r.waits {
 		r.pages.Stop = AtOnce // in case the page has just left
 	}
@@ -87,11 +95,6 @@ func (r *reader) copy(l *Layer, from, to uint32) []byte {
 		r.missed = true
 		return nil
 	}
-	if n > cap(r.room)-len(r.room) {
-		r.room = make([]byte, 0, max(n, 2*len(r.room), leastRoom))
-	}
-	r.room = r.room[:len(r.room)+n]
-	b := r.room[len(r.room)-n : len(r.room) : len(r.room)]
 	switch err := r.pages.Read(l.file, b, at); {
 	case err == nil:
 		return b
