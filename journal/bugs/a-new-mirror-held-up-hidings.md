@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `hiddentest.TestAMirrorThatHasYetToConnectHoldsUpOnlyAnArchivesFirstHiddenRecord`.
+**Test.** `hiddentest.TestAMirrorThatHasYetToConnectHoldsUpNoHiddenRecord`. The first hidden record no longer waits either, since no mirror that could not enforce it can connect any more.
