@@ -28,7 +28,7 @@ FAULTS = [
     Fault("Antimeridian: only one side of a split box is searched", "summary/cells/search.go", "range region.Boxes()", "range region.Boxes()[:1]"),
     Fault("Stale atlas: a longer log is not drawn", "summary/cells/raster.go", "s.mark(bit, t.log[len(old.log):])", ""),
     Fault("Stale atlas: a new base is taken for the old", "summary/cells/raster.go", "bytes.Equal(old.Base(), t.Base()) && ", ""),
-    Fault("Freshness: beats go on after a widening", "summary/manifest/release.go", "if p.due == current {", "if p.due == current || p.due == widened && age < maxPace {"),
+    Fault("Freshness: beats go on after a widening", "summary/manifest/release.go", "if p.due == current {", "if p.due == current || p.due == widened && age < briskPace {"),
     Fault("Pattern as literal: a prefix is looked up as a word", "summary/manifest/pruner.go", "entry.PrefixKey(q.Words[0])", "entry.WordKey(q.Words[0])"),
     Fault("Pattern as literal: a long prefix is not cut", "summary/entry/key.go", "start[:min(len(start), maxPrefix)]", "start"),
     Fault("Unknown as empty: a layer that is not at hand", "summary/manifest/sightings.go", ".Name); held == nil {", ".Name); false {"),

@@ -131,12 +131,8 @@ func (m mirrorPublisher) Held(owner wire.NodeID, slice int) (held []*tier.Slice)
 	return held
 }
 
-func (m mirrorPublisher) SetSpread(d time.Duration) {
-	m.with(func(p *manifest.Publisher) { p.SetSpread(d) })
-}
-
-func (m mirrorPublisher) SetCongested(is bool) {
-	m.with(func(p *manifest.Publisher) { p.SetCongested(is) })
+func (m mirrorPublisher) SetConditions(c manifest.Conditions) {
+	m.with(func(p *manifest.Publisher) { p.SetConditions(c) })
 }
 
 // SetRoster does nothing. The node may have stored a later roster, so the mirror's manifests confirm none; see standIn.

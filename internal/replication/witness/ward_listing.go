@@ -99,11 +99,13 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		}
 		switch {
 		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
+			lookBy(d.heardAt + lookEvery) // a busy ward may have had only 9 s of its lease left
 		case !d.current || !d.confirmed:
 			if now.Mono >= k.mergeFrom {
 				lookBy(w.inquire(now, d, member))
 			}
 		case d.appendedAt != 0 && now.Mono < d.appendedAt+lookEvery:
+			lookBy(d.appendedAt + lookEvery)
 		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)

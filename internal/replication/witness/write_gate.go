@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/model/record"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
 
@@ -65,7 +66,7 @@ func (g *gate) release() {
 // InTouch reports whether a write quorum of the witnesses are connected and have a recent beat. A beat needs no disk,
 // so this tells witnesses whose disks are slow from ones that are gone.
 func (w *Witness) InTouch(now clock.Instant) bool {
-	const lately = 15 * time.Second // a busy member's interval between versions, plus the time for gossip
+	lately := manifest.LongestPace(len(w.cfg.Chain.Current().Members)) + 6*time.Second // the second is for gossip
 	own, _ := w.Pledges()
 	witnesses, heard := own.Witnesses, 0
 	for _, id := range witnesses {

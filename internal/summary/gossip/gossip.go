@@ -22,9 +22,8 @@ import (
 type Publisher interface {
 	manifest.Layers
 	Tick(clock.Instant) (manifest.Release, time.Duration)
-	SetSpread(time.Duration)
+	SetConditions(manifest.Conditions)
 	ThinLine() bool
-	SetCongested(bool)
 	SetRoster(*roster.Roster)
 }
 
@@ -42,6 +41,8 @@ type Config struct {
 	// FS is a folder for kept filter layers, and KeptBytes their budget.
 	FS        vfs.FS
 	KeptBytes int64
+	// Lag, if set, returns how long messages have lately waited for a core.
+	Lag func() time.Duration
 	// Wake asks for an early Tick. It must not block.
 	Wake func()
 	// StopReading, if set, is told for how long nothing more need be read from a member. It must not block.
@@ -116,7 +117,7 @@ type Gossip struct {
 	links    []*link
 	schedule
 	dates
-	spread spread
+	gauge
 	thin   bool   // this machine's uplink was, when the slow round began
 	wanted int    // bytes of the message in hand that were asked for, or brought a new version
 	out    []byte // the message being made
@@ -174,16 +175,11 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	g.act()
 	g.nextTick = now.Mono + min(wait, g.nextDue()-now.Mono)
 	wait = g.nextTick - now.Mono
-	var spread time.Duration
-	var congested bool
-	if newRound {
-		spread, congested = g.spread.estimate(), g.congested()
-	}
+	conditions := g.conditions
 	g.mu.Unlock()
 
 	if newRound {
-		g.cfg.Publisher.SetSpread(spread)
-		g.cfg.Publisher.SetCongested(congested)
+		g.cfg.Publisher.SetConditions(conditions)
 	}
 	if g.second() {
 		return wait

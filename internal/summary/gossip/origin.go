@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// quietAfter is how long an origin must have changed nothing but pledges for its next change to be pressing.
-	quietAfter = 20 * time.Second
 	// holdFor is how long a parent that replaced a late one is kept, even if others report fewer hops. That bounds
 	// what a neighbour gains by lying about its hops. It is also how long a neighbour stays doubted.
 	holdFor = 30 * time.Second
@@ -55,7 +53,7 @@ type origin struct {
 	want
 	changed int64 // when the last version was signed that changed more than pledges
 	// pressing says that the version is urgent, and is sent in the fast round. It is the first change after quietAfter,
-	// an addendum, or a version that a witness relays.
+	// an addendum, a version that a witness relays, or one in which a witness lists a silent member.
 	pressing bool
 
 	// base is the manifest that the neighbours who are owed a version were last told of. Deltas start from it.
@@ -121,9 +119,10 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 	newVersion := m != o.manifest
 	if newVersion {
 		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest) {
-			o.pressing, o.changed = g.now.Wall-o.changed > quietAfter.Microseconds(), m.Signed
+			o.pressing, o.changed = g.now.Wall-o.changed > g.quietAfter().Microseconds(), m.Signed
 		}
-		o.pressing = o.pressing || from == nil && id != g.cfg.Self || m.Addendum > 0 // the lease is running out
+		lists := o.manifest != nil && m.Standing.ListsMoreThan(o.manifest.Standing)
+		o.pressing = o.pressing || from == nil && id != g.cfg.Self || m.Addendum > 0 || lists // a lease is running out
 		if !g.owesVersion(id) {
 			o.base = o.manifest
 			g.based.add(id)
@@ -147,9 +146,9 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 			switch {
 			case subscribed && o.pressing:
 				g.hurry(l, ifAtAll)
-			case subscribed:
+			case subscribed && !g.thrifty():
 				g.hurry(l, ifIdle)
-			case o.pressing:
+			case subscribed || o.pressing:
 				g.hurry(l, noHaste)
 			}
 		}

@@ -18,9 +18,6 @@ const (
 	never       = time.Duration(math.MaxInt64)
 	// sweepEvery is how long a link takes to repeat a notice of every origin.
 	sweepEvery = time.Minute
-	// congestedRound is how many versions this node may accept in a slow round before it tells its publisher that the
-	// network is congested.
-	congestedRound = 50
 )
 
 // haste says under which condition a frame may be sent before its round.
@@ -47,9 +44,6 @@ type schedule struct {
 	nextPull    time.Duration
 	nextTick    time.Duration    // when the caller was last told to call Tick; zero once it has been woken
 	idle, hasty ratelimit.Bucket // under idleVersions and hastyFrames
-	// versionsBefore is Stats.Versions as it was when this slow round began.
-	versionsBefore uint64
-	usualVersions  float64 // a moving mean of those in a slow round
 }
 
 // onRound returns the first tick of a round that comes after t.
@@ -83,6 +77,7 @@ func (g *Gossip) startRound() bool {
 	g.choose(true)
 	g.renewClocks()
 	g.assignRoles()
+	g.readGauge()
 	g.releaseBases()
 	for _, l := range g.links {
 		for range 1 + len(g.origins)/int(sweepEvery/slowRound) {
@@ -94,15 +89,6 @@ func (g *Gossip) startRound() bool {
 		}
 	}
 	return true
-}
-
-// congested ends a slow round's count of versions. The mean keeps a lull, while busy nodes wait for their pace, from
-// letting them all sign at once.
-func (g *Gossip) congested() bool {
-	const rounds = 8
-	versions := float64(g.stats.Versions - g.versionsBefore)
-	g.versionsBefore, g.usualVersions = g.stats.Versions, g.usualVersions+(versions-g.usualVersions)/rounds
-	return max(versions, g.usualVersions) > congestedRound
 }
 
 // act sends the pulls and frames that are due.

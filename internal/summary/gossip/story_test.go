@@ -253,7 +253,7 @@ func TestTheSameSeedSendsTheSameBytes(t *testing.T) {
 
 func TestBeingAWitnessLeavesAnOwnerQuiet(t *testing.T) {
 	n := settled(t, 3, 1)
-	n.run(quietAfter)
+	n.run(n.nodes[0].quietAfter())
 	owner, held := n.nodes[0], &n.nodes[1].origins[0]
 	owner.pub.SetStanding(pledge.Standing{Held: []pledge.Held{{Owner: 2, Number: 1}}})
 	n.run(time.Second)

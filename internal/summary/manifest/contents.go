@@ -36,6 +36,7 @@ const (
 	partMembers
 	partSpill // this and the next are described in spill.go
 	partSpillFilter
+	partKeeping // see Keeping
 )
 
 // shapeOf returns the size of the items that a part is a list of, and how many it may have.
@@ -71,6 +72,8 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return 1, 2 * binary.MaxVarintLen64, true
 	case partMembers:
 		return 1, maxMembersPart, true
+	case partKeeping:
+		return 1, 64, true
 	case partRelease:
 		return 1, maxRelease, true
 	}
@@ -122,23 +125,24 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 		{partUntil, appendUntil(nil, p.until)},
 		{partMembers, s.hidden.membersPart(store.forMembers)},
 	}
-	size := words.spill.size()
+	keeping := content{partKeeping, p.keeping.part()}
+	size := words.spill.size() + len(keeping.bytes)
 	for _, c := range contents {
 		size += len(c.bytes)
 	}
 	if h.Addendum == 0 || words.spill.size() == 0 || size > maxPartBytes {
-		return contents
+		return append(contents, keeping)
 	}
-	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter})
+	return append(contents, content{partSpill, words.spill.list}, content{partSpillFilter, words.spill.filter}, keeping)
 }
 
 // announcedLocked is called once a version has been signed.
 func (p *Publisher) announcedLocked(now clock.Instant) {
 	if d := p.draft; d != nil && d.readyAt == whenAnnounced {
-		d.readyAt = now.Mono + p.spread + d.fetchTime()
+		d.readyAt = now.Mono + p.conditions.Spread + d.fetchTime()
 	}
 	if p.keptAt == whenAnnounced {
-		p.keptAt = now.Mono + p.spread + p.keptIn
+		p.keptAt = now.Mono + p.conditions.Spread + p.keptIn
 	}
 	if p.words.deliveredAt == whenAnnounced {
 		p.words.deliveredAt = now.Mono + DeliveryTime

@@ -76,7 +76,7 @@ func (l *load) observe(now time.Duration, congested, large bool, records int64) 
 		largeRate = max(float64(records)/doublingTime.Seconds(), leastLoadRate)
 	}
 	l.all.refill(seconds, keyedRate, keyedBurst)
-	l.large.refill(seconds, largeRate, 2*loadRecords+largeRate*maxPace.Seconds())
+	l.large.refill(seconds, largeRate, 2*loadRecords+largeRate*briskPace.Seconds())
 	if l.countedAt = max(l.countedAt, now); !l.ended && l.writes == 0 {
 		l.fast = l.fast && now < l.lastAt+l.calm
 		return

@@ -13,13 +13,7 @@ const (
 	// burst is how many widenings a quiet node publishes before it counts as busy.
 	// In a congested network it is one.
 	burst = 3
-	// A busy node signs once in perMember times the roster's size, within these
-	// bounds, so that every member takes in about 25 versions a second, or as few
-	// as let a new word be found within 12 s.
-	perMember = 40 * time.Millisecond
-	minPace   = time.Second
-	maxPace   = 9 * time.Second
-	// A busy node with fewer than steadyWrites in its last two versions waits a whole pace from its next write, and so signs less often
+	// A busy node with fewer than steadyWrites in its last two versions waits a whole pace from its last beat, and so signs less often
 	// than in its slots. Such writes are too far apart to bring many nodes into step.
 	steadyWrites = 7
 	// applyTime is how long a version waits for the store to apply the write that it is for. One that was signed
@@ -37,7 +31,8 @@ type pacer struct {
 	dueSince   clock.Instant // when the beats stopped
 	widenedAt  time.Duration // when the first write came that the last version does not cover
 	quietAfter time.Duration // a write from then on is a quiet node's
-	trickles   bool          // the last version for a write was a busy node's, with few writes; see steadyWrites
+	busy       bool          // the last version for a write waited for its slot
+	trickles   bool          // and had few writes; see steadyWrites
 	paidUntil  time.Duration // when the whole burst will be allowed again
 }
 
@@ -68,11 +63,9 @@ func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 		return 0
 	case p.due == urgent:
 		return minGap - age
-	case !p.congested:
+	case !p.conditions.Congested:
 		wait = min(p.paidUntil-now.Mono-(burst-1)*pace, pace-age)
 	case p.due == widened && p.widenedAt >= p.quietAfter: // being a witness does not make a node busy
-	case p.due == widened && p.trickles:
-		wait = p.dueSince.Mono + pace - now.Mono
 	case p.due == widened:
 		wait = p.untilSlotLocked(now, pace)
 	default:
@@ -89,20 +82,27 @@ func (p *Publisher) untilVersionLocked(now clock.Instant) time.Duration {
 func (p *Publisher) pacedLocked(now time.Duration) {
 	if pace := p.paceLocked(); p.due == widened {
 		p.paidUntil = min(max(p.paidUntil, now)+pace, now+burst*pace)
-		p.trickles = p.congested && p.widenedAt < p.quietAfter && p.writes[0]+p.writes[1] < steadyWrites
+		p.busy, p.trickles = p.conditions.Congested && p.widenedAt < p.quietAfter, p.writes[0]+p.writes[1] < steadyWrites
 		p.quietAfter = p.widenedAt + 2*pace
 	} else if prev := p.release.Manifest; prev == nil || prev.Roster != p.roster {
-		p.trickles, p.quietAfter = false, max(p.quietAfter, now+pace) // all members may have signed together
+		p.busy, p.quietAfter = false, max(p.quietAfter, now+pace) // all members may have signed together
 	}
 	p.seen, p.awaits, p.writes = current, false, [2]int{0, p.writes[0]}
 }
 
-// untilSlotLocked returns how long until this node's first slot after its beats stopped. A slot comes once in each pace, and
-// the members' are spread evenly. Otherwise archives whose writes began or resumed together would publish together, for as long as they stayed busy.
+// untilSlotLocked returns how long until this node's next slot, or until its last beat is a pace old. A slot comes once in each pace,
+// and the members' are spread evenly. Otherwise archives whose writes began or resumed together would publish together, for as long as they stayed busy.
 func (p *Publisher) untilSlotLocked(now clock.Instant, pace time.Duration) time.Duration {
+	last, least := p.release.Vouched, time.Duration(0)
+	switch {
+	case p.busy && p.trickles:
+		least = pace
+	case p.busy && p.release.Beat.Index == 0: // a change of pace moves the slots, and must not bring one soon after the last
+		least = pace * 3 / 4
+	}
 	period := pace.Microseconds()
-	into := (p.dueSince.Wall%period + period + int64(p.phase()*float64(period))) % period
-	return p.dueSince.Mono + time.Duration(period-into)*time.Microsecond - now.Mono
+	into := (last.Add(least).Wall%period + period + int64(p.phase()*float64(period))) % period
+	return last.Mono + min(least+time.Duration(period-into)*time.Microsecond, pace) - now.Mono
 }
 
 // phase is from 0 to 1, and spreads the members evenly.
@@ -111,12 +111,10 @@ func (p *Publisher) phase() float64 {
 	return phase
 }
 
-// paceLocked returns the time between a busy node's versions. The old version's
-// lease must last until the new one has spread.
+// paceLocked returns the time between a busy node's versions.
 func (p *Publisher) paceLocked() time.Duration {
-	pace := time.Duration(p.members) * perMember
-	if p.Version()&lastCounter > lastCounter/2 {
-		pace = maxPace // the rest of the counter then lasts for years
-	}
-	return max(min(pace, maxPace, Lease-BeatEvery-p.spread), minPace)
+	c := p.conditions
+	// At a thin line's pace the second half of the counter lasts for years.
+	c.Thin = c.Thin || p.ThinLine() || p.Version()&lastCounter > lastCounter/2
+	return c.Pace(p.members)
 }

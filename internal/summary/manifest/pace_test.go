@@ -8,11 +8,12 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
 )
 
 func TestNoBeatVouchesForATimeAfterAWriteThatWidensNothing(t *testing.T) {
 	o := among(1000)
-	o.SetCongested(true)
+	o.SetConditions(manifest.Conditions{Congested: true})
 	o.write(append(notes("w", 40), titled("first")...)) // so many that one delete narrows nothing
 	o.run(time.Minute)
 	o.write(nil, "first")
@@ -40,9 +41,9 @@ func TestOneWriteMakesOneVersion(t *testing.T) {
 	}
 }
 
-func TestABusyNodeSignsOnePaceAfterItsFirstUncoveredWrite(t *testing.T) {
+func TestABusyNodeSignsOnePaceAfterItsLastBeat(t *testing.T) {
 	o := among(1000)
-	o.SetCongested(true)
+	o.SetConditions(manifest.Conditions{Congested: true})
 	wait := func(pause time.Duration) time.Duration {
 		o.run(pause)
 		o.write(titled(fmt.Sprint("w", o.Version())))
@@ -52,39 +53,52 @@ func TestABusyNodeSignsOnePaceAfterItsFirstUncoveredWrite(t *testing.T) {
 		}
 		return o.now.Mono - start
 	}
-	if quiet, becoming := wait(time.Minute), wait(time.Second); quiet != 0 || becoming > 8*time.Second {
+	if quiet, becoming := wait(time.Minute), wait(time.Second); quiet != 0 || becoming > manifest.MaxPace {
 		t.Errorf("the first two writes waited %v and %v", quiet, becoming)
 	}
 	for _, pause := range []time.Duration{0, 4 * time.Second, 8 * time.Second} {
-		if got := wait(pause); got != 9*time.Second {
+		if got := wait(pause); got != manifest.MaxPace-pause%manifest.BeatEvery {
 			t.Errorf("a write %v after a version waited %v", pause, got)
 		}
 	}
-	if got := wait(9 * time.Second); got != 0 {
-		t.Errorf("after 18 s with no write, one waited %v", got)
+	if got := wait(manifest.MaxPace + 3*time.Second); got != 0 {
+		t.Errorf("after two paces with no write, one waited %v", got)
 	}
 }
 
 func TestBusyNodesWhoseWritesResumeTogetherPublishApart(t *testing.T) {
-	var inSecond [9]int
-	for id := range wire.NodeID(45) {
+	var inSecond [20]int
+	for id := range wire.NodeID(100) {
 		o := newOwner()
 		o.cfg.Self = id
 		o.open(2)
 		o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, 1000)})
-		o.SetCongested(true)
-		for second := range 37 {
+		o.SetConditions(manifest.Conditions{Congested: true})
+		for second := range 73 {
 			before := o.run(0).Manifest
-			if second < 20 || second >= 28 {
+			if second < 45 || second >= 53 {
 				o.write(titled(fmt.Sprint("w", second)))
 				o.run(0)
 			}
-			if o.run(time.Second).Manifest != before && second >= 28 {
-				inSecond[second-28]++
+			if o.run(time.Second).Manifest != before && second >= 53 {
+				inSecond[second-53]++
 			}
 		}
 	}
 	if slices.Min(inSecond[:]) < 3 || slices.Max(inSecond[:]) > 7 {
-		t.Errorf("the versions of 45 nodes fell into the nine seconds after the pause as %v", inSecond)
+		t.Errorf("the versions of 100 nodes fell into the twenty seconds after the pause as %v", inSecond)
+	}
+}
+
+func TestAPaceThatKeepsChangingAddsFewVersions(t *testing.T) {
+	o := among(1000)
+	before := o.run(time.Minute).Manifest.Version
+	for second := range 400 {
+		o.SetConditions(manifest.Conditions{Congested: true, Spread: 6*time.Second + time.Duration(second%7)*100*time.Millisecond})
+		o.write(titled(fmt.Sprint("w", second)))
+		o.run(time.Second)
+	}
+	if got := o.Version() - before; got < 20 || got > 28 {
+		t.Errorf("%d versions in twenty paces", got)
 	}
 }

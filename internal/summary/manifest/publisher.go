@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
@@ -90,21 +89,22 @@ type Publisher struct {
 	version atomic.Uint64
 
 	// mu is never held across the disk.
-	mu        sync.Mutex
-	outline   *outline
-	words     *vocabulary
-	writing   list.List // each write that is unfinished
-	draft     *draft
-	backlog   *backlog     // set from just before a draft's snapshot until its adoption
-	wall      record.Time  // when the last version was gossiped
-	clock     record.Time  // the latest that was read
-	serial    tier.Serial  // of the last tier
-	serving   []servedTier // those that are retired first, the oldest first
-	standing  pledge.Standing
-	roster    uint64
-	members   int
-	spread    time.Duration
-	congested bool
+	mu       sync.Mutex
+	outline  *outline
+	words    *vocabulary
+	writing  list.List // each write that is unfinished
+	draft    *draft
+	backlog  *backlog     // set from just before a draft's snapshot until its adoption
+	wall     record.Time  // when the last version was gossiped
+	clock    record.Time  // the latest that was read
+	serial   tier.Serial  // of the last tier
+	serving  []servedTier // those that are retired first, the oldest first
+	standing pledge.Standing
+	roster   uint64
+	members  int
+	keeping  Keeping
+
+	conditions Conditions
 
 	nodeRoster uint64 // see StandIn
 
@@ -329,20 +329,6 @@ func (p *Publisher) StandIn(members int, ranWith uint64) {
 		p.nodeRoster = ranWith
 		return urgent
 	})
-}
-
-// SetSpread tells the publisher how long news takes to reach every member.
-func (p *Publisher) SetSpread(d time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.spread = d
-}
-
-// SetCongested tells the publisher whether members have many versions to take in already.
-func (p *Publisher) SetCongested(congested bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.congested = congested
 }
 
 // change runs apply under the lock, and asks for a version as soon as it says.

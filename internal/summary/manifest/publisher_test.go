@@ -74,13 +74,24 @@ func TestCoveringNamesTheVersionThatWillHoldAWrite(t *testing.T) {
 
 func TestPaceOfVersions(t *testing.T) {
 	for _, c := range []struct {
-		members      int
-		spread, want time.Duration
-	}{{5, 0, time.Second}, {100, 0, 4 * time.Second}, {1000, 0, 9 * time.Second}, {1000, 20 * time.Second, 6 * time.Second}} {
+		members    int
+		conditions manifest.Conditions
+		want       time.Duration
+	}{
+		{5, manifest.Conditions{}, time.Second},
+		{5, manifest.Conditions{ShortOfCPU: true}, time.Second},
+		{5, manifest.Conditions{Thin: true}, 9 * time.Second},
+		{30, manifest.Conditions{ShortOfCPU: true}, 6 * time.Second},
+		{100, manifest.Conditions{}, 4 * time.Second},
+		{100, manifest.Conditions{ShortOfCPU: true}, 20 * time.Second},
+		{1000, manifest.Conditions{}, 20 * time.Second},
+		{1000, manifest.Conditions{Mixed: true}, 9 * time.Second},
+		{1000, manifest.Conditions{Spread: 20 * time.Second}, 6 * time.Second},
+	} {
 		o := among(c.members)
-		o.SetSpread(c.spread)
+		o.SetConditions(c.conditions)
 		var signed []int64
-		for i := range 600 {
+		for i := range 1500 {
 			o.write(notes(fmt.Sprint("w", i, "x"), 1))
 			if m := o.run(100 * time.Millisecond).Manifest; i == 0 && m.Seq != 1 {
 				t.Errorf("%+v: a quiet node did not publish at once", c)
@@ -89,7 +100,7 @@ func TestPaceOfVersions(t *testing.T) {
 			}
 		}
 		signed = slices.Compact(signed)
-		if gap := time.Duration(signed[len(signed)-2]-signed[len(signed)-3]) * time.Microsecond; gap != c.want {
+		if gap := time.Duration(signed[len(signed)-2]-signed[len(signed)-3]) * time.Microsecond; (gap - c.want).Abs() > 100*time.Millisecond {
 			t.Errorf("%+v: versions %v apart", c, gap)
 		}
 		o.SetRoster(&roster.Roster{Number: 2, Members: make([]roster.Member, c.members)})
@@ -110,8 +121,7 @@ func TestACongestedNetworkAllowsNoBurst(t *testing.T) {
 		want      int
 	}{{false, 0, 9}, {true, 0, 7}, {true, 20 * time.Second, 11}} {
 		o := among(1000)
-		o.SetCongested(c.congested)
-		o.SetSpread(c.spread)
+		o.SetConditions(manifest.Conditions{Congested: c.congested, Spread: c.spread, Mixed: true})
 		before := o.run(time.Minute).Manifest.Version
 		for i := range 590 {
 			o.write(notes(fmt.Sprint("w", i, "x"), 1))
@@ -125,7 +135,7 @@ func TestACongestedNetworkAllowsNoBurst(t *testing.T) {
 
 func TestAWitnessPublishesItsFirstWriteAtOnceUnderCongestion(t *testing.T) {
 	o := among(1000)
-	o.SetCongested(true)
+	o.SetConditions(manifest.Conditions{Congested: true})
 	o.run(time.Minute)
 	o.SetStanding(pledge.Standing{Held: []pledge.Held{{Owner: 3, Number: 9}}})
 	witnessing := o.run(500 * time.Millisecond).Manifest
@@ -136,13 +146,13 @@ func TestAWitnessPublishesItsFirstWriteAtOnceUnderCongestion(t *testing.T) {
 }
 
 func TestNodesThatBecomeBusyTogetherPublishApart(t *testing.T) {
-	var inSecond [9]int
-	for id := range wire.NodeID(45) {
+	var inSecond [20]int
+	for id := range wire.NodeID(100) {
 		o := newOwner()
 		o.cfg.Self = id
 		o.open(2)
 		o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, 1000)})
-		o.SetCongested(true)
+		o.SetConditions(manifest.Conditions{Congested: true})
 		first := o.run(0).Manifest
 		o.write(notes("w", 1))
 		for second := range inSecond {
@@ -153,7 +163,7 @@ func TestNodesThatBecomeBusyTogetherPublishApart(t *testing.T) {
 		}
 	}
 	if slices.Min(inSecond[:]) < 3 || slices.Max(inSecond[:]) > 7 {
-		t.Errorf("45 versions fell into the pace's nine seconds as %v", inSecond)
+		t.Errorf("100 versions fell into the pace's twenty seconds as %v", inSecond)
 	}
 }
 

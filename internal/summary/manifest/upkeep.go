@@ -62,7 +62,7 @@ type built struct {
 
 // narrowingDue reports whether enough has been deleted to be worth a rebuild
 // and everybody's fetch. The wait falls with the square of the share removed:
-// at a pace of 9 s, 72 s for a half and 30 minutes for a tenth.
+// at a pace of 20 s, 160 s for a half and an hour for a tenth.
 func (b built) narrowingDue(now, pace time.Duration, store storeSize) bool {
 	if store.purged <= b.store.purged {
 		return false
@@ -103,7 +103,7 @@ type upkeep struct {
 
 // observeLocked lets time pass.
 func (p *Publisher) observeLocked(now time.Duration, store storeSize) {
-	p.load.observe(now, p.congested, time.Duration(p.members)*perMember >= maxPace, store.records)
+	p.load.observe(now, p.conditions.Congested, p.members >= manyMembers, store.records)
 	p.setUntilLocked(p.until.With(store.embargoes))
 	if p.seq = max(p.seq, store.seq); !p.running {
 		p.words.earlier = nil

@@ -40,6 +40,10 @@ type Entry struct {
 	Beside bool
 	// Echoed is nil unless too few beats were fresh to confirm the roster, and the member was asked.
 	Echoed *Echo
+	// Keeping is what the member's node last said of its work as a keeper.
+	Keeping manifest.Keeping
+
+	unaware bool // see Keepers.Unaware
 }
 
 // Echo says that a member had stored no later roster than this one when it was asked. Both clocks of Asked are ours.
@@ -61,6 +65,8 @@ type State struct {
 	Entries []Entry
 	// Atlas has the manifests of the entries.
 	Atlas manifest.Atlas
+	// Keepers follows the entries. It is replaced when any member's role changes.
+	Keepers *Keepers
 	// Outdated says that the node has stored a later roster, which it can use only after a restart.
 	Outdated bool
 	// EmptyAsOf has, for some members that were admitted without records, the latest moment at which each is known to have
@@ -92,6 +98,7 @@ func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 		e.Stored = m.RanWith()
 	}
 	s.Atlas.Draw(e.Manifest, m)
+	s.noteKeeping(e, m)
 	e.Manifest, e.Vouched = m, vouched
 	e.Records, e.RosterVersion, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
 	e.Newest = max(e.Newest, m.Version)
@@ -128,7 +135,7 @@ func (s *State) SetRoster(r *roster.Roster) {
 			entries[m.ID] = s.Entries[m.ID]
 		}
 	}
-	s.Roster, s.Entries, s.firsts = r, entries, new(sync.Map)
+	s.Roster, s.Entries, s.Keepers, s.firsts = r, entries, findKeepers(r, entries), new(sync.Map)
 }
 
 // Table guards a State. It is safe for concurrent use.

@@ -21,6 +21,8 @@ type Weather struct {
 	Delay, Jitter time.Duration
 	// GossipDelay is added to each hop of gossip.
 	GossipDelay time.Duration
+	// Lag is the least that any machine finds its messages to wait for a core. It delays nothing.
+	Lag time.Duration
 	// Loss is the share of messages lost, and Stray the share held for up to strayDelay.
 	Loss, Stray float64
 }

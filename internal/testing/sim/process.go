@@ -139,7 +139,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
 		Home: n.disk.home, Data: n.disk.data,
 		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Memory: n.Memory, Cores: 1,
-		Lag: lag, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
+		Lag: func() time.Duration { return max(lag(), n.world.Weather.Lag) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), Log: n.logger(),
 		Stop: p.stop, Shelves: p.shelfHost(),

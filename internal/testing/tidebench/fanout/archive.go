@@ -48,7 +48,7 @@ func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) e
 		Entropy: rand.NewChaCha8([32]byte{}), Wake: func() { o.due = 0 }, WakeMaintain: func() {},
 	}, o.now)
 	o.SetRoster(a.members.Roster)
-	o.SetCongested(a.Rate > 0)
+	o.SetConditions(manifest.Conditions{Congested: a.Rate > 0})
 	o.Start(1)
 	if err := o.runUntil(start); err != nil {
 		return err
