@@ -135,5 +135,8 @@ func (m mirrorPublisher) SetConditions(c manifest.Conditions) {
 	m.with(func(p *manifest.Publisher) { p.SetConditions(c) })
 }
 
+// SetKeeping does nothing, since a mirror keeps no layers.
+func (mirrorPublisher) SetKeeping(manifest.Keeping) {}
+
 // SetRoster does nothing. The node may have stored a later roster, so the mirror's manifests confirm none; see standIn.
 func (mirrorPublisher) SetRoster(*roster.Roster) {}

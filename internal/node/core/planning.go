@@ -34,7 +34,7 @@ func newPlanning(self wire.MachineID, chain *roster.Chain) Planning {
 // openGossip takes the fields of a gossip.Config in which the two machines differ.
 func (p *Planning) openGossip(cfg *Config, g gossip.Config) (err error) {
 	g.Self, g.Ordinal, g.Key, g.View = p.Machine.Member(), p.Machine.Ordinal(), cfg.Key, p.View
-	g.FS, g.KeptBytes, g.Lag = vfs.Sub(cfg.Data, datadir.KeptDir), cfg.KeptBytes, cfg.Lag
+	g.FS, g.KeptBytes, g.Lag, g.Started = vfs.Sub(cfg.Data, datadir.KeptDir), cfg.KeptBytes, cfg.Lag, cfg.Clock()
 	g.Net, g.StopReading, g.Wake = cfg.Net, cfg.StopReading, func() { cfg.Wake(Gossiping) }
 	if p.Gossip, err = gossip.New(g); err != nil {
 		return fmt.Errorf("opening the kept filters: %w", err)

@@ -84,7 +84,7 @@ func (p *prober) consider(t *target, tries int, need float64) {
 			if chance = lacking; p.pruner.Timed(key) {
 				chance = max(chance, spareChance[min(bits.OnesCount64(uint64(claimed))/keys, len(spareChance)-1)])
 			}
-			l := p.lotOf(key, p.pruner.Keepers(t.manifest, key, len(p.groups.members)))
+			l := p.lotOf(key, p.pruner.Keepers(t.manifest, key, len(p.groups.ByGroup)))
 			l.targets, l.spares = append(l.targets, t), l.spares+need*chance/float64(keys)
 		}
 		claimed, need = claimed|wanted, need*(1-min(chance, spareChance[0]))

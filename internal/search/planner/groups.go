@@ -2,24 +2,22 @@ package planner
 
 import (
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/roster"
-	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
 )
 
-// groups is a roster's members by keeper group.
+// groups is a roster's members, and its keepers by group.
 type groups struct {
-	roster  *roster.Roster
-	ids     []wire.NodeID   // every member
-	members [][]wire.NodeID // by group
+	*view.Keepers
+	ids []wire.NodeID // every member
 }
 
-// groupsOf returns the groups of a roster. The result for the latest roster is cached.
-func (p *Planner) groupsOf(r *roster.Roster) *groups {
-	if g := p.groups.Load(); g != nil && g.roster == r {
+// groupsOf returns those of a view. The latest result is cached: a new roster brings new Keepers too.
+func (p *Planner) groupsOf(state *view.State) *groups {
+	if g := p.groups.Load(); g != nil && g.Keepers == state.Keepers {
 		return g
 	}
-	g := &groups{roster: r, members: manifest.GroupMembers(r)}
-	for _, m := range r.Members {
+	g := &groups{Keepers: state.Keepers}
+	for _, m := range state.Roster.Members {
 		g.ids = append(g.ids, m.ID)
 	}
 	p.groups.Store(g)

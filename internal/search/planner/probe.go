@@ -114,11 +114,12 @@ type keeperChoice struct {
 // chooseKeeper picks the keeper, not yet asked, that should prove some claims of an inquiry soonest. It starts from a
 // random one, so that planners spread over those that are as good.
 func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best keeperChoice, found bool) {
-	members := p.groups.members[q.group]
+	members := p.groups.ByGroup[q.group]
 	first := p.rand.IntN(max(len(members), 1)) // removals can empty a group
 	best.takes = never
 	for i := 0; i < len(members) && best.takes > near; i++ {
-		id := members[(first+i)%len(members)]
+		keeper := members[(first+i)%len(members)]
+		id := keeper.ID
 		if id == p.self || slices.Contains(q.keepers, id) {
 			continue
 		}
@@ -134,7 +135,7 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best k
 		if r.Relayed { // the relay's lines carry it too
 			takes += transfer + waveWait
 		}
-		if r.State == wire.Cold || r.doubtful(now) || !r.Offers.Has(wire.OffersTiers) {
+		if keeper.Learns || r.State == wire.Cold || r.doubtful(now) || !r.Offers.Has(wire.OffersTiers) {
 			takes += time.Second
 		}
 		if takes+near < best.takes {

@@ -82,7 +82,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 
 	var groups *groups
 	p.cfg.View.Read(func(state *view.State) {
-		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
+		s.job.roster, groups = state.Roster, p.groupsOf(state)
 		if req.Since != nil {
 			s.job.Since = req.Since.Under(state.Roster)
 		}

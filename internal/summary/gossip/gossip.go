@@ -23,6 +23,7 @@ type Publisher interface {
 	manifest.Layers
 	Tick(clock.Instant) (manifest.Release, time.Duration)
 	SetConditions(manifest.Conditions)
+	SetKeeping(manifest.Keeping)
 	ThinLine() bool
 	SetRoster(*roster.Roster)
 }
@@ -41,6 +42,8 @@ type Config struct {
 	// FS is a folder for kept filter layers, and KeptBytes their budget.
 	FS        vfs.FS
 	KeptBytes int64
+	// Started is when the process did.
+	Started clock.Instant
 	// Lag, if set, returns how long messages have lately waited for a core.
 	Lag func() time.Duration
 	// Wake asks for an early Tick. It must not block.
@@ -132,12 +135,14 @@ func New(cfg Config) (*Gossip, error) {
 	keeper, err := keeper.Open(keeper.Config{
 		Self: cfg.Self, Own: cfg.Publisher, View: cfg.View, Net: cfg.Net, FS: cfg.FS, Budget: cfg.KeptBytes, MaxDuties: keeper.MaxDuties,
 		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake, OwnOnly: cfg.Ordinal != 0, ThinLine: cfg.Publisher.ThinLine,
+		Started: cfg.Started,
 	})
 	if err != nil {
 		return nil, err
 	}
 	g := &Gossip{cfg: cfg, keeper: keeper, seconds: map[wire.MachineID]*peer{}, checker: checker{manifest.VerifyAfter, manifest.Assemble}}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
+	cfg.Publisher.SetKeeping(keeper.Keeping())
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)
 	return g, nil
@@ -183,6 +188,10 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	}
 	if g.second() {
 		return wait
+	}
+	if newRound && g.Heard() {
+		g.keeper.Review(now)
+		g.cfg.Publisher.SetKeeping(g.keeper.Keeping())
 	}
 	return min(wait, g.keeper.Tick(now.Mono))
 }

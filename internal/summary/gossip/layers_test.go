@@ -88,6 +88,11 @@ func (a *node) duties(owner *node) []listedLayer {
 	})
 }
 
+// doesDuty reports whether a holds those, or is spare.
+func (a *node) doesDuty(owner *node) bool {
+	return a.role() == manifest.Spare || a.holds(owner, a.duties(owner))
+}
+
 func (a *node) layerBytes() (size int) {
 	for _, ref := range a.layers() {
 		size += ref.size
@@ -124,7 +129,7 @@ func TestTheGroupIsKeptThenTheSmallestThatFit(t *testing.T) {
 		var optional, skipped []*node
 		for _, owner := range n.nodes {
 			switch {
-			case !a.holds(owner, a.duties(owner)):
+			case !a.doesDuty(owner):
 				t.Errorf("node %d lacks its group's share of %d", a.id, owner.id)
 			case a == owner || len(a.duties(owner)) == len(owner.layers()):
 			case a.keeps(owner):
@@ -335,7 +340,7 @@ func TestLayersThatNoManifestListsAreFewAndSoonDropped(t *testing.T) {
 
 func TestALargeAllianceGetsItsFreshLayersThroughRelays(t *testing.T) {
 	n := stocked(t, 256, 16<<20, func(int) int { return 0 })
-	n.run(2 * time.Second)
+	n.run(manifest.MaxPace) // until the owners count as quiet
 	offers, requests := 0, 0
 	n.tamper = func(_, _ wire.NodeID, body []byte) []byte {
 		if body[0] == msgGetLayer {
@@ -351,8 +356,9 @@ func TestALargeAllianceGetsItsFreshLayersThroughRelays(t *testing.T) {
 	}
 	n.run(time.Second)
 	n.within(10*time.Second, "the versions", n.converged)
-	keepers := len(writers) * entry.Slices * len(n.nodes) / manifest.Groups(n.nodes[0].roster)
-	if held := n.nodes[100].Stats().Kept.Layers; held < 10 || requests > 0 || offers > keepers/4 {
+	keepers := len(writers) * entry.Slices * keeper.LeastKeepers
+	first := n.nodes[100+slices.IndexFunc(n.nodes[100:], func(a *node) bool { return a.role() == manifest.Keeps })]
+	if held := first.Stats().Kept.Layers; held < 10 || requests > 0 || offers > keepers/2 {
 		t.Errorf("%d layers went to %d keepers in %d messages and after %d requests", held, keepers, offers, requests)
 	}
 }
@@ -378,7 +384,7 @@ func TestAnOwnerThatDiesAsItsVersionLeavesHasNamedNoLayerThatIsLost(t *testing.T
 	n.observe = func(a *node) { owner.dead = owner.dead || a != owner && a.entry(owner.id).Version > before }
 	n.run(5 * time.Second)
 	for _, a := range n.nodes[1:] {
-		if !owner.dead || !a.holds(owner, a.duties(owner)) {
+		if !owner.dead || !a.doesDuty(owner) {
 			t.Fatalf("node %d lacks a layer of the last version", a.id)
 		}
 	}

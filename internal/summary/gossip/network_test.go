@@ -280,7 +280,7 @@ func (a *node) start() {
 	var err error
 	a.Gossip, err = New(Config{
 		Self: a.id, Ordinal: a.ordinal, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: timedPublisher{a.pub, a}, View: a.view, Net: wire.Over(a), FS: a.disk, KeptBytes: n.keptBytes,
-		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Wake: a.wake, RosterChanged: func(*roster.Roster) {},
+		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Started: a.clock(), Wake: a.wake, RosterChanged: func(*roster.Roster) {},
 	})
 	if err != nil {
 		n.t.Fatal(err)

@@ -196,9 +196,10 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
 		o.awaited = nil
 	}
-	concerned := g.keeper.Concerns(m)
+	var concerned bool
 	g.cfg.View.Write(func(s *view.State) {
 		s.Set(m, vouched)
+		concerned = g.keeper.Concerns(m) // here, so that a keeper whose duties change either says so or finds m in the view
 		e := &s.Entries[m.Owner]
 		e.Hearsay = g.hearsay(m.Owner)
 		e.Synced = m.Owner == g.cfg.Self || !concerned || !m.HasLayers() || e.Synced && sameLayers

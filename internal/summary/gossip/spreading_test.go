@@ -32,7 +32,7 @@ func newSpreading(t *testing.T, members int) spreading {
 }
 
 func (s spreading) done() bool {
-	return !slices.ContainsFunc(s.running(), func(a *node) bool { return !a.holds(s.owner, a.duties(s.owner)) })
+	return !slices.ContainsFunc(s.running(), func(a *node) bool { return !a.doesDuty(s.owner) })
 }
 
 func TestALargeTierLeavesItsOwnerOnceAndWithNoBurst(t *testing.T) {

@@ -49,6 +49,7 @@ func (k *Keeper) scan() error {
 	k.leftover = map[wire.NodeID][]slot{}
 	for _, name := range names {
 		var number uint64
+		k.gaveUp = k.gaveUp || name == spareFile
 		if _, err := fmt.Sscanf(name, packName, &number); err != nil {
 			continue
 		}
@@ -188,6 +189,10 @@ func (k *Keeper) tidy() {
 		if o := &k.owners[i]; o.restsAt != 0 && o.restsAt <= k.now {
 			o.restsAt = 0
 			k.pursue(id)
+		}
+		if o := &k.owners[i]; o.helpsUntil != 0 && o.helpsUntil <= k.now {
+			o.helpsUntil = 0
+			k.relist(id)
 		}
 	}
 	k.repack(k.inMemory(k.worthMerging()))

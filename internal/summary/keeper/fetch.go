@@ -49,6 +49,8 @@ const (
 	timedBytes = chunkSize / 2
 	// quickTries is how many sources are tried before the waits begin to grow.
 	quickTries = 10
+	// triesAlone is how many are tried before a keeper turns to the spares of its group too.
+	triesAlone = 4
 	// After a failure, up to cheapBytes are asked of further sources at once.
 	cheapBytes, maxExtraSources = 4 << 10, 2
 	maxBackoff                  = 30 * time.Second
@@ -88,6 +90,9 @@ func (f *fetch) expected() int {
 	}
 	return f.chunk()
 }
+
+// inUse reports whether the tier was in its owner's stack as the fetch began, and not only announced.
+func (f *fetch) inUse() bool { return f.top != tier.Name{} }
 
 // cheap reports whether every keeper may as well ask the owner.
 func (f *fetch) cheap() bool { return f.chunk() <= cheapBytes }

@@ -1,5 +1,5 @@
-// Package keeper holds other members' filter layers. A node keeps the slices that
-// fall to its group, and in a small alliance as many whole filters as its budget allows. It
+// Package keeper holds other members' filter layers. A few nodes of each group keep the slices that
+// fall to it, and in a small alliance every node keeps as many whole filters as its budget allows. A keeper
 // is sent the small ones by their owners, fetches the rest by their names from whoever
 // has them, checks them, and serves them in turn.
 //
@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
@@ -32,6 +33,8 @@ type Config struct {
 	Net  wire.Net
 	FS   vfs.FS
 	Rand *rand.Rand
+	// Started is when the process did.
+	Started clock.Instant
 	// Budget is the bytes of layers to hold. The slices of the node's group, its duties, are kept past it up to MaxDuties.
 	Budget, MaxDuties int64
 	// OwnOnly says that this is a member's second machine, which sends and serves its own layers, and keeps no others.
@@ -67,14 +70,16 @@ type Keeper struct {
 		changed []wire.NodeID
 	}
 	small        atomic.Bool  // the alliance is
+	spare        atomic.Bool  // this node has no duties
 	sharedGroups atomic.Int64 // groups, for reading without the lock
 
 	mu              sync.Mutex
 	now             time.Duration
 	roster          *roster.Roster
 	groups          int
-	group           int                // this node's
-	members         [][]wire.NodeID    // by group
+	group           int           // this node's
+	members         []wire.NodeID // of that group
+	keepers         *view.Keepers
 	owners          []owner            // by NodeID
 	served, relayed []ratelimit.Bucket // by NodeID
 	relay           relay
@@ -84,6 +89,7 @@ type Keeper struct {
 	nextPump        time.Duration             // when the next Tick is due for the fetches
 	fetching        []*fetch
 	delivery        delivery
+	role
 	plan
 	disk
 	stock
@@ -95,18 +101,19 @@ type Keeper struct {
 // Open finds the layers that an earlier run left on disk. They are checked when
 // a manifest names them.
 func Open(cfg Config) (*Keeper, error) {
-	k := &Keeper{cfg: cfg, lastSent: map[wire.NodeID]sentChunk{}, stock: stock{opener: tier.Open}}
+	k := &Keeper{cfg: cfg, lastSent: map[wire.NodeID]sentChunk{}, stock: stock{opener: tier.Open}, role: role{beats: map[wire.NodeID]time.Duration{}}}
 	if err := k.scan(); err != nil {
 		return nil, fmt.Errorf("list kept layers: %w", err)
 	}
 	k.followRoster()
+	k.setRole(k.firstRole(), cfg.Started)
 	return k, nil
 }
 
 // Concerns reports whether this node may want any of the layers that a manifest lists.
 func (k *Keeper) Concerns(m *manifest.Manifest) bool {
 	groups := int(k.sharedGroups.Load())
-	return !k.cfg.OwnOnly && m.Owner != k.cfg.Self && (k.small.Load() || manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner))
+	return !k.cfg.OwnOnly && m.Owner != k.cfg.Self && (k.small.Load() || !k.spare.Load() && manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner))
 }
 
 // Changed says that an owner's manifest in the view lists other layers than
@@ -150,18 +157,19 @@ func (k *Keeper) Tick(now time.Duration) time.Duration {
 	return wait
 }
 
-// followRoster makes room for new members, and forgets removed ones.
+// followRoster makes room for new members, forgets removed ones, and notes who keeps.
 func (k *Keeper) followRoster() {
 	var r *roster.Roster
-	k.cfg.View.Read(func(s *view.State) { r = s.Roster })
+	k.cfg.View.Read(func(s *view.State) { r, k.keepers = s.Roster, s.Keepers })
 	if r == k.roster {
 		return
 	}
 	k.roster, k.stale = r, true
 	small := len(r.Members) < largeAlliance
 	regrouped := k.groups != manifest.Groups(r) || small != k.small.Load()
-	k.members = manifest.GroupMembers(r)
-	k.groups, k.group = len(k.members), manifest.Group(k.cfg.Self, len(k.members))
+	k.groups = len(k.keepers.ByGroup)
+	k.group = manifest.Group(k.cfg.Self, k.groups)
+	k.members = manifest.GroupMembers(r)[k.group]
 	k.sharedGroups.Store(int64(k.groups))
 	k.small.Store(small)
 	known := len(k.owners)

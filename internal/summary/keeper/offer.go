@@ -13,8 +13,8 @@ import (
 	"tidewater/internal/summary/tier"
 )
 
-// Nearly every version of a busy owner names a new small tier, and a quarter of the members keep one of its layers.
-// So the owner sends them unasked, ahead of the manifest. In a large alliance it sends each to one member
+// Nearly every version of a busy owner names a new small tier, and a quarter of the keepers keep one of its layers.
+// So the owner sends them unasked, ahead of the manifest. In a large alliance it sends each to one keeper
 // of the group, the relay, which passes on all that it has had in one message. A layer that is lost is fetched.
 const (
 	// maxOffer is the largest layer that is taken unasked, as it is stored.
@@ -23,7 +23,7 @@ const (
 	thinOffer = 1 << 10
 	// offerWait is how long a keeper waits for such a layer, once a manifest has named it, before it asks.
 	offerWait = time.Second
-	// The members of a group take turns as its relay, for relayTurn each, by the owners' clocks.
+	// The keepers of a group take turns as its relay, for relayTurn each, by the owners' clocks.
 	relayTurn = 2 * time.Second
 	// A relay waits for more layers for up to relayWait, or until it has chunkSize.
 	relayWait = 400 * time.Millisecond
@@ -61,7 +61,7 @@ type receipt struct {
 }
 
 // Deliver sends the new layers of one of this node's own versions. It returns how much longer the version is to be held
-// back, which is until one member of each group has confirmed them. Otherwise an owner that died just then would
+// back, which is until one keeper of each group has confirmed them. Otherwise an owner that died just then would
 // have named layers that nobody has, and every search for a word would need it. A new pledge is never held back.
 func (k *Keeper) Deliver(now time.Duration, m *manifest.Manifest) (wait time.Duration) {
 	d := &k.delivery
@@ -146,14 +146,14 @@ func (k *Keeper) reachable(id wire.NodeID) bool {
 }
 
 func (k *Keeper) sendToGroup(group int, except wire.NodeID, message []byte) {
-	for _, id := range k.members[group] {
-		if id != except && k.reachable(id) {
-			k.send(id.FirstMachine(), message)
+	for _, keeper := range k.keepers.ByGroup[group] {
+		if keeper.ID != except && k.reachable(keeper.ID) {
+			k.send(keeper.ID.FirstMachine(), message)
 		}
 	}
 }
 
-// sendOffer sends some of this node's layers to a group, and asks the member whose turn it is for a receipt.
+// sendOffer sends some of this node's layers to a group, and asks the keeper whose turn it is for a receipt.
 func (k *Keeper) sendOffer(group, turn int, message []byte) {
 	chosen, ok := k.chooseRelay(group, turn)
 	if !ok || len(message) == 1 {
@@ -170,11 +170,11 @@ func (k *Keeper) sendOffer(group, turn int, message []byte) {
 	k.send(chosen.FirstMachine(), wire.AppendUint(message, tagReceipt, d.sent))
 }
 
-// chooseRelay returns the member of a group whose turn it is, or the next one that has a better line, or is steadier.
+// chooseRelay returns the keeper of a group whose turn it is, or the next one that has a better line, or is steadier.
 func (k *Keeper) chooseRelay(group, turn int) (chosen wire.NodeID, ok bool) {
-	members, best := k.members[group], wire.Good
+	members, best := k.keepers.ByGroup[group], wire.Good
 	for i := 0; i < len(members) && (!ok || best > wire.Good); i++ {
-		id := members[uint(turn+i)%uint(len(members))]
+		id := members[uint(turn+i)%uint(len(members))].ID
 		path := k.cfg.Net.Path(id.FirstMachine())
 		grade := path.Grade()
 		if path.Halting {
@@ -247,7 +247,7 @@ func (k *Keeper) receiveOffer(sender wire.MachineID, body []byte) error {
 // accept holds a layer that came unasked, and usually before the manifest that lists it.
 // Until then it counts as retired, so a keeper holds only a few of each owner's, and only for a lease.
 func (k *Keeper) accept(id wire.NodeID, label tier.Label, sent []byte) error {
-	if id == k.cfg.Self || k.transient > maxTransient || k.onHeap > maxOnHeap || manifest.SliceGroup(id, int(label.Slice), k.groups) != k.group {
+	if id == k.cfg.Self || k.spare.Load() || k.transient > maxTransient || k.onHeap > maxOnHeap || manifest.SliceGroup(id, int(label.Slice), k.groups) != k.group {
 		return nil
 	}
 	s, err := k.open(id, label, sent, maxOffer)

@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
 	"tidewater/internal/summary/view"
 )
@@ -23,6 +25,7 @@ func lonely(t *testing.T, members *view.Table) *Keeper {
 	if err != nil {
 		t.Fatal(err)
 	}
+	k.setRole(manifest.Keeps, clock.Instant{})
 	return k
 }
 

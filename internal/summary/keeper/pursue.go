@@ -48,11 +48,12 @@ type owner struct {
 	bySlice *[entry.Slices][]copyOf
 	held    sliceSet // those with any copies
 
-	offeredBy time.Duration // until then, its small layers may still come unasked
-	changes   ratelimit.Bucket
-	busy      bool          // its last change was beyond its share, or came before it had rested
-	restsAt   time.Duration // until then, or 0, only duties are fetched
-	fetch     *fetch        // of the lowest listed tier that is not held
+	offeredBy  time.Duration // until then, its small layers may still come unasked
+	changes    ratelimit.Bucket
+	busy       bool          // its last change was beyond its share, or came before it had rested
+	restsAt    time.Duration // until then, or 0, only duties are fetched
+	helpsUntil time.Duration // until then, or 0, a spare has the duties of a keeper for this owner; see help
+	fetch      *fetch        // of the lowest listed tier that is not held
 }
 
 func (o *owner) dutySize() int64  { return o.sliceSize * int64(o.duties.len()) }
@@ -109,7 +110,7 @@ func (k *Keeper) relist(id wire.NodeID) {
 			o.others = allSlices &^ o.duties
 		}
 	}
-	if before.manifest != nil {
+	if before.manifest != nil && !k.spare.Load() {
 		o.offeredBy = k.now + offerWait
 	}
 	if o.busy, o.restsAt = o.others != 0 && (o.restsAt != 0 || !changeLimit.Take(&o.changes, k.now, changeCost)), 0; o.busy {
@@ -124,6 +125,9 @@ func (k *Keeper) relist(id wire.NodeID) {
 }
 
 func (k *Keeper) dutiesOf(id wire.NodeID) (duties sliceSet) {
+	if k.spare.Load() && k.owners[id].helpsUntil == 0 {
+		return 0
+	}
 	for slice := range entry.Slices {
 		if manifest.SliceGroup(id, slice, k.groups) == k.group {
 			duties |= 1 << slice

@@ -72,6 +72,9 @@ func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, c chunkID, top *tier.N
 	k.startMessage(msgChunk, id, &c.name)
 	k.out = binary.AppendUvarint(k.out, uint64(c.offset))
 	empty, layers := len(k.out), k.layersFrom(id, &c.name, top, c.slices)
+	if len(layers) == 0 {
+		k.help(member, id)
+	}
 	if last := k.lastSent[member]; len(layers) == 0 && k.fetchesFor(member, id, c.slices) || last.chunkID == c && k.now < last.at+resendAfter {
 		k.out[0], layers = msgLater, nil
 	}
