@@ -28,6 +28,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [manifest-format](manifest-format.md) | The format: one tree for all tiers, words by square, and heads inside their signatures |
 | [tiers](tiers.md) | Tiers, runs, folds and keepers, as built; an owner that dies after signing; what a keeper holds at 60 billion |
+| [fewer-versions](fewer-versions.md) | A pace of 20 s, and what it leaves of a lease |
+| [fewer-keepers](fewer-keepers.md) | Three keepers in a group, chosen with no vote; what they hold at 60 billion |
 | [spreading-layers](spreading-layers.md) | The burst of layers after a take-over; a tree of keepers; tiers that two machines share; why proofs grow with writes |
 | [long-lists](long-lists.md) | Every use of a word with up to 256, wider neighbours, and the kinds of search that still ask for nothing |
 | [heads](heads.md) | RSA heads, edits, short beats and the switch from 0.3.0, as built |

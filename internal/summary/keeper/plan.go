@@ -14,7 +14,7 @@ const (
 	// largeAlliance is the number of members from which a node keeps only its duties, and layers go through relays.
 	largeAlliance = 256
 	// MaxDuties bounds the bytes of a node's duties. Past it the owners with the largest are given up, and are asked instead.
-	MaxDuties = 4 << 30
+	MaxDuties = 6 << 30
 	// planEvery, times the number of members, is the least time between two plans.
 	planEvery = 5 * time.Millisecond
 )

@@ -1,0 +1,46 @@
+# Three keepers in a group
+
+**Status: current.**
+
+## The problem
+
+At 916b90f9 all eight members of a group kept its layers, and a planner used the nearest. Layers were 12% of an alliance's CPU, and 2 KB for each written record. Among 120 nodes the `kept` folders were nearly four times the stores.
+
+**The limit** is one copy near each planner. Three copies leave 2.7% of the groups with none when 30% of the members go off at once, and those are replaced.
+
+## The election
+
+Each member sorts its group by what the manifests say, takes the first of each site, and fills up to three. Keepers were never trusted, so members need not agree.
+
+| Rule | Why |
+| --- | --- |
+| The order is the line, the role, the time since which it has kept, and a hash | Every member sees the same order, so the first three never give up. A keeper that restarts goes last, and machines that stay on end up with the work |
+| A line counts as the worst that it has been since the start | A grade that swings would move a whole share each time |
+| Only a site with a tenth of the members counts | A site is 15 ms wide. On real links many members are alone in theirs, and nearly all would keep |
+| Ten minutes for a silent keeper, or one lease if fewer than two are left | A share takes minutes to fetch, and a reboot should move none |
+| A new keeper says that it is learning | Owners must send to it at once, and planners should not probe it yet |
+| A file says that a member has given up | No view is saved, so a restart of all would otherwise choose anew |
+| A member of 0.5.0 stops others from giving up, but makes none take up again | Otherwise one member could make all fetch their shares, again and again |
+| Under 28 members all keep | A member then holds half of all layers, or all, and spares itself those probes |
+
+A faulty member can claim the best line and the longest service, and withhold. That costs its group one of three keepers. All three cost asks, and never a match.
+When the number of groups doubles, one in eight of the new ones has no keeper for a moment. Its layers then come from their owners, so those of an owner that is down are missing until it returns.
+
+**What failed.** Gossip's test of loss and one-way cuts had a keeper that could hear neither an owner nor the other two. Among ten keepers that had never happened. A keeper now turns to the spares of its group after four failures,
+and a spare then follows that owner for a lease. Sources that were drawn at random still missed the one that worked, so they take turns.
+
+## At 60 billion
+
+`go -C experiments run ./format/keptsum` adds up each group's share of the 1,000 archives, by the [sampled tiers](tiers.md#what-a-keeper-holds-at-60-billion) of 1 to 67 million records. It assumes that larger ones take as much for each record as that.
+
+| GiB at a keeper | After a load | With 40% more, after long writes |
+| --- | --- | --- |
+| By typical archives | 1.4 to 1.8 | Up to 2.6 |
+| If all were like the most widely spread | 2.2 to 2.9 | Up to 4.1 |
+
+So the limit of 2 GiB would have dropped filters. It is now 6, which leaves room for folds that are held twice. **No tier was built for this count**, and the figure for 67 million typical records is that of a wide archive with few visits a word.
+
+## Contenders
+
+The manual had 55 contenders for a page at 60 billion, from a sample whose floors came from 1% of the records. A model that draws matches from the corpus's own rates gives 59 with such floors, and **41** with true ones.
+At 100 million it gives 110 for `known` and 32 for `pair`, where the real code has 105 and 28.
