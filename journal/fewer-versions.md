@@ -16,6 +16,7 @@ A busy node signed every 9 s, so that a new word was found within 12 s. The prom
 | From 225 members, 20 s | That is where the old pace reached its cap |
 | A smaller alliance goes five times slower while it is short of CPU | With CPU to spare, freshness is free. A node goes by its own lag, so no other member can slow it, and it remembers a shortage for five minutes, since the cure hides the cause |
 | A change is pressing after 45 s of quiet, and a busy node's versions travel only in the rounds | Without that, every version counted as pressing. Frames went from 8.8 to 15.2 a second, and nothing was gained |
+| So is a version that confirms a roster, or follows a restart | Searches can be incomplete until it arrives. In the rounds alone, one took over 5 s among 270 members |
 | A pace counts from the last beat, and not from the first write after it | That was up to 3 s more, of the 9 that are left |
 | A slot is never taken within three quarters of a pace of the last | The pace shortens once news takes over 6 s to spread, and each change of it moves the slots. At 9 s that took a spread of 17 s, and so never happened |
 | A thin line signs at most every 9 s | It is half of the cure for a busy geostationary member. The other half is fewer rounds with its witnesses |

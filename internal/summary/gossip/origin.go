@@ -53,7 +53,7 @@ type origin struct {
 	want
 	changed int64 // when the last version was signed that changed more than pledges
 	// pressing says that the version is urgent, and is sent in the fast round. It is the first change after quietAfter,
-	// an addendum, a version that a witness relays, or one in which a witness lists a silent member.
+	// an addendum, a version that a witness relays, or one that is awaited.
 	pressing bool
 
 	// base is the manifest that the neighbours who are owed a version were last told of. Deltas start from it.
@@ -121,8 +121,7 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest) {
 			o.pressing, o.changed = g.now.Wall-o.changed > g.quietAfter().Microseconds(), m.Signed
 		}
-		lists := o.manifest != nil && m.Standing.ListsMoreThan(o.manifest.Standing)
-		o.pressing = o.pressing || from == nil && id != g.cfg.Self || m.Addendum > 0 || lists // a lease is running out
+		o.pressing = o.pressing || from == nil && id != g.cfg.Self || o.manifest != nil && awaited(m, o.manifest) || m.Addendum > 0
 		if !g.owesVersion(id) {
 			o.base = o.manifest
 			g.based.add(id)
@@ -154,6 +153,12 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 		}
 	}
 	g.progressed(id)
+}
+
+// awaited reports whether searches may be incomplete until a version has replaced the one before: it lists a silent member,
+// confirms a roster, or follows a restart.
+func awaited(m, before *manifest.Manifest) bool {
+	return m.Standing.ListsMoreThan(before.Standing) || m.RanWith() != before.RanWith() || m.Version.Incarnation() != before.Version.Incarnation()
 }
 
 // showBeats copies the beats accepted during this call to the view, in one write.
