@@ -32,7 +32,11 @@ func (j *job) admit(n int) bool {
 	}
 	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer.
 	t := &j.ticket
-	t.cost = min(firstWave(j, n), max(int(math.Ceil(float64(n)*j.MinCoverage)), 1))
+	wave := n
+	if j.Since == nil {
+		wave = j.shape.FirstWave(n)
+	}
+	t.cost = min(wave, max(int(math.Ceil(float64(n)*j.MinCoverage)), 1))
 	t.bid = t.chance.Bid(float64(t.cost))
 	t.quote(j.start.Mono)
 	return t.budget >= t.cost

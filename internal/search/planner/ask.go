@@ -17,9 +17,6 @@ const (
 	maxRounds = 4
 	// spareBodies is how many records a repeated ask requests beyond the member's hits that are on the page.
 	spareBodies = 2
-	// One step stops once it has sent and checked stepBytes, or sent stepAsks asks, so that the deadline is tested
-	// often even in a huge search or on a busy CPU.
-	stepBytes, stepAsks = 1 << 20, 32
 	// lastBytes is how many bytes of records may still be checked once the time is up.
 	lastBytes = 4 * stepBytes
 	// looked is how many of the best targets are sampled for the first estimate of the slowest round trip.
@@ -37,14 +34,13 @@ const (
 // No target's fate is final before then. If an archive drops out and the floor falls, the targets that the old floor
 // outranked are asked after all.
 type asker struct {
-	*job
+	fanout
 	queue   *queue
-	times   schedule
 	checker *checker
 	pieces
 
 	exchanges []*exchange // in the order of their first asks
-	outbox    []letter
+	posted    *exchange   // the last that was
 	waves
 	silence silence
 	dueAt   time.Duration // no target's latest time comes before this
@@ -58,36 +54,28 @@ type asker struct {
 	// the floor only rises, so it is reset when the page is merged anew.
 	firstAwaited int
 
-	work          int  // bytes sent and checked in this step
 	askedForWorst bool // askForWorst has sent its asks
 	oversize      bool // a reply was discarded for lack of memory
 }
 
-// letter is an ask that is yet to be sent.
-type letter struct {
-	to      *exchange
-	payload []byte
-}
-
 func newAsker(now time.Duration, j *job, q *queue) *asker {
-	a := &asker{job: j, queue: q, times: newSchedule(now, j), page: page{limit: j.Page.Limit}}
+	a := &asker{fanout: newFanout(now, j), queue: q, page: page{limit: j.Page.Limit}}
 	a.turn.wake, a.turnAt = j.wake, never
 	for _, p := range q.allowed()[:min(q.left(), looked)] {
-		a.times.slowest = max(a.times.slowest, j.net.route(p.id).RTT)
+		a.reach(p.target)
 	}
-	if a.proofs, a.silence.checkAt = j.prober.resolved, never; a.times.slowest <= cheapTrip {
+	if a.proofs, a.silence.checkAt = j.prober.resolved, never; a.times.Slowest <= tuned.CheapTrip {
 		a.dueAt = j.start.Mono + min(surveyAfter, j.Deadline/8)
 	}
 	return a
 }
 
 func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
-	if a.times.hasten(now); now >= a.times.ends {
-		a.net.giveUp(now)
+	if !a.beginStep(now, a.ends(now)) {
 		return now, true
 	}
 	a.takeInProofs()
-	for a.work = 0; a.flush(now); {
+	for a.flush(now, a) && a.work < stepBytes {
 		if next, done = a.advance(now); next > now || done {
 			return next, done
 		}
@@ -99,7 +87,7 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 func (a *asker) advance(now time.Duration) (next time.Duration, done bool) {
 	floor := a.floor()
 	a.silence.prove(now, a.prober, a.unheard)
-	next = min(a.times.ends, a.silence.checkAt)
+	next = min(a.times.Ends, a.silence.checkAt)
 	unasked := a.queue.offers(floor)
 	if unasked {
 		if next = min(next, a.dispatch(now, floor)); next <= now {
@@ -111,7 +99,7 @@ func (a *asker) advance(now time.Duration) (next time.Duration, done bool) {
 		a.leaveLine(now)
 		return min(next, fetchAt), false
 	}
-	if !a.checkPage(&a.page, stepBytes, a.times.ends) {
+	if !a.checkPage(&a.page, stepBytes, a.times.Ends) {
 		return now, false
 	}
 	flaws := a.page.flaws(a.exchanges, answered)
@@ -139,7 +127,7 @@ func (a *asker) takeInProofs() {
 
 // resurvey has the latest times worked out anew, if they have been at all.
 func (a *asker) resurvey() {
-	a.dueAt = min(a.dueAt, a.start.Mono+surveyAfter*time.Duration(one(a.times.slowest <= cheapTrip)))
+	a.dueAt = min(a.dueAt, a.start.Mono+surveyAfter*time.Duration(one(a.times.Slowest <= tuned.CheapTrip)))
 }
 
 // unheard yields the targets that were asked and have not answered, and that the floor does not outrank.
@@ -154,7 +142,7 @@ func (a *asker) unheard(yield func(*target) bool) {
 // nextAlarm returns when to step again if no reply arrives.
 func (a *asker) nextAlarm(now time.Duration) time.Duration {
 	if a.askedForWorst {
-		return a.times.ends
+		return a.times.Ends
 	}
 	return a.worstCaseAt(now)
 }
@@ -195,46 +183,37 @@ func (a *asker) askFirst(now time.Duration, p *page, taken []prospect, inWave bo
 	}
 	exchanges := make([]exchange, len(taken))
 	for i, t := range taken {
-		e, r := &exchanges[i], a.net.route(t.id)
+		e, r := &exchanges[i], a.reach(t.target)
 		e.prospect, e.subject, a.exchanges = t, len(a.exchanges), append(a.exchanges, e)
-		e.trip, a.times.slowest = max(r.RTT, 1), max(a.times.slowest, r.RTT)
+		e.trip = max(r.RTT, 1)
 		a.silence.asked(now, &a.times, e.target, r)
-		if inWave && !r.doubtful(now) && now+r.RTT < a.times.ends {
+		if inWave && !r.doubtful(now) && now+r.RTT < a.times.Ends {
 			a.wave, a.waveEnds = append(a.wave, e), max(a.waveEnds, now+a.patience(r.RTT))
 		}
-		a.post(e, terms{bodies: a.times.bodies(now, e.prospect, before == 0, len(taken)), floor: floor})
+		a.post(e, terms{bodies: a.bodies(now, e.prospect, before == 0, len(taken)), floor: floor})
 	}
-	if a.times.slowest > cheapTrip { // the farthest have the least time to wait for the uplink
+	if a.times.Slowest > tuned.CheapTrip { // the farthest have the least time to wait for the uplink
 		slices.SortStableFunc(a.outbox[posted:], func(x, y letter) int { return cmp.Compare(y.to.trip, x.to.trip) })
 	}
 }
 
 // post puts an ask in the outbox. Consecutive asks with the same terms share one encoded payload.
 func (a *asker) post(e *exchange, t terms) {
-	e.sent, e.pending = t, true
-	l := letter{to: e}
-	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
-		l.payload = a.outbox[n-1].payload
+	if a.posted != nil && a.posted.sent == t && t.kept == 0 {
+		e.payload = a.posted.payload
 	} else {
 		search := ask.Search{Undeleted: a.Undeleted, ETags: a.ETags, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t)}
 		if t.kept > 0 {
 			search.Resumes = e.first
 		}
-		l.payload = search.Append(nil)
+		e.payload = search.Append(nil)
 	}
-	a.outbox = append(a.outbox, l)
+	e.sent, a.posted = t, e
+	a.fanout.post(e.target, &e.asking, e.subject)
 }
 
-// flush sends the outbox, and reports whether this step may do more.
-func (a *asker) flush(now time.Duration) bool {
-	for ; len(a.outbox) > 0 && a.work < stepBytes; a.outbox = a.outbox[1:] {
-		l, e := a.outbox[0], a.outbox[0].to
-		e.asked, e.rounds = true, e.rounds+1
-		a.work += max(len(l.payload)+len(a.encoded), stepBytes/stepAsks)
-		a.net.send(now, e.id, e.subject, e.silent && e.manifest != nil && e.rounds == 1,
-			ask.Request{Op: ask.OpSearch, After: e.after, Linger: a.Linger, Payload: l.payload})
-	}
-	return a.work < stepBytes
+func (a *asker) compose(subject int) (int, ask.Request) {
+	return subject, ask.Request{Op: ask.OpSearch, Linger: a.Linger, Payload: a.exchanges[subject].payload}
 }
 
 func (a *asker) onReply(subject int, reply *ask.Reply) error {
@@ -244,6 +223,7 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 		return nil
 	}
 	again := e.answered
+	a.settle(&e.asking)
 	freed, err := e.take(reply, &a.Page, a.ETags)
 	if a.Memory.Give(freed); err != nil {
 		if !errors.Is(err, wire.ErrUnsupported) {
@@ -265,7 +245,8 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 // onFailure keeps any earlier reply, which may yet turn out to suffice.
 func (a *asker) onFailure(subject int, why coverage.Reason) {
 	e := a.exchanges[subject]
-	e.pending, e.reason = false, cmp.Or(e.reason, why)
+	a.settle(&e.asking)
+	e.reason = cmp.Or(e.reason, why)
 	a.oversize = a.oversize || why == coverage.OverBudget
 	a.silence.failed(e.target)
 }
@@ -274,7 +255,8 @@ func (a *asker) onFailure(subject int, why coverage.Reason) {
 // alone.
 func (a *asker) drop(e *exchange, why coverage.Reason) {
 	a.stale = a.stale || e.answered
-	e.dropped, e.answered, e.pending, e.reason = true, false, false, cmp.Or(e.reason, why)
+	a.settle(&e.asking)
+	e.dropped, e.answered, e.reason = true, false, cmp.Or(e.reason, why)
 	a.Memory.Give(e.bytes) // frees the memory for the other members' replies
 	e.hits, e.bytes = ask.Hits{}, 0
 }
@@ -339,11 +321,11 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 		lacks := e.wins > 0 && len(e.hits.List[e.wins-1].Body) == 0
 		switch {
 		case e.pending:
-		case e.reason != "" || e.rounds >= maxRounds && !e.full:
+		case e.reason != "" || e.asks >= maxRounds && !e.full:
 			a.drop(e, coverage.Failed)
 		case lacks && inPieces(e):
 			large = append(large, e)
-		case e.rounds == 1 && lacks:
+		case e.asks == 1 && lacks:
 			a.stats.Refetches.Add(1)
 			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor})
 		default:
@@ -362,7 +344,7 @@ func (a *asker) askForWorst(now time.Duration) bool {
 		return false
 	}
 	worst := mergeReplies(a.Page.Limit, a.exchanges, isFinal)
-	if !a.checkPage(&worst, stepBytes, a.times.ends) {
+	if !a.checkPage(&worst, stepBytes, a.times.Ends) {
 		return true
 	}
 	first := !a.askedForWorst
@@ -376,9 +358,8 @@ func (a *asker) askForWorst(now time.Duration) bool {
 	return a.stale || len(a.outbox) > 0
 }
 
-// conclude makes the final page from the replies that have arrived, and gives every target its fate. If it is too late
-// to return records, no reply counts.
-func (a *asker) conclude(o *outcome, tooLate bool) {
+func (a *asker) conclude(now time.Duration, o *outcome, tooLate bool) {
+	a.leaveLine(now)
 	a.prober.stop()
 	a.takeInProofs()
 	for _, e := range a.exchanges {

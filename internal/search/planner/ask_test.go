@@ -72,7 +72,7 @@ func pageOf(limit int) Request {
 
 func (g *rig) run(req Request) (r Result, took time.Duration) {
 	g.now, g.open = 0, nil
-	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, prober: new(prober), ticket: ticket{control: admission.New(admission.Nobody, nil), budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, clock: func() clock.Instant { return clock.Instant{} }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
+	j := &job{Request: req, shape: shapeOf(&req), encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, prober: new(prober), ticket: ticket{control: admission.New(admission.Nobody, nil), budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, clock: func() clock.Instant { return clock.Instant{} }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
 	j.prober.job = j
 	p := &plan{closed: true}
 	for id, o := range g.owners {
@@ -102,7 +102,7 @@ func (g *rig) run(req Request) (r Result, took time.Duration) {
 		g.answer(a, first)
 	}
 	var o outcome
-	a.conclude(&o, false)
+	a.conclude(g.now, &o, false)
 	return account(j, p, &o, func(*manifest.Manifest) bool { return false }), g.now
 }
 
@@ -183,7 +183,7 @@ func TestOutrankedPagesEqualOneIndex(t *testing.T) {
 			if err := judge(req, r, g.owners); err != nil || took > req.Deadline || seed%2 == 0 && calm && r.Coverage.Status != coverage.Complete {
 				t.Fatalf("seed %d, after %v: %v; %+v", seed, took, err, r.Coverage)
 			}
-			near := !slices.ContainsFunc(g.owners, func(o *owner) bool { return o.link.RTT > cheapTrip })
+			near := !slices.ContainsFunc(g.owners, func(o *owner) bool { return o.link.RTT > tuned.CheapTrip })
 			for _, m := range r.Coverage.Missing {
 				member, _ := g.roster.ByArchive(m.Archive)
 				if o := g.owners[member.ID]; calm && near && o.before == nil && o.alter == nil {
@@ -216,7 +216,7 @@ func TestTheTwinCatchesABoundThatIsTooLow(t *testing.T) {
 }
 
 func TestAPageAsksOnlyThoseThatCanReachIt(t *testing.T) {
-	for rtt, most := range map[time.Duration]int{time.Millisecond: leaders, 200 * time.Millisecond: 20} {
+	for rtt, most := range map[time.Duration]int{time.Millisecond: tuned.Leaders, 200 * time.Millisecond: 20} {
 		g := ladder(t, 100)
 		for _, o := range g.owners {
 			o.link.RTT = rtt
@@ -267,14 +267,14 @@ func TestAnOutrankedMemberIsNeverWaitedFor(t *testing.T) {
 
 func TestAPageFilledExactlyLinksOnOnlyIfSomebodyIsOutranked(t *testing.T) {
 	g := ladder(t, 30)
-	if r, _ := g.search(pageOf(3 * leaders)); !r.More || r.Coverage.Outranked == 0 {
+	if r, _ := g.search(pageOf(3 * tuned.Leaders)); !r.More || r.Coverage.Outranked == 0 {
 		t.Errorf("more: %v, %+v", r.More, r.Coverage)
 	}
-	for _, o := range g.owners[leaders:] {
+	for _, o := range g.owners[tuned.Leaders:] {
 		o.records = nil
 	}
 	g.loosen = func(member int, _ int64) int64 { return 1<<60 - int64(member) }
-	if r, _ := g.search(pageOf(3 * leaders)); r.More || r.Coverage.Answered != 30 {
+	if r, _ := g.search(pageOf(3 * tuned.Leaders)); r.More || r.Coverage.Answered != 30 {
 		t.Errorf("more: %v, %+v", r.More, r.Coverage)
 	}
 }

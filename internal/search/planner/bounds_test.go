@@ -30,7 +30,7 @@ func TestOnlyAManifestThatCountsCanOutrankItsOwner(t *testing.T) {
 	req := w.request("dune", 3)
 	req.Page.Count, req.Why = false, []string{"a0001"}
 	r, _ := w.search(req)
-	if c := r.Coverage; c.Asked > 2*leaders || !strings.Contains(c.Verdicts["a0001"], "not asked, since it is outranked") {
+	if c := r.Coverage; c.Asked > 2*tuned.Leaders || !strings.Contains(c.Verdicts["a0001"], "not asked, since it is outranked") {
 		t.Fatalf("%+v", c)
 	}
 

@@ -6,31 +6,21 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/model/query"
+	"tidewater/internal/search/planner/pacing"
 	"tidewater/internal/summary/manifest"
 )
 
 // This file decides which proofs to get. A stage names its targets by consider or insist, and then calls buy. That sends
 // the inquiries which cost less than the asks that they are expected to spare.
-const (
-	// atAnyCost is more asks than any inquiry costs.
-	atAnyCost = 1e6
-	// mostKeys is how many keys of a silent target are claimed, if any one of them could spare it.
-	mostKeys = 4
-	// An inquiry whose proofs would take over shareTime on the lines is shared among up to mostShares keepers.
-	shareTime, mostShares = 40 * time.Millisecond, 3
-)
 
-// spareChance is the chance that learning when and where an archive had a word spares an ask, by how many of its
-// words have been claimed before.
-var spareChance = [...]float64{0.6, 0.5, 0.35, 0.3, 0.25, 0.2, 0}
+// atAnyCost is more asks than any inquiry costs.
+const atAnyCost = 1e6
 
 // market is the part of a prober that collects claims, and prices them.
 type market struct {
-	odds       odds
-	own        *manifest.Manifest // until it has been counted in odds
-	order      []int              // of the keys, the commonest first; nil until one is claimed
-	proofBytes int
+	odds  pacing.Odds
+	own   *manifest.Manifest // until it has been counted in odds
+	order []int              // of the keys, the commonest first; nil until one is claimed
 	// wanted is the keys to claim for the evidence that was seen last. Most targets have the same.
 	evidence manifest.Evidence
 	wanted   manifest.KeySet
@@ -48,10 +38,7 @@ type lot struct {
 // begin prepares a prober for a search. It keeps the memory of the last.
 func (p *prober) begin(j *job, pruner *manifest.Pruner, g *groups, layers manifest.Layers) {
 	p.job, p.pruner, p.groups, p.layers = j, pruner, g, layers
-	p.odds, p.proofBytes = make(odds, len(pruner.Lengths())), proofBytes
-	if j.Query.Has(query.Intersects, query.Within) {
-		p.proofBytes = placedProofBytes
-	}
+	p.odds = make(pacing.Odds, len(pruner.Lengths()))
 }
 
 // end forgets a search.
@@ -63,7 +50,7 @@ func (p *prober) end() {
 }
 
 // learn adds to the odds what this node's filters showed of one archive, eligible or not.
-func (p *prober) learn(e manifest.Evidence, records int64) { p.odds.count(e, records) }
+func (p *prober) learn(e manifest.Evidence, records int64) { p.odds.Count(e, records) }
 
 // consider adds to the lots the claims that are most likely to spare a target an ask. Each of its tries is of keys that
 // could do so by themselves. need is the chance that it is otherwise asked.
@@ -79,15 +66,15 @@ func (p *prober) consider(t *target, tries int, need float64) {
 		if keys == 0 {
 			return
 		}
-		lacking, chance := p.odds.ofLacking(wanted, t.records), 0.0
+		lacking, chance := p.odds.OfLacking(wanted, t.records), 0.0
 		for key := range wanted.All() {
 			if chance = lacking; p.pruner.Timed(key) {
-				chance = max(chance, spareChance[min(bits.OnesCount64(uint64(claimed))/keys, len(spareChance)-1)])
+				chance = max(chance, tuned.SpareChance[min(bits.OnesCount64(uint64(claimed))/keys, len(tuned.SpareChance)-1)])
 			}
 			l := p.lotOf(key, p.pruner.Keepers(t.manifest, key, len(p.groups.ByGroup)))
 			l.targets, l.spares = append(l.targets, t), l.spares+need*chance/float64(keys)
 		}
-		claimed, need = claimed|wanted, need*(1-min(chance, spareChance[0]))
+		claimed, need = claimed|wanted, need*(1-min(chance, tuned.SpareChance[0]))
 	}
 }
 
@@ -97,7 +84,7 @@ func (p *prober) insist(t *target) {
 		if t.insisted = true; t.inquiries == 0 {
 			t.claimed = 0 // another keeper may have what the last one lacked
 		}
-		p.consider(t, mostKeys, atAnyCost)
+		p.consider(t, tuned.MostKeys, atAnyCost)
 	}
 }
 
@@ -105,9 +92,9 @@ func (p *prober) insist(t *target) {
 func (p *prober) keysFor(e manifest.Evidence) manifest.KeySet {
 	if p.order == nil {
 		if p.own != nil {
-			p.odds.count(p.pruner.Weigh(p.own, p.layers), p.own.Records)
+			p.odds.Count(p.pruner.Weigh(p.own, p.layers), p.own.Records)
 		}
-		p.order = p.odds.order(p.pruner.Lengths())
+		p.order = p.odds.Order(p.pruner.Lengths())
 	}
 	if e != p.evidence {
 		p.evidence, p.wanted = e, p.pruner.Wanted(e, p.order)
@@ -163,17 +150,15 @@ func (p *prober) buy(now time.Duration, floor int64) bool {
 		claims += len(q.claims)
 	}
 	for _, q := range p.inquiries[before:] { // their proofs share this machine's downlink
-		q.hedgeAt += p.timeToReceive(claims * p.proofBytes)
+		q.hedgeAt += p.prices.TimeToReceive(claims)
 	}
 	return claims > 0
 }
 
-// offer sends an inquiry if it costs less than the asks that it spares. The keeper's route stands for the targets'.
+// offer sends an inquiry if it costs less than the asks that it spares.
 func (p *prober) offer(now time.Duration, q *inquiry) {
-	n := len(q.targets)
-	k, found := p.chooseKeeper(now, q, n)
-	cost := p.cost(probeCPU+time.Duration(n)*proofCPU, k.path, askBytes+n*claimBytes, emptyBytes+n*p.proofBytes)
-	if !found || float64(cost)+delayPrice*float64(k.path.RTT) >= q.worth*float64(n)*float64(p.askCost(k.path)) {
+	k, found := p.chooseKeeper(now, q, len(q.targets))
+	if !found || !p.prices.ProofsPay(k.path, len(q.targets), q.worth) {
 		p.recycle(q)
 		return
 	}
@@ -183,7 +168,7 @@ func (p *prober) offer(now time.Duration, q *inquiry) {
 
 // share sends an inquiry to a keeper, or parts of it to several if its proofs then come sooner.
 func (p *prober) share(now time.Duration, q *inquiry, k keeperChoice) {
-	for shares := min(1+int(p.timeToProve(k.path, len(q.targets))/shareTime), mostShares, len(q.targets)); shares > 1; shares-- {
+	for shares := min(1+int(p.prices.TimeToProve(k.path, len(q.targets))/tuned.ShareTime), tuned.MostShares, len(q.targets)); shares > 1; shares-- {
 		part, kept := p.partOf(q), len(q.targets)-len(q.targets)/shares
 		part.keepers = append(part.keepers, k.id) // so that another is chosen
 		other, found := p.chooseKeeper(now, part, len(q.targets)-kept)
@@ -193,7 +178,7 @@ func (p *prober) share(now time.Duration, q *inquiry, k keeperChoice) {
 		}
 		part.keepers, part.targets = part.keepers[:0], append(part.targets, q.targets[kept:]...)
 		q.targets = slices.Delete(q.targets, kept, len(q.targets))
-		k.takes -= p.timeToProve(k.path, len(part.targets))
+		k.takes -= p.prices.TimeToProve(k.path, len(part.targets))
 		p.inquire(now, part, other)
 	}
 	p.inquire(now, q, k)
@@ -206,11 +191,11 @@ func (p *prober) wantsSecondKey(now time.Duration) bool {
 	for _, l := range p.lots {
 		claims += len(l.targets)
 	}
-	if claims == 0 || len(p.odds) < 2 || p.timeToReceive(claims*p.proofBytes) > shareTime {
+	if claims == 0 || len(p.odds) < 2 || p.prices.TimeToReceive(claims) > tuned.ShareTime {
 		return false
 	}
 	k, _ := p.chooseKeeper(now, p.lots[0].inquiry, 0)
-	return k.path.RTT > cheapTrip
+	return k.path.RTT > tuned.CheapTrip
 }
 
 // discard empties the lots.

@@ -27,15 +27,12 @@ const (
 // shown (largest.go), and asks each member with a cut reply again for exactly those keys. The keys are fixed at most
 // once, and a reply counts only if it is exact for every one of them.
 type counter struct {
-	*job
+	fanout
 	queue   *queue
-	times   schedule
 	silence silence
 
 	members []countExchange
-	outbox  []int // the members whose asks are yet to be sent
-	pending int   // members whose last ask has had neither a reply nor a failure
-	proofs  int   // prober.resolved, when the members were last looked at
+	proofs  int // prober.resolved, when the members were last looked at
 	first   question
 	deeper  *question     // nil unless the members with cut replies have been asked for more buckets
 	fixed   *question     // nil until the keys are fixed
@@ -56,19 +53,18 @@ type question struct {
 // countExchange is the asks to one target, and its latest reply. The target has answered only if no table is cut.
 type countExchange struct {
 	*target
-	sent    *question
-	asks    int  // so far
-	pending bool // the last of them has had neither a reply nor a failure
-	count   int64
-	seq     uint64 // the write after which the last reply was read
-	tables  []bucket.Table
-	bytes   int // of memory that the reply holds
+	asking
+	sent   *question
+	count  int64
+	seq    uint64 // the write after which the last reply was read
+	tables []bucket.Table
+	bytes  int // of memory that the reply holds
 }
 
 func (e *countExchange) cut() bool { return bucket.AnyCut(e.tables) }
 
 func newCounter(now time.Duration, j *job, q *queue) *counter {
-	c := &counter{job: j, queue: q, times: newSchedule(now, j), fixAt: never}
+	c := &counter{fanout: newFanout(now, j), queue: q, fixAt: never}
 	taken := q.take(noFloor, q.left(), anyProspect)
 	groupings := slices.Clone(j.Page.Groupings)
 	for i := range groupings {
@@ -77,9 +73,8 @@ func newCounter(now time.Duration, j *job, q *queue) *counter {
 	}
 	c.first, c.members = c.question(groupings), make([]countExchange, len(taken))
 	for i, p := range taken {
-		r := j.net.route(p.id)
-		c.members[i].target, c.times.slowest = p.target, max(c.times.slowest, r.RTT)
-		c.silence.asked(now, &c.times, p.target, r)
+		c.members[i].target = p.target
+		c.silence.asked(now, &c.times, p.target, c.reach(p.target))
 		c.post(i, &c.first)
 	}
 	return c
@@ -92,8 +87,14 @@ func (c *counter) question(groupings []bucket.Grouping) question {
 
 func (c *counter) post(member int, q *question) {
 	e := &c.members[member]
-	c.outbox, c.pending = append(c.outbox, member), c.pending+one(!e.pending)
-	e.sent, e.pending = q, true
+	e.sent = q
+	c.fanout.post(e.target, &e.asking, member)
+}
+
+// compose numbers a member's asks in their subjects, since a later one may be sent while an earlier is open.
+func (c *counter) compose(member int) (int, ask.Request) {
+	e := &c.members[member]
+	return member + e.asks*len(c.members), ask.Request{Op: ask.OpSearch, Payload: e.sent.payload}
 }
 
 // settle ends the wait for an ask, and returns its member. That is nil if a later ask has taken its place.
@@ -102,37 +103,30 @@ func (c *counter) settle(subject int) *countExchange {
 	if subject/len(c.members) != e.asks {
 		return nil
 	}
-	c.pending, e.pending = c.pending-one(e.pending), false
+	c.fanout.settle(&e.asking)
 	return e
 }
 
 func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
-	if c.times.hasten(now); now >= c.times.ends {
-		c.net.giveUp(now)
+	if !c.beginStep(now, c.ends(now)) {
 		return now, true
 	}
 	c.dropRuledOut()
-	next = c.times.ends
+	next = c.times.Ends
 	if c.fixed == nil && slices.ContainsFunc(c.members, func(e countExchange) bool { return e.cut() }) {
-		if c.pending == 0 && c.deeper == nil {
+		if c.open == 0 && c.deeper == nil {
 			c.deepen(now)
 		}
-		if next = min(c.times.fetchAt(), c.fixAt); len(c.outbox) == 0 && (c.pending == 0 || now >= next) {
-			next = c.times.ends
+		if next = min(c.times.FetchAt(), c.fixAt); len(c.outbox) == 0 && (c.open == 0 || now >= next) {
+			next = c.times.Ends
 			c.fix()
 		}
 	}
-	for work := 0; len(c.outbox) > 0; c.outbox = c.outbox[1:] {
-		if work >= stepBytes {
-			return now, false
-		}
-		e := &c.members[c.outbox[0]]
-		e.asked, e.asks, work = true, e.asks+1, work+max(len(e.sent.payload)+len(c.encoded), stepBytes/stepAsks)
-		c.net.send(now, e.id, c.outbox[0]+e.asks*len(c.members), e.silent && e.manifest != nil && e.sent == &c.first,
-			ask.Request{Op: ask.OpSearch, After: e.after, Payload: e.sent.payload})
+	if !c.flush(now, c) {
+		return now, false
 	}
 	c.silence.prove(now, c.prober, c.unheard)
-	return min(next, c.silence.checkAt), c.pending == 0 && !c.prober.proves(c.unheard)
+	return min(next, c.silence.checkAt), c.open == 0 && !c.prober.proves(c.unheard)
 }
 
 // unheard yields the members that are eligible and have given no reply.
@@ -150,11 +144,12 @@ func (c *counter) dropRuledOut() {
 		return
 	}
 	c.proofs = c.prober.resolved
-	c.outbox = slices.DeleteFunc(c.outbox, func(member int) bool { return c.members[member].ruledOut() })
+	c.outbox = slices.DeleteFunc(c.outbox, func(l letter) bool { return l.to.ruledOut() })
 	for i := range c.members {
 		if e := &c.members[i]; e.pending && e.ruledOut() {
 			c.discard(e)
-			c.pending, e.pending, e.asks = c.pending-1, false, e.asks+1
+			c.fanout.settle(&e.asking)
+			e.asks++
 		}
 	}
 }
@@ -227,8 +222,8 @@ func (c *counter) discard(e *countExchange) {
 	e.count, e.tables, e.bytes, e.answered = 0, nil, 0, false
 }
 
-// conclude adds up the replies that are exact, and gives every target its fate. If it is too late, no reply counts.
-func (c *counter) conclude(o *outcome, tooLate bool) {
+// conclude adds up the replies that are exact.
+func (c *counter) conclude(_ time.Duration, o *outcome, tooLate bool) {
 	c.queue.assignFates(noFloor)
 	o.oversize, o.overloaded, o.fanoutLimited = c.oversize, c.queue.overloaded, c.queue.fanoutLimited
 	overflow, restricted := make([]int64, len(c.sums)), false

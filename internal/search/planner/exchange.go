@@ -26,10 +26,10 @@ type terms struct {
 // page has of one archive is of one moment.
 type exchange struct {
 	prospect
+	asking
 	subject  int           // its index in asker.exchanges
-	rounds   int           // asks so far
-	pending  bool          // the last ask has had neither a reply nor a failure
 	sent     terms         // of the last ask
+	payload  []byte        // of that too
 	bytes    int           // of memory charged for its replies
 	turnEnds time.Duration // when the turn lapses in which its last piece was asked for
 	dropped  bool          // its replies, past and future, are ignored
@@ -64,7 +64,7 @@ func (e *exchange) take(reply *ask.Reply, page *query.Page, etags bool) (freed i
 	if e.sent.bytes > 0 && (lacking == 0 || lacking > 0 && !etags && len(payload) < e.sent.bytes) {
 		return 0, errors.New("a record that was asked for is left out")
 	}
-	switch e.pending = false; {
+	switch {
 	case e.sent.kept == 0:
 		freed, e.first, e.outdated = e.bytes-len(payload), reply.ID, false
 	case e.continues(&hits):

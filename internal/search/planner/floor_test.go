@@ -61,7 +61,7 @@ func TestALeaderThatFailsLeavesNoFloor(t *testing.T) {
 func TestPagesAboveAFloorEqualOneIndex(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		w := newWorld(t, floorFrom+random.IntN(60), seed)
+		w := newWorld(t, tuned.FloorFrom+random.IntN(60), seed)
 		for m := range w.owners {
 			for i := range 1 + random.IntN(1+random.IntN(16)) {
 				w.add(m, fmt.Sprint(i), random.IntN(2+int(seed)), "dune")

@@ -29,37 +29,34 @@ const (
 // Each target sends its changes if they are within its share, and otherwise their number. Those that the page then needs are
 // asked for exactly as many as it has room for. A reply is used whole or not at all, and only one that is used moves a place.
 type follower struct {
-	*job
+	fanout
 	queue   *queue
-	times   schedule
 	checker *checker
 
 	feeds    []feed // in the page's order
 	begun    int    // how many of them have been posted an ask
-	outbox   []int
-	pending  int
 	oversize bool
 }
 
 // feed is the asks to one target, and its latest reply.
 type feed struct {
 	*target
-	reply   ask.Changes
-	ask     ask.Search
-	rounds  int
-	pending bool
-	bytes   int // of memory that the reply holds
+	asking
+	reply ask.Changes
+	ask   ask.Search
+	bytes int // of memory that the reply holds
 }
 
 func newFollower(now time.Duration, j *job, q *queue) *follower {
-	f := &follower{job: j, queue: q, times: newSchedule(now, j), checker: newChecker(j)}
+	f := &follower{fanout: newFanout(now, j), queue: q, checker: newChecker(j)}
 	for _, p := range q.take(noFloor, q.left(), anyProspect) {
-		f.feeds, f.times.slowest = append(f.feeds, feed{target: p.target}), max(f.times.slowest, j.net.route(p.id).RTT)
+		f.feeds = append(f.feeds, feed{target: p.target})
+		f.reach(p.target)
 	}
 	first := j.Since.Cursor.First
 	slices.SortFunc(f.feeds, func(a, b feed) int { return cmp.Or(one(a.id < first)-one(b.id < first), cmp.Compare(a.id, b.id)) })
 	wave := len(f.feeds)
-	if j.Since.Cursor.Backlog && now+4*f.times.round() < f.times.ends {
+	if j.Since.Cursor.Backlog && now+4*f.times.Round() < f.times.Ends {
 		wave = min(wave, backlogWave)
 	}
 	f.begin(wave, j.Page.Limit*one(!j.Since.Now))
@@ -80,33 +77,29 @@ func (f *follower) begin(end, room int) {
 
 func (f *follower) post(i int, from changes.Place, limit, bodies int) {
 	e := &f.feeds[i]
-	e.ask, e.pending = ask.Search{Since: &from, Page: query.Page{Limit: limit}, Bodies: bodies}, true
-	f.outbox, f.pending = append(f.outbox, i), f.pending+1
+	e.ask = ask.Search{Since: &from, Page: query.Page{Limit: limit}, Bodies: bodies}
+	f.fanout.post(e.target, &e.asking, i)
+}
+
+func (f *follower) compose(i int) (int, ask.Request) {
+	return i, ask.Request{Op: ask.OpSearch, Linger: f.Linger, Payload: f.feeds[i].ask.Append(nil)}
 }
 
 func (f *follower) step(now time.Duration) (next time.Duration, done bool) {
-	if f.times.hasten(now); now >= f.times.ends {
-		f.net.giveUp(now)
+	if !f.beginStep(now, f.ends(now)) {
 		return now, true
 	}
 	// Until next, the page waits for each first reply before it gives that target's room to later ones.
-	if next = f.times.fetchAt(); f.begun < len(f.feeds) {
-		next = min(next, f.times.began+(f.times.ends-f.times.began)/3)
+	if next = f.times.FetchAt(); f.begun < len(f.feeds) {
+		next = min(next, f.times.Began+(f.times.Ends-f.times.Began)/3)
 	}
-	f.allot(now < next)
-	for work := 0; len(f.outbox) > 0; f.outbox = f.outbox[1:] {
-		if work >= stepBytes {
-			return now, false
-		}
-		e := &f.feeds[f.outbox[0]]
-		e.asked, e.rounds, work = true, e.rounds+1, work+max(len(f.encoded), stepBytes/stepAsks)
-		f.net.send(now, e.id, f.outbox[0], e.silent && e.manifest != nil && e.rounds == 1,
-			ask.Request{Op: ask.OpSearch, After: e.after, Linger: f.Linger, Payload: e.ask.Append(nil)})
+	if f.allot(now < next); !f.flush(now, f) {
+		return now, false
 	}
 	if now >= next {
-		next = f.times.ends
+		next = f.times.Ends
 	}
-	return next, f.pending == 0
+	return next, f.open == 0
 }
 
 // fits reports whether a feed's reply can go on a page with some room.
@@ -120,7 +113,7 @@ func (f *follower) allot(patient bool) {
 		case !e.answered && e.pending && patient:
 			return
 		case e.answered && e.reply.Outcome != ask.Forgotten:
-			if !e.fits(room) && !e.pending && e.rounds < maxRounds {
+			if !e.fits(room) && !e.pending && e.asks < maxRounds {
 				from, limit := *e.ask.Since, max(min(e.reply.Size, room), 1)
 				if e.reply.Outcome == ask.Sized {
 					from = e.reply.Next
@@ -141,8 +134,8 @@ func (f *follower) wants(int) bool { return true }
 func (f *follower) settle(subject int) *feed {
 	e := &f.feeds[subject]
 	f.Memory.Give(e.bytes)
-	f.pending -= one(e.pending)
-	e.pending, e.answered, e.reply, e.bytes = false, false, ask.Changes{}, 0
+	f.fanout.settle(&e.asking)
+	e.answered, e.reply, e.bytes = false, ask.Changes{}, 0
 	return e
 }
 
@@ -175,8 +168,7 @@ func (f *follower) onFailure(subject int, why coverage.Reason) {
 	f.settle(subject).reason, f.oversize = why, f.oversize || why == coverage.OverBudget
 }
 
-// conclude makes the page, and gives every target its fate. If it is too late to return records, no reply counts.
-func (f *follower) conclude(o *outcome, tooLate bool) {
+func (f *follower) conclude(_ time.Duration, o *outcome, tooLate bool) {
 	c := o.changes
 	for i := range f.feeds {
 		if e := &f.feeds[i]; e.pending || tooLate && e.answered {

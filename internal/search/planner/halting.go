@@ -38,7 +38,7 @@ func (p *Planner) habitAt(now time.Duration, r *roster.Roster, line wire.Path) h
 func (p *Planner) mostAreDistant(r *roster.Roster) bool {
 	sample, far := r.Members[:min(len(r.Members), looked)], 0
 	for i := range sample {
-		far += one(p.cfg.Net.Path(leaderOf(sample[i].ID)).RTT > distant/2)
+		far += one(p.cfg.Net.Path(leaderOf(sample[i].ID)).RTT > tuned.Distant/2)
 	}
 	return 2*far >= len(sample)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner/pacing"
 	"tidewater/internal/transport/ask"
 )
 
@@ -31,7 +32,7 @@ const (
 // handover is the stage that waits for the deputy. If it is done with no result, the other stages follow, and a result that comes late still ends them.
 type handover struct {
 	*job
-	times     schedule
+	times     pacing.Schedule
 	presentBy time.Duration // when the roll call is overdue, or never
 	result    *Result
 	failed    bool
@@ -39,7 +40,7 @@ type handover struct {
 
 func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path, ok bool) {
 	j, cfg := &s.job, &s.planner.cfg
-	if n := len(s.plan.targets); (n < wide || !poor(j.line)) && (n <= leaders || !j.habit.halts) {
+	if n := len(s.plan.targets); (n < wide || !poor(j.prices.Line)) && (n <= tuned.Leaders || !j.habit.halts) {
 		return id, path, false
 	}
 	if !cfg.Self.IsFirst() || s.plan.refused || now < time.Duration(s.planner.deputyRests.Load()) ||
@@ -52,7 +53,7 @@ func (s *Search) deputyFor(now time.Duration) (id wire.MachineID, path wire.Path
 	}
 	id = self.Machines[1].ID
 	path = cfg.Net.Path(id)
-	return id, path, path.State == wire.Up && !poor(path) && !path.Halting && path.RTT > cheapTrip && path.RTT < j.Deadline/6
+	return id, path, path.State == wire.Up && !poor(path) && !path.Halting && path.RTT > tuned.CheapTrip && path.RTT < j.Deadline/6
 }
 
 // poor reports whether a line is. Behind a router any limit counts, since a line that is seldom full is often found too fast.
@@ -66,8 +67,8 @@ func (s *Search) handOver(now time.Duration) *handover {
 	if !ok {
 		return nil
 	}
-	h := &handover{job: &s.job, times: newSchedule(now, &s.job), presentBy: now + 2*s.job.patience(path.RTT) + hedgeSlack + s.job.habit.margin/2}
-	o := order{Request: h.Request, Query: h.encoded, Page: h.Page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.ends + path.RTT}
+	h := &handover{job: &s.job, times: s.job.schedule(now), presentBy: now + 2*s.job.patience(path.RTT) + tuned.HedgeSlack + s.job.habit.margin/2}
+	o := order{Request: h.Request, Query: h.encoded, Page: h.Page.Append(nil), Roster: h.roster.Version(), Early: h.deadline - h.times.Ends + path.RTT}
 	if own := s.plan.find(h.self); own != nil { // the mirror has only the manifest, which may lack the latest writes
 		o.Request.After = append(slices.Clip(h.After), Token{Archive: own.archive})
 	}
@@ -78,8 +79,7 @@ func (s *Search) handOver(now time.Duration) *handover {
 }
 
 func (h *handover) step(now time.Duration) (next time.Duration, done bool) {
-	h.times.hasten(now)
-	next = min(h.times.ends, h.presentBy)
+	next = min(h.hasten(now, &h.times), h.presentBy)
 	return next, h.result != nil || h.failed || now >= next
 }
 

@@ -7,23 +7,12 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner/pacing"
 	"tidewater/internal/transport/ask"
 )
 
 // A request that several of a member's machines could answer goes to one more of them whenever the last that was asked
 // fails or is overdue. The first reply counts.
-const (
-	// hedgeSlack is how long past its round trip and its queue a machine may take before it is overdue.
-	hedgeSlack = 40 * time.Millisecond
-	// lastSlack is the time before the deadline at which a last hedge is meant to be answered.
-	lastSlack = 60 * time.Millisecond
-	// pastBurst is the least time between a request and its hedge, so that one burst of loss does not take both.
-	pastBurst = 15 * time.Millisecond
-	// Each request to such an archive earns one credit, and hedging an overdue one spends asksPerHedge. Credit for up
-	// to hedgeBurst hedges can be saved. Without credit a request is hedged only after a third of the deadline, so
-	// slowness everywhere cannot double the load.
-	asksPerHedge, hedgeBurst = 32, 64
-)
 
 // hedgeCredit limits hedges to a share of the requests to archives with copies. Its zero value has the most credit.
 type hedgeCredit struct{ debt atomic.Int64 }
@@ -35,16 +24,16 @@ func (h *hedgeCredit) earn() {
 }
 
 func (h *hedgeCredit) spend() bool {
-	if h.debt.Load() >= asksPerHedge*hedgeBurst {
+	if h.debt.Load() >= tuned.AsksPerHedge*tuned.HedgeBurst {
 		return false
 	}
-	h.debt.Add(asksPerHedge)
+	h.debt.Add(tuned.AsksPerHedge)
 	return true
 }
 
 // overdueAfter returns how long a reply may take.
 func (r route) overdueAfter(now time.Duration) time.Duration {
-	return r.RTT + r.RTT/4 + 2*r.loadAt(now) + hedgeSlack
+	return pacing.Overdue(r.RTT, r.loadAt(now))
 }
 
 // sendToAny is send for a member whose copies may answer.
@@ -87,9 +76,9 @@ func (cs *calls) planHedge(now time.Duration, c *call) {
 		if other := cs.cfg.Net.Path(id); other.State != wire.Down {
 			c.hedgeAt, c.hedgeBy = now+r.overdueAfter(now)+6*cs.job.lag, now+cs.job.Deadline/3
 			// The last chance of a distant machine may come before the first is overdue.
-			if last := cs.job.deadline - other.RTT - lastSlack; other.RTT > cheapTrip && now+pastBurst < last+hedgeSlack {
-				c.hedgeBy = min(c.hedgeBy, max(last, now+pastBurst))
-				c.hedgeAt = min(c.hedgeAt, max(last, now+pastBurst))
+			if last := cs.job.deadline - other.RTT - tuned.LastSlack; other.RTT > tuned.CheapTrip && now+tuned.PastBurst < last+tuned.HedgeSlack {
+				c.hedgeBy = min(c.hedgeBy, max(last, now+tuned.PastBurst))
+				c.hedgeAt = min(c.hedgeAt, max(last, now+tuned.PastBurst))
 			}
 		}
 	}
@@ -100,7 +89,7 @@ func (cs *calls) planHedge(now time.Duration, c *call) {
 func (cs *calls) hedgeOverdue(now time.Duration, c *call) {
 	switch {
 	case !cs.callerOf(c).wants(c.subject):
-		c.hedgeAt = now + turnaround // the floor may fall
+		c.hedgeAt = now + tuned.Turnaround // the floor may fall
 	case now < c.hedgeBy && !cs.credit.spend():
 		c.hedgeAt = c.hedgeBy
 	default:

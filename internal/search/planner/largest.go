@@ -58,8 +58,8 @@ func (c *counter) choose(g int) choice {
 // done only if it leaves ample time for the last asks.
 func (c *counter) deepen(now time.Duration) {
 	c.deeper = new(question)
-	took := now - c.times.began
-	latest := min(c.times.fetchAt(), c.times.ends-2*took-c.times.round())
+	took := now - c.times.Began
+	latest := min(c.times.FetchAt(), c.times.Ends-2*took-c.times.Round())
 	if now+2*took > latest {
 		return
 	}

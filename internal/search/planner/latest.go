@@ -14,41 +14,33 @@ const (
 	together = 10 * time.Millisecond
 	// surveyAfter is how long a search among near members runs before it looks up its targets' round trips. Most end sooner.
 	surveyAfter = 60 * time.Millisecond
-	// slowWork is the time that a slow machine may take. Among the many that loose bounds leave, some are slow.
-	slowWork = 450 * time.Millisecond
-	// fewUnready is so few targets that asking the farthest costs less than the risk of waiting for their proofs.
-	fewUnready = 32
-	// A target with so many pages' worth of tight bounds ahead of it waits for a wave, however distant it is.
-	farBehind = 8
-	// barrenReplies is how many more barren replies than good hits belie tight bounds.
-	barrenReplies = 8
 )
 
 // latest returns when a target must be asked. If it is likely to be needed, that leaves time for a retry. Otherwise, and
 // while many wait for their proofs, it leaves time for one try. lead is the time that the likely ones' asks take to leave.
 func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
 	s := &a.times
-	trip := s.tripTo(p.target)
-	last := s.ends - trip - min(turnaround, s.Deadline/4) - 2*s.lag - time.Duration(one(p.halts))*wire.HaltTime
+	trip := a.tripTo(p.target)
+	last := s.Ends - trip - min(tuned.Turnaround, a.Deadline/4) - 2*a.lag - time.Duration(one(p.halts))*wire.HaltTime
 	switch {
-	case p.inquiries > 0 && s.began+trip+a.timeToSend(a.queue.unready) >= s.ends: // only a proof can help
+	case p.inquiries > 0 && s.Began+trip+a.prices.TimeToAsk(a.queue.unready) >= s.Ends: // only a proof can help
 		return never
 	case p.inquiries > 0 && a.proofsSpareMost():
-		return max(last, s.ends-trip-lastSlack)
-	case p.inquiries == 0 && trip > cheapTrip && (s.loose(p) || p.hope == a.queue.top):
-		return min(last-trip, s.ends-trip-slowWork) - lead
-	case p.inquiries > 0, p.bound == unbounded, s.likely(p):
+		return max(last, s.Ends-trip-tuned.LastSlack)
+	case p.inquiries == 0 && trip > tuned.CheapTrip && (a.loose(p) || p.hope == a.queue.top):
+		return min(last-trip, s.Ends-trip-tuned.SlowWork) - lead
+	case p.inquiries > 0, p.bound == unbounded, a.likely(p):
 		return last - trip - lead
-	case int(p.place) > farBehind*s.Page.Limit && a.page.floor() == noFloor:
+	case int(p.place) > tuned.FarBehind*a.Page.Limit && a.page.floor() == noFloor:
 		return never
 	}
 	return last
 }
 
 // tripTo returns the round trip to the machine of a target that would be asked.
-func (s *schedule) tripTo(t *target) time.Duration {
+func (j *job) tripTo(t *target) time.Duration {
 	if t.trip == 0 {
-		r := s.net.route(t.id)
+		r := j.net.route(t.id)
 		t.trip, t.halts = max(r.RTT, 1), r.halts()
 	}
 	return t.trip
@@ -56,17 +48,19 @@ func (s *schedule) tripTo(t *target) time.Duration {
 
 // likely reports whether a target has a fair chance of a record on the page. If bounds are tight, each of the targets
 // that are ahead of it has a better record.
-func (s *schedule) likely(p prospect) bool {
-	return int(p.place) < 2*s.Page.Limit+leaders || s.loose(p)
+func (a *asker) likely(p prospect) bool {
+	return int(p.place) < 2*a.Page.Limit+tuned.Leaders || a.loose(p)
 }
 
-func (s *schedule) loose(p prospect) bool { return !s.tight || p.judgement.Open != 0 && s.worded }
+func (a *asker) loose(p prospect) bool {
+	return !a.times.Tight || p.judgement.Open != 0 && a.shape.Worded
+}
 
 // testBounds takes a first reply. It is barren if none of its hits outranks even the targets that are two pages down the queue.
 // Once many of the best targets' replies have been, bounds count as loose, and distant targets are asked sooner.
 func (a *asker) testBounds(e *exchange) {
 	behind := 2 * a.Page.Limit
-	if !a.times.tight || a.times.slowest <= cheapTrip || len(a.queue.waiting) <= behind {
+	if !a.times.Tight || a.times.Slowest <= tuned.CheapTrip || len(a.queue.waiting) <= behind {
 		return
 	}
 	// Those that wait for proofs have their manifests' bounds, which are too high to go by.
@@ -78,8 +72,8 @@ func (a *asker) testBounds(e *exchange) {
 	for good < len(e.hits.List) && e.hits.List[good].Rank > a.queue.waiting[at].hope {
 		good++
 	}
-	if a.barren += one(good == 0) - good; a.barren >= barrenReplies {
-		a.times.tight = false
+	if a.barren += one(good == 0) - good; a.barren >= tuned.BarrenReplies {
+		a.times.Tight = false
 		a.resurvey()
 	}
 }
@@ -88,7 +82,7 @@ func (a *asker) testBounds(e *exchange) {
 func (a *asker) proofsSpareMost() bool {
 	q := a.queue
 	left := q.taken + len(q.waiting) - q.unready
-	return q.unready > fewUnready && (a.times.tight || left <= (q.targets-q.unready)/3+fewUnready)
+	return q.unready > tuned.FewUnready && (a.times.Tight || left <= (q.targets-q.unready)/3+tuned.FewUnready)
 }
 
 // takeDue takes the targets whose latest times have come out of the queue, and sets when the next one's will.
@@ -96,9 +90,9 @@ func (a *asker) takeDue(now time.Duration, floor int64) []prospect {
 	likely := 0
 	for _, p := range a.queue.waiting {
 		p.place = int32(a.queue.taken + likely)
-		likely += one(p.inquiries == 0 && p.bound >= floor && a.times.likely(p))
+		likely += one(p.inquiries == 0 && p.bound >= floor && a.likely(p))
 	}
-	lead := a.timeToSend(likely)
+	lead := a.prices.TimeToAsk(likely)
 	a.dueAt = never
 	return a.queue.take(floor, a.queue.left(), func(p prospect, ahead int) bool {
 		at := a.latest(p, lead)

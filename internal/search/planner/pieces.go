@@ -33,20 +33,20 @@ type pieces struct {
 
 // fetchAt is when to stop waiting for first replies. Each still gets a round, and none is waited for once a piece has been asked for.
 func (a *asker) fetchAt() time.Duration {
-	at := a.times.fetchAt()
+	at := a.times.FetchAt()
 	switch {
 	case !a.anyFull:
 		return at
 	case a.turnEnds > 0:
 		return 0
 	}
-	return min(max(at-a.timeForPieces(&a.page, answered), a.waveEnds+turnaround), at)
+	return min(max(at-a.timeForPieces(&a.page, answered), a.waveEnds+tuned.Turnaround), at)
 }
 
 // worstCaseAt is when to prepare for the failure of every open ask. That fetches records which a sound member's piece
 // would make needless, so it comes early only once a piece is longestTurn overdue.
 func (a *asker) worstCaseAt(now time.Duration) time.Duration {
-	at := a.times.worstCaseAt()
+	at := a.times.WorstCaseAt()
 	if !a.anyFull {
 		return at
 	}
@@ -71,7 +71,7 @@ func (a *asker) timeForPieces(p *page, pass func(*exchange) bool) time.Duration 
 			most = max(most, e.owed())
 		}
 	}
-	return time.Duration((most+pieceBytes-1)/pieceBytes) * a.times.round()
+	return time.Duration((most+pieceBytes-1)/pieceBytes) * a.times.Round()
 }
 
 // fetchPieces asks for the next piece of each of some exchanges, if it is this search's turn.
@@ -110,7 +110,7 @@ func (a *asker) postPieces(exchanges []*exchange) {
 	a.turnAt = never
 	for _, e := range exchanges {
 		if e.turnEnds = a.turnEnds; e.full {
-			e.rounds = 1 // each piece brings a record, so pieces need no other bound
+			e.asks = 1 // each piece brings a record, so pieces need no other bound
 		}
 		t := terms{kept: e.records(), floor: noFloor, bytes: pieceBytes}
 		// A member that cannot continue its reply, or does not name its snapshot, is asked for as much as can be of one.
@@ -118,7 +118,7 @@ func (a *asker) postPieces(exchanges []*exchange) {
 		if again {
 			t.kept = 0
 		}
-		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit-t.kept); again || a.net.route(e.id).RTT > cheapTrip {
+		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit-t.kept); again || a.net.route(e.id).RTT > tuned.CheapTrip {
 			t.bytes = ask.MaxBytes // as much as TCP carries in one round trip
 		}
 		a.post(e, t)

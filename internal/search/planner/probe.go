@@ -69,7 +69,7 @@ func (p *prober) inquire(now time.Duration, q *inquiry, k keeperChoice) {
 
 func (p *prober) probe(now time.Duration, index int, k keeperChoice) {
 	q := p.inquiries[index]
-	q.keepers, q.waiting, q.transfer = append(q.keepers, k.id), q.waiting+1, p.timeToProve(k.path, len(q.targets))
+	q.keepers, q.waiting, q.transfer = append(q.keepers, k.id), q.waiting+1, p.prices.TimeToProve(k.path, len(q.targets))
 	q.hedgeAt = now + k.path.RTT + k.path.RTT/4 + 2*q.transfer + hedgeAfter + 6*p.lag
 	p.sent++
 	p.net.send(now, k.id, index, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
@@ -124,16 +124,16 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best k
 			continue
 		}
 		r := p.net.routeTo(leaderOf(id))
-		if r.RTT > cheapTrip && now-r.askedAt > doubtMemory {
+		if r.RTT > tuned.CheapTrip && now-r.askedAt > doubtMemory {
 			r.owedSince, r.stalled = 0, false
 		}
 		if r.down() || now+r.RTT >= p.deadline {
 			continue
 		}
-		transfer := p.timeToProve(r.Path, claims)
+		transfer := p.prices.TimeToProve(r.Path, claims)
 		takes := r.delay(now) + transfer + p.backlog(id)
 		if r.Relayed { // the relay's lines carry it too
-			takes += transfer + waveWait
+			takes += transfer + tuned.WaveWait
 		}
 		if keeper.Learns || r.State == wire.Cold || r.doubtful(now) || !r.Offers.Has(wire.OffersTiers) {
 			takes += time.Second
@@ -146,11 +146,6 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry, claims int) (best k
 		return keeperChoice{p.self, p.net.routeTo(leaderOf(p.self)).Path, near}, true
 	}
 	return best, found
-}
-
-// timeToProve returns the time that some claims and their proofs take on the lines to a keeper.
-func (p *prober) timeToProve(r wire.Path, claims int) time.Duration {
-	return p.transfer(r, claims*claimBytes, claims*p.proofBytes)
 }
 
 // backlog returns the time that the proofs take which a keeper owes this search.

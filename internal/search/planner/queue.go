@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner/pacing"
 )
 
 // unbounded is the bound of an archive that may have a match of any rank.
@@ -164,6 +165,14 @@ func (q *queue) contenders(floor int64) (n int) {
 		n += one(p.bound >= floor)
 	}
 	return n
+}
+
+// tally counts the targets for a wave that is drawn from some contenders, of which some are certain to be needed.
+func (q *queue) tally(contenders, certain int) pacing.Tally {
+	return pacing.Tally{
+		Contenders: contenders, Certain: certain, All: q.targets, Taken: q.taken, Waiting: len(q.waiting), Unready: q.unready,
+		Allowed: q.left(), Outranks: q.outranks,
+	}
 }
 
 // take removes and returns the first n targets that a floor does not outrank and that pass a test, or as many as the

@@ -24,7 +24,7 @@ func newScreener(j *job, p *plan) screener {
 	s := screener{job: j, ends: j.screeningEnds()}
 	s.thorough = j.Aggregate || j.Page.Order == query.Relevance || len(p.targets) > j.mostAsks()
 	// With no word, the manifests' own bounds leave few to ask.
-	if !p.refused && j.Since == nil && (j.Page.Count || worded(j.Query)) {
+	if !p.refused && j.Since == nil && (j.Page.Count || j.shape.Worded) {
 		s.targets = p.targets
 	}
 	return s
@@ -46,8 +46,7 @@ func (s *screener) beginRound(now time.Duration) bool {
 	for i := range s.targets {
 		left += one(!s.targets[i].judgement.RuledOut())
 	}
-	// Those that have the page are asked whatever is proved.
-	need := 1 - min(leaders*pageFactor(s.job)/float64(left), 1)
+	need := s.shape.Need(left)
 	if s.MaxFanout >= 0 && left > s.MaxFanout { // any proof may bring the search within its limit
 		need = atAnyCost
 	}

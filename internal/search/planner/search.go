@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/planner/pacing"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/admission"
@@ -32,9 +33,7 @@ type Search struct {
 	screener   screener
 	queue      *queue // this field and those below are nil until the search reaches their stage
 	weigher    *weigher
-	asker      *asker
-	counter    *counter  // replaces the asker in an aggregation
-	follower   *follower // and this does in a request for changes
+	collector  collector
 }
 
 // scratch holds the lists that have an item for each member. They are pooled, so that a broad search need not allocate
@@ -69,9 +68,10 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page).For(req.Reader(), today), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
 		Request: req, encoded: req.Query.AppendPacked(s.scratch.encoded), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
-		self: p.cfg.Self.Member(), net: &s.calls, line: p.cfg.Net.Path(p.cfg.Self), prober: &s.scratch.prober,
+		self: p.cfg.Self.Member(), net: &s.calls, shape: shapeOf(&req), prober: &s.scratch.prober,
 		ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
+	s.job.prices = pacing.Prices{Line: p.cfg.Net.Path(p.cfg.Self), QueryBytes: len(s.job.encoded), Placed: req.Query.Has(query.Intersects, query.Within)}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory, tray: s.scratch.tray}, ledger: &s.scratch.ledger, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(now.Mono, s.calls.inbox, req.Linger)
 	if req.Linger {
@@ -87,8 +87,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 			s.job.Since = req.Since.Under(state.Roster)
 		}
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
-		if s.job.line.Halting {
-			s.job.habit = p.habitAt(now.Mono, state.Roster, s.job.line)
+		if s.job.prices.Line.Halting {
+			s.job.habit = p.habitAt(now.Mono, state.Roster, s.job.prices.Line)
 		}
 		if s.job.habit.halts {
 			s.job.lag = 0 // the other members have none
@@ -170,25 +170,22 @@ func (s *Search) nextStage(now time.Duration) stage {
 			return s.weigher
 		}
 	}
-	if s.asker != nil || s.counter != nil || s.follower != nil {
+	if s.collector != nil {
 		return nil
-	}
-	if s.job.Since != nil {
-		s.follower = newFollower(now, &s.job, s.queue)
-		s.calls.stage = s.follower
-		return s.follower
-	}
-	if s.job.Aggregate {
-		s.counter = newCounter(now, &s.job, s.queue)
-		s.calls.stage = s.counter
-		return s.counter
 	}
 	if s.weigher != nil {
 		s.weigher.conclude(s.queue)
 	}
-	s.asker = newAsker(now, &s.job, s.queue)
-	s.calls.stage = s.asker
-	return s.asker
+	switch {
+	case s.job.Since != nil:
+		s.collector = newFollower(now, &s.job, s.queue)
+	case s.job.Aggregate:
+		s.collector = newCounter(now, &s.job, s.queue)
+	default:
+		s.collector = newAsker(now, &s.job, s.queue)
+	}
+	s.calls.stage = s.collector
+	return s.collector
 }
 
 func (s *Search) bystanders() []target {
@@ -211,19 +208,13 @@ func (s *Search) Finish(now clock.Instant) Result {
 	s.calls.cancel(now.Mono)
 	s.scratch.tray = s.calls.inbox.close()
 	o := outcome{probes: s.job.prober.sent}
-	if s.asker != nil {
-		s.asker.leaveLine(now.Mono)
-		s.asker.conclude(&o, s.overdue(now))
+	if s.job.Since != nil {
+		o.changes = firstChanges(&s.job, &s.plan)
 	}
-	if s.counter != nil {
-		s.counter.conclude(&o, s.overdue(now))
+	if s.collector != nil {
+		s.collector.conclude(now.Mono, &o, s.overdue(now))
 	} else if s.job.Aggregate {
 		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
-	}
-	if s.job.Since != nil {
-		if o.changes = firstChanges(&s.job, &s.plan); s.follower != nil {
-			s.follower.conclude(&o, s.overdue(now))
-		}
 	}
 	if s.weigher != nil {
 		o.probes += s.weigher.report(&s.plan, &o)

@@ -236,7 +236,7 @@ func TestWeightsReflectTheWholeAlliance(t *testing.T) {
 
 func TestAHugeQueryIsSentInSteps(t *testing.T) {
 	w := crowd(t)
-	w.owners[1].link.RTT = distant // so that nobody waits for a floor
+	w.owners[1].link.RTT = tuned.Distant // so that nobody waits for a floor
 	req := w.request("dune", 20)
 	ids := []string{"r1"}
 	for i := range 300 {

@@ -3,6 +3,8 @@ package planner
 import (
 	"iter"
 	"time"
+
+	"tidewater/internal/search/planner/pacing"
 )
 
 // proofTime is the time before the end by which a keeper must be asked for a silent target's proofs.
@@ -19,18 +21,18 @@ type silence struct {
 }
 
 // asked sets when a target counts as silent: once it is overdue, or sooner if its proofs would then come too late.
-func (s *silence) asked(now time.Duration, times *schedule, t *target, r route) {
+func (s *silence) asked(now time.Duration, times *pacing.Schedule, t *target, r route) {
 	s.targets++
 	if t.silentAt = never; t.judgement.Open == 0 {
 		return
 	}
-	switch overdue := now + r.overdueAfter(now) + hedgeAfter + 6*times.lag; {
+	switch overdue := now + r.overdueAfter(now) + hedgeAfter + 6*times.Lag; {
 	case r.doubtful(now):
 		t.silentAt = now
-	case t.copies.naming != nil && now+r.RTT < times.ends-turnaround: // another machine is asked first
-		t.silentAt = max(overdue, times.ends-proofTime)
+	case t.copies.naming != nil && now+r.RTT < times.Ends-tuned.Turnaround: // another machine is asked first
+		t.silentAt = max(overdue, times.Ends-proofTime)
 	default:
-		t.silentAt = min(overdue, max(times.ends-proofTime, min(now+times.patience(r.RTT), times.midway())))
+		t.silentAt = min(overdue, max(times.Ends-proofTime, min(now+pacing.Patience(r.RTT, times.Lag), times.Midway())))
 	}
 	s.checkAt = min(s.checkAt, t.silentAt)
 }
@@ -64,7 +66,7 @@ func (s *silence) general(now time.Duration, needed iter.Seq[*target]) bool {
 	for t := range needed {
 		overdue += one(t.reason == "" && now+together >= t.silentAt)
 	}
-	return overdue > max(s.targets/2, leaders)
+	return overdue > max(s.targets/2, tuned.Leaders)
 }
 
 // proves reports whether a proof about any of some targets is on its way.

@@ -8,12 +8,16 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner/pacing"
 	"tidewater/internal/transport/ask"
 )
 
 // never is a time that does not come. Times are on the monotonic clock.
 const never = time.Duration(math.MaxInt64)
+
+var tuned = &pacing.Tuned
 
 // stage is a part of a search that waits for replies.
 type stage interface {
@@ -31,6 +35,15 @@ type caller interface {
 	wants(subject int) bool
 }
 
+// collector is the last stage, which gathers the answer: the asker, the counter or the follower.
+type collector interface {
+	stage
+	caller
+	// conclude makes the answer from the replies that have arrived, and gives every target its fate. If it is too late to
+	// return records, no reply counts.
+	conclude(now time.Duration, o *outcome, tooLate bool)
+}
+
 // job is what all stages of one search share: the request, its times, and the means to reach other members. After
 // Planner.Start only Page.Weights changes, when the weigher is done.
 type job struct {
@@ -43,7 +56,8 @@ type job struct {
 	roster   *roster.Roster
 
 	net    network
-	line   wire.Path // this machine's own uplink
+	shape  pacing.Shape
+	prices pacing.Prices
 	prober *prober
 	ticket ticket
 	habit  habit
@@ -55,6 +69,27 @@ type job struct {
 	turns  *turns
 	wake   func() // asks the caller to call Step
 }
+
+func shapeOf(req *Request) pacing.Shape {
+	return pacing.Shape{Limit: req.Page.Limit, Worded: req.Query.Has(query.Word, query.Phrase, query.Prefix, query.Tags, query.IDs)}
+}
+
+// schedule returns the time limits of a stage that begins now.
+func (j *job) schedule(now time.Duration) pacing.Schedule {
+	s := pacing.Schedule{Shape: j.shape, Began: now, Ends: never, Lag: j.lag}
+	s.Tight = len(j.prober.odds) <= 1 && !j.Query.Has(query.Prefix, query.IDs, query.Not, query.Property, query.ID)
+	j.hasten(now, &s)
+	return s
+}
+
+// hasten moves a schedule's end earlier, to leave a little of the deadline for writing the reply, and more if this process has to
+// wait for a CPU. It returns that end.
+func (j *job) hasten(now time.Duration, s *pacing.Schedule) time.Duration {
+	s.Ends = min(s.Ends, j.deadline-min(j.Deadline/32, 15*time.Millisecond)-min(j.margin(now), j.mostMargin()))
+	return s.Ends
+}
+
+func (j *job) patience(rtt time.Duration) time.Duration { return pacing.Patience(rtt, j.lag) }
 
 // network is how a stage reaches other members.
 type network interface {
@@ -84,7 +119,7 @@ func (r route) delay(now time.Duration) time.Duration {
 }
 
 // halts reports whether a distant machine often stands still.
-func (r route) halts() bool { return r.Halting && r.RTT > cheapTrip }
+func (r route) halts() bool { return r.Halting && r.RTT > tuned.CheapTrip }
 
 // down reports whether the member is believed to have stopped.
 func (r route) down() bool { return r.State == wire.Down || r.stalled }

@@ -83,7 +83,7 @@ func (k *timekeeper) step(now time.Duration, last bool) (next time.Duration, don
 	if !last && now < k.askAt {
 		return k.askAt, false
 	}
-	ends := newSchedule(now, k.calls.job).ends
+	ends := k.calls.job.schedule(now).Ends
 	if now >= ends {
 		return never, true
 	}

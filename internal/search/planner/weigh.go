@@ -21,18 +21,16 @@ const sizeSlack = 2
 // of every target that may be asked, and of every bystander: a searched member that has records, and is not eligible. A
 // member that does not give them is missing.
 type weigher struct {
-	*job
+	fanout
 	words      int
 	members    []weighed
-	outbox     []int // the members that are yet to be asked
-	needed     int   // the members that have neither replied nor failed
-	times      schedule
 	overloaded bool // admission does not allow the bystanders to be asked
 }
 
 // weighed is a member whose records count towards the weights.
 type weighed struct {
 	*target
+	asking
 	bystander bool
 	faulty    bool       // it gave statistics that no sound member would
 	stats     *ask.Stats // nil unless it has given others
@@ -40,7 +38,7 @@ type weighed struct {
 
 // newWeigher prepares the requests for statistics. bystanders is called only if there is anything to weigh.
 func newWeigher(now time.Duration, j *job, allowed []prospect, bystanders func() []target) *weigher {
-	w := &weigher{job: j, words: len(j.Query.ScoredWords()), times: newSchedule(now, j)}
+	w := &weigher{fanout: newFanout(now, j), words: len(j.Query.ScoredWords())}
 	if len(allowed) == 0 || w.words == 0 || now >= j.deadline {
 		return w
 	}
@@ -54,42 +52,33 @@ func newWeigher(now time.Duration, j *job, allowed []prospect, bystanders func()
 			others[i].reason = coverage.OverBudget
 		}
 	}
-	for i, m := range w.members {
-		if !m.bystander || !w.overloaded {
-			w.outbox, w.times.slowest = append(w.outbox, i), max(w.times.slowest, j.net.route(m.id).RTT)
+	for i := range w.members {
+		if m := &w.members[i]; !m.bystander || !w.overloaded {
+			w.reach(m.target)
+			w.post(m.target, &m.asking, i)
 		}
 	}
-	w.needed = len(w.outbox)
 	return w
 }
 
 // ends returns when to stop waiting, so that the members that have replied can still be searched.
 func (w *weigher) ends(now time.Duration) time.Duration {
 	s := &w.times
-	s.hasten(now)
-	return max(min(s.began+(s.ends-s.began)*2/3, s.ends-s.round()), s.midway())
+	w.hasten(now, s)
+	return max(min(s.Began+(s.Ends-s.Began)*2/3, s.Ends-s.Round()), s.Midway())
 }
 
 func (w *weigher) step(now time.Duration) (next time.Duration, done bool) {
-	if next = w.ends(now); now >= next {
-		w.net.giveUp(now)
+	if next = w.ends(now); !w.beginStep(now, next) {
 		return now, true
 	}
-	for work := 0; len(w.outbox) > 0; w.outbox = w.outbox[1:] {
-		if work >= stepBytes {
-			return now, false
-		}
-		work += max(len(w.encoded), stepBytes/stepAsks)
-		w.ask(now, w.outbox[0])
+	if !w.flush(now, w) {
+		return now, false
 	}
-	return next, w.needed == 0
+	return next, w.open == 0
 }
 
-func (w *weigher) ask(now time.Duration, member int) {
-	m := &w.members[member]
-	m.asked = true
-	w.net.send(now, m.id, member, m.silent && m.manifest != nil, ask.Request{Op: ask.OpStats, After: m.after})
-}
+func (w *weigher) compose(member int) (int, ask.Request) { return member, ask.Request{Op: ask.OpStats} }
 
 func (w *weigher) wants(int) bool { return true }
 
@@ -106,13 +95,14 @@ func (w *weigher) onReply(member int, reply *ask.Reply) error {
 		m.faulty = !errors.Is(err, wire.ErrUnsupported)
 		return err
 	}
-	m.stats, w.needed = &stats, w.needed-1
+	m.stats = &stats
+	w.settle(&m.asking)
 	return nil
 }
 
 func (w *weigher) onFailure(member int, why coverage.Reason) {
 	m := &w.members[member]
-	if w.needed--; !m.faulty {
+	if w.settle(&m.asking); !m.faulty {
 		m.reason = why
 	}
 }

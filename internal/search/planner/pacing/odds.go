@@ -1,4 +1,4 @@
-package planner
+package pacing
 
 import (
 	"cmp"
@@ -7,14 +7,15 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
-// odds counts, for each of a search's keys, the archives that have it and that lack it, by the filters that this node
+// Odds counts, for each of a search's keys, the archives that have it and that lack it, by the filters that this node
 // holds. The counts predict what the other filters would show. They decide only what to probe for.
-type odds []struct {
+type Odds []struct {
 	has, lacks int     // archives
 	without    float64 // the total records of the archives that lack it
 }
 
-func (o odds) count(e manifest.Evidence, records int64) {
+// Count adds what the filters of an archive of so many records have shown.
+func (o Odds) Count(e manifest.Evidence, records int64) {
 	for key := range e.Has.All() {
 		o[key].has++
 	}
@@ -24,10 +25,10 @@ func (o odds) count(e manifest.Evidence, records int64) {
 	}
 }
 
-// ofLacking estimates the chance that an archive of so many records lacks all of some keys. The filters that this node
+// OfLacking estimates the chance that an archive of so many records lacks all of some keys. The filters that this node
 // holds are mostly of small archives, so the share of them that lacks a word says little of a large one. The estimate
 // rests instead on how many records there are for each find of the word.
-func (o odds) ofLacking(keys manifest.KeySet, records int64) float64 {
+func (o Odds) OfLacking(keys manifest.KeySet, records int64) float64 {
 	chance := 1.0
 	for key := range keys.All() {
 		has := float64(o[key].has)
@@ -38,9 +39,9 @@ func (o odds) ofLacking(keys manifest.KeySet, records int64) float64 {
 	return chance
 }
 
-// order returns the keys, the commonest first. Of those that the filters do not
+// Order returns the keys, the commonest first. Of those that the filters do not
 // tell apart, the shorter word is taken to be the commoner.
-func (o odds) order(lengths []int) []int {
+func (o Odds) Order(lengths []int) []int {
 	keys := make([]int, len(o))
 	for i := range keys {
 		keys[i] = i
