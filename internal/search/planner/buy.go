@@ -59,6 +59,7 @@ func (p *prober) consider(t *target, tries int, need float64) {
 	if t.id == p.self || t.judgement.RuledOut() {
 		return
 	}
+	need *= pacing.AskWeight(t.records)
 	for claimed := t.claimed; tries > 0 && e.Open&^claimed != 0; tries-- {
 		e.Open &^= claimed
 		wanted := p.keysFor(e)
@@ -135,15 +136,15 @@ func (m *market) partOf(q *inquiry) *inquiry {
 }
 
 // buy sends the lots that are worth their cost, and discards the others. It reports whether it sent any. Unless floor
-// is noFloor, keepers may leave out the proofs that do not bring a bound under it.
-func (p *prober) buy(now time.Duration, floor int64) bool {
+// is noFloor, keepers may leave out the proofs that do not bring a bound under it. No keeper is asked whose round trip is over trip.
+func (p *prober) buy(now time.Duration, floor int64, trip time.Duration) bool {
 	if floor == noFloor && !p.Page.Count { // a count has use only for the proofs that rule out
 		floor = manifest.NoFloor
 	}
 	before, claims := len(p.inquiries), 0
 	for _, l := range p.lots {
 		l.floor, l.worth = floor, l.spares/float64(len(l.targets))
-		p.offer(now, l.inquiry)
+		p.offer(now, l.inquiry, trip)
 	}
 	p.lots = p.lots[:0]
 	for _, q := range p.inquiries[before:] {
@@ -156,9 +157,9 @@ func (p *prober) buy(now time.Duration, floor int64) bool {
 }
 
 // offer sends an inquiry if it costs less than the asks that it spares.
-func (p *prober) offer(now time.Duration, q *inquiry) {
+func (p *prober) offer(now time.Duration, q *inquiry, trip time.Duration) {
 	k, found := p.chooseKeeper(now, q, len(q.targets))
-	if !found || !p.prices.ProofsPay(k.path, len(q.targets), q.worth) {
+	if !found || k.path.RTT > trip || !p.prices.ProofsPay(k.path, len(q.targets), q.worth) {
 		p.recycle(q)
 		return
 	}
@@ -194,7 +195,12 @@ func (p *prober) wantsSecondKey(now time.Duration) bool {
 	if claims == 0 || len(p.odds) < 2 || p.prices.TimeToReceive(claims) > tuned.ShareTime {
 		return false
 	}
-	k, _ := p.chooseKeeper(now, p.lots[0].inquiry, 0)
+	return p.isFar(now, p.lots[0])
+}
+
+// isFar reports whether the keeper that a lot would go to is.
+func (p *prober) isFar(now time.Duration, l lot) bool {
+	k, _ := p.chooseKeeper(now, l.inquiry, 0)
 	return k.path.RTT > tuned.CheapTrip
 }
 

@@ -105,7 +105,11 @@ type proving struct {
 	silentAt  time.Duration   // when to insist on its proofs, if it has been asked and has not answered
 	inquiries int16           // that are open, and have a claim about it
 	insisted  bool
+	deferred  bool // its proofs wait for a floor, which may make them needless, and it is in no first wave
 }
+
+// ready reports whether no proof about the target is on its way, or put off.
+func (p *proving) ready() bool { return p.inquiries == 0 && !p.deferred }
 
 // copies says on what terms a search may ask a member's machines other than its leader. By the zero value it may not.
 type copies struct {

@@ -20,7 +20,7 @@
 //	ask        a request for a member's matches
 //	probe      a request to a keeper, which holds other members' filters, for proofs
 //	claim      the part of a probe that is about one key of one target
-//	ready      said of a target about which no proof is on its way
+//	ready      said of a target about which no proof is on its way, or put off until there is a floor
 //	hit        a match's id and rank; its body is the record, which a reply may leave out
 //	wave       the first asks that are sent together
 //	bound      the best rank that any match of a target could have

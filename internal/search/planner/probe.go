@@ -202,7 +202,7 @@ func (p *prober) passOn(q *inquiry) {
 		p.recycle(rest)
 		return
 	}
-	p.offer(now, rest)
+	p.offer(now, rest, never)
 }
 
 func (p *prober) onFailure(index int, _ coverage.Reason) {

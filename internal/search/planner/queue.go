@@ -186,7 +186,7 @@ func (q *queue) take(floor int64, n int, passes func(p prospect, ahead int) bool
 		}
 		p.place = int32(q.taken + ahead)
 		taken := passes(p, ahead)
-		if ahead += one(p.inquiries == 0); taken {
+		if ahead += one(p.ready()); taken {
 			q.chosen = append(q.chosen, p)
 		}
 		return taken

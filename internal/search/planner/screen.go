@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/model/query"
@@ -50,19 +51,46 @@ func (s *screener) beginRound(now time.Duration) bool {
 	if s.MaxFanout >= 0 && left > s.MaxFanout { // any proof may bring the search within its limit
 		need = atAnyCost
 	}
-	if s.consider(1, need); s.prober.wantsSecondKey(now) {
-		s.prober.discard()
-		s.consider(2, need)
+	tries := 1
+	if s.consider(tries, need); s.prober.wantsSecondKey(now) {
+		tries = 2
 	}
-	return s.prober.buy(now, noFloor)
+	if deferred := s.deferProofs(now); deferred || tries > 1 {
+		s.prober.discard()
+		s.consider(tries, need)
+	}
+	return s.prober.buy(now, noFloor, never)
 }
 
 func (s *screener) consider(tries int, need float64) {
 	for i := range s.targets {
 		if t := &s.targets[i]; t.vouched { // it is silent, and so would be missing
 			s.prober.consider(t, tries, atAnyCost)
-		} else if need > 0 {
+		} else if need > 0 && !t.deferred {
 			s.prober.consider(t, tries, need)
 		}
 	}
+}
+
+// deferProofs leaves all but the best targets of a wide search in an area to be proved once there is a floor, and reports
+// whether it does. Most of them have only old records there, so that the floor outranks them by their manifests alone.
+func (s *screener) deferProofs(now time.Duration) bool {
+	if s.thorough || s.Page.Count || s.Page.Order != query.Newest || !s.prices.Placed || len(s.targets) <= tuned.ProvedAtOnce {
+		return false
+	}
+	var bounds []int64
+	for i := range s.targets {
+		if t := &s.targets[i]; t.judgement.Open != 0 {
+			bounds = append(bounds, t.judgement.Bound())
+		}
+	}
+	if len(bounds) <= tuned.ProvedAtOnce || slices.ContainsFunc(s.prober.lots, func(l lot) bool { return s.prober.isFar(now, l) }) {
+		return false
+	}
+	slices.Sort(bounds)
+	for i := range s.targets {
+		t := &s.targets[i]
+		t.deferred = t.judgement.Open != 0 && !t.vouched && t.judgement.Bound() < bounds[len(bounds)-tuned.FirstProved]
+	}
+	return true
 }

@@ -55,7 +55,7 @@ func (s *silence) prove(now time.Duration, p *prober, needed iter.Seq[*target]) 
 			s.checkAt = min(s.checkAt, t.silentAt)
 		}
 	}
-	if p.buy(now, noFloor) {
+	if p.buy(now, noFloor, never) {
 		s.checkAt = max(s.checkAt, now+silenceGap)
 	}
 }

@@ -47,6 +47,9 @@ func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
 	case a.lateReady:
 		a.lateReady = false
 	default:
+		if slices.ContainsFunc(a.queue.waiting, func(p prospect) bool { return p.deferred && p.bound >= floor && a.latest(p, 0) <= now+together }) {
+			a.buyDeferred(now, floor)
+		}
 		a.askFirst(now, &a.page, a.takeDue(now, floor), false)
 	}
 	return now
@@ -56,18 +59,22 @@ func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
 // random part of the targets, so the wave is filled in proportion.
 func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
 	q := a.queue
-	if !q.outranks && q.unready == 0 && q.taken == 0 && a.buy(now, floor) {
+	// A count has no later wave before which more proofs could be bought, and distant targets cannot wait for one.
+	lastChance := !q.outranks && q.unready == 0 && q.taken == 0 || a.shape.Worded && a.times.Slowest > tuned.CheapTrip
+	if lastChance && a.buy(now, floor) {
 		return nil
 	}
 	n, certain := q.taken, 0
 	for _, p := range q.waiting {
-		ready := p.bound >= floor && (q.unready == 0 || p.inquiries == 0)
+		ready := p.bound >= floor && p.ready()
 		n, certain = n+one(ready), certain+one(ready && p.bound == unbounded)
 	}
 	size := a.times.FirstSize(now, q.tally(n, certain))
 	if q.taken == 0 && q.unready == 0 && certain < n && size < n && a.times.Slowest > tuned.CheapTrip {
 		// The near ones reply quickly, and give a floor for the others.
-		near := q.take(floor, size, func(p prospect, ahead int) bool { return ahead < size && a.tripTo(p.target) <= tuned.CheapTrip })
+		near := q.take(floor, size, func(p prospect, ahead int) bool {
+			return ahead < size && p.ready() && a.tripTo(p.target) <= tuned.CheapTrip
+		})
 		if len(near) > 0 {
 			a.held, a.dueAt = size-len(near), now+a.patience(tuned.CheapTrip)
 			return near
@@ -77,13 +84,13 @@ func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
 		for i := 0; i < len(a.exchanges) && ahead < size && size < n; i++ {
 			ahead += one(a.exchanges[i].hope >= p.hope && a.exchanges[i].inquiries == 0)
 		}
-		return ahead < size && p.inquiries == 0
+		return ahead < size && p.ready()
 	})
 }
 
 // widen begins the next wave, unless it is cheaper to get more proofs first.
 func (a *asker) widen(now time.Duration, floor int64) {
-	if a.buy(now, floor) {
+	if a.buyDeferred(now, floor) {
 		return
 	}
 	q := a.queue
@@ -92,18 +99,27 @@ func (a *asker) widen(now time.Duration, floor int64) {
 	a.askFirst(now, &a.page, a.queue.take(floor, size, anyProspect), true)
 }
 
-// buy gets the proofs that are worth having of the targets that a floor leaves, if there is time, and reports whether there are any.
+// buyDeferred is buy, with the proofs that were put off.
+func (a *asker) buyDeferred(now time.Duration, floor int64) bool {
+	for _, p := range a.queue.waiting {
+		p.deferred = false
+	}
+	return a.buy(now, floor)
+}
+
+// buy gets the proofs that are worth having of the ready targets that a floor leaves, from the keepers for which there is
+// time, and reports whether there are any.
 func (a *asker) buy(now time.Duration, floor int64) bool {
-	if now >= a.screeningEnds() || a.times.Slowest > tuned.Distant && now >= a.start.Mono+a.Deadline/5 {
+	if now >= a.screeningEnds() {
 		return false
 	}
 	need := a.shape.Need(a.queue.contenders(floor))
 	for _, p := range a.queue.waiting {
-		if p.bound >= floor && need > 0 {
+		if p.bound >= floor && need > 0 && p.ready() {
 			a.prober.consider(p.target, 1, need)
 		}
 	}
-	bought := a.prober.buy(now, floor)
+	bought := a.prober.buy(now, floor, a.times.KeeperTrip(now))
 	if bought {
 		a.queue.findBest()
 	}

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"tidewater/internal/base/wire"
@@ -70,6 +71,11 @@ func (p *Prices) askCost(r wire.Path) time.Duration {
 		return cost + Tuned.FarRisk
 	}
 	return cost
+}
+
+// AskWeight returns how many asks of a small archive cost as much as one of an archive of so many records.
+func AskWeight(records int64) float64 {
+	return min(math.Sqrt(max(float64(records)/Tuned.WarmRecords, 1)), Tuned.ColdFactor)
 }
 
 // ProofsPay reports whether a keeper's proofs of some claims cost less than the asks that they spare, which is worth for each.

@@ -38,3 +38,9 @@ func Patience(rtt, lag time.Duration) time.Duration { return rtt + rtt/8 + Tuned
 
 // Overdue returns how long the reply of a machine may take, by its round trip and the wait in its queue.
 func Overdue(rtt, load time.Duration) time.Duration { return rtt + rtt/4 + 2*load + Tuned.HedgeSlack }
+
+// KeeperTrip returns the longest round trip to a keeper whose proofs can still be waited for. They must leave time for an
+// ask and its retry, unless they take hardly any.
+func (s *Schedule) KeeperTrip(now time.Duration) time.Duration {
+	return max(s.Ends-s.Round()-s.Slowest-now, Tuned.CheapTrip)
+}

@@ -21,6 +21,8 @@ type Settings struct {
 	Leaders, UsualLimit int
 	// WordlessWave is the first wave of a search with no word or tag, whose bounds are close to the truth.
 	WordlessWave int
+	// TightShare is the part of a first wave of distant members that is kept, if bounds are tight and a second wave fits.
+	TightShare float64
 	// FloorFrom is the fewest targets for which a small first wave is sent even though none can be outranked. Its floor
 	// shortens the replies of the others.
 	FloorFrom int
@@ -37,6 +39,10 @@ type Settings struct {
 	// BarrenReplies is how many more barren replies than good hits belie tight bounds.
 	BarrenReplies int
 
+	// Of a search with an area and over ProvedAtOnce targets, only the FirstProved with the best bounds are proved before there is a floor.
+	// That holds only where the keepers are near, since the others' proofs then take one more round.
+	ProvedAtOnce, FirstProved int
+
 	// Narrow is the largest wave whose members all send some records.
 	Narrow int
 	// LaterBodies bounds the records requested from all members of a later wave together. Its floor may be too low to
@@ -48,6 +54,9 @@ type Settings struct {
 
 	// AskCPU, ProbeCPU and ProofCPU are what each takes at both ends.
 	AskCPU, ProbeCPU, ProofCPU time.Duration
+	// AskCPU is that of an archive of up to WarmRecords. A larger one has more segments, and reads more of them from its disk. An
+	// ask of it is taken to cost more by the root of its size, and up to ColdFactor times.
+	WarmRecords, ColdFactor float64
 	// FarRisk is added for an ask over the Internet. It stands for the chance that it is lost or late, and spoils the search.
 	FarRisk time.Duration
 	// LinePrice is what a line's time costs, as a share of a CPU's. DelayPrice is the same for the time that a search waits for a keeper.
@@ -78,11 +87,13 @@ var Tuned = Settings{
 	CheapTrip: 10 * time.Millisecond, DoublingTime: 100 * time.Millisecond, Distant: 120 * time.Millisecond,
 	Turnaround: 100 * time.Millisecond, WaveWait: 20 * time.Millisecond,
 
-	Leaders: 4, UsualLimit: 10, WordlessWave: 12, FloorFrom: 20, HungryGrowth: 3,
+	Leaders: 4, UsualLimit: 10, WordlessWave: 12, TightShare: 0.6, FloorFrom: 20, HungryGrowth: 3,
 	SlowWork: 450 * time.Millisecond, FewUnready: 32, FarBehind: 8, BarrenReplies: 8,
+	ProvedAtOnce: 128, FirstProved: 32,
 	Narrow: 64, LaterBodies: 1024, HastyBodies: 4096,
 
 	AskCPU: 200 * time.Microsecond, ProbeCPU: 200 * time.Microsecond, ProofCPU: 12 * time.Microsecond, FarRisk: 600 * time.Microsecond,
+	WarmRecords: 2e6, ColdFactor: 5,
 	LinePrice: 0.3, DelayPrice: 0.02, SpareChance: [...]float64{0.6, 0.5, 0.35, 0.3, 0.25, 0.2, 0},
 	MostKeys: 4, ShareTime: 40 * time.Millisecond, MostShares: 3,
 

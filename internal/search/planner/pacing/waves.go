@@ -58,7 +58,11 @@ func (s *Schedule) FirstSize(now time.Duration, t Tally) int {
 		return t.Contenders
 	case !s.doubles(now):
 		ready := float64(t.All-t.Unready) / float64(max(t.All, 1))
-		size = t.Certain + int(math.Ceil(float64(s.FirstWave(int(float64(t.Contenders-t.Certain)/max(ready, 0.01))))*ready))
+		share := ready
+		if s.Tight && now+2*s.Round() <= s.Ends {
+			share *= Tuned.TightShare
+		}
+		size = t.Certain + int(math.Ceil(share*float64(s.FirstWave(int(float64(t.Contenders-t.Certain)/max(ready, 0.01))))))
 	}
 	return s.fit(now, t, size)
 }
