@@ -27,6 +27,8 @@ func (a *asker) latest(p prospect, lead time.Duration) time.Duration {
 		return never
 	case p.inquiries > 0 && a.proofsSpareMost():
 		return max(last, s.Ends-trip-tuned.LastSlack)
+	case p.deferred && s.Tight: // its keeper is near, and must be asked while proofs are still bought
+		return min(last-trip, a.screeningEnds()-2*together) - lead
 	case p.inquiries == 0 && trip > tuned.CheapTrip && (a.loose(p) || p.hope == a.queue.top):
 		return min(last-trip, s.Ends-trip-tuned.SlowWork) - lead
 	case p.inquiries > 0, p.bound == unbounded, a.likely(p):

@@ -167,6 +167,13 @@ func (q *queue) contenders(floor int64) (n int) {
 	return n
 }
 
+// endDeferral lets the proofs that were put off be bought.
+func (q *queue) endDeferral() {
+	for _, p := range q.waiting {
+		p.deferred = false
+	}
+}
+
 // tally counts the targets for a wave that is drawn from some contenders, of which some are certain to be needed.
 func (q *queue) tally(contenders, certain int) pacing.Tally {
 	return pacing.Tally{

@@ -113,11 +113,13 @@ func (k *timekeeper) next(now time.Duration) (to wire.MachineID, ok bool) {
 	return to, ok
 }
 
-// choose returns a near machine that is wanted and seems to run, or else any that is wanted. Each search starts at another member.
+// choose returns a near machine that is wanted and seems to run, or else any that is wanted. Each search starts at another member,
+// and each of its calls in another part of the roster, since neighbours there often fall silent together.
 func (k *timekeeper) choose(now time.Duration, wanted func(wire.MachineID) bool) (best wire.MachineID, ok bool) {
 	members, least, running := k.calls.job.roster.Members, never, 0
+	first := k.calls.serial + uint64(len(k.asked)*len(members)/maxDateCalls)
 	for i := 0; i < len(members) && running < maxDateCalls; i++ {
-		for _, m := range members[(k.calls.serial+uint64(i))%uint64(len(members))].Machines {
+		for _, m := range members[(first+uint64(i))%uint64(len(members))].Machines {
 			if slices.Contains(k.asked, m.ID) || m.ID == k.calls.cfg.Self || !wanted(m.ID) {
 				continue
 			}

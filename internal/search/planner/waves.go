@@ -48,7 +48,8 @@ func (a *asker) dispatch(now time.Duration, floor int64) time.Duration {
 		a.lateReady = false
 	default:
 		if slices.ContainsFunc(a.queue.waiting, func(p prospect) bool { return p.deferred && p.bound >= floor && a.latest(p, 0) <= now+together }) {
-			a.buyDeferred(now, floor)
+			a.queue.endDeferral()
+			a.buy(now, floor)
 		}
 		a.askFirst(now, &a.page, a.takeDue(now, floor), false)
 	}
@@ -90,21 +91,16 @@ func (a *asker) takeFirstWave(now time.Duration, floor int64) []prospect {
 
 // widen begins the next wave, unless it is cheaper to get more proofs first.
 func (a *asker) widen(now time.Duration, floor int64) {
-	if a.buyDeferred(now, floor) {
-		return
-	}
 	q := a.queue
 	size := cmp.Or(a.held, a.times.NextSize(now, q.tally(q.contenders(floor), q.contenders(unbounded)), floor != noFloor))
+	if slices.ContainsFunc(q.waiting[:min(size, len(q.waiting))], func(p prospect) bool { return p.deferred && p.bound >= floor }) {
+		q.endDeferral()
+	}
+	if a.buy(now, floor) {
+		return
+	}
 	a.wave, a.waveEnds, a.begun, a.held = a.wave[:0], now, a.begun+1, 0
 	a.askFirst(now, &a.page, a.queue.take(floor, size, anyProspect), true)
-}
-
-// buyDeferred is buy, with the proofs that were put off.
-func (a *asker) buyDeferred(now time.Duration, floor int64) bool {
-	for _, p := range a.queue.waiting {
-		p.deferred = false
-	}
-	return a.buy(now, floor)
 }
 
 // buy gets the proofs that are worth having of the ready targets that a floor leaves, from the keepers for which there is
