@@ -58,6 +58,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [outranking](outranking.md) | Asking in waves, and stopping when the page is proved |
 | [one-planner](one-planner.md) | Weighing CPU, bytes and round trips, and proving the silent |
+| [buying-less](buying-less.md) | Fewer blind asks across sites, and the floor before most proofs |
+| [weights-by-sample](weights-by-sample.md) | Whether relevance needs every archive's statistics |
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
 | [planner](planner.md), in part | One wave of asks, and asking again for winners |
 | [releases](releases.md) | Releasing a remote client's records without a message for each ask |
