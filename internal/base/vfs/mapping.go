@@ -43,8 +43,9 @@ func (m *osMapping) Descriptor() (fd int, bypasses bool) { return m.fd, m.bypass
 func (m *osMapping) Resident(at, n uint64) []byte {
 	size := uint64(unix.Getpagesize())
 	var room [64]byte
-	for from := at - at%size; from < at+n; from += uint64(len(room)) * size {
-		part := m.data[from:min(from+uint64(len(room))*size, at+n)]
+	// The first page goes alone, since each that is asked about takes time, and one that is lacking settles it.
+	for from, step := at-at%size, size; from < at+n; from, step = from+step, uint64(len(room))*size {
+		part := m.data[from:min(from+step, at+n)]
 		pages := room[:(uint64(len(part))+size-1)/size]
 		//nolint:gosec // package unix has no wrapper
 		_, _, failed := unix.RawSyscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))

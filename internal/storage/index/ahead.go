@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/pagecache"
 )
 
@@ -50,8 +51,9 @@ func around(at uint64, list extent) extent {
 
 // stream follows the misses of one window, to tell when they go forwards through the file.
 type stream struct {
-	end   uint64 // the address after what the last one read
-	ahead uint64 // how much more that was than it needed
+	missed bool
+	end    uint64 // the address after what the last one read
+	ahead  uint64 // how much more that was than it needed
 }
 
 // wantWith has a window's miss of some bytes bring in those that it is likely to need next. One that follows closely on
@@ -69,7 +71,7 @@ func (p *pages) wantWith(w *window, missed extent) {
 		run := around(missed.At, w.list)
 		near = extent{run.At, max(run.At+run.Len, min(end+s.ahead, w.list.At+w.list.Len)) - run.At}
 	}
-	s.end = p.origin + near.At + near.Len
+	s.missed, s.end = true, p.origin+near.At+near.Len
 	p.want(near)
 	p.want(missed)
 }
@@ -85,16 +87,47 @@ func (c *condition) seekAhead(end uint32) {
 	if common.blocks == 0 || common.next < 0 || common.list.Len < uint64(rare.list.docs)*leastGap {
 		return
 	}
-	for _, doc := range rare.docs[rare.i:min(rare.i+seeks, rare.n)] {
-		if doc <= common.sought || doc >= end {
-			continue
-		}
-		common.sought = doc
-		if block := common.findBlock(doc); block > 0 && block < common.blocks {
-			start := common.end(block - 1)
-			common.pages.want(extent{common.first + uint64(start), uint64(common.end(block) - start)})
+	next := rare.docs[rare.i:min(rare.i+seeks, rare.n)]
+	for _, doc := range next {
+		if doc > common.sought && doc < end {
+			common.sought = doc
+			block, _ := common.blockOf(doc)
+			common.pages.want(block)
 		}
 	}
+	// Once a phrase has had to wait for positions, it is likely to need those of the next docs too.
+	for _, doc := range next {
+		if !common.positionWindow.stream.missed || doc >= end || doc > common.placed && !common.wantPositions(doc) {
+			break
+		}
+		common.placed = max(common.placed, doc)
+	}
+}
+
+// blockOf returns the place of the block that a seek for a doc will load, and the least doc that it could have. The place
+// is empty if that is the first, or there is none.
+func (c *cursor) blockOf(doc uint32) (_ extent, floor uint32) {
+	if block := c.findBlock(doc); block > 0 && block < c.blocks && c.lastDoc(block-1) < doc {
+		floor, _, start, end := c.about(block)
+		return extent{c.first + uint64(start), uint64(end - start)}, floor
+	}
+	return extent{}, 0
+}
+
+// wantPositions wants those of a doc that lies ahead, if the list has it. It reports false if only a read could tell.
+func (c *cursor) wantPositions(doc uint32) (known bool) {
+	block, floor := c.blockOf(doc)
+	if block.Len == 0 {
+		return true
+	}
+	if block.Len += cpu.GapSlack; !c.apart || !c.pages.holds(block) {
+		return false
+	}
+	ahead := cursor{apart: true}
+	if ahead.decodeBlock(c.pages.read(&c.pages.brief, block.At, block.Len), floor); slices.Contains(ahead.docs[:ahead.n], doc) {
+		c.pages.want(extent{c.list.At + ahead.unread.At, ahead.unread.Len})
+	}
+	return true
 }
 
 // warmParts is how many parts warmTerms takes at a time. The page may be full before the later ones are reached.

@@ -20,7 +20,7 @@ type cursor struct {
 
 	skipWindow, blockWindow window
 	shared                  *window // in place of blockWindow, for a long block
-	sought                  uint32  // the last doc for which seekAhead has asked
+	sought, placed          uint32  // the last docs for which seekAhead has wanted the block, and the positions
 
 	apart          bool   // the list's positions lie before its blocks
 	warmed         uint64 // the offset up to which blocks have been prefetched
@@ -36,7 +36,8 @@ type cursor struct {
 }
 
 func (c *cursor) reset(s *reader, l list) {
-	c.sought, c.shared, c.apart, c.unread = 0, nil, s.layout.packed(), extent{}
+	c.sought, c.placed, c.positionWindow.stream.missed = 0, 0, false
+	c.shared, c.apart, c.unread = nil, s.layout.packed(), extent{}
 	c.skipWindow.list, c.blockWindow.list, c.positionWindow.list = l.extent, l.extent, l.extent
 	c.pages, c.list, c.blocks, c.next, c.i, c.n, c.warmed = &s.pages, l, 0, 0, 0, 0, 0
 }
