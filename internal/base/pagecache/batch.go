@@ -62,8 +62,8 @@ func (r *Reader) send() *batch {
 	for _, p := range b.pages {
 		r.count(p.frame)
 	}
-	if b.start() {
-		c.cold.Store(coldReadings)
+	if b.start() && c.cold.Load() < coldest {
+		c.cold.Add(chill)
 	}
 	return b
 }
@@ -83,7 +83,7 @@ func (c *Cache) claim(all []wanted) *batch {
 		return nil
 	}
 	b.sort()
-	for i := range len(b.pages) - 1 {
+	for i, n := 0, len(b.pages); i < n-1 && c.Cold(); i++ {
 		from, next := b.pages[i].wanted, b.pages[i+1].wanted
 		if gap := int(next.page - from.page - 1); from.file == next.file && gap <= gapPages && len(b.pages)+gap <= most {
 			for from.page++; from.page < next.page; from.page++ {

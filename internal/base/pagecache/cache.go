@@ -32,10 +32,9 @@ var (
 
 // Cache is a set of frames that any number of files share. It is safe for concurrent use.
 type Cache struct {
-	arena []byte // room for the most frames that there can be
-	// cold counts down the readings since the disk was last needed.
-	cold atomic.Int32
-	_    [cacheLine]byte // hits read the fields above, and misses write those below
+	arena []byte          // room for the most frames that there can be
+	cold  atomic.Int32    // see Cold
+	_     [cacheLine]byte // hits read the fields above, and misses write those below
 
 	mu      sync.Mutex
 	frames  frames
@@ -61,11 +60,12 @@ func New(bytes int64) *Cache {
 
 func (c *Cache) frame(n uint32) []byte { return c.arena[uint64(n)*PageBytes:][:PageBytes] }
 
-// coldReadings is how many readings in a row must do without the disk before the cache is no longer Cold.
-const coldReadings = 256
+// A batch that needs the disk adds chill to a count, up to coldest, and each reading takes one away. So a cache is Cold if
+// about one reading in chill needs the disk.
+const chill, coldest = 8, 256
 
-// Cold reports whether readers have lately needed the disk. If not, it does not pay to work out what they will want.
-func (c *Cache) Cold() bool { return c.cold.Load() > 0 }
+// Cold reports whether readers have often needed the disk of late. If not, it does not pay to work out what they will want.
+func (c *Cache) Cold() bool { return c.cold.Load() > 2*chill }
 
 // Stats is what a cache has done so far, and how it stands.
 type Stats struct {

@@ -157,7 +157,7 @@ func TestWantedPagesComeInOneRoundAndNeighboursInOneRead(t *testing.T) {
 		for _, page := range []int{9, 10, 12, 30} {
 			w.expect(t, r, page*PageBytes, 100)
 		}
-		if r.Reset(); !c.Cold() || !w.Holds(9*PageBytes, 4*PageBytes) || w.Holds(9*PageBytes, 4*PageBytes+1) {
+		if r.Reset(); c.Cold() || !w.Holds(9*PageBytes, 4*PageBytes) || w.Holds(9*PageBytes, 4*PageBytes+1) {
 			t.Errorf("%s: the wrong pages are held", how)
 		}
 		if s := c.Stats(); s.Reads != 2 || s.Waits > 1 || s.Misses != 5 || s.Hits != 4 || s.Queued != 0 {
@@ -169,6 +169,7 @@ func TestWantedPagesComeInOneRoundAndNeighboursInOneRead(t *testing.T) {
 func TestAShortGapIsReadAcrossEvenIfItIsHeld(t *testing.T) {
 	c, r := New(1<<20), new(Reader)
 	w := newTwin(t, c, "direct", 1, 9*PageBytes)
+	c.cold.Store(coldest)
 	w.expect(t, r, 2*PageBytes, 1)
 	r.Want(w.File, 0, 1)
 	w.expect(t, r, 5*PageBytes, 1)
@@ -275,11 +276,13 @@ func TestAColdCacheReadsTheLikeliestPartsIntoItsSpareRoom(t *testing.T) {
 	closed.Expect(Certain, 0, PageBytes)
 	must(0, closed.mapping.Close())
 	if c.preload(time.Minute); c.Stats().Reads != 0 {
-		t.Error("it read before any search had needed the disk")
+		t.Error("it read before searches had needed the disk")
 	}
-	w.expect(t, new(Reader), 1999*PageBytes, 1)
+	for _, page := range []int{1900, 1950, 1999} {
+		w.expect(t, new(Reader), page*PageBytes, 1)
+	}
 	c.preload(time.Minute)
-	if s := c.Stats(); !w.Holds(1500*PageBytes+5, 300*PageBytes) || !w.Holds(0, 512*PageBytes) || !w.Holds(1999*PageBytes, 1) || s.Reads != 14 {
+	if s := c.Stats(); !w.Holds(1500*PageBytes+5, 300*PageBytes) || !w.Holds(0, 512*PageBytes) || !w.Holds(1999*PageBytes, 1) || s.Reads != 16 {
 		t.Errorf("%+v", s)
 	}
 }

@@ -43,7 +43,10 @@ func (c *Cache) preload(most time.Duration) {
 			return
 		}
 		var b *batch
-		if r.Want(f, p.at, p.end-p.at); len(r.wanted) > 0 {
+		if f.disk.Resident(p.at, p.end-p.at) == nil { // otherwise a miss costs little
+			r.Want(f, p.at, p.end-p.at)
+		}
+		if len(r.wanted) > 0 {
 			if b, r.wanted = c.claim(r.wanted), r.wanted[:0]; b != nil {
 				b.start()
 			}

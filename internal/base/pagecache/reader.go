@@ -35,7 +35,7 @@ type wanted struct {
 // Reset ends a reading, and forgets what it wanted.
 func (r *Reader) Reset() {
 	if c := r.cache; c != nil {
-		if c.hits.Add(r.hits); c.Cold() {
+		if c.hits.Add(r.hits); c.cold.Load() > 0 {
 			c.cold.Add(-1)
 		}
 		r.counted = [len(r.counted)]uint32{}

@@ -73,7 +73,6 @@ func (p *pages) wantWith(w *window, missed extent) {
 	}
 	s.missed, s.end = true, p.origin+near.At+near.Len
 	p.want(near)
-	p.want(missed)
 }
 
 // seekAhead is for a bound AND or phrase whose rarest word sends seeks to one page after another of the next rarest.

@@ -189,7 +189,7 @@ func (s *reader) warmBlock(i int) {
 	if p.prefetch(extent{block.At, min(block.Len, warmBytes)}) {
 		return
 	}
-	if end := block.At + block.Len; i > 0 {
+	if end := block.At + block.Len; i > 0 && p.cold() {
 		if lists := p.uint64(index-blockIndexBytes) + uint64(p.uint32(index-4)); end-lists <= wholeBytes {
 			block = extent{lists, end - lists}
 		}

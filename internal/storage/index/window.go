@@ -118,7 +118,10 @@ func (p *pages) copyCached(w *window, dst []byte, at, to uint64) bool {
 	if p.patches[uint32(at/pageBytes)] != nil {
 		return false
 	}
-	p.wantWith(w, extent{at, to - at})
+	if p.cold() {
+		p.wantWith(w, extent{at, to - at})
+	}
+	p.want(extent{at, to - at})
 	err := p.cache.Read(p.cached, dst, at)
 	if errors.Is(err, pagecache.ErrStopped) {
 		panic(stopped{})
