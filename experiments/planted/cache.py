@@ -10,4 +10,5 @@ FAULTS = [
     Fault("A read that ends after its file closed is kept", "base/pagecache/batch.go", "p.err == nil && !p.file.closed.Load()", "p.err == nil"),
     Fault("Closing a file leaves its bytes in the frames", "base/pagecache/file.go", "clear(c.frame(n))", "_ = n"),
     Fault("Segments' pages enter the cache unchecked", "storage/index/pagefile.go", "{ return hasSum(sums, page, content) }", "{ return true }", SEARCHES),
+    Fault("A cold phrase forgets that words can share a position", "storage/index/phrase.go", "reach |= bits.RotateLeft64", "reach = bits.RotateLeft64", (Tests("storage/index", "TestPhrases"),)),
 ]

@@ -9,6 +9,22 @@ import (
 	"tidewater/internal/model/record"
 )
 
+// checkWarmAndCold returns a check of a's one segment, which is searched both in memory and through a cache that holds
+// next to nothing. Phrases are tested in another order there.
+func checkWarmAndCold(t *testing.T, a *archive, file []byte) func(*query.Query, query.Page) {
+	c := useCache(t, 4)
+	cold := openOnDisk(t, file)
+	t.Cleanup(func() {
+		if !c.Cold() {
+			t.Error("the cache is not cold")
+		}
+	})
+	return func(q *query.Query, p query.Page) {
+		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		a.check(t, q, p, must(Search([]Part{{Source: cold, Deleted: a.parts[0].Deleted}}, ownArchive, q, p, nil)))
+	}
+}
+
 // With so few words, whole leaves have them all, at positions on both sides of 64.
 func TestPhrasesAndRanksOfCommonWordsAgreeWithScan(t *testing.T) {
 	m, a := newMaker(7), new(archive)
@@ -21,7 +37,7 @@ func TestPhrasesAndRanksOfCommonWordsAgreeWithScan(t *testing.T) {
 		}
 		r.Text = strings.TrimSpace(r.Text)
 	}
-	a.write(records, nil)
+	check := checkWarmAndCold(t, a, a.write(records, nil))
 	a.deleteSome(m)
 	for range 60 {
 		words := []string{word(), word(), word()}[:1+m.IntN(3)]
@@ -30,9 +46,9 @@ func TestPhrasesAndRanksOfCommonWordsAgreeWithScan(t *testing.T) {
 			q.Op = query.Word
 		}
 		p := query.Page{Order: query.Order(m.IntN(3)), Limit: 5, Count: m.IntN(2) == 0, Weights: query.Weights{IDF: []float32{1, 2, 3}, MeanWords: 70}}
-		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		check(q, p)
 		q, p.Weights.IDF = m.sequence(unrepeated(word)), []float32{1, 2, 3, 4, 5, 6, 7, 8, 9}
-		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		check(q, p)
 	}
 }
 
@@ -48,13 +64,13 @@ func TestPhrasesAcrossApostrophesAgreeWithScan(t *testing.T) {
 		records = append(records, must(record.Parse(fmt.Appendf(nil,
 			`{"type":"Feature","id":"%d","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":%q}}`, i, text))))
 	}
-	a.write(records, nil)
+	check := checkWarmAndCold(t, a, a.write(records, nil))
 	for range 100 {
 		q := &query.Query{Op: query.Phrase, Words: []string{word(), word(), word(), word(), word()}[:2+m.IntN(4)]}
 		p := query.Page{Limit: 5, Count: true}
-		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		check(q, p)
 		q = m.sequence(word)
-		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		check(q, p)
 	}
 }
 
