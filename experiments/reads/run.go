@@ -123,7 +123,6 @@ func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 func offer(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	fmt.Println("offering")
 	time.Sleep(time.Second) // for a script to cap the disk
-	const deadline = 750 * time.Millisecond
 	var all sync.WaitGroup
 	var digest atomic.Int64
 	before := costSoFar()
@@ -145,8 +144,18 @@ func offer(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	all.Wait()
 	s, n := cost{}.plus(before, costSoFar()), float64(len(plans))
 	fmt.Printf("digest %x: CPU %.0f µs (kernel %.0f), %.1f pages, %.1f reads, %.1f rounds%s; ", uint32(digest.Load()), s.cpu/n, s.kernel/n, s.pages/n, s.reads/n, s.rounds/n, cacheSize())
+	fmt.Printf("%.0f asks/s: %s\n", *rate, lateness(slices.Clone(took)))
+	for part := range slices.Chunk(took, int(*rate*15)) {
+		fmt.Println("  in the next 15 s:", lateness(part))
+	}
+}
+
+const deadline = 750 * time.Millisecond
+
+// lateness sorts some times, and describes them.
+func lateness(took []time.Duration) string {
 	slices.Sort(took)
 	good, _ := slices.BinarySearch(took, deadline)
 	ms := func(percent int) float64 { return took[(len(took)-1)*percent/100].Seconds() * 1e3 }
-	fmt.Printf("%.0f asks/s: %.2f%% within 750 ms, p50 %.1f, p99 %.0f, slowest %.0f ms\n", *rate, 100*float64(good)/float64(len(took)), ms(50), ms(99), ms(100))
+	return fmt.Sprintf("%.2f%% within 750 ms, p50 %.1f, p99 %.0f, slowest %.0f ms", 100*float64(good)/float64(len(took)), ms(50), ms(99), ms(100))
 }
