@@ -118,14 +118,16 @@ func (b *recordBuilder) addQueued() {
 		return
 	}
 	first := b.layout.Docs
-	for i, r := range b.queued {
-		warmAhead(b.queued[i+1:], func(r *record.Record) string { return r.Text })
-		b.rows[i].words = b.inverter.add(first+uint32(i), r)
-	}
+	b.inverter.add(first, b.queued, b.rows)
+	b.bodies.reset()
 	for i, r := range b.queued {
 		warmAhead(b.queued[i+1:], func(r *record.Record) string { return wire.Lent(r.JSON) })
 		b.addRecord(first+uint32(i), r, nil)
-		b.rows[i].body = b.encode(r.JSON, b.facts.ofRecord(r))
+		b.bodies.add(r.JSON, b.facts.ofRecord(r))
+	}
+	b.bodies.flush()
+	for i := range b.rows {
+		b.rows[i].body = b.bodies.coded(i)
 		b.addRow(&b.rows[i])
 	}
 	b.queued, b.rows, b.queuedBytes = b.queued[:0], b.rows[:0], 0

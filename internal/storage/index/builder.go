@@ -20,8 +20,8 @@ type builder struct {
 	layout layout
 	spill  func([]byte) ([]byte, error)
 
-	coder *coder
-	coded []byte
+	coder  *coder
+	bodies bodyWriter
 
 	rows     rowWriter
 	leaves   []envelope
@@ -85,6 +85,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	if b.coder == nil {
 		b.coder, b.layout.BookInfo = train(records)
 	}
+	b.bodies.coder = b.coder
 	b.rows = rowWriter{out: &b.out, ids: b.coder.ids}
 	const docBytes = 640 // a little more than most take in a small segment
 	b.out.buf = make([]byte, 0, min(len(b.coder.book)+docs*docBytes, writeBytes+spareBytes))
@@ -94,12 +95,6 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 
 func tooManyDocs(docs int) error {
 	return fmt.Errorf("%w: %d records, of at most %d", ErrTooLarge, docs, MaxDocs)
-}
-
-// encode compresses a body. The result is valid until the next call.
-func (b *builder) encode(body []byte, f *facts) []byte {
-	b.coded = b.coder.encode(b.coded[:0], body, f)
-	return b.coded
 }
 
 // addRecord gives a record to the outlines, and to each derived section that is not among those reused from its segment.
@@ -173,6 +168,7 @@ func (b *builder) startTerms() {
 	b.layout.Ticks = b.out.write(b.ticks)
 	b.layout.Ticks.Len += b.out.write(b.pins).Len
 	b.layout.IDs = b.out.write(b.ids)
+	b.bodies = bodyWriter{}
 	b.coder, b.leaves, b.leaders, b.ticks, b.pins, b.ids = nil, nil, nil, nil, nil, nil
 	b.endSection(recordsSection, recordsVersion)
 	b.out.align()

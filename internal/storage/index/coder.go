@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -48,16 +47,21 @@ func (c *coder) slot(text []byte, n int) *uint16 {
 	if len(text) < slotBytes {
 		text = append(make([]byte, 0, slotBytes), text...)[:slotBytes]
 	}
-	low, high := shortPhrase((*[slotBytes]byte)(text), n)
+	return c.shortSlot(shortPhrase((*[slotBytes]byte)(text), n))
+}
+
+// shortSlot is slot for a result of shortPhrase.
+func (c *coder) shortSlot(low, high uint64) *uint16 {
 	for at := shortHome(low, high); ; at++ {
-		slot := &c.slots[at]
-		if *slot == 0 {
-			return slot
-		}
-		if have := c.book[(int(*slot)-1)*slotBytes:][:slotBytes]; le.Uint64(have) == low && le.Uint64(have[8:]) == high {
+		if slot := &c.slots[at]; *slot == 0 || c.book.isShort(int(*slot)-1, low, high) {
 			return slot
 		}
 	}
+}
+
+func (b book) isShort(phrase int, low, high uint64) bool {
+	have := b[phrase*slotBytes:][:slotBytes]
+	return le.Uint64(have) == low && le.Uint64(have[8:]) == high
 }
 
 // shortPhrase returns the two words that the slot of text[:n] in a book would be.
@@ -69,51 +73,6 @@ func shortHome(low, high uint64) uint16 { return uint16((low*mixer + high) * mix
 
 // mixer is an odd multiplier for hashing: the top bits of a product depend on all bits of the other factor.
 const mixer = 0x9e3779b97f4a7c15
-
-func (c *coder) encode(dst, body []byte, f *facts) []byte {
-	if c.encodings != nil {
-		return c.pack(dst, body, f, nil)
-	}
-	var cut cutter
-	for cut.start(body, f, c.factual, c.passages); cut.more(); {
-		dst = appendCodes(dst, body, c.find(body, cut.next()))
-	}
-	return dst
-}
-
-// find sets the value of each phrase among some pieces of a body. It first tries one slot for each, in short loops with
-// no branch on what that holds, so that the cache misses overlap. The commonest phrases were the first to get their slots.
-func (c *coder) find(body []byte, pieces []piece) []piece {
-	var keys [mostPieces]struct{ low, high uint64 }
-	var slots [mostPieces]uint16
-	var missed uint64
-	near := len(pieces) // those before it have enough bytes after them for wide loads
-	for ; near > 0 && (int(pieces[near-1].at)+slotBytes > len(body) || len(c.book) < slotBytes); near-- {
-		missed |= uint64(bit(pieces[near-1].kind == phrasePiece)) << (near - 1)
-	}
-	for i, p := range pieces[:near] {
-		low, high := shortPhrase((*[slotBytes]byte)(body[p.at:]), int(p.n)&(slotBytes-1))
-		keys[i].low, keys[i].high, slots[i] = low, high, shortHome(low, high)&-uint16(bit(p.kind == phrasePiece))
-	}
-	for i, home := range slots[:near] {
-		slots[i] = c.slots[home]
-	}
-	for i, slot := range slots[:near] {
-		have := c.book[(int(slot)-int(bit(slot != 0)))*slotBytes:][:slotBytes]
-		keys[i].low = (keys[i].low ^ le.Uint64(have)) | (keys[i].high ^ le.Uint64(have[8:]))
-	}
-	for i := range pieces[:near] {
-		p := &pieces[i]
-		wanted := bit(p.kind == phrasePiece)
-		p.value |= (int32(slots[i]) - 1) & -int32(wanted)
-		missed |= uint64(wanted&bit(keys[i].low|uint64(p.n)/slotBytes != 0)) << (i % mostPieces)
-	}
-	for ; missed != 0; missed &= missed - 1 {
-		p := &pieces[bits.TrailingZeros64(missed)]
-		p.value = int32(*c.slot(body[p.at:], int(p.n))) - 1
-	}
-	return pieces
-}
 
 func appendCodes(dst, body []byte, pieces []piece) []byte {
 	for _, p := range pieces {

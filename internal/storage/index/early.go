@@ -3,6 +3,7 @@ package index
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	keys "tidewater/internal/summary/entry"
 )
@@ -67,20 +68,35 @@ func (e *earlyTerms) slotFor(t earlyTerm) *uint16 {
 	}
 }
 
-// tryOnce looks in one slot for each of up to 64 words, which end at those offsets of a text, and sets their numbers and
-// marks. It returns a bit for each that it was wrong for. With no branch and no call, the cache misses overlap.
-func (e *earlyTerms) tryOnce(text []byte, start int32, ends []int32, numbers []uint32, marks []byte) (missed uint64) {
+// tryOnce looks in one slot for each of some words, and sets their numbers and marks. Where it is wrong, the number is 0.
+// Each step is a short loop with no branch, so that many cache misses overlap.
+func (e *earlyTerms) tryOnce(words []earlyTerm, numbers []uint32, marks []byte) {
 	slots, terms := e.slots, e.terms
-	numbers, marks = numbers[:len(ends)], marks[:len(ends)]
+	numbers, marks = numbers[:len(words)], marks[:len(words)]
+	for i, word := range words {
+		numbers[i] = uint32(word.hash() & uint(len(slots)-1))
+	}
+	for i, home := range numbers {
+		numbers[i] = uint32(slots[home])
+	}
+	for i, number := range numbers {
+		marks[i] = terms[number].mark()
+	}
+	for i, word := range words {
+		have := terms[numbers[i]]
+		numbers[i] &= uint32(bit((have.low^word.low)|(have.high&(1<<56-1)^word.high) != 0)) - 1
+	}
+}
+
+// appendEarlyForms appends those of the words that end at some offsets of a padded text. That of a long word is of no term.
+func appendEarlyForms(dst []earlyTerm, text []byte, start int32, ends []int32) []earlyTerm {
+	dst = slices.Grow(dst, len(ends))
+	words := dst[len(dst):][:len(ends)]
 	for i, end := range ends {
 		b, mask := (*[slotBytes]byte)(text[start:]), &firstBytes[min(uint32(end-start), slotBytes)]
-		word := earlyTerm{le.Uint64(b[:]) & mask[0], le.Uint64(b[8:]) & mask[1]}
-		number := slots[word.hash()&uint(len(slots)-1)]
-		have := terms[number]
-		numbers[i], marks[i], start = uint32(number), have.mark(), end+1
-		missed |= uint64(bit((have.low^word.low)|(have.high&(1<<56-1)^word.high) != 0)) << (i % 64)
+		words[i], start = earlyTerm{le.Uint64(b[:]) & mask[0], le.Uint64(b[8:]) & mask[1]}, end+1
 	}
-	return missed
+	return dst[:len(dst)+len(ends)]
 }
 
 // bytesBefore returns how many bytes of two words come before the first that has a bit set, without a branch.

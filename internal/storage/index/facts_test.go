@@ -67,3 +67,8 @@ func FuzzBodyCoding(f *testing.F) {
 		}
 	})
 }
+
+func (c *coder) encode(dst, body []byte, f *facts) []byte {
+	w := bodyWriter{symbolWriter: symbolWriter{coder: c}}
+	return append(dst, w.encode(body, f)...)
+}

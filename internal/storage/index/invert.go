@@ -18,7 +18,8 @@ type inverter struct {
 	// entries, unless it is nil, is given every doc and every term, with its neighbours.
 	entries *keys.Postings
 
-	open   numberedUses // since the last chunk was closed, in order of doc and position
+	open   numberedUses // since the last chunk was closed. Those of one term are in order
+	first  uint32       // the first open doc
 	chunks []useChunk
 	common commonTerms
 	count  int // of all uses
@@ -27,10 +28,12 @@ type inverter struct {
 	waiting     []waitingUse
 	waitingText []byte
 
-	// Of one doc.
+	// Of one group of docs.
 	text  []byte
 	ends  []int32 // of its words
+	words []int   // of each doc: how many it and those before it have
 	marks []byte
+	forms []earlyTerm
 }
 
 type waitingUse struct {
@@ -46,59 +49,99 @@ func newInverter(uses int, entries *keys.Postings) *inverter {
 	return v
 }
 
-// add takes the next doc and returns its length in words.
-func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
-	if len(v.open.uses) >= chunkUses || len(v.open.uses) > 0 && doc-v.open.uses[0].doc() >= chunkDocs {
-		v.closeChunk()
+// add takes the next docs, and sets the length in words of each one's row.
+func (v *inverter) add(first uint32, records []*record.Record, rows []row) {
+	const groupDocs, groupBytes = 256, 8 << 10 // whose words are looked up together
+	for len(records) > 0 {
+		if len(v.open.uses) >= chunkUses || len(v.open.uses) > 0 && first+groupDocs-v.first > chunkDocs {
+			v.closeChunk()
+		}
+		if len(v.open.uses) == 0 {
+			v.first = first
+		}
+		v.text, v.ends, v.words = v.text[:0], v.ends[:0], v.words[:0]
+		n := 0
+		for ; n < min(len(records), groupDocs) && len(v.text) < min(groupBytes, chunkUses); n++ {
+			warmAhead(records[n+1:], func(r *record.Record) string { return r.Text })
+			v.addTags(first+uint32(n), records[n].Tags)
+			v.cutWords(records[n].Text)
+		}
+		v.addWords(first, records[:n], rows)
+		first, records, rows = first+uint32(n), records[n:], rows[n:]
 	}
-	v.cutWords(r.Text)
-	at, n := len(v.open.uses), len(r.Tags)+len(v.ends)
-	v.open.grow(n)
-	v.open.terms, v.open.uses, v.count = v.open.terms[:at+n], v.open.uses[:at+n], v.count+n
-	for _, tag := range r.Tags {
-		v.lookUp(at, tag)
-		v.open.uses[at], at = firstUse(doc), at+1
-	}
-	v.lookUpWords(at)
-	shared := placeWords(v.open.uses[at:], firstUse(doc), v.text, v.ends)
-	length = uint32(len(v.ends)) - r.Radicals
-	if v.entries != nil {
-		noteNeighbours(v.open.uses[at:], v.marks, shared)
-		v.entries.AddRecord(r, int(length))
-	}
-	return length
 }
 
-// cutWords sets text to a padded copy, and finds the ends of its words: the bytes that are a space or less.
+// extend adds so many open uses, which are yet to be set, and returns the index of the first.
+func (v *inverter) extend(n int) (at int) {
+	at = len(v.open.uses)
+	v.open.grow(n)
+	v.open.terms, v.open.uses, v.count = v.open.terms[:at+n], v.open.uses[:at+n], v.count+n
+	return at
+}
+
+func (v *inverter) addTags(doc uint32, tags []string) {
+	at := v.extend(len(tags))
+	for i, tag := range tags {
+		v.lookUp(at+i, tag)
+		v.open.uses[at+i] = firstUse(doc)
+	}
+}
+
+// cutWords adds a doc's text to that of the group, and finds the ends of its words: the bytes that are a space or less.
 func (v *inverter) cutWords(text string) {
 	const block = 64
-	padded, ends := append(append(v.text[:0], text...), wordPadding...), v.ends[:0]
-	for at := 0; at <= len(text) && text != ""; at += block {
-		found, _ := cpu.CompareBytes((*[block]byte)(padded[at:]), ' '+1)
-		for ; found != 0; found &= found - 1 {
-			ends = append(ends, int32(at+bits.TrailingZeros64(found)))
+	if text != "" {
+		start, ends := len(v.text), v.ends
+		padded := append(append(v.text, text...), wordPadding...)
+		v.text = padded[:start+len(text)+1]
+		for at := start; at < len(v.text); at += block {
+			found, _ := cpu.CompareBytes((*[block]byte)(padded[at:]), ' '+1)
+			for ; found != 0; found &= found - 1 {
+				ends = append(ends, int32(at+bits.TrailingZeros64(found)))
+			}
 		}
+		v.ends = ends
 	}
-	v.text, v.ends, v.marks = padded, ends, slices.Grow(v.marks[:0], len(ends))[:len(ends)]
+	v.words = append(v.words, len(v.ends))
 }
 
 // wordPadding ends the last word of a text, and leaves room for wide loads.
 var wordPadding = append([]byte{'\n'}, slices.Repeat([]byte{'x'}, 64)...)
 
-// lookUpWords sets the marks of the doc's words, and their terms, which are the open ones from an index on.
+// addWords adds the uses of the words that have been cut.
+func (v *inverter) addWords(first uint32, records []*record.Record, rows []row) {
+	at, from := v.extend(len(v.ends)), 0
+	v.lookUpWords(at)
+	for i, r := range records {
+		to := v.words[i]
+		uses := v.open.uses[at+from : at+to]
+		shared := placeWords(uses, firstUse(first+uint32(i)), v.text, v.ends[from:to])
+		if rows[i].words = uint32(len(uses)) - r.Radicals; v.entries != nil {
+			noteNeighbours(uses, v.marks[from:to], shared)
+			v.entries.AddRecord(r, int(rows[i].words))
+		}
+		from = to
+	}
+}
+
+// lookUpWords sets the marks of the group's words, and their terms, which are the open ones from an index on.
 func (v *inverter) lookUpWords(at int) {
-	const atOnce = 64
+	const atOnce = 1024
 	startOf := func(word int) int32 {
 		if word == 0 {
 			return 0
 		}
 		return v.ends[word-1] + 1
 	}
+	v.marks = slices.Grow(v.marks[:0], len(v.ends))[:len(v.ends)]
 	for first := 0; first < len(v.ends); first += atOnce {
-		ends := v.ends[first:min(first+atOnce, len(v.ends))]
-		for missed := v.early.tryOnce(v.text, startOf(first), ends, v.open.terms[at+first:], v.marks[first:]); missed != 0; missed &= missed - 1 {
-			word := first + bits.TrailingZeros64(missed)
-			v.marks[word] = v.lookUp(at+word, wire.Lent(v.text[startOf(word):v.ends[word]]))
+		v.forms = appendEarlyForms(v.forms[:0], v.text[:cap(v.text)], startOf(first), v.ends[first:min(first+atOnce, len(v.ends))])
+		numbers := v.open.terms[at+first:][:len(v.forms)]
+		v.early.tryOnce(v.forms, numbers, v.marks[first:])
+		for i, number := range numbers {
+			if word := first + i; number == 0 {
+				v.marks[word] = v.lookUp(at+word, wire.Lent(v.text[startOf(word):v.ends[word]]))
+			}
 		}
 	}
 }
@@ -130,7 +173,7 @@ func (v *inverter) lookUp(at int, term string) (mark byte) {
 
 // putOff has a use wait for some others. A look-up in a large lexicon is three cache misses in turn, and theirs then overlap.
 func (v *inverter) putOff(at int, term Key) {
-	const atOnce = 32
+	const atOnce = 256
 	v.waitingText = append(v.waitingText, term.text...)
 	if v.waiting = append(v.waiting, waitingUse{term.hash, at, len(v.waitingText)}); len(v.waiting) == atOnce {
 		v.lookUpWaiting()

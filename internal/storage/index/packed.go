@@ -127,17 +127,6 @@ func (w *symbolWriter) phrase(i int) {
 	w.symbol(class, uint64(i-int(firstPhrase[class])), uint(phraseBits[class]))
 }
 
-// pack is encode for a packed book. If counts is not nil, it adds to that, and its result is of no use.
-func (c *coder) pack(dst, body []byte, f *facts, counts *frequencies) []byte {
-	w := symbolWriter{bitWriter{bytes: dst}, c, counts, classEnd}
-	var cut cutter
-	for cut.start(body, f, true, c.passages); cut.more(); {
-		w.pieces(body, c.find(body, cut.next()))
-	}
-	w.class(classEnd)
-	return w.finish()
-}
-
 // known writes the facts and the phrases of the book that some pieces begin with, and returns their number. Nearly all
 // pieces are such, so it is a loop by itself, whose variables stay in registers.
 func (w *symbolWriter) known(pieces []piece) (n int) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 type pieceKind uint8
@@ -20,7 +21,7 @@ const (
 type piece struct {
 	kind  pieceKind
 	at, n int32
-	// value is the number of a fact, the distance of a copy, or, once coder.find has set it, the number of a phrase or -1.
+	// value is the number of a fact, the distance of a copy, or, once it has been looked up, the number of a phrase or -1.
 	value int32
 }
 
@@ -31,15 +32,11 @@ type cutter struct {
 	from     *passages
 	seen     *recent
 	known    spellings
-	pieces   [mostPieces]piece
 }
-
-// mostPieces is how many a cutter returns at a time. A mask has a bit for each.
-const mostPieces = 64
 
 // start has c look for copies only if from is not nil, and for facts other than the id only if factual is set.
 func (c *cutter) start(body []byte, f *facts, factual bool, from *passages) {
-	if c.body, c.id, c.from = body, f.id, from; from != nil && len(body) <= maxCopied {
+	if *c = (cutter{body: body, id: f.id, from: from}); from != nil && len(body) <= maxCopied {
 		c.seen = new(recent)
 	}
 	if factual {
@@ -49,15 +46,16 @@ func (c *cutter) start(body []byte, f *facts, factual bool, from *passages) {
 
 func (c *cutter) more() bool { return c.at < len(c.body) }
 
-// next returns some more pieces, which are valid until the next call.
-func (c *cutter) next() []piece {
-	body, at, cut := c.body, c.at, 0
+// appendPieces appends up to so many more.
+func (c *cutter) appendPieces(dst []piece, most int) []piece {
+	most = min(most, len(c.body)-c.at)
+	body, at, cut, pieces := c.body, c.at, len(dst), slices.Grow(dst, most)[:len(dst)+most]
 	onlyWords := c.seen == nil && (len(c.id) == 0 || c.id[0] != ' ') // start with a space and a letter
-	for ; cut < len(c.pieces) && at < len(body); cut++ {
+	for ; cut < len(pieces) && at < len(body); cut++ {
 		if onlyWords && at+1+slotBytes <= len(body) && body[at] == ' ' {
 			b := (*[slotBytes]byte)(body[at+1:])
 			if n := bytesBefore(nonLetters(le.Uint64(b[:])), nonLetters(le.Uint64(b[8:]))); n%slotBytes != 0 {
-				c.pieces[cut] = piece{phrasePiece, int32(at), int32(1 + n), 0}
+				pieces[cut] = piece{phrasePiece, int32(at), int32(1 + n), 0}
 				at += 1 + n
 				continue
 			}
@@ -74,11 +72,11 @@ func (c *cutter) next() []piece {
 				kind, n, value = copyPiece, same, distance
 			}
 		}
-		c.pieces[cut] = piece{kind, int32(at), int32(n), int32(value)}
+		pieces[cut] = piece{kind, int32(at), int32(n), int32(value)}
 		at += n
 	}
 	c.at = at
-	return c.pieces[:cut]
+	return pieces[:cut]
 }
 
 // nonLetters has the top bit of each of eight bytes that is no letter.
@@ -91,8 +89,9 @@ func nonLetters(v uint64) uint64 {
 func pieces(body []byte, f *facts, factual bool, from *passages) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
 		var c cutter
+		var room [64]piece
 		for c.start(body, f, factual, from); c.more(); {
-			for _, p := range c.next() {
+			for _, p := range c.appendPieces(room[:0], len(room)) {
 				if !yield(p) {
 					return
 				}

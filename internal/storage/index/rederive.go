@@ -38,7 +38,9 @@ func (d *rederiver) add(in *input, doc uint32, next *row, r *record.Record) {
 	if d.open == nil {
 		d.open = newInverter(max(int(in.layout.Words), len(r.Text)), nil)
 	}
-	if next.words = d.open.add(doc, r); d.open.count >= runOccurrences {
+	var added [1]row
+	d.open.add(doc, []*record.Record{r}, added[:])
+	if next.words = added[0].words; d.open.count >= runOccurrences {
 		d.closeRun()
 	}
 }

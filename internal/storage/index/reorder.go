@@ -127,7 +127,7 @@ func (c *rowCopier) readBatch(b *builder, inputs []*input, docs []origin, poll *
 		in.shape, r.id, r.shape, r.seq = r.shape, c.keep(r.id), c.keep(r.shape), in.sequenceOf(doc)
 		if in.layout.BookInfo.Hash != b.layout.BookInfo.Hash {
 			c.body = in.appendBody(c.body[:0], doc)
-			r.body = b.encode(c.body, &in.facts)
+			r.body = b.bodies.encode(c.body, &in.facts)
 		}
 		r.body = c.keep(r.body)
 		c.rows[i] = r

@@ -58,12 +58,12 @@ func (b bodies) sample(n int) iter.Seq2[[]byte, *facts] {
 
 // cost returns how many bytes the coder writes for each 1,024 bytes of a sample of b.
 func (c *coder) cost(b bodies) uint32 {
-	var coded []byte
-	plain := 1
+	var ids []byte
+	w, plain, coded := bodyWriter{symbolWriter: symbolWriter{coder: c}}, 1, 0
 	for body, f := range b.sample(trialDocs) {
-		coded, plain = c.encode(c.ids.append(coded, f.id), body, f), plain+len(body)
+		ids, coded, plain = c.ids.append(ids, f.id), coded+len(w.encode(body, f)), plain+len(body)
 	}
-	return uint32(len(coded) * 1024 / plain)
+	return uint32((len(ids) + coded) * 1024 / plain)
 }
 
 // lend returns the coder of s if its book suits b, and otherwise nil. A damaged book also gives nil and no error, since
@@ -149,11 +149,11 @@ func trainWith(b bodies, passages []byte) (*coder, bookInfo) {
 // withTables returns the coder's book, which ends with that many bytes of passages, as a packed one that suits b.
 func (c *coder) withTables(b bodies, passages int, packs bool) book {
 	counts, at := new(frequencies), len(c.book)-passages
-	var scratch []byte
+	counter := bodyWriter{symbolWriter: symbolWriter{coder: c, counts: counts}}
 	packed := appendIDSpelling(slices.Clone(c.book[:at]), func(yield func([]byte) bool) {
 		for body, f := range b.sample(sampleDocs / 2) {
 			if packs {
-				scratch = c.pack(scratch[:0], body, f, counts)
+				counter.encode(body, f)
 			}
 			yield(slices.Clone(f.id))
 		}

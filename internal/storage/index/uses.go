@@ -105,7 +105,7 @@ func (v *inverter) closeChunk() {
 	if v.lookUpWaiting(); v.chunks == nil {
 		v.chooseCommon()
 	}
-	chunk := useChunk{first: v.open.uses[0].doc(), starts: make([]struct{ docs, positions uint32 }, len(v.common.ranked)+1)}
+	chunk := useChunk{first: v.first, starts: make([]struct{ docs, positions uint32 }, len(v.common.ranked)+1)}
 	sorted, ends := v.common.deal(v.open, &chunk.rare)
 	chunk.docs, chunk.positions = make([]uint16, 0, len(sorted)), make([]byte, 0, len(sorted)+len(sorted)/16)
 	var p termPostings

@@ -62,24 +62,24 @@ func jsonBytes(records []*record.Record) (size int) {
 func splitByWords(records []*record.Record, most int) (runs [][]*record.Record) {
 	// What a record costs besides its words, and a word more at its first use, in words. The latter is mostly its keys in the summary.
 	const perRecord, perNewWord = 4, 8
+	const atOnce = 256
 	seen := make(seenWords, 1<<bits.Len(uint(jsonBytes(records)/8)))
 	start, words := 0, 0
-	count := func(word string) {
-		if words++; seen.add(word) {
-			words += perNewWord
-		}
-	}
+	var hashes []uint64
 	for i, r := range records {
 		if words >= most && most > 0 {
 			runs, start, words = append(runs, records[start:i]), i, 0
 		}
-		words += perRecord
+		hashes = hashes[:0]
 		for word := range r.Words() {
-			count(word)
+			if hashes = append(hashes, xxh3.HashString(word)); len(hashes) == atOnce {
+				words, hashes = words+atOnce+perNewWord*seen.add(hashes), hashes[:0]
+			}
 		}
 		for _, tag := range r.Tags {
-			count(tag)
+			hashes = append(hashes, xxh3.HashString(tag))
 		}
+		words += perRecord + len(hashes) + perNewWord*seen.add(hashes)
 	}
 	return append(runs, records[start:])
 }
@@ -87,11 +87,12 @@ func splitByWords(records []*record.Record, most int) (runs [][]*record.Record) 
 // seenWords has a bit for the hash of each word. It takes few new words for seen, since it has a bit for each byte of their records.
 type seenWords []byte
 
-// add reports whether a word is new.
-func (s seenWords) add(word string) bool {
-	hash := xxh3.HashString(word)
-	at, bit := &s[hash>>3&uint64(len(s)-1)], byte(1)<<(hash%8)
-	isNew := *at&bit == 0
-	*at |= bit
-	return isNew
+// add takes the hashes of some words, and returns how many are new. It has no branch, so that its cache misses overlap.
+func (s seenWords) add(hashes []uint64) (fresh int) {
+	for _, hash := range hashes {
+		at := &s[hash>>3&uint64(len(s)-1)]
+		fresh += int(^*at >> (hash % 8) & 1)
+		*at |= 1 << (hash % 8)
+	}
+	return fresh
 }
