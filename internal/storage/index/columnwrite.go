@@ -219,7 +219,11 @@ func (b *blockBuilder) size() int {
 }
 
 func (b *blockBuilder) intern(name string, v property.Value) uint32 {
-	if b.names.len() == 0 || string(b.names.text(b.recent)) != name {
+	switch next := b.recent + 1; {
+	case b.names.len() > 0 && string(b.names.text(b.recent)) == name:
+	case int(next) < b.names.len() && string(b.names.text(next)) == name: // records tend to have their properties in one order
+		b.recent = next
+	default:
 		b.recent = b.names.intern(NewKey(name))
 	}
 	b.term = append(le.AppendUint32(b.term[:0], b.recent), v[:min(len(v), cutValue)]...)

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/summary"
@@ -49,12 +48,12 @@ func (s *Segment) scan(p Part, to summary.Scanner) (err error) {
 }
 
 func (s *reader) scanTerms(t *text, wanted docSet, to summary.Scanner) {
-	t.spots = make([]byte, t.starts[s.Len()])
+	t.spots = make([]byte, t.starts[s.Len()]+1)
 
 	var c cursor
 	for terms := s.termsFrom(0, nil); terms.next(); {
 		if !isTag(terms.term) {
-			mark := byte(1 + keys.Before(keys.WordKey(wire.Lent(terms.term))))
+			mark := markOf(keyOf(terms.term))
 			for c.reset(s, terms.list); c.load(0); {
 				t.note(&c, mark)
 			}
@@ -79,64 +78,57 @@ func (s *reader) scanTerms(t *text, wanted docSet, to summary.Scanner) {
 	}
 }
 
-// text is the docs' words put back in order, at a byte for each position: 0 for none, one more than the number of a
-// word's bit among neighbours, or sharedSpot. A doc has room for nearly any text of its length, or none if it is left
-// out. A word at or past the end of that room may have any neighbours, and counts as any.
+// text is the docs' words put back in order, with a mark for each position (uses.go). Where words share one, it is
+// anyMark. A doc has room for nearly any text of its length, or none if it is left out. A word at or past the end of that
+// room may have any neighbours, and counts as any.
 type text struct {
 	starts []uint64 // by doc
 	spots  []byte   // position p is at p+1
+	found  []uint64 // a buffer
 }
 
-const spareSpots, sharedSpot = 6, keys.SideBits + 1
+const spareSpots = 6
 
-// each yields the room of each doc in the cursor's block, with each position of the word there.
-func (t *text) each(c *cursor, yield func(room []byte, at int)) {
-	for _, doc := range c.docs[:c.n] {
-		cpu.PrefetchLine(&t.starts[doc])
+// find returns the spot of each use in the cursor's block, times two, plus one if it lies past its room and has got the last.
+// The callers' loops have no branch, so that their cache misses overlap.
+func (t *text) find(c *cursor) []uint64 {
+	var rooms [maxBlockDocs][2]uint64
+	for i, doc := range c.docs[:c.n] {
+		rooms[i] = [2]uint64(t.starts[doc:])
 	}
-	for _, doc := range c.docs[:c.n] {
-		cpu.Prefetch(t.spots[t.starts[doc]:][:min(t.starts[doc+1]-t.starts[doc], cacheLine)])
-	}
-	b := c.blockPositions()
-	for _, doc := range c.docs[:c.n] {
-		room, at := t.spots[t.starts[doc]:t.starts[doc+1]], 1
+	b, found := c.blockPositions(), t.found[:0]
+	for _, room := range rooms[:c.n] {
+		at := room[0] + 1
 		for v := uint64(1); v&1 != 0; {
 			if v = uint64(b[0]); v < 0x80 {
 				b = b[1:]
 			} else {
 				v, b = uvarint(b)
 			}
-			if at += int(v >> 1); len(room) > 0 {
-				yield(room, at)
+			if at += v >> 1; room[1] > room[0] {
+				found = append(found, min(at, room[1]-1)<<1|uint64(bit(at >= room[1]-1)))
 			}
 		}
 	}
+	t.found = found
+	return found
 }
 
 func (t *text) note(c *cursor, mark byte) {
-	t.each(c, func(room []byte, at int) {
-		if last := len(room) - 1; at >= last || room[at] != 0 {
-			room[min(at, last)] = sharedSpot
-		} else {
-			room[at] = mark
-		}
-	})
+	spots := t.spots
+	for _, at := range t.find(c) {
+		spot := &spots[at>>1]
+		*spot = mark | -byte(uint(at&1)|bit(*spot != 0))
+	}
 }
 
 func (t *text) addNeighbours(all *keys.Neighbours, c *cursor) {
-	add := func(spot byte, side keys.Neighbour, whole *keys.Neighbours) {
-		if spot == sharedSpot {
-			*all = all.Union(*whole)
-		} else if spot != 0 {
-			all.Add(side + keys.Neighbour(spot-1))
-		}
+	n, spots := *all, t.spots
+	for _, at := range t.find(c) {
+		around := (*[3]byte)(spots[at>>1-1:])
+		shared := -byte(bit(around[1] == anyMark))
+		before, after := &markBits[around[0]|shared], &markBits[around[2]|shared]
+		n = keys.Neighbours{n[0] | before[0], n[1] | before[1], n[2] | after[0], n[3] | after[1]}
 	}
-	t.each(c, func(room []byte, at int) {
-		if at >= len(room)-1 || room[at] == sharedSpot {
-			*all = keys.AllNeighbours
-		} else {
-			add(room[at-1], 0, &keys.AnyBefore)
-			add(room[at+1], keys.SideBits, &keys.AnyAfter)
-		}
-	})
+	*all = n
 }

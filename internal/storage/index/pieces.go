@@ -36,8 +36,11 @@ type cutter struct {
 
 // start has c look for copies only if from is not nil, and for facts other than the id only if factual is set.
 func (c *cutter) start(body []byte, f *facts, factual bool, from *passages) {
-	if *c = (cutter{body: body, id: f.id, from: from}); from != nil && len(body) <= maxCopied {
-		c.seen = new(recent)
+	if c.body, c.id, c.at, c.from, c.known = body, f.id, 0, nil, (spellings{}); from != nil && len(body) <= maxCopied {
+		if c.seen == nil {
+			c.seen = new(recent)
+		}
+		c.from, *c.seen = from, recent{}
 	}
 	if factual {
 		c.known.start(f)
@@ -50,7 +53,7 @@ func (c *cutter) more() bool { return c.at < len(c.body) }
 func (c *cutter) appendPieces(dst []piece, most int) []piece {
 	most = min(most, len(c.body)-c.at)
 	body, at, cut, pieces := c.body, c.at, len(dst), slices.Grow(dst, most)[:len(dst)+most]
-	onlyWords := c.seen == nil && (len(c.id) == 0 || c.id[0] != ' ') // start with a space and a letter
+	onlyWords := c.from == nil && (len(c.id) == 0 || c.id[0] != ' ') // start with a space and a letter
 	for ; cut < len(pieces) && at < len(body); cut++ {
 		if onlyWords && at+1+slotBytes <= len(body) && body[at] == ' ' {
 			b := (*[slotBytes]byte)(body[at+1:])
@@ -67,7 +70,7 @@ func (c *cutter) appendPieces(dst []piece, most int) []piece {
 		if n == 0 {
 			kind, n = nextPiece(body[at:], c.id)
 		}
-		if c.seen != nil && kind != idPiece && kind != factPiece {
+		if c.from != nil && kind != idPiece && kind != factPiece {
 			if same, distance := c.from.longestCopy(body, at, c.seen); same >= max(minCopy, n+1) {
 				kind, n, value = copyPiece, same, distance
 			}

@@ -117,7 +117,8 @@ func (v *inverter) closeChunk() {
 				chunk.docs = append(chunk.docs, uint16(doc-chunk.first))
 			}
 			if chunk.positions = p.positions; v.entries != nil {
-				v.common.ranked[min(rank+4, len(ends)-1)].tally.Warm()
+				v.common.ranked[min(rank+8, len(ends)-1)].tally.Warm()
+				v.common.ranked[min(rank+4, len(ends)-1)].tally.WarmLists()
 				addMarks(&t.neighbours, uses)
 				v.entries.Count(t.tally, p.docs)
 			}

@@ -20,8 +20,16 @@ type Tally struct {
 	earliest int64
 }
 
-// Warm prefetches a tally that will soon be counted.
+// Warm prefetches a tally that will be counted.
 func (t *Tally) Warm() { cpu.PrefetchAt(t) }
+
+// WarmLists follows some time after Warm, and prefetches where the tally's spans and visits will grow.
+func (t *Tally) WarmLists() {
+	if len(t.spans) < cap(t.spans) && len(t.visits) < cap(t.visits) {
+		cpu.PrefetchLine(&t.spans[:cap(t.spans)][len(t.spans)])
+		cpu.PrefetchLine(&t.visits[:cap(t.visits)][len(t.visits)])
+	}
+}
 
 // WarmRecord prefetches a record that will soon be counted.
 func (p *Postings) WarmRecord(number uint32) { cpu.PrefetchLine(&p.docs[number]) }
