@@ -45,8 +45,8 @@ func closeList(dst []byte) []byte { return append(dst[:len(dst)-1], ']') }
 
 func appendSentence(dst []byte, words []Word) []byte {
 	first := len(dst)
-	for _, word := range words {
-		dst = append(word.Append(dst), ' ')
+	for known := spellings(); len(words) > 0; words = words[1:] {
+		dst = append(words[0].appendFrom(dst, known), ' ')
 	}
 	dst[first] -= 'a' - 'A'
 	return dst[:len(dst)-1]
@@ -129,12 +129,12 @@ func appendDegrees(dst []byte, v int32) []byte {
 	if v < 0 {
 		dst, v = append(dst, '-'), -v
 	}
-	dst = strconv.AppendInt(dst, int64(v/Degree), 10)
-	point := len(dst)
-	dst = strconv.AppendInt(dst, int64(Degree+v%Degree), 10) // the leading 1 keeps the zeros, and becomes the point
-	dst[point] = '.'
-	return dst
+	whole, part := uint64(v)/Degree, uint64(v)%Degree
+	dst = append(strconv.AppendUint(dst, whole, 10), '.')
+	return appendPair(appendPair(appendPair(dst, part/10000), part/100%100), part%100)
 }
+
+func appendPair(dst []byte, n uint64) []byte { return append(dst, '0'+byte(n/10), '0'+byte(n%10)) }
 
 // PlacesJSON returns the named bays and the seas as a GeoJSON FeatureCollection with a "name" property.
 func PlacesJSON() []byte {

@@ -63,11 +63,13 @@ func (c *Corpus) RankSeen(times float64) Word {
 
 // Append appends the spelling: English for the commonest words, made-up syllables for the rest, and for
 // labels a code whose second character is a digit.
-func (w Word) Append(dst []byte) []byte {
+func (w Word) Append(dst []byte) []byte { return w.appendFrom(dst, spellings()) }
+
+func (w Word) appendFrom(dst []byte, known *[knee + 1]spelling) []byte {
 	if w > knee || cap(dst)-len(dst) < len(spelling{}) {
 		return w.spell(dst)
 	}
-	s := &spellings()[w]
+	s := &known[w]
 	*(*spelling)(dst[len(dst):cap(dst)]) = *s
 	return dst[:len(dst)+int(s[len(s)-1])]
 }

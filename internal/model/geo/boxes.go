@@ -13,6 +13,10 @@ const (
 // Boxes yields boxes whose union covers s: one for each part, and several
 // along a long line. It stops when yield returns false.
 func (s Shape) Boxes(yield func(Box) bool) {
+	if len(s) == positionSize {
+		yield(s.Bounds())
+		return
+	}
 	part := Nowhere
 	for p := range s.paths() {
 		if p.kind != hole && !part.Empty() {

@@ -171,6 +171,9 @@ func (s Shape) AsPoint() (lon, lat float64, ok bool) {
 
 // Bounds returns the smallest box around s, or Nowhere if s is empty.
 func (s Shape) Bounds() Box {
+	if lon, lat, ok := s.AsPoint(); ok {
+		return Box{lon, lat, lon, lat}
+	}
 	b := Nowhere
 	for p := range s.paths() {
 		b = b.Union(p.box())

@@ -29,6 +29,9 @@ func (p *parser) checkAccessNames() error {
 		}
 		var seen accessNames
 		for _, m := range p.inner[outer.from:outer.to] {
+			if !p.hasExtras && p.in(m.value).IsString() { // no core name is such a wish
+				continue
+			}
 			if err := seen.check(p.nameOf(m), string(p.in(m.value))); err != nil {
 				return err
 			}

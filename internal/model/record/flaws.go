@@ -174,7 +174,7 @@ func isOddTime[T string | []byte](text T) bool {
 }
 
 func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {
-	if _, ok := appendStrings(nil, rawjson.Value(list.Raw)); ok && list.Type != gjson.String {
+	if isStrings(rawjson.Value(list.Raw)) && list.Type != gjson.String {
 		return flaws
 	}
 	var kept []string

@@ -12,7 +12,7 @@ func (p *parser) checkNew(r *Record) error {
 	if p.repeated != "" {
 		return fmt.Errorf("member %q appears twice", p.repeated)
 	}
-	if _, ok := appendStrings(make([]string, 0, 32), p.marks); !ok {
+	if !isStrings(p.marks) {
 		return fmt.Errorf("%s must be a list of names of properties", TextProperty)
 	}
 	if source := p.source.Text(); !p.source.IsNull() && (source == "" || len(source) > MaxSourceSize) {

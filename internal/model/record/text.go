@@ -121,3 +121,13 @@ func appendStrings(dst []string, list rawjson.Value) ([]string, bool) {
 	}
 	return dst, list.IsNull() || list.IsList()
 }
+
+// isStrings reports whether appendStrings would take a value.
+func isStrings(list rawjson.Value) bool {
+	for _, v := range list.Members() {
+		if !v.IsString() {
+			return false
+		}
+	}
+	return list.IsNull() || list.IsString() || list.IsList()
+}

@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/record"
 	keys "tidewater/internal/summary/entry"
@@ -121,7 +120,6 @@ func (b *recordBuilder) addQueued() {
 	b.inverter.add(first, b.queued, b.rows)
 	b.bodies.reset()
 	for i, r := range b.queued {
-		warmAhead(b.queued[i+1:], func(r *record.Record) string { return wire.Lent(r.JSON) })
 		b.addRecord(first+uint32(i), r, nil)
 		b.bodies.add(r.JSON, b.facts.ofRecord(r))
 	}
@@ -149,14 +147,4 @@ func (b *recordBuilder) finishAll() error {
 	}
 	*b.byproducts = Byproducts{Entries: entries.Run(), Sketch: b.terms.sketcher.encode(true)}
 	return nil
-}
-
-// warmAhead prefetches some text of the next record, and what else of it lies apart.
-func warmAhead(next []*record.Record, text func(*record.Record) string) {
-	if len(next) > 0 {
-		r := next[0]
-		cpu.PrefetchString(text(r)[:min(len(text(r)), 2*warmBytes)])
-		cpu.PrefetchString(r.ID)
-		cpu.Prefetch(r.Shape[:min(len(r.Shape), warmBytes)])
-	}
 }

@@ -62,7 +62,6 @@ func (v *inverter) add(first uint32, records []*record.Record, rows []row) {
 		v.text, v.ends, v.words = v.text[:0], v.ends[:0], v.words[:0]
 		n := 0
 		for ; n < min(len(records), groupDocs) && len(v.text) < min(groupBytes, chunkUses); n++ {
-			warmAhead(records[n+1:], func(r *record.Record) string { return r.Text })
 			v.addTags(first+uint32(n), records[n].Tags)
 			v.cutWords(records[n].Text)
 		}

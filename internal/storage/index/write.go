@@ -44,13 +44,23 @@ func write(w io.Writer, records []*record.Record, sequenceOf func(i int32) uint6
 	docs = make([]uint32, len(records))
 	for doc := 0; doc < len(order) && b.out.err == nil; b.addQueued() {
 		for ; doc < len(order) && !b.full(); doc++ {
-			const ahead = 8 // records lie far apart
-			cpu.PrefetchAt(records[order[min(doc+ahead, len(order)-1)]])
+			warmAhead(records, order[doc:])
 			b.queue(records[order[doc]], sequenceOf(order[doc]))
 			docs[order[doc]] = uint32(doc)
 		}
 	}
 	return docs, b.finishAll()
+}
+
+// warmAhead prefetches for the records that come next, which lie far apart: the parts of the first, and a later one itself.
+func warmAhead(records []*record.Record, next []int32) {
+	const ahead = 8
+	cpu.PrefetchAt(records[next[min(ahead, len(next)-1)]])
+	r := records[next[0]]
+	cpu.PrefetchString(r.Text[:min(len(r.Text), 2*warmBytes)])
+	cpu.Prefetch(r.JSON[:min(len(r.JSON), 2*warmBytes)])
+	cpu.PrefetchString(r.ID)
+	cpu.Prefetch(r.Shape[:min(len(r.Shape), warmBytes)])
 }
 
 // byPlace returns the indexes of records in the order of a segment.

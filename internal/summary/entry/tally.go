@@ -55,7 +55,7 @@ func (p *Postings) Count(t *Tally, docs []uint32) {
 		v := &t.visits[i]
 		p.visitAt[v.Square], v.Square = 0, p.squares[v.Square]
 	}
-	if old > 0 && len(t.visits) > 2*t.joined+cells.FewSquares {
+	if old > 0 && len(t.visits) > 2*t.joined+FewSpans {
 		t.joinVisits(&p.sorter)
 	}
 }
@@ -97,24 +97,35 @@ func (t *Tally) trimSpans(by *sorter) {
 
 // addVisits widens or appends visits. Those that it appends have the indexes of their squares, and visitAt leads to them.
 func (p *Postings) addVisits(visits []Visit, docs []doc) []Visit {
-	visit := func(square int32, d *doc) {
-		if at := p.visitAt[square]; at > 0 {
-			visits[at-1].widen(d.end, d.start)
-		} else {
-			visits = append(visits, Visit{cells.Square(square), d.end, d.start})
-			p.visitAt[square] = int32(len(visits))
+	for i := p.widenVisits(visits, docs); i < len(docs); i += 1 + p.widenVisits(visits, docs[i+1:]) {
+		d := &docs[i]
+		squares := []int32{int32(d.from)}
+		if d.squares != 1 {
+			squares = p.touched[d.from:][:d.squares]
 		}
-	}
-	for i := range docs {
-		if d := &docs[i]; d.squares == 1 {
-			visit(int32(d.from), d)
-		} else {
-			for _, square := range p.touched[d.from:][:d.squares] {
-				visit(square, d)
+		for _, square := range squares {
+			if at := p.visitAt[square]; at > 0 {
+				visits[at-1].widen(d.end, d.start)
+			} else {
+				visits = append(visits, Visit{cells.Square(square), d.end, d.start})
+				p.visitAt[square] = int32(len(visits))
 			}
 		}
 	}
 	return visits
+}
+
+// widenVisits takes the first docs that only widen one visit, as nearly all do, and returns their number.
+func (p *Postings) widenVisits(visits []Visit, docs []doc) int {
+	visitAt := p.visitAt
+	for i := range docs {
+		d := &docs[i]
+		if d.squares != 1 || visitAt[d.from] == 0 {
+			return i
+		}
+		visits[visitAt[d.from]-1].widen(d.end, d.start)
+	}
+	return len(docs)
 }
 
 // joinVisits leaves one for each square, in order, and no more than an entry may have.

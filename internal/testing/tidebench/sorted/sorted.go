@@ -125,7 +125,7 @@ func (s Share) divide(size int) *index.Division {
 	return index.NewDivision(sample, size, planned)
 }
 
-// WritePiece makes one segment of the records with these indexes. A full one takes about a gigabyte of memory.
+// WritePiece makes one segment of the records with these indexes. A full one takes about 1.6 GiB of memory with its index.Byproducts.
 func (s Share) WritePiece(w io.Writer, piece []uint32) error {
 	m, places := maker{Share: s}, make([]index.Place, len(piece))
 	for i, number := range piece {
