@@ -2,9 +2,13 @@
 //
 //	loadcost -dir D                    one piece of a large generated archive, as a direct load builds it
 //	loadcost -dir D -file F -most N    N records of an NDJSON file, repeated with new ids, in batches as a node writes them
+//	loadcost -print -records N         prints a generated archive as NDJSON
+//
+// run.sh times these, and whole loads and imports.
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/sha256"
 	"flag"
@@ -36,6 +40,7 @@ var (
 	file    = flag.String("file", "", "NDJSON to repeat")
 	batch   = flag.Int("batch", 40_000, "records of the file in a segment")
 	check   = flag.Bool("check", false, "also derive the entries and the sketch from the segment")
+	asLines = flag.Bool("print", false, "print the generated archive")
 	profile = flag.String("profile", "", "write a CPU profile to this file")
 )
 
@@ -45,11 +50,28 @@ func main() {
 		must(0, pprof.StartCPUProfile(must(os.Create(*profile))))
 		defer pprof.StopCPUProfile()
 	}
-	if *file == "" {
+	switch {
+	case *asLines:
+		printArchive()
+	case *file == "":
 		generated()
-	} else {
+	default:
 		repeated()
 	}
+}
+
+func archive() *corpus.Corpus {
+	return must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: *seed, Archives: 1, Records: *records}))
+}
+
+func printArchive() {
+	c, out := archive(), bufio.NewWriter(os.Stdout)
+	var r corpus.Record
+	for i := range uint64(*records) {
+		c.Fill(&r, corpus.Version{Key: corpus.Key{Index: i}})
+		must(out.Write(append(c.AppendJSON(out.AvailableBuffer(), &r), '\n')))
+	}
+	must(0, out.Flush())
 }
 
 func must[T any](v T, err error) T {
@@ -85,8 +107,7 @@ func entriesOf(s *index.Segment) (run entry.Run) {
 }
 
 func generated() {
-	c := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: *seed, Archives: 1, Records: *records}))
-	share := sorted.Share{Corpus: c, PieceRecords: index.MaxDocs, Takes: func(n int) bool { return n == *number }}
+	share := sorted.Share{Corpus: archive(), PieceRecords: index.MaxDocs, Takes: func(n int) bool { return n == *number }}
 	var piece []uint32
 	deal := each(cpu(func() { piece = must(share.Pieces())[0].Records }), int(*records))
 	piece = piece[:min(len(piece), *most)]
