@@ -91,6 +91,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [engine](engine.md), in part | A segment format of our own |
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves |
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
+| [one-builder](one-builder.md) | One builder for flushes and loads, with entries and sketches as its byproducts; what a record costs to load |
 | [dense](dense.md) | Loads, counts and cold pages at the density of 3 billion |
 | [sections](sections.md), in part | A segment of tagged sections |
 | [log-and-merges](log-and-merges.md), in part | The log and the merges |
