@@ -1,8 +1,52 @@
 # Checks side by side, and tests of whole nodes
 
-**Status: current.**
+**Status: current** down to "Earlier runs", which is a record.
 
-## A short run and a long one
+## The lanes of today
+
+The whole run took 24 minutes on 32 cores, and failed on four of five changes. The aim was 15 minutes, and failures only for faults.
+
+LANES
+
+### What each change gains
+
+| Change | Gain | How it is known |
+| --- | --- | --- |
+| No scenes with 0.3.0 or 0.4.0 | One timed step of eight, 26 scenes of real processes, and three builds of old releases | Counted |
+| The scripts of open bugs run only in `.ci/deep/run` | 180 s of a lane, and 14 steps of real clocks that guard no promise | Measured, on four busy cores |
+| [End-to-end tests under a virtual clock](virtual-clock.md) | See there | Measured |
+| A poll rests for twice as long as it took | A test that waits for a line of `status` took a whole core, and now takes a third | Arithmetic |
+| `go test ./...` plays 8 seeds of each kind, and not 48 | 265 s of CPU. `.ci/simulation` still plays 500 | Five sixths of a measured 318 s |
+| The race step leaves out the simulation's stories, and packages that only drive the built program | Over 1,000 s of CPU, and each of those tests of real processes has one chance fewer to fail | The stories' time under "Five lanes" |
+| It deals the tests of `index` and `store` to four processes each | `index` alone took 618 s on one core, which no lane could beat | The same |
+| The timed steps run two at a time, and not four | **Costs** about 200 s. Each has 16 cores, and half as many nodes share the disk | Arithmetic |
+
+**Not done, on purpose.** The simulation could use the cores that the timed steps and the stress leave idle, which would save up to four minutes. But [that made replies late](bugs/late-beside-other-steps.md), and on cores that share their host it would take work from the stress.
+
+### Why the README's tests stay over 10 minutes
+
+Ten minutes on two cores are 1,200 s of CPU, and compiling takes a part. We had thought that the tests mostly wait. Those of the commands do, but the largest part computes. On four cores whose host took up to a fifth of their time:
+
+| Package | CPU, s | Package | CPU, s |
+| --- | --- | --- | --- |
+| `storage/index` | 281 | `replication/register` | 91 |
+| `storage/store` | over 275 | `storage/shelf/shelver` | 87 |
+| `summary/gossip` | over 271 | `replication/witness` | 60 |
+| `summary/manifest` | over 214 | `search/planner` | 56 |
+
+That run was stopped before it reached the simulation. A profile of three of gossip's tests had no peak: 24% was the collector, and 17% the repacking of kept layers.
+So what is left is the size of property and fault tests. They could play a part of their seeds by default and all of them in CI, as the simulation does, one package at a time.
+
+### Stalls
+
+A watcher on each core sleeps for 10 ms over and over, and notes each waking that is 25 ms late. Another syncs one byte twice a second. The judge reads neither.
+Their first use was `.ci/upgrade paired` on four cores of a machine that seven other jobs shared. Every check of answers held, 638 of 31,141 replies were late, and the first five of those each had over 25 stalls in the next five seconds, of up to 128 ms.
+
+SHAKE
+
+## Earlier runs
+
+### A short run and a long one
 
 The run grew to 29 minutes, of which about 24 played the same 32,000 seeds each time. A fixed seed finds a bug once, so the short run now plays 500 of each kind, and `.ci/deep/run` plays new ones.
 It also took the three overloads of 1,000 members (12 minutes for the first), the seeds that once failed, and the known race that had to show within three tries.
@@ -13,7 +57,7 @@ The upgrade's load used to last 100 s whatever the restarts took. It now ends 50
 
 The first fuzzing of all 52 targets, for 45 s each, found no fault in the product. One target's own set-up lacked a callback, and twice Go reported the end of its own time as a failure.
 
-## From 21 minutes to about 8
+### From 21 minutes to about 8
 
 `.ci/run` ran twelve steps in turn. Their CPU times show that the machine was mostly idle: about 6,400 CPU seconds with a cold build cache, which is 200 s of 32 cores.
 
@@ -40,7 +84,7 @@ One test failed in it, `TestAMirrorAnswersForItsNode`: a delete got a 503 since 
 
 Two traps: `nproc` in a pinned step counts only its lane, which would have cut the simulation's seeds to a quarter without a word. And a shell without job control has its background jobs ignore SIGINT.
 
-## Five lanes
+### Five lanes
 
 With pairs and shelves the run took about 20 minutes. The race step took 1,026 s, of which one package, the simulation, took 1,016: its slow tests ran in turn. The store took 677 s and the index 618 s, each on one core.
 Their slowest tests now run in parallel, with the same seeds and work. Most tests of the index cannot, since they set the package's variables.
@@ -63,7 +107,7 @@ With stress before them that is 15.5 minutes. **That is arithmetic**, from one r
 hang-ups that ended just before the note of a kill, which was [the judge's mistake](../docs/history-checker.md#reading-a-verdict), and replies that came [exactly 100 ms after a stall](bugs/a-429-came-late.md).
 A roster that never settled looked like a livelock, until the history of another lane showed writes of a minute at the same time. Cores can be set apart, and the disk cannot.
 
-## Whole nodes under a virtual clock
+### Whole nodes under a virtual clock
 
 The simulation runs `core` with no goroutines, and the end-to-end tests run programs that are built without the race detector. So no test had the detector on a node's own goroutines.
 `node.open` now takes its disk and its mesh, and the tests run whole alliances in `testing/synctest`. Minutes of leases pass in under a second, times can be asserted exactly
@@ -73,7 +117,7 @@ They found no fault in the product: not in 100 rounds of lost power and lost mes
 Of 13 faults planted in `node` and `core`, they found 10, and two more once the tests were mended. The last, a read without its lock, is hidden from the detector by other locks nearby.
 Three first drafts failed by their own wrong guesses. One is worth knowing: at an alliance's very first start, a node is ready before it holds the others' manifests.
 
-## Repeats
+### Repeats
 
 Of 194 pairs that share six lines, about 185 are lists of imports, command definitions, tables of tests or loops over tagged fields. The real repeats were not among them, since they were written differently:
 the reply to `/network`, three makers of a refusal's coverage, the patterns of typed words, and the task loops of a node and a mirror.

@@ -10,9 +10,7 @@ import (
 )
 
 func TestDeleteObeysOrRefusesEveryCondition(t *testing.T) {
-	if clustertest.RanVirtually(t) {
-		return
-	}
+	t.Parallel()
 	n := clustertest.Start(t, 1).Nodes[0]
 	var lines []byte
 	for i, tag := range []string{"oil, crude", "oil", "crude", "1,2-dichloroethane", "1"} {

@@ -26,9 +26,7 @@ func filesWith(t *testing.T, dir, text string) (names []string) {
 }
 
 func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
-	if clustertest.RanVirtually(t) {
-		return
-	}
+	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}

@@ -4,11 +4,13 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/client"
 )
 
@@ -19,6 +21,17 @@ const (
 	PatientParam = "deadline_ms=10000"
 	PatientFlag  = "--deadline=10s"
 )
+
+// Serve runs a web server until the test ends, and returns its URL. Unlike httptest's own, it works under the virtual clock.
+func Serve(t *testing.T, handler http.HandlerFunc) (url string) {
+	t.Helper()
+	listener, err := sockets.Listen("127.0.0.1:0")
+	Check(t, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler}}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
 
 // Request returns the reply to one request, which must get one.
 func Request(t *testing.T, method, url, token, body string) (status int, reply string) {

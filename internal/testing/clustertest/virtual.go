@@ -3,7 +3,6 @@ package clustertest
 import (
 	"context"
 	"flag"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -77,13 +76,16 @@ func RanVirtually(t *testing.T) bool {
 	if linked != nil {
 		return false
 	}
+	if testing.Short() {
+		t.Skip("runs whole nodes, which takes long under the race detector")
+	}
 	if t.Parallel(); os.Getenv(realVariable) != "" {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), realPatience)
 	defer cancel()
-	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", fmt.Sprint("-test.short=", testing.Short()))
-	child.Env = append(child.Environ(), virtualVariable+"=1", "TMPDIR="+t.TempDir())
+	child := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
+	child.Env = append(child.Environ(), virtualVariable+"=1", "GOMAXPROCS=2", "TMPDIR="+t.TempDir())
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) } // which prints what each goroutine waits for
 	said, err := child.CombinedOutput()
 	if err != nil || !strings.Contains(string(said), "--- PASS: "+t.Name()+" ") {

@@ -269,7 +269,9 @@ func (p *play) follow() string {
 }
 
 func TestEveryRecordHasTheStricterOfItsOwnValueAndItsSources(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 3})
 	at := func(i int) archive { return archive{nodeOf(t, c, i), map[string]modelled{}, map[string]levels{}} }
 	p := &play{Rand: rand.New(rand.NewPCG(1, 2)), boat: at(0), shore: at(1), library: at(2), followed: map[string]levels{"f0": silent}}

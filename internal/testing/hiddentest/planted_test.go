@@ -148,7 +148,6 @@ func TestNothingOfAHiddenOrPurgedRecordIsLeftWhereOthersCanReadIt(t *testing.T) 
 		clustertest.Eventually(t, "nobody else has "+word, func() bool { return len(filesWith(t, word, elsewhere...))+len(told(word)) == 0 })
 	}
 
-	_, err := c.Down([]cluster.Node{{Dir: head.Shelves[0].Dir}, {Dir: head.Shelves[1].Dir}})
-	check(t, err)
+	c.StopProcesses(c.Shelves("")[:2]...)
 	head.write(http.StatusOK, http.MethodPost, "/import", planted("needs-no-shelf", 1, 2025, `,"tidewater:source":"new"`))
 }

@@ -12,7 +12,9 @@ import (
 )
 
 func TestNoRewritePublishesARecordUnasked(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 2)
 	for name, test := range map[string]func(node){
 		"other ids": otherIDs, "no source": leavingASource, "an edited copy": editedCopy, "marks and members": marksAndMembers, "measurements": measurements,
@@ -119,7 +121,9 @@ func unreadFile(n node) {
 }
 
 func TestAppendUnderOtherIDsPublishesNoCopy(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	n := nodeOf(t, clustertest.Start(t, 1), 0)
 	file := n.file("t.csv", "id,date,lat,lon,title\na,"+place+",nest\n")
 	n.load(0, "", "--source", "parts", "--id-prefix", "old-", file)

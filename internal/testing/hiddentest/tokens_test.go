@@ -80,7 +80,9 @@ func TestTheWitnessesTellAMirrorOfARevokedToken(t *testing.T) {
 }
 
 func TestADroppedMirrorGetsNoOwnRecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	n := nodeOf(t, c, 0)

@@ -30,7 +30,9 @@ func (n node) shows(source string, want ...string) {
 }
 
 func TestAWishToHideIsObeyedOrRefused(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	c := clustertest.Start(t, 1)
 	for name, test := range map[string]func(node){
 		"names": misnamed, "rows that are bad or gone": badOrGone, "edited rows": edited, "respelled ids": respelled, "a restored source": restored,

@@ -7,9 +7,13 @@ import (
 	"testing"
 
 	"tidewater/internal/client"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnExportOfAMirrorsFolderHasTheCredit(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.quiet()
 	a.Stop(a.mirror)
@@ -21,6 +25,7 @@ func TestAnExportOfAMirrorsFolderHasTheCredit(t *testing.T) {
 }
 
 func TestAPairedNodeWithNoLeaseDoesNotAdviseVouch(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.quiet()
 	a.Kill(1)

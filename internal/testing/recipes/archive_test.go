@@ -54,7 +54,6 @@ const credit = "Harbor office"
 func start(t *testing.T) *archive { return startAmong(t, 3) }
 
 func startAmong(t *testing.T, members int) *archive {
-	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: members, Mirrors: true, Adjust: func(_ int, s *config.Settings) { s.Credit = credit }})
 	c.Up()
 	a := &archive{Cluster: c, t: t, node: c.Nodes[0], mirror: c.MirrorOf(0), told: map[string]fate{}, saves: map[string]int{}}

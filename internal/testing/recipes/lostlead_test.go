@@ -14,6 +14,7 @@ import (
 )
 
 func TestABulkDoesNotWaitForALeadThatHasPassed(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.failOver()
 	var bulk strings.Builder

@@ -3,7 +3,8 @@ package recipes
 import (
 	"testing"
 
+	"tidewater/internal/command"
 	"tidewater/internal/testing/clustertest"
 )
 
-func TestMain(m *testing.M) { clustertest.Main(m, nil) }
+func TestMain(m *testing.M) { clustertest.Main(m, command.Run) }

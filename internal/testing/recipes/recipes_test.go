@@ -20,6 +20,9 @@ import (
 const exitPartial = 3
 
 func TestDroppingAMirrorThatLeads(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOver()
 	a.dropMirror()
@@ -54,6 +57,9 @@ func (a *archive) joinAgain() {
 }
 
 func TestANewKey(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOver()
 	a.dropMirror()
@@ -67,6 +73,9 @@ func TestANewKey(t *testing.T) {
 }
 
 func TestANewKeyWhoseMirrorWasNotDropped(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOver()
 	a.takeData(a.remake())
@@ -79,6 +88,9 @@ func TestANewKeyWhoseMirrorWasNotDropped(t *testing.T) {
 }
 
 func TestANewCharter(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	book := t.TempDir()
 	a.run(0, "steward", "init", "--dir", book)
@@ -116,6 +128,9 @@ func TestANewCharter(t *testing.T) {
 }
 
 func TestLeavingAndExporting(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.quiet() // a write that the removal left in doubt could never be decided
 	a.steward("remove", a.node.Archive)
@@ -124,6 +139,7 @@ func TestLeavingAndExporting(t *testing.T) {
 }
 
 func TestLeavingWhileTheMirrorLeads(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.Pause(0)
 	a.awaitSaves(a.node.MirrorURL)
@@ -139,6 +155,9 @@ func TestLeavingWhileTheMirrorLeads(t *testing.T) {
 }
 
 func TestPurgingAfterLeaving(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.quiet()
 	a.Stop(a.mirror)
@@ -162,6 +181,7 @@ func TestPurgingAfterLeaving(t *testing.T) {
 }
 
 func TestAMirrorThatLeadsAfterARestartOfAllKeepsTheCredit(t *testing.T) {
+	t.Parallel()
 	a := startAmong(t, 5) // so that the witnesses can catch each other up
 	for i := range a.Processes() {
 		a.Kill(i)
@@ -192,6 +212,9 @@ func (a *archive) failOverAndRestore() {
 }
 
 func TestRestoringAndPurging(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOverAndRestore()
 	a.Up()
@@ -213,6 +236,9 @@ func (a *archive) hideMirror() {
 }
 
 func TestRestoringBesideAMirrorThatCannotBeDialled(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOverAndRestore()
 	a.hideMirror()
@@ -221,6 +247,9 @@ func TestRestoringBesideAMirrorThatCannotBeDialled(t *testing.T) {
 }
 
 func TestAcceptingALossBesideAMirrorThatCannotBeDialled(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOverAndRestore()
 	a.hideMirror()
@@ -238,6 +267,9 @@ func TestAcceptingALossBesideAMirrorThatCannotBeDialled(t *testing.T) {
 }
 
 func TestGivingUpAMirrorThatRunsAndCannotBeDialled(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOverAndRestore()
 	a.hideMirror()
@@ -270,6 +302,9 @@ func (a *archive) divergeAndEmptyNode() {
 }
 
 func TestKeepingTheMirrorsSideAtOneStart(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.divergeAndEmptyNode()
 	a.run(0, "accept-loss", "--dir", a.Folder(0))
@@ -279,6 +314,9 @@ func TestKeepingTheMirrorsSideAtOneStart(t *testing.T) {
 }
 
 func TestKeepingTheMirrorsSideAfterALoss(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.divergeAndEmptyNode()
 	a.Launch(a.mirror)
@@ -297,6 +335,9 @@ func TestKeepingTheMirrorsSideAfterALoss(t *testing.T) {
 }
 
 func TestAcceptingALossWhileTheMirrorGoesOn(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.failOverAndRestore()
 	a.run(0, "accept-loss", "--dir", a.Folder(0))

@@ -42,6 +42,7 @@ func (a *archive) judgeMirror() {
 }
 
 func TestReplacingAMirrorThatLeads(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.failOver()
 	key := a.admitHosted()
@@ -51,6 +52,7 @@ func TestReplacingAMirrorThatLeads(t *testing.T) {
 }
 
 func TestWritesGoOnWhileAMirrorThatIsGoneIsReplaced(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.Kill(a.mirror)
 	a.awaitSaves(a.node.URL)
@@ -63,6 +65,7 @@ func TestWritesGoOnWhileAMirrorThatIsGoneIsReplaced(t *testing.T) {
 }
 
 func TestWritesGoOnWhileARelayedMirrorIsReplaced(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.Stop(0)
 	a.hideMirror()
@@ -77,6 +80,7 @@ func TestWritesGoOnWhileARelayedMirrorIsReplaced(t *testing.T) {
 }
 
 func TestAReplacedMirrorThatComesBackStoresWhatItMissed(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.Kill(a.mirror)
 	a.admitHosted()
@@ -94,6 +98,9 @@ func TestAReplacedMirrorThatComesBackStoresWhatItMissed(t *testing.T) {
 }
 
 func TestMovingAMirror(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	dir := a.Folder(a.mirror)
 	vacant := a.MirrorOf(2) // whose address no other test can take
@@ -115,6 +122,7 @@ func TestMovingAMirror(t *testing.T) {
 }
 
 func TestAReplacedMirrorIsNotInStepWhileItLacksWrites(t *testing.T) {
+	t.Parallel()
 	a := start(t)
 	a.Kill(a.mirror)
 	a.admitHosted()

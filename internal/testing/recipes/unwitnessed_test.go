@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/steward"
+	"tidewater/internal/testing/clustertest"
 )
 
 // acceptLossWithoutWitnesses has the mirror take writes alone. All others are then stopped, and the witnesses removed.
@@ -26,6 +27,9 @@ func (a *archive) acceptLossWithoutWitnesses() {
 }
 
 func TestAcceptLossKeepsAMirrorsWritesThatNoWitnessCanReport(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.acceptLossWithoutWitnesses()
 	a.Launch(a.mirror)
@@ -34,6 +38,9 @@ func TestAcceptLossKeepsAMirrorsWritesThatNoWitnessCanReport(t *testing.T) {
 }
 
 func TestAcceptLossGoesOnWithoutWitnessesOrMirror(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.acceptLossWithoutWitnesses()
 	a.Stop(0)
@@ -43,6 +50,9 @@ func TestAcceptLossGoesOnWithoutWitnessesOrMirror(t *testing.T) {
 }
 
 func TestAFolderThatIsSetUpAgainWaitsUnderANewCharter(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, book := start(t), t.TempDir()
 	a.quiet()
 	a.run(0, "steward", "init", "--dir", book)

@@ -26,7 +26,9 @@ func (a *archive) refused(why string, args ...string) {
 }
 
 func TestALossBesideAMirror(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, true)
 	a.backUp()
 	a.loseShelves()

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/sockets"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/client"
 	"tidewater/internal/local/cluster"
@@ -139,17 +140,15 @@ func (a *archive) backUp() {
 }
 
 func (a *archive) startShelf(shelf cluster.Node) {
-	_, err := a.Launcher.Start(a.NodeDir(shelf))
-	a.must(err)
+	a.LaunchProcess(shelf)
 	clustertest.Eventually(a.t, "the shelf runs", func() bool {
-		conn, err := new(net.Dialer).DialContext(a.t.Context(), "tcp", shelf.PeerAddr)
+		conn, err := sockets.Dial(a.t.Context(), new(net.Dialer), shelf.PeerAddr)
 		return err == nil && conn.Close() == nil
 	})
 }
 
 func (a *archive) loseShelves() {
-	_, err := a.Down(a.Shelves(""))
-	a.must(err)
+	a.StopProcesses(a.Shelves("")...)
 	for _, shelf := range a.Shelves("") {
 		a.must(os.RemoveAll(filepath.Join(a.NodeDir(shelf), config.DataDir)))
 		a.startShelf(shelf)
@@ -215,13 +214,15 @@ func TestRandomRemediesLoseOnlyWhatTheOperatorNames(t *testing.T) {
 }
 
 func TestADeadShelfOfTwoIsReplacedAtItsAddress(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, false)
 	dead := a.Shelves("")[0]
 	settings, err := config.LoadShelf(a.NodeDir(dead))
 	a.must(err)
-	_, err = a.Down([]cluster.Node{dead})
-	a.must(errors.Join(err, os.RemoveAll(a.NodeDir(dead))))
+	a.StopProcesses(dead)
+	a.must(os.RemoveAll(a.NodeDir(dead)))
 	key, err := config.CreateShelf(a.NodeDir(dead), *settings)
 	a.must(err)
 	a.startShelf(dead)
@@ -231,7 +232,9 @@ func TestADeadShelfOfTwoIsReplacedAtItsAddress(t *testing.T) {
 }
 
 func TestAPurgeThatFailsOnTheFormerDataSparesItsFiles(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, false)
 	a.must(os.Mkdir(filepath.Join(a.Folder(0), "data-until-20270101"), 0o700))
 	clustertest.WantFailure(t, 1, "a restore left data-until-20270101", "purge", "--dir", a.Folder(0))

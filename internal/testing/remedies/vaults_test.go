@@ -40,7 +40,9 @@ func (a *archive) add(writes int) {
 }
 
 func TestASnapshotOfAnAbandonedHistoryPushesOutNoBackup(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, early := newArchive(t, 1, false), t.TempDir()
 	a.run("backup", "--to", early)
 	goBack := func(writes int) {
@@ -60,7 +62,9 @@ func TestASnapshotOfAnAbandonedHistoryPushesOutNoBackup(t *testing.T) {
 }
 
 func TestNamesakesKeepTheirOwnBackups(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, b := newArchive(t, 1, false), newArchive(t, 2, false)
 	b.vault = a.vault
 	b.add(20)
@@ -74,7 +78,9 @@ func TestNamesakesKeepTheirOwnBackups(t *testing.T) {
 }
 
 func TestASnapshotFromBeforeALossToDamagePushesOutNoBackup(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, false)
 	a.add(20)
 	snapshot := a.snapshot()

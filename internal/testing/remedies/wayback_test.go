@@ -42,7 +42,9 @@ func (a *archive) says(why string) {
 }
 
 func TestTheWayBackToABackupPassesOverWhatWitnessesHold(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, true)
 	a.backUp()
 	a.wipe(a.MirrorOf(0))
@@ -57,7 +59,9 @@ func TestTheWayBackToABackupPassesOverWhatWitnessesHold(t *testing.T) {
 }
 
 func TestAMirrorsLossUndoesNoRestoreOfANodeWithoutData(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, true)
 	a.backUp()
 	a.loseShelves()
@@ -82,7 +86,9 @@ func TestAMirrorsLossUndoesNoRestoreOfANodeWithoutData(t *testing.T) {
 }
 
 func TestAHeadThatStartsFromACopyHasItsShelvesKeepTheirFiles(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t, 1, false)
 	copied := a.snapshot()
 	a.must(errors.Join(os.RemoveAll(a.Folder(0)), os.Rename(copied, a.Folder(0))))

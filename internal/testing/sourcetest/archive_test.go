@@ -3,7 +3,6 @@ package sourcetest
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,10 +47,8 @@ func (a *archive) run(args ...string) (code int, output string) {
 
 // runPlain adds no flags.
 func (a *archive) runPlain(args ...string) (code int, output string) {
-	cmd := exec.Command(clustertest.Binary(a.t), args...)
-	cmd.Dir, cmd.Env = a.dir, append(cmd.Environ(), "XDG_STATE_HOME="+a.dir)
-	out, _ := cmd.CombinedOutput()
-	return cmd.ProcessState.ExitCode(), string(out)
+	r := clustertest.Command{Args: args, Dir: a.dir, State: a.dir, Merged: true}.Run(a.t)
+	return r.Code, r.Stdout
 }
 
 // load runs an import, and checks its exit code and a part of its output.

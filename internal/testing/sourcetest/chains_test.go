@@ -62,7 +62,9 @@ func onOneNode(t *testing.T, tests map[string]func(*archive)) {
 const withWishes = "id,date,title,tidewater:visibility\n"
 
 func TestARowThatIsNotLoadedStillHidesItsRecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	tests := map[string]func(*archive){}
 	for name, c := range map[string][2]string{
 		"kept": {"--append", "1,2024,withheld,own\n"}, "bad": {"--replace", "1,,nest,own\n2,2024,nest,\n3,2024,nest,\n"}, "refused": {"--sync", "1,2024,nest,own\n"},
@@ -81,7 +83,9 @@ func TestARowThatIsNotLoadedStillHidesItsRecord(t *testing.T) {
 }
 
 func TestHidingFollowsARow(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	onOneNode(t, map[string]func(*archive){
 		"to another file": func(a *archive) {
 			a.loadAs("open", 0, "", withWishes+"1,2024,nest,\n2,2024,pier,\n3,2024,dune,\n")
@@ -113,7 +117,9 @@ func TestHidingFollowsARow(t *testing.T) {
 }
 
 func TestAnExportOfManyBatchesKeepsEachRecordsSetting(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	exported := func(more string, from, to int) string {
 		return numbered(strings.Replace(feature, `"Tern"`, `"Tern","tidewater:source":"cores",`+more, 1), from, to)
@@ -126,7 +132,9 @@ func TestAnExportOfManyBatchesKeepsEachRecordsSetting(t *testing.T) {
 }
 
 func TestARenamedColumnKeepsItsRecords(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	rows := numbered("#,2024,nest #,Ann", 0, 5)
 	a, s := newArchive(t), newSite(t, "id,date,title,obs\n"+rows)
 	a.set("[[source]]\nname = 'nests'\nevery = '1s'\nurl = %q", s.url)
@@ -148,7 +156,9 @@ func TestARenamedColumnKeepsItsRecords(t *testing.T) {
 }
 
 func TestOrdinaryChangesOfATableAreLoaded(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	onOneNode(t, map[string]func(*archive){
 		"a renamed column with no ids": func(a *archive) {
 			rows := numbered("2024,nest #,Ann", 0, 9)
@@ -173,7 +183,9 @@ func TestOrdinaryChangesOfATableAreLoaded(t *testing.T) {
 }
 
 func TestStatusAsJSONHasNoControlsOfABadRow(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := newArchive(t)
 	a.set("[[source]]\nname = 'feed'\nevery = '1s'\nurl = %q", newSite(t, table(0, 3)+"a\u009b2J\u202eb,never\n").url)
 	a.Up()
@@ -185,7 +197,9 @@ func TestStatusAsJSONHasNoControlsOfABadRow(t *testing.T) {
 
 // Only a fast clock may have ended it.
 func TestNewRowsTakeTheirSourcesEmbargoThatHasEnded(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.loadAs("log", 0, "", withWishes+"1,2024,old,\n", "--embargo-until", "2020-01-01")
 	a.loadAs("log", 0, "", withWishes+"1,2024,old,\n2,2024,new,\n")

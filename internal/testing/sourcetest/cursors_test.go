@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAPageWhoseCursorReadsLikeProseDeletesNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.load(0, "20 added", "--sync", a.file("page", collection(`"next":"spring",`, numbered(feature, 0, 20))))
 	for _, members := range []string{`"next":null,"previous":"Larus cn",`, `"previous":"Larus cn",`, `"next":"Larus argentatus","numberMatched":18,`, `"next":"tern",`} {
@@ -17,7 +21,9 @@ func TestAPageWhoseCursorReadsLikeProseDeletesNothing(t *testing.T) {
 }
 
 func TestAPageIsToldByTheWordsOfItsMembers(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	for code, cases := range map[int][]string{
 		3: {
@@ -40,7 +46,9 @@ func TestAPageIsToldByTheWordsOfItsMembers(t *testing.T) {
 }
 
 func TestAnEditedRowWhoseIDIsARespelledPercentageOrTimeIsNotDoubled(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	for i, ids := range [][2]string{{"5%", "0.05"}, {"0.07", "7.00%"}, {"1:30", "01:30:00"}, {"13:5", "1:05:00 PM"}} {
 		source := fmt.Sprint("s", i, "-")
@@ -50,7 +58,9 @@ func TestAnEditedRowWhoseIDIsARespelledPercentageOrTimeIsNotDoubled(t *testing.T
 }
 
 func TestACollectionThatEndsWithAFailureIsNotWhole(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	endingWith := func(member string, records int) string {
 		return a.file("page", strings.TrimSuffix(collection("", numbered(feature, 20-records, 20)), "}\n")+","+member+"}\n")

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/sources"
+	"tidewater/internal/testing/clustertest"
 )
 
 // hideTitled hides, each by a value of its own, the records of a source whose title begins with a text.
@@ -27,7 +28,9 @@ func (a *archive) syncAndForward(shore *archive, log string) (source string) {
 }
 
 func TestAnotherTableIsNoRenamedColumn(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	tests := map[string]func(*archive){}
 	for name, row := range map[string]string{"unlike": "#,2019,12,44,tow #,0", "as old": "#,2024,12,44,tow #,0", "as near": "#,2019,37.50,-76.0,cast #,0"} {
 		tests[name] = func(a *archive) {
@@ -40,7 +43,9 @@ func TestAnotherTableIsNoRenamedColumn(t *testing.T) {
 }
 
 func TestEveryWishInARefusedFileIsObeyed(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	const head = "id,date,lat,lon,title,battery,tidewater:visibility\n"
 	tests := map[string]func(*archive){}
 	for _, flag := range []string{"sync", "append"} {
@@ -55,7 +60,9 @@ func TestEveryWishInARefusedFileIsObeyed(t *testing.T) {
 }
 
 func TestABoatsCorrectedRowsAreHiddenOnShore(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	const log = "date,title,notes,remarks,tags\n2024,nest,turtel eggs behind the dune,marked with two stakes and some tape,sand;beech\n"
 	shore.hideTitled(boat.syncAndForward(shore, log), "nest")
@@ -66,7 +73,9 @@ func TestABoatsCorrectedRowsAreHiddenOnShore(t *testing.T) {
 }
 
 func TestACorrectionOfManyHiddenRecordsPublishesNone(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	const nests = 1200
 	log := "date,lat,lon,title\n" + numbered("2024-06-01,37.#1,-76,nest #", 0, nests) + numbered("2024-06-01,38.#1,-76,buoy #", 0, 9)
@@ -79,7 +88,9 @@ func TestACorrectionOfManyHiddenRecordsPublishesNone(t *testing.T) {
 }
 
 func TestABoatsSourceKeepsItsSettingWhenTheShoreEmptiesIt(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	voyage := func(n int) string {
 		shore.run("delete", "--all")
@@ -99,7 +110,9 @@ func TestABoatsSourceKeepsItsSettingWhenTheShoreEmptiesIt(t *testing.T) {
 
 // This is expected to fail. It ends in an error once its bug no longer shows.
 func TestKnownStrayRowThatHidesItsNamesake(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.loadAs("survey", 0, "", withWishes+numbered("#,2024,cast #,", 0, 9))
 	a.loadAs("survey", 1, "", withWishes+"1,2025,nest,own\n", "--append")

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestASyncFailsIfARestartKeepsItsDeletesFromCounting(t *testing.T) {
@@ -31,7 +33,9 @@ func TestASyncFailsIfARestartKeepsItsDeletesFromCounting(t *testing.T) {
 }
 
 func TestAPageAmongSeveralFilesHidesNoFailure(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.load(3, "only 1 of 9", "--bulk", a.file("page", collection(`"numberMatched":9,`, numbered(feature, 0, 1))), a.file("log", table(1, 3)))
 	a.load(1, "only 1 of 9", "--bulk", "page", "absent")

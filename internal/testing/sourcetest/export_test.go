@@ -37,7 +37,9 @@ func (a *archive) wantSameExport(name string, export ...string) {
 }
 
 func TestAnExportHasEachRecordOnceAndInOrderWhileTheyAreEdited(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.put(numbered(dated, 1000, 2200))
 	for _, order := range [][]string{{"newest"}, {"oldest"}, {"relevance", "tern"}, {"-depth"}, {"distance", "--near=1,2"}} {
@@ -55,7 +57,9 @@ func TestAnExportHasEachRecordOnceAndInOrderWhileTheyAreEdited(t *testing.T) {
 }
 
 func TestAResumedExportIsOfOneReaderAndOfThePresent(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	members := startMembers(t, 3)
 	a, other := members[0], members[1]
 	a.put(numbered(dated, 1000, 2200))
@@ -68,7 +72,9 @@ func TestAResumedExportIsOfOneReaderAndOfThePresent(t *testing.T) {
 }
 
 func TestAnExportLacksADeletedRecordOfAnArchiveThatBeganEmpty(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	members := startMembers(t, 3)
 	a, empty := members[1], members[0]
 	a.put(numbered(dated, 1000, 2200))
@@ -87,7 +93,9 @@ func TestAnExportLacksADeletedRecordOfAnArchiveThatBeganEmpty(t *testing.T) {
 }
 
 func TestAnExportHasARecordWhoseDateWasCorrectedJustBeforeItsCursor(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	members := startMembers(t, 3)
 	a, other := members[0], members[1]
 	a.put(numbered(dated, 1100, 2300))

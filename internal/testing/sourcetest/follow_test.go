@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/client"
+	"tidewater/internal/command"
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/node/config"
@@ -24,7 +25,7 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("XDG_STATE_HOME", state); err != nil {
 		panic(err)
 	}
-	clustertest.Main(m, nil)
+	clustertest.Main(m, command.Run)
 }
 
 // set adds lines to the node's settings.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os/exec"
@@ -27,7 +26,7 @@ import (
 func (a *archive) behind(passes func(body string) bool) *archive {
 	node, _ := url.Parse(a.node.URL)
 	var mu sync.Mutex
-	line := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	line := clustertest.Serve(a.t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		mu.Lock()
@@ -36,10 +35,9 @@ func (a *archive) behind(passes func(body string) bool) *archive {
 			panic(http.ErrAbortHandler)
 		}
 		httputil.NewSingleHostReverseProxy(node).ServeHTTP(w, r)
-	}))
-	a.t.Cleanup(line.Close)
+	})
 	far := *a
-	far.node.URL = line.URL
+	far.node.URL = line
 	return &far
 }
 
@@ -74,7 +72,9 @@ func startMembers(t *testing.T, n int) (members []*archive) {
 }
 
 func TestForwardNoticesAShoreThatLostAPartOfABatch(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	for _, backedUp := range []string{"before", "within"} {
 		boat, shore, backup := start(t), start(t), filepath.Join(t.TempDir(), "backup")
 		boat.put(numbered(feature, 0, 1))
@@ -100,7 +100,9 @@ func TestForwardNoticesAShoreThatLostAPartOfABatch(t *testing.T) {
 }
 
 func TestFromNowIsWhenItIsSaidAndNotWhenTheLinkComes(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	for i, restart := range [][]string{nil, {"--from", "now"}} {
 		boat.put(numbered(feature, 10*i, 10*i+1))
@@ -112,7 +114,9 @@ func TestFromNowIsWhenItIsSaidAndNotWhenTheLinkComes(t *testing.T) {
 }
 
 func TestARefusedRecordIsOfferedUntilTheShoreHasIt(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	shore.put(strings.ReplaceAll(numbered(feature, 0, 2), "Tern", "Gull"))
 	boat.put(numbered(feature, 0, 3))
@@ -125,7 +129,9 @@ func TestARefusedRecordIsOfferedUntilTheShoreHasIt(t *testing.T) {
 }
 
 func TestAPurgeErasesNoDeleteThatIsYetToBeForwarded(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	purge := []string{"purge", "--dir", boat.Folder(0)}
 	refuses := func() {
@@ -177,7 +183,9 @@ func TestACursorServesOnlyAReaderWhoSeesTheSame(t *testing.T) {
 }
 
 func TestFollowersLearnOfARemoval(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	members := startMembers(t, 3)
 	reader, leaver := members[0], members[2]
 	leaver.put(numbered(feature, 0, 2))

@@ -18,7 +18,9 @@ func (a *archive) forward(shore *archive, code int, says string, flags ...string
 }
 
 func TestABoatThatClearsItsCopyLeavesTheShoresRecords(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	for _, a := range []*archive{boat, shore} {
 		_, err := a.node.Bulk(t.Context(), a.Nodes[0].Archive, []byte(numbered(feature, 0, 5)))
@@ -32,7 +34,9 @@ func TestABoatThatClearsItsCopyLeavesTheShoresRecords(t *testing.T) {
 }
 
 func TestABoatWithANewKeyIsToldOfItsEarlierRecords(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	old, rebuilt, shore := start(t), start(t), start(t)
 	for _, a := range []*archive{old, rebuilt} {
 		a.load(0, "3 added", a.file("log", numbered(feature, 0, 3)))

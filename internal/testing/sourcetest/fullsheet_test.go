@@ -6,10 +6,14 @@ import (
 	"testing"
 
 	"github.com/xuri/excelize/v2"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestASheetThatIsFilledToItsLastRowDoesNotShowItsEnd(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	endingIn := func(lastRow int) string {
 		book, path := excelize.NewFile(), filepath.Join(a.dir, "log.xlsx")

@@ -20,7 +20,9 @@ func (a *archive) purgeGivingUp(shore *archive, stays, goes string) {
 }
 
 func TestAPurgeLeavesNoIDOfARefusedRecordThatIsDeleted(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	nests := numbered(strings.Replace(feature, "r#", "nest#", 1), 0, 3)
 	shore.put(nests)
@@ -34,7 +36,9 @@ func TestAPurgeLeavesNoIDOfARefusedRecordThatIsDeleted(t *testing.T) {
 }
 
 func TestABatchWhoseRecordsAreAllGivenUpStopsNoForward(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	boat.put(numbered(strings.Replace(feature, "r#", "nest#", 1), 0, 1))
 	boat.forward(shore, 0, "1 record")

@@ -9,7 +9,9 @@ import (
 )
 
 func TestHalfARowOfAGrowingLogIsLeftForTheNextImport(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	tests := map[string]func(*archive){}
 	for name, flags := range map[string][]string{"plain": nil, "sync": {"--sync"}, "part": {"--append"}, "named": {"--append", "--id", "n"}} {
 		tests[name] = func(a *archive) {

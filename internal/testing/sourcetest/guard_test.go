@@ -16,7 +16,9 @@ func (a *archive) publish(source, says string, args ...string) string {
 }
 
 func TestNoEditOfAHiddenRowPublishesIt(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	tests := map[string]func(*archive){}
 	for name, c := range map[string]struct{ first, edited, flag string }{
 		"an id and two values": {"id,date,title\nA17,2024,nest\n", "id,date,title\nB3,2023,turtle nest\n", "--whole"},
@@ -37,7 +39,9 @@ func TestNoEditOfAHiddenRowPublishesIt(t *testing.T) {
 }
 
 func TestPublishingTakesOnlyWhatIsHeldBack(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	rows := withWishes + "0,2024,nest,own\n1,2024,pier,\n"
 	a.loadAs("log", 0, "", rows)
@@ -58,7 +62,9 @@ func TestPublishingTakesOnlyWhatIsHeldBack(t *testing.T) {
 }
 
 func TestANewRowTakesAnEmbargoAndOutlastsItsSourcesSetting(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.loadAs("log", 0, "", nestsFrom(7), "--visibility", "own")
 	a.patch("log7", `"tidewater:embargo_until":"2999-01-01"`)
@@ -80,7 +86,9 @@ func TestAFilesOwnHiddenRowsHoldBackNoneOfItsFirstImport(t *testing.T) {
 }
 
 func TestNewRowsCanBeLetThroughAndHeldBackAgain(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.loadAs("log", 0, "", nestsFrom(8))
 	a.hide("log8")
@@ -109,7 +117,9 @@ func TestHidingIsRememberedThroughADeleteAPurgeAndARestore(t *testing.T) {
 }
 
 func TestAHiddenSourcesRowIsHeldBackInAnotherAndNotInItsOwn(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	for _, source := range []string{"nests", "cores"} {
 		a.loadAs(source, 0, "", nestsFrom(7), "--visibility", "own")
@@ -139,7 +149,9 @@ func TestAMirrorThatLeadsHoldsBackNewRows(t *testing.T) {
 }
 
 func TestAFollowedSourceHoldsBackItsNewRows(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := newArchive(t), newSite(t, "date,title\n2024,nest\n2024,pier\n")
 	a.set("[[source]]\nname = 'log'\nevery = '1s'\nwhole = true\nurl = %q", s.url)
 	a.Up()
@@ -151,7 +163,9 @@ func TestAFollowedSourceHoldsBackItsNewRows(t *testing.T) {
 }
 
 func TestNothingThatABoatSaysPublishesARowThatTheShoreHides(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	const head = "date,title,tidewater:visibility\n"
 	shore.hideTitled(boat.syncAndForward(shore, head+"2024,nest,public\n"), "nest")

@@ -3,10 +3,14 @@ package sourcetest
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAPartReplacesNoOtherPartsRecords(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	january, february := a.file("1", "id,date\n"+numbered("#,2024-01-01", 0, 5)), a.file("2", "id,date\n"+numbered("#,2024-02-01", 3, 8))
 	a.load(1, "line 3 (4): it would change a record of this source", "--bulk", "--source", "log", "--append", january, february)
@@ -21,7 +25,9 @@ func TestAPartReplacesNoOtherPartsRecords(t *testing.T) {
 }
 
 func TestAPartIsNotSwallowedByEqualRowsOfAnother(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	const header, fish = "date,length\n", "2024-06-03,#"
 	haul := header + numbered(fish, 0, 5) + numbered(fish, 0, 2)
@@ -44,7 +50,9 @@ func TestAPartIsNotSwallowedByEqualRowsOfAnother(t *testing.T) {
 }
 
 func TestRowsThatMoveToAnotherFileKeepARecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	split := func(at int) {
 		a.file("closed", "id,date\n"+numbered("r#,2024", 10, at))
@@ -59,7 +67,9 @@ func TestRowsThatMoveToAnotherFileKeepARecord(t *testing.T) {
 }
 
 func TestAnotherTableReplacesNothingAndEditsAreSaved(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	const header, row = "id,date,lat,lon,vessel,caller\n", "#,2019-05-01,37.1,-76.3,Skiff #,Ada"
 	log := header + numbered(row, 0, 20)
@@ -77,7 +87,9 @@ func TestAnotherTableReplacesNothingAndEditsAreSaved(t *testing.T) {
 }
 
 func TestABadRowThatHasGainedAnIDKeepsItsRecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	rest := numbered("#,2021,41,3", 0, 20)
 	a.load(0, "21 added", "--sync", a.file("log", "id,date,lat,lon\n,2021,41.5,3\n"+rest))
@@ -86,7 +98,9 @@ func TestABadRowThatHasGainedAnIDKeepsItsRecord(t *testing.T) {
 }
 
 func TestARowWhoseIDHasChangedIsNotStoredTwice(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	events := "id,occurrenceID,date,notes\n" + numbered("ev#,occ#,2021,seen #", 0, 9)
 	for name, texts := range map[string][2]string{
@@ -103,7 +117,9 @@ func TestARowWhoseIDHasChangedIsNotStoredTwice(t *testing.T) {
 }
 
 func TestAColumnOfNullsIsStillThere(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	const row = `{"type":"Feature","id":"r#","geometry":{"type":"Point","coordinates":[1,2]},"properties":{"date":"2024","kind":"spill","caller":"Ada"}}`
 	a.load(0, "20 added", "--sync", a.file("log", numbered(row, 0, 20)))
@@ -115,7 +131,9 @@ func collection(members, features string) string {
 }
 
 func TestACollectionWithAStrangeMemberDoesNotShowItsEnd(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.load(0, "20 added", "--sync", a.file("page", collection("", numbered(feature, 0, 20))))
 	for _, member := range []string{`"weiter":"r19",`, `"resume_from":"r19",`, `"meta":{"bookmark":19},`, `"count":19,"scroll":{"at":"x"},`} {

@@ -3,11 +3,15 @@ package sourcetest
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 // This is expected to fail, as is the next. Each ends in an error once its bug no longer shows.
 func TestKnownRestoreThatHidesPublicRecordsAtItsSecondRun(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	public := strings.Replace(feature, `"Tern"`, `"Tern","tidewater:source":"cores"`, 1)
 	first := numbered(strings.Replace(public, `"Tern"`, `"Gull","tidewater:visibility":"own","tidewater:source_visibility":"own"`, 1), 0, 1)
@@ -17,13 +21,17 @@ func TestKnownRestoreThatHidesPublicRecordsAtItsSecondRun(t *testing.T) {
 }
 
 func TestKnownHalfRowOfACopyThatIsLoaded(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	start(t).loadAs("gauge", 0, "2 added", "date,depth\n2023,1234\n2024,12", "--append")
 }
 
 // This is expected to fail. It ends in an error once its bug no longer shows.
 func TestKnownCopyThatIsForwardedWithoutItsNote(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := copyOfADeletedRecord(t)
 	boat.dir = t.TempDir()
 	boat.forwardWithNotes(shore, 0, "Forwarded 1 record ")

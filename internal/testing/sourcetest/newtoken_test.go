@@ -6,10 +6,13 @@ import (
 	"testing"
 
 	"tidewater/internal/node/config"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAFollowedRowReturnsAsHiddenAfterANewToken(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := newArchive(t), newSite(t, table(0, 3))
 	a.set("[[source]]\nname = 'log'\nevery = '1s'\nwhole = true\nurl = %q", s.url)
 	a.Up()

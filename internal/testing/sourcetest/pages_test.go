@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 // servePages links each text to the next by a header.
@@ -20,7 +22,9 @@ func (s *site) servePages(pages ...string) {
 }
 
 func TestAPageThatIsCutDeletesAndChangesNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, "")
 	page := func(from, to int) string { return "id,date,depth\n" + numbered("r#,2024,1250", from, to) }
 	s.servePages(page(0, 10), page(10, 20), page(20, 50))
@@ -42,14 +46,18 @@ func TestAPageThatIsCutDeletesAndChangesNothing(t *testing.T) {
 }
 
 func TestOtherVersionsOfAFileAreNotItsPages(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, "")
 	s.serve(table(0, 3), "Link", `</2019>; rel="prev memento", </2021>; rel="memento next"`)
 	a.load(0, "3 added", s.url)
 }
 
 func TestARedirectThatDropsAKeyDeletesNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, table(0, 20))
 	moveTo := func(address string) {
 		s.set(func(w http.ResponseWriter, r *http.Request) {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 // haul appends a file of rows with no ids.
@@ -18,7 +20,9 @@ func (a *archive) haul(code int, says, name string, lengths ...int) {
 }
 
 func TestAPartWithAKnownNameIsNotSwallowed(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.haul(0, "3 added", "port", 30, 31, 32)
 	a.haul(0, "3 added", "starboard", 40, 41, 42)
@@ -30,7 +34,9 @@ func TestAPartWithAKnownNameIsNotSwallowed(t *testing.T) {
 }
 
 func TestAPartThatWasNeverNotedMayGrow(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	forgetParts := func() { // 0.4.0 noted only the order of the last import
 		folders, _ := filepath.Glob(filepath.Join(a.dir, "tidewater", "tidewater-parts-*"))

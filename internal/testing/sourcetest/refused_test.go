@@ -8,10 +8,13 @@ import (
 	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/sender"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestRefusedRecordsHoldUpNoNewOnes(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	catchUp := func(own, receiver *archive) error {
 		s := sender.Sender{Dir: vfs.OS(boat.Folder(0)), Own: own.node, Receiver: receiver.node, Archive: boat.Nodes[0].Archive, Source: "boat", Note: func(string) {}}
@@ -41,7 +44,9 @@ func TestRefusedRecordsHoldUpNoNewOnes(t *testing.T) {
 }
 
 func TestARefusedRecordOutlastsAnOfferThatIsCutShort(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	shore.put(numbered(feature, 0, 1))
 	boat.put(strings.ReplaceAll(numbered(feature, 0, 1), "Tern", "Gull"))
@@ -55,7 +60,9 @@ func TestARefusedRecordOutlastsAnOfferThatIsCutShort(t *testing.T) {
 }
 
 func TestAPlaceForNowOutlastsItsToken(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	boat.put(numbered(feature, 0, 1))
 	away := shore.behind(func(string) bool { return false })
@@ -70,7 +77,9 @@ func TestAPlaceForNowOutlastsItsToken(t *testing.T) {
 }
 
 func TestAPlaceForNowIsVoidOnceItsArchiveWasForwardedTo(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	boat.put(numbered(feature, 0, 1))
 	boat.forward(shore, 0, "Forwarded 1 record")

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/node/config"
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnOvertakenSyncUndoesNoCorrection(t *testing.T) {
@@ -28,7 +29,9 @@ func TestAnOvertakenSyncUndoesNoCorrection(t *testing.T) {
 }
 
 func TestANarrowerTableOverwritesNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.load(0, "20 added", a.file("log", "id,date,lat,lon,name,vessel\n"+numbered("#,2019-05-01,37.1,-76.3,Adrift,Skiff", 0, 20)))
 	const header = "id,date,lat,lon,name\n"
@@ -39,7 +42,9 @@ func TestANarrowerTableOverwritesNothing(t *testing.T) {
 }
 
 func TestAFollowedSourceSavesWhatItReplacesApartFromWhatItDeletes(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := newArchive(t), newSite(t, table(0, 20))
 	a.set("[[source]]\nname = 'log'\nevery = '1s'\nurl = %q", s.url)
 	a.Up()

@@ -3,10 +3,14 @@ package sourcetest
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAnExportTakesThePasswordOfItsURLForAToken(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	members := startMembers(t, 3)
 	a, other := members[0], members[1]
 	a.put(numbered(dated, 1000, 2200))

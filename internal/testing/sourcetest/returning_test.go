@@ -3,10 +3,14 @@ package sourcetest
 import (
 	"regexp"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAHiddenRecordWhoseRowWasMissingComesBackHidden(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	log := func(first int) string { return "id,date,title\n" + numbered("#,2024,nest #", first, 9) }
 	boat.syncAndForward(shore, log(0))
@@ -28,12 +32,16 @@ func undoOfAHiding(t *testing.T, edited string) *archive {
 }
 
 func TestAnUndoPublishesNoRowThatWasEditedAndHidden(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	undoOfAHiding(t, "2024,37.12,-76,secret,own").hides("log", "buoy", "nest", "secret")
 }
 
 func TestAnUndoPublishesNoRowThatWasRewrittenAndHidden(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	undoOfAHiding(t, "2024,37,-76,secret,own").hides("log", "buoy", "nest", "secret")
 }
 
@@ -55,12 +63,16 @@ func returnUnderEmbargo(t *testing.T, hidden ...string) (shore *archive) {
 }
 
 func TestAShoresHidingOutlastsTheEmbargoThatItsRowReturnedUnder(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	returnUnderEmbargo(t, "log0").hides("", "nest 0")
 }
 
 func TestARecordThatWasPublicAtItsLastDeleteComesBackPublic(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.loadAs("log", 0, "", nestsFrom(0))
 	a.publish("log", "not held back", "--new-rows", "public")
@@ -82,7 +94,9 @@ func TestABoatsEmbargoDoesNotBecomeAShoresHiding(t *testing.T) {
 
 // This is expected to fail. It ends in an error once its bug no longer shows.
 func TestKnownUndoThatMakesASettingARecordsOwn(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	undoOfATakeOver(t, func(*archive) {}).hides("log", "nest 0")
 }
 
@@ -99,12 +113,16 @@ func undoOfATakeOver(t *testing.T, beforeUndo func(*archive)) *archive {
 }
 
 func TestAnUndoKeepsAHidingThatEqualsItsOwnersSetting(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	undoOfATakeOver(t, func(a *archive) { a.patch("log0", `"tidewater:embargo_until":"2999-01-01"`) }).hides("log", "nest 0")
 }
 
 func TestABoatsOwnDeleteDoesNotPassForTheShores(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), startMembers(t, 2)[1]
 	boat.syncAndForward(shore, nestsFrom(0))
 	export := boat.dir + "/export.ndjson"
@@ -126,7 +144,9 @@ func TestABoatsOwnDeleteDoesNotPassForTheShores(t *testing.T) {
 const sightings, ploverAndPier = "date,lat,lon,title,tidewater:visibility\n", "2024,37,-76,plover,own\n2023,38,-75,pier,\n"
 
 func TestANeighbourOfAHiddenRowThatAnUndoBringsBackCanBePublished(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.loadAs("log", 0, "", sightings+"2024,37,-76,gull,\n"+ploverAndPier)
 	a.load(0, "1 added", "--source", "log", savedCopy(a.loadAs("log", 0, "1 deleted", sightings+ploverAndPier, "--sync")))
@@ -135,7 +155,9 @@ func TestANeighbourOfAHiddenRowThatAnUndoBringsBackCanBePublished(t *testing.T) 
 }
 
 func TestAnUndoPublishesNoRowWhoseHidingTookTwoSyncs(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	const pier, edited = "2022,39,-75,dock,\n", "2024,37,-76,secret,own\n"
 	a.loadAs("log", 0, "", sightings+"2024,37,-76,nest,\n"+ploverAndPier+pier)
@@ -145,7 +167,9 @@ func TestAnUndoPublishesNoRowWhoseHidingTookTwoSyncs(t *testing.T) {
 }
 
 func TestARecordThatWasPublicAtItsLastDeleteIsPublicInAnotherSource(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	for _, visibility := range []string{"own", "public"} {
 		a.loadAs("log", 0, "", nestsFrom(0), "--visibility", visibility)

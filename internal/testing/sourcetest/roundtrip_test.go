@@ -5,12 +5,16 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 var placed = strings.Replace(feature, "null", `{"type":"Point","coordinates":[76.5,37.5]}`, 1)
 
 func TestAnAreaInAnotherDatumIsRefused(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	berth := func(code string) string {
 		return `{"type":"FeatureCollection","crs":{"type":"name","properties":{"name":"urn:ogc:def:crs:EPSG::` + code + `"}},"features":[` +
 			`{"type":"Feature","properties":{"name":"Berth"},"geometry":{"type":"Polygon","coordinates":[[[76,37],[77,37],[77,38],[76,38],[76,37]]]}}]}`
@@ -31,7 +35,9 @@ func TestAnAreaInAnotherDatumIsRefused(t *testing.T) {
 }
 
 func TestAPointThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.put(numbered(placed, 0, 1))
 	served, err := a.node.Get(t.Context(), a.Nodes[0].Archive, "r0")
@@ -60,7 +66,9 @@ func (a *archive) loadsWithBox(text, says, want string) {
 }
 
 func TestALineThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	moved := strings.Replace(a.exportedLine(""), "[3,4]]", "[3.001,4]]", 1)
 	a.loadsWithBox(moved, "1 replaced", "[1,2,3.001,4]")
@@ -70,7 +78,9 @@ func TestALineThatIsMovedInAnExportLeavesItsBox(t *testing.T) {
 
 // This is expected to fail. It ends in an error once its bug no longer shows.
 func TestKnownLineThatKeepsItsBoxThoughItIsMovedInAnExport(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	moved := strings.Replace(a.exportedLine(""), "[[1,2],[3,4]]", "[[5,6],[7,8]]", 1)
 	a.expect(0, "", "delete", "--id", "r0")
@@ -78,7 +88,9 @@ func TestKnownLineThatKeepsItsBoxThoughItIsMovedInAnExport(t *testing.T) {
 }
 
 func TestACSVExportKeepsTextAndBooleansApart(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	a.put(strings.Replace(numbered(feature, 0, 1), `"Tern"`, `"Tern","checked":"true","ringed":true`, 1))
 	a.expect(0, "", "export", "-o", "all.csv")

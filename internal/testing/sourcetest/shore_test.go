@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/sources"
+	"tidewater/internal/testing/clustertest"
 )
 
 func (a *archive) restrict(r sources.Restriction) {
@@ -17,7 +18,9 @@ func (a *archive) restrict(r sources.Restriction) {
 }
 
 func TestASettingOnShoreCostsAnInterruptedBatchNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	boat.put(numbered(feature, 0, 5))
 	source := boat.forward(shore, 0, "")
@@ -38,7 +41,9 @@ func TestASettingOnShoreCostsAnInterruptedBatchNothing(t *testing.T) {
 }
 
 func TestHidingOrPublishingARecordOnShoreCostsAnInterruptedBatchNothing(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	boat.put(numbered(feature, 0, 8))
 	source := boat.forward(shore, 0, "")
@@ -67,7 +72,9 @@ func TestHidingOrPublishingARecordOnShoreCostsAnInterruptedBatchNothing(t *testi
 }
 
 func TestTheShoresSettingOutlastsABoatsRecords(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	voyage := func(n int) string {
 		boat.run("delete", "--all")
@@ -83,7 +90,9 @@ func TestTheShoresSettingOutlastsABoatsRecords(t *testing.T) {
 }
 
 func TestABoatsEditPublishesNothingThatTheShoreHides(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := start(t), start(t)
 	sync := func(nest string, from, to int) (source string) {
 		boat.loadAs("log", 0, "", "date,lat,lon,title\n"+nest+"\n"+numbered("2024-06-02,37,-76,buoy #", from, to), "--sync", "--delete-many")
@@ -106,7 +115,9 @@ func TestABoatsEditPublishesNothingThatTheShoreHides(t *testing.T) {
 }
 
 func TestABoatKeepsNoDeleteOfANamesakesRecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	one, two, shore := start(t), start(t), start(t)
 	one.put(numbered(feature, 0, 1))
 	one.forward(shore, 0, "")
@@ -140,7 +151,9 @@ func (a *archive) forwardWithNotes(shore *archive, code int, says string, flags 
 }
 
 func TestABoatsCopyBringsBackNothingThatTheShoreHasDeleted(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	boat, shore := copyOfADeletedRecord(t)
 	boat.load(0, "1 added", "--source", "chart", "--append", boat.file("own", numbered(feature, 5, 6)))
 	boat.forwardWithNotes(shore, 1, "Forwarded 1 record ")

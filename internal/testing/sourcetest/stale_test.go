@@ -6,10 +6,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 func TestAFollowedSourceLoadsNoReadThatAnImportHasOvertaken(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := newArchive(t), newSite(t, "")
 	reading, goOn := make(chan struct{}), make(chan struct{})
 	release := sync.OnceFunc(func() { close(goOn) })

@@ -7,12 +7,15 @@ import (
 	"testing"
 
 	"tidewater/internal/model/sources"
+	"tidewater/internal/testing/clustertest"
 )
 
 func savedCopy(output string) string { return regexp.MustCompile(`\S+\.ndjson`).FindString(output) }
 
 func TestTheUndoOfASync(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	rows := func(prefix, title string, from, to int) string {
 		return numbered(prefix+"#,2024-03-01,"+title, from, to)
 	}
@@ -59,7 +62,9 @@ func TestAnUndoKeepsWhatIsWrittenWhileItGivesRecordsBack(t *testing.T) {
 }
 
 func TestAnUndoThatIsCutShortLosesNoSetting(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a := start(t)
 	for source, passing := range map[string]int{"one": 1, "most": 5} {
 		a.loadAs(source, 0, "", nestsFrom(0), "--visibility", "own")

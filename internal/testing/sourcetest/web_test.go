@@ -3,12 +3,13 @@ package sourcetest
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+
+	"tidewater/internal/testing/clustertest"
 )
 
 // site is a web server that answers one request at a time, as it was last told to.
@@ -20,13 +21,11 @@ type site struct {
 
 func newSite(t *testing.T, text string) *site {
 	s := new(site)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.url = clustertest.Serve(t, func(w http.ResponseWriter, r *http.Request) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.answer(w, r)
-	}))
-	t.Cleanup(server.Close)
-	s.url = server.URL
+	})
 	s.serve(text)
 	return s
 }
@@ -60,7 +59,9 @@ func writePage(w http.ResponseWriter, r *http.Request, features []string) {
 }
 
 func TestARowThatSlipsBetweenTwoPagesKeepsItsRecord(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s, rows := start(t), newSite(t, ""), strings.Fields(numbered(feature, 0, 30))
 	s.set(func(w http.ResponseWriter, r *http.Request) { writePage(w, r, rows) })
 	a.load(0, "30 added", "--sync", s.url)
@@ -76,7 +77,9 @@ func TestARowThatSlipsBetweenTwoPagesKeepsItsRecord(t *testing.T) {
 }
 
 func TestAReplyThatEndsWellMayStillBeCut(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
 	s.serve(table(0, 49))
@@ -93,7 +96,9 @@ func TestAReplyThatEndsWellMayStillBeCut(t *testing.T) {
 }
 
 func TestAVisitorsViewDeletesNothingAfterARedirect(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	all, public := collection("", numbered(feature, 0, 20)), collection("", numbered(feature, 2, 20))
 	a, s, other := start(t), newSite(t, all), newSite(t, "")
 	address := strings.Replace(s.url, "//", "//harbor:secret@", 1) + "/old"
@@ -119,7 +124,9 @@ func TestAVisitorsViewDeletesNothingAfterARedirect(t *testing.T) {
 }
 
 func TestASecondReadThatIsCutConfirmsNoDelete(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
 	gapped := table(0, 15) + numbered("r#,2024-03-01", 16, 50)
@@ -135,7 +142,9 @@ func TestASecondReadThatIsCutConfirmsNoDelete(t *testing.T) {
 }
 
 func TestWholeAnswersForSignsThatWholeAnswersMayHave(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
 	s.serve(table(1, 50), "Content-Range", "id 100-150")
@@ -148,7 +157,9 @@ func TestWholeAnswersForSignsThatWholeAnswersMayHave(t *testing.T) {
 }
 
 func TestWholeAnswersForAPartialPageButNotAnIncompleteOne(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, collection("", numbered(feature, 0, 20)))
 	a.load(0, "20 added", "--sync", s.url)
 	pages := func(members string) string {
@@ -162,7 +173,9 @@ func TestWholeAnswersForAPartialPageButNotAnIncompleteOne(t *testing.T) {
 }
 
 func TestPagesFromACacheConfirmNoDelete(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s, rows := start(t), newSite(t, ""), strings.Fields(numbered(feature, 0, 30))
 	serve := func(age string, rows []string) {
 		s.set(func(w http.ResponseWriter, r *http.Request) {
@@ -184,7 +197,9 @@ func TestPagesFromACacheConfirmNoDelete(t *testing.T) {
 
 // If this deletes nothing, the known bug is fixed: make it an ordinary test.
 func TestKnownCachedFileThatConfirmsItsOwnGap(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, table(0, 50))
 	a.load(0, "50 added", "--sync", s.url)
 	s.serve(table(0, 15)+numbered("r#,2024-03-01", 16, 50), "Age", "50")
@@ -193,7 +208,9 @@ func TestKnownCachedFileThatConfirmsItsOwnGap(t *testing.T) {
 
 // If this has no bad row, the known bug is fixed: make it an ordinary test.
 func TestKnownEmptyLastPageWithNoType(t *testing.T) {
-	t.Parallel()
+	if clustertest.RanVirtually(t) {
+		return
+	}
 	a, s := start(t), newSite(t, "")
 	s.set(func(w http.ResponseWriter, r *http.Request) {
 		if r.FormValue("offset") == "" {
