@@ -154,3 +154,19 @@ The timed steps of `.ci/run` are unchanged, and still fail if a core stands stil
 
 The testers of the last fixes read the later changes. The story `paired-operators-word` has one message's new wording, and is as strict. The test of a bucket's quota became an expected failure, since [its fix was taken out](bugs/keep-made-no-room.md).
 The tests of full disks and of redirects are stricter about deletes. The last change to the latter, which withdrew an exception and its test, was not read.
+
+## Awaiting review: a shorter CI, and the virtual clock
+
+Their author lists these changes, and nobody else has checked them yet. No limit, load, seed or judge of a timed step changed.
+
+| Test | Change | The author's view |
+| --- | --- | --- |
+| `.ci/upgrade release`, `.ci/old-pledges`, the scripts `old-planner` and `members-1b`, the case `earlier` of thin lines, the first scene of `.ci/hidden` | Deleted | They mixed 0.3.0 or 0.4.0 with this source, which is no longer promised. `upgrade paired` injects the same faults as `upgrade release` did, but no pause now falls amid a change-over to the register |
+| `.ci/upgrade paired` | Starts from 0.5.0. It notes no `new-program`, and allows no bad reply | Stricter |
+| The lanes | Timed steps two at a time on 16 cores each, beside watchers that wake every 10 ms and sync a byte twice a second | As strict. No verdict reads the watchers' notes |
+| `seeds`, by default | 8 seeds of each kind, and not 48. Under the race detector 8, and not 16 | CI still plays 500 without the detector. **Narrower** with it |
+| The race step | Leaves out the stories of `testing/sim`, nine packages that drive the built program, and the tests of the virtual clock | **Narrower.** All still run without the detector. It no longer sees the code of those tests, nor the client that some of them link |
+| 180 end-to-end tests | Run [under the virtual clock](virtual-clock.md), with the same bodies. Only `.ci/deep/run` has them on real processes | Each fails both ways under one planted fault. **Narrower** in `.ci/run`: they no longer meet datagrams, the kernel's dating of requests, or the chance of real timing |
+| `clustertest.Eventually` | Rests for twice as long as a poll took, from 20 to 200 ms | The same patience. It may miss a shorter state, and then fails |
+| Packages of real processes | Eight tests at a time, and not two or four | The same tests, on busier cores |
+| The scripts of open bugs | Only in `.ci/deep/run`. Ported to one library: nodes have no `GOMAXPROCS` of their own, and two scenes' nodes are public | All 14 of `open.tsv` showed their bugs afterwards. The three races and the controls were not run |

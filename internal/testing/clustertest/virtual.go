@@ -65,7 +65,7 @@ func Main(m *testing.M, program Program) {
 			os.Exit(m.Run())
 		})
 	}}
-	testing.Main(func(string, string) (bool, error) { return true, nil }, []testing.InternalTest{all}, nil, nil) //nolint:staticcheck // nothing else makes a testing.T
+	testing.Main(func(string, string) (bool, error) { return true, nil }, []testing.InternalTest{all}, nil, nil) // nothing else makes a testing.T
 }
 
 // RanVirtually takes the place of t.Parallel in a test that needs no signal, no other process and no socket of the kernel.
