@@ -6,7 +6,21 @@
 
 The whole run took 24 minutes on 32 cores, and failed on four of five changes. The aim was 15 minutes, and failures only for faults.
 
-LANES
+**The times below are arithmetic.** They come from the earlier runs on this page and from the steps' own waits, since the whole run has not been timed on a quiet machine since the change.
+
+| Phase | Lanes and their cores | CPU, s | Expected, s |
+| --- | --- | --- | --- |
+| Build | 32 | | 70 |
+| Timed | 16: `promises`, `upgrade later`, `hidden` | | 390, by the clock |
+| | 16: `take-over`, `upgrade paired`, `shelves`, `relays` | | 425, by the clock |
+| Stress | 32 | | 130, by the clock |
+| The rest | 10: `race` | 4,500 | 450 |
+| | 9: `simulation` | 3,800 | 420 |
+| | 6: `test`, `lint`, `scripts` | 2,300 | 380 |
+| | 3: `overload`, `experiments`, `release` | 1,300 | 430 |
+| | 4: `metrics`, `sources`, `map`, `clients`, `s3`, `hosts` | | 400, by the clock |
+
+That is 18 minutes, and misses the aim. Nine of them are the timed steps and the stress, during which most cores must stay idle.
 
 ### What each change gains
 
@@ -41,8 +55,6 @@ So what is left is the size of property and fault tests. They could play a part 
 
 A watcher on each core sleeps for 10 ms over and over, and notes each waking that is 25 ms late. Another syncs one byte twice a second. The judge reads neither.
 Their first use was `.ci/upgrade paired` on four cores of a machine that seven other jobs shared. Every check of answers held, 638 of 31,141 replies were late, and the first five of those each had over 25 stalls in the next five seconds, of up to 128 ms.
-
-SHAKE
 
 ## Earlier runs
 

@@ -42,6 +42,17 @@ It is not deterministic: goroutines still run in any order.
 
 Eleven faults were planted, one at a time: the last record or the last delete of each write is acknowledged and dropped, or one command does nothing and succeeds. Each test ran under the virtual clock until one of them failed it, and then on real processes with that fault.
 
-RESULTS
+Of 190 tests, 180 failed both ways, and 177 of those at the same line. The other ten stay real: nine were failed by no fault, within a limit of 60 s a run, and one only under the virtual clock.
+
+| Package | Virtual | Package | Virtual |
+| --- | --- | --- | --- |
+| `testing/sourcetest` | 98 | `testing/remedies` | 9 |
+| `command` | 50 | `testing/hiddentest` | 5 |
+| `testing/recipes` | 18 | | |
 
 These faults are coarse. They show that a test's checks still bite, and not that it meets every race that it met before. So `.ci/deep/linked` still runs them all on real processes.
+
+## What it costs
+
+On the same four busy cores, once each: 53 tests of the commands took 37 s together and 75 s of CPU, or 1.4 s each, where the whole package had taken 3.8 s each on real processes. Those are not the same tests, and no pair was timed alternately.
+107 tests of `sourcetest` took 91 s of CPU, and 19 recipes 64 s. A test that loads many rows gains little, and half of what is left is the kernel's work on real files.
