@@ -14,7 +14,11 @@ var errNoGuards = errors.New("the source has hidden records, and the node runs 0
 
 // askForGuard learns, before anything is written, whether the source holds back new rows. It says why the load is not safe, or returns nil.
 func (p *plan) askForGuard(ctx context.Context) (why, _ error) {
-	reply, err := p.to.Publish(ctx, sources.Publication{Source: p.load.Source})
+	asked := sources.Publication{Source: p.load.Source}
+	if !p.load.DryRun {
+		asked.Succeeds = p.former
+	}
+	reply, err := p.to.Publish(ctx, asked)
 	if p.unguarded = err == nil && !reply.HoldsBack; !errors.Is(err, client.ErrNoGuards) {
 		return nil, err
 	}

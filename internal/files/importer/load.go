@@ -184,10 +184,10 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 		}
 	}
 	if err == nil && report.Refusal == nil {
-		report.Refusal, err = p.askForGuard(ctx)
+		report.Refusal, err = p.inheritSetting(ctx)
 	}
 	if err == nil && report.Refusal == nil {
-		report.Refusal, err = p.inheritSetting(ctx)
+		report.Refusal, err = p.askForGuard(ctx)
 	}
 	if err == nil && report.Refusal != nil && !l.DryRun {
 		report.Hidden, err = p.obeyAll(ctx)

@@ -45,6 +45,8 @@ type plan struct {
 	// isFirst says that the source had no records, and inherited is the setting that it takes from its former name.
 	isFirst   bool
 	inherited sources.Access
+	// former is the source that has most of the rows of a first load, if any.
+	former string
 	// unguarded says that the source held back no new rows when the load began.
 	unguarded bool
 	// emptied has the answers of wasEmptied, by source.

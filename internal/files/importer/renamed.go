@@ -26,10 +26,10 @@ type sampledRow struct {
 }
 
 // inheritSetting is for the first load of a source. If it has the rows of another that was hidden, it is refused until it says who may see
-// its new rows. If it has no others, it takes that setting for later ones.
+// its new rows. If it has no others, it takes that setting for later ones. If most of its rows are one source's, that is its former name.
 func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 	given := p.to.Access
-	if !p.isFirst || p.IsSavedCopy || given.Visibility != "" && given.Embargo != "" {
+	if !p.isFirst || p.IsSavedCopy {
 		return nil, nil
 	}
 	if hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: sources.MayBeHidden}}); err != nil || !hides {
@@ -41,6 +41,7 @@ func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 	}
 	var setting sources.Access
 	var former string
+	shares := map[string]int{}
 	known, hidden, now := 0, map[sources.Access]int{}, surelyPast()
 	err = p.to.fetch(ctx, client.Selection{Whole: true}, slices.Collect(maps.Keys(rows)), func(part []sources.Listed) {
 		for _, held := range part {
@@ -49,6 +50,9 @@ func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 				continue
 			}
 			known, former = known+1, sources.Of(held.Record)
+			if shares[former]++; shares[former]*2 >= len(rows) {
+				p.former = former
+			}
 			hidden[unsaid(sources.Stated(held.Record).Hiding(now), given, r.stated)]++
 			setting = setting.Stricter(unsaid(sources.SettingOf(held.Record).Hiding(now), given, r.stated))
 		}

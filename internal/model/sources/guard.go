@@ -113,12 +113,14 @@ const IsHeldBack = `"` + heldVisibilityMark + `" IS NOT NULL OR "` + heldEmbargo
 // MayBeHidden is a filter in CQL2 for every record that adds to a guard.
 const MayBeHidden = `"` + property.VisibilityName + `" <> 'public' OR "` + property.EmbargoName + `" IS NOT NULL`
 
-// Publication asks an archive to publish some records of a source that it holds back. With no IDs and no NewRows, it only asks about the source.
+// Publication asks an archive to publish some records of a source that it holds back. With only a Source, it only asks about the source.
 type Publication struct {
 	Source string   `json:"source"`
 	IDs    []string `json:"ids,omitempty"`
 	// NewRows, unless it is empty, turns the source's guard off or on again.
 	NewRows string `json:"new_rows,omitzero"`
+	// Succeeds, unless it is empty, is the source's former name. It takes on what is remembered of that one.
+	Succeeds string `json:"succeeds,omitzero"`
 	// MaxBytes, unless it is zero, limits the size of the write.
 	MaxBytes int `json:"max_bytes,omitzero"`
 }

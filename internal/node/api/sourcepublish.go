@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -33,6 +34,11 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 			return s.refusal(r, err)
 		}
 	}
+	if asked.Succeeds != "" {
+		if err := s.succeed(r, asked.Source, asked.Succeeds); err != nil {
+			return s.refusal(r, err)
+		}
+	}
 	named := naming(asked.IDs)
 	var reply sources.Published
 	err := s.commitChosen(w, r, idsOf(named), func(snap *store.Snapshot) ([]store.Op, error) {
@@ -47,4 +53,18 @@ func (s *server) publish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return sendJSON(w, http.StatusOK, reply)
+}
+
+// succeed gives a source the guard by which its former name holds back new rows.
+func (s *server) succeed(r *http.Request, source, former string) error {
+	var own property.Access
+	_, err := s.choose(func(snap *store.Snapshot) ([]store.Op, error) {
+		all, err := s.guardsIn(snap)
+		own = all[former].OfNewRows(snap.Clock()).Parsed()
+		return nil, err
+	})
+	if err != nil || own == (property.Access{}) {
+		return err
+	}
+	return s.writeGuards(r.Context(), guards{source: {Own: own, Any: own}})
 }

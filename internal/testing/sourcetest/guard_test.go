@@ -133,6 +133,17 @@ func TestAHiddenSourcesRowIsHeldBackInAnotherAndNotInItsOwn(t *testing.T) {
 	a.hides("cores", "moved")
 }
 
+func TestAFileThatMovesPublishesNoEditedRow(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	const rest = "2024,pier\n2024,dock\n"
+	a.loadAs("before", 0, "", "date,title\n2024,nest\n"+rest, "--id-prefix", "")
+	a.hideTitled("before", "nest")
+	a.loadAs("after", 0, "Held back 1 new row", "date,title\n2023,turtle\n"+rest, "--id-prefix", "", "--replace")
+	a.loadAs("other", 0, "", "date,title\n2020,buoy\n")
+	a.hides("", "nest", "turtle")
+}
+
 func TestAMirrorThatLeadsHoldsBackNewRows(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
