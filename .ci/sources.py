@@ -142,7 +142,7 @@ def set_up_edits() -> None:
     sql("CREATE TABLE nests AS SELECT 'n-' || n AS id, date '2020-01-01' AS date, now() AS changed FROM generate_series(1, 1500) n")
     follow("nests", "SELECT * FROM nests", "changed_column = 'changed'\nid_prefix = 'nests'")
     follow("odd", "SELECT * FROM odd", "changed_column = 'changed'\nid_prefix = 'odd'")
-    follow("whole", "SELECT * FROM odd", "id = 'id'\nid_prefix = 'whole'")
+    follow("whole", "SELECT * FROM odd", "id = 'id'\nid_prefix = 'whole'\nend = 'none'")
     for name, query in RELOADS.items():
         follow(name, query, f"id_prefix = '{name}'")
 
