@@ -187,7 +187,7 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		{"id,date\na,2023\n", "id,date\nb,2023\n", nil, 2},
 	} {
 		source := fmt.Sprint("s", i)
-		flags := []string{"import", "--append", "--replace", "--source", source, "--id-prefix", source + ":"}
+		flags := []string{"import", "--end", "none", "--append", "--replace", "--source", source, "--id-prefix", source + ":"}
 		o.expect(0, "", append(flags, o.file("log", c.first))...)
 		for range 2 {
 			o.expect(0, "", append(slices.Concat(flags, c.flags), o.file("log", c.second))...)
@@ -197,7 +197,7 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		}
 		// Without --replace, the same rows may be refused as another part's. Rows that are the same are stored once either way.
 		source = fmt.Sprint("p", i)
-		flags = []string{"import", "--append", "--source", source, "--id-prefix", source + ":"}
+		flags = []string{"import", "--end", "none", "--append", "--source", source, "--id-prefix", source + ":"}
 		o.expect(0, "", append(flags, o.file("log", c.first))...)
 		for range 2 {
 			r := o.run(append(slices.Concat(flags, c.flags), o.file("log", c.second))...)
