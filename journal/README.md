@@ -31,6 +31,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [fewer-versions](fewer-versions.md) | A pace of 20 s, and what it leaves of a lease |
 | [fewer-keepers](fewer-keepers.md) | Three keepers in a group, chosen with no vote; what they hold at 60 billion |
 | [spreading-layers](spreading-layers.md) | The burst of layers after a take-over; a tree of keepers; tiers that two machines share; why proofs grow with writes |
+| [cold-tiers](cold-tiers.md) | Tiers and kept layers through the cache of pages; the disk in admission; a node with files of ten times its memory |
 | [long-lists](long-lists.md) | Every use of a word with up to 256, wider neighbours, and the kinds of search that still ask for nothing |
 | [heads](heads.md) | RSA heads, edits, short beats and the switch from 0.3.0, as built |
 | [freshness](freshness.md) | When a manifest may rule a node out |
@@ -100,6 +101,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [largest-node](largest-node.md), in part | Costs that grew with the number of segments |
 | [shelves](shelves.md) | One archive on many machines |
 | [shelves-at-size](shelves-at-size.md) | Sketches, shared folds and hedges for 3 billion records; doubling the shelves |
+| [wake-ups](wake-ups.md) | The system calls and wake-ups of an ask at a head and its shelves; a shelf that is slow now and then |
 | [out-of-memory](out-of-memory.md) | Ten billion records on small shared machines: the deal, the load and a cold cache; the last figures for loads, counts and doubling |
 
 | Record | Subject |
