@@ -102,6 +102,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [shelves](shelves.md) | One archive on many machines |
 | [shelves-at-size](shelves-at-size.md) | Sketches, shared folds and hedges for 3 billion records; doubling the shelves |
 | [wake-ups](wake-ups.md) | The system calls and wake-ups of an ask at a head and its shelves; a shelf that is slow now and then |
+| [page-cache](page-cache.md) | A cache of checked pages in place of faults: batches, its size, and fewer reads in fewer rounds |
 | [out-of-memory](out-of-memory.md) | Ten billion records on small shared machines: the deal, the load and a cold cache; the last figures for loads, counts and doubling |
 
 | Record | Subject |
@@ -164,7 +165,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | Current | Subject |
 | --- | --- |
 | [damage-and-repair](damage-and-repair.md) | Lost buffers, damaged segments and repairs |
-| [late-damage](late-damage.md) | Damage after a page's check |
+| [late-damage](late-damage.md), in part | Damage after a page's check |
 | [takedowns](takedowns.md) | Purging deleted bytes, the scrub and a full disk |
 | [shared-backups](shared-backups.md) | Backups that copy each segment once, to a folder or a bucket |
 

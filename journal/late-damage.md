@@ -1,6 +1,6 @@
 # Damage after a page's check
 
-**Status: current.**
+**Status: current in part.** Searches now read through a [cache of checked pages](page-cache.md), and the checksums of chunks are gone.
 
 A segment is mapped, and its pages have checksums. A page that has passed its check can still go bad: the kernel drops it and reads it again from a disk that has rotted, or someone writes the file.
 The first cure was *stamps*, which the second half of this entry describes. They left three ways for damage to reach an answer, and made any read of the disk void every check.
