@@ -59,7 +59,18 @@ Both ran at the same time on the same four cores, each in its own cgroup of 1,25
 | All in memory, four blocks of 10,000: CPU in the program | 351, 402, 303, 370 µs | 280, 378, 275, 317 |
 | And in the kernel | 28, 25, 18, 20 | 102, 146, 87, 73 |
 
-QUIET
+Then 916b90f9 and ebb875c6 ran in turns on a machine that did nothing else, three times each, on four cores. Its host held up the first pair.
+
+| One ask at a time | 0.5.0 | With the cache |
+| --- | --- | --- |
+| In 1,250 MiB: CPU | 1,200, 929, 1,109 µs | 869, 580, 534 |
+| Wall time | 2,331, 1,674, 2,090 µs | 1,324, 763, 694 |
+| Reads | 18.3, 19.0, 21.5 pages | 8.7, 8.7, 8.8, of 22 pages, in 3.6 rounds |
+| CPU of `quote` | 6,636, 5,258, 6,216 µs | 3,950, 2,591, 2,417 |
+| CPU of `known`, which is **worse** | 2,181, 1,468, 1,666 µs | 4,148, 2,874, 2,703 |
+| All in memory, after 40,000 asks | 205, 153, 128 µs | 179, 134, 153 |
+
+`known` reads 266 pages where it read 49, most of them ticks. We suppose that is because 0.5.0 had the kernel keep all ticks and pins ahead of the rest. `pan` and `area` gain little or nothing.
 In memory, the kernel's share is the first touch of new frames while the cache fills, which is dear in a virtual machine. The cache then holds a second copy of the pages in use, until memory is short and the kernel drops its own.
 
 ## What failed, and wrong guesses
