@@ -55,6 +55,14 @@ So what is left is the size of property and fault tests. They could play a part 
 
 A watcher on each core sleeps for 10 ms over and over, and notes each waking that is 25 ms late. Another syncs one byte twice a second. The judge reads neither.
 Their first use was `.ci/upgrade paired` on four cores of a machine that seven other jobs shared. Every check of answers held, 638 of 31,141 replies were late, and the first five of those each had over 25 stalls in the next five seconds, of up to 128 ms.
+That run also failed `take-over`, so it says nothing of the upgrade's times.
+
+### Tests on stalling cores
+
+`.ci/deep/shake` stalls cores with a busy loop at real-time priority, for up to 1.5 s. Stopping the processes instead would wake a node that its test has paused.
+It ran the five tests of the commands that had once failed by chance, four times each: none of the 20 runs failed, so nothing was mended. That is too few to clear them, and `TestAMirrorAnswersForItsNode` still times 2 s on a real clock.
+
+One plain run on busy cores did find a fault. A get of a record had a 503, the node logged its path, and so the record's id was still in the log after its purge. `TestNothingOfAHiddenOrPurgedRecordIsLeftWhereOthersCanReadIt` failed by that, and is unchanged.
 
 ## Earlier runs
 

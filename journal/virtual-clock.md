@@ -55,4 +55,5 @@ These faults are coarse. They show that a test's checks still bite, and not that
 ## What it costs
 
 On the same four busy cores, once each: 53 tests of the commands took 37 s together and 75 s of CPU, or 1.4 s each, where the whole package had taken 3.8 s each on real processes. Those are not the same tests, and no pair was timed alternately.
-107 tests of `sourcetest` took 91 s of CPU, and 19 recipes 64 s. A test that loads many rows gains little, and half of what is left is the kernel's work on real files.
+107 tests of `sourcetest` took 91 s of CPU, and 19 recipes 64 s. A test that loads many rows gains little, and nearly half of what is left is the kernel's work.
+Time stands still during each sync, so syncs of different moments cannot overlap: one model test took 25 s, and beside a very busy disk had not ended after 350 s. Files in memory would cure that.
