@@ -4,7 +4,7 @@ from fault import STORIES, Fault, Tests, sim
 TESTS = (sim("^Test(ANewcomer|AClone|TheClone|ACopy|AtMostOne)"), STORIES, Tests("replication/witness"))
 
 FAULTS = [
-    Fault("No wait after a take-over", "replication/witness/key_lease.go", "now.Mono+takeoverWait", "now.Mono"),
+    Fault("No wait after a take-over", "replication/witness/key_lease.go", "now.Mono+rules.TakeoverWait", "now.Mono"),
     Fault("A node answers after its lease", "replication/witness/key_lease.go", "return from == nil || leased", "return true || leased"),
     Fault("A lease counts only the committed witnesses", "replication/witness/key_lease.go", "needed == 0 || now.Age(next) > now.Age(from)", "needed == 0"),
     Fault("A node's first witnesses give no lease until they are committed", "replication/witness/key_lease.go", "if more == 0 {", "if more == 0 || needed == 0 {"),
@@ -12,7 +12,7 @@ FAULTS = [
     Fault("No claim shows an earlier process's lease", "replication/witness/key_lease.go", "return w.phase == checking &&", "return false &&"),
     Fault("A forgotten process hides no lease", "replication/witness/key_lease.go", " || s.Major > w.remembered", ""),
     Fault("A restart ends the wait after a take-over", "replication/witness/key_lease.go", "w.takingOver = w.notes.Takeover != noTakeover || ", "w.takingOver = "),
-    Fault("No wait after a drop", "replication/witness/pledge_mirror.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
+    Fault("No wait after a drop", "replication/rules/times.go", "manifest.Lease + ask.MaxDeadline + time.Second", "0*manifest.Lease + 0*ask.MaxDeadline + time.Second"),
     Fault("A mirror answers after its lease", "node/core/mirror.go", " || !grant.Leased(m.cfg.Clock())", ""),
     Fault("A claim replaces one that it has not seen", "replication/witness/ward.go", "m.over == 0 ||", "true ||"),
 ]

@@ -14,10 +14,10 @@ FAULTS = [
     Fault("A manifest shows a pledge that the mirror lacks", "replication/witness/pledge_change.go", "if w.mirrorLacksPending() {", "if false {"),
     Fault("Witnesses hear of a pledge that the mirror lacks", "replication/witness/released_mirror.go", "return w.phase == checked && w.handsOver() &&", "return false &&"),
     Fault("Receipts list no leases", "replication/witness/write_sole.go", "k.leasesFor(d, now.Mono)", "nil"),
-    Fault("A delete waits only for the lease", "replication/witness/released_lease.go", "return l.at + leaseReach, true", "return l.at + leaseTime, true"),
+    Fault("A delete waits only for the lease", "replication/witness/released_lease.go", "return l.at + leaseReach, true", "return l.at + rules.LeaseTime, true"),
     Fault("A witness forgets its leases at a start", "replication/witness/released_lease.go", ", {anyProcess, k.openedAt}", ""),
     Fault("A new process needs no new pledge", "replication/witness/released_lease.go", "p.unpledged || p.named && process != p.process", "false"),
     Fault("A node shows what its absent mirror lacks", "replication/witness/released_outdate.go", "if !s.MirrorNamed ||", "if true ||"),
-    Fault("An outdated mirror's lease is not waited out", "replication/witness/released_outdate.go", "now.Mono + leaseTime", "now.Mono"),
+    Fault("An outdated mirror's lease is not waited out", "replication/witness/released_outdate.go", "now.Mono + rules.LeaseTime", "now.Mono"),
     Fault("A lease is renewed under an old pledge", "replication/witness/released_inquirer.go", "!inForce && !pending || ", "!inForce && !pending && false || "),
 ]

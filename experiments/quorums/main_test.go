@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 func TestTheModelHasTheQuorumsOfTheProduct(t *testing.T) {
 	for members := 3; members <= 7; members++ {
-		if c := alliance(members); c.write != pledge.WriteQuorum(c.n) || c.read != pledge.ReadQuorum(c.n) {
+		if c := alliance(members); c.write != rules.WriteQuorum(c.n) || c.read != rules.ReadQuorum(c.n) {
 			t.Errorf("%d members: the model has %v", members, c)
 		}
 	}

@@ -9,10 +9,10 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/client"
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/replication/witness"
 )
 
@@ -35,7 +35,7 @@ func awaitRoom(ctx context.Context, node client.Client, r *roster.Roster, patien
 func checkRoom(r *roster.Roster, network schema.Network) error {
 	drawn := placement.OfNewcomer(r)
 	var silent []string
-	running, witnesses, need := 0, 0, pledge.ReadQuorum(len(drawn))
+	running, witnesses, need := 0, 0, rules.ReadQuorum(len(drawn))
 	for _, seen := range network.Members {
 		m, ok := r.ByArchive(seen.Archive)
 		isDrawn := ok && slices.Contains(drawn, m.ID)

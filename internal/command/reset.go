@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"tidewater/internal/client"
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/schema"
 	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/rules"
 )
 
 // checkReset refuses a reset that would stop its node, since too many of the witnesses that it draws are down.
@@ -33,7 +33,7 @@ func checkReset(ctx context.Context, node client.Client, r *roster.Roster, archi
 			down = append(down, m.Archive)
 		}
 	}
-	if len(down) == 0 || len(drawn)-len(down) >= pledge.ClaimQuorum(len(drawn)) {
+	if len(down) == 0 || len(drawn)-len(down) >= rules.ClaimQuorum(len(drawn)) {
 		return nil
 	}
 	return fmt.Errorf("nothing was signed: a reset draws witnesses from all members, and would stop %s, since too many of its new ones are down: %s. "+

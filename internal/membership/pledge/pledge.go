@@ -10,6 +10,12 @@ import (
 	"tidewater/internal/base/wire"
 )
 
+// MaxWitnesses is the number of witnesses that a pledge names, where the alliance has that many other members.
+const MaxWitnesses = 6
+
+// MinWitnesses is the fewest with which a node pledges less than anything.
+const MinWitnesses = 2
+
 // Kind says what a pledge allows.
 type Kind uint8
 

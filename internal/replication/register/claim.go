@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/storage/entry"
 )
 
@@ -40,19 +41,19 @@ func (m *Machine) considerClaim(now clock.Instant) {
 	}
 	m.ableSince = min(m.ableSince, now.Mono)
 	polite := m.hearsLeader(now) && now.Mono >= m.yieldedAt+renewEvery
-	if (!polite || m.reached(now, m.ableSince+replyTime)) && m.reached(now, m.claimAfter) {
+	if (!polite || m.reached(now, m.ableSince+rules.ReplyTime)) && m.reached(now, m.claimAfter) {
 		m.beginClaim(now)
 	}
 }
 
 // wantsLead reports whether a second machine has a reason to take over.
 func (m *Machine) wantsLead(now clock.Instant) bool {
-	return m.needsLead(now) || now.Mono < m.standInAt+replyTime
+	return m.needsLead(now) || now.Mono < m.standInAt+rules.ReplyTime
 }
 
 // needsLead reports whether that reason is a write, or an entry in doubt.
 func (m *Machine) needsLead(now clock.Instant) bool {
-	return m.last > m.showable || now.Mono < m.wantedAt+replyTime
+	return m.last > m.showable || now.Mono < m.wantedAt+rules.ReplyTime
 }
 
 // givesUp reports whether the operator has given up whatever the best tail has beyond this log.
@@ -94,7 +95,7 @@ func (m *Machine) canvass(now clock.Instant) {
 		if m.mayWin(now) {
 			m.cfg.Wake(Logging)
 		}
-	case m.reached(now, m.since+replyTime), m.first && !m.mandate.MayLead:
+	case m.reached(now, m.since+rules.ReplyTime), m.first && !m.mandate.MayLead:
 		if refusedUpTo != never {
 			m.highest = max(m.highest, uint64(max(refusedUpTo, 0)))
 		}
@@ -182,7 +183,7 @@ func (m *Machine) othersLedUntil(now clock.Instant) time.Duration {
 	case slices.ContainsFunc(m.judged(), m.orphaned):
 		return now.Mono
 	}
-	last := now.Mono - leaseTime - searchTime // older leases are not listed
+	last := now.Mono - rules.LeaseTime - rules.SearchTime // older leases are not listed
 	for _, p := range m.witnesses {
 		for _, l := range p.promise.leases {
 			last = max(last, p.promise.cameAt-l.Age)

@@ -3,13 +3,15 @@ package register
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 func TestAClosedMachineIgnoresTheRepliesThatWereUnderWay(t *testing.T) {
 	w, a, b := calm(t, 2, 0)
 	w.link(nil, nil)
 	w.isolate(b, w.witnesses...)
-	w.must("a write that the second machine lacks", a.writes(2*leaseTime))
+	w.must("a write that the second machine lacks", a.writes(2*rules.LeaseTime))
 	w.run(time.Minute)
 	v := w.witnesses[0]
 	reply := v.hear(b.self, &Message{Kind: Ask, Process: b.Process(), Sent: b.stamp(w.clock())})

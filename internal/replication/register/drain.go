@@ -3,10 +3,12 @@ package register
 import (
 	"slices"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 // A delete is acknowledged only once no search can return its records. For each process that the witnesses list, it waits until
-// that very process says so, or until searchTime after its lease has run out (rule 10).
+// that very process says so, or until rules.SearchTime after its lease has run out (rule 10).
 
 // drains is a machine's state of those waits.
 type drains struct {
@@ -37,13 +39,13 @@ func (t *Ticket) Drain(ids []string) time.Duration {
 		if l.Process != 0 && l.Process == t.spoke {
 			return t.clearAt
 		}
-		return at + leaseTime + searchTime
+		return at + rules.LeaseTime + rules.SearchTime
 	}
 	if m.drains.changedAt != 0 {
-		until = m.drains.changedAt + searchTime
+		until = m.drains.changedAt + rules.SearchTime
 	}
 	until = max(until, m.over(t.round, end), m.over(t.fence, end))
-	m.drains.asking = slices.DeleteFunc(m.drains.asking, func(other *Ticket) bool { return now.Mono >= other.askedAt+replyTime })
+	m.drains.asking = slices.DeleteFunc(m.drains.asking, func(other *Ticket) bool { return now.Mono >= other.askedAt+rules.ReplyTime })
 	if until > now.Mono && m.cfg.Link.Up() && !slices.Contains(m.drains.asking, t) && (t.spoke == 0 || t.clearAt > now.Mono) {
 		t.askedAt, m.drains.asking = m.stamp(now), append(m.drains.asking, t)
 		m.cfg.Link.Send((&Message{Kind: Drain, Archive: m.cfg.Archive.First, Process: m.cfg.Process, Sent: t.askedAt, From: t.seq, IDs: ids}).Encode())

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
 // A machine whose log cannot be synced counts as away: it takes no entry, makes no claim, and asks for no lease beside a sound leader.
@@ -61,7 +62,7 @@ func (m *Machine) secondCouldLead(now clock.Instant) bool {
 	return !slices.ContainsFunc(m.inForce(), func(s *Setup) bool {
 		need, _ := quorum(false, toAppend, len(s.Witnesses))
 		for _, key := range s.Witnesses {
-			if p := m.witness(key); p != nil && p.heard.standing == Voting && p.heard.age(now) < sweepEvery+replyTime {
+			if p := m.witness(key); p != nil && p.heard.standing == Voting && p.heard.age(now) < sweepEvery+rules.ReplyTime {
 				need--
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/storage/entry"
 )
 
@@ -82,7 +83,7 @@ func (m *Machine) follow(now clock.Instant) {
 		m.dueBy(m.leaderHeard + quietTime)
 	}
 	if !m.own().before(m.best.Position) {
-		if m.levelAt = now.Mono; m.wentBack() && m.state == Following && m.reached(now, m.since+replyTime) {
+		if m.levelAt = now.Mono; m.wentBack() && m.state == Following && m.reached(now, m.since+rules.ReplyTime) {
 			m.enter(now, Behind)
 		}
 	}
@@ -238,7 +239,7 @@ func (m *Machine) took(now clock.Instant, t *Tail, keep uint64) {
 		m.untidy(now)
 	}
 	if m.terms.Changed != t.Changed {
-		m.health.excusedTo = now.Mono + replyTime
+		m.health.excusedTo = now.Mono + rules.ReplyTime
 	}
 	changed := !m.open() || m.terms.Changed != t.Changed || len(m.terms.Setups) != len(t.Setups) || m.epoch != t.Epoch
 	m.epoch, m.last, m.terms, m.floor, m.synced.Seq = t.Epoch, t.Seq, t.Terms, max(m.floor, t.Floor), min(m.synced.Seq, keep)

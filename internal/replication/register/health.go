@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
-// A machine lapses when a quorum of its witnesses leave it without a reply for replyTime, and the first machine also
+// A machine lapses when a quorum of its witnesses leave it without a reply for rules.ReplyTime, and the first machine also
 // when the lead is taken from it, unless its probation invited that. One lapse costs nothing.
 // A machine that relapses is on probation: while the other machine is sound, it leaves the lead to that one, and at first asks for
 // no lease, so that no read or write waits for it. This decides only who asks for what, and no promise rests on it.
@@ -37,7 +38,7 @@ type health struct {
 // note takes whether a quorum is answering.
 func (h *health) note(now time.Duration, inTouch bool) {
 	switch lapses := h.inTouch && !inTouch; {
-	case lapses && h.probation == 0 && now < h.firstAt+replyTime: // it is still the first
+	case lapses && h.probation == 0 && now < h.firstAt+rules.ReplyTime: // it is still the first
 		h.backAt = never
 	case lapses && h.remembers(now):
 		h.probation, h.backAt = probationLeast, never
@@ -102,7 +103,7 @@ func (m *Machine) checkHealth(now clock.Instant) {
 // outranks reports whether this machine is fitter to lead than one whose requests, or whose witness's Report, have some flags.
 // Of two on probation, the first is. Witnesses that fail put both on probation, so the second allows for the first's ending later.
 func (m *Machine) outranks(now clock.Instant, leader Flags) bool {
-	return leader&shaky != 0 && (m.first || !m.health.onProbation(now.Add(-replyTime)))
+	return leader&shaky != 0 && (m.first || !m.health.onProbation(now.Add(-rules.ReplyTime)))
 }
 
 // defers reports whether the machine hears a leader, and leaves it the lead. A take-over fails the writes on their way,
@@ -146,5 +147,5 @@ func (m *Machine) holdsBack(now clock.Instant) bool {
 	case !m.health.onProbation(now) && !m.stillSlow(now) && !m.fitness.unfit, m.mandate.Want.Final, slices.ContainsFunc(m.judged(), m.orphaned):
 		return false
 	}
-	return m.highest > m.claim.Epoch && !m.reached(now, m.since+replyTime) || !m.leaderGone(now, toClaim)
+	return m.highest > m.claim.Epoch && !m.reached(now, m.since+rules.ReplyTime) || !m.leaderGone(now, toClaim)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/storage/entry"
 )
 
@@ -102,7 +103,7 @@ func (m *Machine) lead(now clock.Instant) {
 	// Rule 22.
 	case m.state == Leading && m.other.flags&eager != 0 && m.other.receipt.fresh(now) && now.Mono >= r.yieldAfter:
 		m.enter(now, Yielding)
-	case m.state == Yielding && m.reached(now, m.since+replyTime):
+	case m.state == Yielding && m.reached(now, m.since+rules.ReplyTime):
 		r.yieldAfter = now.Mono + refreshEvery
 		m.enter(now, Leading)
 	}

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
-// A process reads only within leaseTime of asking a quorum of witnesses, none of which then held more than it does (rule 5).
+// A process reads only within rules.LeaseTime of asking a quorum of witnesses, none of which then held more than it does (rule 5).
 // Each receipt lists those leases, so nothing is shown while a process that lacks it may be reading.
 
 // lessee is a machine's state of its own lease.
@@ -125,7 +126,7 @@ func (m *Machine) ages(now clock.Instant, s *Setup) (leased, led time.Duration) 
 
 func (m *Machine) leasedIn(now clock.Instant, s *Setup) bool {
 	age, _ := m.ages(now, s)
-	return age < leadTime
+	return age < rules.LeadTime
 }
 
 // leases returns when the two leases began, or zeros.
@@ -138,10 +139,10 @@ func (m *Machine) leases(now clock.Instant) (leased, led clock.Instant) {
 		a, b := m.ages(now, s)
 		age, ledAge = max(age, a), max(ledAge, b)
 	}
-	if age < leaseTime {
+	if age < rules.LeaseTime {
 		leased, m.vouchedAt, m.wasLeased = now.Add(-age), never, true
 	}
-	if ledAge < leaseTime && m.state.Leads() && m.state != Settling {
+	if ledAge < rules.LeaseTime && m.state.Leads() && m.state != Settling {
 		led = now.Add(-ledAge)
 	}
 	return leased, led
@@ -166,14 +167,14 @@ func (m *Machine) Vouch() {
 
 // Leased reports whether the machine may read now.
 func (s *Status) Leased(now clock.Instant) bool {
-	return s.free || within(ageOf(now, s.leased), leaseTime)
+	return s.free || within(ageOf(now, s.leased), rules.LeaseTime)
 }
 
 // Read is rule 8. It returns an error unless a read that arrives now may be answered. The read must then wait until the entries
 // up to pending are shown or dropped, unless none of them could change its answer, and be allowed again at its snapshot.
 func (m *Machine) Read(now clock.Instant) (pending uint64, err error) {
 	switch s := m.Status(); {
-	case s.free || within(ageOf(now, s.led), leadTime):
+	case s.free || within(ageOf(now, s.led), rules.LeadTime):
 		return 0, nil
 	case s.Leased(now):
 		return m.cfg.Log.Last(), nil

@@ -3,6 +3,8 @@ package register
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 // leadsBesideOriginal has a clone of the first machine meet a liar and some honest witnesses, while its original keeps the liar
@@ -12,7 +14,7 @@ func leadsBesideOriginal(t *testing.T, witnesses, met int) bool {
 	honest := w.witnesses[1:]
 	b.Machine, w.witnesses[0].lies = nil, true
 	w.isolate(a, honest[:met]...)
-	w.run(2 * leaseTime)
+	w.run(2 * rules.LeaseTime)
 	clone := w.addHost(0, a.durable)
 	w.isolate(clone, honest[met:]...)
 	return w.until(10*time.Second, func() bool { return clone.Stats().Wins > 0 }) && a.leased()
@@ -45,7 +47,7 @@ func TestAFirstMachineThatFollowsAsksEnoughWitnessesToTakeTheLeadBack(t *testing
 	w.link(a, b)
 	w.run(30 * time.Second)
 	a.witnesses[0].usual, a.witnesses[1].usual = time.Second, time.Second
-	w.run(2 * replyTime)
+	w.run(2 * rules.ReplyTime)
 	a.instruct()
 	w.must("the lead", w.until(2*time.Second, func() bool { return a.Status().State.Leads() }))
 }

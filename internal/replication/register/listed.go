@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/rules"
 )
 
 // Lease is a witness's note that a process has asked for one.
@@ -68,7 +69,7 @@ func (ls *listed) give(now time.Duration, m *Message, ofSecond bool) {
 // Since is when another process of this witness may last have given one.
 func (ls *listed) list(now, since time.Duration, asker uint64) (leases []Lease) {
 	add := func(l Lease, at time.Duration) {
-		if l.Age = max(now-at, 0); l.Age < leaseTime+searchTime {
+		if l.Age = max(now-at, 0); l.Age < rules.LeaseTime+rules.SearchTime {
 			leases = append(leases, l)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // A witness that no leader catches up merges: it takes the highest promise and tail of a read quorum of the other
@@ -32,7 +32,7 @@ func (w *Ward) Merge(now time.Duration, f *Footing, send func(to Key, m *Message
 	case !f.Votes || !blank && (!w.abstains() || t.newest().Number < f.LeastNumber):
 		return never
 	case !f.ripe(now):
-		return f.Since + abstainTime
+		return f.Since + rules.AbstainTime
 	case g.beganAt == 0:
 		g.beganAt = now
 	case now < g.askedAt+g.wait:
@@ -103,5 +103,5 @@ func (g *merge) lacksQuorum(s *Setup) bool {
 			heard++
 		}
 	}
-	return heard < pledge.ReadQuorum(len(s.Witnesses))
+	return heard < rules.ReadQuorum(len(s.Witnesses))
 }

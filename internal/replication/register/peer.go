@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
 // peer is what a machine knows of one witness, or of the other machine.
@@ -77,7 +78,7 @@ func (r *reply) age(now clock.Instant) time.Duration { return ageOf(now, r.asked
 func (r *reply) took() time.Duration { return r.cameAt - r.asked.Mono }
 
 // fresh reports whether the reply still counts toward a quorum.
-func (r *reply) fresh(now clock.Instant) bool { return r.exists() && r.age(now) < replyTime }
+func (r *reply) fresh(now clock.Instant) bool { return r.exists() && r.age(now) < rules.ReplyTime }
 
 func ageOf(now, at clock.Instant) time.Duration {
 	if at == (clock.Instant{}) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // purpose is what a quorum is for.
@@ -22,17 +23,17 @@ const (
 func quorum(first bool, why purpose, witnesses int) (need int, votesOnly bool) {
 	switch {
 	case !first && why <= toAppend:
-		return pledge.LeastHolders(witnesses) + 1, true
+		return rules.SecondQuorum(witnesses), true
 	case !first:
-		return pledge.ReadQuorum(witnesses), true
+		return rules.ReadQuorum(witnesses), true
 	case why == toClaim:
-		return pledge.ClaimQuorum(witnesses), false
+		return rules.ClaimQuorum(witnesses), false
 	case why == toAppend:
-		return pledge.WriteQuorum(witnesses), true
+		return rules.WriteQuorum(witnesses), true
 	case why == toHold:
-		return pledge.LeaseQuorum(witnesses), true
+		return rules.LeaseQuorum(witnesses), true
 	}
-	return pledge.ReadQuorum(witnesses), false
+	return rules.ReadQuorum(witnesses), false
 }
 
 // SecondCanLead reports whether so many witnesses can make a quorum for the second machine.
@@ -46,7 +47,7 @@ func SecondCanLead(witnesses int) bool {
 func (m *Machine) quorumIn(s *Setup, why purpose) (need int, votesOnly bool) {
 	need, votesOnly = quorum(m.first, why, len(s.Witnesses))
 	if m.founding() {
-		need = min(need, pledge.WriteQuorum(len(s.Witnesses)))
+		need = min(need, rules.WriteQuorum(len(s.Witnesses)))
 	}
 	return need, votesOnly || m.thin(s)
 }

@@ -4,13 +4,15 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 func TestALeaderKeepsWithinTheRoomOfAQuorumOfItsWitnesses(t *testing.T) {
 	for small, want := range []error{nil, nil, nil, ErrFull} {
 		w, a, b := calm(t, 6, 0)
 		b.Machine = nil
-		w.must("a write", a.writes(2*leaseTime))
+		w.must("a write", a.writes(2*rules.LeaseTime))
 		for _, v := range w.witnesses[:small] {
 			reply := v.hear(w.archive.First, &Message{Kind: Ask, Process: a.Process(), Sent: a.stamp(w.clock())})
 			reply.Room = 2 << 20
@@ -28,7 +30,7 @@ func TestALeaderKeepsWithinTheRoomOfAQuorumOfItsWitnesses(t *testing.T) {
 func TestAWitnessThatWasReplacedLetsGoOfItsEntries(t *testing.T) {
 	w, a, b := calm(t, 2, 2)
 	b.Machine = nil
-	w.must("a write", a.writes(2*leaseTime))
+	w.must("a write", a.writes(2*rules.LeaseTime))
 	old, next := w.replaceAll()
 	w.run(substituteAfter + 30*time.Second)
 	for _, v := range w.witnesses {

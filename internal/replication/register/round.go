@@ -6,9 +6,10 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
-// round is a leader's sending of one tail. It is committed once a quorum have given receipts within replyTime of each other,
+// round is a leader's sending of one tail. It is committed once a quorum have given receipts within rules.ReplyTime of each other,
 // and free once no process that lacks its entries has a lease. They are then shown (rule 7).
 type round struct {
 	why     purpose
@@ -61,7 +62,7 @@ func (r *round) dismisses(now clock.Instant) bool {
 				stored++
 			}
 		}
-		return stored < pledge.WriteQuorum(len(s.Witnesses))
+		return stored < rules.WriteQuorum(len(s.Witnesses))
 	})
 }
 
@@ -112,9 +113,9 @@ func (m *Machine) freeAt(r *round) time.Duration {
 		case l.Process != 0 && (l.Process == r.reached || l.Process == m.predecessor && m.mandate.SawEnd):
 			return longAgo
 		case l.Led != 0 && l.Led == m.reign.source && r.seq == m.reign.base: // it has these entries, and soon stops reading past them
-			return at + leadTime
+			return at + rules.LeadTime
 		}
-		return at + leaseTime
+		return at + rules.LeaseTime
 	}
 	return max(m.over(r, end), m.over(m.reign.fence, end))
 }
@@ -130,7 +131,7 @@ func (m *Machine) tally(now clock.Instant) {
 			}
 			r.unwitnessed = slices.ContainsFunc(r.setups, m.orphaned)
 			if m.counts.rounds.Add(1); len(r.setups) > 0 {
-				g.proven = now.Add(-min(max(now.Mono-r.beganAt, 0), replyTime))
+				g.proven = now.Add(-min(max(now.Mono-r.beganAt, 0), rules.ReplyTime))
 			}
 		}
 		if !r.committed {
@@ -163,7 +164,7 @@ func (m *Machine) tally(now clock.Instant) {
 // A delete of a pair's may gain by one after its ticket is done.
 func (m *Machine) spentRound(now time.Duration, r, newest *round) bool {
 	if !r.free {
-		return !r.committed && r != newest && now >= r.beganAt+replyTime
+		return !r.committed && r != newest && now >= r.beganAt+rules.ReplyTime
 	}
 	wanted := len(m.reign.tickets) > 0 && m.reign.tickets[0].after < r.beganAt
 	return now >= r.committedAt+lingerTime || !wanted && (m.state == Serving || len(r.receipts) > len(m.witnesses))

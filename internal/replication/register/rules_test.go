@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 // These are the runs that break a promise once one rule is taken away, and that seeds seldom find.
@@ -54,7 +56,7 @@ func TestHowManyWitnessesEachMachineNeeds(t *testing.T) {
 					w.isolate(h, w.witnesses[up:]...)
 					w.must("a write within 5 s, only by a quorum", h.writes(5*time.Second) == (up >= need[1]))
 					w.must("the lead, only by a quorum", machine == 0 || (h.Stats().Wins > 0) == (up >= need[1]))
-					w.run(leaseTime)
+					w.run(rules.LeaseTime)
 					w.must("a lease, only by a quorum", h.leased() == (up >= need[0]))
 				})
 			}
@@ -85,7 +87,7 @@ func TestWitnessesThatHaveStartedGiveNoReceiptUntilEarlierRepliesHaveLapsed(t *t
 		v.start()
 	}
 	acked, rounds := w.acked, a.Stats().Rounds
-	w.must("no receipts yet", !a.writes(replyTime) && a.Stats().Rounds == rounds)
+	w.must("no receipts yet", !a.writes(rules.ReplyTime) && a.Stats().Rounds == rounds)
 	w.must("receipts soon after", w.until(time.Second, func() bool { return w.acked > acked }))
 }
 
@@ -157,7 +159,7 @@ func TestReceiptsThatAreFarApartMakeNoQuorum(t *testing.T) {
 	w.isolate(a, v[1:]...)
 	w.must("no quorum", !a.writes(100*time.Millisecond))
 	w.isolate(a, v[0])
-	w.run(replyTime)
+	w.run(rules.ReplyTime)
 	clear(w.cut)
 	w.isolate(a, v[0], v[2])
 	w.run(5 * time.Second)
@@ -211,7 +213,7 @@ func TestACloneWaitsForAnOriginalThatOnlyItsPromisesMeet(t *testing.T) {
 	w.must("promises", w.until(time.Second, func() bool { return clone.elected(w.clock()) }))
 	w.isolate(clone, v[0])
 	w.isolate(a, v...)
-	a.search(searchTime)
+	a.search(rules.SearchTime)
 	w.must("a search, and a write", len(w.searches) == 1 && clone.writes(5*time.Second))
 	w.must("a search that outlasts the lease", w.searches[0].ends > w.now+time.Second)
 	w.run(20 * time.Second)
@@ -246,7 +248,7 @@ func TestAChangeNeedsTheOldWitnessesToo(t *testing.T) {
 func TestADeleteWaitsForSearchesThatOnlyTheFormerWitnessesKnewOf(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		w, a, b := calm(t, 3, 3)
-		b.search(searchTime)
+		b.search(rules.SearchTime)
 		b.Machine = nil
 		_, next := w.replaceAll()
 		w.must("the change", a.settles())
@@ -299,7 +301,7 @@ func TestTheFirstWriteWaitsForTheSecondMachine(t *testing.T) {
 func TestWitnessesKeepSealedEntriesUpToTheirLimitForTheOtherMachine(t *testing.T) {
 	w, a, b := calm(t, 2, 0)
 	b.Machine = nil
-	w.run(leaseTime)
+	w.run(rules.LeaseTime)
 	var err error
 	for written := 0; err == nil; written++ {
 		w.must("a refusal at the limit", written < 64)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/storage/entry"
 )
 
@@ -38,7 +39,7 @@ func TestSeeds(t *testing.T) {
 // serve has clients write and search from now on.
 func (w *world) serve() {
 	if h := w.hosts[w.rand.IntN(len(w.hosts))]; h.Machine != nil && w.now >= h.pausedTo {
-		if h.search(searchTime >> (4 * w.rand.IntN(3))); w.rand.IntN(2) == 0 {
+		if h.search(rules.SearchTime >> (4 * w.rand.IntN(3))); w.rand.IntN(2) == 0 {
 			_ = h.write(1)
 		}
 	}
@@ -167,7 +168,7 @@ func (s *storm) stopWitness(v *witness) {
 	})
 }
 
-func (v *witness) isOld() bool { return v.old && v.world.now < v.healedAt+replyTime }
+func (v *witness) isOld() bool { return v.old && v.world.now < v.healedAt+rules.ReplyTime }
 
 // goBack brings the fault of the storm's budget.
 func (s *storm) goBack() {

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // An archive with one machine has the same rounds, receipts and tickets as a pair, and needs less around them. Only a copy of
@@ -213,7 +214,7 @@ func (m *Machine) remind(now clock.Instant, p *peer) {
 	case unsent && !p.late(now):
 		wait = longAgo
 	case !needs:
-		wait = max(wait, replyTime)
+		wait = max(wait, rules.ReplyTime)
 	}
 	if m.reached(now, p.sentAt+wait) {
 		m.appendBare(now, p)

@@ -3,7 +3,7 @@ package register
 import (
 	"slices"
 
-	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // StandIn has a second machine take over if nobody leads, though it has no write to make.
@@ -20,5 +20,5 @@ func (m *Machine) StandIn() {
 // and with so few witnesses neither machine could lead once one of them stops.
 func (m *Machine) onlyStandsIn() bool {
 	return m.state.Leads() && m.reign.standIn &&
-		slices.ContainsFunc(m.inForce(), func(s *Setup) bool { return pledge.ClaimQuorum(len(s.Witnesses)) >= len(s.Witnesses) })
+		slices.ContainsFunc(m.inForce(), func(s *Setup) bool { return rules.ClaimQuorum(len(s.Witnesses)) >= len(s.Witnesses) })
 }

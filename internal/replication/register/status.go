@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
 // Status is what a Machine last made known of itself.
@@ -73,7 +74,7 @@ func (m *Machine) publish(now clock.Instant) {
 	}
 	if m.first && !m.state.unpaired() && !m.mandate.MayLead {
 		next.Alone = m.agree(m.judged(), toClaim, func(p *peer) (bool, Standing) {
-			runs := func(l Lease) bool { return !l.OfSecond && l.Age < leaseTime }
+			runs := func(l Lease) bool { return !l.OfSecond && l.Age < rules.LeaseTime }
 			return p.heard.fresh(now) && !slices.ContainsFunc(p.heard.leases, runs), p.heard.standing
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // resendSize is the most bytes of entries that are sent again before their receiver has asked for them.
@@ -37,7 +38,7 @@ func (m *Machine) tend(now clock.Instant, p *peer) {
 	var fresh, unconfirmed bool
 	switch t := m.tailFor(p); {
 	case m.wantsPromise(p):
-		fresh, unconfirmed = !p.claimSent, p.promise.age(now) >= replyTime-renewEvery
+		fresh, unconfirmed = !p.claimSent, p.promise.age(now) >= rules.ReplyTime-renewEvery
 	case t != nil && !m.withholds(now, p):
 		midway := p.sentTail != nil && p.next <= p.sentTail.Seq // its reply asks for the next batch
 		fresh, unconfirmed = p.sentTail != t && !midway || !p.nonceSent && m.polled(now, p), m.lacksTail(p)
@@ -185,7 +186,7 @@ func (m *Machine) eager(now clock.Instant) bool {
 		}
 		slowest = max(slowest, p.usual)
 	}
-	patience := min(renewEvery+2*slowest+retryLeast/2, leaseTime-renewEvery)
+	patience := min(renewEvery+2*slowest+retryLeast/2, rules.LeaseTime-renewEvery)
 	switch {
 	case ageOf(now, leased) >= patience, m.state == Claiming:
 		return true

@@ -4,30 +4,16 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/transport/ask"
+	"tidewater/internal/replication/rules"
 )
 
-// The times on which safety rests.
-const (
-	// replyTime is how long after its request a reply counts toward a quorum.
-	replyTime = 3 * time.Second
-	// abstainTime is how long after its start a witness waits to catch up. The replies of its last process have then lapsed.
-	abstainTime = replyTime + 100*time.Millisecond
-	// leaseTime is how long after a process asked for a lease others wait for it. Its holder allows for the clocks' rates; see within.
-	leaseTime = 3 * time.Second
-	// leadTime is the first part of a leader's lease, in which it may read past its own pending entries.
-	leadTime = leaseTime / 2
-	// searchTime is how long a search can still be on its way to a client.
-	searchTime = ask.MaxDeadline + ask.Hold
-)
-
-// The times that decide only how soon things happen.
+// The times that decide only how soon things happen. Package rules has those on which safety rests.
 const (
 	renewEvery = time.Second
 	// sweepEvery is how often a leader asks all of its witnesses, and so learns of one that has restarted.
 	sweepEvery = 3 * time.Second
 	// quietTime is how long nobody must have heard the leader before the second machine takes over.
-	quietTime = leadTime
+	quietTime = rules.LeadTime
 	// stuckTime is how long a round may stay uncommitted before its leader no longer counts as heard.
 	stuckTime = 2 * time.Second
 	// A request that is unanswered is repeated after retryLeast beyond its usual time, and then less often, down to renewEvery.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
 )
 
 // A long Append takes the link's stream, where later requests overtake it as datagrams. The witness answers those by saying
@@ -14,7 +15,7 @@ import (
 const (
 	// An Append with transitRate bytes of entries and manifest, or more, is long. It gets a second for each so many, up to transitMost.
 	transitRate = 32 << 10
-	transitMost = 2 * replyTime
+	transitMost = 2 * rules.ReplyTime
 )
 
 // transit is a long Append that has not been answered. It has the entries from first to last, and counts as lost from until on.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 func TestALongEntryCrossesAThinLineOnceAndKeepsTheLead(t *testing.T) {
@@ -102,7 +104,7 @@ func slowWitnessStopsWrites(t *testing.T, slow, uploadRate int) bool {
 	w, a, _ := calm(t, 6, 0)
 	w.uplink.rate, w.slow = 450_000, w.witnesses[slow]
 	a.NoteThinLine(uploadRate)
-	size, limit := 100_000, replyTime
+	size, limit := 100_000, rules.ReplyTime
 	for range 20 {
 		acked := w.acked
 		w.must("a write", a.write(size) == nil)

@@ -3,6 +3,8 @@ package register
 import (
 	"cmp"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 // Footing is what a Ward needs to know of the member that keeps it, at one moment.
@@ -95,7 +97,7 @@ func (w *Ward) abstains() bool {
 
 func (w *Ward) promised() uint64 { return max(w.claim.Epoch, w.held.tail.Epoch) }
 
-func (f *Footing) ripe(now time.Duration) bool { return f.Votes && now >= f.Since+abstainTime }
+func (f *Footing) ripe(now time.Duration) bool { return f.Votes && now >= f.Since+rules.AbstainTime }
 
 // refuses reports whether a request is from a second machine that a reset of the witnesses has put out of office.
 func (w *Ward) refuses(f *Footing, from Key) bool {
@@ -125,7 +127,7 @@ func (w *Ward) Hear(now time.Duration, f *Footing, from Key, m *Message) *Messag
 		reply.Standing = Abstaining
 	}
 	if reply.set(ripe, !w.caughtUp && f.ripe(now)); !w.caughtUp {
-		reply.Wait = max(f.Since+abstainTime-now, 0)
+		reply.Wait = max(f.Since+rules.AbstainTime-now, 0)
 	}
 	reply.set(Led, w.led)
 	reply.set(shaky, w.leaderShaky)
@@ -199,7 +201,7 @@ func (w *Ward) store(now time.Duration, m *Message, check bool) bool {
 func (w *Ward) hold(now time.Duration, next window) {
 	// The witnesses before a change may have given leases under which a search is still on its way (rule 18).
 	if t, was := next.tail, w.held.tail; t.Changed > t.origin().Seq+1 && (len(was.Setups) != 1 || was.Changed != t.Changed) {
-		w.leases.anyone = max(w.leases.anyone, now-leaseTime)
+		w.leases.anyone = max(w.leases.anyone, now-rules.LeaseTime)
 	}
 	w.held, w.coming = next, window{tail: &noTail}
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -102,7 +103,7 @@ func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees
 			vouched = append(vouched, e.Vouched)
 		}
 	}
-	need := pledge.ReadQuorum(len(witnesses))
+	need := rules.ReadQuorum(len(witnesses))
 	if !ps.current || len(vouched) < need {
 		return asOf, false
 	}

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/view"
 )
 
@@ -70,7 +71,7 @@ func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
 // are still members.
 func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
 	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
-	return heard == members || w.quorum(pledge.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
+	return heard == members || w.quorum(rules.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
 }
 
 // sure reports whether a witness's last echo gives no sign that it has forgotten something. The signs are its doubt
@@ -110,7 +111,7 @@ func (w *Witness) check(now clock.Instant) {
 	}
 	short, oldest := w.unconfirmed()
 	shown := w.jointly(func(ids []wire.NodeID) bool {
-		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })
+		return w.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })
 	})
 	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
 		w.meet(now)
@@ -120,7 +121,7 @@ func (w *Witness) check(now clock.Instant) {
 	case w.vouched:
 		// Witnesses that hold no claim may list the node as never started. So at its first start a read quorum
 		// must store the claim, even if the operator has vouched.
-		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(pledge.ReadQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(rules.ReadQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
 		if started && !w.awaitStragglers(now) {
 			w.pass(now)
 		}

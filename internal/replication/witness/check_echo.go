@@ -4,6 +4,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // outclaims reports whether another process has claimed this one's incarnation, or a higher one.
@@ -85,7 +86,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) && !c.last.corrects(m) {
 		if !c.claimed || m.nonce != c.last.nonce {
-			c.wait, c.askedAt = 0, now.Mono-quorumTime
+			c.wait, c.askedAt = 0, now.Mono-rules.ReplyTime
 		} else if m.asker == 0 { // a witness that cannot store the tell yet calls again and again
 			c.wait = min(c.wait, retryMost)
 		}

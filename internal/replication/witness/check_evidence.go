@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // The check passes when a read quorum of witnesses show no write that the disk lacks. That is proof only if a write quorum
@@ -85,7 +86,7 @@ func (w *Witness) mayBeReadmitted() bool {
 	}
 	forgetful := func(c *contact) bool { return blank(c) && c.last.doubt }
 	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
-		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
+		return w.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
 	})
 }
 
@@ -113,7 +114,7 @@ func (w *Witness) keptWriteHolder(witnesses []wire.NodeID) bool {
 			removed++
 		}
 	}
-	return removed < pledge.LeastHolders(len(witnesses))
+	return removed < rules.LeastHolders(len(witnesses))
 }
 
 // forgot reports whether a header was signed after everything that the folder remembers, in its data or in its mark.

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/rules"
 )
 
 // A tell is repeated after retryFirst, and twice as long each time: up to retryMost
@@ -14,10 +15,6 @@ const (
 	retryFirst = 250 * time.Millisecond
 	retryMost  = time.Second
 )
-
-// quorumTime is the longest from a request to the moment at which its reply still counts toward a quorum.
-// A witness that starts can therefore wait out every quorum that rests on what it may have forgotten.
-const quorumTime = 3 * time.Second
 
 // contact is what this process knows of one of its witnesses.
 type contact struct {
@@ -45,7 +42,7 @@ func (c *contact) poke() { c.poked, c.wait = true, 0 }
 
 // lately reports whether the witness's last echo may still count toward a quorum.
 func (c *contact) lately(now clock.Instant) bool {
-	return c.claimed && !c.last.unsure && now.Mono-c.askedAt < quorumTime
+	return c.claimed && !c.last.unsure && now.Mono-c.askedAt < rules.ReplyTime
 }
 
 func (w *Witness) contact(id wire.NodeID) *contact {
@@ -117,7 +114,7 @@ func (w *Witness) sendTells(now clock.Instant) {
 	}
 	for _, c := range w.contacts {
 		behind := w.header.exists() && (!c.last.confirmed || !c.last.stamps[header].same(w.header))
-		fading := waiting && (c.last.unsure || now.Mono-c.askedAt >= quorumTime-retryMost)
+		fading := waiting && (c.last.unsure || now.Mono-c.askedAt >= rules.ReplyTime-retryMost)
 		if c.claimed && !c.poked && !behind && !fading {
 			c.wait = 0
 			continue

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 )
 
@@ -157,7 +158,7 @@ func (c *Courier) Send(to register.Key, m *register.Message) {
 	c.mu.Unlock()
 	request := wire.Request{To: witness.ID.FirstMachine(), Purpose: wire.ForAddendum}
 	if m.Flags&register.Bare == 0 {
-		m.Roster, request.Purpose, request.Within = r.Version(), wire.ForRegister, quorumTime
+		m.Roster, request.Purpose, request.Within = r.Version(), wire.ForRegister, rules.ReplyTime
 	}
 	c.net.Request(request, m.Encode())
 }

@@ -11,23 +11,17 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
-	"tidewater/internal/transport/ask"
+	"tidewater/internal/replication/rules"
 )
 
 // A clone of a machine looks like a reboot, and takes over while its original is paused or cut off. Witnessed writes stop
 // the original from acknowledging anything, and a lease stops it from answering: a process reads its own records only within
-// ownLease of asking so many witnesses, which then still held its claim, that every read quorum has one of them. A process that
+// rules.KeyLease of asking so many witnesses, which then still held its claim, that every read quorum has one of them. A process that
 // cannot see that its predecessor has ended takes no write until that lease, and any search under it, is over.
 //
 // A beat needs the lease too, since planners rule the node out by it, and so does a vote as a witness. Echoes do not,
 // or a joint restart would never end.
-const (
-	ownLease      = 10 * time.Second
-	ownLeaseRenew = 4 * time.Second
-	takeoverWait  = ownLease + ask.MaxDeadline + ask.Hold
-	// leaseMargin allows for clocks that run at different rates.
-	leaseMargin = 3 * time.Second / 32
-)
+const ownLeaseRenew = 4 * time.Second
 
 var (
 	errTakingOver = fmt.Errorf("%w, and takes no writes for about 20 s after a reboot or vouch, until any other process with its key has stopped answering", ErrRecovering)
@@ -86,7 +80,7 @@ func (w *Witness) hasLease(now clock.Instant) bool {
 }
 
 func leased(now clock.Instant, from *clock.Instant) bool {
-	return *from != (clock.Instant{}) && now.Age(*from) < ownLease-leaseMargin
+	return *from != (clock.Instant{}) && now.Age(*from) < rules.KeyLease-rules.LeaseMargin
 }
 
 func (w *Witness) openLessee() {
@@ -121,9 +115,9 @@ func (w *Witness) stepLease(now clock.Instant) {
 	witnessed := len(w.witnessing()) > 0
 	if w.takingOver && (w.takeoverEnds == 0 || !w.shutOut) {
 		w.shutOut = w.vouched || w.jointly(func(ids []wire.NodeID) bool {
-			return w.quorum(pledge.ClaimQuorum, ids, func(c *contact) bool { return c.claimed })
+			return w.quorum(rules.ClaimQuorum, ids, func(c *contact) bool { return c.claimed })
 		})
-		w.takeoverEnds, w.hadLease = now.Mono+takeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
+		w.takeoverEnds, w.hadLease = now.Mono+rules.TakeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
 	}
 	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {
 		w.dueBy(w.takeoverEnds)
@@ -210,7 +204,7 @@ func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from c
 	var ages []time.Duration
 	for _, id := range witnesses {
 		if c := w.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {
-			ages = append(ages, ownLease)
+			ages = append(ages, rules.KeyLease)
 		} else if c != nil {
 			ages = append(ages, now.Age(c.leasedAt))
 		}
@@ -219,7 +213,7 @@ func (w *Witness) leaseAmong(now clock.Instant, witnesses []wire.NodeID) (from c
 		return from, 0
 	}
 	slices.Sort(ages)
-	enough := min(max(pledge.LeaseQuorum(len(witnesses))-w.departed(witnesses), 1), len(ages))
+	enough := min(max(rules.LeaseQuorum(len(witnesses))-w.departed(witnesses), 1), len(ages))
 	return now.Add(-ages[enough-1]), enough
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/replication/rules"
 )
 
 // It is expected to fail; see journal/bugs/clone-beside-a-liar.md.
@@ -18,7 +20,7 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 		clone.contacts[i] = new(*c)
 	}
 	net.nodes[0] = clone
-	net.run(ownLease)
+	net.run(rules.KeyLease)
 	net.nodes[0] = original
 	net.run(time.Second)
 	if original.insist("later", 0, 0); clone.Reads(net.now) != nil {

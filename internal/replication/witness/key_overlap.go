@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/replication/rules"
 )
 
 // The original of a cloned witness goes on vouching for what it holds until its lease ends. If the clone stored something newer
@@ -13,7 +14,7 @@ import (
 
 // successor is a process's state of that wait.
 type successor struct {
-	// overlapEnds is ownLease after a read quorum held its claim, and zero until then.
+	// overlapEnds is rules.KeyLease after a read quorum held its claim, and zero until then.
 	overlapEnds time.Duration
 	// originalEnds is the last overlapEnds that was not zero.
 	originalEnds time.Duration
@@ -36,7 +37,7 @@ func (w *Witness) stepOverlap(now clock.Instant) {
 	case !w.takingOver || !w.sole:
 		w.overlapEnds = 0
 	case w.overlapEnds == 0:
-		w.overlapEnds = now.Mono + ownLease
+		w.overlapEnds = now.Mono + rules.KeyLease
 		w.originalEnds = w.overlapEnds
 	}
 }

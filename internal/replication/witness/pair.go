@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 )
 
 // A node whose writes are witnessed pairs with its mirror, if a steward has admitted that. The archive's writes, reads and
@@ -146,7 +147,7 @@ func (w *Witness) wantsClosing() bool {
 
 func (w *Witness) mayDrain(stored func(*contact) bool) bool {
 	w.pairing = proposed
-	return w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored)
+	return w.quorum(rules.ReadQuorum, w.state.Own.p.Witnesses, stored)
 }
 
 // drained closes the gate, and reports whether the last write outside the register has ended.

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/placement"
+	"tidewater/internal/replication/rules"
 )
 
 // pledger is the state from which the node's next pledge is decided.
@@ -90,7 +91,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		return
 	}
 	if w.state.Pending.p == nil {
-		if w.header.forGood() && w.trusted() && w.mirrorsInUse() == [3]pledge.MirrorName{} && w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored) {
+		if w.header.forGood() && w.trusted() && w.mirrorsInUse() == [3]pledge.MirrorName{} && w.quorum(rules.ReadQuorum, w.state.Own.p.Witnesses, stored) {
 			w.unbound = 1
 		}
 		w.propose(now)

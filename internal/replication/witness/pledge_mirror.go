@@ -3,19 +3,15 @@ package witness
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/ask"
+	"tidewater/internal/replication/rules"
 )
 
 // A pledge may name the archive's mirror. Planners ask a mirror only while a pledge that names it is vouched for. So
-// every write must reach the named mirror until a later pledge has dropped the name, and dropWait has passed.
+// every write must reach the named mirror until a later pledge has dropped the name, and rules.DropWait has passed.
 const (
-	// dropWait outlasts a planner's lease on the earlier pledge, and then the longest search.
-	dropWait = manifest.Lease + ask.MaxDeadline + time.Second
 	// unknownMirror stands for any mirror that a forgotten pledge may have named. It is no key's name.
 	unknownMirror pledge.MirrorName = 2
 )
@@ -76,7 +72,7 @@ func (w *Witness) dropAtReset() {
 	}
 }
 
-// stepDrop clears state.Dropped once dropWait has passed. The wait begins when the committed pledge is in the node's
+// stepDrop clears state.Dropped once rules.DropWait has passed. The wait begins when the committed pledge is in the node's
 // manifest, and begins again after each start.
 func (w *Witness) stepDrop(now clock.Instant) {
 	switch s := &w.state; {
@@ -90,7 +86,7 @@ func (w *Witness) stepDrop(now clock.Instant) {
 	case w.dropEnds == 0 && w.shown.standing.Own != s.Own.p:
 		w.dueBy(now.Mono + retryFirst)
 	case w.dropEnds == 0 || now.Mono < w.dropEnds:
-		w.dropEnds = cmp.Or(w.dropEnds, now.Mono+dropWait)
+		w.dropEnds = cmp.Or(w.dropEnds, now.Mono+rules.DropWait)
 		w.dueBy(w.dropEnds)
 	default:
 		s.Dropped, w.dirty, w.dropEnds = 0, true, 0

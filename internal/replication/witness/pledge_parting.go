@@ -5,7 +5,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // A removed witness may run on, unaware, and vouch for a pledge to members that are cut off with it. So it counts as one
@@ -71,5 +71,5 @@ func (w *Witness) departed(witnesses []wire.NodeID) int {
 
 // consents reports whether a write quorum of the witnesses agree to a change of pledge. Those that have departed do, but never alone.
 func (w *Witness) consents(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
-	return w.quorum(func(n int) int { return max(pledge.WriteQuorum(n)-w.departed(witnesses), 1) }, witnesses, agrees)
+	return w.quorum(func(n int) int { return max(rules.WriteQuorum(n)-w.departed(witnesses), 1) }, witnesses, agrees)
 }

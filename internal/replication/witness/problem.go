@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 )
 
 // describe says what keeps the node in a state from answering or writing, and what to do, or returns "".
@@ -38,7 +39,7 @@ func (w *Witness) describe(state register.State) string {
 			return "taking no writes for a few seconds, until the witnesses have stored that the mirror may no longer answer"
 		}
 		return fmt.Sprintf("taking no writes until the witnesses have stored this node's new pledge, and %.0f s have passed: "+
-			"searches may still ask a mirror that was dropped or has its former witnesses", dropWait.Seconds())
+			"searches may still ask a mirror that was dropped or has its former witnesses", rules.DropWait.Seconds())
 	case register.Behind:
 		if w.lacksMore() {
 			keep := "It catches up by itself once a mirror that still has them is connected. "
@@ -130,7 +131,7 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: this node's own witnesses are too few, or not known for sure, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
-	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.ReadQuorum, ids, reached) }):
+	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.quorum(rules.ReadQuorum, ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
 			"Check that they are up, and the peer port both ways", w.confirmers()) + vouch
 	}

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/storage/store"
 )
 
@@ -22,7 +23,7 @@ const renewEvery = time.Second
 // pledge. A read quorum that know of nothing that the disk lacks give it a lease (released_lease.go).
 //
 // They also check a disk whose node is away. Under the pledge manifest, a write quorum of witnesses stored each
-// acknowledged write within MirrorTime of the mirror. So mergeWait after the mirror starts, any read quorum knows of
+// acknowledged write within MirrorTime of the mirror. So rules.MergeWait after the mirror starts, any read quorum knows of
 // every such write that an earlier process of the mirror had.
 //
 // A node may stop while it changes its pledge. Under manifest, a read quorum of the old witnesses give the lease as long as they
@@ -43,7 +44,7 @@ type Inquirer struct {
 	// pledge and next are the replica's, and standings has an entry for each witness of either.
 	pledge, next *pledge.Pledge
 	standings    []standing
-	asked        []sentInquiry // those of the last leaseTime
+	asked        []sentInquiry // those of the last rules.LeaseTime
 	due          time.Duration
 	retry        time.Duration // the last wait for a lease, which doubles
 }
@@ -78,13 +79,13 @@ type Grant struct {
 
 // Leased reports whether the process may answer a search now, if its disk was current.
 func (g *Grant) Leased(now clock.Instant) bool {
-	return g.Pledge != 0 && now.Age(g.from) < leaseTime-leaseMargin
+	return g.Pledge != 0 && now.Age(g.from) < rules.LeaseTime-rules.LeaseMargin
 }
 
 // NewInquirer begins the check of a store that has just been opened, for the mirror with this name. Process is odd, and
 // names the mirror's process to its node too.
 func NewInquirer(now clock.Instant, net wire.Net, name pledge.MirrorName, process uint64, random *rand.Rand) *Inquirer {
-	q := &Inquirer{net: net, name: name, process: process, rand: random, checkFrom: now.Mono + mergeWait}
+	q := &Inquirer{net: net, name: name, process: process, rand: random, checkFrom: now.Mono + rules.MergeWait}
 	q.grant.Store(new(Grant))
 	return q
 }
@@ -110,7 +111,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 	}
 	if now.Mono >= q.due {
 		next := sentInquiry{q.rand.Uint64() &^ 1, now}
-		q.asked = append(slices.DeleteFunc(q.asked, func(s sentInquiry) bool { return now.Age(s.at) >= leaseTime }), next)
+		q.asked = append(slices.DeleteFunc(q.asked, func(s sentInquiry) bool { return now.Age(s.at) >= rules.LeaseTime }), next)
 		for _, s := range q.standings {
 			m := message{kind: inquiry, about: owner, asker: next.nonce, nonce: q.process, roster: rosterVersion}
 			if s.ahead && !inStep {
@@ -171,7 +172,7 @@ func (q *Inquirer) quorumSince(p *pledge.Pledge, moment func(*standing) *clock.I
 			moments = append(moments, at)
 		}
 	}
-	quorum := pledge.ReadQuorum(len(p.Witnesses))
+	quorum := rules.ReadQuorum(len(p.Witnesses))
 	if len(moments) < quorum {
 		return nil
 	}
@@ -187,7 +188,7 @@ func (q *Inquirer) tally() {
 			level++
 		}
 	}
-	grant.Outdated = level < pledge.ReadQuorum(len(q.pledge.Witnesses))
+	grant.Outdated = level < rules.ReadQuorum(len(q.pledge.Witnesses))
 
 	leased := func(s *standing) *clock.Instant { return s.leasedAt }
 	from := q.quorumSince(q.pledge, func(s *standing) *clock.Instant { return s.inForceAt })

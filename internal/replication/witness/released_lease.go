@@ -10,11 +10,11 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
-	"tidewater/internal/transport/ask"
+	"tidewater/internal/replication/rules"
 )
 
 // A copy of a mirror's folder can run beside the original, and the node ships its writes to only one of them. So a
-// process of a mirror answers only under a lease: for leaseTime after it asked, if a read quorum of the node's
+// process of a mirror answers only under a lease: for rules.LeaseTime after it asked, if a read quorum of the node's
 // witnesses then knew of no write or pledge that it lacks (released_inquirer.go). A write is acknowledged once the lease of every
 // process but the one that stored it has ended. The owner learns of those leases in one of two ways.
 //
@@ -23,9 +23,8 @@ import (
 //   - Under the others no witness stores a write. So the owner makes a new pledge whenever it meets another process,
 //     and no earlier one can renew its lease from then on.
 const (
-	leaseTime = 3 * time.Second
 	// leaseReach is how long after a lease began a search that it allowed can still be running.
-	leaseReach = leaseTime + ask.MaxDeadline + ask.Hold
+	leaseReach = rules.LeaseTime + rules.SearchTime
 	// anyProcess stands for the processes to which a witness gave leases before its start. Real ones have odd numbers.
 	anyProcess = 2
 )
@@ -136,7 +135,7 @@ func (w *Witness) LeasesEnd(process uint64, witnessed *register.Ticket, deletes 
 	case deletes:
 		return l.at + leaseReach, true
 	default:
-		return l.at + leaseTime, true
+		return l.at + rules.LeaseTime, true
 	}
 }
 

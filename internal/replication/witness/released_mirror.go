@@ -5,13 +5,14 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // A mirror answers without being paired only while a witness has yet to greet its node. These are the rules for naming one so.
 
 // MirrorTime is the longest allowed from the mirror's storing a write to a write quorum of witnesses' storing it. After
 // that the mirror is asked again.
-const MirrorTime = quorumTime
+const MirrorTime = rules.ReplyTime
 
 // cannotPair reports whether the node has no witness, or a witness or a mirror that has yet to greet it. Only then does a
 // pledge name a mirror that is not paired.

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // A node that is not paired stores a write before its mirror does. If the mirror then goes away, it could come back without that
@@ -60,7 +61,7 @@ func (w *Witness) stepOutdating(now clock.Instant) {
 		return
 	}
 	if o.leasesEnd == 0 {
-		o.leasesEnd = now.Mono + leaseTime
+		o.leasesEnd = now.Mono + rules.LeaseTime
 	}
 	if now.Mono < o.leasesEnd {
 		w.dueBy(o.leasesEnd)
@@ -85,7 +86,7 @@ func (w *Witness) outwaitDropped(now clock.Instant) {
 	if slices.ContainsFunc(inUse[:2], w.isFormerMirror) {
 		return
 	}
-	o.partedAt = cmp.Or(o.partedAt, now.Mono+leaseTime)
+	o.partedAt = cmp.Or(o.partedAt, now.Mono+rules.LeaseTime)
 	o.parting = now.Mono < o.partedAt
 	w.dueBy(o.partedAt)
 }

@@ -10,8 +10,8 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/rules"
 )
 
 // A rolled-back machine has an old roster, which may name witnesses that were since removed or reset. So a starting
@@ -100,7 +100,7 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 func (w *Witness) canvassing() bool {
 	return w.self().Contested && w.state.Own.p.Number == 0 ||
 		!w.jointly(func(witnesses []wire.NodeID) bool {
-			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.LeastHolders(len(witnesses))
+			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < rules.LeastHolders(len(witnesses))
 		})
 }
 

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 )
 
@@ -127,7 +128,7 @@ func (k *wardship) call(owner wire.NodeID) {
 
 func (w *Witness) openWardship(now clock.Instant) (err error) {
 	w.wardship.nonce = w.cfg.Register.Process()
-	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+mergeWait
+	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+rules.MergeWait
 	w.wardship.strays = w.reseatWards()
 	var heard [][]byte
 	if w.wardship.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/replication/vouching"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/manifest"
@@ -74,14 +75,14 @@ func (net *testNet) holders(id string, seq uint64) (count int) {
 
 func TestQuorumsMeet(t *testing.T) {
 	for n := 1; n <= pledge.MaxWitnesses; n++ {
-		write, read, shared := pledge.WriteQuorum(n), pledge.ReadQuorum(n), 1
+		write, read, shared := rules.WriteQuorum(n), rules.ReadQuorum(n), 1
 		if n == pledge.MaxWitnesses {
 			shared = 2
 		}
 		if write+read-n < shared || 2*read-n < shared || read > n {
 			t.Errorf("%d witnesses have quorums of %d and %d", n, write, read)
 		}
-		if lease := pledge.LeaseQuorum(n); n >= 4 && write+read-n < 2 || pledge.LeastHolders(n)+read <= n || lease+read <= n || lease > write {
+		if lease := rules.LeaseQuorum(n); n >= 4 && write+read-n < 2 || rules.LeastHolders(n)+read <= n || lease+read <= n || lease > write {
 			t.Errorf("%d witnesses have quorums of %d and %d, and %d for a lease", n, write, read, lease)
 		}
 	}
@@ -150,7 +151,7 @@ func TestAQuorumCountsOnlyRecentReplies(t *testing.T) {
 	net.done(ticket)
 	asked := slices.DeleteFunc(slices.Clone(net.nodes[1:]), func(w *testNode) bool { return len(w.inbox.queued) == 0 })
 	asked[0].Tick(net.now)
-	net.now = net.now.Add(quorumTime)
+	net.now = net.now.Add(rules.ReplyTime)
 	if asked[1].Tick(net.now); net.done(ticket) {
 		t.Fatal("a quorum counted a witness that has had time to lose the write and merge")
 	}
@@ -328,7 +329,7 @@ func TestOldWitnessesVouchUntilTheyHoldTheNextPledge(t *testing.T) {
 		t.Fatalf("while no addendum arrives, pledge %d is committed and %d is shown", n.state.Own.p.Number, n.standing.Own.Number)
 	}
 	n.drops = nil
-	net.run(quorumTime) // an unanswered addendum is then sent again
+	net.run(rules.ReplyTime) // an unanswered addendum is then sent again
 	if vouches(before.Number + 1); n.state.Own.p == before {
 		t.Fatal("the pledge was never committed")
 	}

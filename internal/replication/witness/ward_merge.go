@@ -10,16 +10,13 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/placement"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 )
 
 // A witness cannot tell from its own disk whether its whole machine was rolled back, so after every start it abstains.
 // Normally each ward then brings it up to date. If a ward is silent, the witness merges instead: it sends an inquiry to
 // the ward's other witnesses, and keeps the highest stamps and manifest in the testimonies of a read quorum.
-
-// mergeWait is how long after its start a witness waits before it merges. By then every quorum that counted a reply of
-// its previous process has either completed or expired.
-const mergeWait = quorumTime + time.Second
 
 // merge is a witness's progress in merging one ward.
 type merge struct {
@@ -65,17 +62,17 @@ func (d *ward) counts(witness wire.NodeID) bool {
 // hold its claim. So to show that it never did, it is enough that every read quorum has one of them. Six bear a liar too.
 func (d *ward) mergeQuorum(witnesses int) int {
 	if d.neverStarted() && witnesses < pledge.MaxWitnesses {
-		return witnesses - pledge.ReadQuorum(witnesses) + 1
+		return witnesses - rules.ReadQuorum(witnesses) + 1
 	}
 	if witnesses == pledge.MinWitnesses && d.reachesExtent() {
 		return 1
 	}
-	return pledge.ReadQuorum(witnesses)
+	return rules.ReadQuorum(witnesses)
 }
 
 // NeededToList returns how many of a newcomer's witnesses must run for it to be listed as empty: a read quorum, each of which can merge.
 func NeededToList(witnesses int) int {
-	return min(max(pledge.ReadQuorum(witnesses), new(ward).mergeQuorum(witnesses)+1), witnesses)
+	return min(max(rules.ReadQuorum(witnesses), new(ward).mergeQuorum(witnesses)+1), witnesses)
 }
 
 // inquire asks the witnesses that have yet to testify, and returns when to ask again.

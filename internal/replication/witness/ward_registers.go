@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 )
 
@@ -159,7 +160,7 @@ func (w *Witness) sendReports() {
 		e.Roster = w.roster.Version()
 		switch v := w.voice(); {
 		case e.Kind != register.Report:
-			w.cfg.Net.Request(wire.Request{To: e.to.Machine, Purpose: wire.ForRegister, Within: quorumTime}, e.Encode())
+			w.cfg.Net.Request(wire.Request{To: e.to.Machine, Purpose: wire.ForRegister, Within: rules.ReplyTime}, e.Encode())
 		case v == register.Mute || v != register.Votes && e.Standing == register.Voting:
 		case e.Flags&register.Bare != 0:
 			w.cfg.Net.Reply(e.to, wire.ForAddendum, e.Encode())

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/model/record"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -76,7 +77,7 @@ func (w *Witness) InTouch(now clock.Instant) bool {
 			heard++
 		}
 	}
-	return heard >= pledge.WriteQuorum(len(witnesses))
+	return heard >= rules.WriteQuorum(len(witnesses))
 }
 
 // refuse closes the gate, and reports whether all admitted writes have ended.

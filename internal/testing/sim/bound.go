@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // The quorums bear one old folder at a time among a node and its witnesses, and six witnesses a second. Beyond that, the
@@ -32,7 +32,7 @@ func (write *Write) buried(planner *Node, asOf time.Duration) bool {
 		}
 	}
 	missed = min(missed, len(t.witnesses)-t.promised)
-	need := min(pledge.ReadQuorum(len(t.witnesses))+1, len(t.witnesses))
+	need := min(rules.ReadQuorum(len(t.witnesses))+1, len(t.witnesses))
 	return (old >= 2 || old == 1 && n.lacks(write)) && missed+old >= need && missed+unaware >= need-1
 }
 
@@ -65,6 +65,6 @@ func (write *Write) merged(witness *Node) bool {
 			}
 		}
 	}
-	quorum := pledge.ReadQuorum(len(t.witnesses))
+	quorum := rules.ReadQuorum(len(t.witnesses))
 	return n.process == nil && n.stoppedAt < since && reached >= quorum && holders >= len(t.witnesses)-quorum
 }

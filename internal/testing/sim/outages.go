@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/membership/pledge"
+	"tidewater/internal/replication/rules"
 )
 
 // The judge's own record of the faults that it has caused. It takes a witness to have missed something only if one of them
@@ -70,7 +70,7 @@ func (w *World) spared(owner, witness *Node) bool {
 			reached++
 		}
 	}
-	return reached >= pledge.ReadQuorum(len(own))
+	return reached >= rules.ReadQuorum(len(own))
 }
 
 // diskFailed reports whether the judge made a step of the process's I/O fail between two times.

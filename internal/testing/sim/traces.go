@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/rules"
 )
 
 // A machine that goes back to a snapshot reads what it would read after a reboot at that time. It can tell the two apart only
@@ -122,7 +123,7 @@ func (p *process) promiseStart() {
 	}
 	if p.traceStart(); !p.vouched {
 		left := slices.DeleteFunc(slices.Clone(t.witnesses), func(witness *Node) bool { return witness.removed || witness == n })
-		t.promised = min(pledge.ReadQuorum(len(t.witnesses)), len(left))
+		t.promised = min(rules.ReadQuorum(len(t.witnesses)), len(left))
 	}
 }
 
@@ -227,7 +228,7 @@ func (t *traces) hidden(p *process) bool {
 	left := slices.DeleteFunc(slices.Clone(asked), func(witness *Node) bool { _, holds := t.holders[witness]; return holds && witness.removed })
 	// A node must notice that all who had to store it were removed or reset, and may then go on only by its operator's word.
 	noticed := (promised > 0 || reset) && old == 0 && !p.vouched && !p.node.disk.accepting
-	return p.secluded() || !noticed && blank >= min(pledge.ReadQuorum(len(asked)), len(left))
+	return p.secluded() || !noticed && blank >= min(rules.ReadQuorum(len(asked)), len(left))
 }
 
 // secluded reports whether the process's machine went back to when it was the only member, and faults have kept the others from it.

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
@@ -179,7 +180,7 @@ func (r *request) reply() {
 	}
 	// The node is held to its setting, and also to whichever of the witnesses and the mark it says it has used.
 	if write.synced = !r.Witnessed(); write.witnessed || !write.synced {
-		write.traces.promised = min(pledge.WriteQuorum(len(write.traces.witnesses)), len(write.traces.witnesses))
+		write.traces.promised = min(rules.WriteQuorum(len(write.traces.witnesses)), len(write.traces.witnesses))
 	}
 	write.marked = write.Err == nil && p.node.original == nil && p.Member != nil // an original's mark is not its clone's
 	write.durable = true

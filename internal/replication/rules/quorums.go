@@ -1,18 +1,16 @@
-package pledge
+// Package rules has every size of a quorum and every time on which the safety of packages witness and register rests.
+// Its tests state how they must relate to each other.
+package rules
 
-// MaxWitnesses is the number of witnesses that a pledge names, where the alliance has that many other members.
-const MaxWitnesses = 6
-
-// MinWitnesses is the fewest with which a node pledges less than anything.
-const MinWitnesses = 2
+import "tidewater/internal/membership/pledge"
 
 // Every read quorum shares a witness with every write quorum and every other read quorum.
 // From four witnesses on it shares two with a write quorum, so one of them may lie. The owner never counts.
 var (
-	writeQuorums = [MaxWitnesses + 1]int{1, 1, 1, 2, 3, 4, 4}
-	readQuorums  = [MaxWitnesses + 1]int{1, 1, 2, 2, 3, 3, 4}
-	leaseQuorums = [MaxWitnesses + 1]int{1, 1, 1, 2, 3, 3, 3}
-	leastHolders = [MaxWitnesses + 1]int{1, 1, 1, 2, 2, 3, 4}
+	writeQuorums = [pledge.MaxWitnesses + 1]int{1, 1, 1, 2, 3, 4, 4}
+	readQuorums  = [pledge.MaxWitnesses + 1]int{1, 1, 2, 2, 3, 3, 4}
+	leaseQuorums = [pledge.MaxWitnesses + 1]int{1, 1, 1, 2, 3, 3, 3}
+	leastHolders = [pledge.MaxWitnesses + 1]int{1, 1, 1, 2, 2, 3, 4}
 )
 
 // WriteQuorum returns how many of so many witnesses store a pledge or an addendum before their owner relies on it.
@@ -31,3 +29,7 @@ func ClaimQuorum(witnesses int) int { return max(ReadQuorum(witnesses), WriteQuo
 // LeastHolders returns the fewest of so many witnesses on which an acknowledged write can rest. It is the write quorum of
 // release 0.4.0, whose writes outlast an upgrade.
 func LeastHolders(witnesses int) int { return leastHolders[witnesses] }
+
+// SecondQuorum returns how many of so many witnesses elect an archive's second machine, and store its writes. That is one more
+// than LeastHolders, to make up for the first machine's folder.
+func SecondQuorum(witnesses int) int { return LeastHolders(witnesses) + 1 }

@@ -1,0 +1,49 @@
+package rules
+
+import (
+	"testing"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/manifest"
+)
+
+func TestQuorumsOverlap(t *testing.T) {
+	for n := 1; n <= pledge.MaxWitnesses; n++ {
+		liar, leaseLiar := 0, 0
+		if n >= 4 {
+			liar = 1
+		}
+		if n == 4 || n == 5 {
+			leaseLiar = 1
+		}
+		for name, c := range map[string]struct{ a, b, shared int }{
+			"a read and a write":                  {ReadQuorum(n), WriteQuorum(n), 1 + liar},
+			"a read and a write of 0.4.0":         {ReadQuorum(n), LeastHolders(n), 1},
+			"two reads":                           {ReadQuorum(n), ReadQuorum(n), 1},
+			"a read and a lease":                  {ReadQuorum(n), LeaseQuorum(n), 1},
+			"a claim and a lease":                 {ClaimQuorum(n), LeaseQuorum(n), 1 + leaseLiar},
+			"the second machine's and any write":  {SecondQuorum(n), LeastHolders(n), 1},
+			"the second machine's and any lease":  {SecondQuorum(n), LeaseQuorum(n), 1},
+			"two quorums of the second machine's": {SecondQuorum(n), SecondQuorum(n), 1},
+		} {
+			if c.a+c.b-n < c.shared {
+				t.Errorf("among %d witnesses, %s share fewer than %d", n, name, c.shared)
+			}
+		}
+	}
+}
+
+func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
+	for name, holds := range map[string]bool{
+		"a witness that catches up, its last replies": AbstainTime-AbstainTime/32 >= ReplyTime,
+		"a witness that merges, its last replies":     MergeWait-MergeWait/32 >= ReplyTime,
+		"a successor, a lease and a search under it":  TakeoverWait >= KeyLease+SearchTime,
+		"a key's lease, the round that proves it":     KeyLease-LeaseMargin > ReplyTime,
+		"a leader's lease, its first part":            LeaseTime > LeadTime,
+		"a drop, a planner's lease and its search":    DropWait >= manifest.Lease+SearchTime,
+	} {
+		if !holds {
+			t.Errorf("%s: it does not outlast that", name)
+		}
+	}
+}
