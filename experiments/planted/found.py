@@ -13,7 +13,7 @@ FAULTS = [
     Fault("A loss during a reset (1457)", "replication/witness/write_era.go", " && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil)", " && pledge.Anything == 0", story("loss-during-reset")),
     Fault("Left alone, and joined (6353, 222465)", "replication/witness/check.go", "w.vetted, w.sole = w.vettedByOthers, ", "w.vetted, w.sole = false, ", story("left-alone-and-joined")),
     Fault("A stop amid a change of witnesses (29893, 31939)", "replication/witness/pledge_change.go", "return w.state.Pending.p != nil && w.trusted()", "return false", (sim("TestANodeThatStopsWhileItChanges"),)),
-    Fault("A witness that has just started (29893, 31939)", "replication/witness/ward.go", "m.asker != c.last.nonce && !c.poked", "false", story("witness-just-started")),
+    Fault("A witness that has just started (29893, 31939)", "replication/witness/contact.go", "process != c.last.nonce && !c.poked", "false", story("witness-just-started")),
     Fault("The same stop under the pledge anything (8067104)", "replication/witness/pledge_change.go", "return w.state.Pending.p != nil && w.trusted()", "return w.state.Pending.p != nil && w.trusted() && w.state.Own.p.Kind != pledge.Anything", (sim("TestANodeThatStopsWhileItChanges"),)),
     Fault("Stray messages (292327)", "replication/witness/ward.go", "m.asker != d.asker || m.sent >= d.sent", "true", story("stray-messages")),
     Fault("Two histories of one incarnation (333840)", "summary/manifest/release.go", "first + Version(now.Wall)%(lastCounter/8)", "first", (Tests("summary/manifest", "TestTwoHistoriesOfOneIncarnation"),)),

@@ -49,7 +49,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	w.widenAcceptance(now, m)
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
 	c := w.contact(from)
-	if m.asker == w.wardship.nonce {
+	if m.asker == w.wards.nonce {
 		if c != nil && c.shown != rival.name() {
 			if c.shown = rival.name(); w.Claimed() {
 				c.wait = 0 // it may now be sent the claim
@@ -80,7 +80,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		w.adopt(now, h)
 	}
 	// A former witness may not know that it was replaced. Like any other, it is told only a header that is saved.
-	if c == nil && m.asker == 0 && w.header.exists() && !w.dirty && w.mark.reserved == w.reservation {
+	if c == nil && m.asker == 0 && w.header.exists() && !w.unsaved() && w.mark.reserved == w.reservation {
 		w.cfg.Net.Send(from.FirstMachine(), wire.ForWitness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
@@ -91,7 +91,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 			c.wait = min(c.wait, retryMost)
 		}
 		c.claimed, c.poked, c.last, c.heardAt = true, m.asker == 0, *m, now.Mono
-		if m.asker == w.wardship.nonce {
+		if m.asker == w.wards.nonce {
 			c.askedAt = min(m.sent, now.Mono)
 			if !m.unsure && c.askedAt >= c.leasedAt.Mono {
 				c.leasedAt = now.Add(c.askedAt - now.Mono)

@@ -101,7 +101,7 @@ func (w *Witness) rosterWentBack() bool {
 	if len(w.roster.Members) > 1 || w.stewardsUnsettled() {
 		return false
 	}
-	return w.wardship.strays || !w.jointly(func(witnesses []wire.NodeID) bool {
+	return w.wards.strays || !w.jointly(func(witnesses []wire.NodeID) bool {
 		return !slices.ContainsFunc(witnesses, func(id wire.NodeID) bool { return int(id) >= w.roster.Slots() })
 	})
 }

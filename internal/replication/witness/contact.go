@@ -120,7 +120,7 @@ func (w *Witness) sendTells(now clock.Instant) {
 			continue
 		}
 		if now.Mono >= c.sentAt+c.wait {
-			m := message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}
+			m := message{kind: tell, asker: w.wards.nonce, sent: now.Mono}
 			if w.mayClaim(c) {
 				m.stamps[claim], m.over = w.claim, c.shown
 			}
@@ -132,5 +132,12 @@ func (w *Witness) sendTells(now clock.Instant) {
 			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)
 		}
 		w.dueBy(c.sentAt + c.wait)
+	}
+}
+
+// heardTell pokes one of the node's own witnesses whose process is new, since that abstains until it is told.
+func (w *Witness) heardTell(from wire.NodeID, process uint64) {
+	if c := w.contact(from); c != nil && c.claimed && process != c.last.nonce && !c.poked {
+		c.poke()
 	}
 }

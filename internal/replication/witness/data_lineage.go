@@ -116,3 +116,16 @@ func (w *Witness) Holds(name, seq uint64) bool {
 func IsOfEra(run entry.Run, seq uint64, spans func(seq uint64) bool) bool {
 	return spans(seq) && (run.Epoch == 0 || !spans(seq-1))
 }
+
+// extent returns the node's own, or nil if its disk is known to lack something.
+func (w *Witness) extent() *extent {
+	if w.phase > checked || w.accepting || !w.trusted() || len(w.state.Lineage) == 0 {
+		return nil
+	}
+	e := &extent{pledge: w.newestPledge().Number}
+	if len(w.witnessing()) > 0 {
+		last := w.state.Lineage.position(w.cfg.Store.Seq())
+		e.incarnation, e.seq = last.incarnation, last.seq
+	}
+	return e
+}

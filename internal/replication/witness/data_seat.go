@@ -71,27 +71,3 @@ func (w *Witness) inherited() bool {
 	}
 	return w.mark.keyed != 0 && w.self().EarlierKeys > 0
 }
-
-// reseatWards gives each ward the ID of the member that signed its claim. It drops one that no member
-// signed, unless its ID is a removed member's and so will never be given again. It reports whether it may have dropped a member's.
-func (w *Witness) reseatWards() (dropped bool) {
-	w.state.Wards = slices.DeleteFunc(w.state.Wards, func(d *ward) bool {
-		if d.neverStarted() { // under amnesia, only the ward tells that a merge has ended the doubt
-			return !w.state.Amnesia || d.Doubt || w.roster.Forks() > 0
-		}
-		signed := func(m roster.Member) bool { return w.wasSigned(d.Stamps[claim], claim, m.Key) }
-		m, member := w.roster.ByID(d.Owner)
-		removed := !member && int(d.Owner) < w.roster.Slots()
-		if member && signed(*m) || removed && w.roster.Forks() == 0 {
-			return false
-		}
-		if i := slices.IndexFunc(w.roster.Members, signed); i >= 0 {
-			d.Owner = w.roster.Members[i].ID
-			return false
-		}
-		dropped = dropped || !removed // its owner may be in a roster that is yet to come
-		return !removed
-	})
-	w.state.Amnesia = w.state.Amnesia || dropped
-	return dropped
-}

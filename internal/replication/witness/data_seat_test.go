@@ -236,9 +236,9 @@ func TestAMemberThatMayBringRecordsIsNeverListedAsEmpty(t *testing.T) {
 		n := net.nodes[0]
 		n.state.Reseated, n.roster.Members[2].Admitted, n.roster.Members[2].Contested = c.reseated, c.member.Admitted, c.member.Contested
 		n.roster.Members[2].Used = c.member.Used
-		*n.ward(2) = ward{Owner: 2, confirmed: true, current: true}
-		n.wardship.nextLook = 0
-		if n.lookAtWards(net.now); n.ward(2).listed != c.listed {
+		*n.wards.ward(2) = ward{Owner: 2, confirmed: true, current: true}
+		n.wards.nextLook = 0
+		if n.wards.lookAtWards(net.now); n.wards.ward(2).listed != c.listed {
 			t.Errorf("%s: listed is %v", c.name, !c.listed)
 		}
 	}

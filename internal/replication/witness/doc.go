@@ -15,7 +15,7 @@
 //	pledge_    A write quorum store each pledge before the node relies on it.
 //	write_     A node that is not paired admits its own writes, and numbers them.
 //	pair_      One that is leaves its log, reads and manifests to the register.
-//	ward_      A witness syncs what it is told, and lists a silent ward in its own manifest, for package vouching to read.
+//	ward_      Type Wards. A witness syncs what it is told, and lists a silent ward in its own manifest, for package vouching to read.
 //	           After a start it abstains, until the ward or a read quorum of its other witnesses have brought it up to date.
 //	home_      The files beside the key.
 //	data_      Those in the data folder.

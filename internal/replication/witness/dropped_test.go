@@ -14,11 +14,11 @@ func TestWordOfADroppedAdmissionEndsAListingAndOutlastsARestart(t *testing.T) {
 	n := net.nodes[0]
 	member := &n.roster.Members[2]
 	member.Admitted = 2
-	*n.ward(2) = ward{Owner: 2, confirmed: true, current: true, listed: true}
+	*n.wards.ward(2) = ward{Owner: 2, confirmed: true, current: true, listed: true}
 	n.hear(net.now, &received{from: 1, message: message{kind: echo, dropped: []ed25519.PublicKey{member.Key}}})
-	n.wardship.nextLook = 0
-	if n.lookAtWards(net.now); n.ward(2).listed || !n.ward(2).Doubt {
-		t.Errorf("the ward is %+v", n.ward(2))
+	n.wards.nextLook = 0
+	if n.wards.lookAtWards(net.now); n.wards.ward(2).listed || !n.wards.ward(2).Doubt {
+		t.Errorf("the ward is %+v", n.wards.ward(2))
 	}
 	if n.open(); !n.cfg.Chain.Dropped(member.Key) {
 		t.Error("a restart forgets it")

@@ -15,13 +15,13 @@ func TestAMirrorGetsNoLeaseForAnotherArchiveAndTellsNothing(t *testing.T) {
 	saves := n.Stats().Saves
 	n.drops = func(wire.Kind, []byte) bool { return true }
 	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
-		m := message{kind: kind, about: 2, nonce: 7, asker: n.wardship.nonce}
+		m := message{kind: kind, about: 2, nonce: 7, asker: n.wards.nonce}
 		m.stamps[claim] = net.nodes[1].signer.sign(claim, stamp{Major: 1 << 20})
 		must(t, n.Receive(net.now, wire.ReturnAddress{Machine: mirror}, m.encode()))
 	}
 	n.Tick(net.now)
-	if n.ward(2).leases != (leases{}) || n.Stats().Saves != saves || !n.Status().Writes {
-		t.Errorf("the leases are %v, after %d saves, and the status %+v", n.ward(2).leases, n.Stats().Saves-saves, n.Status())
+	if n.wards.ward(2).leases != (leases{}) || n.Stats().Saves != saves || !n.Status().Writes {
+		t.Errorf("the leases are %v, after %d saves, and the status %+v", n.wards.ward(2).leases, n.Stats().Saves-saves, n.Status())
 	}
 }
 
@@ -35,7 +35,7 @@ func TestAnOwnerThatNamesEveryMemberCostsEachOneWard(t *testing.T) {
 	}
 	for number := range uint64(20) {
 		for _, n := range net.nodes[1:] {
-			m := message{kind: tell, nonce: n.wardship.nonce, confirmed: true}
+			m := message{kind: tell, nonce: n.wards.nonce, confirmed: true}
 			m.stamps[claim] = owner.signer.sign(claim, stamp{Major: 1<<20 + number})
 			m.stamps[header] = owner.signer.sign(header, stamp{Major: pledge.First(0) + 100 + number, Tag: 3, Witnesses: []wire.NodeID{n.id}})
 			must(t, n.Receive(net.now, wire.ReturnAddress{Machine: owner.id.FirstMachine()}, m.encode()))

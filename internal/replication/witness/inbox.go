@@ -91,3 +91,18 @@ func (w *Witness) Receive(now clock.Instant, from wire.ReturnAddress, body []byt
 	}
 	return nil
 }
+
+// ReceiveRegister takes a message about another archive's register. It answers at once a request that needs no disk, such as
+// one for a lease, and queues any other for the next Tick.
+func (w *Witness) ReceiveRegister(now clock.Instant, from wire.ReturnAddress, m *register.Message) {
+	if m.Kind == register.Ask && m.From == 0 && m.Fellows == nil && w.mu.TryLock() {
+		defer w.mu.Unlock()
+		if !w.unsaved() && !w.wards.unlogged && w.roster == w.cfg.Chain.Current() {
+			w.hear(now, &received{sender: from, register: m})
+			w.wards.sendReports()
+			return
+		}
+	}
+	w.inbox.put(received{from: from.Machine.Member(), sender: from, at: now, register: m})
+	w.cfg.Wake()
+}

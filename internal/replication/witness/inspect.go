@@ -125,11 +125,11 @@ func (w *Witness) Pledges() (own, pending *pledge.Pledge) {
 func (w *Witness) Heard(owner wire.NodeID) (claimed, incarnation, seq uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if i := w.findWard(owner); i >= 0 {
+	if i := w.wards.findWard(owner); i >= 0 {
 		held := w.state.Wards[i].Stamps
 		last := held[progress].position()
 		if m, member := w.roster.ByID(owner); member {
-			for _, r := range w.wardship.registers {
+			for _, r := range w.wards.registers {
 				if tail := (position{incarnation: r.Position().Epoch, seq: r.Position().Seq}); r.Archive() == register.KeyOf(m.Key) && tail.after(last) {
 					last = tail
 				}

@@ -163,7 +163,7 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 	if w.renewing == 0 {
 		return
 	}
-	poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
+	poll := (&message{kind: tell, asker: w.wards.nonce, sent: now.Mono}).encode()
 	asked := w.contacts
 	if w.renewing < len(asked) { // they take turns
 		asked = slices.DeleteFunc(slices.Clone(asked), func(c *contact) bool { return w.cfg.Net.Path(c.id.FirstMachine()).State == wire.Down })

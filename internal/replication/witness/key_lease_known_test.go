@@ -14,7 +14,7 @@ func TestKnownCloneOfAProcessThatKeepsItsLease(t *testing.T) {
 	original := net.nodes[0]
 	clone := &testNode{net: net, setting: original.setting, home: original.home.Clone(), data: original.data.Clone()}
 	clone.open()
-	clone.owner, clone.wardship.nonce = original.owner, original.wardship.nonce
+	clone.owner, clone.wards.nonce = original.owner, original.wards.nonce
 	clone.contacts = slices.Clone(clone.contacts)
 	for i, c := range clone.contacts {
 		clone.contacts[i] = new(*c)

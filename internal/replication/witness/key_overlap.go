@@ -55,3 +55,15 @@ func (w *Witness) outrunsOriginal(now clock.Instant, in *received) bool {
 	h, shared := in.stamps[header], w.shared[in.from][header]
 	return h.exists() && (!shared.exists() || h.Major > shared.Major)
 }
+
+// outrunsOriginalsWrites is the same for the last write that an owner tells of.
+func (w *Witness) outrunsOriginalsWrites(now clock.Instant, owner wire.NodeID, told stamp) bool {
+	return w.overlaps(now) && told.outranks(w.shared[owner][progress])
+}
+
+func (w *Witness) originalVotedUntil(now clock.Instant) time.Duration {
+	if w.takingOver && w.overlapEnds == 0 {
+		return now.Mono
+	}
+	return w.originalEnds
+}

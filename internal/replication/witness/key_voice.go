@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/rules"
 )
@@ -23,38 +24,38 @@ func (w *Witness) holdsKey() bool {
 // hear handles one message, as far as the voice allows. A tell that could not be answered in full is kept for
 // hearPostponed, which spares its sender the wait for a retry.
 func (w *Witness) hear(now clock.Instant, in *received) {
-	k := &w.wardship
+	k := &w.wards
 	w.lapsed = w.phase == checked && !w.hasLease(now)
 	switch v := w.voice(); {
 	case in.register != nil && in.register.Flags&register.Bare != 0:
 		if v == register.Votes {
-			w.hearBare(now, in)
+			w.wards.hearBare(now, in)
 		}
 	case in.register != nil:
 		if v != register.Mute {
-			w.hearRegister(now, in.sender, in.register)
+			w.wards.hearRegister(now, in.sender, in.register)
 		}
 	case in.parting:
 		w.hearParting(now, in.from, &in.message)
 	case in.kind == echo:
-		w.hearDropped(&in.message)
-		w.hearExtent(in.from, &in.message)
+		w.wards.hearDropped(&in.message)
+		w.wards.hearExtent(in.from, &in.message)
 		w.hearRollCall(now, in.from, &in.message)
 		w.hearEcho(now, in.from, &in.message)
 	case in.kind == testimony:
-		w.hearTestimony(in.from, &in.message)
+		w.wards.hearTestimony(in.from, &in.message)
 	case v == register.Mute:
 	case in.kind == inquiry:
-		w.hearInquiry(now.Mono, in.sender, &in.message)
+		w.wards.hearInquiry(now.Mono, in.sender, &in.message)
 	case v == register.Votes && !w.outrunsOriginal(now, in):
-		w.hearTell(now, in.sender, &in.message)
+		w.wards.hearTell(now, in.sender, &in.message)
 	default:
 		if v == register.Unsure && in.kind == tell {
 			k.postponed = append(slices.DeleteFunc(k.postponed, func(old received) bool { return old.from == in.from }), *in)
 		}
 		m := in.message
 		m.stamps[header] = stamp{}
-		w.hearTell(now, in.sender, &m)
+		w.wards.hearTell(now, in.sender, &m)
 	}
 }
 
@@ -63,23 +64,25 @@ func (w *Witness) hearPostponed(now clock.Instant) {
 	if w.voice() == register.Unsure {
 		return
 	}
-	for _, in := range w.wardship.postponed {
+	for _, in := range w.wards.postponed {
 		w.hear(now, &in)
 	}
-	w.wardship.postponed = nil
-}
-
-// reply sends an echo or a testimony, marked with the voice that the process has now.
-func (w *Witness) reply(to wire.ReturnAddress, m *message) {
-	v := w.voice()
-	if v == register.Mute {
-		return
-	}
-	m.doubt, m.unsure = m.doubt || v != register.Votes, v == register.Unsure
-	w.cfg.Net.Send(to.Machine, wire.ForWitness, m.encode())
+	w.wards.postponed = nil
 }
 
 // corrects reports whether m is the echo to a tell that was postponed, and other the first echo to that tell, which it may have overtaken.
 func (m *message) corrects(other *message) bool {
 	return other.unsure && !m.unsure && m.nonce == other.nonce && m.asker == other.asker && m.sent >= other.sent
+}
+
+// echoes returns what the node's echoes now say of itself to each ward.
+func (w *Witness) echoes(now clock.Instant) func(owner wire.NodeID) message {
+	current := w.Status().Answers && w.hasLease(now) && w.roster == w.cfg.Chain.Current()
+	return func(owner wire.NodeID) message {
+		m := message{roster: w.roster.Version(), current: current, beside: w.takingOver, dropped: w.cfg.Chain.DroppedKeys(), rechartered: w.rechartered()}
+		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(owner) != nil {
+			m.extent = w.extent()
+		}
+		return m
+	}
 }

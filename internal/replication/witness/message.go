@@ -84,8 +84,8 @@ func (by signer) sign(slot int, s stamp) stamp {
 }
 
 // wasSigned reports whether the holder of key signed a stamp, in this alliance or before stamps named one.
-func (w *Witness) wasSigned(s stamp, slot int, key ed25519.PublicKey) bool {
-	return s.verify(w.signer.context, slot, key) || s.verify(unboundContext, slot, key)
+func (by signer) wasSigned(s stamp, slot int, key ed25519.PublicKey) bool {
+	return s.verify(by.context, slot, key) || s.verify(unboundContext, slot, key)
 }
 
 // append encodes a stamp:

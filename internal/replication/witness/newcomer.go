@@ -4,14 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/vouching"
-	"tidewater/internal/summary/view"
 )
 
 // Members count a newcomer as empty until it first starts among them (see vouching.MayBeEmpty). They cannot see what it does
@@ -60,30 +56,5 @@ func (w *Witness) sawAllOf(m *roster.Member) bool {
 	return w.ranSince != 0 && m.Admitted > w.ranSince && vouching.MayBeEmpty(m) && w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0
 }
 
-// noteEmpty renews the view's EmptyAsOf from the witnesses' listings, and reports whether any member still counts as empty.
-// It also says whether an admission alone may count. A member may have run before that if steps can have been dropped,
-// or this node was in another alliance. One that started on its operator's word may not have heard of dropped steps.
-// And one whose roster no other member has confirmed may have gone back to a snapshot, and be learning of old admissions.
-func (w *Witness) noteEmpty(now clock.Instant) bool {
-	once := w.roster.StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0 && !w.state.Reseated && !w.vouched && w.vettedByOthers
-	empty, changed := map[wire.NodeID]clock.Instant{}, false
-	w.cfg.View.Read(func(v *view.State) {
-		pledges := vouching.ReadPledges(v, now)
-		for i := range v.Roster.Members {
-			id := v.Roster.Members[i].ID
-			if asOf, ok := pledges.NeverWrote(id); ok {
-				empty[id] = asOf
-			}
-		}
-		changed = len(empty) > 0 || v.AdmitsOnce != once
-	})
-	if changed {
-		w.cfg.View.Write(func(v *view.State) {
-			if v.Roster == w.roster {
-				v.AdmitsOnce = once
-				maps.Copy(v.EmptyAsOf, empty)
-			}
-		})
-	}
-	return len(empty) > 0
-}
+// knowsAllAdmissions reports whether other members, and not only the operator, have confirmed this process's roster.
+func (w *Witness) knowsAllAdmissions() bool { return !w.vouched && w.vettedByOthers }

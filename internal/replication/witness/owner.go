@@ -98,7 +98,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 // ShowsVersion reports whether a client need wait no longer for a version of this process. Its tick must have begun (see register.TickAt),
 // and the check have passed, since only witnesses know of a start that was ahead of this clock. After one tick the client goes without.
 func (w *Witness) ShowsVersion(now clock.Instant) bool {
-	return now.Mono >= w.wardship.openedAt+register.TickSeconds*time.Second || now.Mono >= w.shownFrom && w.Status().Answers
+	return now.Mono >= w.wards.openedAt+register.TickSeconds*time.Second || now.Mono >= w.shownFrom && w.Status().Answers
 }
 
 // RanBefore reports whether the folder shows an earlier process, even if the store is empty.

@@ -35,11 +35,11 @@ func (w *Witness) prepareParting() {
 func (w *Witness) Parting(to wire.NodeID) (body []byte, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	i := w.findWard(to)
+	i := w.wards.findWard(to)
 	if w.origin() > 0 || i < 0 || !slices.Contains(w.leaves, to) {
 		return nil, w.origin() == 0
 	}
-	if w.dirty { // its doubt is not yet saved
+	if w.unsaved() { // its doubt is not yet saved
 		return nil, false
 	}
 	return (&message{kind: echo, stamps: w.state.Wards[i].Stamps}).encode(), true

@@ -23,11 +23,13 @@ const (
 func (w *Witness) watch(now clock.Instant) {
 	w.nextWatch = now.Mono + watchEvery
 	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
-	_, _ = w.mark.sync(), w.wardship.heard.sync()
+	_, _ = w.mark.sync(), w.wards.heard.sync()
 	if w.phase != checked || !w.begun() || !w.paired() && w.outversioned(now) {
 		return
 	}
-	w.boundAmnesia()
+	if !w.vouched {
+		w.wards.boundAmnesia()
+	}
 	own := w.state.Own.p
 	w.successors, w.wishedAt = nil, 0
 	w.cfg.View.Read(func(v *view.State) { w.placer.FindSite(v, w.roster, w.question) })

@@ -78,8 +78,8 @@ func readLeases(r *wire.Reader) (ls leases) {
 }
 
 // leasesFor returns the leases for a receipt to a ward's owner. Those that are over are left out.
-func (k *wardship) leasesFor(d *ward, now time.Duration) (told []register.Lease) {
-	for _, l := range [...]lease{d.leases[0], d.leases[1], {anyProcess, k.openedAt}} {
+func (w *Wards) leasesFor(d *ward, now time.Duration) (told []register.Lease) {
+	for _, l := range [...]lease{d.leases[0], d.leases[1], {anyProcess, w.openedAt}} {
 		if l.process != 0 && now < l.at+leaseReach {
 			told = append(told, register.Lease{Process: l.process, Age: max(now-l.at, 0)})
 		}

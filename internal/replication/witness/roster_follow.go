@@ -41,7 +41,7 @@ func (w *Witness) followRoster(now clock.Instant) {
 	if r := w.cfg.Chain.Current(); r != w.roster {
 		voted := w.phase == checked && w.hasLease(now) && w.voice() == register.Votes
 		if r.Slots() > w.roster.Slots() {
-			w.wardship.nextLook = now.Mono // a newcomer must be listed before planners' own proof runs out
+			w.wards.nextLook = now.Mono // a newcomer must be listed before planners' own proof runs out
 		}
 		if w.roster, w.nextWatch = r, now.Mono; voted && w.origin() == 0 {
 			w.prepareParting()

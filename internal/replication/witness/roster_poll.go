@@ -118,7 +118,7 @@ func (w *Witness) question(id wire.NodeID) {
 		c.poked = true
 		return
 	}
-	w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, (&message{kind: tell, asker: w.wardship.nonce}).encode())
+	w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, (&message{kind: tell, asker: w.wards.nonce}).encode())
 }
 
 // stored reports whether so many members store roster n or a later one that no earlier roster can pass for current, to

@@ -27,7 +27,7 @@ func (w *Witness) callRoll(now clock.Instant) {
 		}
 	})
 	if w.calling = need > 0; w.calling {
-		poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
+		poll := (&message{kind: tell, asker: w.wards.nonce, sent: now.Mono}).encode()
 		for _, id := range stale {
 			w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, poll)
 		}
@@ -36,7 +36,7 @@ func (w *Witness) callRoll(now clock.Instant) {
 
 // hearRollCall notes in the view which roster a member has echoed, as of when it was asked.
 func (w *Witness) hearRollCall(now clock.Instant, from wire.NodeID, m *message) {
-	if !w.calling || !m.current || m.asker != w.wardship.nonce || m.sent == 0 || m.sent > now.Mono {
+	if !w.calling || !m.current || m.asker != w.wards.nonce || m.sent == 0 || m.sent > now.Mono {
 		return
 	}
 	w.cfg.View.Write(func(v *view.State) {

@@ -124,8 +124,8 @@ func (w *Witness) witnessing() (sets [][]wire.NodeID) {
 // site, and what it vouches for as a witness.
 func (w *Witness) showStanding() {
 	next := w.shown.standing
-	if w.wardship.change {
-		next.Held, w.wardship.change = w.held(), false
+	if w.wards.change {
+		next.Held, w.wards.change = w.wards.held(), false
 	}
 	next.Own, next.Site = nil, w.placer.Site()
 	if w.trusted() && w.settled(w.self().Admitted) {

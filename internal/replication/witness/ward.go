@@ -8,7 +8,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/rules"
@@ -79,9 +78,20 @@ func (d *ward) hear(now time.Duration, m *message) {
 	}
 }
 
-// wardship is the node's state as a witness of others, apart from the wards, which are in state.Wards. Witness.mu
-// guards it.
-type wardship struct {
+// Wards is the node's role as a witness of others. It keeps what each ward has told it, says so in echoes, receipts and
+// testimonies, and lists a ward that is silent. The caller serialises all calls, and saves the state file before sendReplies.
+type Wards struct {
+	cfg    *Config
+	node   wardsNode
+	signer signer
+	counts *counters
+	// It shares three files with the node's role as an owner: Wards, Amnesia and Reseated of the state, logged of the mark,
+	// and ForgotUpTo of the notes. dirty says that its part of the state differs from the file.
+	state *state
+	mark  *mark
+	notes *notes
+	dirty bool
+
 	nonce uint64    // names this process in messages; random, and never 0
 	heard *slotFile // the open heardFile
 	log   addendaLog
@@ -101,6 +111,19 @@ type wardship struct {
 	strays                        bool // this start has dropped a ward that no member of its roster signed
 }
 
+// wardsNode is what Wards knows of the node's role as an owner.
+type wardsNode interface {
+	members() *roster.Roster
+	voice() register.Voice
+	// originalVotedUntil returns when another process with the node's key may last have voted, or zero.
+	originalVotedUntil(now clock.Instant) time.Duration
+	outrunsOriginalsWrites(now clock.Instant, owner wire.NodeID, told stamp) bool
+	sawAllOf(*roster.Member) bool
+	knowsAllAdmissions() bool
+	// heardTell is the one call that changes anything there.
+	heardTell(from wire.NodeID, process uint64)
+}
+
 // reply is a testimony that is due.
 type reply struct {
 	to wire.ReturnAddress
@@ -115,70 +138,65 @@ type request struct {
 }
 
 // owe notes that an owner's message is to be echoed, in place of any earlier one.
-func (k *wardship) owe(owner wire.NodeID, m *message) {
-	k.owed = append(slices.DeleteFunc(k.owed, func(r request) bool { return r.owner == owner }), request{owner, m.asker, m.sent})
+func (w *Wards) owe(owner wire.NodeID, m *message) {
+	w.owed = append(slices.DeleteFunc(w.owed, func(r request) bool { return r.owner == owner }), request{owner, m.asker, m.sent})
 }
 
 // call sends an owner an echo that it did not ask for, unless one is due anyway. A checked owner answers with a tell.
-func (k *wardship) call(owner wire.NodeID) {
-	if !slices.ContainsFunc(k.owed, func(r request) bool { return r.owner == owner }) {
-		k.owed = append(k.owed, request{owner: owner})
+func (w *Wards) call(owner wire.NodeID) {
+	if !slices.ContainsFunc(w.owed, func(r request) bool { return r.owner == owner }) {
+		w.owed = append(w.owed, request{owner: owner})
 	}
 }
 
-func (w *Witness) openWardship(now clock.Instant) (err error) {
-	w.wardship.nonce = w.cfg.Register.Process()
-	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+rules.MergeWait
-	w.wardship.strays = w.reseatWards()
+// open loads the wards' own files, and reports whether their log is whole.
+func (w *Wards) open(now clock.Instant) (whole bool, err error) {
+	w.nonce = w.cfg.Register.Process()
+	w.openedAt, w.mergeFrom = now.Mono, now.Mono+rules.MergeWait
+	w.strays = w.reseatWards()
 	var heard [][]byte
-	if w.wardship.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
-		return err
+	if w.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
+		return false, err
 	}
 	for _, value := range heard {
 		r := wire.NewReader(value)
 		owner, s := r.NodeID(), readStamp(&r)
 		i := w.findWard(owner)
-		m, member := w.roster.ByID(owner)
-		if r.Err() == nil && i >= 0 && member && s.outranks(w.state.Wards[i].Stamps[progress]) && w.wasSigned(s, progress, m.Key) {
+		m, member := w.node.members().ByID(owner)
+		if r.Err() == nil && i >= 0 && member && s.outranks(w.state.Wards[i].Stamps[progress]) && w.signer.wasSigned(s, progress, m.Key) {
 			w.state.Wards[i].Stamps[progress] = s
 		}
 	}
-	whole, err := w.openAddenda()
-	w.wentBack = w.state.Generation < w.mark.generation
-	old := !whole || w.wentBack
-	if old || w.wardship.strays || w.state.Generation == 0 {
-		err = errors.Join(err, w.notes.update(w.cfg.Home, func(n *notes) { n.ForgotUpTo = 0 }))
-	}
-	if old {
-		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
-		w.dirty, w.wardship.unlogged = true, !whole
-	}
-	for _, d := range w.state.Wards {
-		d.Doubt = d.Doubt || old
-	}
-	if err == nil && old {
-		err = w.saveState() // before the log is written afresh, which would hide that it was old
-	}
-	return err
+	return w.openAddenda()
 }
 
+// doubt notes that the disk is an old one.
+func (w *Wards) doubt(logIsWhole bool) {
+	w.state.Amnesia, w.dirty, w.unlogged = true, true, !logIsWhole
+	for _, d := range w.state.Wards {
+		d.Doubt = true
+	}
+}
+
+func (w *Wards) close() error { return errors.Join(w.heard.close(), w.log.close()) }
+
 // ward returns an owner's ward, which is new if there was none.
-func (w *Witness) ward(owner wire.NodeID) *ward {
+func (w *Wards) ward(owner wire.NodeID) *ward {
 	if i := w.findWard(owner); i >= 0 {
 		return w.state.Wards[i]
 	}
-	member, _ := w.roster.ByID(owner)
+	member, _ := w.node.members().ByID(owner)
 	d := &ward{Owner: owner, Doubt: w.mayHaveForgotten(member)}
 	w.state.Wards = append(w.state.Wards, d)
 	return d
 }
 
-func (w *Witness) findWard(owner wire.NodeID) int {
+func (w *Wards) findWard(owner wire.NodeID) int {
 	return slices.IndexFunc(w.state.Wards, func(d *ward) bool { return d.Owner == owner })
 }
 
 // genuine reports whether a member has signed each of its stamps that would be stored.
-func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
+func (w *Wards) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 	for slot, s := range told {
 		if s.outranks(held[slot]) && !s.verify(w.signer.context, slot, owner.Key) {
 			return false
@@ -189,9 +207,9 @@ func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 
 // hearTell handles a tell or a report from an owner. It keeps each stamp that outranks the one held, but
 // takes a header only from the process with the highest claim. It returns the ward if that is the sender, and otherwise nil.
-func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *message) *ward {
+func (w *Wards) hearTell(now clock.Instant, sender wire.ReturnAddress, m *message) *ward {
 	from := sender.Machine.Member()
-	owner, member := w.roster.ByID(from)
+	owner, member := w.node.members().ByID(from)
 	if !member {
 		return nil
 	}
@@ -208,10 +226,8 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 		return nil
 	}
 	if m.kind == tell {
-		w.wardship.owe(from, m)
-		if c := w.contact(from); c != nil && c.claimed && m.asker != c.last.nonce && !c.poked {
-			c.poke() // this node's witness has restarted, and abstains until it is told
-		}
+		w.owe(from, m)
+		w.node.heardTell(from, m.asker)
 	}
 	if !m.stamps[claim].exists() {
 		return nil
@@ -227,20 +243,20 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 	// Even a fenced process's progress is kept: it may have acknowledged those writes.
 	if s := m.stamps[progress]; s.outranks(d.Stamps[progress]) {
 		d.Stamps[progress] = s
-		if w.wardship.heard.put(w.findWard(from), s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
+		if w.heard.put(w.findWard(from), s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
 			w.dirty = true // the state file holds it too, and reports a failing disk
 		}
 	}
 	if !m.stamps[claim].same(d.Stamps[claim]) {
-		w.wardship.owe(from, m)
+		w.owe(from, m)
 		return nil
 	}
 	if h := m.stamps[header]; h.outranks(d.Stamps[header]) {
 		d.joint = m.joint && h.Major > d.Stamps[header].Major && !committed(h, d.manifest)
-		d.Stamps[header], w.dirty, w.wardship.change = h, true, true
+		d.Stamps[header], w.dirty, w.change = h, true, true
 		w.unlist(d)
 	}
-	if m.stamps[header].exists() && m.nonce == w.wardship.nonce {
+	if m.stamps[header].exists() && m.nonce == w.nonce {
 		w.confirm(d, true, m.confirmed)
 		d.hear(now.Mono, m)
 	}
@@ -248,8 +264,8 @@ func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *mess
 }
 
 // confirm notes that a ward's header, its manifest or both are as high as any that this node may have forgotten.
-func (w *Witness) confirm(d *ward, header, manifest bool) {
-	w.wardship.change = w.wardship.change || header && !d.confirmed
+func (w *Wards) confirm(d *ward, header, manifest bool) {
+	w.change = w.change || header && !d.confirmed
 	d.confirmed, d.current = d.confirmed || header, d.current || manifest
 	if d.confirmed && d.current && d.Doubt {
 		d.Doubt, d.cured, w.dirty = false, true, true
@@ -257,12 +273,12 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 }
 
 // settleDoubts keeps each Doubt in the state file until the log has what ended it.
-func (w *Witness) settleDoubts() {
+func (w *Wards) settleDoubts() {
 	for _, d := range w.state.Wards {
 		if !d.cured {
 			continue
 		}
-		if w.wardship.unlogged {
+		if w.unlogged {
 			d.Doubt = true
 		} else {
 			w.confirm(d, false, false)
@@ -273,26 +289,33 @@ func (w *Witness) settleDoubts() {
 
 // sendReplies sends the queued echoes, receipts, testimonies and relays. It must be called after save and show, so that
 // whatever a reply confirms is durable, and no later beat of this node vouches for something older.
-func (w *Witness) sendReplies(now clock.Instant) {
-	current := w.Status().Answers && w.hasLease(now) && w.roster == w.cfg.Chain.Current()
-	for _, due := range w.wardship.owed {
-		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version(), current: current, beside: w.takingOver}
-		m.dropped, m.rechartered = w.cfg.Chain.DroppedKeys(), w.rechartered()
-		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(due.owner) != nil {
-			m.extent = w.extent()
-		}
+// echoTo gives what the node says of itself to an owner.
+func (w *Wards) sendReplies(echoTo func(owner wire.NodeID) message) {
+	for _, due := range w.owed {
+		m := echoTo(due.owner)
+		m.kind, m.nonce, m.asker, m.sent = echo, w.nonce, due.asker, due.sent
 		if i := w.findWard(due.owner); i >= 0 {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
 		}
 		w.reply(wire.ReturnAddress{Machine: due.owner.FirstMachine()}, &m)
 	}
-	for _, r := range w.wardship.replies {
+	for _, r := range w.replies {
 		w.reply(r.to, &r.message)
 	}
-	for _, m := range w.wardship.relays {
+	for _, m := range w.relays {
 		w.cfg.Relay(m)
 	}
 	w.sendReports()
-	w.wardship.owed, w.wardship.replies, w.wardship.relays = w.wardship.owed[:0], nil, nil
+	w.owed, w.replies, w.relays = w.owed[:0], nil, nil
+}
+
+// reply sends an echo or a testimony, marked with the voice that the process has now.
+func (w *Wards) reply(to wire.ReturnAddress, m *message) {
+	v := w.node.voice()
+	if v == register.Mute {
+		return
+	}
+	m.doubt, m.unsure = m.doubt || v != register.Votes, v == register.Unsure
+	w.cfg.Net.Send(to.Machine, wire.ForWitness, m.encode())
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/roster"
@@ -56,7 +57,7 @@ type custody struct {
 }
 
 // holdSent is hold for a manifest that one of the owner's machines has sent under an incarnation.
-func (w *Witness) holdSent(d *ward, incarnation uint64, signed, delta []byte) error {
+func (w *Wards) holdSent(d *ward, incarnation uint64, signed, delta []byte) error {
 	head, err := manifest.ReadAuthenticated(signed)
 	if err != nil {
 		return err
@@ -69,18 +70,18 @@ func (w *Witness) holdSent(d *ward, incarnation uint64, signed, delta []byte) er
 
 // hold assembles a manifest from head and delta and makes it the ward's, unless the ward has that edition or a later
 // one.
-func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
+func (w *Wards) hold(d *ward, head *manifest.Head, delta []byte) error {
 	if d.manifest != nil && !d.manifest.Edition().Before(head.Edition()) {
 		return nil
 	}
 	m, err := manifest.Assemble(head, d.manifest, delta)
 	if err == nil {
-		d.manifest, w.wardship.unlogged = m, true
+		d.manifest, w.unlogged = m, true
 		if d.joint && committed(d.Stamps[header], m) {
-			d.joint, w.wardship.change = false, true
+			d.joint, w.change = false, true
 		}
 		if d.listed {
-			w.wardship.nextLook = 0 // a manifest that the network held back is listed in its turn, with no gap
+			w.nextLook = 0 // a manifest that the network held back is listed in its turn, with no gap
 		}
 		w.unlist(d)
 	}
@@ -96,9 +97,9 @@ func appendEntry(frame []byte, d *ward, base *manifest.Manifest) []byte {
 }
 
 // saveAddenda syncs what the log lacks, in one frame.
-func (w *Witness) saveAddenda() error {
-	log := &w.wardship.log
-	if !w.wardship.unlogged {
+func (w *Wards) saveAddenda() error {
+	log := &w.log
+	if !w.unlogged {
 		return nil
 	}
 	afresh := log.writer == nil || log.writer.Size() > log.limit || slices.ContainsFunc(w.state.Wards, (*ward).droppedAName)
@@ -114,9 +115,9 @@ func (w *Witness) saveAddenda() error {
 		}
 	}
 	if afresh {
-		frame = slices.Grow(frame, w.heldBytes()+len(w.wardship.registers)<<12)
+		frame = slices.Grow(frame, w.heldBytes()+len(w.registers)<<12)
 	}
-	for _, r := range w.wardship.registers {
+	for _, r := range w.registers {
 		if afresh || r.Unsaved() {
 			frame = wire.AppendNested(frame, logRegister, func(b []byte) []byte { return r.AppendUpdate(b, afresh) })
 		}
@@ -131,7 +132,7 @@ func (w *Witness) saveAddenda() error {
 			return w.saveAddenda()
 		}
 	} else {
-		w.wardship.unlogged = false
+		w.unlogged = false
 		return nil
 	}
 	if err != nil {
@@ -140,10 +141,10 @@ func (w *Witness) saveAddenda() error {
 	for _, d := range w.state.Wards {
 		d.logged, d.position = d.manifest, d.Stamps[progress]
 	}
-	for _, r := range w.wardship.registers {
+	for _, r := range w.registers {
 		r.Saved(afresh)
 	}
-	log.generation, w.wardship.unlogged = log.generation+1, false
+	log.generation, w.unlogged = log.generation+1, false
 	w.counts.syncs.Add(1)
 	return w.mark.update(func(v *markValues) { v.logged = log.generation })
 }
@@ -258,33 +259,66 @@ func readEntry(entry []byte, held map[wire.NodeID]custody) error {
 
 // openAddenda loads the log into the wards, and reports whether it still has every frame that the mark knows of. The
 // first save writes the log afresh, so nothing rests on bytes that a failed sync left in the page cache.
-func (w *Witness) openAddenda() (whole bool, err error) {
+func (w *Wards) openAddenda() (whole bool, err error) {
 	held, generation, err := readAddenda(w.cfg.Data, func(update []byte) error { return w.registerOf(register.ArchiveOf(update)).Restore(update) })
-	w.wardship.registers = slices.DeleteFunc(w.wardship.registers, func(r *register.Ward) bool { return !r.Genuine() })
+	w.registers = slices.DeleteFunc(w.registers, func(r *register.Ward) bool { return !r.Genuine() })
 	damaged := errors.Is(err, vfs.ErrCorrupt)
 	if err != nil && !damaged && !errors.Is(err, fs.ErrNotExist) {
 		return false, fmt.Errorf("open %s: %w", addendaFile, err)
 	}
 	for _, d := range w.state.Wards {
-		member, ok := w.roster.ByID(d.Owner)
+		member, ok := w.node.members().ByID(d.Owner)
 		for id, c := range held {
 			// A merged fork can give an owner another ID. Its position still counts, but its manifest names the old one.
-			if !ok || id != d.Owner && w.roster.Forks() == 0 {
+			if !ok || id != d.Owner && w.node.members().Forks() == 0 {
 				continue
 			}
-			if c.position.outranks(d.Stamps[progress]) && w.wasSigned(c.position, progress, member.Key) {
+			if c.position.outranks(d.Stamps[progress]) && w.signer.wasSigned(c.position, progress, member.Key) {
 				d.Stamps[progress] = c.position
 			}
-			if id == d.Owner && (w.roster.Forks() == 0 || w.signedBy(member, c.manifest)) {
+			if id == d.Owner && (w.node.members().Forks() == 0 || w.signedBy(member, c.manifest)) {
 				d.manifest = c.manifest
 			}
 		}
 	}
-	w.wardship.log.generation = max(generation, w.mark.logged)
+	w.log.generation = max(generation, w.mark.logged)
 	return !damaged && generation >= w.mark.logged, nil
 }
 
-func (w *Witness) signedBy(owner *roster.Member, m *manifest.Manifest) bool {
-	_, err := manifest.Verify(m.Bytes(), owner, w.roster.Alliance())
+func (w *Wards) signedBy(owner *roster.Member, m *manifest.Manifest) bool {
+	_, err := manifest.Verify(m.Bytes(), owner, w.node.members().Alliance())
 	return err == nil
+}
+
+// hearBare keeps the manifest and the progress stamp of a bare append, if it is from the process with the highest claim, and
+// queues the receipt. It checks the signature of neither: the link has authenticated the sender, and a bad manifest can spoil only
+// the sender's archive. Any member to which they are passed on does check.
+func (w *Wards) hearBare(now clock.Instant, in *received) {
+	m, stamps := in.register, readStamps(in.register.Stamps)
+	if m.Kind != register.Append || !in.sender.Machine.IsFirst() || w.node.outrunsOriginalsWrites(now, in.from, stamps[progress]) {
+		return
+	}
+	told := message{kind: report, stamps: [slots]stamp{claim: stamps[claim]}, asker: m.Process, sent: m.Sent, knowsRegisters: in.kind != addendum || in.knowsRegisters}
+	d := w.hearTell(now, in.sender, &told)
+	if d == nil {
+		return
+	}
+	reply := &register.Message{Kind: register.Report, Flags: register.Bare, Process: w.nonce, Nonce: m.Process, Sent: m.Sent, Position: m.Position, Standing: register.Voting}
+	switch err := w.holdSent(d, stamps[claim].Major, m.Head, m.Delta); {
+	case errors.Is(err, manifest.ErrMissing):
+		reply.Lacks, reply.Have = 1, manifest.AppendHave([]byte{}, d.manifest)
+	case err != nil:
+		w.counts.forged.Add(1)
+		return
+	default:
+		if stamps[progress].outranks(d.Stamps[progress]) {
+			d.Stamps[progress] = stamps[progress]
+		}
+		if w.confirm(d, false, m.Nonce == w.nonce); d.current {
+			reply.Flags |= register.Led
+		}
+		w.unlogged, reply.Leases = true, w.leasesFor(d, now.Mono)
+	}
+	d.hear(now.Mono, &told)
+	w.reports = append(w.reports, envelope{in.sender, reply})
 }

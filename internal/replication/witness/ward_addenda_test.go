@@ -190,14 +190,14 @@ func TestTheLogStaysShortAndItsLossIsNoticed(t *testing.T) {
 		}
 	}
 	w := net.nodes[1]
-	if size := w.wardship.log.writer.Size(); size > 2*addendaSlack || w.Stats().Syncs < writes || net.holders(fmt.Sprint(writes-1), writes) == 0 {
+	if size := w.wards.log.writer.Size(); size > 2*addendaSlack || w.Stats().Syncs < writes || net.holders(fmt.Sprint(writes-1), writes) == 0 {
 		t.Fatalf("after %d syncs the log has %d bytes", w.Stats().Syncs, size)
 	}
-	if w.open(); w.ward(0).Doubt || w.ward(0).Stamps[progress].Minor != writes {
-		t.Errorf("after a restart the ward is %+v", w.ward(0))
+	if w.open(); w.wards.ward(0).Doubt || w.wards.ward(0).Stamps[progress].Minor != writes {
+		t.Errorf("after a restart the ward is %+v", w.wards.ward(0))
 	}
 	must(t, w.data.Remove(addendaFile))
-	if w.open(); !w.ward(0).Doubt {
+	if w.open(); !w.wards.ward(0).Doubt {
 		t.Error("a witness trusts its memory without its log")
 	}
 }

@@ -17,29 +17,29 @@ const (
 	crowdedWait = 3 * time.Second
 )
 
-func (w *Witness) heldBytes() (sum int) {
-	for _, r := range w.wardship.registers {
+func (w *Wards) heldBytes() (sum int) {
+	for _, r := range w.registers {
 		sum += r.Bytes()
 	}
 	return sum
 }
 
 // hasRoomFor reports whether the log could take a message's entries, and then be written afresh.
-func (w *Witness) hasRoomFor(r *register.Ward, m *register.Message) bool {
+func (w *Wards) hasRoomFor(r *register.Ward, m *register.Message) bool {
 	more := r.Growth(m)
 	all := w.heldBytes() + more
-	return more <= 0 || all <= fewBytes || w.wardship.log.retryAt == 0 && w.cfg.Data.Room() >= int64(all+all/8+more)
+	return more <= 0 || all <= fewBytes || w.log.retryAt == 0 && w.cfg.Data.Room() >= int64(all+all/8+more)
 }
 
 // tryAddenda is saveAddenda, and reports any failure itself.
-func (w *Witness) tryAddenda(now clock.Instant) {
-	log := &w.wardship.log
+func (w *Wards) tryAddenda(now clock.Instant) {
+	log := &w.log
 	if now.Mono < log.retryAt && w.heldBytes() > fewBytes {
 		return
 	}
 	log.retryAt = 0
 	if err := w.saveAddenda(); err != nil {
-		if log.retryAt, w.wardship.unlogged = now.Mono+retryMost, true; w.cfg.Failed != nil {
+		if log.retryAt, w.unlogged = now.Mono+retryMost, true; w.cfg.Failed != nil {
 			w.cfg.Failed(fmt.Errorf("this node confirms no other member's writes until its disk can store them: %w", err))
 		}
 	}

@@ -60,8 +60,8 @@ func TestADoubtStaysOnTheDiskUntilTheLogHasWhatEndedIt(t *testing.T) {
 	for _, want := range []bool{true, false} {
 		net.run(10 * time.Second)
 		saved, err := loadState(w.data)
-		if must(t, err); !w.ward(0).current || saved.Wards[w.findWard(0)].Doubt != want {
-			t.Fatalf("want a saved doubt: %v; the ward is %+v", want, w.ward(0))
+		if must(t, err); !w.wards.ward(0).current || saved.Wards[w.wards.findWard(0)].Doubt != want {
+			t.Fatalf("want a saved doubt: %v; the ward is %+v", want, w.wards.ward(0))
 		}
 		w.data.SetHook(nil)
 	}
@@ -76,7 +76,7 @@ func TestAWitnessTakesOnlyTheEntriesThatFitItsDiskTwice(t *testing.T) {
 	}{{0, 1000, true}, {0, 200_000, false}, {300_000, 200_000, false}, {500_000, 200_000, true}} {
 		w.data.SetCapacity(w.data.Used() + int64(c.room))
 		m := &register.Message{Kind: register.Append, Tail: &register.Tail{Position: register.Position{Seq: 1}}, From: 1, Entries: [][]byte{make([]byte, c.bytes)}}
-		if w.hasRoomFor(w.registerOf(register.Key{1}), m) != c.takes {
+		if w.wards.hasRoomFor(w.wards.registerOf(register.Key{1}), m) != c.takes {
 			t.Errorf("want %+v", c)
 		}
 	}

@@ -23,22 +23,9 @@ func (e *extent) append(dst []byte) []byte {
 
 func readExtent(r *wire.Reader) *extent { return &extent{r.Uvarint(), r.Uvarint(), r.Uvarint()} }
 
-// extent returns the node's own, or nil if its disk is known to lack something.
-func (w *Witness) extent() *extent {
-	if w.phase > checked || w.accepting || !w.trusted() || len(w.state.Lineage) == 0 {
-		return nil
-	}
-	e := &extent{pledge: w.newestPledge().Number}
-	if len(w.witnessing()) > 0 {
-		last := w.state.Lineage.position(w.cfg.Store.Seq())
-		e.incarnation, e.seq = last.incarnation, last.seq
-	}
-	return e
-}
-
 // hearExtent keeps the first extent that a ward has sent to this process. A later one is no surer, and harder to reach.
-func (w *Witness) hearExtent(from wire.NodeID, m *message) {
-	if i := w.findWard(from); i >= 0 && m.asker == w.wardship.nonce && w.state.Wards[i].extent == nil {
+func (w *Wards) hearExtent(from wire.NodeID, m *message) {
+	if i := w.findWard(from); i >= 0 && m.asker == w.nonce && w.state.Wards[i].extent == nil {
 		w.state.Wards[i].extent = m.extent
 	}
 }

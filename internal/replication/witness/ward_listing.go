@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -27,15 +28,15 @@ const (
 func (d *ward) neverStarted() bool { return !d.Stamps[claim].exists() }
 
 // unlist withdraws a ward's listing. It takes effect before any reply leaves.
-func (w *Witness) unlist(d *ward) {
+func (w *Wards) unlist(d *ward) {
 	if d.listed {
-		d.listed, w.wardship.change = false, true
+		d.listed, w.change = false, true
 	}
 }
 
 // held returns what this node's manifest says about its wards. It leaves out a ward that is not listed, if the ward is
 // unconfirmed or has replaced this witness. An omission counts toward no quorum, so it cannot hide a newer pledge.
-func (w *Witness) held() []pledge.Held {
+func (w *Wards) held() []pledge.Held {
 	var held []pledge.Held
 	for _, d := range w.state.Wards {
 		h := pledge.Held{Owner: d.Owner, Number: d.Stamps[header].Major, Listed: d.listed}
@@ -55,21 +56,20 @@ func (w *Witness) held() []pledge.Held {
 
 // lookAtWards finds the wards that are silent. It lists those about which this node is up to date, and starts or
 // continues a merge for the others.
-func (w *Witness) lookAtWards(now clock.Instant) {
-	k := &w.wardship
-	if now.Mono < k.nextLook || w.phase != checked {
+func (w *Wards) lookAtWards(now clock.Instant) {
+	if now.Mono < w.nextLook {
 		return
 	}
-	k.nextLook = max(now.Mono+watchEvery, k.mergeFrom)
-	lookBy := func(at time.Duration) { k.nextLook = min(k.nextLook, at) }
-	if now.Mono < k.mergeFrom {
-		lookBy(k.mergeFrom)
+	w.nextLook = max(now.Mono+watchEvery, w.mergeFrom)
+	lookBy := func(at time.Duration) { w.nextLook = min(w.nextLook, at) }
+	if now.Mono < w.mergeFrom {
+		lookBy(w.mergeFrom)
 	}
 	if w.noteEmpty(now) {
 		lookBy(now.Mono + lookEvery)
 	}
 	w.cfg.View.Read(func(v *view.State) {
-		if v.Roster != w.roster {
+		if v.Roster != w.node.members() {
 			lookBy(now.Mono + retryFirst)
 			return
 		}
@@ -85,23 +85,23 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		}
 	})
 	for _, d := range w.state.Wards {
-		member, ok := w.roster.ByID(d.Owner)
+		member, ok := w.node.members().ByID(d.Owner)
 		if ok && d.unconfirmed(w.cfg.Self) {
-			k.call(d.Owner)
+			w.call(d.Owner)
 			lookBy(now.Mono + retryMost)
 		}
 		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !d.names(w.cfg.Self) {
 			w.unlist(d)
 			continue
 		}
-		if lookBy(now.Mono + lookEvery); d.neverStarted() && d.viewed == nil && d.hint == nil && !d.Doubt && d.wait >= lookEvery && w.sawAllOf(member) {
+		if lookBy(now.Mono + lookEvery); d.neverStarted() && d.viewed == nil && d.hint == nil && !d.Doubt && d.wait >= lookEvery && w.node.sawAllOf(member) {
 			w.confirm(d, true, true) // too few others answer for a merge, which could only bring what this node has missed
 		}
 		switch {
 		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
 			lookBy(d.heardAt + lookEvery) // a busy ward may have had only 9 s of its lease left
 		case !d.current || !d.confirmed:
-			if now.Mono >= k.mergeFrom {
+			if now.Mono >= w.mergeFrom {
 				lookBy(w.inquire(now, d, member))
 			}
 		case d.appendedAt != 0 && now.Mono < d.appendedAt+lookEvery:
@@ -110,7 +110,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
 		case d.neverStarted() && d.viewed == nil && vouching.MayBeEmpty(member) && !w.state.Reseated:
-			d.listed, k.change = true, k.change || !d.listed
+			d.listed, w.change = true, w.change || !d.listed
 		}
 	}
 }
@@ -118,13 +118,13 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 // keepPledge stores a gossiped manifest for a ward that sends no addenda, once for each of its pledges. Only a manifest has the
 // content of a pledge, and no view is saved. So otherwise nobody could tell what a silent ward may hold, or that
 // it has a mirror, once the other members had restarted together.
-func (w *Witness) keepPledge(d *ward) {
+func (w *Wards) keepPledge(d *ward) {
 	m := d.viewed
 	if !committed(d.Stamps[header], m) || m.Standing.Own.Kind == pledge.Manifest || m.Standing.Own.Kind == pledge.Anything && m.Standing.Own.Mirror == 0 {
 		return
 	}
 	if held := d.manifest; !d.joint && (held == nil || held.Edition().Before(m.Edition()) && (!committed(d.Stamps[header], held) || bringsStewards(w.cfg.Chain.Current(), held, m))) {
-		d.manifest, w.wardship.unlogged = m, true
+		d.manifest, w.unlogged = m, true
 		w.unlist(d)
 	}
 }
@@ -136,35 +136,35 @@ func bringsStewards(r *roster.Roster, held, next *manifest.Manifest) bool {
 
 // mayBeRunning asks a ward that has no recent beat to answer, and reports whether it still has time to. A running ward
 // should not be listed: planners can ask it directly, and if gossip is merely slow, listings would slow it further.
-func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
+func (w *Wards) mayBeRunning(now clock.Instant, d *ward) bool {
 	if w.cfg.Net.Path(d.Owner.FirstMachine()).State == wire.Down {
 		return false
 	}
 	if d.calledAt <= d.heardAt {
 		d.calledAt = now.Mono
-		w.wardship.call(d.Owner)
+		w.call(d.Owner)
 	}
 	return now.Mono < d.calledAt+lookEvery
 }
 
 // list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
-func (w *Witness) list(d *ward, member *roster.Member) {
-	d.listed, w.wardship.change = true, w.wardship.change || !d.listed
+func (w *Wards) list(d *ward, member *roster.Member) {
+	d.listed, w.change = true, w.change || !d.listed
 	if d.viewed != nil && !d.viewed.Edition().Before(d.manifest.Edition()) {
 		return
 	}
 	if _, err := w.verify(d, member, d.manifest.Bytes()); err == nil {
-		w.wardship.relays = append(w.wardship.relays, d.manifest)
+		w.relays = append(w.relays, d.manifest)
 	}
 }
 
 // verify checks a head of a ward's. One by a removed mirror passes if the ward or the view has a manifest of its incarnation.
-func (w *Witness) verify(d *ward, owner *roster.Member, signed []byte) (*manifest.Head, error) {
-	head, err := manifest.Verify(signed, owner, w.roster.Alliance())
+func (w *Wards) verify(d *ward, owner *roster.Member, signed []byte) (*manifest.Head, error) {
+	head, err := manifest.Verify(signed, owner, w.node.members().Alliance())
 	if err == nil {
 		return head, nil
 	}
-	if head, _ = manifest.VerifyFormer(signed, owner, w.roster.Alliance()); head != nil {
+	if head, _ = manifest.VerifyFormer(signed, owner, w.node.members().Alliance()); head != nil {
 		for _, known := range [...]*manifest.Manifest{d.manifest, d.viewed} {
 			if known != nil && known.Machine != 0 && known.Version.Incarnation() == head.Version.Incarnation() {
 				return head, nil
@@ -175,14 +175,14 @@ func (w *Witness) verify(d *ward, owner *roster.Member, signed []byte) (*manifes
 }
 
 // findWards makes a ward of each silent member that has this node for a witness, as far as the view or the roster tells.
-func (w *Witness) findWards(now clock.Instant, v *view.State) {
-	for i := range w.roster.Members {
-		m := &w.roster.Members[i]
+func (w *Wards) findWards(now clock.Instant, v *view.State) {
+	for i := range w.node.members().Members {
+		m := &w.node.members().Members[i]
 		e := v.Entry(m.ID)
 		var witnesses []wire.NodeID
 		switch {
 		case m.ID == w.cfg.Self:
-		case e.Manifest == nil && now.Mono >= w.wardship.openedAt+listAfter:
+		case e.Manifest == nil && now.Mono >= w.openedAt+listAfter:
 			witnesses = placement.FirstOf(v, m)
 		case e.Manifest != nil && now.Age(e.Vouched) >= listAfter && e.Manifest.Standing.Own != nil:
 			witnesses = e.Manifest.Standing.Own.Witnesses
@@ -196,4 +196,32 @@ func (w *Witness) findWards(now clock.Instant, v *view.State) {
 // committed reports whether a manifest shows that the pledge of a header was committed.
 func committed(h stamp, m *manifest.Manifest) bool {
 	return m != nil && m.Standing.Own != nil && m.Standing.Own.Number == h.Major && (h.paired() || digest(m.Standing.Own) == h.Tag|1)
+}
+
+// noteEmpty renews the view's EmptyAsOf from the witnesses' listings, and reports whether any member still counts as empty.
+// It also says whether an admission alone may count. A member may have run before that if steps can have been dropped,
+// or this node was in another alliance. One that started on its operator's word may not have heard of dropped steps.
+// And one whose roster no other member has confirmed may have gone back to a snapshot, and be learning of old admissions.
+func (w *Wards) noteEmpty(now clock.Instant) bool {
+	once := w.node.members().StewardsSet == 0 && len(w.cfg.Chain.DroppedKeys()) == 0 && !w.state.Reseated && w.node.knowsAllAdmissions()
+	empty, changed := map[wire.NodeID]clock.Instant{}, false
+	w.cfg.View.Read(func(v *view.State) {
+		pledges := vouching.ReadPledges(v, now)
+		for i := range v.Roster.Members {
+			id := v.Roster.Members[i].ID
+			if asOf, ok := pledges.NeverWrote(id); ok {
+				empty[id] = asOf
+			}
+		}
+		changed = len(empty) > 0 || v.AdmitsOnce != once
+	})
+	if changed {
+		w.cfg.View.Write(func(v *view.State) {
+			if v.Roster == w.node.members() {
+				v.AdmitsOnce = once
+				maps.Copy(v.EmptyAsOf, empty)
+			}
+		})
+	}
+	return len(empty) > 0
 }

@@ -18,13 +18,13 @@ const (
 )
 
 // memoryFor returns how many bytes of entries a ward may hold.
-func (w *Witness) memoryFor(r *register.Ward) int {
+func (w *Wards) memoryFor(r *register.Ward) int {
 	budget := int(cmp.Or(w.cfg.Memory, memory.DefaultTarget) / backlogShare)
 	return r.Room(max(budget-w.heldBytes()+r.Bytes(), budget/leastShare))
 }
 
 // hasMemoryFor reports whether a ward may take a message's entries. If not, the witness is as good as away for that archive.
-func (w *Witness) hasMemoryFor(r *register.Ward, m *register.Message) bool {
+func (w *Wards) hasMemoryFor(r *register.Ward, m *register.Message) bool {
 	more := r.Growth(m)
 	return more <= 0 || r.Bytes()+more <= w.memoryFor(r)+register.Overrun
 }

@@ -34,7 +34,7 @@ type testified struct {
 }
 
 // mergeSets returns the sets of witnesses of which a merge needs a read quorum, or none if it cannot tell.
-func (w *Witness) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
+func (w *Wards) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
 	h := d.Stamps[header]
 	switch {
 	case h.exists() && h.Major < pledge.First(member.WitnessReset):
@@ -48,7 +48,7 @@ func (w *Witness) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
 	case d.hint != nil:
 		return [][]wire.NodeID{d.hint}
 	}
-	return [][]wire.NodeID{placement.First(w.roster.At(max(member.Admitted, member.WitnessReset)), d.Owner)}
+	return [][]wire.NodeID{placement.First(w.node.members().At(max(member.Admitted, member.WitnessReset)), d.Owner)}
 }
 
 // counts reports whether a witness has given a testimony that counts toward the merge. A blank one does not if the ward
@@ -76,15 +76,15 @@ func NeededToList(witnesses int) int {
 }
 
 // inquire asks the witnesses that have yet to testify, and returns when to ask again.
-func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (due time.Duration) {
+func (w *Wards) inquire(now clock.Instant, d *ward, member *roster.Member) (due time.Duration) {
 	if d.wait == 0 || now.Mono >= d.askedAt+d.wait {
-		m := message{kind: inquiry, about: d.Owner, asker: w.wardship.nonce, have: manifest.AppendHave([]byte{}, d.manifest)}
+		m := message{kind: inquiry, about: d.Owner, asker: w.nonce, have: manifest.AppendHave([]byte{}, d.manifest)}
 		if m.stamps[header] = d.Stamps[header]; d.manifest != nil {
 			m.head = d.manifest.Bytes()
 		}
 		ids := slices.Concat(w.mergeSets(d, member)...)
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-			if _, stays := w.roster.ByID(id); stays && id != w.cfg.Self && !d.counts(id) {
+			if _, stays := w.node.members().ByID(id); stays && id != w.cfg.Self && !d.counts(id) {
 				w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, m.encode())
 			}
 		}
@@ -96,28 +96,28 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 // hearInquiry queues a testimony of what this node has stored about an owner. It answers even while it abstains, or
 // witnesses that restarted together would wait for each other for ever. That is safe since one that merges adds its own
 // disk to a read quorum of others. A mirror adds none, so to it a witness that abstains says that it is in doubt.
-func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *message) {
+func (w *Wards) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *message) {
 	from := sender.Machine
-	owner, member := w.roster.ByID(m.about)
+	owner, member := w.node.members().ByID(m.about)
 	if !member || m.about == w.cfg.Self {
 		return
 	}
 	ownMirror := from.Member() == m.about && !from.IsFirst()
-	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.mayHaveForgotten(owner) || !from.IsFirst()}
+	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.node.members().Version(), doubt: w.mayHaveForgotten(owner) || !from.IsFirst()}
 	if ownMirror {
 		answer.steps = w.stepsAfter(m.roster)
 	}
 	i := w.findWard(m.about)
 	if h := m.stamps[header]; (i < 0 || !w.state.Wards[i].Stamps[header].exists()) && slices.Contains(h.Witnesses, w.cfg.Self) {
 		// This node may have no other way to learn that it is a witness.
-		if w.wasSigned(h, header, owner.Key) {
+		if w.signer.wasSigned(h, header, owner.Key) {
 			w.ward(m.about).hint = h.Witnesses
-			i, w.wardship.nextLook = w.findWard(m.about), 0
+			i, w.nextLook = w.findWard(m.about), 0
 		}
 	}
 	if i >= 0 {
 		d := w.state.Wards[i]
-		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != register.Votes || !from.IsFirst() && (!d.confirmed || !d.current)
+		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.node.voice() != register.Votes || !from.IsFirst() && (!d.confirmed || !d.current)
 		if answer.joint = d.joint; ownMirror && d.Stamps[header].paired() {
 			answer.doubt = true // only the register gives it a lease
 		} else if ownMirror {
@@ -127,25 +127,25 @@ func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *m
 			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have)
 		}
 	}
-	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})
+	w.replies = append(w.replies, reply{sender, answer})
 }
 
 // stepsAfter returns the next steps that a mirror's roster lacks, which its node cannot send while it is away.
-func (w *Witness) stepsAfter(version uint64) [][]byte {
-	held := w.roster.Shared(version)
+func (w *Wards) stepsAfter(version uint64) [][]byte {
+	held := w.node.members().Shared(version)
 	if held == 0 {
 		return nil
 	}
-	owed := w.roster.Entries(held)
+	owed := w.node.members().Entries(held)
 	return owed[:min(len(owed), maxSteps)]
 }
 
 // hearTestimony keeps any higher stamps and manifest that the owner has signed, and ends the merge once enough
 // witnesses have testified.
-func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
+func (w *Wards) hearTestimony(from wire.NodeID, m *message) {
 	i := w.findWard(m.about)
-	owner, member := w.roster.ByID(m.about)
-	if i < 0 || !member || m.asker != w.wardship.nonce {
+	owner, member := w.node.members().ByID(m.about)
+	if i < 0 || !member || m.asker != w.nonce {
 		return
 	}
 	d := w.state.Wards[i]
@@ -153,14 +153,14 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 		return // no inquiry was sent, or none is needed any more
 	}
 	for slot, s := range m.stamps {
-		if s.outranks(d.Stamps[slot]) && !w.wasSigned(s, slot, owner.Key) {
+		if s.outranks(d.Stamps[slot]) && !w.signer.wasSigned(s, slot, owner.Key) {
 			w.counts.forged.Add(1)
 			return
 		}
 	}
 	for slot, s := range m.stamps {
 		if s.outranks(d.Stamps[slot]) {
-			d.Stamps[slot], w.dirty, w.wardship.change, w.wardship.nextLook = s, true, true, 0
+			d.Stamps[slot], w.dirty, w.change, w.nextLook = s, true, true, 0
 			d.joint = d.joint && slot != header
 		}
 	}
@@ -171,14 +171,14 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 		}
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its testimony does not count.
-	if m.doubt || !w.roster.Includes(m.roster) {
+	if m.doubt || !w.node.members().Includes(m.roster) {
 		return
 	}
 	d.testified = append(slices.DeleteFunc(d.testified, func(t testified) bool { return t.witness == from }), testified{from, !m.stamps[header].exists()})
 	sets := w.mergeSets(d, owner)
 	for _, set := range sets {
 		others := slices.DeleteFunc(slices.Clone(set), func(id wire.NodeID) bool {
-			_, stays := w.roster.ByID(id)
+			_, stays := w.node.members().ByID(id)
 			return !stays || id == w.cfg.Self || !d.counts(id)
 		})
 		if len(others) < d.mergeQuorum(len(set)) {
@@ -187,7 +187,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 	}
 	if len(sets) > 0 && (d.Stamps[header].exists() || d.viewed == nil && d.hint == nil && !w.cfg.Chain.Dropped(owner.Key)) {
 		w.confirm(d, true, true)
-		d.merge, w.wardship.nextLook = merge{}, 0
+		d.merge, w.nextLook = merge{}, 0
 		w.counts.merges.Add(1)
 	}
 }

@@ -1,7 +1,9 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -26,46 +28,26 @@ type envelope struct {
 	*register.Message
 }
 
-// ReceiveRegister takes a message about another archive's register. It answers at once a request that needs no disk, such as
-// one for a lease, and queues any other for the next Tick.
-func (w *Witness) ReceiveRegister(now clock.Instant, from wire.ReturnAddress, m *register.Message) {
-	if m.Kind == register.Ask && m.From == 0 && m.Fellows == nil && w.mu.TryLock() {
-		defer w.mu.Unlock()
-		if !w.dirty && !w.wardship.unlogged && w.roster == w.cfg.Chain.Current() {
-			w.hear(now, &received{sender: from, register: m})
-			w.sendReports()
-			return
-		}
-	}
-	w.inbox.put(received{from: from.Machine.Member(), sender: from, at: now, register: m})
-	w.cfg.Wake()
-}
-
 // registerOf returns the ward of an archive's register, which is new if there was none.
-func (w *Witness) registerOf(archive register.Key) *register.Ward {
-	k := &w.wardship
-	if i := slices.IndexFunc(k.registers, func(r *register.Ward) bool { return r.Archive() == archive }); i >= 0 {
-		return k.registers[i]
+func (w *Wards) registerOf(archive register.Key) *register.Ward {
+	if i := slices.IndexFunc(w.registers, func(r *register.Ward) bool { return r.Archive() == archive }); i >= 0 {
+		return w.registers[i]
 	}
-	r := register.NewWard(register.Archive{Alliance: w.roster.Alliance(), First: archive}, register.KeyOf(w.publicKey()), k.nonce)
-	k.registers = append(k.registers, r)
+	r := register.NewWard(register.Archive{Alliance: w.node.members().Alliance(), First: archive}, register.KeyOf(w.cfg.Key.Public().(ed25519.PublicKey)), w.nonce)
+	w.registers = append(w.registers, r)
 	return r
 }
 
-func (w *Witness) footing(now clock.Instant, owner *roster.Member, d *ward) *register.Footing {
-	f := &register.Footing{
-		Votes: w.voice() == register.Votes, Since: max(w.wardship.openedAt, w.originalEnds), Leased: d.leases[0].at, Forgetful: d.Doubt,
+func (w *Wards) footing(now clock.Instant, owner *roster.Member, d *ward) *register.Footing {
+	return &register.Footing{
+		Votes: w.node.voice() == register.Votes, Since: max(w.openedAt, w.node.originalVotedUntil(now)), Leased: d.leases[0].at, Forgetful: d.Doubt,
 		Mirror: register.KeyOf(owner.Mirror().Key), LeastNumber: pledge.First(owner.WitnessReset),
 	}
-	if w.takingOver && w.overlapEnds == 0 {
-		f.Since = now.Mono
-	}
-	return f
 }
 
-func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *register.Message) {
-	machine, known := w.roster.Machine(sender.Machine)
-	owner, member := w.roster.ByKey(m.Archive[:])
+func (w *Wards) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *register.Message) {
+	machine, known := w.node.members().Machine(sender.Machine)
+	owner, member := w.node.members().ByKey(m.Archive[:])
 	if !known || !member || owner.ID == w.cfg.Self {
 		return
 	}
@@ -83,10 +65,10 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	switch {
 	case m.Kind != register.Report:
 		reply = w.obey(now, d, r, f, from, m, own)
-	case w.roster.Includes(m.Roster): // a witness with another may know of a reset that has replaced it
+	case w.node.members().Includes(m.Roster): // a witness with another may know of a reset that has replaced it
 		reply = r.HearFellow(now.Mono, f, from, m)
 	}
-	if w.wardship.unlogged = w.wardship.unlogged || r.Unsaved(); reply == nil || reply.Lacks > 0 && now.Mono < d.crowdedTo {
+	if w.unlogged = w.unlogged || r.Unsaved(); reply == nil || reply.Lacks > 0 && now.Mono < d.crowdedTo {
 		return
 	}
 	if room := w.memoryFor(r); room < register.Limit {
@@ -94,14 +76,14 @@ func (w *Witness) hearRegister(now clock.Instant, sender wire.ReturnAddress, m *
 	}
 	if own && !sender.Machine.IsFirst() {
 		reply.Steps = w.stepsAfter(m.Roster)
-	} else if own && w.voice() != register.Unsure {
+	} else if own && w.node.voice() != register.Unsure {
 		reply.Holder = d.Stamps[claim].name()
 	}
-	w.wardship.reports = append(w.wardship.reports, envelope{to: sender, Message: reply})
+	w.reports = append(w.reports, envelope{to: sender, Message: reply})
 }
 
 // obey returns the reply to a request. A ward takes a tail only along with the manifest that covers it.
-func (w *Witness) obey(now clock.Instant, d *ward, r *register.Ward, f *register.Footing, from register.Key, m *register.Message, own bool) *register.Message {
+func (w *Wards) obey(now clock.Instant, d *ward, r *register.Ward, f *register.Footing, from register.Key, m *register.Message, own bool) *register.Message {
 	if !own || m.Kind != register.Append || m.Head == nil || !r.Takes(f, from, m) {
 		return r.Hear(now.Mono, f, from, m)
 	}
@@ -123,13 +105,14 @@ func (w *Witness) obey(now clock.Instant, d *ward, r *register.Ward, f *register
 }
 
 // tendRegisters has the wards that abstain catch up, and lets the owners be listed whose leaders have sent their manifests.
-func (w *Witness) tendRegisters(now clock.Instant) {
-	k, spent := &w.wardship, false
-	for _, r := range k.registers {
+// It returns when it is due again.
+func (w *Wards) tendRegisters(now clock.Instant) time.Duration {
+	due, spent := time.Duration(math.MaxInt64), false
+	for _, r := range w.registers {
 		r.Shed(now.Mono)
 		spent = spent || r.Spent()
 		archive := r.Archive()
-		owner, member := w.roster.ByKey(archive[:])
+		owner, member := w.node.members().ByKey(archive[:])
 		if !member {
 			continue
 		}
@@ -138,27 +121,28 @@ func (w *Witness) tendRegisters(now clock.Instant) {
 			w.confirm(d, false, true)
 		}
 		if r.Merges() {
-			w.dueBy(r.Merge(now.Mono, w.footing(now, owner, d), func(to register.Key, m *register.Message) {
-				if fellow, stays := w.roster.ByKey(to[:]); stays {
-					k.reports = append(k.reports, envelope{to: wire.ReturnAddress{Machine: fellow.ID.FirstMachine()}, Message: m})
+			due = min(due, r.Merge(now.Mono, w.footing(now, owner, d), func(to register.Key, m *register.Message) {
+				if fellow, stays := w.node.members().ByKey(to[:]); stays {
+					w.reports = append(w.reports, envelope{to: wire.ReturnAddress{Machine: fellow.ID.FirstMachine()}, Message: m})
 				}
 			}))
 		}
 	}
 	switch {
 	case !spent:
-		k.log.eraseAt = 0
-	case k.log.eraseAt == 0:
-		k.log.eraseAt = now.Mono + eraseAfter
-	case now.Mono >= k.log.eraseAt:
-		k.log.limit, k.unlogged = 0, true
+		w.log.eraseAt = 0
+	case w.log.eraseAt == 0:
+		w.log.eraseAt = now.Mono + eraseAfter
+	case now.Mono >= w.log.eraseAt:
+		w.log.limit, w.unlogged = 0, true
 	}
+	return due
 }
 
-func (w *Witness) sendReports() {
-	for _, e := range w.wardship.reports {
-		e.Roster = w.roster.Version()
-		switch v := w.voice(); {
+func (w *Wards) sendReports() {
+	for _, e := range w.reports {
+		e.Roster = w.node.members().Version()
+		switch v := w.node.voice(); {
 		case e.Kind != register.Report:
 			w.cfg.Net.Request(wire.Request{To: e.to.Machine, Purpose: wire.ForRegister, Within: rules.ReplyTime}, e.Encode())
 		case v == register.Mute || v != register.Votes && e.Standing == register.Voting:
@@ -168,6 +152,6 @@ func (w *Witness) sendReports() {
 			w.cfg.Net.Reply(e.to, wire.ForRegister, e.Encode())
 		}
 	}
-	clear(w.wardship.reports)
-	w.wardship.reports = w.wardship.reports[:0]
+	clear(w.reports)
+	w.reports = w.reports[:0]
 }

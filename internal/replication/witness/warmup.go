@@ -24,18 +24,18 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	abstains := func(d *ward) bool { return d.Stamps[header].paired() && d.unconfirmed(w.cfg.Self) }
 	var doing string
 	switch own := w.state.Own.p; {
-	case now.Mono < max(w.wardship.mergeFrom, w.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains):
+	case now.Mono < max(w.wards.mergeFrom, w.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains):
 		doing = "starting: learning what other members have written, so as to be their witness again"
 	case w.paired() && w.overlaps(now): // any other node is Outwaiting
 		doing = "starting: waiting about 10 s after a reboot or vouch, so as to be the other members' witness again"
-	case now.Mono >= w.wardship.mergeFrom+patience:
+	case now.Mono >= w.wards.mergeFrom+patience:
 	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && !w.paired() && w.logged.Holders < rules.ReadQuorum(len(own.Witnesses)):
 		doing = storingPledge
 	case slices.ContainsFunc(w.state.Wards, unmerged):
 		doing = "starting: learning what silent members have written, from their other witnesses"
 	}
 	if w.warmingUp.Store(&doing); doing != "" {
-		for _, at := range [...]time.Duration{w.wardship.mergeFrom + patience, w.originalEnds, w.originalEnds + rules.MergeWait + patience} {
+		for _, at := range [...]time.Duration{w.wards.mergeFrom + patience, w.originalEnds, w.originalEnds + rules.MergeWait + patience} {
 			if at > now.Mono { // any other change comes with a Tick
 				w.dueBy(at)
 			}

@@ -101,12 +101,12 @@ type Witness struct {
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
-	mu       sync.Mutex
-	roster   *roster.Roster
-	state    state
-	dirty    bool  // state differs from its file
-	notes    notes // as saved
-	wardship wardship
+	mu     sync.Mutex
+	roster *roster.Roster
+	state  state
+	dirty  bool  // the owner's part of state differs from its file
+	notes  notes // as saved
+	wards  Wards
 	owner
 	shown   shown
 	standIn standIn
@@ -141,12 +141,37 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 		return nil, errors.Join(err, w.mark.file.close())
 	}
 	w.takeSeat()
-	if err = errors.Join(w.openWardship(now), w.openOwner(now)); err != nil {
+	if err = errors.Join(w.openWards(now), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	w.show(now, nil)
 	return w, nil
 }
+
+// openWards also finds whether the data folder is an earlier copy.
+func (w *Witness) openWards(now clock.Instant) error {
+	w.wards = Wards{cfg: &w.cfg, node: w, signer: w.signer, counts: &w.counts, state: &w.state, mark: w.mark, notes: &w.notes}
+	whole, err := w.wards.open(now)
+	if err != nil {
+		return err
+	}
+	w.wentBack = w.state.Generation < w.mark.generation
+	old := !whole || w.wentBack
+	if old || w.wards.strays || w.state.Generation == 0 {
+		err = w.notes.update(w.cfg.Home, func(n *notes) { n.ForgotUpTo = 0 })
+	}
+	if err != nil || !old {
+		return err
+	}
+	w.state.Generation = max(w.state.Generation, w.mark.generation)
+	w.wards.doubt(whole)
+	return w.saveState() // before the log is written afresh, which would hide that it was old
+}
+
+func (w *Witness) members() *roster.Roster { return w.roster }
+
+// unsaved reports whether the state differs from its file.
+func (w *Witness) unsaved() bool { return w.dirty || w.wards.dirty }
 
 // Tick handles what was received, and returns the time until it is due again.
 func (w *Witness) Tick(now clock.Instant) time.Duration {
@@ -172,23 +197,24 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.stepDrop(now)
 	w.stepOutdating(now)
 	w.stepLease(now)
-	if w.lookAtWards(now); w.phase == checked {
-		w.dueBy(w.wardship.nextLook)
+	if w.phase == checked {
+		w.wards.lookAtWards(now)
+		w.dueBy(w.wards.nextLook)
 	}
-	w.tendRegisters(now)
+	w.dueBy(w.wards.tendRegisters(now))
 	w.noteWarmUp(now)
 
 	err := w.save(now)
-	if w.show(now, err); err != nil || w.wardship.unlogged {
-		w.wardship.replies, w.wardship.reports = nil, nil // they are asked for again
+	if w.show(now, err); err != nil || w.wards.unlogged {
+		w.wards.replies, w.wards.reports = nil, nil // they are asked for again
 		w.dueBy(now.Mono + retryMost)
 	}
 	if err != nil {
-		w.wardship.relays = nil
+		w.wards.relays = nil
 		w.sendRenewals(now) // which rest on nothing that is unsaved
 		return retryMost
 	}
-	w.sendReplies(now)
+	w.wards.sendReplies(w.echoes(now))
 	w.sendRenewals(now)
 	w.sendTells(now)
 	if watching && w.shown.started != 0 {
@@ -201,7 +227,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 
 // save writes the mark, the addenda log and the state file, as far as they have changed. The log is only for others, so
-// its failure is no error: it leaves wardship.unlogged set, and the node then confirms none of their writes.
+// its failure is no error: it leaves wards.unlogged set, and the node then confirms none of their writes.
 func (w *Witness) save(now clock.Instant) error {
 	if w.phase == checked {
 		w.pledged = max(w.pledged, w.newestPledge().Number)
@@ -215,13 +241,13 @@ func (w *Witness) save(now clock.Instant) error {
 	if err := w.endBinding(); err != nil {
 		return err
 	}
-	w.tryAddenda(now)
-	w.settleDoubts()
+	w.wards.tryAddenda(now)
+	w.wards.settleDoubts()
 	return w.saveState()
 }
 
 func (w *Witness) saveState() error {
-	if !w.dirty {
+	if !w.unsaved() {
 		return nil
 	}
 	w.state.Generation++
@@ -240,7 +266,7 @@ func (w *Witness) saveState() error {
 	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
 		return err
 	}
-	w.dirty = false
+	w.dirty, w.wards.dirty = false, false
 	return nil
 }
 
@@ -275,7 +301,7 @@ func (w *Witness) Close() error {
 	if w.begun() {
 		w.noteOriginal()
 	}
-	return errors.Join(w.noteRosterFile(), w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
+	return errors.Join(w.noteRosterFile(), w.noteStop(), w.mark.file.close(), w.wards.close())
 }
 
 // Stats counts what a Witness has done since Open.

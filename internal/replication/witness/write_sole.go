@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"errors"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -9,7 +8,6 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/register"
-	"tidewater/internal/summary/manifest"
 )
 
 // A node that is not paired gives its register a register.Sole, and a witness stores the bare appends that follow from that.
@@ -86,37 +84,4 @@ func readStamps(b []byte) (stamps [slots]stamp) {
 		return [slots]stamp{}
 	}
 	return stamps
-}
-
-// hearBare keeps the manifest and the progress stamp of a bare append, if it is from the process with the highest claim, and
-// queues the receipt. It checks the signature of neither: the link has authenticated the sender, and a bad manifest can spoil only
-// the sender's archive. Any member to which they are passed on does check.
-func (w *Witness) hearBare(now clock.Instant, in *received) {
-	k, m, stamps := &w.wardship, in.register, readStamps(in.register.Stamps)
-	if m.Kind != register.Append || !in.sender.Machine.IsFirst() || w.overlaps(now) && stamps[progress].outranks(w.shared[in.from][progress]) {
-		return
-	}
-	told := message{kind: report, stamps: [slots]stamp{claim: stamps[claim]}, asker: m.Process, sent: m.Sent, knowsRegisters: in.kind != addendum || in.knowsRegisters}
-	d := w.hearTell(now, in.sender, &told)
-	if d == nil {
-		return
-	}
-	reply := &register.Message{Kind: register.Report, Flags: register.Bare, Process: k.nonce, Nonce: m.Process, Sent: m.Sent, Position: m.Position, Standing: register.Voting}
-	switch err := w.holdSent(d, stamps[claim].Major, m.Head, m.Delta); {
-	case errors.Is(err, manifest.ErrMissing):
-		reply.Lacks, reply.Have = 1, manifest.AppendHave([]byte{}, d.manifest)
-	case err != nil:
-		w.counts.forged.Add(1)
-		return
-	default:
-		if stamps[progress].outranks(d.Stamps[progress]) {
-			d.Stamps[progress] = stamps[progress]
-		}
-		if w.confirm(d, false, m.Nonce == k.nonce); d.current {
-			reply.Flags |= register.Led
-		}
-		k.unlogged, reply.Leases = true, k.leasesFor(d, now.Mono)
-	}
-	d.hear(now.Mono, &told)
-	k.reports = append(k.reports, envelope{in.sender, reply})
 }

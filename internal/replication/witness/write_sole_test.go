@@ -18,7 +18,7 @@ func TestAWitnessOnAnOldFolderGetsAWholeManifestThoughItsReceiptsAreLost(t *test
 	witness.drops = func(kind wire.Kind, _ []byte) bool { return kind == wire.Register }
 	witness.open()
 	net.run(3 * time.Second)
-	if held := witness.ward(0).manifest; held == nil || held.Seq != owner.cfg.Store.Seq() {
+	if held := witness.wards.ward(0).manifest; held == nil || held.Seq != owner.cfg.Store.Seq() {
 		t.Errorf("the witness holds %v", held)
 	}
 }
