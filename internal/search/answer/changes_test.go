@@ -1,3 +1,0 @@
-package answer
-
-import ()
