@@ -64,6 +64,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
 | [planner](planner.md), in part | One wave of asks, and asking again for winners |
 | [releases](releases.md) | Releasing a remote client's records without a message for each ask |
+| [old-programs](old-programs.md) | What went with the releases before 0.5.0, and what had to stay |
 | [faulty-member](faulty-member.md), in part | One member with a buggy build |
 | [machines](machines.md) | Telling an archive from its machines |
 
