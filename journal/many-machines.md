@@ -58,3 +58,45 @@ Each host still draws the sample that divides the archive, which is a 500th of i
 The old rule was too high for large archives, and too low for small ones: it foresaw 4.85 GB for [16 million records](where-the-time-goes.md), which took 6.39.
 
 Processes were dealt by their weight for searches, so shelves of 4 GB came last, and did not fit the gaps. They are now dealt by their disk, and each archive's site is chosen first.
+
+## Does it fit?
+
+| `lay-out`, with shelves of 30 million | Servers | GB, and at the peak | The last to load, for its speed | Core-hours, with six drivers of 4 cores |
+| --- | --- | --- | --- | --- |
+| 60 billion, one copy, disks of 22 GB | 546 of 2 cores, 15 of 4 and 3 of 8 | 10,700 and 13,800 | **Refused:** they have 12,400 | |
+| The same, with a second disk of 8 GB | The same | | 1.1 to 1.2 times the mean | 1,000 in 50 minutes |
+| The same, with only 22 GB | 660, by a slightly lower estimate of 13,500 | | 1.4 | 1,000 in 43 minutes |
+| Ten billion, with mirrors and two copies, 22 GB | 270 of 2 cores | 4,300 and 5,300 | 1.03 | 330 in 35 minutes |
+
+Of the 13,800 GB, segments are 8,800, kept layers 1,640, tiers 210, the scratch files of folds 2,000, and the entries that shelves keep for folds 1,100.
+That takes every member for a keeper, and all folds to run at once. Neither will be so on every machine, but either can be on any one, and we found no safe way to count less:
+
+- **Holding pieces back until a host's own fold has ended** frees room only beside the 45 largest heads. On other hosts most pieces are of larger archives than its own, and so must come first. We worked that out, and did not build it.
+- **So the peak is not within a tenth of the final size.** It is up to 1.29 times that by the estimate, and was 1.13 in a small run of 0.5.0. To get there, a fold would have to build its tiers as the entries arrive, with no copy on the head's disk.
+
+Two things are serial in the largest archive, by arithmetic, and may not fit the 16 minutes that load and warming have:
+
+- Its head fetches 15 to 20 bytes of entries for each of 3.3 billion records. At the 100,000 packets a second that [such a machine](full-size.md#the-setting) carries, that is six to eight minutes.
+- It then sends 6 GB of layers, at the 16 MB/s that a keeper's pace allows: six minutes more. Until then it matches any word, which costs asks and no answer.
+
+## What was tried before the run
+
+All on four cores of a busy machine, once each. This kernel cannot delay packets, so no rehearsal had distance between its sites.
+
+| | Result |
+| --- | --- |
+| 600 roll calls in one process, with the chair and a server lost | All got the same marks. The drivers sent a mark of 1 MB 332 times, and other machines the rest |
+| Laying out 1,000 nodes and 1,983 shelves | 8 s, and 1.2 MB as a mark |
+| The chair's part of a check, with 7.4 million written records | 18 s to read the ledgers, 8 s to scan them, and 1.2 GB. Working all six ledgers out took 5 s |
+| A server's part, for 1,200 searches | 3.4 to 4.3 µs a record. On 1,176 cores as slow as these, 60 billion take three to four minutes |
+| One of five shelves lost in a load, with one piece built | The others built its pieces. All 53 searches were good and right |
+| Two of five servers replaced by empty ones in a load, one with a head | Everything was loaded, and all 53 searches were good and right |
+| 18 servers in three sites, with mirrors, two copies and second disks. A server lost in a trial, and the chair in the check | The check began again, and none of 375 answers was wrong |
+
+**Found by those, or by reading:**
+
+- A trial that was broken off has made writes, which a later check must know of.
+- A replaced machine waited a minute for its empty shelves to be ready, which they cannot be before it has built.
+- A chair that had been cut off would have called everyone lost for a second. Hosts would then have built each other's pieces, and a load could have ended early.
+- Reading files to warm them does nothing for a node that has a cache of its own, so that step went.
+- A record that passes through a node was dealt as one that is built on a shelf, though it costs about three times as much.

@@ -34,14 +34,14 @@ Run it on all of them at about the same time, with the same steps and flags but 
   deal                     measure each machine, and lay the alliance out by their speed and disks
   up                       start the processes
   load                     load the corpus, and wait for the folds of archives with shelves
-  warm                     read the indexes into memory, and wait until every word filter is in use
+  warm                     wait until every word filter is in use; only a trial warms the caches
   SEED/MIX/RATE/DURATION   a trial, with a new seed
   check                    judge the samples of all trials since the last check
   down                     stop the processes
 
 Later steps can be given in a later command. Every driver keeps the files status and report in --out.`,
 		Example: "  tidebench hosts --dir net --hosts machines.txt --host $(hostname) --secret kelp --records 1000000000 --background \\\n" +
-			"    deal up load warm 71/field/2000/10m 72/holdout/2000/2m check",
+			"    deal up load warm 70/field/500/90s 71/field/2000/10m 72/holdout/2000/2m check",
 		Args: cobra.MinimumNArgs(1),
 		RunE: o.run,
 	}
@@ -60,7 +60,6 @@ Later steps can be given in a later command. Every driver keeps the files status
 	flags.DurationVar(&o.LoadLimit, "load-limit", 30*time.Minute, "go on without the archives that are not loaded by then")
 	flags.DurationVar(&o.Settle, "settle", 30*time.Second, "time no search sooner after the load, as answers may rightly lack it until then")
 	flags.DurationVar(&o.WarmLimit, "warm-limit", 3*time.Minute, "go on without the word filters that are not in use by then")
-	flags.IntVar(&o.WarmPercent, "warm-percent", 35, "how much of each segment warm reads, from its end")
 	flags.DurationVar(&o.Plan.Warmup, "warmup", 10*time.Second, "untimed load before each trial")
 	flags.Float64Var(&o.Plan.Writes, "writes", 5, "records written for each search")
 	flags.IntVar(&o.Plan.Sample, "sample", 600, "about how many answers of each trial to check")
@@ -76,8 +75,8 @@ func (o *hostsOptions) run(cmd *cobra.Command, words []string) error {
 	if err != nil {
 		return err
 	}
-	if o.Secret == "" || o.Patience < time.Second || o.WarmPercent < 0 || o.WarmPercent > 100 || o.Plan.Warmup < 0 || !(o.Plan.Writes >= 0) {
-		return errors.New("--secret must not be empty, --patience at least 1s, --warm-percent from 0 to 100, and --warmup and --writes not below 0")
+	if o.Secret == "" || o.Patience < time.Second || o.Plan.Warmup < 0 || !(o.Plan.Writes >= 0) {
+		return errors.New("--secret must not be empty, --patience at least 1s, and --warmup and --writes not below 0")
 	}
 	if o.Hosts, err = o.readHosts(); err != nil {
 		return err

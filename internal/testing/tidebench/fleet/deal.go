@@ -191,7 +191,8 @@ func (m *machine) unpack(ctx context.Context, l *layout) error {
 		if err := write(filepath.Join(node.Dir, config.RosterFile), l.Files[config.RosterFile]); err != nil {
 			return err
 		}
-		if m.marks.named("load begins") != nil && m.marks.named("load ends") == nil { // this machine replaces one that was lost
+		// A machine that replaces one lost in the load has its archives begin again, but for those that a mirror refills.
+		if m.marks.named("load begins") != nil && m.marks.named("load ends") == nil && node.MirrorDir == "" {
 			m.note(m.tidewater(ctx, "accept-loss", "--dir", filepath.Join(m.Dir, node.Dir)))
 		}
 	}

@@ -41,7 +41,6 @@ type Config struct {
 	LoadLimit    time.Duration
 	Settle       time.Duration // from the end of the load until any trial
 	WarmLimit    time.Duration
-	WarmPercent  int
 	Plan         driver.Plan // the writes, warm-up and sample of every trial
 	Standard     driver.Standard
 	BusyPlanners bool

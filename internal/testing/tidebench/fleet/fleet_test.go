@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/testing/tidebench/gauge"
 	"tidewater/internal/testing/tidebench/hosts"
 )
@@ -67,5 +68,36 @@ func TestAPhaseGivesItsTailAndTheTimeUntilThen(t *testing.T) {
 	got := strings.Join(strings.Fields(times.phases(phase{"done", times.ready})+times.last(nil)), " ")
 	if want := "done 50 90 100 60 0 0 0 40 0 0 0 0 j took 100 s"; !strings.Contains(got, want) {
 		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAChairThatWasCutOffCallsNobodyLost(t *testing.T) {
+	kept, _ := openMarks(vfs.OS(t.TempDir()))
+	r := newRoll(nil, []hosts.Host{{Name: "d", Driver: true}, {Name: "a"}, {Name: "b"}, {Name: "c"}}, 0, time.Minute, kept)
+	pass := func(d time.Duration) {
+		r.heard, r.woke = r.heard.Add(-d), r.woke.Add(-d)
+		for i := range r.seen {
+			r.seen[i].heard = r.seen[i].heard.Add(-d)
+		}
+	}
+	hearFirst := func(machines int, at string) (a answer) {
+		for host := range machines {
+			a = r.hear(t.Context(), report{Host: host, At: at})
+		}
+		return a
+	}
+	hearFirst(4, "")
+	pass(2 * time.Minute)
+	end := meeting{name: "load ends", deadline: time.Now().Add(time.Hour)}
+	a := hearFirst(3, end.name)
+	if all, _ := r.due(end); a.Lost != nil || all != nil {
+		t.Errorf("it has given up on %v, or ended the step", a.Lost)
+	}
+	for range 2 {
+		pass(20 * time.Second)
+		hearFirst(3, end.name)
+	}
+	if all, lost := r.due(end); all == nil || len(lost) != 1 {
+		t.Errorf("it still waits for a silent machine: %v", lost)
 	}
 }

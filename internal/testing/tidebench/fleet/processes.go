@@ -123,32 +123,30 @@ type diskUse struct{ Segments, Tiers, Kept, Other int64 }
 
 func (d diskUse) all() int64 { return d.Segments + d.Tiers + d.Kept + d.Other }
 
-// eachFile visits the files of the machine's processes, on any disk, but for those that a merge removes meanwhile.
-func (p *processes) eachFile(visit func(path string, size int64)) {
+func (d *diskUse) add(name string, size int64) {
+	switch filepath.Ext(name) {
+	case ".seg":
+		d.Segments += size
+	case ".tier":
+		d.Tiers += size
+	case ".layers":
+		d.Kept += size
+	default:
+		d.Other += size
+	}
+}
+
+// diskUse counts the files of the machine's processes, on any disk, but for those that a merge removes meanwhile.
+func (p *processes) diskUse() (d diskUse) {
 	for _, dir := range p.dirs {
 		_ = filepath.WalkDir(dir+"/", func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
 				if info, err := entry.Info(); err == nil {
-					visit(path, info.Size())
+					d.add(path, info.Size())
 				}
 			}
 			return nil
 		})
 	}
-}
-
-func (p *processes) diskUse() (d diskUse) {
-	p.eachFile(func(path string, size int64) {
-		switch filepath.Ext(path) {
-		case ".seg":
-			d.Segments += size
-		case ".tier":
-			d.Tiers += size
-		case ".layers":
-			d.Kept += size
-		default:
-			d.Other += size
-		}
-	})
 	return d
 }

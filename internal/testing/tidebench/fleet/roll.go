@@ -29,7 +29,10 @@ type roll struct {
 	changed chan struct{} // is closed when own changes in a way that others wait for
 	links   map[int]*link // by driver
 	known   int           // the most marks that any machine is known to have
-	seen    []seen        // by machine; on a driver only
+	// The rest is of a driver.
+	seen  []seen    // by machine
+	heard time.Time // any other machine
+	woke  time.Time // when it last did so after a long silence, which was then its own
 }
 
 // A report is what a machine says of itself.
@@ -132,9 +135,17 @@ func (r *roll) Lost() []string {
 	return r.marks.last().Lost
 }
 
+// isLost is a driver's own opinion. One that has been cut off, or has stood still, first gives all machines time to report.
+func (r *roll) isLost(host int) bool {
+	if time.Since(r.woke) < r.patience/2 && !slices.Contains(r.marks.last().Lost, r.hosts[host].Name) {
+		return false
+	}
+	return r.isSilent(host, r.seen[host].heard)
+}
+
 func (r *roll) unheard() (lost []string) {
 	for i := range r.seen {
-		if r.isSilent(i, r.seen[i].heard) {
+		if r.isLost(i) {
 			lost = append(lost, r.hosts[i].Name)
 		}
 	}
@@ -168,6 +179,12 @@ func (r *roll) hear(ctx context.Context, rep report) answer {
 	go r.copyMarks(ctx, rep.Marks, rep.Host)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if rep.Host != r.self {
+		if !r.heard.IsZero() && time.Since(r.heard) > r.patience/2 {
+			r.woke = time.Now()
+		}
+		r.heard = time.Now()
+	}
 	s := &r.seen[rep.Host]
 	s.report, s.heard, r.known = rep, time.Now(), max(r.known, rep.Marks)
 	if n := len(s.history); n == 0 || rep.Moment.After(s.history[n-1].at) {
@@ -253,7 +270,7 @@ func (r *roll) due(at meeting) (all []seen, lost []string) {
 	}
 	followers, ready := 0, true
 	for i := range r.seen {
-		if s := &r.seen[i]; !r.isSilent(i, s.heard) {
+		if s := &r.seen[i]; !r.isLost(i) {
 			if ready = ready && s.At == at.name; s.Chair == r.self && time.Since(s.heard) < r.patience/2 {
 				followers++
 			}
@@ -277,7 +294,7 @@ func (r *roll) leave(ctx context.Context) {
 			needed = needed || l.told < count && !r.isSilent(driver, l.heard) && time.Since(began) < 10*r.beat()
 		}
 		for i := range r.seen {
-			needed = needed || r.hosts[r.self].Driver && r.seen[i].Marks < count && !r.isSilent(i, r.seen[i].heard)
+			needed = needed || r.hosts[r.self].Driver && r.seen[i].Marks < count && !r.isLost(i)
 		}
 		r.mu.Unlock()
 		if !needed {

@@ -3,11 +3,8 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -26,7 +23,6 @@ func (m *machine) warm(ctx context.Context) error {
 		return m.awaitFilters(ctx)
 	}
 	m.revive(ctx)
-	m.readFiles(ctx)
 	return nil
 }
 
@@ -52,20 +48,6 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), left[0].Archive))
 	}
 	return nil
-}
-
-// readFiles reads the end of each segment, where its indexes are, and then the word filters, as days of searches would have.
-func (m *machine) readFiles(ctx context.Context) {
-	for _, percents := range []map[string]int64{{".seg": int64(m.WarmPercent)}, {".tier": 100, ".layers": 100}} {
-		m.processes.Load().eachFile(func(path string, size int64) {
-			if tail := size * percents[filepath.Ext(path)] / 100; tail > 0 && ctx.Err() == nil {
-				if file, err := os.Open(path); err == nil { // a merge may have removed it
-					_, _ = io.CopyBuffer(struct{ io.Writer }{io.Discard}, io.NewSectionReader(file, size-tail, tail), make([]byte, 1<<20))
-					_ = file.Close()
-				}
-			}
-		})
-	}
 }
 
 // pairs keeps the path between every two machines in use, with one small datagram in each round.
