@@ -69,7 +69,7 @@ Processes were dealt by their weight for searches, so shelves of 4 GB came last,
 | Ten billion, with mirrors and two copies, 22 GB | 270 of 2 cores | 4,300 and 5,300 | 1.03 | 330 in 35 minutes |
 
 Of the 13,800 GB, segments are 8,800, kept layers 1,640, tiers 210, the scratch files of folds 2,000, and the entries that shelves keep for folds 1,100.
-That takes every member for a keeper, and all folds to run at once. Neither will be so on every machine, but either can be on any one, and we found no safe way to count less:
+That takes every member for a keeper, since sites and silences move that role, and all folds to run at once. Neither will be so on every machine, but either can be on any one, and we found no safe way to count less:
 
 - **Holding pieces back until a host's own fold has ended** frees room only beside the 45 largest heads. On other hosts most pieces are of larger archives than its own, and so must come first. We worked that out, and did not build it.
 - **So the peak is not within a tenth of the final size.** It is up to 1.29 times that by the estimate, and was 1.13 in a small run of 0.5.0. To get there, a fold would have to build its tiers as the entries arrive, with no copy on the head's disk.
