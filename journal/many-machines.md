@@ -72,7 +72,7 @@ Of the 13,800 GB, segments are 8,800, kept layers 1,640, tiers 210, the scratch 
 That takes every member for a keeper, since sites and silences move that role, and all folds to run at once. Neither will be so on every machine, but either can be on any one, and we found no safe way to count less:
 
 - **Holding pieces back until a host's own fold has ended** frees room only beside the 45 largest heads. On other hosts most pieces are of larger archives than its own, and so must come first. We worked that out, and did not build it.
-- **So the peak is not within a tenth of the final size.** It is up to 1.29 times that by the estimate, and was 1.13 in a small run of 0.5.0. To get there, a fold would have to build its tiers as the entries arrive, with no copy on the head's disk.
+- **So the peak is not within a tenth of the final size.** It is up to 1.29 times that by the estimate, and was 1.13 and 1.16 in two small runs. To get there, a fold would have to build its tiers as the entries arrive, with no copy on the head's disk.
 
 Two things are serial in the largest archive, by arithmetic, and may not fit the 16 minutes that load and warming have:
 

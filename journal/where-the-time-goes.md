@@ -52,6 +52,20 @@ We first gave each server 600 MiB. Its processes took 180 to 360 MB of that, so 
 At 100 a second **none of 6,797 searches was good, and 94% were late,** with 23% of the time spent waiting for the disk. We broke that trial off after 86 s, and started the processes again for those above. Its answers were not checked.
 So the step from a few reads an ask to a collapse is short, and the deadline does not hold in it.
 
+## Again, at aae757f9
+
+That has the new builder and the cache of checked pages. The command was the same, and the machine as busy, but now its disk was short too: the median write took 0.8 to 2.1 s. **So this compares nothing,** but it shows no gain.
+
+| | 916b90f9 | aae757f9 |
+| --- | --: | --: |
+| The load, and its limit, s | 513, 210 | 549, 200 |
+| µs a record in `tidebench`, and in nodes and shelves | 30, 59 | 34, 60 |
+| Good at 100 a second; late | 67%; 1 | 47%; 14 |
+| CPU ms, and reads, an ask in the second minute | 11.3, 6.0 | 14.2, 6.2 |
+| GB at the end, and what `lay-out` foresaw | 6.39, 4.85 | 6.14, 6.38 |
+
+None of 1,041 checked answers was wrong. The peaks added up to 1.16 times the final size. The fullest server, which had five members, reached 2.77 GB where 2.20 were foreseen.
+
 ## What it says to do first
 
 1. Cut the CPU of a load, and most of all that of the path through a node, and of folds.
