@@ -44,3 +44,28 @@ So the limit of 2 GiB would have dropped filters. It is now 6, which leaves room
 
 The manual had 55 contenders for a page at 60 billion, from a sample whose floors came from 1% of the records. A model that draws matches from the corpus's own rates gives 59 with such floors, and **41** with true ones.
 At 100 million it gives 110 for `known` and 32 for `pair`, where the real code has 105 and 28.
+
+## Measured
+
+One run each, on four shared cores that were overloaded, so **no CPU time or passing rate could be compared.** No checked answer was wrong. The second column has the [slower pace](fewer-versions.md) too.
+
+| 260 simulated members on the `profile` links, 520 searches a second | 916b90f9 | Now | A prototype of the pace alone | A prototype of three fixed keepers alone |
+| --- | --: | --: | --: | --: |
+| Good answers, % | 98.46 | 98.22 | 98.61 | 98.10 |
+| Requests a search | 8.9 | 9.5 | 8.8 | 9.5 |
+| KB/s that a member sends: layers | 19.8 | 13.5 | 16.1 | 7.7 |
+| Gossip | 11.2 | 8.1 | 9.5 | 11.2 |
+| Witnesses' calls | 0.16 | 0.43 | | |
+
+```sh
+tidebench abridge c260 --nodes 260 --records 2000000 --seed 5521
+tidebench simulate c260 --links profile --rate 520 --lead 60s --duration 8s --down 30
+```
+
+**Layers fell by a third, where the prototypes foretold two thirds.** The run is timed in the alliance's second minute, when keepers on poor lines begin to hand over. That this explains the rest is a guess.
+Witnesses now call a busy ward that writes seldom, since its beat gets 15 s old.
+
+32 real nodes were loaded with 916b90f9 and restarted with this code, and 20 gave their layers up, which leaves three in each group. A member then sent 5.6 KB/s of layers for 16.7, and took in 2.3 versions a second for 4.7.
+Both runs were overloaded, and acknowledged under 4% of their writes, so those are no steady figures.
+
+With three copies in place of eight, large layers may go twice as fast for less traffic in all: up to 32 MB/s, so that 6.7 GB leave the largest archive in under four minutes. That is arithmetic, and was not run.

@@ -52,7 +52,7 @@ func (k *Keeper) receiveChunk(sender wire.MachineID, body []byte) error {
 	}
 	gained, err := k.take(f, &r, asked)
 	if gained && err == nil {
-		if f.more = min(f.more+1, maxSpeed-1); f.failures > 0 || f.due-k.now < 2*askTimeout {
+		if f.more = min(f.more+1, maxChunks-1); f.failures > 0 || f.due-k.now < 2*askTimeout {
 			f.more = 0
 		}
 		f.asking, f.failures, f.due, f.putOffAt, f.source, f.proven, f.overdue = false, 0, 0, 0, from, true, nil

@@ -29,11 +29,12 @@ var thinLimit = ratelimit.Limit{PerSecond: 2 * smallAnswer, Burst: smallAnswer}
 
 func (k *Keeper) thinLine() bool { return k.cfg.ThinLine != nil && k.cfg.ThinLine() }
 
-const maxSpeed = 4
+// maxSpeed bounds speedOf, and maxChunks one answer.
+const maxSpeed, maxChunks = 8, 4
 
 // speedOf returns how many bytes of a layer count as one under those limits. So the tiers of the largest archives, which have the
 // largest machines, go faster.
-func speedOf(layerSize int) int { return min(max(layerSize/(4<<20), 1), maxSpeed) }
+func speedOf(layerSize int) int { return min(max(layerSize/(2<<20), 1), maxSpeed) }
 
 // serveLimit is transferLimit, or half of this machine's uplink if that is less. More would only wait in its queues until the
 // keepers had given up and asked again.
@@ -87,7 +88,7 @@ func (k *Keeper) serve(to wire.MachineID, id wire.NodeID, c chunkID, top *tier.N
 		if limit == transferLimit {
 			speed = speedOf(l.Size())
 		}
-		before, n := len(k.out), min(l.SentSize()-c.offset, min(chunks, speed)*chunkSize)
+		before, n := len(k.out), min(l.SentSize()-c.offset, min(chunks, speed, maxChunks)*chunkSize)
 		if n <= 0 || before > empty && (before+n > most || c.offset > 0) {
 			break
 		}
