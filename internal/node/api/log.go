@@ -33,11 +33,16 @@ func (s *server) warnAside(message string, r *http.Request, args ...any) {
 	go s.log.Warn(message, append([]any{"request", requestLog{r}.LogValue()}, args...)...)
 }
 
-// requestLog says who asked for what. It leaves out the token and the query, which are the client's own.
+// requestLog says who asked for what. It leaves out the token and the query, which are the client's own, and a record's id,
+// which must not outlast a purge.
 type requestLog struct{ *http.Request }
 
 func (r requestLog) LogValue() slog.Value {
-	text := fmt.Sprintf("%.16s %.200s from %s", r.Method, r.URL.Path, r.RemoteAddr)
+	path := r.URL.Path
+	if archive, _, namesRecord := strings.Cut(path, "/items/"); namesRecord {
+		path = archive + "/items/{id}"
+	}
+	text := fmt.Sprintf("%.16s %.200s from %s", r.Method, path, r.RemoteAddr)
 	if behind := r.Header.Get("X-Forwarded-For"); behind != "" {
 		text += fmt.Sprintf(" for %.80s", behind)
 	}

@@ -36,3 +36,16 @@ func TestARefusalDoesNotWaitForItsLogLine(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogDoesNotNameARecordThatWasAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lines := make(stalledLog, 1)
+		s := &server{log: slog.New(slog.NewTextHandler(lines, nil))}
+		for _, status := range []int{http.StatusServiceUnavailable, http.StatusUnauthorized} {
+			s.logProblem(httptest.NewRequest(http.MethodGet, "/collections/harbor/items/plover/nest", nil), &problem{status: status})
+			if line := <-lines; !strings.Contains(line, "/collections/harbor/items/") || strings.Contains(line, "plover") {
+				t.Errorf("the line is %q", line)
+			}
+		}
+	})
+}

@@ -43,7 +43,7 @@ func badRequest(format string, args ...any) error {
 func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	p, ok := errors.AsType[*problem](err)
 	if !ok {
-		s.log.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		s.log.Error("request failed", "request", requestLog{r}, "error", err)
 		if w.Header().Get("Content-Type") != "" { // its reply had begun
 			panic(http.ErrAbortHandler)
 		}
