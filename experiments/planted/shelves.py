@@ -35,8 +35,8 @@ FAULTS = [
     Fault("A sketch lists a zone without all its docs", "storage/index/sketcher.go", "z.listed && n < len(z.docs)", "z.listed && n < 1", SKETCH),
     Fault("A sketch needs every word of a choice", "storage/index/sketch.go", "return slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return k.mayMeet(kid, zone) })", "return k.mayMeetAll(q.Kids, zone)", SKETCH),
     Fault("A sketch gives the times of one zone", "storage/index/sketch.go", "\t\t\t\tsorts = sorts.Union(z.sorts)\n", "", SKETCH),
-    rule("A shelf trusts damaged byproducts", "shelf/server/byproducts", " && slices.Equal(data[end:], byproductSum(name, data[:end]))", " && slices.Equal(data, data)"),
-    rule("Byproducts outlive their segment", "shelf/server/files", "err := removeByproducts(s.cfg.Data, f.digest);", "err := error(nil);"),
+    Fault("A shelf trusts damaged byproducts", "storage/shelf/server/byproducts.go", " && slices.Equal(data[end:], byproductSum(name, data[:end]))", " && slices.Equal(data, data)", TESTS[:1]),
+    Fault("Byproducts outlive their segment", "storage/shelf/server/files.go", "err := removeByproducts(s.cfg.Data, f.digest);", "err := error(nil);", TESTS[:1]),
     Fault("A vault's damage goes unseen", "replication/backup/pool.go", "err == nil, isDamage(err)", "true, isDamage(err)", VAULT),
     Fault("Two commands change a vault", "replication/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),
 ]
