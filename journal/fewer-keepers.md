@@ -65,6 +65,11 @@ tidebench simulate c260 --links profile --rate 520 --lead 60s --duration 8s --do
 **Layers fell by a third, where the prototypes foretold two thirds.** The run is timed in the alliance's second minute, when keepers on poor lines begin to hand over. That this explains the rest is a guess.
 Witnesses now call a busy ward that writes seldom, since its beat gets 15 s old.
 
+**With 30% of the members off, the aim of half as many requests again was missed.** They rose from 9.5 to 50.5, of which probes were 3.2 for 1.7, and no answer was complete.
+916b90f9 also completes none on real nodes with so many off, since absent archives that have lost their witnesses may match anything. How many of the asks are for that, and how many for missing keepers, was not measured.
+
+Among 28 real nodes, none gave up while one ran 916b90f9, and that one found all fresh. Within a minute of its upgrade, 16 had.
+
 32 real nodes were loaded with 916b90f9 and restarted with this code, and 20 gave their layers up, which leaves three in each group. A member then sent 5.6 KB/s of layers for 16.7, and took in 2.3 versions a second for 4.7.
 Both runs were overloaded, and acknowledged under 4% of their writes, so those are no steady figures.
 
