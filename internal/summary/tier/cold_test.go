@@ -3,8 +3,8 @@ package tier
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -77,7 +77,7 @@ func TestColdLookUpsNeverWaitAndEndAsWarmOnesDo(t *testing.T) {
 		}
 		empty()
 		truth, _ := new(Prover).Look(own.Slice(w.Key.Slice()), w)
-		if seen, ok := new(Prover).Look(filed.Slice(w.Key.Slice()), w); ok && !reflect.DeepEqual(seen, truth) {
+		if seen, ok := new(Prover).Look(filed.Slice(w.Key.Slice()), w); ok && fmt.Sprint(seen) != fmt.Sprint(truth) {
 			t.Fatalf("look %d saw %+v, not %+v", i, seen, truth)
 		}
 	}
