@@ -131,7 +131,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | --- | --- |
 | [register](register.md) | One replicated log for a node and its mirror, so that either may lead |
 | [lost-site](lost-site.md) | What the loss of a site, or of power, costs searches, and how witnesses are spread |
-| [witnesses-at-night](witnesses-at-night.md) | Sets of witnesses that shrink, regions, and members that stay on: a patch |
+| [witnesses-at-night](witnesses-at-night.md) | Sets of witnesses that shrink, regions, and members that stay on |
 | [sole-machine](sole-machine.md) | The register for an archive without a mirror, and what is left of the older protocol |
 | [second-machine](second-machine.md) | A mirror that plans, forwards and stages, and the checks of a take-over |
 | [hosted-mirrors](hosted-mirrors.md) | A pair's link through a relay, and a mirror at another member |

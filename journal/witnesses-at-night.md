@@ -1,7 +1,6 @@
 # Witnesses that outlast an evening
 
-**Status: built, and not yet in the product.** `experiments/quorums/night.patch` has all of it, with its tests and its changes to the manual.
-It waits for some hundreds of seeds of each kind. So far none has failed: 200 each of `TestSeeds` and `TestForks`, 100 each of `TestMirrors`, `TestCopies`, `TestClones`, `TestMixed` and `TestUnpaired`, and 60 of `TestEvenings`.
+**Status: current.** It has had fewer seeds than a change of protocol should. So far none has failed: 200 each of `TestSeeds` and `TestForks`, 100 each of `TestMirrors`, `TestCopies`, `TestClones`, `TestMixed` and `TestUnpaired`, and 60 of `TestEvenings`.
 The other four kinds have had four each. All of that was before busy nodes signed every 20 s, and none of it has run on real processes.
 
 ## The problem

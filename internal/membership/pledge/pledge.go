@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// MaxWitnesses is the number of witnesses that a pledge names, where the alliance has that many other members.
+// MaxWitnesses is the number of witnesses that a pledge names, where that many other members run.
 const MaxWitnesses = 6
 
 // MinWitnesses is the fewest with which a node pledges less than anything.

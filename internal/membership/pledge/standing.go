@@ -5,6 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/base/wire"
 )
@@ -15,12 +18,24 @@ type Standing struct {
 	Own *Pledge
 	// Held is what the node stores as a witness, by ascending owner. It abstains for any other owner.
 	Held []Held
-	// Site only helps others to choose their witnesses.
-	Site Site
+	// Site and Region only help others to choose their witnesses.
+	Site   Site
+	Region Region
 }
 
 // Site names a group of members that are close to each other. Zero stands for one that is not known yet.
-type Site uint64
+type Site uint32
+
+// Region stands for the name that operators give to an area which can fail as one. Zero is none.
+type Region uint32
+
+// RegionOf returns the region with a name, whatever its case and spacing.
+func RegionOf(name string) Region {
+	if name = strings.ToLower(strings.Join(strings.Fields(name), " ")); name == "" {
+		return 0
+	}
+	return Region(xxh3.HashString(name)) | 1
+}
 
 // SiteOf returns the site that is named after a member.
 func SiteOf(id wire.NodeID) Site { return Site(id) + 1 }
@@ -64,7 +79,9 @@ func (s Standing) ListsMoreThan(old Standing) bool {
 
 // Append encodes the standing:
 //
-//	has own | own pledge, if so | held count | (owner | number | listed | version and addendum, if so)... | site, if known
+//	has own | own pledge, if so | held count | (owner | number | listed | version and addendum, if so)... | region<<32 + site, if either is known
+//
+// A member of 0.5.0 takes that last number for the name of a site.
 func (s Standing) Append(dst []byte) []byte {
 	dst = wire.AppendBool(dst, s.Own != nil)
 	if s.Own != nil {
@@ -77,8 +94,8 @@ func (s Standing) Append(dst []byte) []byte {
 			dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Edition.Version), uint64(h.Edition.Addendum))
 		}
 	}
-	if s.Site != 0 {
-		dst = binary.AppendUvarint(dst, uint64(s.Site))
+	if place := uint64(s.Region)<<32 | uint64(s.Site); place != 0 {
+		dst = binary.AppendUvarint(dst, place)
 	}
 	return dst
 }
@@ -102,7 +119,8 @@ func ReadStanding(r *wire.Reader) Standing {
 		}
 	}
 	if r.Len() > 0 {
-		s.Site = Site(r.Uvarint())
+		place := r.Uvarint()
+		s.Site, s.Region = Site(uint32(place)), Region(place>>32)
 	}
 	return s
 }

@@ -59,7 +59,8 @@ type Config struct {
 	// Entropy seeds hash chains and random choices.
 	Entropy   io.Reader
 	Pledge    pledge.Kind
-	Sealed    bool // refuses every write but deletes
+	Sealed    bool   // refuses every write but deletes
+	Region    string // see witness.Config
 	KeptBytes int64
 	// Memory is as in a witness.Config.
 	Memory int64
@@ -188,7 +189,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
-		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
+		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Region: cfg.Region, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorStraight: m.mirrorStraight,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },

@@ -1,5 +1,5 @@
 // Package placement chooses a member's witnesses. Its first ones follow from the roster alone (draw.go). It then spreads them over
-// machines and sites (spread.go), which members find by their round trips (site.go).
+// machines, sites and regions (spread.go). Members find their sites by round trips (site.go), and operators name the regions.
 //
 // Safety rests only on the first draw, which every release must make alike.
 package placement

@@ -27,7 +27,7 @@ func (pl *Placer) FindSite(v *view.State, r *roster.Roster, question func(wire.N
 		id, name := r.Members[i].ID, pl.site
 		if id != pl.Self {
 			link, limit := pl.Net.Path(id.FirstMachine()), near
-			if name = siteOf(v, id); name != 0 && name == pl.site {
+			if name, _ = siteOf(v, id); name != 0 && name == pl.site {
 				limit *= 2
 			}
 			if link.State != wire.Down && link.RTT == 0 && first == 0 && !measuring {
@@ -51,23 +51,25 @@ func (pl *Placer) FindSite(v *view.State, r *roster.Roster, question func(wire.N
 	}
 }
 
-// siteOf returns the name that a member gives its site, or 0.
-func siteOf(v *view.State, id wire.NodeID) pledge.Site {
+// siteOf returns the names that a member gives its site and its region, or zeros.
+func siteOf(v *view.State, id wire.NodeID) (pledge.Site, pledge.Region) {
 	if m := v.Entry(id).Manifest; m != nil {
-		return m.Standing.Site
+		return m.Standing.Site, m.Standing.Region
 	}
-	return 0
+	return 0, 0
 }
 
-// centre returns the site that more than half of the members name, or 0.
-func centre(v *view.State) pledge.Site {
-	counts := map[pledge.Site]int{}
+// centre returns the site and the region that more than half of the members name, or zeros.
+func centre(v *view.State) (site pledge.Site, region pledge.Region) {
+	inSite, inRegion, half := map[pledge.Site]int{}, map[pledge.Region]int{}, len(v.Roster.Members)/2
 	for i := range v.Entries {
-		if m := v.Entries[i].Manifest; m != nil {
-			if counts[m.Standing.Site]++; 2*counts[m.Standing.Site] > len(v.Roster.Members) {
-				return m.Standing.Site
-			}
+		s, r := siteOf(v, wire.NodeID(i))
+		if inSite[s]++; s != 0 && inSite[s] > half {
+			site = s
+		}
+		if inRegion[r]++; r != 0 && inRegion[r] > half {
+			region = r
 		}
 	}
-	return 0
+	return site, region
 }

@@ -8,12 +8,14 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/register"
 	"tidewater/internal/summary/view"
 )
 
 // Quorums can still be reached with two of a node's witnesses off. So no machine and no site should have more than two
 // of them: otherwise its loss leaves the node unable to write, or makes every search need the node while it is silent.
-// A site with most of the members is exempt, since no search is complete without it anyway.
+// The same goes for a region, and for the members that may be switched off each night.
+// A site or a region with most of the members is exempt, since no search is complete without it anyway.
 
 const (
 	// shortlist is how many members a node considers as new witnesses. Without a bound, every node would choose a
@@ -26,6 +28,9 @@ const (
 	mostRespreads, urgentRespreads = 6, 2
 	// bunched is the cost of such a third witness.
 	bunched = 10
+	// A member stays on once its process has run for steadyAfter. A third witness that has not costs unsteady. That is less than
+	// bunched, since one restart of a server makes it look like an office.
+	steadyAfter, unsteady = 24 * time.Hour, 4
 )
 
 // Owner is the node whose witnesses are placed.
@@ -33,6 +38,7 @@ type Owner struct {
 	Self     wire.NodeID
 	Net      wire.Net
 	Mirrored bool
+	Region   pledge.Region
 }
 
 // Placer is what a node remembers in order to place its witnesses. It is not safe for concurrent use.
@@ -51,20 +57,34 @@ type place struct {
 	id      wire.NodeID
 	machine string
 	site    pledge.Site
-	central bool       // that site has most of the members
-	grade   wire.Grade // of its line
+	central bool          // that site has most of the members
+	region  pledge.Region // zero if it names none, or that has most of the members
+	recent  bool          // it has started within steadyAfter
+	grade   wire.Grade    // of its line
 }
 
-func (pl *Placer) placeOf(v *view.State, r *roster.Roster, id wire.NodeID) place {
-	return place{id: id, machine: machineOf(r, id), site: siteOf(v, id), grade: pl.Net.Path(id.FirstMachine()).Grade()}
+func (pl *Placer) placeOf(now clock.Instant, v *view.State, r *roster.Roster, id wire.NodeID) place {
+	p := place{id: id, machine: machineOf(r, id), recent: true, grade: pl.Net.Path(id.FirstMachine()).Grade()}
+	p.site, p.region = siteOf(v, id)
+	if m := v.Entry(id).Manifest; m != nil { // an incarnation is the tick of its start
+		p.recent = m.Version.Incarnation() > register.TickAt(now.Wall-steadyAfter.Microseconds())
+	}
+	return p
 }
 
 // overlap returns the cost of adding p to the witnesses chosen so far. A third witness on one machine or in one site
 // costs most, as does an unknown site. A second on one machine costs a little, and so does a line that is not good.
 // A mirror needs five witnesses to take over. So one on the owner's machine costs a little too, and a second in home's site.
+// In a region a third costs most, and a second a little, as does one in home's.
 func overlap(chosen []place, p, home place) (cost int) {
-	var onMachine, inSite int
+	var onMachine, inSite, inRegion, recent int
 	for _, other := range chosen {
+		if p.region != 0 && other.region == p.region {
+			inRegion++
+		}
+		if p.recent && other.recent {
+			recent++
+		}
 		if other.machine == p.machine {
 			onMachine++
 		}
@@ -78,7 +98,16 @@ func overlap(chosen []place, p, home place) (cost int) {
 	if inSite >= 2 && !p.central || p.site == 0 {
 		cost += bunched
 	}
-	for _, shared := range []bool{onMachine >= 1, p.machine == home.machine, inSite == 1 && p.site == home.site && !p.central} {
+	if inRegion >= 2 {
+		cost += bunched
+	}
+	if recent >= 2 {
+		cost += unsteady
+	}
+	for _, shared := range []bool{
+		onMachine >= 1, p.machine == home.machine, inSite == 1 && p.site == home.site && !p.central,
+		inRegion >= 1, p.region != 0 && p.region == home.region,
+	} {
 		if shared {
 			cost++
 		}
@@ -107,7 +136,7 @@ func spread(candidates []place, home place) (ids []wire.NodeID, cost int) {
 // out of reach for too long. Fresh members within reach fill the other places, and replace kept ones where that spreads them better.
 // Salt is the number of the roster from which the first were drawn.
 func (pl *Placer) Choose(now clock.Instant, v *view.State, r *roster.Roster, salt uint64, kept []wire.NodeID) (_ []wire.NodeID, due bool) {
-	home := pl.placeOf(v, r, pl.Self)
+	home := pl.placeOf(now, v, r, pl.Self)
 	if !pl.Mirrored {
 		home.site = 0 // near witnesses make writes quicker
 	}
@@ -115,10 +144,12 @@ func (pl *Placer) Choose(now clock.Instant, v *view.State, r *roster.Roster, sal
 		return v.Entry(id).Fresh(now) && !slices.Contains(kept, id) && pl.Net.Path(id.FirstMachine()).State != wire.Down
 	})
 	var places []place
-	central := centre(v)
+	centralSite, centralRegion := centre(v)
 	for _, id := range slices.Concat(kept, others) {
-		p := pl.placeOf(v, r, id)
-		p.central = p.site == central
+		p := pl.placeOf(now, v, r, id)
+		if p.central = p.site == centralSite; p.region == centralRegion {
+			p.region = 0
+		}
 		places = append(places, p)
 	}
 	next, cost := spread(places, home)

@@ -33,3 +33,12 @@ func LeastHolders(witnesses int) int { return leastHolders[witnesses] }
 // SecondQuorum returns how many of so many witnesses elect an archive's second machine, and store its writes. That is one more
 // than LeastHolders, to make up for the first machine's folder.
 func SecondQuorum(witnesses int) int { return LeastHolders(witnesses) + 1 }
+
+// ShrunkSize returns how many witnesses a node keeps of so many, if it can name only so many that run. Silent ones make up the
+// number. A smaller set bears fewer liars and old folders, so it keeps them all while its writes could outlast one more loss.
+func ShrunkSize(witnesses, running int) int {
+	if running > WriteQuorum(witnesses) {
+		return max(witnesses, running)
+	}
+	return max(running, pledge.MinWitnesses)
+}

@@ -33,6 +33,20 @@ func TestQuorumsOverlap(t *testing.T) {
 	}
 }
 
+func TestAShrunkSetBearsOneMoreLoss(t *testing.T) {
+	for n := pledge.MinWitnesses; n <= pledge.MaxWitnesses; n++ {
+		for running := pledge.MinWitnesses; running <= n; running++ {
+			size := ShrunkSize(n, running)
+			if size < running || size > n || running-1 < max(WriteQuorum(size), LeaseQuorum(size)) {
+				t.Errorf("%d witnesses of which %d run become %d", n, running, size)
+			}
+			if size < n && running-1 >= WriteQuorum(n) {
+				t.Errorf("%d witnesses of which %d run shrink without need", n, running)
+			}
+		}
+	}
+}
+
 func TestEachWaitOutlastsWhatItWaitsFor(t *testing.T) {
 	for name, holds := range map[string]bool{
 		"a witness that catches up, its last replies": AbstainTime-AbstainTime/32 >= ReplyTime,

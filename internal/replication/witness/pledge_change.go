@@ -25,15 +25,16 @@ type pledger struct {
 	proposedAt clock.Instant  // when this process made up the pending pledge, or zero if it did not
 	// forGood keeps the pledge at anything for the life of the key. Under that setting release 0.4.0 writes without
 	// its witnesses. An old copy of the folder could do so at any time, out of reach, and would never hear of a narrower pledge.
-	forGood   bool
-	wishedAt  time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
-	dropEnds  time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
-	dropsPair bool          // that wait is only for the mirror of an open register
+	forGood     bool
+	wishedAt    time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
+	shrinksFrom time.Duration // until when the set of witnesses keeps its size
+	dropEnds    time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
+	dropsPair   bool          // that wait is only for the mirror of an open register
 	parter
 }
 
 func (w *Witness) openPledger(now clock.Instant) {
-	w.placer = placement.New(now, placement.Owner{Self: w.cfg.Self, Net: w.cfg.Net, Mirrored: w.cfg.Mirror != nil})
+	w.placer = placement.New(now, placement.Owner{Self: w.cfg.Self, Net: w.cfg.Net, Mirrored: w.cfg.Mirror != nil, Region: pledge.RegionOf(w.cfg.Region)})
 	w.restart(now)
 }
 

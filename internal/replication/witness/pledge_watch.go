@@ -7,6 +7,8 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/replication/rules"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -56,22 +58,34 @@ func (w *Witness) watch(now clock.Instant) {
 	})
 }
 
-// chooseSuccessors sets w.successors if the witnesses should change. A silent one stays if no other member is available.
+// chooseSuccessors sets w.successors if the witnesses should change. Where no other member can take a silent one's place, the set
+// shrinks, so that the node can bear the loss of one more. It grows again as members return.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own := w.state.Own.p
 	next, due := w.placer.Choose(now, v, w.roster, w.origin(), kept)
 	if !due {
 		return
 	}
+	if len(kept) < rules.WriteQuorum(len(own.Witnesses)) {
+		w.shrinksFrom = now.Mono + replaceAfter // it may be this node that is cut off, and the others are not all heard again at once
+	}
+	size := len(own.Witnesses)
+	if now.Mono >= w.shrinksFrom {
+		size = rules.ShrunkSize(size, len(next))
+	}
 	for _, c := range w.contacts {
-		if len(next) < pledge.MaxWitnesses && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
+		if len(next) < size && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
 			next = append(next, c.id)
 		}
 	}
 	if slices.Sort(next); !slices.Equal(next, own.Witnesses) {
 		w.successors = &next
 	}
-	if len(next) < min(len(w.roster.Members)-1, pledge.MaxWitnesses) {
+	awaited := func(m roster.Member) bool {
+		e := v.Entry(m.ID)
+		return m.ID != w.cfg.Self && !slices.Contains(next, m.ID) && (e.Manifest == nil || e.Fresh(now))
+	}
+	if len(next) < pledge.MaxWitnesses && slices.ContainsFunc(w.roster.Members, awaited) {
 		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
 	}
 }

@@ -127,13 +127,13 @@ func (w *Witness) showStanding() {
 	if w.wards.change {
 		next.Held, w.wards.change = w.wards.held(), false
 	}
-	next.Own, next.Site = nil, w.placer.Site()
+	next.Own, next.Site, next.Region = nil, w.placer.Site(), w.placer.Region
 	if w.trusted() && w.settled(w.self().Admitted) {
 		if next.Own = w.state.Own.p; w.chosen != nil && w.chosen == w.state.Pending.p {
 			next.Own = w.chosen
 		}
 	}
-	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || !slices.Equal(next.Held, w.shown.standing.Held) {
+	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || next.Region != w.shown.standing.Region || !slices.Equal(next.Held, w.shown.standing.Held) {
 		w.cfg.Courier.SetStanding(next)
 		// The witnesses no longer vouch for the previous pledge, so the new one is gossiped before the gate lets a
 		// write rely on it.

@@ -43,6 +43,8 @@ type Config struct {
 	// Setting is the kind of pledge that the operator asks for. Writes are witnessed under each. Sealed refuses every write but deletes.
 	Setting pledge.Kind
 	Sealed  bool
+	// Region is the name in the settings, or empty.
+	Region string
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
 	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
 	Mirror      ed25519.PublicKey

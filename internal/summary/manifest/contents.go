@@ -110,7 +110,7 @@ func (p *Publisher) contentsLocked(h *Head, store storeSize) []content {
 	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps|keyGaps, s.lull
 	contents := []content{
 		{partPledge, p.standing.Own.Part()},
-		{partHeld, pledge.Standing{Held: p.standing.Held, Site: p.standing.Site}.Append(nil)},
+		{partHeld, pledge.Standing{Held: p.standing.Held, Site: p.standing.Site, Region: p.standing.Region}.Append(nil)},
 		{partCells, s.cells.Base()},
 		{partLog, s.cells.Log()},
 		{partSteps, s.steps},

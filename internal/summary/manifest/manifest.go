@@ -109,7 +109,7 @@ func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
 		m.Standing.Own = pledge.ReadPart(&r)
 	case partHeld:
 		s := pledge.ReadStanding(&r)
-		m.Standing.Held, m.Standing.Site = s.Held, s.Site
+		m.Standing.Held, m.Standing.Site, m.Standing.Region = s.Held, s.Site, s.Region
 	}
 	return r.Done() == nil
 }

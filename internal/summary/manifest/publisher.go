@@ -300,7 +300,7 @@ func (p *Publisher) SetStanding(s pledge.Standing) {
 			return pledged
 		case s.ListsMoreThan(old): // the silent member's lease is running out
 			return urgent
-		case !slices.Equal(old.Held, s.Held) || old.Site != s.Site:
+		case !slices.Equal(old.Held, s.Held) || old.Site != s.Site || old.Region != s.Region:
 			return tidied
 		}
 		return current

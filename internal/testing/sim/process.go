@@ -28,10 +28,11 @@ import (
 type Node struct {
 	ID      wire.NodeID
 	Archive string
-	// Setting, Sealed, Mirror, KeptBytes and Memory take effect at the next Start.
+	// Setting, Sealed, Region, Mirror, KeptBytes and Memory take effect at the next Start.
 	Mirror    *Node
 	Setting   pledge.Kind // a retired kind plays a node of release 0.3.0 that is sent no record which its pledge allows
 	Sealed    bool
+	Region    string
 	KeptBytes int64
 	Memory    int64
 	// Skew is how wrong the wall clock is. It may change at any moment.
@@ -138,7 +139,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	return core.Config{
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
 		Home: n.disk.home, Data: n.disk.data,
-		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Memory: n.Memory, Cores: 1,
+		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, Region: n.Region, KeptBytes: n.KeptBytes, Memory: n.Memory, Cores: 1,
 		Lag: func() time.Duration { return max(lag(), n.world.Weather.Lag) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), Log: n.logger(),

@@ -57,6 +57,12 @@ func RunUnpaired(seed uint64, members int, log io.Writer) (w *World) {
 	return w
 }
 
+// RunAfterEvening is one of several kinds, in an alliance of four to eight whose members have first gone off in turn.
+// So its faults strike sets of witnesses that have shrunk, and that grow again.
+func RunAfterEvening(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, []variant{plain, mirrored, copying, cloning, mixed, forking}[seed%6]|evening)
+}
+
 type variant int
 
 const (
@@ -72,10 +78,15 @@ const (
 	following
 )
 
-// unpaired may be added to any variant.
-const unpaired variant = 1 << 8
+// These may be added to any variant.
+const (
+	unpaired variant = 1 << (8 + iota)
+	evening
+)
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
+	goOff := kind&evening != 0
+	kind &^= evening
 	hides := kind == hiding || kind == following
 	var keepers []*copyKeeper
 	if kind == following {
@@ -91,6 +102,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if members == 0 {
 		maxExcess = maxSmallExcess
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
+		if goOff {
+			members = 4 + int(seed/6%5)
+		}
 	}
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || (kind == copying || kind == shelved) && i%2 == 0
@@ -144,7 +158,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	}
 	// Long enough for witnesses to sync what they have heard.
 	w.Advance(syncedWithin)
-	w.settleTraces()
+	if w.settleTraces(); goOff {
+		f.goOffInTurn()
+	}
 
 	c.eitherMachine = true
 	// Faults and clients dwell on a few nodes, so that they meet.

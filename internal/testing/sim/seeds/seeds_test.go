@@ -35,6 +35,8 @@ func TestMixed(t *testing.T) { playSeeds(t, sim.RunMixed) }
 
 func TestUnpaired(t *testing.T) { playSeeds(t, sim.RunUnpaired) }
 
+func TestEvenings(t *testing.T) { playSeeds(t, sim.RunAfterEvening) }
+
 func TestPackets(t *testing.T) { playSeeds(t, sim.RunOverPackets) }
 
 func TestShelves(t *testing.T) { playSeeds(t, sim.RunShelved) }
