@@ -5,7 +5,7 @@ An entry that is not listed under [Open](#open) is closed, though it may name a 
 
 ## Open
 
-Most of these are fixed in part. The [README](../../README.md#known-issues) says what to do, and also has the bugs that have no entry here.
+Most of these are fixed in part. The [known issues](../../docs/known-issues.md) say what to do, and also have the bugs that have no entry here.
 
 | Can lose a record or give a wrong answer | Entry |
 | --- | --- |

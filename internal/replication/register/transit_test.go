@@ -133,7 +133,7 @@ func TestKnownSlowWitnessThatHasTheFirstTurnOnALineOfUnknownRate(t *testing.T) {
 		}
 	}
 	if stops != 1 {
-		t.Fatalf("%d of the witnesses can stop writes, and README.md says that only the first can", stops)
+		t.Fatalf("%d of the witnesses can stop writes, and the known issues say that only the first can", stops)
 	}
 }
 
@@ -152,6 +152,6 @@ func TestKnownSlowWitnessThatCostsALongWriteItsTimeOnAThinnerLine(t *testing.T) 
 		t.Fatal("the write is late with no slow witness")
 	}
 	if !slices.ContainsFunc([]int{0, 1, 2, 3, 4, 5}, func(slow int) bool { return !inTime(slow) }) {
-		t.Fatal("no slow witness makes the write late, and README.md says that one can")
+		t.Fatal("no slow witness makes the write late, and the known issues say that one can")
 	}
 }

@@ -38,12 +38,12 @@ func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 	}
 }
 
-func TestTheREADMENamesEveryTestOfAKnownIssue(t *testing.T) {
-	readme := read(t, "README.md")
+func TestTheManualNamesEveryTestOfAKnownIssue(t *testing.T) {
+	listed := read(t, "docs/known-issues.md")
 	known := slices.DeleteFunc(declaredTests(t), func(name string) bool { return !strings.HasPrefix(name, "TestKnown") })
 	for _, name := range append(known, scriptName.FindAllString(read(t, "bugs/open.tsv")+read(t, "bugs/races.tsv"), -1)...) {
-		if !strings.Contains(readme, name+"`") {
-			t.Errorf("no known issue of README.md names %s", name)
+		if !strings.Contains(listed, name+"`") {
+			t.Errorf("no row of docs/known-issues.md names %s", name)
 		}
 	}
 }
