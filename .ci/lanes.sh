@@ -11,21 +11,36 @@ fi
 
 source .ci/apart.sh # without which no lanes run side by side
 
-# stolen prints for how many seconds a hypervisor has kept this machine's cores waiting.
-stolen() { awk '$1 == "cpu" { print int($9 / 100) }' /proc/stat; }
+# stolen_ticks prints for how many hundredths of a second a hypervisor has kept this machine's cores waiting.
+stolen_ticks() { awk '$1 == "cpu" { print $9 }' /proc/stat; }
 
-# steps STEP... runs them in turn, each beside a watcher of its cores and of the disk. The CPU time leaves out nodes that `cluster up` started.
+# await_calm waits while a hypervisor withholds over a twentieth of the time that four busy loops want, since a core that stands
+# still makes any program late. It does so only in a run's first 40 minutes. It comes before a step, whose verdict stands whatever follows.
+await_calm() {
+	local before loops began=$SECONDS most_ticks=60
+	while ((SECONDS < 2400)); do
+		before=$(stolen_ticks) loops=()
+		for _ in 1 2 3 4; do timeout 3 sh -c 'while :; do :; done' & loops+=($!); done
+		wait "${loops[@]}" || true
+		(($(stolen_ticks) - before > most_ticks)) || break
+		sleep 15
+	done
+	((SECONDS - began < 15)) || echo "waited $((SECONDS - began)) s for the hypervisor"
+}
+
+# steps STEP... runs them in turn, after await_calm if `timing` is set, and each beside a watcher of its cores and of the disk. The CPU time leaves out nodes that `cluster up` started.
 steps() {
 	local step verdict before watcher longest TIMEFORMAT='%0R s, CPU %0U + %0S s'
 	for step; do
-		verdict=ok before=$(stolen)
+		[[ ! -v timing ]] || await_calm
+		verdict=ok before=$(stolen_ticks)
 		python3 .ci/stalls.py watch >>"$logs/$step.stalls" &
 		watcher=$!
 		{ time perform "$step" >"$logs/$step.log" 2>&1 </dev/null || verdict=FAIL; } 2>"$logs/$step.time"
 		kill $watcher || true
 		wait $watcher || true
 		longest=$(awk -F '\t' '$2 > ms { ms = $2; of = ", of " $3 } END { print ms + 0 " ms" of }' "$logs/$step.stalls")
-		printf '%-4s %-15s %s, %d s stolen, longest stall %s\n' $verdict "$step" "$(<"$logs/$step.time")" $(($(stolen) - before)) "$longest" | tee -a "$logs/verdicts"
+		printf '%-4s %-15s %s, %d s stolen, longest stall %s\n' $verdict "$step" "$(<"$logs/$step.time")" $((($(stolen_ticks) - before) / 100)) "$longest" | tee -a "$logs/verdicts"
 	done
 }
 
