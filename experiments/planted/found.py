@@ -34,4 +34,5 @@ FAULTS = [
     Fault("A failed group's numbers (422646265)", "storage/store/failed.go", "return s.skipToLocked(s.offered, in)", "return s.skipToLocked(min(s.offered, s.Seq()+1), in)", (Tests("storage/store", "TestEveryNumberOfAFailedGroup"),)),
     Fault("A search from before the mirror opened", "replication/mirror/follower.go", "f.inherited-now.Mono", "0", (Tests("replication/mirror", "TestADeleteWaitsForSearchesFromBefore"),)),
     Fault("Witnesses removed during recovery", "replication/witness/pledge_change.go", "w.nextWatch = now.Mono //", "//", story("witnesses-removed-during-recovery")),
+    Fault("A tail heard while unpaired (20270109300)", "replication/register/machine.go", "if m.state.unpaired() { //", "if false { //", story("tail-heard-while-unpaired")),
 ]

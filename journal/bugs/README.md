@@ -280,6 +280,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Mirrors and fail-over
 
+- [A node that had heard a tail while unpaired never led](tail-heard-while-unpaired.md)
 - [A hosted mirror stopped learning its host's rosters](hosted-mirror-was-left-behind.md)
 - [With a mirror, a failed write shows in one read and not in the next](failed-write-seen-and-gone.md) **(open)**
 - [A dropped mirror answered without a write that its node had shown](dropped-mirror-lacked-a-shown-write.md)
@@ -509,6 +510,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Hidden records
 
+- [The log named a purged record](log-named-a-purged-record.md)
 - [One machine's clock had two says, and ended an embargo](one-clock-had-two-says.md) **(open)**
 - [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
 - [An undo overwrote a hiding and a delete](undo-overwrote-a-hiding.md)

@@ -262,6 +262,9 @@ func (m *Machine) enter(now clock.Instant, next State) {
 	if m.state == Serving || next == Serving { // the replies to one kind of Append say nothing of the other
 		m.witnesses, m.reign = nil, reign{epoch: m.sole.Epoch, beganAt: longAgo, waitingAt: never, refreshAt: never}
 	}
+	if m.state.unpaired() { // in which it takes no tail, so the best is yet to be tried
+		m.tried = nil
+	}
 	m.state, m.since, m.eagerSince, m.regrant = next, now.Mono, never, true
 	m.meet()
 }
