@@ -155,18 +155,58 @@ The timed steps of `.ci/run` are unchanged, and still fail if a core stands stil
 The testers of the last fixes read the later changes. The story `paired-operators-word` has one message's new wording, and is as strict. The test of a bucket's quota became an expected failure, since [its fix was taken out](bugs/keep-made-no-room.md).
 The tests of full disks and of redirects are stricter about deletes. The last change to the latter, which withdrew an exception and its test, was not read.
 
-## Awaiting review: a shorter CI, and the virtual clock
+## The seventh review: the changes after 0.5.0
 
-Their author lists these changes, and nobody else has checked them yet. No limit, load, seed or judge of a timed step changed.
+A reviewer who wrote none of the changes read them from `916b90f9` to `acaabebe`. Verdicts rest on reading, unless they name a run. The repairs are that reviewer's own, and nobody else has checked them.
+The judge, the nemesis and the recorder did not change, nor did a limit, load or seed of a timed step.
 
-| Test | Change | The author's view |
+### Weaker, and repaired
+
+| Commit | Test | What was lost | Repair |
+| --- | --- | --- | --- |
+| f4049db3 | `TestAnExportHasEachRecordOnceAndInOrderWhileTheyAreEdited` | Under the virtual clock no manifest came between its steps, so it never merged edits in among other records. A fault that puts them last passed three runs of three, and failed on real processes in one order of five | It waits for the manifest. The fault now fails four orders in each of three runs, and is among the planted ones |
+| bde77e22 | `TestAMirrorGivesUpTheSideOfAForkThatItsNodeHas` | It waited 50 ms after its kill | The wait is gone. It passes at 77 moments of the kill within a second, as 0.5.0 does |
+| bde77e22 | `TestPaceOfVersions`; the second write of a node that becomes busy | 100 ms of tolerance; a whole pace, and not a second less | Exact again; a second less again |
+| 5fc63755 | Three tests of spreading layers, and two of keeping them | Any spare was excused, so they could pass with no keeper | A spare is excused only beside three of its group that are not |
+| f9e6b3b8 | Searches of format 4 against a scan | Only points with one time were left | A segment with areas, spans and tags, beside one of today's format. The thirteen of points get fewer searches to pay for it |
+| f9e6b3b8 | `TestAlteredDeltasAreRefused`, undeclared | The released form could accept an altered delta that gave the same manifest | It may accept none |
+| 09ade2d6 | `members-1b` | The known issue had no test, though it needs no old release | A story in `TestKnownOutages`. Without the refused write its mirror answers |
+
+### Weaker, and not repaired
+
+Each would add to a run of CI that is already over its time.
+
+| Commit | Change | What is lost |
 | --- | --- | --- |
-| `.ci/upgrade release`, `.ci/old-pledges`, the scripts `old-planner` and `members-1b`, the case `earlier` of thin lines, the first scene of `.ci/hidden` | Deleted | They mixed 0.3.0 or 0.4.0 with this source, which is no longer promised. `upgrade paired` injects the same faults as `upgrade release` did, but no pause now falls amid a change-over to the register |
-| `.ci/upgrade paired` | Starts from 0.5.0. It notes no `new-program`, and allows no bad reply | Stricter |
-| The lanes | Timed steps two at a time on 16 cores each, beside watchers that wake every 10 ms and sync a byte twice a second | As strict. No verdict reads the watchers' notes |
-| `seeds`, by default | 8 seeds of each kind, and not 48. Under the race detector 8, and not 16 | CI still plays 500 without the detector. **Narrower** with it |
-| The race step | Leaves out the stories of `testing/sim`, nine packages that drive the built program, and the tests of the virtual clock | **Narrower.** All still run without the detector. It no longer sees the code of those tests, nor the client that some of them link |
-| 180 end-to-end tests | Run [under the virtual clock](virtual-clock.md), with the same bodies. Only `.ci/deep/run` has them on real processes | Each fails both ways under one planted fault. **Narrower** in `.ci/run`: they no longer meet datagrams, the kernel's dating of requests, or the chance of real timing |
-| `clustertest.Eventually` | Rests for twice as long as a poll took, from 20 to 200 ms | The same patience. It may miss a shorter state, and then fails |
-| Packages of real processes | Eight tests at a time, and not two or four | The same tests, on busier cores |
-| The scripts of open bugs | Only in `.ci/deep/run`. Ported to one library: nodes have no `GOMAXPROCS` of their own, and two scenes' nodes are public | All 14 of `open.tsv` showed their bugs afterwards. The three races and the controls were not run |
+| a3c8916a | The race step plays 8 seeds of each kind for 16, and no story of the simulation | Those worlds under the detector. The 8 took 632 s on a crowded machine, and the stories once took over 1,000 s of CPU. Without the detector, CI still plays 500 seeds and every story |
+| a3c8916a | The race step leaves out nine packages that drive the program | The detector on their own code and on the client. The program never had it there |
+| a3c8916a | The scripts of open bugs run only in `.ci/deep/run` | `.ci/run` no longer notices a known issue that is gone or a set-up that broke. They take 180 s |
+| 0ead9228, f4049db3 | 180 tests meet real sockets only in `.ci/deep/linked` | See below |
+| 09ade2d6 | `.ci/old-pledges` is gone | Most scenes needed a member of 0.3.0. But folders with its pledges still open, and only the simulation now rolls them back or clones them |
+
+### What the virtual clock hides
+
+Each of the 180 ran once both ways, with the coverage of the commands, the client, `files`, `node`, its API and core, and backups. Of about 9,400 blocks that real processes reached, 65 were reached by no virtual run.
+They are mostly the tuning of threads, the kernel's locks, the warden, writes that are held or abandoned, and the check of a followed address. Test by test, only the export above had lost its own subject.
+`TestAResumedExportIsOfOneReaderAndOfThePresent` no longer gets its changes in several pages, which other tests do. Coverage cannot show a check that runs and is blind.
+
+### As strict, or gone with the subject
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 09ade2d6 | `upgrade release`, `old-planner`, the case `earlier`, the first scene of `.ci/hidden` | Gone with 0.3.0 and 0.4.0. `upgrade paired` is stricter, by two excuses |
+| f9e6b3b8, ce49136e, 09f16411, 88b98231 | Version 3 of the link, old writers, coarse ranks, old planners and mirrors | Gone with their subjects. The readers that stay have tests |
+| da907b20 | One library for the scripts of bugs | The same conditions, in those that were read |
+| a3c8916a, 487036b9 | Lanes, watchers of stalls, the wait for the hypervisor, `Eventually` | As strict. No verdict reads them. `go test ./...` alone plays 8 seeds for 48 |
+| d934e483 | Damage during a search; fetching ahead | As strict through the new cache; gone, and a test of a tiny cache is stricter |
+| 799b9328, 57faed76 | Damage to tiers and packs; cold look-ups | As strict |
+| 81bafb19 | Hidden rows | As strict against leaks, and five known issues became assertions. The tests that a stranger stays public went with the guessing |
+| 850dcbff | A 409 became a 200 | Gone with mirrors that show hidden records |
+| b591c3d1, aae757f9 | The oracle's shared scan | Stricter: its tests now judge both ways. One failed by chance, as the oracle named any of two wrong groups. |
+| The same | Lost drivers, lost hosts, archives that were not loaded whole | As strict when nothing is lost. Otherwise the oracle can say less: a lost driver's writes may show or not, and an answer that needs unloaded records is not wrong, but is not good either. Clients avoid hosts that are known to be lost |
+| 987b2736, 45de83ad | `TestSectionsMadeAsideAreTheSame`, `FuzzPlainStrings` | Gone with their goroutine and function. 459e06b1 changed no test |
+| 4d940129, 075847f8 | Two stories expect the other fate of a refused delete when paired | As strict. Both fates are right, and the planted fault still fails its story |
+| bde77e22 | The other tests of the pace; gossip's tests of loss and pauses | Rescaled to 20 s; unchanged |
+| 5fc63755 | The limit on offers through relays | Half of three keepers, for a quarter of eight, which allows fewer messages |
+| 69688032, 1b6b9c17, 9064ffc3, 017ac23c, d9816aba, 56ee4a5e | The planner, `rules`, `Wards`, the importer, the commands; sets that shrink | Names and places only; added |
+| Planted faults | Ported; one went with old mirrors | 35 were planted again, among them all that seeds once found, and each was caught |

@@ -17,4 +17,6 @@ FAULTS = [
     Fault("Forward: a resend undoes later writes", "node/api/sourceforward.go", "{ return changed[op.ID] }", "{ return false }", FORWARD),
     Fault("Forward: it deletes any source's record", "node/api/sourceforward.go", "foreign[id] = true", "foreign[id] = false", FORWARD),
     Fault("Forward: a restart forgets the last batch", "storage/store/open.go", "next.senders = c.senders", "", FORWARD),
+    Fault("Export: edited records come last", "files/exporter/amendment.go", "fresh[0].Compare(at) < 0", "fresh[0].Compare(at) < -1",
+          (Tests("testing/sourcetest", "TestAnExportHasEachRecordOnce"),)),
 ]

@@ -34,6 +34,6 @@ So an honest member may have no proof, even after its upgrade, and sends the sam
 ## An unpaired mirror that missed a refused write (members-1b)
 
 A node that is not paired stores a write before its mirror does. If the mirror then goes away, the node outdates it before any read shows the write. An answer from that mirror would now go back, so it must give none.
-The only other choices are for the node to answer nothing while its mirror is away, or to keep the write pending. Pairing does the second, and an admitted mirror stays unpaired only beside 0.3.0.
+The only other choices are for the node to answer nothing while its mirror is away, or to keep the write pending. Pairing does the second, and an admitted mirror stays unpaired only until its witnesses have greeted its node.
 
-**Test:** `bugs/run members-1b`.
+**Test:** `sim.TestKnownOutages`.

@@ -3,6 +3,7 @@ package index
 import (
 	"archive/zip"
 	"io/fs"
+	"os"
 	"slices"
 	"testing"
 
@@ -39,11 +40,39 @@ func TestSearchAgreesWithScanInFormatFour(t *testing.T) {
 		all := a.records[0]
 		a.deleteSome(m)
 		for range 2 {
-			for range 100 {
+			for range 40 {
 				q, p := m.query(all)
 				a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
 			}
 			a.merge(a.parts[0].Source.(*Segment))
+		}
+	}
+}
+
+// The file has the first records of a maker, with their areas, long spans and tags, as 0.5.0 wrote them for a mirror of 0.3.0.
+func TestSearchAgreesWithScanInFormatFourAmongAreasAndSpans(t *testing.T) {
+	file := must(os.ReadFile("testdata/format-4.seg"))
+	for seed := range uint64(2) {
+		m, a, s := newMaker(4), new(archive), must(openBytes(file))
+		byDoc := make([]*record.Record, s.Len())
+		for _, r := range m.records(s.Len()) {
+			doc, ok, err := lookup(s, r.ID)
+			if !ok || err != nil {
+				t.Fatalf("the file lacks %s, as it would if the maker had changed: %v", r.ID, err)
+			}
+			byDoc[doc] = r
+		}
+		a.add(s, byDoc)
+		checkDocs(t, s, byDoc)
+		m.Rand = newMaker(seed).Rand
+		a.write(m.records(300), s)
+		a.deleteSome(m)
+		for range 2 {
+			for range 150 {
+				q, p := m.query(byDoc)
+				a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+			}
+			a.merge(s)
 		}
 	}
 }

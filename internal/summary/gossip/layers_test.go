@@ -88,9 +88,16 @@ func (a *node) duties(owner *node) []listedLayer {
 	})
 }
 
-// doesDuty reports whether a holds those, or is spare.
+// doesDuty reports whether a holds those, or is spare beside enough of its group that are not.
 func (a *node) doesDuty(owner *node) bool {
-	return a.role() == manifest.Spare || a.holds(owner, a.duties(owner))
+	if a.role() != manifest.Spare {
+		return a.holds(owner, a.duties(owner))
+	}
+	groups := manifest.Groups(a.roster)
+	keepers := slices.DeleteFunc(slices.Clone(a.net.nodes), func(b *node) bool {
+		return manifest.Group(b.id, groups) != manifest.Group(a.id, groups) || b.role() == manifest.Spare
+	})
+	return len(keepers) >= keeper.LeastKeepers
 }
 
 func (a *node) layerBytes() (size int) {

@@ -133,8 +133,8 @@ func TestAlteredDeltasAreRefused(t *testing.T) {
 		for _, prev := range []*manifest.Manifest{before, nil} {
 			genuine := m.AppendSince(nil, prev)
 			for delta := range spoiled(genuine) {
-				// An edit may take the same bytes from another place.
-				if got, err := manifest.Assemble(m.Head, prev, delta); err == nil && !bytes.Equal(got.AppendSince(nil, nil), whole) {
+				// An edit may take the same bytes from another place, but the released form has no edits.
+				if got, err := manifest.Assemble(m.Head, prev, delta); err == nil && (strings.HasSuffix(t.Name(), "/released") || !bytes.Equal(got.AppendSince(nil, nil), whole)) {
 					t.Fatalf("accepted %x", delta)
 				}
 			}

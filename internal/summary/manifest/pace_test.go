@@ -53,7 +53,7 @@ func TestABusyNodeSignsOnePaceAfterItsLastBeat(t *testing.T) {
 		}
 		return o.now.Mono - start
 	}
-	if quiet, becoming := wait(time.Minute), wait(time.Second); quiet != 0 || becoming > manifest.MaxPace {
+	if quiet, becoming := wait(time.Minute), wait(time.Second); quiet != 0 || becoming > manifest.MaxPace-time.Second {
 		t.Errorf("the first two writes waited %v and %v", quiet, becoming)
 	}
 	for _, pause := range []time.Duration{0, 4 * time.Second, 8 * time.Second} {

@@ -100,7 +100,7 @@ func TestPaceOfVersions(t *testing.T) {
 			}
 		}
 		signed = slices.Compact(signed)
-		if gap := time.Duration(signed[len(signed)-2]-signed[len(signed)-3]) * time.Microsecond; (gap - c.want).Abs() > 100*time.Millisecond {
+		if gap := time.Duration(signed[len(signed)-2]-signed[len(signed)-3]) * time.Microsecond; gap != c.want {
 			t.Errorf("%+v: versions %v apart", c, gap)
 		}
 		o.SetRoster(&roster.Roster{Number: 2, Members: make([]roster.Member, c.members)})

@@ -29,6 +29,12 @@ func TestKnownOutages(t *testing.T) {
 			"found size=4 mirrors=1 unpaired; kill m0; advance by=60s; write n0 id=a text=erosion",
 			"mirror is not connected",
 		},
+		"an unpaired mirror that missed a refused write": {
+			"found size=4 mirrors=1 unpaired; cut n0 / m0; write n0 id=a text=erosion; kill m0; heal; restart n0; advance by=20s; search n1 text=erosion of=a0000; " +
+				"advance by=5s; search n1 text=erosion of=a0000; kill n0; start m0; advance by=60s; search n1 text=survey of=a0000; " +
+				"wipe n0; start n0; advance by=60s; search n1 text=survey of=a0000",
+			"[n0/a]\nsearch n1: partial, 1 eligible, 1 asked, n0 unreachable; found []\nsearch n1: complete, 1 eligible, 1 asked; found [n0/first]",
+		},
 		"a restart among three while another's mirror leads": {
 			"found size=3 mirrors=1; kill n0; advance by=20s; write m0 id=a text=erosion; restart n1; status n1",
 			"answers=false",

@@ -68,7 +68,6 @@ func TestAMirrorGivesUpTheSideOfAForkThatItsNodeHas(t *testing.T) {
 	n.Start()
 	s.Advance(time.Minute)
 	n.Kill()
-	s.Advance(50 * time.Millisecond) // a write that arrives during the node's last round is rightly refused
 	write := n.Mirror.Write(Put("a", "erosion", nil, 100))
 	if s.Advance(30 * time.Second); !write.Done || write.Err != nil || s.Err() != nil {
 		t.Errorf("the mirror's write: %v, %v", write.Err, s.Err())

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -19,6 +20,9 @@ const dated = `{"type":"Feature","id":"r#","geometry":{"type":"Point","coordinat
 func moved(id, to string) string {
 	return strings.ReplaceAll(strings.Replace(dated, "#", id, 1), "#", to) + "\n"
 }
+
+// manifestTime lets a lone node sign for its writes. Until then an export takes them for changes, even if nothing disturbs it.
+const manifestTime = 2 * time.Second
 
 func isLaterPage(body string) bool { return strings.Contains(body, `"token"`) }
 
@@ -44,6 +48,7 @@ func TestAnExportHasEachRecordOnceAndInOrderWhileTheyAreEdited(t *testing.T) {
 	a.put(numbered(dated, 1000, 2200))
 	for _, order := range [][]string{{"newest"}, {"oldest"}, {"relevance", "tern"}, {"-depth"}, {"distance", "--near=1,2"}} {
 		a.put(moved("1000", "1000") + moved("2199", "2199"))
+		time.Sleep(manifestTime)
 		edit := sync.OnceFunc(func() { a.put(moved("1000", "2190") + moved("2199", "1010")) })
 		export := slices.Concat([]string{"export", "--sort"}, order)
 		a.behind(func(body string) bool {
@@ -52,6 +57,7 @@ func TestAnExportHasEachRecordOnceAndInOrderWhileTheyAreEdited(t *testing.T) {
 			}
 			return true
 		}).expect(0, "1200 records", append(export, "-o", "all.geojson")...)
+		time.Sleep(manifestTime)
 		a.wantSameExport("all.geojson", export...)
 	}
 }
