@@ -3,14 +3,17 @@ package importer
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
+	"strings"
+	"time"
 
 	"tidewater/internal/client"
 	"tidewater/internal/model/sources"
 )
 
-var errNoGuards = errors.New("the source has hidden records, and the node runs 0.5.0 or earlier, which would publish one whose row has got another id. " +
-	"Upgrade it, or use the command of its release")
+var errNoGuards = errors.New("the archive has or had hidden records, and the node runs 0.5.0 or earlier, " +
+	"which would publish one whose row returns, moves or has got another id. Upgrade it, or use the command of its release")
 
 // askForGuard learns, before anything is written, whether the source holds back new rows. It says why the load is not safe, or returns nil.
 func (p *plan) askForGuard(ctx context.Context) (why, _ error) {
@@ -22,12 +25,20 @@ func (p *plan) askForGuard(ctx context.Context) (why, _ error) {
 	if p.unguarded = err == nil && !reply.HoldsBack; !errors.Is(err, client.ErrNoGuards) {
 		return nil, err
 	}
-	err = p.to.List(ctx, client.Selection{Source: p.load.Source, Whole: true, Search: client.Search{Filter: sources.MayBeHidden}}, func(held sources.Listed) {
-		if sources.Own(held.Record).Hiding(surelyPast()) != (sources.Access{}) {
-			why = errNoGuards
-		}
-	})
+	// A row may come from any source, and the other machine of a pair may have deleted its record.
+	hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: sources.MayBeHidden}})
+	if hides || p.hasNotesOfHidden() {
+		why = errNoGuards
+	}
 	return why, err
+}
+
+// hasNotesOfHidden reports whether a sync of 0.5.0 has noted hidden records that it deleted from the archive. Only that release reads those notes.
+func (p *plan) hasNotesOfHidden() bool {
+	notes, _ := copiesIn(stateDir(), "tidewater-hidden-")
+	return slices.ContainsFunc(notes, func(note fs.FileInfo) bool {
+		return strings.Contains(note.Name(), sourceKey(p.to.Archive, p.to.Node.Token)) && time.Since(note.ModTime()) <= stateLife
+	})
 }
 
 // Publish makes a request for any number of ids. After an error, it counts those acknowledged.

@@ -1,6 +1,11 @@
 package sourcetest
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -189,4 +194,28 @@ func TestNothingThatABoatSaysPublishesARowThatTheShoreHides(t *testing.T) {
 	shore.hides(source, "turtle nest")
 	shore.publish(source, "Published 1 record")
 	shore.hides(source)
+}
+
+func TestNoHiddenRowLeavesOrReturnsAtANodeThatHoldsNoneBack(t *testing.T) {
+	t.Parallel()
+	a := start(t)
+	node, err := url.Parse(a.node.URL)
+	check(t, err)
+	a.node.URL = clustertest.Serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/publish") {
+			http.NotFound(w, r)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(node).ServeHTTP(w, r)
+	})
+	a.loadAs("nests", 0, "2 added", nestsFrom(7), "--visibility", "own")
+	a.loadAs("nests", 1, "runs 0.5.0", nestsFrom(8), "--sync", "--whole")
+	a.loadAs("open", 1, "runs 0.5.0", nestsFrom(8))
+	a.hides("", "nest 7", "nest 8")
+
+	a.expect(0, "", "delete", "--all")
+	a.loadAs("open", 0, "1 added", nestsFrom(8))
+	key := sha256.Sum256([]byte(a.Nodes[0].Archive + "\x00" + a.node.Token))
+	a.file(fmt.Sprintf("tidewater/tidewater-hidden-0-%.8x-1.json", key), "{}")
+	a.loadAs("open", 1, "runs 0.5.0", nestsFrom(7))
 }
