@@ -27,6 +27,7 @@ def properties(i):
     p["surveyed"] = str(date(2020, 1, 1) - timedelta(i))
     p["updated"] = f"{p['surveyed']}T12:30:00Z"
     p.update({"shape": [i, 2], "bands": [i + 0.12345678901234568, 2**40], "flags": [True, False], "crew": ['a,"b"', "(2:c)"]})
+    p["cells"] = [i, 2] if i % 2 else i
     if i % 10:
         p["mag"] = i % 7 + (0.6 if i < 50 else 0)
     if i < 20:
@@ -97,6 +98,8 @@ class TestFilters(unittest.TestCase):
     def test_ogr2ogr_keeps_every_column_and_value(self):
         rows, _ = ogr()
         for row, i in zip(rows, reversed(NUMBERS), strict=True):
+            if isinstance(row.get("cells"), str):  # a column of both lists and single numbers is one of text
+                row["cells"] = json.loads(row["cells"])
             self.assertEqual({name: row.get(name) for name in properties(i)}, properties(i))
 
     def test_ogr2ogr_where(self):

@@ -515,6 +515,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A boat's embargo ended a shore's hiding](returning-row-under-an-embargo.md)
 - [An undo overwrote a hiding and a delete](undo-overwrote-a-hiding.md)
 - [An old note hid a row that had been published](old-note-hid-a-published-row.md)
+- [Hidden rows became public across the upgrade from 0.5.0](hidden-rows-across-the-upgrade.md)
 - [A hidden record was public after its row had been missing](returning-row-was-public.md)
 - [An undo published a row with no id that its sync had hidden](undo-published-an-edited-row.md)
 - [An undo hid the neighbours of a hidden row](undo-hid-neighbours.md)
@@ -666,6 +667,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A PATCH got round the check of its times, or kept an old box](patch-slips.md)
 - [SIGTERM cut off requests in progress](stop-cut-requests.md)
 - [Two slashes in an id led to another record](id-cleaned-into-another.md)
+- [GDAL dropped a single number in a column of lists](gdal-dropped-a-number-among-lists.md)
 - [GDAL lost columns, digits and times](gdal-lost-values.md)
 - [Idle connections shut other clients out](idle-clients-shut-others-out.md)
 - [A transfer that kept moving was cut off after five minutes](slow-transfers-were-cut-off.md)

@@ -33,6 +33,6 @@ GDAL 3.6.2 and 3.13.3 agreed on each of these, against a mock server:
 | No type | The list's JSON, as a string | That text, which its GeoJSON writer makes a list again, with every digit |
 
 A schema can name only lists of strings and of 32-bit integers to GDAL. Leaving a property out of it works only if the first page has that property.
-So lists of integers are typed, and GDAL's pages have every list among the further properties as a string.
+So GDAL's pages have every list among the further properties as a string. Lists of integers were typed at first, but [that lost single numbers](gdal-dropped-a-number-among-lists.md).
 
 **Tests.** `meaningtest.TestAnOrderByTextsIsRefusedAndSpoilsNoOrderByNumbers`, `api.TestCollectionsMeetTheConditionsOfASearch`, `api.TestGDALGetsListsAsText`, and the real `ogr2ogr` in `.ci/filters.py`.

@@ -163,7 +163,7 @@ func (s *server) recordSchema(w http.ResponseWriter, r *http.Request) error {
 	for name, t := range d.types {
 		switch { // GDAL's integers have 32 bits, and it keeps what has no type as text
 		case t&property.Member != 0:
-		case t&property.Huge != 0, t&property.List != 0 && t&^property.List != property.String && t&^property.List != property.Integer:
+		case t&property.Huge != 0, t&property.List != 0 && t&^property.List != property.String:
 			properties[name] = object{}
 		case t&property.Long != 0:
 			properties[name] = schemaOf(t | property.Real)
