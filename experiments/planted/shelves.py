@@ -37,6 +37,7 @@ FAULTS = [
     Fault("A sketch gives the times of one zone", "storage/index/sketch.go", "\t\t\t\tsorts = sorts.Union(z.sorts)\n", "", SKETCH),
     Fault("A shelf trusts damaged byproducts", "storage/shelf/server/byproducts.go", " && slices.Equal(data[end:], byproductSum(name, data[:end]))", " && slices.Equal(data, data)", TESTS[:1]),
     Fault("Byproducts outlive their segment", "storage/shelf/server/files.go", "err := removeByproducts(s.cfg.Data, f.digest);", "err := error(nil);", TESTS[:1]),
+    Fault("Byproducts outlive a segment that vanished", "storage/shelf/server/files.go", "starting || vanished)", "starting || vanished && false)", TESTS[:1]),
     Fault("A vault's damage goes unseen", "replication/backup/pool.go", "err == nil, isDamage(err)", "true, isDamage(err)", VAULT),
     Fault("Two commands change a vault", "replication/backup/lock.go", "return time.Since(h.Renewed) < lockTime && ", "return time.Since(h.Renewed) < -lockTime && ", VAULT),
 ]

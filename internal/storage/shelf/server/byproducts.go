@@ -81,9 +81,9 @@ func removeByproducts(dir vfs.FS, digest layout.Digest) error {
 	return nil
 }
 
-// sweepByproducts removes, among the files of the data folder, old entries and whatever has no segment. A load writes
-// byproducts just before their segment, so the latter are swept only at a start. The caller holds changing.
-func (s *Server) sweepByproducts(names []string, starting bool) {
+// sweepByproducts removes, among the files of the data folder, old entries, and with orphans set whatever has no segment. A load
+// writes byproducts just before their segment, so that is set only if some segment may have gone. The caller holds changing.
+func (s *Server) sweepByproducts(names []string, orphans bool) {
 	for _, name := range names {
 		suffix := path.Ext(name)
 		if suffix != entriesSuffix && suffix != sketchSuffix {
@@ -93,7 +93,7 @@ func (s *Server) sweepByproducts(names []string, starting bool) {
 		s.mu.Lock()
 		f := s.files[digest.Name()]
 		s.mu.Unlock()
-		if ok && (f == nil && starting || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > f.openedAt+entriesLife) {
+		if ok && (f == nil && orphans || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > f.openedAt+entriesLife) {
 			_ = s.cfg.Data.Remove(name) // a later sweep tries again
 		}
 	}

@@ -117,3 +117,10 @@ func TestByproductsDoNotOutliveTheirUse(t *testing.T) {
 	o.crash(t)
 	o.wantBeside("")
 }
+
+func TestByproductsGoWithASegmentThatVanishesFromARunningShelf(t *testing.T) {
+	o := offer(t, func(*index.Byproducts) {})
+	must(t, o.data.Remove(server.FileName(o.file.Digest, "load.1")))
+	o.census()
+	o.wantBeside("")
+}

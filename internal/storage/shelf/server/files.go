@@ -122,11 +122,13 @@ func (s *Server) scan(starting bool) error {
 		return err
 	}
 	known, unopened := map[layout.Name]bool{}, map[string]bool{}
+	vanished := false
 	s.mu.Lock()
 	for name, f := range s.files {
 		if _, known[name] = slices.BinarySearch(names, FileName(f.digest, f.load)); !known[name] {
 			delete(s.files, name)
 			f.release()
+			vanished = true
 		}
 		unopened[FileName(f.digest, f.load)] = f.Segment == nil
 	}
@@ -143,7 +145,7 @@ func (s *Server) scan(starting bool) error {
 			}
 		}
 	}
-	s.sweepByproducts(names, starting)
+	s.sweepByproducts(names, starting || vanished)
 	return nil
 }
 
