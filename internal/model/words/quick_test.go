@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"unicode"
 )
 
 func checkRoles(t *testing.T, text string) {
@@ -52,4 +53,21 @@ func FuzzSimpleTextIsFoldedAlikeInBlocksAndInBytes(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Such a letter is U+0B5D, which is folded to another and a nukta. A mark after it may belong before that one.
+func TestMarksKeepTheirOrderAfterALetterThatEndsInOne(t *testing.T) {
+	var letters, marks []string
+	for r := range rune(len(seen)) {
+		if c := characterFor(r); c.role == stacking {
+			marks = append(marks, string(r))
+		} else if unicode.IsLetter(r) && strings.ContainsFunc(c.folded, unicode.IsMark) {
+			letters = append(letters, string(r))
+		}
+	}
+	for _, letter := range letters {
+		for _, mark := range marks {
+			checkRoles(t, "a"+letter+mark)
+		}
+	}
 }

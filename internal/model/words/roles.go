@@ -48,7 +48,7 @@ func characterFor(r rune) *character {
 // roleOf takes a folded character.
 func roleOf(f string) role {
 	gives := func(text, want string) bool { return string(appendSegments(nil, 0, []byte(text))) == want }
-	switch {
+	switch last, _ := utf8.DecodeLastRuneInString(f); {
 	case f == "":
 		return dropped
 	case f == " ":
@@ -64,6 +64,7 @@ func roleOf(f string) role {
 			return stacking
 		}
 	case !norm.NFC.PropertiesString(f).BoundaryBefore():
+	case norm.NFC.PropertiesString(string(last)).CCC() != 0: // it ends in a mark, before which a later one may belong
 	case gives(f+f+"a"+f+"1"+f+"漢"+f, f+f+"a"+f+"1"+f+" 漢 "+f):
 		return joining
 	case gives(f+f+"a"+f+"1"+f+"漢"+f, f+" "+f+" a "+f+" 1 "+f+" 漢 "+f):
