@@ -228,6 +228,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [check-of-the-seams](check-of-the-seams.md) | Held reads, lazy releases and the new cores, under load and faults |
 | [check-of-the-first-fixes](check-of-the-first-fixes.md) | The first fixes after 0.4.0: replaced scripts, and leads with no test |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests and judges changed, review by review, and which are weaker for it |
+| [trial-of-the-builder](trial-of-the-builder.md) | The one builder, its parser and its byproducts against 916b90f9: cases and differences |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [trial-of-imports](trial-of-imports.md) | Held-back rows across releases, structures in cells, and stars |
 | [specs](specs.md) | The code against the specifications that it relies on |

@@ -87,6 +87,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 ## Matching and ranking
 
+- [The quick tokenizer left marks out of order after a letter with a nukta](marks-after-a-nukta-letter.md)
 - [A star left its phrase, so a delete removed other records](star-left-its-phrase.md)
 - [Some legal areas could never be searched](costly-geometry.md) **(open)**
 - [The bound on one archive's sway changed honest pages, and did not hold](weights-not-of-one-index.md) **(open)**
@@ -504,6 +505,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [A draft that a shelf could not remove outlasted a purge](draft-outlasted-a-purge.md)
 - [A shelf that could not store its orders counted as down, or forgot them](shelf-could-not-store-its-orders.md)
 - [A draft that became a segment during a purge outlasted it](late-segment-outlasted-a-purge.md)
+- [Byproducts outlived a segment that vanished from a running shelf](byproducts-outlived-a-lost-segment.md)
 - [Failed hand-overs piled up on the sound shelf](failed-hand-overs-filled-a-shelf.md) **(open)**
 - [A shelf on a read-only disk did not start](read-only-shelf-did-not-start.md)
 - [A purge that failed on the former data had already destroyed its files](failed-purge-spoiled-the-former-data.md)
