@@ -9,16 +9,17 @@ import (
 )
 
 // Spare returns the memory that is free, or that only caches files: the least of the machine's and of each cgroup's that
-// the process is in.
+// the process is in. A cgroup's pages that are yet to be written are not spare. They can fill it, and then every
+// allocation waits for the disk.
 func Spare() int64 { return spareIn(os.DirFS("/")) }
 
 // controller is where a version of cgroups keeps its figures of memory.
-type controller struct{ mount, limit, usage, prefix string }
+type controller struct{ mount, limit, usage, prefix, writing string }
 
 // controllers has them by their names in /proc/self/cgroup.
 var controllers = map[string]controller{
-	"":       {"sys/fs/cgroup", "memory.max", "memory.current", ""},
-	"memory": {"sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"},
+	"":       {"sys/fs/cgroup", "memory.max", "memory.current", "", "file_"},
+	"memory": {"sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_", "total_"},
 }
 
 func spareIn(root fs.FS) int64 {
@@ -37,6 +38,7 @@ func spareIn(root fs.FS) int64 {
 			if limit := figure(text(c.mount, group, c.limit), ""); limit > 0 && limit < total {
 				stat := text(c.mount, group, "memory.stat")
 				cached := figure(stat, c.prefix+"active_file ") + figure(stat, c.prefix+"inactive_file ")
+				cached -= figure(stat, c.writing+"dirty ") + figure(stat, c.writing+"writeback ")
 				spare = min(spare, limit-figure(text(c.mount, group, c.usage), "")+cached)
 			}
 		}
