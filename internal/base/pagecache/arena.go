@@ -22,10 +22,10 @@ func reserve(bytes int64) []byte {
 	}
 }
 
-// giveBack wipes the end of the part of an arena that was in use, and frees its memory.
+// giveBack frees the memory of a part of an arena.
 func giveBack(arena []byte, from, to int) {
-	clear(arena[from:to])
-	if from += -from & (os.Getpagesize() - 1); from < to { // the system's pages may be larger than frames
+	page := os.Getpagesize() // which may be larger than a frame
+	if from, to = from+-from&(page-1), to&-page; from < to {
 		_ = unix.Madvise(arena[from:to], freeAdvice) // fails only for bad arguments
 	}
 }

@@ -89,7 +89,7 @@ func (c *Cache) Stats() Stats {
 	return Stats{
 		Hits: c.hits.Load(), Misses: c.misses.Load(), Reads: c.disk.reads.Load(), ReadBytes: c.disk.bytes.Load(),
 		Waits: c.waits.Load(), WaitTime: time.Duration(c.waited.Load()), Queued: int(c.disk.queued.Load()),
-		Bytes: int64(len(c.frames.all)) * PageBytes, Limit: int64(c.frames.limit) * PageBytes,
+		Bytes: int64(c.frames.size) * PageBytes, Limit: int64(c.frames.limit) * PageBytes,
 	}
 }
 

@@ -242,6 +242,31 @@ func TestClosingWipesPagesEvenIfTheyAreBeingRead(t *testing.T) {
 	}
 }
 
+func TestAReadThatHangsKeepsOnlyItsOwnFrameFromBeingGivenBack(t *testing.T) {
+	const frames, kept = 1500, 100
+	c, r := New(frames*PageBytes), new(Reader)
+	w, slow := newTwin(t, c, "resident", 1, (frames-1)*PageBytes), newTwin(t, c, "direct", 2, PageBytes)
+	w.expect(t, r, 0, len(w.content))
+	resume := stall(slow)
+	r.Want(slow.File, 0, 1)
+	b := r.send()
+	c.Resize(kept * PageBytes)
+	if s := c.Stats(); s.Bytes != kept*PageBytes || slices.Max(c.arena[kept*PageBytes:(frames-1)*PageBytes]) != 0 {
+		t.Errorf("memory was not given back: %+v", s)
+	}
+	resume()
+	<-b.done
+	slow.expect(t, r, 0, PageBytes)
+
+	c.Resize(frames * PageBytes) // and it grows again, around that frame
+	if w.expect(t, r, 0, len(w.content)); !w.Holds(0, uint64(len(w.content))) || !slow.Holds(0, PageBytes) {
+		t.Error("a frame is out of use")
+	}
+	if c.Resize(PageBytes); slices.Max(c.arena[PageBytes:]) != 0 {
+		t.Error("something is left")
+	}
+}
+
 func TestAVirtualClockGoesOnAfterAReadOfTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newTwin(t, New(1<<20), "direct", 1, 30*PageBytes)

@@ -17,7 +17,7 @@ const (
 	freeQueue
 	smallQueue
 	mainQueue
-	queues
+	givenBack // it has no memory, and is on no list
 )
 
 const noFrame = ^uint32(0)
@@ -31,9 +31,10 @@ type frame struct {
 
 // frames is the queues of a Cache, whose lock guards it.
 type frames struct {
-	all   []frame
-	limit int
-	ends  [queues]struct {
+	// The first size frames of all are in use. Of the rest, only those are that Resize has yet to give back.
+	all         []frame
+	size, limit int
+	ends        [givenBack]struct {
 		first, last uint32
 		len         int
 	}
@@ -86,18 +87,24 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 		fs.remove(n)
 		return n, true
 	}
-	if len(fs.all) < fs.limit {
-		if fs.all = append(fs.all, frame{}); len(fs.all) == leastBytes/PageBytes {
+	for fs.size < fs.limit {
+		if n = uint32(fs.size); fs.size == len(fs.all) {
+			fs.all = append(fs.all, frame{queue: givenBack})
+		}
+		if fs.size++; fs.size == leastBytes/PageBytes {
 			close(c.grown)
 			c.grown = make(chan struct{})
 		}
-		return uint32(len(fs.all) - 1), true
+		if fs.all[n].queue == givenBack {
+			fs.all[n].queue = noQueue
+			return n, true
+		}
 	}
 	// Where every page is in use, a search for one that is not would hold the lock for several passes over all.
 	const mostSpared = 256
 	for spared := 0; ; spared++ {
 		from := mainQueue
-		if fs.ends[smallQueue].len > len(fs.all)/smallShare || fs.ends[mainQueue].len == 0 {
+		if fs.ends[smallQueue].len > fs.size/smallShare || fs.ends[mainQueue].len == 0 {
 			from = smallQueue
 		}
 		if n = fs.ends[from].first; n == noFrame {
@@ -125,27 +132,45 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 
 // remembers reports whether a slot is the ghost of a page that left the small queue lately.
 func (fs *frames) remembers(s slot) bool {
-	return s.state() == ghost && int(fs.dropped-s.stamp()) < len(fs.all)
+	return s.state() == ghost && int(fs.dropped-s.stamp()) < fs.size
 }
 
-// Resize sets the most bytes that the cache may hold, up to those that it was made with. It gives back what it has beyond
-// that, as far as the last frame that is being filled.
+// Resize sets the most bytes that the cache may hold, up to those that it was made with, and gives back the frames beyond
+// that. One that is being filled stays until a later call, and holds up no other.
 func (c *Cache) Resize(bytes int64) {
 	const step = hugePageBytes / PageBytes // between which the lock is free
-	limit := int(min(max(bytes, PageBytes), int64(len(c.arena))) / PageBytes)
-	for more := true; more; {
-		c.mu.Lock()
-		fs, before := &c.frames, len(c.frames.all)
-		for fs.limit = limit; len(fs.all) > max(limit, before-step) && fs.all[len(fs.all)-1].queue != noQueue; {
-			n := uint32(len(fs.all) - 1)
-			if fs.all[n].queue != freeQueue {
-				c.slotOf(n).Store(uint64(absent))
-			}
-			fs.remove(n)
-			fs.all = fs.all[:n]
-		}
-		giveBack(c.arena, len(fs.all)*PageBytes, before*PageBytes)
-		more = len(fs.all) == before-step
+	c.mu.Lock()
+	fs := &c.frames
+	fs.limit = int(min(max(bytes, PageBytes), int64(len(c.arena))) / PageBytes)
+	fs.size = min(fs.size, fs.limit)
+	for end := len(fs.all); end > fs.limit; end = min((end-1)/step*step, len(fs.all)) {
+		c.giveBackLocked(max((end-1)/step*step, fs.limit), end)
 		c.mu.Unlock()
+		c.mu.Lock()
+	}
+	c.mu.Unlock()
+}
+
+// giveBackLocked wipes the frames in [from, end) that are not being filled, and frees their memory.
+func (c *Cache) giveBackLocked(from, end int) {
+	fs, run := &c.frames, from
+	for i := from; i < end; i++ {
+		switch n := uint32(i); fs.all[n].queue {
+		case noQueue:
+			giveBack(c.arena, run*PageBytes, i*PageBytes)
+			run = i + 1
+		case smallQueue, mainQueue:
+			c.slotOf(n).Store(uint64(absent))
+			clear(c.frame(n))
+			fallthrough
+		case freeQueue:
+			fs.remove(n)
+			fs.all[n].queue = givenBack
+		case givenBack:
+		}
+	}
+	giveBack(c.arena, run*PageBytes, end*PageBytes)
+	for len(fs.all) > from && fs.all[len(fs.all)-1].queue == givenBack {
+		fs.all = fs.all[:len(fs.all)-1]
 	}
 }

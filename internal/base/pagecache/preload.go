@@ -61,7 +61,7 @@ func (c *Cache) preload(most time.Duration) {
 func (c *Cache) nextExpected() (*File, part) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if fs := &c.frames; fs.limit-len(fs.all)+fs.ends[freeQueue].len < 2*batchPages {
+	if fs := &c.frames; fs.limit-fs.size+fs.ends[freeQueue].len < 2*batchPages {
 		return nil, part{}
 	}
 	for how := range likelihoods {

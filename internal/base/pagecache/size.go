@@ -51,7 +51,7 @@ func (c *Cache) Run(ctx context.Context) {
 	// It looks again before a heap that grows at this rate could take what is spare.
 	const bytesPerSecond, soonest, latest = 4 << 30, 50 * time.Millisecond, 5 * time.Second
 	c.mu.Lock()
-	grown, small := c.grown, len(c.frames.all) < leastBytes/PageBytes
+	grown, small := c.grown, c.frames.size < leastBytes/PageBytes
 	c.mu.Unlock()
 	if small { // it has nothing to give back, so an idle process sleeps
 		select {
