@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/BurntSushi/toml"
+
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/transport/dial"
 )
@@ -120,5 +122,20 @@ func TestSetMirrorKeepsTheRestOfTheFile(t *testing.T) {
 		if set := s.Mirror == "spare:7702" && s.MirrorKey == (PublicKey{1}); set != editable || (err == nil) != editable || !strings.Contains(string(file), "# mine") {
 			t.Errorf("%q became %q: %v", text, file, err)
 		}
+	}
+}
+
+// That release refuses a file with a setting that it does not know.
+func TestANewFileHasOnlySettingsThatTheLastReleaseKnows(t *testing.T) {
+	known := strings.Fields("archive title description contact license credit listen public base_url tls_cert tls_key peer_listen pledge places kept_mib mirror mirror_key log_level")
+	var written map[string]any
+	if _, err := toml.DecodeFile(filepath.Join(newFolder(t, Defaults()), SettingsFile), &written); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range known {
+		delete(written, name)
+	}
+	if len(written) > 0 {
+		t.Errorf("0.5.0 cannot read %v", written)
 	}
 }

@@ -163,5 +163,5 @@ var settingsForm string
 func (s *Settings) encode() []byte {
 	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
 		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen, optional("uplink_mbit", s.UplinkMbit, 0), optional("relay_mbit", s.RelayMbit, Defaults().RelayMbit),
-		s.Pledge, s.Region, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
+		s.Pledge, optional("region", s.Region, ""), s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }
