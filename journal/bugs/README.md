@@ -637,6 +637,7 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 
 - [A bulk of words or names that never repeat took far more memory than it was charged](distinct-words-memory.md) **(open)**
 - [Writes, listings and patches took more than their budget](writes-passed-their-budget.md) **(open)**
+- [The cache of pages kept its memory when writes needed it](cache-kept-its-memory.md)
 - [A bulk of plain lines took 40 times its size](bulk-of-lines-memory.md)
 - [One search of 6 KB took gigabytes at the member that was asked](repeated-word-memory.md)
 - [A start could need more memory than the process that had been killed](replay-took-more-memory.md)
