@@ -17,7 +17,7 @@
 set -euo pipefail
 (($# >= 3)) || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 1; }
 [[ ${REHEARSING:-} ]] || REHEARSING=1 exec unshare --net --mount "$0" "$@"
-mkdir -p "$1" && rm -f "$1"/{names,hosts,*/status}
+mkdir -p "$1" && rm -f "$1"/{names,hosts,*/status,*/unconfined}
 work=$(realpath "$1") tidebench=$(realpath "$2") arguments=("${@:3}") cores=${CORES:-1} sites=${SITES:-1} groups=()
 mapfile -t servers < <(seq -f 's%g' "${SERVERS:-4}")
 mapfile -t drivers < <(seq -f 'd%g' "${DRIVERS:-2}")
@@ -73,9 +73,20 @@ stop() { ip netns pids "$1" | xargs -r kill -KILL 2>/dev/null || true; }
 # reach HOST STEP waits until a host is at work in a step.
 reach() { until grep -qsP "^[0-9:]+ $2: (?!waiting)" "$work/$1/status"; do sleep 0.1; done; }
 
+# confine HOST lowers its limit on memory. The kernel cannot take the processes' own caches, so the limit goes down in
+# steps while they give those back. A host that does not fit before the trials end spoils the run.
 confine() {
+	local folder own
+	folder=$(group memory "$1")
 	reach "$1" '(warm|trial).*'
-	echo $((MEMORY_MIB << 20)) >"$(group memory "$1")/memory.limit_in_bytes"
+	touch "$work/$1/unconfined"
+	until grep -qsP '^[0-9:]+ (check|down|ended)' "$work/$1/status"; do
+		own=$(awk '$1 == "rss" { print int($2 / 2^20) + 100 }' "$folder/memory.stat")
+		if echo $(((own > MEMORY_MIB ? own : MEMORY_MIB) << 20)) 2>/dev/null >"$folder/memory.limit_in_bytes" && ((own <= MEMORY_MIB)); then
+			rm -f "$work/$1/unconfined" && return
+		fi
+		sleep 0.2
+	done
 }
 
 # lose HOST STEP SECONDS
@@ -124,3 +135,4 @@ for pid in "${pids[@]}"; do tail --pid "$pid" -s 0.2 -f /dev/null; done
 report=$(ls -S "$work"/d*/report | head -1)
 cat "$report"
 grep -q ' ended: done$' "${report%report}status" || { cat "${report%report}status" >&2 && exit 1; }
+! compgen -G "$work/*/unconfined" >&2 || { echo "These hosts did not fit in MEMORY_MIB, so the figures do not hold for it." >&2 && exit 1; }
