@@ -2,6 +2,8 @@ package oracle
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"tidewater/internal/local/corpus"
@@ -61,8 +63,8 @@ func (g groups) check(shown map[string]int64) error {
 	for key := range shown {
 		want.add(key, 0, 0)
 	}
-	for key, n := range want {
-		if shown[key] < n.Sure || shown[key] > n.Sure+n.Unsure {
+	for _, key := range slices.Sorted(maps.Keys(want)) { // so that the same fault is always named
+		if n := want[key]; shown[key] < n.Sure || shown[key] > n.Sure+n.Unsure {
 			return fmt.Errorf("the group %q has %d, but %d records are in it and %d more may be", key, shown[key], n.Sure, n.Unsure)
 		}
 	}
