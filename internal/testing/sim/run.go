@@ -159,7 +159,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	// Long enough for witnesses to sync what they have heard.
 	w.Advance(syncedWithin)
 	if w.settleTraces(); goOff {
-		f.goOffInTurn()
+		w.prelude(f.goOffInTurn)
 	}
 
 	c.eitherMachine = true

@@ -19,6 +19,7 @@ const (
 type storms struct {
 	excess    uint64
 	maxExcess uint64        // or zero for no limit
+	before    uint64        // the events of a prelude
 	allowedTo time.Duration // the last whole second that excess allows for
 }
 
@@ -40,8 +41,19 @@ func (w *World) machineCount() uint64 { return uint64(len(w.Machines()) + w.shel
 // checkBudget bounds the events of a whole run, and so catches waste that is too thin to be a storm. A mirror counts as a shelf does.
 func (w *World) checkBudget() {
 	machines := w.machineCount() + uint64(max(smallNodes-len(w.Nodes), 0))
-	if budget := 2 * w.maxExcess * machines / smallNodes; budget > 0 && w.scheduled >= budget {
-		w.violate("the run took %d events, over its budget of %d", w.scheduled, budget)
+	if budget := 2 * w.maxExcess * machines / smallNodes; budget > 0 && w.scheduled-w.before >= budget {
+		w.violate("the run took %d events, over its budget of %d", w.scheduled-w.before, budget)
+	}
+}
+
+// prelude plays minutes that come before a usual run, for whose length the budget is made. They have a budget of their own, by the second.
+func (w *World) prelude(play func()) {
+	events, began := w.scheduled, w.now
+	play()
+	w.before = w.scheduled - events
+	seconds := uint64((w.now-began)/time.Second) + 1
+	if budget := usualEvents * seconds * w.machineCount(); w.before >= budget {
+		w.violate("the prelude took %d events, over its budget of %d", w.before, budget)
 	}
 }
 
