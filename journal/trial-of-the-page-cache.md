@@ -34,3 +34,20 @@ No process was killed, and each bulk was acknowledged. The fix was not tried und
 
 A wait for the disk ends by a panic, anywhere in a search. We gave up 518 searches at ever later waits, through a cache of 16 pages, among them counts by group and orders by a property or by distance.
 Each of the 60 was then run to its end, and agreed with a scan.
+
+## Damage, a purge and a stalled disk, all at once
+
+The same alliance got 80 searches a second for 50 s, on three cores that it shared. We spoilt about 1,070 places in segments, tiers and kept layers, and began a backup of one archive with shelves and a purge of the other.
+The disk then gave 200 reads a second for 10 s, and one a second for 5 s. In a second run five processes were of 0.5.0, so that each release's head had the other's shelves.
+
+| | Good before; during; just after | Late during, of 4,000 | Wrong, of those checked | Backup | Purge |
+| --- | --- | --- | --- | --- | --- |
+| All new, in 2,600 MiB | 100; 73; 59% | 286 | 0 of 1,391 | Ended | Ended, after 100 s |
+| Mixed, in 3,200 MiB | 100; 70; 69% | 820 | 0 of 1,225 | Ended | We stopped it at 100 s, before its shelves were done |
+
+**So a disk that stalls still makes replies late, by over 4 s.** We did not find which wait held them. Merges and folds read mappings, and the kernel drops the program's own pages when little is left to it.
+Repairs were still under way at the end, and we did not wait to see the rate recover. No backup was restored.
+
+## Searches of kind `known`
+
+On the one node in 512 MiB, such a search took 1.8 and 1.7 ms of CPU, for 1.6 and 1.7 with 0.5.0. Those files were little more than the memory, so this does not refute the loss on a larger shelf.
