@@ -1,7 +1,7 @@
 # A trial of the slower pace, fewer keepers and the upgrade
 
 **A record** of d2948c5d against 916b90f9, by someone who wrote none of it. The machine and its disk were shared and busy, so **no passing rate could be found**. Each figure is one run.
-None of 17,174 checked answers, in 36 runs among 120 nodes, was wrong.
+None of 18,023 checked answers, in 38 runs among 120 nodes, was wrong.
 
 ## A gap in the lease
 
@@ -29,7 +29,7 @@ They began with 1.5 million records, and grew by the runs' writes. The builds to
 | 1,100 | 86.1; 46.6; 5.3 | 94.1; 65.6; 5.4 | 89.4; 48.3; 5.6 | 95.7; 76.6; 5.9 |
 | 1,600 | 73.7; 23.2; 5.1 | 82.9; 35.9; 5.6 | 79.8; 16.9; 5.4 | |
 
-A member took in 6 to 11 versions a second, for 18 to 23. While all ran, none of the five members that were watched saw another fall silent. The median lag was above the threshold of 0.2 ms in every run, even with no writes, so the threshold itself was not tried.
+A member took in 6 to 11 versions a second, for 18 to 23. While all ran, none of the five members that were watched saw another fall silent. The median lag was above the threshold of 0.2 ms in every run with writes, so the threshold itself was not tried.
 
 ## Members off
 
@@ -41,8 +41,8 @@ A member took in 6 to 11 versions a second, for 18 to 23. While all ran, none of
 | 10%, with the same searches and no writes | 81.2 | 77.7 | 5.4 | 5.5 | | |
 
 **Absent archives spoil more searches than they did.** In the last row the loss is in searches of several words: `pair` fell from 82 to 24%, `quote` from 77 to 33%, and `known` from 71 to 29%, while `rare` stayed at 74%. No group had lost all its keepers.
-The likely cause is the longer pace: a busy node that dies leaves more of its writes out of its tiers, which alone tell that two words share no record. With the kill after 23 s without writes, those three kinds were back at 80, 67 and 68%.
-That run still had only 78.6% in all, partly since no search of `latest` was good, which was not explained. And 916b90f9 had `pair` at 27% too, in one run that was overloaded.
+The likely cause is the longer pace: a busy node that dies leaves more of its writes out of its tiers, which alone tell that two words share no record. With the kill after 23 s without writes, those three kinds were back at 80, 67 and 68%. Killed again after 15 s of writes, they had 16, 23 and 9%.
+Those two runs had 78.6 and 74.6% in all. In both, no search of `latest` was good, which was not explained. And 916b90f9 had `pair` at 27% too, in one run that was overloaded.
 
 All three keepers of one group and two of another were killed, while a third group's restarted in turn every 8 s. Over 50 s, 91.7% of the answers were good, with 5.7 requests a search. Each of the two groups then had two running keepers.
 
