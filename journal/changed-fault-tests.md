@@ -210,3 +210,5 @@ They are mostly the tuning of threads, the kernel's locks, the warden, writes th
 | 5fc63755 | The limit on offers through relays | Half of three keepers, for a quarter of eight, which allows fewer messages |
 | 69688032, 1b6b9c17, 9064ffc3, 017ac23c, d9816aba, 56ee4a5e | The planner, `rules`, `Wards`, the importer, the commands; sets that shrink | Names and places only; added |
 | Planted faults | Ported; one went with old mirrors | 35 were planted again, among them all that seeds once found, and each was caught |
+| 499210fa, d7d16d65 | A timeout of 30 minutes for the README's tests; other shares of cores; the oracle names the first wrong group | As strict |
+| 0e02545b | An evening's events have a budget of their own, after two seeds went over that of a run | **Looser** for that new kind alone, whose budget was made for shorter runs. Every older kind keeps its own. Meddling still stops at 75,000 events, so a long evening gets none |
