@@ -248,6 +248,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Record | Subject |
 | --- | --- |
+| [holdout-after-upkeep](holdout-after-upkeep.md) | The rate of 1,000 nodes on `holdout` against 0.5.0, and the first trial after a start |
 | [where-the-time-goes](where-the-time-goes.md) | The load and the searches of 0.5.0, on four servers within one machine |
 | [trial-of-the-page-cache](trial-of-the-page-cache.md) | The cache against 0.5.0 in small cgroups: many processes, large writes, damage and a stalled disk |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.4.0 cost 1,000 nodes, a pair's writes and an import |

@@ -66,6 +66,34 @@ That has the new builder and the cache of checked pages. The command was the sam
 
 None of 1,041 checked answers was wrong. The peaks added up to 1.16 times the final size. The fullest server, which had five members, reached 2.77 GB where 2.20 were foreseen.
 
+## On a quiet machine, at d2948c5d
+
+The machine had 32 cores and ran nothing else. **This too compares nothing, and memory was not as short as intended.**
+
+- 0.5.0 did not start in any of its three turns, with an error in the `tidewater.toml` that the newer `tidebench` wrote. That had the new setting `region`; a262cccd makes an empty one a comment.
+- In each run the kernel refused the limit of memory for at least two of the four servers, and the script went on. 5d3e5227 changes that. We do not know whether the runs above were affected.
+
+```sh
+SERVERS=4 DRIVERS=1 CORES=7 MEMORY_MIB=1000 READS=3000 bench/rehearse.sh work bin/tidebench --nodes 12 --records 20000000 --seed 7351 \
+  --shelf-records 3400000 --shelf-copies 1 --busy-planners --measure 2s --settle 20s --warmup 5s --sample 300 --load-limit 2m --warm-limit 15s \
+  deal up load warm 1/field/200/15s 2/field/500/20s check
+```
+
+| Run | 1 | 2 | 3 |
+| --- | --: | --: | --: |
+| Seconds that the cores waited for their host, in all | 158 | 5 | 11 |
+| The last server's load; all CPU evenly dealt, s | 49; 21 | 33; 18 | 41; 19 |
+| That server had built its share after, s | 13 | 14 | 17 |
+| µs a record in `tidebench`, in nodes and shelves, and in all | 13.4, 16.9, 29.1 | 11.2, 13.7, 24.9 | 11.9, 14.8, 26.6 |
+| GB of kept layers, beside 3.06 of segments and 0.36 of tiers | 1.33 | 1.12 | 1.35 |
+| 200 a second: p50, p99 in ms | 3, 36 | 3, 31 | 3, 25 |
+| CPU ms, and reads, an ask | 4.9, 4.4 | 4.5, 3.2 | 4.4, 3.3 |
+| 500 a second: p50, p99 in ms | 3, 19 | 2, 19 | 2, 17 |
+| CPU ms, and reads, an ask | 3.1, 2.5 | 3.3, 1.4 | 3.1, 1.5 |
+| Programs, kernel, network, disk and idle, % | 9, 5, 2, 2, 82 | 8, 5, 2, 1, 83 | 8, 5, 1, 1, 84 |
+
+All answers were good, all upserts acknowledged, and none of 1,701 checked answers was wrong. The last server of the load was idle for half of it or more, and waited 19 to 35 s for one archive.
+
 ## What it says to do first
 
 1. Cut the CPU of a load, and most of all that of the path through a node, and of folds.
