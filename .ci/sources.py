@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -40,8 +41,18 @@ def tidewater(*args: str) -> str:
 
 
 def get(node: dict[str, str], path: str) -> Any:
-    with urllib.request.urlopen(urllib.request.Request(node["url"] + path, headers={"Authorization": "Bearer " + node["token"]})) as reply:
-        return json.load(reply)
+    """Asks again, for 20 seconds, while the node answers 503, as it does when its cores have stood still."""
+    request = urllib.request.Request(node["url"] + path, headers={"Authorization": "Bearer " + node["token"]})
+    end = time.monotonic() + 20
+    while True:
+        try:
+            with urllib.request.urlopen(request) as reply:
+                return json.load(reply)
+        except urllib.error.HTTPError as refusal:
+            if refusal.code != 503 or time.monotonic() > end:
+                raise
+            print(f"refused, and asking again: {refusal.read().decode()}", flush=True)
+        time.sleep(0.5)
 
 
 def records(source: str, node: dict[str, str] = OWNER) -> dict[str, Any]:

@@ -212,3 +212,4 @@ They are mostly the tuning of threads, the kernel's locks, the warden, writes th
 | Planted faults | Ported; one went with old mirrors | 35 were planted again, among them all that seeds once found, and each was caught |
 | 499210fa, d7d16d65 | A timeout of 30 minutes for the README's tests; other shares of cores; the oracle names the first wrong group | As strict |
 | 0e02545b | An evening's events have a budget of their own, after two seeds went over that of a run | **Looser** for that new kind alone, whose budget was made for shorter runs. Every older kind keeps its own. Meddling still stops at 75,000 events, so a long evening gets none |
+| `.ci/sources.py` | A read is repeated for up to 20 s after a 503, and the refusal is printed. The first poll was refused in a run in which a core stood still for 152 ms | **Looser**: a passing refusal no longer fails this check, which does not judge admission. Only its author has read the change |

@@ -20,7 +20,7 @@ The whole run took 24 minutes on 32 cores, and failed on four of five changes. T
 | | 3: `overload`, `experiments`, `release` | 1,300 | 430 |
 | | 4: `metrics`, `sources`, `map`, `clients`, `s3`, `hosts` | | 400, by the clock |
 
-That is 18 minutes, and misses the aim. Nine of them are the timed steps and the stress, during which most cores must stay idle.
+That is 18 minutes, and misses the aim. Nine of them are the timed steps and the stress, during which most cores must stay idle. Measured, on 32 cores whose host took much of their time, the timed steps and the stress alone took about 13 minutes, with the waits for the hypervisor.
 
 ### What each change gains
 
