@@ -28,6 +28,7 @@ type way struct {
 	vfs.DiskMapping
 	resident bool
 	buffered *os.File // if not nil, the filesystem refuses direct reads
+	fd       int      // of buffered; taken once, as a mapping's is, since a read ahead may outlast the file
 }
 
 func (w way) Resident(at, n uint64) []byte {
@@ -39,7 +40,7 @@ func (w way) Resident(at, n uint64) []byte {
 
 func (w way) Descriptor() (int, bool) {
 	if w.buffered != nil {
-		return int(w.buffered.Fd()), false
+		return w.fd, false
 	}
 	return w.DiskMapping.Descriptor()
 }
@@ -67,6 +68,7 @@ func newTwin(t testing.TB, c *Cache, how string, seed byte, size int) *twin {
 		through := way{DiskMapping: w.mapping.(vfs.DiskMapping), resident: how == "resident"}
 		if how == "buffered" {
 			through.buffered = must(os.Open(w.path))
+			through.fd = int(through.buffered.Fd())
 			t.Cleanup(func() { through.buffered.Close() })
 		}
 		w.mapping = through
