@@ -20,7 +20,7 @@ FAULTS = [
     Fault("Released by recovering members (339608)", "replication/witness/roster_poll.go", "w.attested(m.ID), m.Admitted)", "m.Admitted)", story("released-by-recovering-members")),
     Fault("A refusal after a failed batch (348743)", "storage/store/apply.go", "return s.outnumberFailedLocked()", "return nil", (Tests("storage/store", "TestWhatARefusalSays"),)),
     Fault("An incarnation used twice (352288)", "replication/witness/key_takeover.go", "newest > w.cfg.Courier.Version()", "false", story("incarnation-used-twice")),
-    Fault("A removed member confirms (371927, 372026, 377332)", "membership/roster/settle.go", "size, ahead := int(r.sizes[n-1]), ", "size, ahead := remain, ", story("removed-member-confirms")),
+    Fault("A removed member confirms (371927, 372026, 377332)", "membership/roster/settle.go", "size, ahead, lagging := int(r.earlier[n-1].size), ", "size, ahead, lagging := len(slices.DeleteFunc(slices.Clone(r.Members), func(m Member) bool { return m.Admitted > n })), ", story("removed-member-confirms")),
     Fault("Removed witnesses vouch (371927, 372026, 377332)", "replication/witness/pledge_change.go", "2*(agreed+w.departed(witnesses)) >= len(witnesses) ||", "agreed >= 0 ||", story("removed-witnesses-vouch")),
     Fault("An unheard reset (371927, 372026, 377332)", "replication/vouching/vouching.go", "!ps.current || len(vouched)", "len(vouched)", story("reset-unheard")),
     Fault("Unseen, and back to alone (374272, 385680)", "node/core/roster.go", "err := m.Gossip.Submit(entry)", "var err error", (sim("TestStories/unseen-back-to-alone"),)),

@@ -18,7 +18,7 @@ FAULTS = [
     Fault("A planner takes one witness too few", "replication/vouching/vouching.go", "need := rules.ReadQuorum(len(witnesses))", "need := max(rules.ReadQuorum(len(witnesses))-1, 1)"),
     Fault("A newcomer stays empty for ever", "replication/vouching/vouching.go", "ok && ps.now.Age(asOf) < manifest.Lease", "ok && manifest.Lease > 0"),
     Fault("A second admission shows a member empty", "replication/witness/ward_listing.go", "once := w.node.members()", "once := true || w.node.members()"),
-    Fault("One beat shows a newcomer empty", "summary/view/newcomers.go", "need := roster.Half(len(old.Members))", "need := 1", (Tests("summary/view"),)),
+    Fault("One beat shows a newcomer empty", "summary/view/newcomers.go", "need := old.Half()", "need := 1", (Tests("summary/view"),)),
     Fault("A lone member shows a newcomer empty", "summary/view/newcomers.go", " || len(old.Members) == 1", "", (Tests("summary/view"),)),
     Fault("A copy trusts its mark alone", "replication/witness/check_echo.go", "if c != nil && w.mayStillRun(rival) {", "if false {"),
     Fault("A copy trusts its witnesses alone", "replication/witness/owner.go", "w.rival = !w.cfg.Place.outlives(Place(w.place))", "w.rival = false"),

@@ -40,14 +40,19 @@ func checkRoom(r *roster.Roster, network schema.Network) error {
 		m, ok := r.ByArchive(seen.Archive)
 		isDrawn := ok && slices.Contains(drawn, m.ID)
 		if seen.NodeRuns() {
-			if running++; isDrawn {
+			if ok && !r.Excused(m.ID) {
+				running++
+			}
+			if isDrawn {
 				witnesses++
 			}
+		} else if ok && r.Excused(m.ID) {
+			continue
 		} else if silent = append(silent, seen.Archive); isDrawn && seen.ManifestVersion == 0 && seen.AgeMS == nil {
 			need = witness.NeededToList(len(drawn))
 		}
 	}
-	if running >= roster.Half(len(r.Members)+1) && witnesses >= need {
+	if running >= r.Voters()/2+1 && witnesses >= need {
 		return nil
 	}
 	return fmt.Errorf("nothing was signed, since one more member would stop searches while these %d are not running: %.300s. Start them, or remove those that are gone for good",

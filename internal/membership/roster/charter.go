@@ -23,13 +23,15 @@ type Founder struct {
 	Key     ed25519.PublicKey
 	Addr    string
 	Mirror  Mirror
+	// PartTime makes the charter one that release 0.5.0 refuses.
+	PartTime bool
 }
 
 // Sign returns the charter as entry 1. The signer must be one of its stewards.
 //
 //	body: name | count, steward keys | count, (archive | key | address)... | (ID | key | address) of each mirror...
 //
-// Counts and IDs are uvarints, and every other field comes after its length.
+// Counts and IDs are uvarints, and every other field comes after its length. A part-time member is listed among the mirrors, with no key or address.
 func (c Charter) Sign(steward ed25519.PrivateKey) ([]byte, error) {
 	b := binary.AppendUvarint(wire.AppendBytes(nil, c.Name), uint64(len(c.Stewards)))
 	for _, key := range c.Stewards {
@@ -42,6 +44,9 @@ func (c Charter) Sign(steward ed25519.PrivateKey) ([]byte, error) {
 	for id, m := range c.Founders {
 		if m.Mirror.Key != nil {
 			b = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(b, uint64(id)), m.Mirror.Key), m.Mirror.Addr)
+		}
+		if m.PartTime {
+			b = append(binary.AppendUvarint(b, uint64(id)), 0, 0)
 		}
 	}
 	signed := sign(steward, 1, b)
@@ -77,8 +82,12 @@ func found(signed []byte) (*Roster, error) {
 	}
 	for in.Len() > 0 && in.Err() == nil && len(r.Members) > 0 {
 		m := &r.Members[in.Int(len(r.Members)-1)]
-		m.setMachine(mirrorOrdinal, in.Bytes(), in.Text())
-		m.EverMirrored = true
+		if key, addr := in.Bytes(), in.Text(); len(key) == 0 && addr == "" {
+			m.PartTime = true
+		} else {
+			m.setMachine(mirrorOrdinal, key, addr)
+			m.EverMirrored = true
+		}
 	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("charter: %w", err)

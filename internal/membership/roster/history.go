@@ -249,7 +249,7 @@ func (r *Roster) after(e *entry) *Roster {
 	next.entries = append(slices.Clip(r.entries), e)
 	next.hash ^= e.hash()
 	next.hashes = append(slices.Clip(r.hashes), next.hash)
-	next.sizes = append(slices.Clip(r.sizes), int32(len(r.Members)))
+	next.earlier = append(slices.Clip(r.earlier), r.electorate)
 	next.heads = slices.DeleteFunc(slices.Clone(r.heads), func(head Digest) bool { return slices.Contains(e.parents, head) })
 	if len(next.heads) == len(r.heads) {
 		next.forks++

@@ -53,6 +53,10 @@ type Member struct {
 	// OnceAlone says that a roster had it alone, or with one other member that has since been removed. A snapshot from
 	// then takes writes without any of today's members.
 	OnceAlone bool
+	// PartTime says that it is often off; see voters.go.
+	PartTime bool
+
+	remarked []uint64 // the numbers of the rosters that have changed PartTime
 }
 
 // Roster is the membership at one point of the chain. It is immutable.
@@ -82,7 +86,9 @@ type Roster struct {
 	contested [][2]uint64
 	pairs     [][2]wire.NodeID // the members of each earlier roster of two
 	removed   []removal
-	sizes     []int32 // of each earlier roster, from the first
+
+	electorate electorate
+	earlier    []electorate // of each earlier roster, from the first
 
 	// Indexes into Members. They hold no pointers, so the collector skips them.
 	byID      []int32 // -1 for a removed member
@@ -204,6 +210,7 @@ func (r *Roster) index(slots int) {
 	for i, m := range r.Members {
 		r.byID[m.ID], order[i] = int32(i), int32(i)
 	}
+	r.count()
 	r.byArchive, r.byKey = order, slices.Clone(order)
 	slices.SortFunc(r.byArchive, func(a, b int32) int { return cmp.Compare(r.Members[a].Archive, r.Members[b].Archive) })
 	slices.SortFunc(r.byKey, func(a, b int32) int { return bytes.Compare(r.Members[a].Key, r.Members[b].Key) })

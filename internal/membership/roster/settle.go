@@ -11,7 +11,7 @@ var ErrUnsettled = errors.New("is not yet known to be stored by more than half o
 // Tally says whether another roster may follow r, and who is not yet known to store it. Shows gives the version of the
 // roster that a member is known to store.
 //
-// A planner trusts its roster while half of the members show no other one. So once more
+// A planner trusts its roster while half of the voters show no other one. So once more
 // than half of those before store r, no planner can miss it, and no rival of it can settle. A
 // removed member cannot be heard from, and an alliance of two would never
 // settle its removal; but when all who remain store r, no planner lags either.
@@ -40,13 +40,13 @@ func (r *Roster) tallyFrom(base uint64, shows func(*Member) uint64) (lagging []s
 	for i := range r.Members {
 		switch m := &r.Members[i]; {
 		case m.Admitted > base:
-		case r.Shared(shows(m)) >= next:
-			storing++
-		default:
+		case r.Shared(shows(m)) < next:
 			lagging = append(lagging, m.Archive)
+		case r.votedIn(base, m):
+			storing++
 		}
 	}
-	return lagging, superseded(int(r.sizes[base-1]), storing, len(lagging))
+	return lagging, superseded(int(r.earlier[base-1].size), storing, len(lagging))
 }
 
 // Unrivalled reports whether no step signed beside one of r's can have settled: each roster on which one could have been signed is
@@ -54,9 +54,9 @@ func (r *Roster) tallyFrom(base uint64, shows func(*Member) uint64) (lagging []s
 // prove that, since the steps have changed who counts.
 func (r *Roster) Unrivalled(shows func(*Member) uint64, confirms func(*Member) bool) bool {
 	for base := range r.openBases {
-		need := Half(int(r.sizes[base-1]))
+		need := half(int(r.earlier[base-1].size))
 		for i := 0; i < len(r.Members) && need > 0; i++ {
-			if m := &r.Members[i]; m.Admitted <= base && confirms(m) {
+			if m := &r.Members[i]; r.votedIn(base, m) && confirms(m) {
 				need--
 			}
 		}
@@ -70,43 +70,44 @@ func (r *Roster) Unrivalled(shows func(*Member) uint64, confirms func(*Member) b
 	return true
 }
 
-// Half returns how many members of a roster confirm it: to a planner, which counts itself, or to a node that starts.
-func Half(size int) int { return (size + 1) / 2 }
-
-func superseded(size, ahead, lagging int) bool { return size-ahead < Half(size) || lagging == 0 }
+// superseded takes a roster's voters, and those of them that have moved on. Lagging counts part-time members too, which have planners.
+func superseded(size, ahead, lagging int) bool { return size-ahead < half(size) || lagging == 0 }
 
 // bearsLiar is the size from which a roster's quorums overlap in two members, as those of a node's witnesses do.
 const bearsLiar = 7
 
 // Supersedes reports whether, for each roster from first up to, but not including, end, too few
-// members are left to confirm it, or all that remain have moved on. stores gives the highest
-// roster that a member is known to store. Each roster is held to its own size, since
+// voters are left to confirm it, or all that remain have moved on. stores gives the highest
+// roster that a member is known to store. Each roster is held to its own voters, since
 // members removed later may run on, unaware, and confirm it to a planner that lags.
 // From bearsLiar members on, one that says it has moved on may still confirm it too. A planner on one side of a merged
 // fork can hold a roster that is none of these, so there all must have moved on, and past the merge.
 func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool {
-	// By roster: how many of r's members it admitted, and how many are known to store no later one.
-	type count struct{ admitted, stopped int }
-	counts := make([]count, r.Number+1)
+	stored := make([]uint64, len(r.Members))
 	for i := range r.Members {
-		m := &r.Members[i]
-		counts[m.Admitted].admitted++
-		counts[min(max(stores(m), m.Admitted), r.Number)].stopped++
+		stored[i] = stores(&r.Members[i])
 	}
 	for _, run := range r.contested {
 		if end >= run[0] {
 			end = max(end, run[1])
 		}
 	}
-	var remain, lagging int
-	for n := uint64(1); n < end; n++ {
-		remain, lagging = remain+counts[n].admitted, lagging+counts[n].stopped
-		size, ahead := int(r.sizes[n-1]), remain-lagging
+	for n := max(first, 1); n < end; n++ {
+		size, ahead, lagging := int(r.earlier[n-1].size), 0, 0
+		for i := range r.Members {
+			switch m := &r.Members[i]; {
+			case m.Admitted > n:
+			case stored[i] <= n:
+				lagging++
+			case r.votedIn(n, m):
+				ahead++
+			}
+		}
 		if size >= bearsLiar {
 			ahead--
 		}
 		contested := slices.ContainsFunc(r.contested, func(run [2]uint64) bool { return run[0] <= n && n < run[1] })
-		if n >= first && (!superseded(size, ahead, lagging) || contested && lagging > 0) {
+		if !superseded(size, ahead, lagging) || contested && lagging > 0 {
 			return false
 		}
 	}

@@ -23,6 +23,9 @@ const (
 	ResetWitnesses                   // lets Archive choose witnesses without the consent of its old ones
 	SetStewards                      // replaces the stewards with Stewards
 	SetMirror                        // gives Archive the mirror with Key and Addr, or with neither takes its mirror away
+	MakePartTime                     // marks Archive as often off; release 0.5.0 refuses this and the next two
+	MakeFullTime                     // takes that mark away
+	admitPartTime                    // stands in an entry for Admit with PartTime
 )
 
 // Waits reports whether a step needs the roster before it to be settled. A removal or a change
@@ -35,8 +38,8 @@ type Step struct {
 	Archive string
 	Key     ed25519.PublicKey
 	Addr    string
-	// Used is set only for Admit, and says that the node may have records already.
-	Used bool
+	// Used and PartTime are set only for Admit. Used says that the node may have records already.
+	Used, PartTime bool
 	// Stewards is set only for SetStewards.
 	Stewards []ed25519.PublicKey
 }
@@ -55,6 +58,9 @@ func (s Step) Sign(steward ed25519.PrivateKey, r *Roster) ([]byte, error) {
 	key := s.Key
 	if s.Action == SetStewards {
 		key = slices.Concat(s.Stewards...)
+	}
+	if s.Action == Admit && s.PartTime {
+		s.Action = admitPartTime
 	}
 	b := append(bytes.Clone(r.heads[0][:]), byte(s.Action))
 	b = binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(b, s.Archive), key), uint64(len(s.Addr)))
@@ -93,6 +99,9 @@ func readStep(signed []byte, held graph) (*entry, error) {
 	}
 	parent()
 	e.step = Step{Action: Action(in.Byte()), Archive: in.Text(), Key: in.Bytes()}
+	if e.step.Action == admitPartTime {
+		e.step.Action, e.step.PartTime = Admit, true
+	}
 	before := in.Len()
 	e.step.Addr = in.Text()
 	e.step.Used = before-in.Len() > len(wire.AppendBytes(nil, e.step.Addr))
@@ -125,6 +134,7 @@ func Describe(signed []byte) string {
 	return map[Action]string{
 		Admit: "the admission of ", Move: "the move of ", Remove: "the removal of ", ResetWitnesses: "the reset of the witnesses of ",
 		SetStewards: "the change of stewards", SetMirror: "the change of the mirror of ",
+		MakePartTime: "the change to part-time of ", MakeFullTime: "the change to full-time of ",
 	}[e.step.Action] + e.step.Archive
 }
 
@@ -166,7 +176,7 @@ func (r *Roster) apply(e *entry) error {
 	}
 	r.Members = slices.Clone(r.Members)
 	if s.Action == Admit {
-		m := Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Admitted: r.Number, Contested: e.number < r.Number, Used: s.Used}
+		m := Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Admitted: r.Number, Contested: e.number < r.Number, Used: s.Used, PartTime: s.PartTime}
 		m.setMachine(nodeOrdinal, s.Key, s.Addr)
 		return r.admit(m)
 	}
@@ -180,6 +190,8 @@ func (r *Roster) apply(e *entry) error {
 		return m.check()
 	case SetMirror:
 		return r.setMirror(m, Mirror{s.Key, s.Addr})
+	case MakePartTime, MakeFullTime:
+		return r.mark(m, s.Action == MakePartTime)
 	case ResetWitnesses:
 		m.WitnessReset = r.Number
 	case Remove:

@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/summary/view"
 )
 
-// ranked returns the first count of an owner's eligible fellow members, in an order that a stable hash fixes.
+// ranked returns the first count of an owner's eligible fellow voters, in an order that a stable hash fixes.
 func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, count int, eligible func(wire.NodeID) bool) (ids []wire.NodeID) {
 	var ranks []uint64
 	var pair [8]byte
@@ -24,7 +24,7 @@ func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, count int, eligibl
 		id := r.Members[i].ID
 		binary.LittleEndian.PutUint64(pair[:], uint64(owner)<<32|uint64(id))
 		rank := xxh3.HashSeed(pair[:], salt)
-		if id != owner && (len(ids) < count || rank < ranks[count-1]) && eligible(id) {
+		if id != owner && (len(ids) < count || rank < ranks[count-1]) && !r.Excused(id) && eligible(id) {
 			at, _ := slices.BinarySearch(ranks, rank)
 			ranks, ids = slices.Insert(ranks, at, rank), slices.Insert(ids, at, id)
 			ranks, ids = ranks[:min(len(ids), count)], ids[:min(len(ids), count)]

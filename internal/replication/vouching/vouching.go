@@ -29,9 +29,9 @@ type Pledges struct {
 // the roster may be old it gives no pledge, since a later roster may have reset or removed the witnesses.
 func ReadPledges(v *view.State, now clock.Instant) Pledges {
 	ps := Pledges{view: v, now: now, currentAt: now}
-	need := roster.Half(len(v.Roster.Members))
+	need := v.Roster.Half()
 	for i := 0; i < len(v.Entries) && need > 0; i++ {
-		if e := &v.Entries[i]; v.Roster.Includes(e.RosterVersion) && e.Fresh(now) {
+		if e := &v.Entries[i]; v.Roster.Includes(e.RosterVersion) && e.Fresh(now) && !v.Roster.Excused(wire.NodeID(i)) {
 			ps.currentAt = ps.older(ps.currentAt, e.Vouched)
 			need--
 		}

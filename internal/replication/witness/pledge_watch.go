@@ -62,28 +62,32 @@ func (w *Witness) watch(now clock.Instant) {
 // shrinks, so that the node can bear the loss of one more. It grows again as members return.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own := w.state.Own.p
-	next, due := w.placer.Choose(now, v, w.roster, w.origin(), kept)
+	next, due := w.placer.Choose(now, v, w.roster, w.origin(), slices.DeleteFunc(slices.Clone(kept), w.roster.Excused))
 	if !due {
 		return
 	}
 	if len(kept) < rules.WriteQuorum(len(own.Witnesses)) {
 		w.shrinksFrom = now.Mono + replaceAfter // it may be this node that is cut off, and the others are not all heard again at once
 	}
-	size := len(own.Witnesses)
+	size, least := len(own.Witnesses), len(own.Witnesses)
 	if now.Mono >= w.shrinksFrom {
-		size = rules.ShrunkSize(size, len(next))
+		size, least = rules.ShrunkSize(size, len(next)), pledge.MinWitnesses
 	}
-	for _, c := range w.contacts {
-		if len(next) < size && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
-			next = append(next, c.id)
+	fill := func(size int, excused bool) {
+		for _, c := range w.contacts {
+			if len(next) < size && w.roster.Excused(c.id) == excused && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
+				next = append(next, c.id)
+			}
 		}
 	}
+	fill(size, false)
+	fill(least, true) // a witness that has become part-time stays only where the node cannot do without
 	if slices.Sort(next); !slices.Equal(next, own.Witnesses) {
 		w.successors = &next
 	}
 	awaited := func(m roster.Member) bool {
 		e := v.Entry(m.ID)
-		return m.ID != w.cfg.Self && !slices.Contains(next, m.ID) && (e.Manifest == nil || e.Fresh(now))
+		return m.ID != w.cfg.Self && !w.roster.Excused(m.ID) && !slices.Contains(next, m.ID) && (e.Manifest == nil || e.Fresh(now))
 	}
 	if len(next) < pledge.MaxWitnesses && slices.ContainsFunc(w.roster.Members, awaited) {
 		w.nextWatch = now.Mono + retryMost // a newcomer is about to start

@@ -29,13 +29,13 @@ const (
 // sample. Members are ranked by a hash of the unordered pair of IDs, so two nodes tend to choose each other, and when
 // many start together most links serve both ends.
 func drawSample(r *roster.Roster, self wire.NodeID) (sample []wire.NodeID) {
-	if roster.Half(len(r.Members)) <= sampleSize {
+	if r.Half() <= sampleSize {
 		return nil
 	}
 	ranks := make([]uint64, r.Slots())
 	var pair [8]byte
 	for i := range r.Members {
-		if id := r.Members[i].ID; id != self {
+		if id := r.Members[i].ID; id != self && !r.Excused(id) {
 			binary.LittleEndian.PutUint64(pair[:], uint64(min(self, id))<<32|uint64(max(self, id)))
 			ranks[id], sample = xxh3.Hash(pair[:]), append(sample, id)
 		}
@@ -44,19 +44,27 @@ func drawSample(r *roster.Roster, self wire.NodeID) (sample []wire.NodeID) {
 	return slices.Clone(sample[:sampleSize])
 }
 
-// confirmers returns how many other members make up half of the roster.
+// confirmers returns how many other voters make up half of the roster.
 func (w *Witness) confirmers() int {
-	return min(roster.Half(len(w.roster.Members)), len(w.roster.Members)-1)
+	return min(w.roster.Half(), w.roster.Voters()-1) // a node that is no voter has three to ask, or more
+}
+
+// otherHalf is the same for a node that knows its own roster not to have gone back, and so counts itself if it votes.
+func (w *Witness) otherHalf() int {
+	if w.roster.Excused(w.cfg.Self) {
+		return w.roster.Half()
+	}
+	return w.roster.Half() - 1
 }
 
 // unconfirmed returns how many more members must show a roster from oldest up to the node's own, before its check can end.
 func (w *Witness) unconfirmed() (need int, oldest uint64) {
 	need, oldest = w.confirmers(), 1
-	sample := w.sample
-	if w.canvassing() {
+	sample, all := w.sample, w.canvassing()
+	if all {
 		need, oldest, sample = len(w.roster.Members)-1, w.roster.Number, nil
 	}
-	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) }
+	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) && (all || !w.roster.Excused(id)) }
 	sampled := 0
 	for _, id := range sample {
 		if confirms(id) {
@@ -77,8 +85,12 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 // seekConfirmers polls members that have yet to confirm the roster. If there is a sample, it dials only the sample's
 // members, since other handshakes would delay theirs.
 func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
+	known := w.showed
+	if !w.canvassing() {
+		known = w.sparingExcused(known)
+	}
 	if w.sample == nil || w.canvassing() {
-		w.poll(now, w.showed, oldest, max(need, pollDials), pollDials)
+		w.poll(now, known, oldest, max(need, pollDials), pollDials)
 		return
 	}
 	if now.Mono >= w.nextPoll {
@@ -91,7 +103,17 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 	if now.Mono < w.checkingSince+sampleWait {
 		need = 0
 	}
-	w.poll(now, w.showed, oldest, need, 0)
+	w.poll(now, known, oldest, need, 0)
+}
+
+// sparingExcused keeps a poll from the members whose answers would not count.
+func (w *Witness) sparingExcused(known func(wire.NodeID) uint64) func(wire.NodeID) uint64 {
+	return func(id wire.NodeID) uint64 {
+		if w.roster.Excused(id) {
+			return w.roster.Number
+		}
+		return known(id)
+	}
 }
 
 // canvassing reports whether the check needs every other member to have the node's roster, and to say what it holds.

@@ -3,7 +3,6 @@ package witness
 import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/view"
 )
 
@@ -13,12 +12,12 @@ import (
 // callRoll polls the linked members whose beats are old, if too few are left to confirm the roster.
 func (w *Witness) callRoll(now clock.Instant) {
 	var stale []wire.NodeID
-	need := roster.Half(len(w.roster.Members)) - 1
+	need := w.otherHalf()
 	w.cfg.View.Read(func(v *view.State) {
 		for i := range w.roster.Members {
 			id := w.roster.Members[i].ID
 			switch e := v.Entry(id); {
-			case id == w.cfg.Self || e.Manifest == nil:
+			case id == w.cfg.Self || e.Manifest == nil || w.roster.Excused(id):
 			case e.Fresh(now):
 				need--
 			case w.cfg.Net.Path(id.FirstMachine()).State == wire.Up:

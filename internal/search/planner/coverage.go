@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 )
@@ -50,7 +49,9 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	for i := range p.targets {
 		t := &p.targets[i]
 		c.Asked, c.Answered, c.Outranked = c.Asked+one(t.asked), c.Answered+one(t.answered), c.Outranked+one(t.outranked)
-		confirmed, echoed = confirmed+one(t.sameRoster && !t.confirms), echoed+one(t.sameRoster)
+		if t.sameRoster && !j.roster.Excused(t.id) {
+			confirmed, echoed = confirmed+one(!t.confirms), echoed+1
+		}
 		list := &c.Missing
 		if t.answered || t.outranked {
 			if list, t.reason = &r.covered, ""; r.covered == nil {
@@ -64,8 +65,8 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 		c.Missing = append(c.Missing, coverage.Missing{Archive: archive, Reason: coverage.Unreachable})
 	}
 	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
-	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < roster.Half(len(j.roster.Members)))
-	r.RosterEchoed = !p.disputed && echoed >= roster.Half(len(j.roster.Members))
+	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < j.roster.Half())
+	r.RosterEchoed = !p.disputed && echoed >= j.roster.Half()
 	if o.changes != nil && !j.Since.Now {
 		current := !c.RosterInDoubt && len(p.strangers) == 0
 		o.changes.Cursor.Initial = o.changes.Cursor.Initial && !current

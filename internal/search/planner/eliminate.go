@@ -114,13 +114,14 @@ func (el *eliminator) mayJudge(manifests int) bool {
 	return el.admit(manifests)
 }
 
-// confirm adds a member to plan.confirmed, and reports true, if its live beat or echo shows that it has stored no newer roster,
+// confirm adds a voter to plan.confirmed, and reports true, if its live beat or echo shows that it has stored no newer roster,
 // nor one across a fork. This node needs no beat. It counts unless it is recovering, when it may have forgotten a
 // roster.
 func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
+	excused := el.roster.Excused(id)
 	if silent {
 		echo := e.Echoed
-		if echo == nil || el.start.Age(echo.Asked) >= manifest.Lease || !el.roster.Includes(echo.RosterVersion) {
+		if echo == nil || excused || el.start.Age(echo.Asked) >= manifest.Lease || !el.roster.Includes(echo.RosterVersion) {
 			return false
 		}
 		el.plan.oldest = max(el.plan.oldest, el.start.Age(echo.Asked))
@@ -128,6 +129,9 @@ func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 		if el.plan.oldest = max(el.plan.oldest, el.start.Age(e.Vouched)); !el.roster.Includes(e.RosterVersion) {
 			return false
 		}
+	}
+	if excused { // the age of its beat still counts, since that may have ruled it out
+		return false
 	}
 	el.plan.confirmed++
 	if e.Beside {

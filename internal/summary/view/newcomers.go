@@ -20,11 +20,11 @@ func (s *State) noteNewcomers(next *roster.Roster) {
 	}
 	var beats []clock.Instant
 	for i := range s.Entries {
-		if e := &s.Entries[i]; !e.Hearsay && old.Includes(e.RosterVersion) {
+		if e := &s.Entries[i]; !e.Hearsay && old.Includes(e.RosterVersion) && !old.Excused(wire.NodeID(i)) {
 			beats = append(beats, e.Vouched)
 		}
 	}
-	need := roster.Half(len(old.Members))
+	need := old.Half()
 	if !s.AdmitsOnce || len(old.Members) == 1 || len(beats) < need {
 		return
 	}

@@ -45,6 +45,16 @@ func NewAt(addrs []string, seed uint64) *Alliance {
 	return a
 }
 
+// Refound signs the charter again, with some founders part-time. No step may have been signed.
+func (a *Alliance) Refound(partTime func(i int) bool) {
+	charter := roster.Charter{Name: a.Roster.Name, Stewards: a.Roster.Stewards, Founders: a.Founders()}
+	for i, m := range a.Roster.Members {
+		charter.Founders[i].Mirror, charter.Founders[i].PartTime = roster.Mirror{Key: m.Mirror().Key, Addr: m.Mirror().Addr()}, partTime(i)
+	}
+	a.Seed = roster.EncodeFile(must(charter.Sign(a.Steward)))
+	a.Roster = a.Chain(vfs.NewMem()).Current()
+}
+
 // Chain opens the alliance's chain on a disk.
 func (a *Alliance) Chain(disk vfs.FS) *roster.Chain { return must(roster.OpenChain(disk, a.Seed)) }
 
