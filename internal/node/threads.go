@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -18,6 +19,9 @@ const (
 	// A queue of asks as long as longQueue is given one more, for loanTime.
 	longQueue = 10 * time.Millisecond
 	loanTime  = 5 * time.Second
+	// A shelf is given one more for briefLoan beyond a long search or a queue. Those come every few seconds, and
+	// the thread then costs about as many wake-ups as taking it back and lending it again would.
+	briefLoan = 100 * time.Millisecond
 )
 
 // threads raises a tuned node's GOMAXPROCS while there is work for more. Nodes that share a
@@ -26,10 +30,10 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
-	forDisk    int  // the least that follow wants
-	rests      bool // it has so little to do that one thread is best, unless it has borrowed
+	forDisk    int // the least that follow wants
+	forLoad    int // as many as suit its use of CPU, unless it has borrowed; zero until that is known
 	// Each of these is made once at a time.
-	forQueue, forStarved, forLasting loan
+	forQueue, forStarved, forLasting, forCommand loan
 }
 
 func (t *threads) lend(n int) {
@@ -46,11 +50,11 @@ func (t *threads) applyLocked() {
 	if t.base == 0 {
 		t.base = runtime.GOMAXPROCS(0)
 	}
-	n := t.base
-	if n < min(sharedThreads, runtime.NumCPU()) {
-		if n = min(n+max(t.lent, 0), runtime.NumCPU()); t.rests && t.lent <= 0 {
-			n = 1
-		}
+	n := cmp.Or(t.forLoad, t.base)
+	if t.base >= sharedThreads {
+		n = max(n, t.base)
+	} else if t.lent > 0 {
+		n = max(min(max(n, t.base)+t.lent, runtime.NumCPU()), t.base)
 	}
 	runtime.GOMAXPROCS(max(n, t.forDisk))
 }
@@ -59,15 +63,19 @@ func (t *threads) applyLocked() {
 // so runs nothing in its place (journal/out-of-memory.md).
 const ThreadsPerCore = 3
 
-// A tuned process rests once it has used under restBelow of a core at restLooks looks in a row, and until it uses twice
-// that. With a second thread, each message that ends a sleep wakes both, and one of them only to look for work (journal/wake-ups.md).
-const restBelow, restLooks = 0.2, 3
+// A tuned process has enough threads for each to be busy for under mostBusy of its time. It gives some up once the rest would
+// have been half as busy at restLooks looks in a row. While a thread is idle, each message that ends a sleep wakes two, and
+// one of them only to look for work (journal/wake-ups.md).
+const mostBusy, restLooks = 0.7, 3
 
-// follow gives any process ThreadsPerCore while it often waits for mapped pages, as in a merge on a slow disk, and lets
-// a tuned one rest. Faults returns how often it has waited so far. A crowded node does without, since looking would wake it.
+// threadsFor returns how many threads a process needs that uses so many cores.
+func threadsFor(cores float64) int { return min(int(cores/mostBusy)+1, runtime.NumCPU()) }
+
+// follow gives any process ThreadsPerCore while it often waits for mapped pages, as in a merge on a slow disk, and a
+// tuned one the threads that suit its load. Faults returns how often it has waited so far. A crowded node does without, since looking would wake it.
 func (t *threads) follow(ctx context.Context, faults func() uint64, share *cpu.Share) {
 	const lookEvery, manyFaults, calmLooks = 200 * time.Millisecond, 10, 50
-	began, idle := time.Now(), 0
+	began, first, idle, suited := time.Now(), runtime.GOMAXPROCS(0), 0, 0
 	for before, calm, wait := faults(), calmLooks, lookEvery; !tuning.Crowded() && clock.Sleep(ctx, wait); {
 		now, wanted := faults(), 0
 		if calm++; now-before >= manyFaults*uint64(wait/lookEvery) {
@@ -79,14 +87,18 @@ func (t *threads) follow(ctx context.Context, faults func() uint64, share *cpu.S
 		if before = now; calm < calmLooks {
 			wanted = ThreadsPerCore * cpu.Cores
 		}
-		if cores := share.At(time.Since(began)); cores < restBelow {
-			idle++
-		} else if cores > 2*restBelow || idle < restLooks {
-			idle = 0
+		switch cores, has := share.At(time.Since(began)), cmp.Or(suited, first); {
+		case !tuning.On():
+		case threadsFor(2*cores) >= has:
+			idle, suited = 0, max(has, threadsFor(cores))
+		default:
+			if idle++; idle >= restLooks {
+				idle, suited = 0, threadsFor(2*cores)
+			}
 		}
 		t.mu.Lock()
-		if rests := idle >= restLooks && tuning.On(); wanted != t.forDisk || rests != t.rests {
-			t.forDisk, t.rests = wanted, rests
+		if wanted != t.forDisk || suited != t.forLoad {
+			t.forDisk, t.forLoad = wanted, suited
 			t.applyLocked()
 		}
 		t.mu.Unlock()
@@ -151,8 +163,12 @@ func (n *front) lendIfStarved() {
 func (t *threads) lendForLastingAsks() { t.lendAWhile(&t.forLasting, 2, time.Second) }
 
 // lendForShelf is a shelf's server.Config.Pressed.
-func (t *threads) lendForShelf() {
-	if tuning.WakeMonitor(); tuning.On() {
-		t.lendAWhile(&t.forQueue, 1, loanTime)
+func (t *threads) lendForShelf(command bool) {
+	switch tuning.WakeMonitor(); {
+	case !tuning.On():
+	case command:
+		t.lendAWhile(&t.forCommand, 1, loanTime)
+	default:
+		t.lendAWhile(&t.forQueue, 1, briefLoan)
 	}
 }

@@ -112,16 +112,24 @@ func TestATunedProcessRestsOnOneThreadUnlessItIsBusyOrPressed(t *testing.T) {
 		for _, step := range []struct {
 			percent int64
 			rests   bool
-		}{{5, true}, {30, true}, {60, false}, {30, false}, {5, true}} {
+		}{{5, true}, {60, true}, {80, false}, {40, false}, {5, true}} {
 			percent.Store(step.percent)
 			if time.Sleep(10 * time.Second); runtime.GOMAXPROCS(0) == 1 != step.rests {
 				t.Errorf("%d threads at %d%% of a core", runtime.GOMAXPROCS(0), step.percent)
 			}
 		}
-		threads.lendForShelf()
-		if synctest.Wait(); runtime.GOMAXPROCS(0) == 1 {
-			t.Error("it rests though it is pressed")
+		for command, length := range map[bool]time.Duration{true: loanTime, false: briefLoan} {
+			threads.lendForShelf(command)
+			if time.Sleep(length - 1); runtime.GOMAXPROCS(0) == 1 {
+				t.Error("it rests though it is pressed")
+			}
+			if time.Sleep(time.Millisecond); runtime.GOMAXPROCS(0) != 1 {
+				t.Errorf("it has not come to rest %v after it was pressed", length)
+			}
 		}
-		time.Sleep(2 * loanTime)
+		percent.Store(300)
+		if time.Sleep(10 * time.Second); runtime.GOMAXPROCS(0) != min(5, runtime.NumCPU()) {
+			t.Errorf("%d threads for three busy cores", runtime.GOMAXPROCS(0))
+		}
 	})
 }

@@ -96,13 +96,12 @@ func (s *Server) serveWhileNeeded() {
 
 func (w *worker) serve(j *job) {
 	const longWait = 10 * time.Millisecond
-	var pressed sync.Once
 	if w.reading.Add(1); w.cfg.Host.Now()-j.Arrived > longWait {
-		pressed.Do(w.cfg.Pressed)
+		w.press()
 	}
 	err := w.answer(&j.Work, func() bool {
 		if j.Long() {
-			pressed.Do(w.cfg.Pressed)
+			w.press()
 			runtime.Gosched()
 		}
 		return w.closed.Load() || w.queue.Stops(w.cfg.Host.Now(), j)
@@ -121,6 +120,14 @@ func (w *worker) serve(j *job) {
 		j.Work.release()
 	}
 	w.queue.Done(w.cfg.Host.Now(), j, again)
+}
+
+// press calls Config.Pressed, unless that has just been done.
+func (s *Server) press() {
+	const every = 20 * time.Millisecond
+	if now, last := int64(s.cfg.Host.Now()), s.pressedAt.Load(); now-last >= int64(every) && s.pressedAt.CompareAndSwap(last, now) {
+		s.cfg.Pressed(false)
+	}
 }
 
 // share lets idle cores take segments of a costly search.

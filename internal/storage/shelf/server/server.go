@@ -34,8 +34,9 @@ type Config struct {
 	Memory int64
 	// Nonce is a random number, drawn anew at each start.
 	Nonce uint64
-	// Pressed, if not nil, says that there is work for more than one thread: long work, or a queue. It must not block.
-	Pressed func()
+	// Pressed, if not nil, says that there is work for more than one thread: a command has begun, or else there is a queue
+	// or a long search, which says so again and again. It must not block.
+	Pressed func(command bool)
 	// Failed is told of errors that no caller is waiting for.
 	Failed func(error)
 }
@@ -53,6 +54,7 @@ type Server struct {
 	work       shelf.Signal
 	reading    atomic.Int32  // goroutines that are searching
 	searchedAt atomic.Int64  // when the last search came
+	pressedAt  atomic.Int64  // see press
 	serial     atomic.Uint64 // the last stamp, or number of a draft or a job
 	drafts     atomic.Int32
 	closed     atomic.Bool
@@ -92,7 +94,7 @@ const (
 // Open reads a shelf's folders, and starts its workers.
 func Open(cfg Config) (*Server, error) {
 	if cfg.Memory = cmp.Or(cfg.Memory, 1<<30); cfg.Pressed == nil {
-		cfg.Pressed = func() {}
+		cfg.Pressed = func(bool) {}
 	}
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
 	s.serial.Store(cfg.Nonce >> 1)

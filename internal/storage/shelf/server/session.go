@@ -107,7 +107,7 @@ func (c *Session) Handle(request []byte, reply func([]byte)) (cancel func()) {
 		return c.enqueue(read{req, in, reply})
 	}
 	if req.Op != shelf.OpSurvey {
-		c.cfg.Pressed()
+		c.cfg.Pressed(true)
 	}
 	var cancelled atomic.Bool
 	c.cfg.Host.Go(func() {
