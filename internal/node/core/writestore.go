@@ -6,12 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/replication/datadir"
 	"tidewater/internal/replication/mirror"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/summary"
 )
 
 // The steps of a Write on its own machine: from TurnedAway to Stored.
@@ -61,8 +63,25 @@ func (w *Write) admit() time.Duration {
 	m.writing.Add(1)
 	w.counted = true
 	w.token = planner.Token{Archive: m.Self.Archive, Incarnation: m.Witness.EraName()}
-	w.widened, w.state = m.Publisher.Widen(w.records), Storing
+	w.widened, w.state = w.widen(), Storing
 	return 0
+}
+
+// widen makes the summary cover the records before the store has them. A write too large to have its words in the next
+// version leaves that to the store, which outlines them anyway as it makes their segment.
+func (w *Write) widen() (done func()) {
+	const manyRecords, manyBytes = 8192, 6 << 20
+	p := w.member.Publisher
+	if len(w.records) <= manyRecords && w.bytes <= manyBytes || slices.ContainsFunc(w.records, func(r *record.Record) bool { return r.HasAccess }) {
+		return p.Widen(w.records)
+	}
+	w.ops[0].Widen = func(outline *summary.Summary) func() {
+		if outline == nil {
+			return p.Widen(w.records)
+		}
+		return p.WidenBy(outline)
+	}
+	return func() {}
 }
 
 // leave gives up the write's admission.

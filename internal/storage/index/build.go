@@ -93,7 +93,7 @@ func newRecordBuilder(w io.Writer, docs, uses int, sample func(i int) *record.Re
 
 func bodiesOfRecords(docs int, at func(i int) *record.Record) bodies {
 	var f facts
-	return bodies{docs, func(i int) ([]byte, *facts) {
+	return bodies{docs: docs, at: func(i int) ([]byte, *facts) {
 		r := at(i)
 		return r.JSON, f.ofRecord(r)
 	}}

@@ -93,7 +93,7 @@ func (c *Cut) inputsOf(pieces share, recordsOnly bool) (inputs []*input, _ error
 // bodiesOf returns the bodies of some docs, from which a phrase book is chosen or trained.
 func bodiesOf(inputs []*input, docs []origin) bodies {
 	var body []byte
-	return bodies{len(docs), func(i int) ([]byte, *facts) {
+	return bodies{docs: len(docs), at: func(i int) ([]byte, *facts) {
 		in := inputs[docs[i].input]
 		body = in.appendBody(body[:0], docs[i].doc)
 		return body, &in.facts

@@ -17,6 +17,8 @@ type Output struct {
 	// Spill, if not nil, returns a copy of data that is outside the heap, and valid until the merge returns.
 	// Without it, columns, and terms that are derived anew, take as much memory as they take disk.
 	Spill func(data []byte) ([]byte, error)
+	// Founds says that a large archive will share the segment's phrase book. If it trains one, it does so as for LeastPackedDocs.
+	Founds bool
 	// Byproducts, if not nil, is set by a Write or Build that succeeds. A merge leaves it as it is.
 	Byproducts *Byproducts
 }

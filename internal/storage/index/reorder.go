@@ -125,7 +125,7 @@ func (c *rowCopier) readBatch(b *builder, inputs []*input, docs []origin, poll *
 		in, doc := inputs[docs[i].input], docs[i].doc
 		r := in.row(in.shape, doc)
 		in.shape, r.id, r.shape, r.seq = r.shape, c.keep(r.id), c.keep(r.shape), in.sequenceOf(doc)
-		if in.layout.BookInfo.Hash != b.layout.BookInfo.Hash {
+		if in.BookHash() != b.layout.BookInfo.Hash {
 			c.body = in.appendBody(c.body[:0], doc)
 			r.body = b.bodies.encode(c.body, &in.facts)
 		}

@@ -37,10 +37,27 @@ type bookInfo struct {
 
 // bodies gives access to the bodies of a segment that is about to be written.
 type bodies struct {
-	docs int
+	docs   int
+	founds bool // as in Output
 	// at returns the i'th, which is valid until the next call.
 	at func(i int) (body []byte, f *facts)
 }
+
+// served returns how many docs a book for b is trained for.
+func (b bodies) served() int {
+	if b.founds {
+		return max(b.docs, packedDocs)
+	}
+	return b.docs
+}
+
+// HasFinalBook reports whether the segment's phrase book was trained for a large archive. No growth makes a merge replace it.
+func (s *Segment) HasFinalBook() bool {
+	return s.layout.packed() && s.layout.BookInfo.Docs >= LeastPackedDocs
+}
+
+// BookHash is the same for segments that share a phrase book, whose bodies a merge copies as they are.
+func (s *Segment) BookHash() uint64 { return s.layout.BookInfo.Hash }
 
 // sample yields at most n bodies, evenly spread, with their facts.
 func (b bodies) sample(n int) iter.Seq2[[]byte, *facts] {
@@ -71,7 +88,7 @@ func (c *coder) cost(b bodies) uint32 {
 func (s *Segment) lend(b bodies) *coder {
 	info := s.layout.BookInfo
 	if info.Docs < youngDocs && b.docs >= retrainGrowth*int(info.Docs) ||
-		!s.layout.packed() || int(info.Docs) < packedDocs && b.docs >= packedDocs {
+		!s.layout.packed() || int(info.Docs) < packedDocs && b.served() >= packedDocs {
 		return nil
 	}
 	if c := s.coder(); c != nil && c.cost(b) <= info.Cost*3/2 {
@@ -101,7 +118,7 @@ func train(b bodies) (*coder, bookInfo) {
 	}
 	// Symbols are slower to read than bytes, so they must save a quarter.
 	plain, plainInfo := with(false)
-	if b.docs >= packedDocs {
+	if b.served() >= packedDocs {
 		if c, info := with(true); info.Cost < plainInfo.Cost*3/4 || packedDocs == 0 {
 			return c, info
 		}
@@ -140,7 +157,7 @@ func trainWith(b bodies, passages []byte) (*coder, bookInfo) {
 	}
 	kept := commonest(counts, maxPhrases-factKinds)
 	book := append(bookOf(&phrases, kept), passages...)
-	info := bookInfo{Phrases: uint32(factKinds + len(kept)), Passages: uint32(len(passages)), Docs: uint32(b.docs), Hash: xxh3.Hash(book)}
+	info := bookInfo{Phrases: uint32(factKinds + len(kept)), Passages: uint32(len(passages)), Docs: uint32(b.served()), Hash: xxh3.Hash(book)}
 	c := newCoder(book, info)
 	info.Cost = c.cost(b)
 	return c, info

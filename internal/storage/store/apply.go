@@ -41,9 +41,13 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	}
 	defer s.wakeIfDue()
 	b, err := s.prepare(ops, s.limits.bulk)
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
+	}
+	if widen := ops[0].Widen; widen != nil {
+		defer widen(b.outline())()
+	}
+	switch {
 	case b.file != nil:
 		defer s.endStaged(b.file)
 	case b.own == nil:

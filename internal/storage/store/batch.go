@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"tidewater/internal/model/idset"
+	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/summary"
 )
 
 // OpKind says what an Op does, and what it needs to find.
@@ -40,6 +43,9 @@ type Op struct {
 	Queued func()
 	// Age, if the first op has it, says how long ago at most its request reached this machine. See ErrOvertaken.
 	Age func() time.Duration
+	// Widen, if the first op has it, is called once by Apply before the batch can be logged, unless that fails first, and done
+	// when Apply ends. It is given an outline of the batch's public records if it has made a segment of them, and otherwise nil.
+	Widen func(outline *summary.Summary) (done func())
 
 	own *ownEntry
 }
@@ -111,6 +117,14 @@ func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
 		return nil, err
 	}
 	return b, nil
+}
+
+// outline covers the public records of the batch's segment. It is nil if there is none.
+func (b *Batch) outline() *summary.Summary {
+	if b.file == nil {
+		return nil
+	}
+	return summary.OrAnything(index.Part{Source: b.file.seg.Segment}.OutlineOf(property.Public, b.store.Clock()))
 }
 
 // Release removes the batch's segment, unless Propose has made an entry of it.

@@ -14,6 +14,7 @@ type lineup struct {
 	places    map[index.Source]int
 	small     int   // parts that were not full when the lineup was made
 	records   int64 // live at that time
+	unmerged  int64 // of those; see Unmerged
 	bytes     int64 // of the segments
 	largest   int64 // the bytes of one of them
 	unpurged  int   // segments of an earlier era
@@ -22,7 +23,7 @@ type lineup struct {
 }
 
 func newLineup(snap *Snapshot, l limits) *lineup {
-	up := &lineup{places: make(map[index.Source]int, len(snap.parts)), records: snap.ownRecords()}
+	up := &lineup{places: make(map[index.Source]int, len(snap.parts)), records: snap.ownRecords(), unmerged: l.unmerged(snap)}
 	for i, part := range snap.parts {
 		if !l.full(l.size(part)) {
 			up.small++

@@ -23,16 +23,42 @@ const (
 func (s *Store) noteBulk(seg *segment) {
 	if s.limits.build > 0 && seg.Size() >= s.limits.build {
 		s.pace.Store(building)
+		seg.isRun.Store(true)
 	} else {
 		s.pace.Store(loading)
 	}
 }
 
-// runsPerSegment is the most runs that fill a segment. Smaller segments are merged as usual until they count as runs.
-const runsPerSegment = 256
+// mostRuns is how many runs one merge takes. Segments that are too small for so many to fill half of one are merged as
+// usual until they count as runs.
+const mostRuns = 256
 
 // isRun reports whether a segment is large enough to wait, during a load, until its like fill a whole one.
-func (l limits) isRun(c candidate) bool { return c.size >= max(l.segment/runsPerSegment, 16*l.tiny) }
+func (l limits) isRun(c candidate) bool { return c.size > max(l.segment/2/mostRuns, 8*l.tiny) }
+
+// Unmerged returns how many records are in runs that Tidy would merge. They are far cheaper to summarise after that.
+func (snap *Snapshot) Unmerged() int64 {
+	if snap.lineup == nil {
+		return 0
+	}
+	return snap.lineup.unmerged
+}
+
+func (l limits) unmerged(snap *Snapshot) (records int64) {
+	var all []candidate
+	for i, part := range snap.parts {
+		if snap.origins[i].segment != nil {
+			all = append(all, candidate{part: i, live: live(part), size: l.size(part)})
+		}
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })
+	for _, c := range l.tier(all, l.segment, tidyGrowth) {
+		if snap.origins[c.part].segment.isRun.Load() {
+			records += int64(c.live)
+		}
+	}
+	return records
+}
 
 func (s *Store) pickInLoad(idle []candidate) []candidate {
 	return s.pickTier(idle, max(growth, s.limits.loadGrowth))
@@ -43,24 +69,24 @@ func (s *Store) pickInBuild(idle []candidate) []candidate {
 	if chosen := s.pickInLoad(idle[:small]); len(chosen) > 0 || !s.mayStartLongLocked() {
 		return chosen
 	}
-	// Runs share the compression of the largest segment. So the first few are merged as soon as they are enough for that
-	// of a large archive, and the bodies of all later ones are coded only once.
-	if like := s.current.Load().basis().like; like != nil && like.Len() < index.LeastPackedDocs &&
+	// Batches too small to found a book are merged as soon as they are enough for one, and later bodies are then coded only once.
+	if like := s.current.Load().basis().like; like != nil && !like.HasFinalBook() && !like.merging &&
 		total(idle) >= index.LeastPackedDocs && !s.limits.full(totalSize(idle)) {
 		return idle
 	}
 	return s.pickRuns(idle, 1)
 }
 
-// pickRuns chooses the oldest runs that fit one segment, if the runs would fill more than so many. A file is often in
+// pickRuns chooses the oldest runs that fit one segment, if the runs would make more than so many. A file is often in
 // some order, so those that came together are likeliest to belong together.
 func (s *Store) pickRuns(idle []candidate, segments int) []candidate {
 	runs := slices.DeleteFunc(slices.Clone(idle), func(c candidate) bool { return !s.limits.isRun(c) || s.limits.full(c.size) })
-	if totalSize(runs) <= segments*s.limits.segment {
+	if totalSize(runs) <= segments*s.limits.segment && len(runs) <= segments*mostRuns {
 		return nil
 	}
 	origins := s.current.Load().origins
 	slices.SortStableFunc(runs, func(a, b candidate) int { return cmp.Compare(origins[a.part].newest, origins[b.part].newest) })
+	runs = runs[:min(len(runs), mostRuns)]
 	for size := totalSize(runs); size > s.limits.segment; runs = runs[:len(runs)-1] {
 		size -= runs[len(runs)-1].size
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/summary"
 )
 
 func TestASortedBuildRewritesEachRecordTwice(t *testing.T) {
@@ -63,5 +64,46 @@ func TestTheFirstRunsOfABuildAreMergedOnceTheyWouldBePacked(t *testing.T) {
 	run := candidate{live: index.LeastPackedDocs / 4, size: index.LeastPackedDocs / 4}
 	if early, due := s.pickInBuild([]candidate{run, run, run}), s.pickInBuild([]candidate{run, run, run, run}); len(early) != 0 || len(due) != 4 {
 		t.Errorf("of three runs %d are merged, and of four %d", len(early), len(due))
+	}
+}
+
+func TestOnlyRunsThatTidyWouldMergeAreUnmerged(t *testing.T) {
+	r, s, m := rand.New(rand.NewPCG(4, 0)), mustOpen(t, vfs.NewMem()), new(model)
+	s.limits.segment, s.limits.build = 10_000, 1
+	for i, step := range []struct{ records, unmerged int }{{400, 0}, {25, 0}, {25, 50}} {
+		if m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), step.records)); s.current.Load().Unmerged() != int64(step.unmerged) {
+			t.Errorf("after batch %d, %d records are unmerged, want %d", i, s.current.Load().Unmerged(), step.unmerged)
+		}
+	}
+	for more := true; more; {
+		var err error
+		more, err = s.Tidy()
+		must(t, err)
+	}
+	if left := s.current.Load().Unmerged(); left != 0 {
+		t.Errorf("a tidy store has %d unmerged records", left)
+	}
+}
+
+func TestABatchIsWidenedBeforeItIsShownAndByItsOutlineIfItHasOne(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(5, 0)), mustOpen(t, vfs.NewMem())
+	for _, records := range []int{1, 100} {
+		ops, before, steps := upserts(r, fmt.Sprint(records, "-"), records), s.Seq(), 0
+		ops[0].Widen = func(outline *summary.Summary) func() {
+			if steps++; s.Seq() != before || (outline == nil) != (records == 1) {
+				t.Errorf("%d records were widened at %d by %v", records, s.Seq(), outline)
+			}
+			if outline != nil && (outline.Gaps&summary.AnyPlace != 0 || outline.Empty()) {
+				t.Errorf("the outline is %+v", outline.Outline)
+			}
+			return func() {
+				if steps++; s.Seq() == before {
+					t.Error("done came before the batch was shown")
+				}
+			}
+		}
+		if _, err := s.Apply(ops); err != nil || steps != 2 {
+			t.Errorf("%d records took %d steps: %v", records, steps, err)
+		}
 	}
 }

@@ -16,12 +16,15 @@ const leastRuns = 8
 
 // writeRecords makes one durable segment of records with distinct ids. Indexing takes about 25 bytes of memory for each
 // word, and 200 more for each distinct one. So many words are indexed in runs, each to a file of its own, which are then merged.
-func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment, error) {
+func (s *Store) writeRecords(b basis, records []*record.Record) (*segment, error) {
 	write := func(run []*record.Record, first *index.Segment) (*segment, error) {
-		return s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) error {
+		return s.writeSegment(b, func(w io.Writer, like *index.Segment) error {
 			_, err := index.Write(w, run, cmp.Or(first, like))
 			return err
 		})
+	}
+	if sampleFitsAtOnce(records, s.limits.run) {
+		return write(records, nil)
 	}
 	runs := splitByWords(records, s.limits.run)
 	if fitsAtOnce(len(runs), s.limits.run, jsonBytes(records)) {
@@ -38,7 +41,7 @@ func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment
 		defer seg.release()
 		parts, first = append(parts, index.Part{Source: seg.Segment}), cmp.Or(first, seg.Segment)
 	}
-	return s.writeSegment(snap.basis(), func(w io.Writer, _ *index.Segment) error {
+	return s.writeSegment(b, func(w io.Writer, _ *index.Segment) error {
 		_, err := index.Merge(w, parts, first, func() bool { return false })
 		return err
 	})
@@ -49,6 +52,25 @@ func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment
 func fitsAtOnce(runs, words, bytes int) bool {
 	const leastWordBytes = 3
 	return runs <= leastRuns && (runs-1)*words*leastWordBytes <= bytes
+}
+
+// sampleFitsAtOnce spares most large batches the count of all their words. It counts an even sample, in which more words
+// are new than in the whole. A large record could hide between two of the sample's, so a batch with one is left in doubt.
+func sampleFitsAtOnce(records []*record.Record, words int) bool {
+	const share, leastRecords, largest = 16, 4096, 64 << 10
+	if len(records) < leastRecords || words < share {
+		return false
+	}
+	sample, seen, taken := make([]*record.Record, 0, len(records)/share+1), 0, 0
+	for _, r := range records {
+		if len(r.JSON) > largest {
+			return false
+		}
+		if seen += len(r.JSON); taken*share <= seen {
+			sample, taken = append(sample, r), taken+len(r.JSON)
+		}
+	}
+	return fitsAtOnce(len(splitByWords(sample, words/share)), words, seen)
 }
 
 func jsonBytes(records []*record.Record) (size int) {

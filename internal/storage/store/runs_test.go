@@ -47,7 +47,7 @@ func TestABulkThatIsIndexedInRunsIsAllOrNothingAndLeavesOneSegment(t *testing.T)
 
 func TestWordsThatNeverRepeatMakeShorterRuns(t *testing.T) {
 	runs := func(vocabulary int) (int, bool) {
-		records := make([]*record.Record, 1000)
+		records := make([]*record.Record, 5000)
 		for i := range records {
 			text := ""
 			for j := range 100 {
@@ -57,9 +57,13 @@ func TestWordsThatNeverRepeatMakeShorterRuns(t *testing.T) {
 			records[i], err = record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","properties":{"datetime":"2020-01-01T00:00:00Z","title":%q}}`, i, text))
 			must(t, err)
 		}
-		const words = 200_000
+		const words = 1_000_000
 		n := len(splitByWords(records, words))
-		return n, fitsAtOnce(n, words, jsonBytes(records))
+		fits := fitsAtOnce(n, words, jsonBytes(records))
+		if sampleFitsAtOnce(records, words) != fits {
+			t.Errorf("with %d words, a sample does not find that all fit: %v", vocabulary, fits)
+		}
+		return n, fits
 	}
 	usual, atOnce := runs(1000)
 	if distinct, alsoAtOnce := runs(1 << 30); !atOnce || alsoAtOnce || distinct < 4*usual {

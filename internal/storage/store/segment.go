@@ -22,6 +22,7 @@ type segment struct {
 	suspect atomic.Bool // a page has failed its checksum or could not be read
 	ruined  atomic.Bool // so has a page that holds records
 	hollow  atomic.Bool // its deleted records take too many of its bytes
+	isRun   atomic.Bool // a large batch of this process made it
 	weighed int         // how many they were when the patrol last looked
 
 	// These two are guarded by the store's saving, which is also held whenever spilled changes.
@@ -77,7 +78,8 @@ type basis struct {
 	era     int
 	horizon uint64
 	clock   record.Time
-	like    *segment // the largest of that era, whose compression it shares, or nil
+	like    *segment // the best lender of that era, whose compression it shares, or nil
+	founds  bool     // as in index.Output
 	shipped bool     // it is a copy of another store's, and may draw on the disk's reserve
 }
 
@@ -85,7 +87,7 @@ type basis struct {
 func (snap *Snapshot) basis() basis {
 	b := basis{era: snap.era, horizon: snap.past.horizon, clock: snap.clock}
 	snap.eachSegment(func(seg *segment) {
-		if seg.era == b.era && (b.like == nil || seg.Len() > b.like.Len()) {
+		if seg.era == b.era && seg.lendsBetterThan(b.like) {
 			b.like = seg
 		}
 	})
@@ -107,7 +109,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
 		scratch := spiller{store: s}
 		defer scratch.close()
-		return fill(&index.Output{Writer: w, Horizon: b.horizon, Clock: b.clock, Spill: scratch.Spill}, like)
+		return fill(&index.Output{Writer: w, Horizon: b.horizon, Clock: b.clock, Founds: b.founds, Spill: scratch.Spill}, like)
 	})
 	s.full.Store(vfs.NoRoom(err))
 	var seg *segment

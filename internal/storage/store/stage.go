@@ -112,7 +112,10 @@ func (s *Store) stageRecords(ops []Op) (*stagedFile, error) {
 	for i, op := range ops {
 		records[i] = op.Record
 	}
-	return s.stageSegment(func(snap *Snapshot) (*segment, error) { return s.writeRecords(snap, records) })
+	if s.limits.founding > 0 && jsonBytes(records) >= s.limits.founding && s.founder.batches.Add(1) > 1 {
+		return s.stageRun(records)
+	}
+	return s.stageSegment(func(snap *Snapshot) (*segment, error) { return s.writeRecords(snap.basis(), records) })
 }
 
 // stageCopy stages and checks a segment of the other machine's. An urgent one, which deletes wait behind, may draw on the reserve.

@@ -71,6 +71,7 @@ type limits struct {
 	backlog   int   // like buffer, at which writers wait, and it grows as much; a flush takes eight syncs whatever its size
 	bulk      int   // bytes of JSON from which a batch becomes a segment at once
 	build     int64 // bytes of such a segment from which it is part of a sorted build, or 0 for none
+	founding  int   // bytes of JSON that are sample enough for the phrase book of a large archive, or 0 for no such batch
 	run       int   // words of a large batch that are indexed at a time
 	spill     int   // deletions from a segment that the catalogue carries itself
 	segment   int   // most records in a segment
@@ -84,12 +85,12 @@ type limits struct {
 }
 
 var standardLimits = limits{
-	buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, build: 1 << 20, run: 1 << 20, spill: 4096,
+	buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, build: 1 << 20, founding: 6 << 20, run: 1 << 20, spill: 4096,
 	segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20, loadGrowth: 2 * growth,
 }
 
 // Store is one archive's records. It is safe for concurrent use.
-// Locks nest in this order: working, patrol, bulking, leading, flushing, saving, logging, turn, queueMu.
+// Locks nest in this order: working, patrol, founder, bulking, leading, flushing, saving, logging, turn, queueMu.
 type Store struct {
 	cfg        Config
 	limits     limits
@@ -158,6 +159,7 @@ type Store struct {
 
 	tail     tail
 	stage    stage
+	founder  founder
 	patrol   patrol
 	counters counters
 	unread   sync.Map // when each list of gone records first failed to read, by its number

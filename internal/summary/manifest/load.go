@@ -106,3 +106,15 @@ func (l *load) untilCalm(now time.Duration) time.Duration {
 	}
 	return min(l.lastAt+l.calm, l.since+longest) - now
 }
+
+// untilMerged is untilCalm for a fold, which also gives the store time to merge so many of the load's records. Their words
+// then take a third of the work. The store does not say when it is done, so the wait is in steps.
+func (l *load) untilMerged(now time.Duration, records int64) time.Duration {
+	const leastRecords, tidyTime, perRecord = 1 << 15, 5 * time.Second, 20 * time.Microsecond
+	calm := l.untilCalm(now)
+	if records < leastRecords {
+		return calm
+	}
+	merged := l.lastAt + tidyTime + time.Duration(records)*perRecord
+	return max(calm, min(minCalm, merged-now, l.since+loadCalms*congestedCalm-now))
+}

@@ -38,6 +38,8 @@ type Snapshot interface {
 	Summaries() []summary.Source
 	// CensusOutdated reports whether those may leave out the name of a property without saying so, until they are rebuilt.
 	CensusOutdated() bool
+	// Unmerged counts the records of a load that the store is about to merge. It only decides when to fold.
+	Unmerged() int64
 	Release()
 }
 

@@ -36,6 +36,7 @@ type storeSize struct {
 	maker       changes.Maker
 	seq, purged uint64
 	records     int64 // that are public
+	unmerged    int64
 	purges      int
 	oldCensus   bool
 
@@ -49,7 +50,7 @@ type storeSize struct {
 func measure(s Snapshot) storeSize {
 	members, own := s.HiddenRecords()
 	return storeSize{
-		seq: s.Seq(), purged: s.Purged(), position: s.Position(), records: s.Records() - members - own, purges: s.Purges(),
+		seq: s.Seq(), purged: s.Purged(), position: s.Position(), records: s.Records() - members - own, purges: s.Purges(), unmerged: s.Unmerged(),
 		forMembers: members, anyHidden: members+own > 0, hidings: s.Hidings(), clock: s.Clock(), embargoes: s.Embargoes(), oldCensus: s.CensusOutdated(),
 	}
 }
@@ -169,7 +170,7 @@ func (p *Publisher) nextRebuildLocked(now time.Duration, store storeSize) (job, 
 	case grown || p.outline.cells.Full() || p.outlines.full():
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost:
-		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
+		return foldKeys, max(p.load.untilMerged(now, store.unmerged), p.restUntil-now)
 	case v.stack[p.sharedLocked():].needsFold(largestTier(store.records)):
 		return foldKeys, 0
 	case p.outlineBuilt.narrowingDue(now, pace, store), p.outlineBuilt.mayTellOfHidden(now, store), store.oldCensus != p.outlineBuilt.store.oldCensus:

@@ -155,6 +155,7 @@ func (s snapshot) Purged() uint64 { return s.purged }
 func (s snapshot) Purges() int    { return s.purges }
 func (s snapshot) Release()       {}
 
+func (s snapshot) Unmerged() int64      { return 0 }
 func (s snapshot) CensusOutdated() bool { return s.oldCensus }
 
 func (s snapshot) Records() (n int64) {

@@ -167,6 +167,7 @@ func (st store) Maker() changes.Maker       { return 0 }
 func (st store) Position() summary.Position { return summary.Position{Seq: st.Seq()} }
 func (st store) Has(summary.Position) bool  { return true }
 func (st store) Purges() int                { return 0 }
+func (st store) Unmerged() int64            { return 0 }
 func (st store) CensusOutdated() bool       { return false }
 func (st store) Release()                   {}
 
