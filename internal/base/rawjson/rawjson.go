@@ -1,10 +1,10 @@
-// Package rawjson walks JSON that is known to be valid. It reads only what it is asked for, and copies nothing: a library
+// Package rawjson validates JSON, and walks what is known to be valid. It reads only what it is asked for, and copies nothing: a library
 // also decodes each value that it passes. On other text the results mean nothing, but every walk ends.
 package rawjson
 
 import (
 	"iter"
-	"strconv"
+	"slices"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -42,17 +42,21 @@ func (v Value) TextIn(buffer *[]byte) string {
 	if strings.IndexByte(text, '\\') < 0 {
 		return text
 	}
-	*buffer = appendUnescaped((*buffer)[:0], text)
+	*buffer = appendUnescaped(slices.Grow((*buffer)[:0], len(text)), text)
 	return wire.Lent(*buffer)
 }
+
+const escapeSize = len(`\u0000`)
 
 var escaped = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 
 func appendUnescaped(dst []byte, text string) []byte {
-	const size = len(`\u0000`)
-	unit := func(text string) rune {
-		n, _ := strconv.ParseUint(text[2:size], 16, 16)
-		return rune(n)
+	const size = escapeSize
+	unit := func(text string) (r rune) {
+		for _, digit := range []byte(text[2:size]) {
+			r = r<<4 | rune((digit+digit>>6*9)&0xf) // the letters have bit 6
+		}
+		return r
 	}
 	for {
 		at := strings.IndexByte(text, '\\')

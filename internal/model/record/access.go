@@ -19,20 +19,19 @@ func isMark(name string) bool {
 
 // checkAccessNames refuses a wish to hide the record that would not be obeyed: one whose name is doubled, misplaced or nearly right.
 func (p *parser) checkAccessNames() error {
-	for _, outer := range p.outer {
-		name := p.nameOf(outer)
-		if name != "properties" {
-			if err := checkOutside(name, string(p.in(outer.value))); err != nil {
+	for outer := range p.Within(p.Root()) {
+		if outer != p.properties {
+			if err := checkOutside(p.Name(outer), string(p.Value(outer))); err != nil {
 				return err
 			}
 			continue
 		}
 		var seen accessNames
-		for _, m := range p.inner[outer.from:outer.to] {
-			if !p.hasExtras && p.in(m.value).IsString() { // no core name is such a wish
+		for m := range p.Within(outer) {
+			if !p.hasExtras && p.isStrings(m) { // no core name is such a wish
 				continue
 			}
-			if err := seen.check(p.nameOf(m), string(p.in(m.value))); err != nil {
+			if err := seen.check(p.Name(m), string(p.Value(m))); err != nil {
 				return err
 			}
 		}
@@ -83,9 +82,7 @@ func checkInside(name, value string) error {
 	if value[0] != '{' && value[0] != '[' {
 		return nil
 	}
-	// Most links and assets have none of these, and are not walked.
-	if !hasTellingLetter(value) ||
-		!slices.ContainsFunc([]string{"isib", "ISIB", "mbargo", "MBARGO", ownPrefix}, func(part string) bool { return strings.Contains(value, part) }) {
+	if !mayHoldWish(value) {
 		return nil
 	}
 	for key, inner := range gjson.Parse(value).ForEach {
@@ -97,6 +94,23 @@ func checkInside(name, value string) error {
 		}
 	}
 	return nil
+}
+
+// mayHoldWish spares most links and assets the walk. It looks for the parts of names by their rarest letters.
+func mayHoldWish(value string) bool {
+	has := func(part string, rarest int) bool {
+		for i := rarest; i < len(value); i++ {
+			n := strings.IndexByte(value[i:], part[rarest])
+			if i += n; n < 0 {
+				break
+			}
+			if value[i-rarest] == part[0] && strings.HasPrefix(value[i-rarest:], part) {
+				return true
+			}
+		}
+		return false
+	}
+	return has("isib", 3) || has("mbargo", 1) || has("ISIB", 3) || has("MBARGO", 1) || has(ownPrefix, 4)
 }
 
 // WishIn returns the property by which a member with some JSON value seems meant to hide its record, or "".
@@ -131,7 +145,9 @@ var (
 )
 
 // isCutName holds for what a shapefile leaves of any of our names, such as tidewater_ and tidewate_1.
-func isCutName(name string) bool { return len(name) == len("tidewater_") && cutName.MatchString(name) }
+func isCutName(name string) bool {
+	return len(name) == len("tidewater_") && strings.EqualFold(name[:len("tide")], "tide") && cutName.MatchString(name)
+}
 
 var readerWords = strings.Fields("own owner member members alliance private hidden hide secret restricted internal confidential sensitive")
 
@@ -168,5 +184,10 @@ func AccessMeant(name string) string {
 
 // hasTellingLetter reports whether a text has a b or a w. Without one it spells neither "tidewater", "visib" nor "embargo".
 func hasTellingLetter(text string) bool {
-	return strings.IndexByte(text, 'b')&strings.IndexByte(text, 'w')&strings.IndexByte(text, 'B')&strings.IndexByte(text, 'W') != -1
+	for i := range len(text) {
+		if small := text[i] | ('a' - 'A'); small == 'b' || small == 'w' {
+			return true
+		}
+	}
+	return false
 }

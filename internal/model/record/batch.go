@@ -19,7 +19,15 @@ type Batch struct {
 
 // Parse is like the function of that name, but the record and all its parts are valid only until Reset.
 func (b *Batch) Parse(data []byte) (*Record, error) {
-	b.parser.batch = b
+	b.parser.batch, b.parser.wordless = b, false
+	return b.parser.parseNew(data, true)
+}
+
+// Check is Parse for a record that is only to be judged. It refuses the same, but leaves out Text and Tags.
+// The record is valid until the next call, which resets the batch.
+func (b *Batch) Check(data []byte) (*Record, error) {
+	b.Reset()
+	b.parser.batch, b.parser.wordless = b, true
 	return b.parser.parseNew(data, true)
 }
 

@@ -35,10 +35,11 @@ func (p *parser) writeBody(r *Record) error {
 	if err != nil {
 		return err
 	}
-	switch {
-	case !p.bbox.IsNull():
-		b = appendMember(b, `"bbox"`, p.bbox)
-	case len(r.Shape) > 0 && (len(b) > 1 || !isPlainPoint(string(p.geometry))):
+	geometry, id := cmp.Or(p.Value(p.geometry), "null"), p.Value(p.id)
+	switch bbox := p.Value(p.bbox); {
+	case !bbox.IsNull():
+		b = appendMember(b, `"bbox"`, bbox)
+	case len(r.Shape) > 0 && (len(b) > 1 || !isPlainPoint(string(geometry))):
 		box := r.Shape.Bounds()
 		corners := []float64{box.West, box.South, box.East, box.North}
 		if h := p.heights; h.Known { // RFC 7946 gives a box the dimensions of its geometry
@@ -50,17 +51,19 @@ func (p *parser) writeBody(r *Record) error {
 		}
 		b = append(b[:len(b)-1], "],"...)
 	}
-	geometry := cmp.Or(p.geometry, "null")
 	if len(b) == 1 && len(r.Shape) == 0 { // an empty point must not pass for a plain one
 		b = appendMember(appendMember(b, `"type"`, `"Feature"`), `"geometry"`, geometry)
 	} else {
 		b = appendMember(appendMember(b, `"geometry"`, geometry), `"type"`, `"Feature"`)
 	}
-	b = appendMember(b, `"id"`, p.id)
-	if p.datetime != "" {
-		b = appendMember(b, `"properties"`, p.properties)
+	if id.IsNumber() {
+		id = `"` + id + `"`
+	}
+	b = appendMember(b, `"id"`, id)
+	if properties := p.Value(p.properties); p.datetime != nil {
+		b = appendMember(b, `"properties"`, properties)
 	} else { // STAC requires the member
-		b = append(append(append(b, `"properties":{"datetime":null,`...), p.properties[1:]...), ',')
+		b = append(append(append(b, `"properties":{"datetime":null,`...), properties[1:]...), ',')
 	}
 	for pair := range slices.Chunk(p.others, 2) {
 		b = appendMember(b, pair[0], pair[1])
@@ -85,40 +88,42 @@ func isPlainPoint(geometry string) bool {
 
 // appendLinksAndAssets appends both members, or neither if both are empty.
 func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
-	if !p.assets.IsNull() && !p.assets.IsObject() {
+	links, assets := p.Value(p.links), p.Value(p.assets)
+	switch {
+	case !assets.IsNull() && !assets.IsObject():
 		return nil, errors.New("assets must be a JSON object")
-	}
-	if !p.links.IsNull() && !p.links.IsList() {
+	case !links.IsNull() && !links.IsList():
 		return nil, errors.New("links must be a list")
+	case !p.AllStart(p.links, '{'):
+		return nil, errors.New("each link must be a JSON object")
+	case assets.IsNull():
+		assets = "{}"
 	}
-	var links []string
-	var written []rawjson.Value
-	for _, link := range p.links.Members() {
-		if !link.IsObject() {
-			return nil, errors.New("each link must be a JSON object")
-		}
-		if written = append(written, link); !isNavigation(link.Get("rel").Text()) {
-			links = append(links, string(link))
-		}
+	p.plainTargets = true
+	for asset := range p.Within(p.assets) {
+		p.plainTargets = p.plainTargets && p.isPlainTarget(asset, false)
 	}
-	assets := "{}"
-	if p.assets.IsObject() {
-		assets = string(p.assets)
-	}
-	if len(links) == 0 && assets == "{}" {
-		return b, nil
-	}
-	kept := "[" + strings.Join(links, ",") + "]"
-	if base, ok := ownAddress(written); ok {
-		var err error
-		if kept, err = resolveHrefs(kept, base); err != nil {
-			return nil, err
-		}
-		if assets, err = resolveHrefs(assets, base); err != nil {
-			return nil, err
+	start, kept := len(b), len(b)+len(`"links":`)
+	b = append(b, `"links":[`...)
+	for link := range p.Within(p.links) {
+		if !isNavigation(p.Text(p.Get(link, "rel"))) {
+			b, p.plainTargets = append(append(b, p.Value(link)...), ','), p.plainTargets && p.isPlainTarget(link, true)
 		}
 	}
-	return appendMember(appendMember(b, `"links"`, rawjson.Value(kept)), `"assets"`, rawjson.Value(assets)), nil
+	if b = append(bytes.TrimSuffix(b, []byte(",")), ']'); string(b[kept:]) == "[]" && assets == "{}" {
+		return b[:start], nil
+	}
+	if !p.plainTargets {
+		if base, ok := ownAddress(links); ok {
+			resolvedLinks, errLinks := resolveHrefs(string(b[kept:]), base)
+			resolvedAssets, errAssets := resolveHrefs(string(assets), base)
+			if err := cmp.Or(errLinks, errAssets); err != nil {
+				return nil, err
+			}
+			b, assets = append(b[:kept], resolvedLinks...), rawjson.Value(resolvedAssets)
+		}
+	}
+	return appendMember(append(b, ','), `"assets"`, assets), nil
 }
 
 // ParseSent reads a stored body that another member sent, which becomes the record's JSON without a copy.
@@ -146,7 +151,7 @@ func (p *parser) hasStoredForm(body []byte) bool {
 		return false
 	}
 	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok {
-		return (rest[0] == ']' || rest[0] == '{') && isListOfObjects(p.links) && (p.assets == "" || p.assets.IsObject())
+		return (rest[0] == ']' || rest[0] == '{') && p.Value(p.links).IsList() && p.AllStart(p.links, '{') && (p.assets == nil || p.Value(p.assets).IsObject())
 	}
 	if rest, ok := bytes.CutPrefix(body, []byte(pointBody)); ok {
 		position, _, _ := bytes.Cut(rest, []byte("]"))
@@ -154,14 +159,5 @@ func (p *parser) hasStoredForm(body []byte) bool {
 			return false
 		}
 	}
-	return p.links == "" && p.assets == ""
-}
-
-func isListOfObjects(list rawjson.Value) bool {
-	for _, v := range list.Members() {
-		if !v.IsObject() {
-			return false
-		}
-	}
-	return list.IsList()
+	return p.links == nil && p.assets == nil
 }

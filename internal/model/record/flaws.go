@@ -72,7 +72,7 @@ func tokenFlaws(body []byte) (flaws []flaw) {
 			flaws = append(flaws, flaw{edit{i, i + len(value), text}, fmt.Sprintf("the record nests more than %d deep", readableNesting)})
 			i += len(value) - 1
 		case c == '"':
-			for i = skipPlain(body, i+1); body[i] != '"'; i = skipPlain(body, i+1) {
+			for i = rawjson.SkipPlain(body, i+1); body[i] != '"'; i = rawjson.SkipPlain(body, i+1) {
 				if body[i] != '\\' {
 					continue
 				}
@@ -91,7 +91,7 @@ func tokenFlaws(body []byte) (flaws []flaw) {
 			for ; body[i] != ',' && body[i] != ']' && body[i] != '}' && body[i] > ' '; i++ {
 				exponent = exponent || body[i] > '9'
 			}
-			if number := body[start:i]; (exponent || len(number) > maxDigits) && overflows(number) {
+			if number := body[start:i]; (exponent || len(number) > rawjson.MaxDigits) && overflows(number) {
 				nearest := strconv.FormatFloat(math.MaxFloat64, 'g', -1, 64)
 				flaws = append(flaws, flaw{edit{start, i, nearest}, fmt.Sprintf("the number %.40s is too large for a 64-bit float", number)})
 			}
@@ -105,7 +105,6 @@ const (
 	// readableNesting leaves room for a page round the record, within the 32 levels that GDAL reads.
 	readableNesting = 28
 	escapeSize      = len(`\u0000`)
-	maxDigits       = 308 // a number with no more, and no exponent, fits a float64
 )
 
 // escapedRune reads the \u escape that starts the rest of a valid JSON string, or returns zero.
@@ -174,14 +173,15 @@ func isOddTime[T string | []byte](text T) bool {
 }
 
 func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {
-	if isStrings(rawjson.Value(list.Raw)) && list.Type != gjson.String {
-		return flaws
-	}
 	var kept []string
-	for _, v := range list.Array() {
+	entries := list.Array()
+	for _, v := range entries {
 		if v.Type == gjson.String {
 			kept = append(kept, v.Raw)
 		}
+	}
+	if list.Type == gjson.Null || list.IsArray() && len(kept) == len(entries) {
+		return flaws
 	}
 	return append(flaws, flaw{replace(list, "["+strings.Join(kept, ",")+"]"), "stac_extensions must be a list of strings"})
 }

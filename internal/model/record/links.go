@@ -56,6 +56,37 @@ func appendTargetFlaws(flaws []flaw, what string, target gjson.Result, needsRel 
 	return flaws
 }
 
+// isPlainTarget holds for most assets and links: those that surely have no flaw, and no href to resolve.
+func (p *parser) isPlainTarget(target *rawjson.Node, needsRel bool) bool {
+	if !p.Value(target).IsObject() {
+		return false
+	}
+	hasHref, hasRel := false, !needsRel
+	for m := range p.Within(target) {
+		switch p.Name(m) {
+		case "href":
+			href := p.TextIn(m, &p.unescaped)
+			if hasHref = true; !hasScheme(href) || strings.IndexByte(href, '[') >= 0 || strings.IndexByte(href, ']') >= 0 {
+				return false
+			}
+		case "rel":
+			if hasRel = true; !p.Value(m).IsString() {
+				return false
+			}
+		}
+	}
+	return hasHref && hasRel
+}
+
+// hasScheme is a quick test for the usual ones, which are small letters and digits.
+func hasScheme(href string) bool {
+	i := 0
+	for i < len(href) && (href[i]-'a' < 26 || i > 0 && href[i]-'0' < 10) {
+		i++
+	}
+	return i > 0 && i < len(href) && href[i] == ':'
+}
+
 // isHref takes any text but one with brackets round something other than an IPv6 host, which parsers of URLs reject.
 func isHref(v gjson.Result) bool {
 	if !strings.ContainsAny(v.Str, "[]") {
@@ -86,7 +117,11 @@ func (base urlParts) resolve(ref urlParts) string {
 }
 
 // ownAddress returns a Feature's self link, if it is absolute and not one that a node made.
-func ownAddress(links []rawjson.Value) (_ urlParts, ok bool) {
+func ownAddress(list rawjson.Value) (_ urlParts, ok bool) {
+	var links []rawjson.Value
+	for _, link := range list.Members() {
+		links = append(links, link)
+	}
 	for i, link := range links {
 		if link.Get("rel").Text() != "self" {
 			continue
@@ -109,7 +144,7 @@ func resolveHrefs(targets string, base urlParts) (string, error) {
 	room := MaxSize
 	for _, target := range gjson.Parse(targets).ForEach {
 		for key, v := range target.ForEach {
-			if key.Str != "href" || v.Str == "" || strings.HasPrefix(v.Str, "https:") {
+			if key.Str != "href" || v.Str == "" || hasScheme(v.Str) {
 				continue
 			}
 			if ref := splitURL(v.Str); ref.scheme == "" {

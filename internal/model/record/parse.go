@@ -15,14 +15,16 @@ import (
 	"github.com/tidwall/pretty"
 
 	"tidewater/internal/base/rawjson"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 )
 
 // parser holds the members of one Feature, and buffers that outlive it.
 type parser struct {
 	feature
-	scanner
+	rawjson.Scanner
 	batch             *Batch // which keeps the records, or nil
+	wordless          bool   // the record is only checked, so it needs no text or tags
 	heights           geo.Heights
 	buffer, unescaped []byte
 	radicals          uint32          // in the text so far
@@ -30,14 +32,15 @@ type parser struct {
 }
 
 type feature struct {
-	kind, id, geometry, bbox, properties, links, assets rawjson.Value
-	datetime, start, end                                rawjson.Value
-	title, description, keywords, instruments           rawjson.Value
-	marks, source                                       rawjson.Value
-	members                                             []member // of the properties
-	repeated                                            string   // one of our own properties that appears twice, which earlier releases stored
-	hasExtras, hasAccess, hasMarks                      bool
-	hasNodesMember                                      bool // one that the node sets, and never stores
+	kind, id, geometry, bbox, properties, links, assets *rawjson.Node
+	datetime, start, end                                *rawjson.Node
+	title, description, keywords, instruments           *rawjson.Node
+	marks, source                                       *rawjson.Node
+	// plainTargets says that the links and the assets surely have no flaw.
+	plainTargets                   bool
+	repeated                       string // one of our own properties that appears twice, which earlier releases stored
+	hasExtras, hasAccess, hasMarks bool
+	hasNodesMember                 bool // one that the node sets, and never stores
 }
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
@@ -58,7 +61,7 @@ func parseNew(data []byte, checkNames bool) (*Record, error) {
 
 func (p *parser) parseNew(data []byte, checkNames bool) (*Record, error) {
 	err := p.checkJSON(data, MaxWritten)
-	if err == nil && p.spaced {
+	if err == nil && p.Spaced {
 		err = p.checkJSON(pretty.Ugly(data), MaxWritten)
 	}
 	if err != nil {
@@ -98,12 +101,13 @@ func ParseStored(body []byte) (*Record, error) {
 
 // checkJSON scans data, which must not change until the record has been read.
 func (p *parser) checkJSON(data []byte, most int) error {
-	switch {
-	case len(data) > most:
+	if len(data) > most {
 		return errTooLarge
-	case !utf8.Valid(data):
+	}
+	switch valid := p.Scan(wire.Lent(data), MaxNesting); {
+	case !p.ASCII && !utf8.Valid(data):
 		return errors.New("the record is not valid UTF-8")
-	case p.scan(data):
+	case valid:
 		return nil
 	case NestsTooDeep(data):
 		return fmt.Errorf("the record nests more than %d deep", MaxNesting)
@@ -119,13 +123,13 @@ func (p *parser) read(stored bool) (*Record, error) {
 		return nil, err
 	}
 	r := p.batch.newRecord()
-	r.HasExtras, r.HasAccess, r.HasMarks, r.Undated = p.hasExtras, p.hasAccess, p.hasMarks, p.datetime.IsNull()
+	r.HasExtras, r.HasAccess, r.HasMarks, r.Undated = p.hasExtras, p.hasAccess, p.hasMarks, p.Value(p.datetime).IsNull()
 	if err := p.readID(r); err != nil {
 		return nil, err
 	}
 	const usualShape = 1 << 10
 	p.buffer = slices.Grow(p.buffer[:0], usualShape)
-	shape, heights, err := geo.Read(p.buffer, gjson.Parse(string(p.geometry)), stored)
+	shape, heights, err := geo.Read(p.buffer, gjson.Parse(string(p.Value(p.geometry))), stored)
 	if err != nil {
 		return nil, fmt.Errorf("geometry: %w", err)
 	}
@@ -167,34 +171,31 @@ func NestsTooDeep(data []byte) bool {
 // split finds the members that we read. One that appears twice is refused,
 // since a client might read the other value than the index did.
 func (p *parser) split() error {
-	if p.text[p.skipSpace(0)] != '{' {
+	if !p.Value(p.Root()).IsObject() {
 		return errors.New("a record must be a JSON object")
 	}
-	for _, m := range p.outer {
-		name := p.nameOf(m)
+	for m := range p.Within(p.Root()) {
+		name := p.Name(m)
 		if member := p.member(name); member != nil {
-			if err := setOnce(member, name, p.in(m.value)); err != nil {
+			if err := setOnce(member, name, m); err != nil {
 				return err
-			}
-			if member == &p.properties {
-				p.members = p.inner[m.from:m.to]
 			}
 		} else if setByNode(name) {
 			p.hasNodesMember = true
 		} else {
-			p.others = append(p.others, p.in(m.key), p.in(m.value))
+			p.others = append(p.others, p.Key(m), p.Value(m))
 		}
 	}
-	if p.kind.Text() != "Feature" {
+	if p.Text(p.kind) != "Feature" {
 		return errors.New(`a record must have "type": "Feature"`)
 	}
-	if !p.properties.IsObject() {
+	if !p.Value(p.properties).IsObject() {
 		return errors.New(`a record needs a "properties" object with a datetime`)
 	}
-	for _, m := range p.members {
-		name := p.nameOf(m)
+	for m := range p.Within(p.properties) {
+		name := p.Name(m)
 		if member := p.property(name); member != nil {
-			if err := setOnce(member, name, p.in(m.value)); err != nil {
+			if err := setOnce(member, name, m); err != nil {
 				if !strings.HasPrefix(name, ownPrefix) {
 					return err
 				}
@@ -208,15 +209,15 @@ func (p *parser) split() error {
 	return nil
 }
 
-func setOnce(member *rawjson.Value, name string, value rawjson.Value) error {
-	if *member != "" {
+func setOnce(member **rawjson.Node, name string, value *rawjson.Node) error {
+	if *member != nil {
 		return fmt.Errorf("member %q appears twice", name)
 	}
 	*member = value
 	return nil
 }
 
-func (f *feature) member(name string) *rawjson.Value {
+func (f *feature) member(name string) **rawjson.Node {
 	switch name {
 	case "type":
 		return &f.kind
@@ -236,7 +237,7 @@ func (f *feature) member(name string) *rawjson.Value {
 	return nil
 }
 
-func (f *feature) property(name string) *rawjson.Value {
+func (f *feature) property(name string) **rawjson.Node {
 	switch name {
 	case "datetime":
 		return &f.datetime
@@ -261,16 +262,16 @@ func (f *feature) property(name string) *rawjson.Value {
 }
 
 func (p *parser) readID(r *Record) error {
-	id := p.id.Text()
-	if p.id.IsNumber() { // GeoJSON allows it, and STAC needs a string
-		id, p.id = string(p.id), `"`+p.id+`"`
+	id, written := p.Text(p.id), p.Value(p.id)
+	if written.IsNumber() { // GeoJSON allows it, and STAC needs a string
+		id = string(written)
 	}
 	switch {
 	case id == "":
 		return errors.New(`a record needs an "id" that is a string and not empty`)
 	case len(id) > MaxIDSize:
 		return fmt.Errorf("id is longer than %d bytes", MaxIDSize)
-	case p.odd && strings.Count(id, replacement) > replacementsWritten(string(p.id)):
+	case p.Odd && strings.Contains(id, replacement) && strings.Count(id, replacement) > replacementsWritten(string(written)):
 		// Different ids would be read as the same one, and replace each other.
 		return errors.New("id holds half of a surrogate pair")
 	}
@@ -288,9 +289,9 @@ func replacementsWritten(raw string) int {
 }
 
 func (p *parser) readTime(r *Record) error {
-	instant, hasInstant, errInstant := optionalTime("datetime", p.datetime)
-	start, hasStart, errStart := optionalTime("start_datetime", p.start)
-	end, hasEnd, errEnd := optionalTime("end_datetime", p.end)
+	instant, hasInstant, errInstant := p.optionalTime("datetime", p.datetime)
+	start, hasStart, errStart := p.optionalTime("start_datetime", p.start)
+	end, hasEnd, errEnd := p.optionalTime("end_datetime", p.end)
 	switch err := cmp.Or(errInstant, errStart, errEnd); {
 	case err != nil:
 		return err
@@ -309,13 +310,14 @@ func (p *parser) readTime(r *Record) error {
 	return nil
 }
 
-func optionalTime(name string, v rawjson.Value) (t Time, present bool, err error) {
+func (p *parser) optionalTime(name string, n *rawjson.Node) (t Time, present bool, err error) {
+	v := p.Value(n)
 	if v.IsNull() {
 		return 0, false, nil
 	}
 	text := string(v)
 	if v.IsString() {
-		text = v.Text()
+		text = p.Text(n)
 	}
 	if t, err = ParseTime(text); err != nil {
 		return 0, false, fmt.Errorf("%s: %w", name, err)

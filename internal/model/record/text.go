@@ -14,23 +14,32 @@ import (
 // The first bytes of the terms of tags.
 var instrumentMark, keywordMark = InstrumentTerm(""), KeywordTerm("")
 
-func (p *parser) readText(r *Record) error {
-	p.buffer, p.radicals = p.buffer[:0], 0
-	for i, field := range [...]rawjson.Value{p.title, p.description} {
+func (p *parser) checkText() error {
+	for i, field := range [...]rawjson.Value{p.Value(p.title), p.Value(p.description)} {
 		if !field.IsNull() && !field.IsString() {
 			return fmt.Errorf("%s must be a string", [...]string{"title", "description"}[i])
 		}
-		p.addField(field.TextIn(&p.unescaped))
 	}
-	var room [16]string
-	tags, ok := appendStrings(room[:0], p.keywords)
-	if !ok {
+	if !p.isStrings(p.keywords) {
 		return errors.New("keywords must be a list of strings")
 	}
-	keywords := len(tags)
-	if tags, ok = appendStrings(tags, p.instruments); !ok {
+	if !p.isStrings(p.instruments) {
 		return errors.New("instruments must be a list of strings")
 	}
+	return nil
+}
+
+func (p *parser) readText(r *Record) error {
+	if err := p.checkText(); err != nil || p.wordless {
+		return err
+	}
+	p.buffer, p.radicals = p.buffer[:0], 0
+	p.addField(p.TextIn(p.title, &p.unescaped))
+	p.addField(p.TextIn(p.description, &p.unescaped))
+	var room [16]string
+	tags := p.appendStrings(room[:0], p.keywords)
+	keywords := len(tags)
+	tags = p.appendStrings(tags, p.instruments)
 	for _, keyword := range tags[:keywords] {
 		p.addField(keyword)
 	}
@@ -47,7 +56,7 @@ func (p *parser) readText(r *Record) error {
 		b = words.AppendTag(append(b, mark...), tag)
 		starts = append(starts, len(b))
 	}
-	if source := p.source.Text(); source != "" {
+	if source := p.Text(p.source); source != "" {
 		b = appendAll(b, sourceMark, source)
 		tags, starts = append(tags, ""), append(starts, len(b))
 	}
@@ -64,24 +73,29 @@ func (p *parser) readText(r *Record) error {
 
 // addMarked adds the strings of the properties that TextProperty names, in the order of the properties.
 func (p *parser) addMarked() {
-	if p.marks == "" {
+	if p.marks == nil || !p.isStrings(p.marks) {
 		return
 	}
 	var room [32]string
-	names, _ := appendStrings(room[:0], p.marks)
-	slices.Sort(names)
-	for _, m := range p.members {
-		value := p.in(m.value)
-		if !value.IsString() && !value.IsList() {
+	names := p.appendStrings(room[:0], p.marks)
+	isMarked := func(name string) bool { return slices.Contains(names, name) }
+	if len(names) > len(room) {
+		slices.Sort(names)
+		isMarked = func(name string) bool {
+			_, marked := slices.BinarySearch(names, name)
+			return marked
+		}
+	}
+	for m := range p.Within(p.properties) {
+		if value := p.Value(m); !value.IsString() && !value.IsList() {
 			continue
 		}
-		name := p.nameOf(m)
-		if _, marked := slices.BinarySearch(names, name); !marked || isAlwaysText(name) {
+		if name := p.Name(m); !isMarked(name) || isAlwaysText(name) {
 			continue
 		}
-		p.addField(value.TextIn(&p.unescaped))
-		for _, entry := range value.Members() {
-			p.addField(entry.TextIn(&p.unescaped))
+		p.addField(p.TextIn(m, &p.unescaped))
+		for entry := range p.Within(m) {
+			p.addField(p.TextIn(entry, &p.unescaped))
 		}
 	}
 }
@@ -91,11 +105,14 @@ func isAlwaysText(name string) bool {
 }
 
 func (p *parser) addField(text string) {
+	if text == "" {
+		return
+	}
 	before := len(p.buffer)
 	if p.buffer = words.Append(p.buffer, text); len(p.buffer) > before {
 		p.buffer = append(p.buffer, '\n')
 	}
-	if words.HasRadical(text) {
+	if (p.Odd || !p.ASCII) && words.HasRadical(text) {
 		p.radicals += uint32(max(countWords(text)-countWords(words.WithoutRadicals(text)), 0))
 	}
 }
@@ -108,26 +125,19 @@ func countWords(text string) (n int) {
 	return n
 }
 
-// appendStrings takes a list of strings, or a lone string as a list of one.
-func appendStrings(dst []string, list rawjson.Value) ([]string, bool) {
-	if list.IsString() {
-		return append(dst, list.Text()), true
+// appendStrings takes a value that isStrings.
+func (p *parser) appendStrings(dst []string, list *rawjson.Node) []string {
+	if p.Value(list).IsString() {
+		return append(dst, p.Text(list))
 	}
-	for _, v := range list.Members() {
-		if !v.IsString() {
-			return nil, false
-		}
-		dst = append(dst, v.Text())
+	for entry := range p.Within(list) {
+		dst = append(dst, p.Text(entry))
 	}
-	return dst, list.IsNull() || list.IsList()
+	return dst
 }
 
-// isStrings reports whether appendStrings would take a value.
-func isStrings(list rawjson.Value) bool {
-	for _, v := range list.Members() {
-		if !v.IsString() {
-			return false
-		}
-	}
-	return list.IsNull() || list.IsString() || list.IsList()
+// isStrings holds for a list of strings, a lone string, and nothing.
+func (p *parser) isStrings(list *rawjson.Node) bool {
+	v := p.Value(list)
+	return v.IsNull() || v.IsString() || v.IsList() && p.AllStart(list, '"')
 }

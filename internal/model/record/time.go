@@ -59,7 +59,41 @@ func ParseBound(text string) (Time, error) {
 
 const afterSeconds = len("2006-01-02T15:04:05")
 
+// usualTime reads a valid time in UTC with no leap second, which is most, in a fraction of what package time takes.
+func usualTime(text string) (_ Time, ok bool) {
+	last := len(text) - 1
+	if last < afterSeconds || text[last] != 'Z' || text[4] != '-' || text[7] != '-' || text[10] != 'T' || text[13] != ':' || text[16] != ':' {
+		return 0, false
+	}
+	ok = true
+	two := func(at int) int64 {
+		tens, ones := text[at]-'0', text[at+1]-'0'
+		ok = ok && tens < 10 && ones < 10
+		return int64(tens)*10 + int64(ones)
+	}
+	year, month, day, hour, minute, second, micros := two(0)*100+two(2), two(5), two(8), two(11), two(14), two(17), int64(0)
+	if last == afterSeconds+len(".000000") && text[afterSeconds] == '.' {
+		micros = (two(afterSeconds+1)*100+two(afterSeconds+3))*100 + two(afterSeconds+5)
+	} else if last != afterSeconds {
+		return 0, false
+	}
+	if !ok || year < 1 || month < 1 || month > 12 || day < 1 || day > shortestMonths[month-1] || hour > 23 || minute > 59 || second > 59 {
+		return 0, false
+	}
+	if month -= 3; month < 0 { // years that begin in March end with their leap day
+		year, month = year-1, month+12
+	}
+	const daysTo1970 = 719468
+	days := 365*year + year/4 - year/100 + year/400 + (153*month+2)/5 + day - 1 - daysTo1970
+	return Time((((days*24+hour)*60+minute)*60+second)*1e6 + micros), true
+}
+
+var shortestMonths = [12]int64{31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31}
+
 func parseTime(text string) (Time, error) {
+	if t, ok := usualTime(text); ok {
+		return t, nil
+	}
 	// The time package would take a one-digit hour or a comma.
 	if len(text) <= afterSeconds || text[13] != ':' || text[afterSeconds] == ',' {
 		return 0, notATime(text)

@@ -1,0 +1,6 @@
+package cpu
+
+// Specials returns a bit for each of the bytes that a JSON string must escape. High is zero if all are ASCII.
+//
+//go:noescape
+func Specials(bytes *[64]byte) (specials, high uint64)
