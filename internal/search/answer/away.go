@@ -71,7 +71,7 @@ func (a *Answerer) patience(j *job, start time.Duration, t *trip) shelf.Patience
 		}
 		return a.stops(j, start)
 	}
-	return shelf.Patience{Stop: stop, Within: j.Deadline - start, Idle: func() {
+	return shelf.Patience{Stop: stop, Within: j.Deadline - start, Bid: j.Work.Bid, Idle: func() {
 		if !t.away.Swap(true) {
 			a.away.add(j)
 			t.left <- a.queue.Done(a.cfg.Clock().Mono, j, false)

@@ -20,6 +20,8 @@ type Client struct {
 	transfers     atomic.Uint64 // the last Request.Transfer
 	expectedUntil atomic.Int64  // see ExpectSegments
 
+	backlog backlog
+
 	mu    sync.Mutex
 	peers map[layout.Key]*peer
 }
@@ -98,6 +100,8 @@ type peer struct {
 	waiting  atomic.Int64 // when the first call since its last reply was sent, plus one; or zero
 	pinged   atomic.Int64 // likewise for the first OpPing
 	calledAt atomic.Int64 // when its last call was sent
+	lag      atomic.Int64 // as its last reply told, at laggedAt
+	laggedAt atomic.Int64
 	usual    [costs]atomic.Int64
 	lost     atomic.Int32 // how many in a thousand of its latest calls were outrun by a later one to another copy
 

@@ -97,19 +97,37 @@ type inbox[T any] struct {
 	signal  Signal
 	mu      sync.Mutex
 	arrived []arrival[T]
+	// enough is how many answers must have arrived for the goroutine to be woken. Any other reply wakes it at once.
+	enough int
 }
 
 type arrival[T any] struct {
 	call  T
 	reply []byte
 	err   error
+	at    time.Duration
 }
 
-func (in *inbox[T]) put(call T, reply []byte, err error) {
+func (in *inbox[T]) put(a arrival[T]) {
 	in.mu.Lock()
-	in.arrived = append(in.arrived, arrival[T]{call, reply, err})
+	if in.arrived = append(in.arrived, a); len(a.reply) == 0 || Status(a.reply[0]) != OK {
+		in.enough = 0
+	}
+	wakes := len(in.arrived) >= in.enough
 	in.mu.Unlock()
-	in.signal.Notify()
+	if wakes {
+		in.signal.Notify()
+	}
+}
+
+// wait returns once so many answers have come, or any other reply, or else after some time. It reports false in the last case.
+func (in *inbox[T]) wait(answers int, d time.Duration) bool {
+	in.mu.Lock()
+	if len(in.arrived) == 0 {
+		in.enough = answers
+	}
+	in.mu.Unlock()
+	return in.signal.Wait(d)
 }
 
 // take returns what has arrived, and reuses the memory of an earlier result.
@@ -118,7 +136,7 @@ func (in *inbox[T]) take(earlier []arrival[T]) []arrival[T] {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	arrived := in.arrived
-	in.arrived = earlier[:0]
+	in.arrived, in.enough = earlier[:0], 0
 	return arrived
 }
 
@@ -134,7 +152,7 @@ func Do(host Host, to *layout.Shelf, req *Request, stop func() bool) ([]byte, er
 func start(host Host, to *layout.Shelf, req *Request) (await func(stop func() bool) ([]byte, error)) {
 	const poll = 10 * pollEvery
 	in := inbox[struct{}]{signal: host.NewSignal()}
-	cancel := host.Call(to, req.Op.Lane(), req.Append(nil), func(reply []byte, err error) { in.put(struct{}{}, reply, err) })
+	cancel := host.Call(to, req.Op.Lane(), req.Append(nil), func(reply []byte, err error) { in.put(arrival[struct{}]{reply: reply, err: err}) })
 	return func(stop func() bool) ([]byte, error) {
 		for began := host.Now(); !in.signal.Wait(poll); {
 			if stop() {

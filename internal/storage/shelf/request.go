@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/transport/admission"
 )
 
 // Op is what a request wants done.
@@ -83,6 +84,10 @@ type Request struct {
 	Afresh bool
 	// MayLose lets a mending leave out the records that cannot be read.
 	MayLose bool
+	// Bid is that of a search. A shelf whose price is higher replies Busy.
+	Bid admission.Bid
+	// TellsLag lets a read's reply begin with Behind. No head of 0.5.0 says so.
+	TellsLag bool
 }
 
 const (
@@ -106,6 +111,9 @@ const (
 	tagAfresh   = 15*wire.Field | number
 	tagWritten  = 16*wire.Field | number // one for each
 	tagMayLose  = 17*wire.Field | number
+
+	tagBid      = 24*wire.Field | wire.Number
+	tagTellsLag = 25*wire.Field | wire.Number
 )
 
 // Append appends r for ParseRequest.
@@ -120,6 +128,7 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagTransfer, r.Transfer), tagAt, r.At)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagEpoch, r.Epoch), tagAfresh, r.Afresh)
 	dst = wire.AppendFlag(dst, tagMayLose, r.MayLose)
+	dst = wire.AppendFlag(wire.AppendUint(dst, tagBid, r.Bid), tagTellsLag, r.TellsLag)
 	unlessEmpty(tagParts, r.Parts)
 	unlessEmpty(tagData, r.Data)
 	unlessEmpty(tagPage, r.Page)
@@ -179,6 +188,10 @@ func ParseRequest(data []byte) (r Request, _ error) {
 			r.Written = append(r.Written, uint64(f.Int()))
 		case tagMayLose:
 			r.MayLose = f.Flag()
+		case tagBid:
+			r.Bid = admission.Bid(min(f.Uint(), math.MaxUint8))
+		case tagTellsLag:
+			r.TellsLag = f.Flag()
 		case tagAfresh:
 			r.Afresh = f.Flag()
 		default:
@@ -236,7 +249,24 @@ const (
 	LacksDeletions                   // likewise; the caller sends the whole of each list
 	Deposed                          // the epoch that the shelf has seen, as a uvarint
 	Failed                           // the cause, as text
+	Behind                           // the shelf's lag in milliseconds, as a u8, and then the reply with its own status
 )
+
+// AppendLag begins the reply to a read that has waited for longer than is usual.
+func (r *Request) AppendLag(dst []byte, lag time.Duration) []byte {
+	if !r.TellsLag || lag < time.Millisecond {
+		return dst
+	}
+	return append(dst, byte(Behind), uint8(min(lag.Milliseconds(), math.MaxUint8)))
+}
+
+// cutLag returns what AppendLag wrote, and the rest of the reply.
+func cutLag(reply []byte) (lag time.Duration, rest []byte) {
+	if len(reply) < 2 || Status(reply[0]) != Behind {
+		return 0, reply
+	}
+	return time.Duration(reply[1]) * time.Millisecond, reply[2:]
+}
 
 // payloadOf returns what follows OK in a reply, or else the reply's error.
 func payloadOf(reply []byte) ([]byte, error) {

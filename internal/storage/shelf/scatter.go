@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
+	"tidewater/internal/transport/admission"
 )
 
 // Patience says how a caller waits for shelves. The zero value waits for defaultWithin.
@@ -21,6 +22,8 @@ type Patience struct {
 	Within time.Duration
 	// Idle, if not nil, is called before each wait. Little work is left for the caller's CPU after the first.
 	Idle func()
+	// Bid is what a search offers shelves that are behind. With none they turn it away only if they could not answer in time.
+	Bid admission.Bid
 }
 
 const (
@@ -42,9 +45,15 @@ type question interface {
 	take(segments []int, payload []byte) error
 }
 
+// ranked is a question whose replies can make those about other segments needless.
+type ranked interface {
+	// outranks reports whether that has happened to a segment. It then stays so.
+	outranks(segment int) bool
+}
+
 // scatter puts a question to one copy of each of some segments, with one call for each shelf. It turns to other copies
-// when a call fails or is slow. The question takes exactly one reply for each segment, since calls that share a segment
-// with a reply are cancelled. It belongs to one goroutine.
+// when a call fails or is slow. The question takes exactly one reply for each segment that it has not outranked, since calls
+// that share a segment with a reply are cancelled. It belongs to one goroutine.
 type scatter struct {
 	*Client
 	Patience
@@ -53,9 +62,11 @@ type scatter struct {
 	deadline time.Duration
 	question question
 	class    cost
+	hedged   bool // two calls of the question may share a segment
 
 	copies  []copies // by segment
 	calls   []*call  // those that are open
+	lost    []loss
 	inbox   inbox[*call]
 	arrived []arrival[*call]
 	// Buffers.
@@ -66,6 +77,13 @@ type scatter struct {
 // copies has a bit for each of a segment's Copies.
 type copies struct{ asked, failed uint8 }
 
+// loss is some segments that no copy has answered for.
+type loss struct {
+	segments []int
+	shelf    int // that was asked last
+	cause    error
+}
+
 type call struct {
 	shelf    int
 	segments []int
@@ -74,12 +92,13 @@ type call struct {
 	class    cost
 	lane     Lane
 	whole    bool // it carries all their deletions
+	sole     bool // one of its segments has no other copy to turn to
 	cancel   func()
 }
 
 // interval returns how soon to look whether a call is slow. It is the same for all of a wide wave, which then wakes its caller once.
 func (s *scatter) interval(c *call) time.Duration {
-	if c.class == cheap {
+	if c.class == cheap && !c.sole {
 		return s.patience(c)
 	}
 	return pollEvery
@@ -108,17 +127,25 @@ func (s *scatter) close() {
 		s.abandon(s.calls[0])
 	}
 	clear(s.arrived)
-	s.Patience, s.table, s.question = Patience{}, nil, nil
+	s.Patience, s.table, s.question, s.lost = Patience{}, nil, nil, nil
 	scatters.Put(s)
+}
+
+// unused returns a bit for each of a segment's copies that is not being asked, and has not failed.
+func (s *scatter) unused(segment int) uint8 {
+	return uint8(1<<len(s.table.Segments[segment].Copies)-1) &^ (s.copies[segment].asked | s.copies[segment].failed)
 }
 
 // choose returns the shelf that is best asked about a segment, or -1 if each has been.
 func (s *scatter) choose(segment int, now time.Duration) (best int) {
 	const silence = 1 << 20
-	best, least, used := -1, 0, s.copies[segment].asked|s.copies[segment].failed
+	best, least, unused := -1, 0, s.unused(segment)
 	for i, shelf := range s.table.Segments[segment].Copies {
-		if used>>i&1 != 0 {
+		if unused>>i&1 == 0 {
 			continue
+		}
+		if len(s.table.Segments[segment].Copies) == 1 {
+			return shelf
 		}
 		p := s.peers[shelf]
 		burden := int(p.open.Load()) + min(i, 1)*crowded
@@ -162,7 +189,7 @@ func (s *scatter) patience(c *call) time.Duration {
 }
 
 // begin starts on a question. No call of an earlier one may be open.
-func (s *scatter) begin(q question, class cost) { s.question, s.class = q, class }
+func (s *scatter) begin(q question, class cost) { s.question, s.class, s.hedged = q, class, false }
 
 // send asks about segments. If one has no copy left to ask, it sends nothing and reports false.
 func (s *scatter) send(segments []int) bool {
@@ -195,10 +222,11 @@ func (s *scatter) send(segments []int) bool {
 func (s *scatter) call(c *call, now time.Duration) {
 	p, req := s.peers[c.shelf], s.question.request(c.segments)
 	s.parts = p.appendParts(s.parts[:0], s.table, c.segments, c.whole)
-	req.Parts, req.Within = s.parts, s.deadline-now
+	req.Parts, req.Within, req.TellsLag = s.parts, s.deadline-now, true
 	s.frame = req.Append(s.frame[:0])
 	for _, segment := range c.segments {
 		s.copies[segment].asked |= s.bit(segment, c.shelf)
+		c.sole = c.sole || s.unused(segment) == 0
 	}
 	c.sentAt = now
 	c.slowAt, s.calls = now+s.interval(c), append(s.calls, c)
@@ -209,9 +237,13 @@ func (s *scatter) call(c *call, now time.Duration) {
 	}
 	p.open.Add(1)
 	p.waiting.CompareAndSwap(0, int64(now)+1)
+	client := s.Client
 	c.cancel = s.host.Call(&s.table.Shelves[c.shelf], c.lane, s.frame, func(reply []byte, err error) {
+		at := client.host.Now()
+		lag, reply := cutLag(reply)
 		p.heard(err == nil)
-		s.inbox.put(c, reply, err)
+		client.backlog.hear(p, at, lag)
+		s.inbox.put(arrival[*call]{c, reply, err, at})
 	})
 }
 
@@ -248,29 +280,67 @@ func (s *scatter) ask(q question, class cost, segments []int) error {
 
 // await returns once the question has taken a reply for each segment that was sent.
 func (s *scatter) await() error {
-	for {
+	for prompt := true; ; {
 		s.arrived = s.inbox.take(s.arrived)
 		for _, a := range s.arrived {
 			if err := s.receive(a); err != nil {
 				return err
 			}
 		}
-		if len(s.calls) == 0 {
-			return nil
-		}
 		now := s.host.Now()
+		if !prompt || len(s.lost) > 0 {
+			s.leaveStragglers(now)
+		}
+		if len(s.calls) == 0 {
+			return s.bearLosses()
+		}
 		if s.Stop != nil && s.Stop() {
 			return index.ErrStopped
 		}
 		if now >= s.deadline {
-			return s.giveUp(s.calls[0], ErrUnreachable)
+			return s.giveUp(s.calls[0].shelf, ErrUnreachable)
 		}
 		next := min(s.hedge(now), now+pollEvery, s.deadline)
 		if s.Idle != nil {
 			s.Idle()
 		}
-		s.inbox.signal.Wait(next - now)
+		// Until a call is slow or fails, nothing is to be done before all have been answered.
+		answers := 1
+		if prompt && len(s.lost) == 0 && !s.hedged {
+			answers = len(s.calls)
+		}
+		prompt = s.inbox.wait(answers, next-now) && prompt
 	}
+}
+
+// needless reports whether the question has outranked all of some segments.
+func (s *scatter) needless(segments []int) bool {
+	q, ok := s.question.(ranked)
+	return ok && !slices.ContainsFunc(segments, func(segment int) bool { return !q.outranks(segment) })
+}
+
+// leaveStragglers ends the calls that are needless. It also ends those that wait for a shelf which was down, once
+// that has had time to show that it is back: a planner can do more with a failure than with silence.
+func (s *scatter) leaveStragglers(now time.Duration) {
+	for _, c := range slices.Backward(s.calls) {
+		if s.needless(c.segments) {
+			s.abandon(c)
+		} else if c.sole && s.peers[c.shelf].down.Load() && now-c.sentAt > (s.deadline-c.sentAt)/4 {
+			c.cancel()
+			s.inbox.put(arrival[*call]{call: c, err: ErrUnreachable})
+		}
+	}
+}
+
+// bearLosses returns an error if a segment that was lost is needed.
+func (s *scatter) bearLosses() error {
+	for _, l := range s.lost {
+		if !s.needless(l.segments) {
+			return s.giveUp(l.shelf, l.cause)
+		}
+	}
+	s.lost = nil
+	return nil
 }
 
 func (s *scatter) receive(a arrival[*call]) error {
@@ -289,7 +359,7 @@ func (s *scatter) receive(a arrival[*call]) error {
 	switch {
 	case err == nil:
 		s.peers[c.shelf].confirm(s.table, c.segments)
-		s.peers[c.shelf].took(c.class, s.host.Now()-c.sentAt)
+		s.peers[c.shelf].took(c.class, a.at-c.sentAt)
 		s.peers[c.shelf].ended(false)
 		s.cancelRivals(c)
 		return nil
@@ -306,15 +376,26 @@ func (s *scatter) receive(a arrival[*call]) error {
 	for _, segment := range failed {
 		s.copies[segment].failed |= s.bit(segment, c.shelf)
 	}
-	if !s.send(s.unasked(c.segments, nil)) {
-		return s.giveUp(c, err)
+	var lost []int
+	s.send(slices.DeleteFunc(s.unasked(c.segments, nil), func(segment int) bool {
+		if s.unused(segment) == 0 {
+			lost = append(lost, segment)
+		}
+		return s.unused(segment) == 0
+	}))
+	if lost == nil {
+		return nil
 	}
+	if _, may := s.question.(ranked); !may {
+		return s.giveUp(c.shelf, err)
+	}
+	s.lost = append(s.lost, loss{lost, c.shelf, err})
 	return nil
 }
 
-func (s *scatter) giveUp(c *call, cause error) error {
+func (s *scatter) giveUp(shelf int, cause error) error {
 	s.Stats.Unavailable.Add(1)
-	return fmt.Errorf("%w: %w", ErrUnavailable, blame(&s.table.Shelves[c.shelf], cause))
+	return fmt.Errorf("%w: %w", ErrUnavailable, blame(&s.table.Shelves[shelf], cause))
 }
 
 // unasked returns those of some segments that are neither in an open call nor among the answered.
@@ -344,11 +425,13 @@ func (s *scatter) cancelRivals(answered *call) {
 func (s *scatter) hedge(now time.Duration) (next time.Duration) {
 	next = s.deadline
 	for _, c := range s.calls {
-		if p := s.peers[c.shelf]; now >= c.slowAt {
+		if p := s.peers[c.shelf]; now >= c.slowAt && c.sole {
+			c.slowAt = s.deadline
+		} else if now >= c.slowAt {
 			c.slowAt = now + s.interval(c)/2
 			silent, before := s.silent(&s.table.Shelves[c.shelf], p, now), len(s.calls)
 			if (silent || now-c.sentAt >= s.patience(c) && s.spare.Load() >= hedgeEvery) && s.send(c.segments) {
-				c.slowAt = s.deadline
+				c.slowAt, s.hedged = s.deadline, true
 				if s.Stats.Hedges.Add(1); !silent {
 					s.spare.Add(-hedgeEvery * int64(len(s.calls)-before))
 				}

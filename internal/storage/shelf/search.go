@@ -39,7 +39,8 @@ type search struct {
 	reply              index.Result
 	bounded            []bounded
 	merged             []index.Hit
-	chosen             []int // the segments of the present wave, the best first
+	chosen             []int   // the segments of the present wave, the best first
+	bests              []int64 // by segment, for those
 }
 
 // bounded is a segment that its bounds do not rule out, with the sort times that they allow.
@@ -160,15 +161,24 @@ func (s *search) raiseFloor() {
 	}
 }
 
+// byRank is a search that needs no segment below its floor.
+type byRank struct{ *search }
+
+func (s byRank) outranks(segment int) bool { return s.bests[segment] < s.floor }
+
 func (s *search) askInWaves(f index.Fetch) error {
 	s.begin(s, cheap)
+	s.bests = slices.Grow(s.bests[:0], len(s.table.Segments))[:len(s.table.Segments)]
+	for _, p := range s.left {
+		s.bests[p.segment] = p.best
+	}
 	for shelves := firstWave; len(s.left) > 0; shelves *= waveGrowth {
 		// If two waves have found nothing, matches are too rare for a floor to come soon. If they have filled the page, those
 		// that are left are of the same times, and a higher floor would spare few.
 		if shelves > lastWave || shelves == lastWave && (len(s.result.Hits) == 0 || s.result.More) {
 			shelves = len(s.peers)
 		}
-		if err := s.ask(s, cheap, s.nextWave(shelves, f)); err != nil {
+		if err := s.ask(byRank{s}, cheap, s.nextWave(shelves, f)); err != nil {
 			return err
 		}
 		for len(s.left) > 0 && s.left[len(s.left)-1].best < s.floor {
@@ -239,7 +249,7 @@ func deepened(groupings []bucket.Grouping) []bucket.Grouping {
 }
 
 func (s *search) request(segments []int) Request {
-	req := Request{Op: OpSearch, Data: s.query, Page: s.encodedPage, At: uint64(s.page.Limit)}
+	req := Request{Op: OpSearch, Data: s.query, Page: s.encodedPage, At: uint64(s.page.Limit), Bid: s.Bid}
 	if s.page.Window != nil {
 		for _, segment := range segments {
 			req.Written = append(req.Written, s.table.Segments[segment].Newest)

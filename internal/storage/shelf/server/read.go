@@ -18,7 +18,13 @@ import (
 type read struct {
 	shelf.Request
 	inputs
-	reply func([]byte)
+	reply   func([]byte)
+	diskLag time.Duration // when it came
+}
+
+// lag returns how far the shelf is behind, if a read waits so long for a worker. Any burst causes a short wait.
+func (r *read) lag(waited time.Duration) time.Duration {
+	return max(waited-admission.Target/2, 0) + r.diskLag
 }
 
 type job = admission.Job[read]
@@ -37,9 +43,11 @@ func (s *Server) enqueue(r read) (cancel func()) {
 	now := s.cfg.Host.Now()
 	s.searchedAt.Store(int64(now))
 	j := &job{Work: r, From: lineOf(r.Op), ID: s.serial.Add(1), Bytes: len(r.Data), Arrived: now, Deadline: now + r.Within}
-	if !s.queue.Push(j) {
+	delay := s.queue.Delay(now, j.From)
+	if j.Work.diskLag = delay.Disk; !s.admission.AdmitAsk(now, 0, delay, r.Bid) || !s.queue.Push(j) {
 		r.release()
-		r.reply(s.refusal(index.ErrStopped))
+		r.reply(append(r.AppendLag(nil, j.Work.lag(max(delay.Common, s.queue.Wait()))), s.refusal(index.ErrStopped)...))
+		return func() {}
 	}
 	if s.work.Notify(); s.queue.NeedsWorker() {
 		s.cfg.Host.Go(s.serveWhileNeeded)
@@ -96,9 +104,15 @@ func (s *Server) serveWhileNeeded() {
 
 func (w *worker) serve(j *job) {
 	const longWait = 10 * time.Millisecond
-	if w.reading.Add(1); w.cfg.Host.Now()-j.Arrived > longWait {
+	waited := w.cfg.Host.Now() - j.Arrived
+	if w.reading.Add(1); waited > longWait {
 		w.press()
 	}
+	if j.Long() { // it has waited for its own length
+		waited = 0
+	}
+	w.reply = j.Work.AppendLag(w.reply[:0], j.Work.lag(waited))
+	told := len(w.reply)
 	err := w.answer(&j.Work, func() bool {
 		if j.Long() {
 			w.press()
@@ -111,7 +125,7 @@ func (w *worker) serve(j *job) {
 	switch {
 	case again:
 	case err != nil:
-		j.Work.reply(w.refusal(err))
+		j.Work.reply(append(w.reply[:told], w.refusal(err)...))
 	default:
 		w.Stats.Answered.Add(1)
 		j.Work.reply(w.reply)
@@ -142,10 +156,10 @@ func (s *Server) share(help index.Helper) {
 	}
 }
 
-// answer sets w.reply. It only reads what others share, so a panic costs this request alone.
+// answer appends to w.reply. It only reads what others share, so a panic costs this request alone.
 func (w *worker) answer(r *read, stop func() bool) (err error) {
 	defer bug.Contain(&err)
-	w.reply = append(w.reply[:0], byte(shelf.OK))
+	w.reply = append(w.reply, byte(shelf.OK))
 	switch {
 	case stop():
 		return index.ErrStopped
@@ -190,8 +204,8 @@ func (w *worker) search(r *read, stop func() bool) error {
 }
 
 func (w *worker) bodies(r *read) (err error) {
-	in := wire.NewReader(r.Data)
-	for in.Len() > 0 && len(w.reply) <= max(r.Fetch.Bytes, 1) {
+	in, start := wire.NewReader(r.Data), len(w.reply)
+	for in.Len() > 0 && len(w.reply)-start < max(r.Fetch.Bytes, 1) {
 		part, doc := shelf.ReadPlace(&in, len(r.parts))
 		source := r.parts[part].Source
 		if in.Err() != nil || int(doc) >= source.Len() {

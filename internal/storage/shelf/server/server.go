@@ -51,6 +51,7 @@ type Server struct {
 	cfg        Config
 	queries    query.Decoder
 	queue      *admission.Queue[read]
+	admission  *admission.Controller // only its own price counts
 	work       shelf.Signal
 	reading    atomic.Int32  // goroutines that are searching
 	searchedAt atomic.Int64  // when the last search came
@@ -97,6 +98,7 @@ func Open(cfg Config) (*Server, error) {
 		cfg.Pressed = func(bool) {}
 	}
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
+	s.admission = admission.New(0, func() int { return 1 })
 	s.serial.Store(cfg.Nonce >> 1)
 	s.queue.FollowDisk(pagecache.Shared())
 	if err := vfs.LoadCBOR(cfg.Home, ordersFile, ordersFormat, &s.orders); errors.Is(err, vfs.ErrCorrupt) {

@@ -104,7 +104,7 @@ func (c *Session) Handle(request []byte, reply func([]byte)) (cancel func()) {
 		return func() {}
 	}
 	if req.Op < shelf.OpSurvey {
-		return c.enqueue(read{req, in, reply})
+		return c.enqueue(read{Request: req, inputs: in, reply: reply})
 	}
 	if req.Op != shelf.OpSurvey {
 		c.cfg.Pressed(true)

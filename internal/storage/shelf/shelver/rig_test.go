@@ -60,6 +60,7 @@ type machine struct {
 	session    *server.Session
 	paused     bool
 	lag        time.Duration // of its replies
+	behind     time.Duration // what it tells a head
 }
 
 func inRig(t *testing.T, shelves int, headRecords int64, test func(*rig)) {
@@ -126,7 +127,8 @@ func (r *rig) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func(
 			time.AfterFunc(m.lag, func() { done(reply, nil) })
 		})
 	} else if !m.paused {
-		return m.session.Handle(bytes.Clone(request), func(reply []byte) { done(bytes.Clone(reply), nil) })
+		req, _ := shelf.ParseRequest(request)
+		return m.session.Handle(bytes.Clone(request), func(reply []byte) { done(append(req.AppendLag(nil, m.behind), reply...), nil) })
 	}
 	return func() {}
 }
