@@ -31,6 +31,7 @@ func (r *recording) register(cmd *cobra.Command) {
 	flags.Float64Var(&r.Searches, "searches", 100, "searches a second")
 	flags.Float64Var(&r.Writes, "writes", 40, "write requests a second")
 	flags.Float64Var(&r.Probes, "probes", 0, "further writes a second to each archive, at a steady pace, which time a take-over")
+	flags.Float64Var(&r.Queued, "queued", 0, "the share of writes that a node may queue")
 	flags.Float64Var(&r.Hidden, "hidden", 0, "the share of records with a visibility or an embargo; half of the reads then have no token")
 	flags.IntVar(&r.Ballast, "ballast", 2000, "each archive's first records that no search matches, and the most of them in a later bulk")
 	flags.DurationVar(&r.Healing, "healing", time.Minute, "how long the cluster has to become whole after the load")

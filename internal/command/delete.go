@@ -81,7 +81,7 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 			return err
 		}
 	}
-	if err := o.writer.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
+	if err := o.writer.connect(ctx, warnTo(errOut)); err != nil {
 		return err
 	}
 	o.node = o.writer.Node
@@ -106,7 +106,10 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 			}
 		}
 		fmt.Fprintf(out, "No record of %s matches: 0 deleted.\n", archive)
-		return nil
+		if o.dryRun {
+			return nil
+		}
+		return o.writer.awaitSaved(ctx, warnTo(errOut))
 	case o.dryRun:
 		fmt.Fprintf(out, "\nNothing was changed. This would delete %s from %s.\n", count, archive)
 		return nil
@@ -114,11 +117,12 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 	fmt.Fprintf(out, "Deleting %s from %s.\n", count, archive)
 	done, err := o.writer.Delete(ctx, leaving)
 	if err != nil {
-		return fmt.Errorf("stopped with %s deleted; it is safe to run the command again: %w", counted(done.Deleted, "record"), err)
+		return fmt.Errorf("stopped with %s %s; it is safe to run the command again: %w", counted(done.Deleted, "record"), doneOrQueued("deleted", "queued", o.writer.queued()), err)
 	}
-	fmt.Fprintf(out, "Deleted %s.\n", counted(done.Deleted, "record"))
+	unsaved := o.writer.awaitSaved(ctx, warnTo(errOut))
+	fmt.Fprintf(out, "%s %s.\n", doneOrQueued("Deleted", "queued the delete of", unsaved != nil), counted(done.Deleted, "record"))
 	if done.Changed > 0 {
 		return fmt.Errorf("kept %s written again meanwhile; run the command again to delete those that still match", counted(done.Changed, "record"))
 	}
-	return nil
+	return unsaved
 }

@@ -38,7 +38,8 @@ It is for a lone node on a boat, or in an office with a poor line. It goes on fr
 last stopped, and the link may drop at any moment. The records arrive under a source of this
 node's own, and it changes and deletes no others.
 
-The exit code is 0 once all are acknowledged, and 1 if any record was not taken.`,
+The exit code is 0 once all are acknowledged, 1 if any record was not taken, and 4
+if the other archive is cut off and has only queued them.`,
 		Example: `  tidewater forward --dir boat --to https://harbor.example.org --token-file harbor.token --follow`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -98,6 +99,12 @@ func lockForwarding(dir string) (*os.File, error) {
 	return lock, nil
 }
 
+// taken counts the changes that the receiver has acknowledged or queued.
+func (o *forwardOptions) taken() int {
+	written, deleted := o.Queued()
+	return o.Written + o.Deleted + written + deleted
+}
+
 var errCaughtUp = errors.New("caught up")
 
 func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) error {
@@ -117,9 +124,9 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 	}
 	progressed := time.Now()
 	err = repeat(ctx, time.Second, notes, func(ctx context.Context) error {
-		before := o.Written + o.Deleted
+		before := o.taken()
 		err := o.CatchUp(ctx)
-		if o.Written+o.Deleted > before {
+		if o.taken() > before {
 			progressed = time.Now()
 		}
 		printHeldBack(notes, o.HeldBack, o.Source)
@@ -135,7 +142,13 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 		return passing(err)
 	})
 	fmt.Fprintf(out, "Forwarded %s and %s, as the source %s.\n", counted(o.Written, "record"), counted(o.Deleted, "delete"), o.Source)
-	switch {
+	if written, deleted := o.Queued(); written+deleted > 0 {
+		fmt.Fprintf(out, "NOT YET SAVED: %s and %s are only queued at the other archive. A later run counts them once it has acknowledged them.\n",
+			counted(written, "record"), counted(deleted, "delete"))
+	}
+	switch _, waits := errors.AsType[client.StillQueued](err); {
+	case waits && o.Refused()+o.GivenUp == 0:
+		return queuedError{printableError{err}}
 	case !errors.Is(err, errCaughtUp):
 		return printableError{err}
 	case o.Refused() > 0:

@@ -16,17 +16,25 @@ func (o *importOptions) importEach(cmd *cobra.Command, paths []string) error {
 		return misuse(errors.New("each of several files is only a part of one --source: add --append, or leave --source out"))
 	}
 	var failures []error
+	var unsaved error
 	for i, files := 0, len(paths); i < len(paths); i++ {
 		path := paths[i]
 		fmt.Fprintln(cmd.ErrOrStderr(), printable("Importing "+path))
 		if err := o.importFile(cmd, path); o.load.Sync && i < files-1 && errors.Is(err, errOthersRecords) {
 			paths = append(paths, path)
+		} else if exitCode(err) == exitQueued {
+			unsaved = err
 		} else if err != nil {
 			failures = append(failures, printableError{fmt.Errorf("%s: %w", path, err)})
 		}
 		if err := cmd.Context().Err(); err != nil {
 			return errors.Join(append(failures, err)...)
 		}
+	}
+	if len(failures) == 0 {
+		return unsaved
+	} else if unsaved != nil {
+		failures = append(failures, unsaved)
 	}
 	if slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, errPartial) }) {
 		for i, err := range failures { // so that a page among them does not choose the exit code

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/importer"
 	"tidewater/internal/model/property"
@@ -22,6 +23,7 @@ import (
 type writerFlags struct {
 	importer.Uploader
 	tokenFile string
+	queue     *client.Queue
 }
 
 func (o *writerFlags) add(cmd *cobra.Command) {
@@ -43,6 +45,10 @@ func (o *writerFlags) connect(ctx context.Context, warn func(string)) error {
 		}
 		o.Node.Token = token
 	}
+	if o.queue == nil {
+		o.queue = new(client.Queue)
+		o.Node = o.Node.Queueing(o.queue)
+	}
 	o.Waiting = func(err error) { warn(fmt.Sprint("Trying again: ", err)) }
 	return o.Connect(ctx)
 }
@@ -51,6 +57,8 @@ func (o *writerFlags) connect(ctx context.Context, warn func(string)) error {
 type loadFlags struct {
 	node writerFlags
 	load importer.Load
+	// unsaved is why what run has written is not acknowledged.
+	unsaved error
 }
 
 func (o *loadFlags) add(cmd *cobra.Command) {
@@ -97,7 +105,7 @@ func (o *loadFlags) restrict(ctx context.Context, out, errOut io.Writer) error {
 	if o.load.DryRun || o.node.Access.Parsed() == (property.Access{}) {
 		return nil
 	}
-	if err := o.node.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
+	if err := o.node.connect(ctx, warnTo(errOut)); err != nil {
 		return err
 	}
 	hidden, err := o.node.Restrict(ctx, o.load.Source)
@@ -105,7 +113,7 @@ func (o *loadFlags) restrict(ctx context.Context, out, errOut io.Writer) error {
 		return fmt.Errorf("stopped with %s of the source hidden, and nothing loaded: %w", counted(hidden, "record"), err)
 	}
 	if hidden > 0 {
-		fmt.Fprintf(out, "Gave the new setting to %s that the source already had.\n", counted(hidden, "record"))
+		fmt.Fprintf(out, "%s the new setting to %s that the source already had.\n", doneOrQueued("Gave", "gave", o.node.queued()), counted(hidden, "record"))
 	}
 	return nil
 }
@@ -115,7 +123,7 @@ func (o *loadFlags) greet(ctx context.Context, errOut io.Writer) error {
 	if !o.load.Sync || o.load.DryRun {
 		return nil
 	}
-	if err := o.node.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
+	if err := o.node.connect(ctx, warnTo(errOut)); err != nil {
 		return err
 	}
 	return o.load.Greet(ctx, &o.node.Uploader)
@@ -134,7 +142,10 @@ func (o *loadFlags) run(ctx context.Context, im *datafile.File, output datafile.
 	r, err := l.Run(ctx, im, &o.node.Uploader)
 	if err != nil && !l.DryRun {
 		o.printUndo(out, &r)
-		err = fmt.Errorf("stopped with %s acknowledged and %d deleted; it is safe to run the import again: %w", counted(r.Saved(), "record"), r.Deleted, err)
+		err = fmt.Errorf("stopped with %s %s and %d deleted; it is safe to run the import again: %w",
+			counted(r.Saved(), "record"), doneOrQueued("acknowledged", "queued", o.node.queued()), r.Deleted, err)
+	} else if !l.DryRun && r.Refusal == nil {
+		o.unsaved = o.node.awaitSaved(ctx, warn)
 	}
 	return r, err
 }
@@ -149,12 +160,12 @@ var errOthersRecords = errors.New("records of another source")
 // report prints what a load did, and returns an error if the archive does not now follow the file.
 func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Hidden > 0 {
-		fmt.Fprintf(out, "Hid %s, as asked by rows that are not loaded.\n", counted(r.Hidden, "record"))
+		fmt.Fprintf(out, "%s %s, as asked by rows that are not loaded.\n", doneOrQueued("Hid", "hid", o.node.queued()), counted(r.Hidden, "record"))
 	}
 	if r.Refusal != nil {
 		return printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}
 	}
-	done := "Loaded"
+	done := doneOrQueued("Loaded", "queued", o.node.queued())
 	if o.load.DryRun {
 		printFirst(out, r.First)
 		done = "Nothing was changed. An import would load"
@@ -185,7 +196,12 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Spared > 0 {
 		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))
 	}
-	return cmp.Or(errors.Join(errs...), o.checkPart(r.Summary))
+	if failed := cmp.Or(errors.Join(errs...), o.checkPart(r.Summary)); failed != nil && o.unsaved != nil {
+		return fmt.Errorf("%v\n%w", failed, o.unsaved) //nolint:errorlint // so that a page does not pass for loaded
+	} else if failed != nil {
+		return failed
+	}
+	return o.unsaved
 }
 
 // checkPart returns an error for a file that says that it is only a part, unless that is expected.

@@ -56,7 +56,7 @@ The words and conditions are those of 'tidewater search', and all must hold.`,
 }
 
 func runPublish(ctx context.Context, o *publishOptions, words []string, out, errOut io.Writer) error {
-	if err := o.writer.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
+	if err := o.writer.connect(ctx, warnTo(errOut)); err != nil {
 		return err
 	}
 	if o.asked.NewRows == "" {
@@ -76,8 +76,9 @@ func runPublish(ctx context.Context, o *publishOptions, words []string, out, err
 	if done.HoldsBack {
 		later = "are held back, unless they say who may see them"
 	}
-	fmt.Fprintf(out, "Published %s. The source's new rows %s.\n", counted(done.Published, "record"), later)
-	return nil
+	unsaved := o.writer.awaitSaved(ctx, warnTo(errOut))
+	fmt.Fprintf(out, "%s %s. The source's new rows %s.\n", doneOrQueued("Published", "queued the publishing of", unsaved != nil), counted(done.Published, "record"), later)
+	return unsaved
 }
 
 // listHeldBack sets the ids of the request.

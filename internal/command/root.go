@@ -20,6 +20,7 @@ const (
 	exitFailure     = 1
 	exitUsage       = 2
 	exitPartial     = 3
+	exitQueued      = 4
 	exitInterrupted = 130
 )
 
@@ -28,7 +29,8 @@ const errorPrefix = "tidewater: "
 const rootHelp = `Tidewater searches many independent archives at once, and says how much of
 the alliance each answer covers. Try it with: tidewater demo
 
-Exit codes: 0 done, 1 failed, 2 wrong usage, 3 partial answer, 130 interrupted.`
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 partial answer, 4 queued and not
+yet saved, 130 interrupted.`
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "tidewater", Long: rootHelp, SilenceUsage: true, SilenceErrors: true}
@@ -103,7 +105,9 @@ func Run(ctx context.Context, args []string, stdout *os.File, stderr io.Writer) 
 }
 
 func exitCode(err error) int {
-	switch {
+	switch _, queued := err.(queuedError); { //nolint:errorlint // any other error beside it chooses the code
+	case queued:
+		return exitQueued
 	case errors.Is(err, context.Canceled):
 		return exitInterrupted
 	case errors.Is(err, errPartial):

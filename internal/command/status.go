@@ -56,6 +56,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 		printNetwork(out, network, silentMirrors(ctx, o.node, network))
 		printProblems(out, problems)
 		printPair(out, network)
+		printLocal(out, network)
 		printShelves(out, network.Shelves)
 		printSources(out, network.Sources)
 	} else if text, err := json.Marshal(statusJSON(network, problems)); err != nil {
@@ -197,7 +198,8 @@ func statusJSON(network schema.Network, problems map[string]string) any {
 		Archive     string
 		ForksMerged int `json:"forks_merged,omitzero"`
 		Members     []member
+		Local       schema.Local    `json:"local,omitzero"`
 		Shelves     *schema.Shelves `json:"shelves,omitzero"`
 		Sources     []schema.Source `json:"sources,omitzero"`
-	}{network.Archive, network.ForksMerged, members, network.Shelves, network.Sources}
+	}{network.Archive, network.ForksMerged, members, network.Local, network.Shelves, network.Sources}
 }

@@ -17,7 +17,7 @@ import (
 type meters struct {
 	rejected, failures, writesHeld      *metrics.Counter
 	written, writesRefused, deletesHeld *metrics.Counter
-	mirrorRefusals                      *metrics.Counter
+	mirrorRefusals, writesQueued        *metrics.Counter
 	planSeconds                         *metrics.PrometheusHistogram
 	searchSeconds, writeSeconds         *metrics.PrometheusHistogram
 	witnessSeconds                      *metrics.PrometheusHistogram
@@ -35,6 +35,7 @@ func (n *host) registerMetrics() {
 		written:        set.NewCounter("tidewater_records_written_total"),
 		writesRefused:  set.NewCounter("tidewater_writes_refused_total"),
 		mirrorRefusals: set.NewCounter("tidewater_writes_refused_for_mirror_total"),
+		writesQueued:   set.NewCounter("tidewater_writes_queued_total"),
 		writesHeld:     set.NewCounter("tidewater_writes_held_total"),
 		deletesHeld:    set.NewCounter("tidewater_deletes_held_total"),
 		planSeconds:    set.NewPrometheusHistogramExt("tidewater_plan_seconds", []float64{50e-6, 100e-6, 150e-6, 200e-6, 300e-6, 500e-6, 1e-3, 5e-3}),
@@ -52,6 +53,7 @@ func (n *Node) writeMetrics(w io.Writer) {
 	n.writeNetworkMetrics(s)
 	n.writeStoreMetrics(s)
 	s.pairing(n.Pairing())
+	s.gauge("queued_changes", float64(n.Local().Queued))
 }
 
 func (s exposition) pairing(status *register.Status) {

@@ -8,13 +8,13 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/property"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/storage/store"
 )
 
-// Snapshot returns the archive's records, which the caller releases. It fails
-// while the disk is not known to hold every acknowledged write.
+// Snapshot returns the archive's records, which the caller releases. Only a Write that follows shows that they were current.
 //
 // Writers plan by it, and their writes follow the whole log. So unlike a read, it waits for the leader's own pending
 // entries too: one whose client has had a 503 would otherwise take effect over a plan that found nothing to change.
@@ -57,6 +57,10 @@ func (n *host) awaitShownUpTo(ctx context.Context, seq uint64) (*store.Store, er
 	}
 	return records, err
 }
+
+// Keeps and Local are as for a core.Archive.
+func (n *host) Keeps(name, seq uint64) bool { return n.archive.Keeps(name, seq) }
+func (n *host) Local() schema.Local         { return n.archive.Local() }
 
 // Permits returns those of the replies that carry records straight from the archive's store.
 func (n *host) Permits() *permit.Registry { return &n.permits }

@@ -19,6 +19,11 @@ func WaitingSince(ctx context.Context, since time.Time) context.Context {
 	return context.WithValue(ctx, sinceKey{}, since)
 }
 
+type queueKey struct{}
+
+// MayQueue lets Write end with core.ErrQueued.
+func MayQueue(ctx context.Context) context.Context { return context.WithValue(ctx, queueKey{}, true) }
+
 // Write steps a batch on the caller's goroutine until its outcome is known, or ctx ends. The caller holds back its reply
 // as the Ack says, which may come with an error too.
 func (n *host) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
@@ -29,6 +34,9 @@ func (n *host) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
 		lined = began.Sub(since)
 	}
 	w := n.archive.NewWrite(ops, lined, func() { notify(woken) })
+	if ctx.Value(queueKey{}) != nil {
+		w.MayQueue()
+	}
 	var stored time.Time // if it then waits for other machines
 	for w.State() < core.Holding {
 		var next time.Duration
@@ -72,7 +80,10 @@ func (n *host) countWrite(ack core.Ack, err error, ops int, began time.Time) {
 	if errors.Is(err, mirror.ErrAway) || errors.Is(err, core.ErrAlone) || errors.Is(err, mirror.ErrFull) || errors.Is(err, store.ErrNoHold) || errors.Is(err, witness.ErrDropping) {
 		n.meters.mirrorRefusals.Inc()
 	}
-	if err != nil {
+	if errors.Is(err, core.ErrQueued) {
+		n.meters.writesQueued.Inc()
+		return
+	} else if err != nil {
 		n.meters.writesRefused.Inc()
 		return
 	}

@@ -14,6 +14,7 @@ type Network struct {
 	ForksMerged int      `json:"forks_merged,omitzero"`
 	Members     []Member `json:"members"`
 	Pair        *Pair    `json:"pair,omitzero"`
+	Local       Local    `json:"local,omitzero"`
 	Sources     []Source `json:"sources,omitzero"`
 	Shelves     *Shelves `json:"shelves,omitzero"`
 }

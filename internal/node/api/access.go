@@ -160,6 +160,7 @@ func (s *server) forOwnArchive(next handler, flags ...string) handler {
 			return err
 		}
 		defer port.EndWrite(r)
+		w, r = withQueue(w, r)
 		return s.admitUpload(w, r, next)
 	})
 }
@@ -201,7 +202,7 @@ func (s *server) allowOrigin(h http.Header, r *http.Request) {
 	switch r.Method {
 	case http.MethodOptions:
 		h.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
-		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match, "+requireTokenHeader)
+		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match, Prefer, "+requireTokenHeader)
 		h.Set("Access-Control-Max-Age", "3600")
 	default:
 		if r.Header.Get("Origin") != "" {

@@ -42,6 +42,9 @@ type Node interface {
 	Forwarder() *forward.Forwarder
 	Permits() *permit.Registry
 	Pairing() *register.Status
+	// Keeps and Local are as for a core.Archive.
+	Keeps(name, seq uint64) bool
+	Local() schema.Local
 	Snapshot() (*store.Snapshot, error)
 	ChangedSince(_ *store.Snapshot, seq uint64, ids []string) (map[string]bool, error)
 	// LastAudiences and LastHidden are as for a store.Store.
@@ -119,28 +122,29 @@ func (s *server) handler() http.Handler {
 func (s *server) routes() map[string]methods {
 	read, write, search := s.forReaders, s.forWriter, s.forSearchers(s.search)
 	return map[string]methods{
-		"/{$}":                                {"GET": read(s.landing)},
-		"/api":                                {"GET": read(s.openAPI)},
-		"/conformance":                        {"GET": read(s.conformance)},
-		"/search":                             {"GET": search, "POST": search},
-		"/changes":                            {"GET": search, "POST": search},
-		"/aggregate":                          {"GET": search, "POST": search},
-		"/aggregations":                       {"GET": read(s.aggregations)},
-		"/collections/{archive}/aggregate":    {"GET": search, "POST": search},
-		"/collections/{archive}/aggregations": {"GET": read(s.aggregations)},
-		"/collections":                        {"GET": read(s.collections)},
-		"/collections/{archive}":              {"GET": read(s.collection)},
-		"/queryables":                         {"GET": read(s.queryables)},
-		"/collections/{archive}/queryables":   {"GET": read(s.queryables)},
-		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
-		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
-		"/collections/{archive}/restrict":     {"POST": write(fenced(s.restrictSource))},
-		"/collections/{archive}/publish":      {"POST": write(s.publish)},
-		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "keep", "keep_all", "restores", "unguarded", "dry_run", sinceParam, visibilityParam, embargoParam)},
-		"/collections/{archive}/forward":      {"POST": write(s.takeForwarded)},
-		"/collections/{archive}/list":         {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
-		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},
-		"/collections/{archive}/items":        {"GET": search, "POST": write(s.create)},
+		"/{$}":                                  {"GET": read(s.landing)},
+		"/api":                                  {"GET": read(s.openAPI)},
+		"/conformance":                          {"GET": read(s.conformance)},
+		"/search":                               {"GET": search, "POST": search},
+		"/changes":                              {"GET": search, "POST": search},
+		"/aggregate":                            {"GET": search, "POST": search},
+		"/aggregations":                         {"GET": read(s.aggregations)},
+		"/collections/{archive}/aggregate":      {"GET": search, "POST": search},
+		"/collections/{archive}/aggregations":   {"GET": read(s.aggregations)},
+		"/collections":                          {"GET": read(s.collections)},
+		"/collections/{archive}":                {"GET": read(s.collection)},
+		"/queryables":                           {"GET": read(s.queryables)},
+		"/collections/{archive}/queryables":     {"GET": read(s.queryables)},
+		"/collections/{archive}/schema":         {"GET": read(s.recordSchema)},
+		"/collections/{archive}/bulk":           {"POST": write(s.bulk)},
+		"/collections/{archive}/restrict":       {"POST": write(fenced(s.restrictSource))},
+		"/collections/{archive}/publish":        {"POST": write(s.publish)},
+		"/collections/{archive}/import":         {"POST": write(s.importLines, "replace", "keep", "keep_all", "restores", "unguarded", "dry_run", sinceParam, visibilityParam, embargoParam)},
+		"/collections/{archive}/forward":        {"POST": write(s.takeForwarded)},
+		"/collections/{archive}/list":           {"POST": s.forOwnArchive(s.atLeader(s.list, s.forwardListing))},
+		"/collections/{archive}/delete":         {"POST": write(s.deleteListed)},
+		"/collections/{archive}/writes/{token}": {"GET": preferringAsync(write(s.confirm))},
+		"/collections/{archive}/items":          {"GET": search, "POST": write(s.create)},
 		"/collections/{archive}/items/{id...}": {
 			"GET": s.forSearchers(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},

@@ -31,7 +31,7 @@ func (s *server) bulk(w http.ResponseWriter, r *http.Request) error {
 	if err := s.writeInTurn(w, r, s.wholeRecords(ops)); err != nil {
 		return err
 	}
-	return sendWritten(w, http.StatusOK, len(ops))
+	return sendWritten(w, r, http.StatusOK, len(ops))
 }
 
 // chunk is a run of whole lines, and what became of them.

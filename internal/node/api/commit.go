@@ -86,7 +86,11 @@ func (s *server) choose(p plan) ([]store.Op, error) {
 		return nil, notAcknowledged(err)
 	}
 	defer snap.Release()
-	return p(snap)
+	ops, err := p(snap)
+	if err != nil && s.node.Local().Withholds() { // it may quote a record
+		return nil, errUnshown
+	}
+	return ops, err
 }
 
 // batch is one write: its ops, or a plan that chooses them from among ids. Either all are deletes, or none is.
@@ -122,7 +126,7 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 		if b.echo != nil {
 			b.echo.Fill(b.ids, 0) // a delete that ends from now on waits for the echo
 		}
-		if ack, err = s.node.Write(ctx, b.ops); b.echo != nil {
+		if ack, err = s.write(ctx, b.ops); b.echo != nil {
 			b.echo.Fill(b.ids, ack.Token.Seq)
 		}
 		// An import with no ops acknowledges records that it found unchanged.
@@ -141,13 +145,18 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	for wait := ack.Hold(); wait > 0; wait = ack.Hold() { // after the turn, so that it holds up no other write
 		time.Sleep(wait)
 	}
+	if errors.Is(err, core.ErrQueued) {
+		err = nil // the request's receipt makes its reply a 202
+	}
 	if err == nil && (b.plan != nil || len(b.ops) == 0) {
 		err = s.checkReign(r)
 	}
 	if err != nil {
 		return s.refusal(r, err)
 	}
-	w.Header().Set(writeHeader, ack.Token.String())
+	if queuedBy(ctx) == nil {
+		w.Header().Set(writeHeader, ack.Token.String())
+	}
 	return nil
 }
 

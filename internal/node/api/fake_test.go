@@ -288,6 +288,8 @@ func (n *fakeNode) Forwarder() *forward.Forwarder {
 
 func alwaysSilent() time.Duration           { return time.Hour }
 func (*fakeNode) Pairing() *register.Status { return nil }
+func (*fakeNode) Local() schema.Local       { return schema.Local{} }
+func (*fakeNode) Keeps(name, _ uint64) bool { return name == 1 }
 func (*fakeNode) Shelves() *schema.Shelves  { return nil }
 
 func (n *fakeNode) ChangedSince(snap *store.Snapshot, seq uint64, ids []string) (map[string]bool, error) {

@@ -111,7 +111,7 @@ func (s *server) writeGuards(ctx context.Context, wanted guards) (err error) {
 		return notes, nil
 	})
 	for i := 0; i < len(notes) && err == nil; i++ {
-		_, err = s.node.Write(ctx, notes[i:i+1])
+		err = s.note(ctx, notes[i:i+1])
 	}
 	if err == nil && stored != nil {
 		stored.noted.Store(true)

@@ -24,7 +24,7 @@ func (s *server) noteSetting(r *http.Request, source string, given sources.Acces
 		return nil, setting.err
 	})
 	if err == nil && len(ops) > 0 {
-		_, err = s.node.Write(r.Context(), ops)
+		err = s.note(r.Context(), ops)
 	}
 	if err != nil {
 		return s.refusal(r, err)

@@ -35,7 +35,7 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
 	}
-	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks(), Shelves: s.shelvesFor(r), Sources: s.sourcesFor(r)}
+	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks(), Local: s.node.Local(), Shelves: s.shelvesFor(r), Sources: s.sourcesFor(r)}
 	if p := s.node.Pairing(); p != nil {
 		reply.Pair = &schema.Pair{Mirror: s.cfg.OfMirror, State: p.State.String(), Leads: p.State.Leads(), InStep: p.InStep, Epoch: p.Epoch, BacklogBytes: p.Backlog}
 	}

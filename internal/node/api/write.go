@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/node/port"
 	"tidewater/internal/storage/store"
 )
@@ -20,6 +21,9 @@ func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int
 	defer b.echo.Close()
 	if err := s.writeInTurn(w, r, b); err != nil {
 		return err
+	}
+	if queuedBy(r.Context()) != nil { // another copy of the node may have deleted the record
+		return sendWritten(w, r, status, 1)
 	}
 	rec := op.Record
 	if w.Header().Set("ETag", record.ETag(rec.JSON)); status == http.StatusCreated {
@@ -40,7 +44,10 @@ func (s *server) putAndEcho(w http.ResponseWriter, r *http.Request, status int, 
 	return s.writeAndEcho(w, r, status, s.wholeRecords(ops), &ops[0])
 }
 
-func sendWritten(w http.ResponseWriter, status, records int) error {
+func sendWritten(w http.ResponseWriter, r *http.Request, status, records int) error {
+	if why := queuedBy(r.Context()); why != nil {
+		return sendJSON(w, http.StatusAccepted, schema.Fate{Queued: records, Description: why.Error()})
+	}
 	return sendJSON(w, status, map[string]int{"written": records})
 }
 
@@ -91,7 +98,7 @@ func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) 
 	if err := s.writeInTurn(w, r, s.wholeRecords(ops)); err != nil {
 		return err
 	}
-	return sendWritten(w, http.StatusCreated, len(ops))
+	return sendWritten(w, r, http.StatusCreated, len(ops))
 }
 
 func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
@@ -131,9 +138,12 @@ func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
 	if s.surveyor.hides.Load() {
 		s.noteDeleters(r, naming([]string{op.ID}))
 	}
-	err := s.commit(w, r, op)
-	if err == nil {
-		w.WriteHeader(http.StatusNoContent)
+	switch err := s.commit(w, r, op); {
+	case err != nil:
+		return err
+	case queuedBy(r.Context()) != nil:
+		return sendWritten(w, r, http.StatusAccepted, 1)
 	}
-	return err
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }

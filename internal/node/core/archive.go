@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/model/schema"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/storage/store"
 )
@@ -13,12 +14,17 @@ type Archive interface {
 	NewWrite(ops []store.Op, lined time.Duration, wake func()) *Write
 	// Route says where a write is to be made. At a mirror that hears no leader, it is a reason to take over.
 	Route() Route
-	// Readable returns the store if the machine may read it, and the last entry that a read must wait for.
+	// Readable returns the store if a writer may plan by it, and the last entry that a read must wait for. A node that can queue
+	// writes needs no lease for that. So nothing that is read may be given out before a write has ended well.
 	Readable() (_ *store.Store, pending uint64, _ error)
 	// Load returns how long an ask now waits.
 	Load() time.Duration
 	// Pairing returns the machine's status in the archive's register, or nil if it is in none.
 	Pairing() *register.Status
+	// Keeps reports whether the store has the write with a token's incarnation and sequence, and has lost nothing since.
+	Keeps(name, seq uint64) bool
+	// Local returns what the machine does for its own clients alone.
+	Local() schema.Local
 }
 
 // Route is where a write is to be made.
@@ -65,6 +71,9 @@ func (m *Mirror) Route() Route {
 
 // Readable implements Archive.
 func (m *Member) Readable() (*store.Store, uint64, error) {
+	if m.queues() && m.Witness.Status().Writes {
+		return m.Store, 0, nil
+	}
 	pending, err := m.Pending()
 	return m.Store, pending, err
 }
@@ -78,6 +87,25 @@ func (m *Mirror) Readable() (*store.Store, uint64, error) {
 	pending, err := s.read(m.cfg.Clock())
 	return s.Store, pending, err
 }
+
+// Keeps implements Archive.
+func (m *Member) Keeps(name, seq uint64) bool { return m.Holds(name, seq) && !m.Store.LostSince(seq) }
+
+// Keeps implements Archive.
+func (m *Mirror) Keeps(name, seq uint64) bool {
+	s := m.serving.Load()
+	return s.Store != nil && (s.holdsEntry(name, seq) || m.holdsWrite(s, name, seq)) && !s.Store.LostSince(seq)
+}
+
+// Local implements Archive.
+func (m *Member) Local() (l schema.Local) {
+	l.CutOff = m.queues() && m.Witness.Status().Writes && m.Reads() != nil
+	l.Queued, l.QueuedSince, _ = m.backlog.read()
+	return l
+}
+
+// Local implements Archive.
+func (*Mirror) Local() schema.Local { return schema.Local{} }
 
 // Load implements Archive.
 func (m *Member) Load() time.Duration { return m.Answerer.Load() }

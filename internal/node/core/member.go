@@ -119,6 +119,7 @@ type Member struct {
 	inFlight atomic.Int64 // bytes of the records that are being written, if there is a mirror
 	writing  atomic.Int64 // writes outside a register that are admitted, and may yet wait for other machines
 
+	backlog    backlog
 	submitting sync.Mutex
 	upkeep     upkeep
 	told       told
@@ -299,7 +300,7 @@ func (m *Member) rosterChanged(r *roster.Roster) {
 
 func (m *Member) holds(req *ask.Request) bool {
 	for _, w := range req.After {
-		if !m.Holds(w.Incarnation, w.Seq) || m.Store.LostSince(w.Seq) {
+		if !m.Keeps(w.Incarnation, w.Seq) {
 			return false
 		}
 	}

@@ -47,7 +47,7 @@ func (m *Member) Run(task Task) time.Duration {
 		return m.Gossip.Tick(m.cfg.Clock())
 	case Witnessing:
 		defer m.wakeLeader()
-		return m.Witness.Tick(m.cfg.Clock())
+		return min(m.Witness.Tick(m.cfg.Clock()), m.backlog.flush(m))
 	case Summarising:
 		more, err := m.Publisher.Maintain(m.cfg.Clock())
 		return m.upkeep.next("summarising", more, errors.Join(err, m.Publisher.MakeKey()))

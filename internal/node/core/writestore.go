@@ -44,10 +44,11 @@ func (w *Write) admit() time.Duration {
 		}
 	}
 	if w.registered = m == nil || m.paired(); w.registered {
+		w.mayQueue = false
 		return w.admitToRegister()
 	}
 	var err error
-	if w.release, err = m.Witness.Admit(w.records); err != nil {
+	if w.release, err = m.Witness.Admit(w.records, w.mayQueue); err != nil {
 		return w.refuse(err)
 	}
 	if m.Leader != nil {

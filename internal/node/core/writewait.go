@@ -125,6 +125,11 @@ func (w *Write) commit() (err error) {
 }
 
 func (w *Write) awaitWitnesses() time.Duration {
+	if w.mayQueue && w.member.cutOff() {
+		w.ticket.Abandon()
+		w.endUnacknowledged(witness.ErrCutOff)
+		return 0
+	}
 	now := w.at.cfg.Clock()
 	switch progress, wait, err := w.ticket.Step(); {
 	case progress != register.Done:

@@ -28,7 +28,10 @@ func (s *Sender) connect(ctx context.Context) error {
 	if err := s.checkOwn(ctx); err != nil {
 		return err
 	}
-	receiver, err := s.Receiver.Archive(ctx)
+	if !s.queueing {
+		s.Receiver, s.queueing = s.Receiver.Queueing(&s.queue), true
+	}
+	receiver, err := s.receiverName(ctx)
 	if err != nil {
 		return err
 	}
@@ -42,6 +45,9 @@ func (s *Sender) connect(ctx context.Context) error {
 	}
 	if err == nil {
 		s.receiver, s.bytes = receiver, mostBytes
+		for _, token := range s.state.Queued.Tokens {
+			s.queue.Add(token)
+		}
 		if !slices.Contains(s.state.Sources, s.Source) {
 			s.state.Sources = append(s.state.Sources, s.Source)
 		}
@@ -64,7 +70,7 @@ func (s *Sender) firstState(receiver string, last sources.Batch) (state, error) 
 	}
 	switch {
 	case s.From == schema.FromStart: // the node may have forgotten the deletes that are noted here
-		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Unsent), change.isWrite), Leaving: saved.Leaving}
+		chosen = state{Cursor: s.From, Refused: slices.DeleteFunc(slices.Concat(saved.Refused, saved.Queued.Deletes, saved.Unsent), change.isWrite), Leaving: saved.Leaving}
 	case err != nil:
 		return chosen, err
 	case chosen.Cursor != schema.FromStart:

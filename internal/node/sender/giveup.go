@@ -18,7 +18,7 @@ func ReadNoted(dir vfs.FS) (Noted, error) {
 	for name := range cursors {
 		receiver := strings.TrimPrefix(name, statePrefix)
 		if s, err := loadState(dir, receiver); err == nil {
-			noted[receiver] = slices.Concat(s.Unsent, s.Refused, s.Leaving)
+			noted[receiver] = slices.Concat(s.Unsent, s.Refused, s.Leaving, s.Queued.Deletes)
 		}
 	}
 	return noted, err
@@ -49,13 +49,14 @@ func (n Noted) GiveUp(dir vfs.FS, gone map[string]bool) (err error) {
 		}
 		s, errLoad := loadState(dir, receiver)
 		isGiven := func(c change) bool { return given[[2]string{c.ID, c.ETag}] }
-		if err = errors.Join(err, errLoad); !slices.ContainsFunc(slices.Concat(s.Unsent, s.Refused, s.Leaving), isGiven) {
+		if err = errors.Join(err, errLoad); !slices.ContainsFunc(slices.Concat(s.Unsent, s.Refused, s.Leaving, s.Queued.Deletes), isGiven) {
 			continue
 		}
 		if slices.ContainsFunc(s.Unsent, isGiven) {
 			s.Unsent = append(slices.DeleteFunc(s.Unsent, isGiven), void)
 		}
 		s.Refused, s.Leaving = slices.DeleteFunc(s.Refused, isGiven), slices.DeleteFunc(s.Leaving, isGiven)
+		s.Queued.Deletes = slices.DeleteFunc(s.Queued.Deletes, isGiven)
 		err = errors.Join(err, s.save(dir, receiver))
 	}
 	return err

@@ -62,7 +62,9 @@ type Sender struct {
 
 	receiver string // its archive, once the two have agreed on the last batch
 	state    state
-	bytes    int // for the next request
+	queue    client.Queue
+	queueing bool // the Receiver uses the queue
+	bytes    int  // for the next request
 
 	reviewed    time.Time
 	reviewAfter time.Duration
@@ -91,6 +93,9 @@ func (s *Sender) CatchUp(ctx context.Context) (err error) {
 	}
 	if err == nil && due {
 		err = s.review(ctx, refused)
+	}
+	if err == nil {
+		err = s.confirm(ctx)
 	}
 	return err
 }
@@ -218,6 +223,11 @@ func (s *Sender) send(ctx context.Context, unsent []change) error {
 		}
 		next, sent := s.state, unsent[:len(req.Features)+len(req.Deleted)]
 		refused := s.report(req, reply)
+		if len(req.Features) > 0 {
+			s.count(&next, sent, len(req.Features)-len(reply.Conflicts)-len(reply.Invalid)-len(reply.Overtaken)-len(reply.Left), 0)
+		} else {
+			s.count(&next, sent, 0, len(req.Deleted)-len(reply.Overtaken)-len(reply.Left))
+		}
 		for _, c := range sent {
 			if slices.Contains(refused, c.ID) {
 				next.Refused = append(next.Refused, change{ID: c.ID, ETag: c.ETag})
@@ -277,15 +287,8 @@ func (s *Sender) request(ctx context.Context, req sources.Forward) (sources.Forw
 	return reply, nil
 }
 
-// report counts what the receiver has taken, tells of the rest, and returns the ids that were refused.
+// report tells of what the receiver has not taken, and returns the ids that were refused.
 func (s *Sender) report(req sources.Forward, reply sources.Forwarded) (refused []string) {
-	switch {
-	case req.DryRun:
-	case len(req.Features) > 0:
-		s.Written += len(req.Features) - len(reply.Conflicts) - len(reply.Invalid) - len(reply.Overtaken) - len(reply.Left)
-	default:
-		s.Deleted += len(req.Deleted) - len(reply.Overtaken) - len(reply.Left)
-	}
 	refused = s.noteLeft(reply.Left, req)
 	s.HeldBack += reply.HeldBack
 	for _, c := range reply.Conflicts {

@@ -28,6 +28,8 @@ type state struct {
 	Refused []change `json:",omitempty"`
 	// Leaving is the deletes of records that the receiver hides. They wait for all writes, any of which may be such a record under a new id.
 	Leaving []change `json:",omitempty"`
+	// Queued is what the receiver has taken, and not yet acknowledged.
+	Queued queued `json:",omitzero"`
 	// Sources is those that the folder has forwarded as: one for each key that it has had.
 	Sources []string `json:",omitempty"`
 	// Reached is the receiver's position when it last acknowledged changes.

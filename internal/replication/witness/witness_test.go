@@ -165,7 +165,7 @@ func (n *testNode) write(now clock.Instant, id string, lon, lat float64) error {
 	if err != nil {
 		return err
 	}
-	release, err := n.Admit([]*record.Record{r})
+	release, err := n.Admit([]*record.Record{r}, false)
 	if err != nil {
 		return err
 	}

@@ -34,13 +34,13 @@ type gate struct {
 	inFlight     int            // admitted writes that have not ended
 }
 
-// Admit returns an error unless these records may be written now. With no records it asks about a delete. After a nil
-// error the caller must call release once the write has ended, whatever its result.
-func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
+// Admit returns an error unless these records may be written now. With no records it asks about a delete. A write that
+// mayQueue needs no witness in reach. After a nil error the caller must call release once the write has ended, whatever its result.
+func (w *Witness) Admit(records []*record.Record, mayQueue bool) (release func(), err error) {
 	if len(records) > 0 && w.cfg.Sealed {
 		return nil, ErrSealed
 	}
-	g, cutOff := &w.gate, w.cfg.Register.CutOff()
+	g, cutOff := &w.gate, !mayQueue && w.cfg.Register.CutOff()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	next := cmp.Or(g.pending, g.own).Kind

@@ -15,6 +15,7 @@ import (
 type clients struct {
 	eitherMachine bool // they write to mirrors too
 	hides         bool // they write hidden records too, and half of them have a token
+	queue         bool // most of their writes may be queued
 	keepers       []*copyKeeper
 	*World
 	serial int
@@ -119,7 +120,7 @@ func (c *clients) leap(n *Node) *Write {
 }
 
 func (c *clients) send(n *Node, ops ...store.Op) *Write {
-	write := c.machineOf(n).Write(ops...)
+	write := c.writeAt(c.machineOf(n), ops)
 	if write.began > 0 || !write.Done {
 		c.recent[n] = append(c.recent[n][max(len(c.recent[n])-3, 0):], write)
 	}
@@ -135,7 +136,7 @@ func (c *clients) search(planner, owner *Node) {
 		if c.chance(0.2) && len(owner.writes) > 0 {
 			write = pick(c.World, owner.writes)
 		}
-		if r := pick(c.World, write.values).record; r != nil {
+		if r := write.anyRecord(c.World); r != nil {
 			text, near := r.Text, (*[2]float64)(nil)
 			if lon, lat, ok := r.Shape.AsPoint(); ok && c.chance(0.8) {
 				near = &[2]float64{lon, lat}
@@ -181,4 +182,12 @@ func (c *clients) ask(n *Node, req planner.Request, after *Write) *Search {
 	s := n.Search(req, after)
 	s.Transit = c.upTo(pick(c.World, []time.Duration{10 * time.Millisecond, 300 * time.Millisecond, 10 * time.Second}))
 	return s
+}
+
+// anyRecord returns that of one of the write's ops, or nil.
+func (write *Write) anyRecord(w *World) *record.Record {
+	if len(write.values) == 0 {
+		return nil
+	}
+	return pick(w, write.values).record
 }

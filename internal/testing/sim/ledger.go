@@ -52,6 +52,7 @@ type Write struct {
 	Err  error
 	Done bool
 
+	confirms     *Write // a queued one whose fate it asks for
 	values       []idValue
 	began, acked time.Duration
 	shownAt      time.Duration // when the first search that showed it ended

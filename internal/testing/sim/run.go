@@ -82,11 +82,13 @@ const (
 const (
 	unpaired variant = 1 << (8 + iota)
 	evening
+	alone
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	goOff := kind&evening != 0
-	kind &^= evening
+	cutsOff := kind&alone != 0
+	kind &^= evening | alone
 	hides := kind == hiding || kind == following
 	var keepers []*copyKeeper
 	if kind == following {
@@ -134,6 +136,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		defer w.endRoutines()
 	case packets:
 		f.strikeInternet()
+	}
+	if cutsOff {
+		f.strikeAlone()
 	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites

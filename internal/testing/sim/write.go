@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/rules"
 	"tidewater/internal/replication/witness"
+	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 )
@@ -50,22 +51,31 @@ func (n *Node) Write(ops ...store.Op) *Write { return n.writeHeld(n.world.now, o
 
 // writeHeld is Write for a request that has lain unread since it arrived.
 func (n *Node) writeHeld(arrived time.Duration, ops ...store.Op) *Write {
+	return n.send(new(Write), arrived, false, ops)
+}
+
+func (n *Node) send(write *Write, arrived time.Duration, mayQueue bool, ops []store.Op) *Write {
 	if ops = slices.Clone(ops); len(ops) > 0 {
 		ops[0].Age = func() time.Duration { return n.world.now - arrived }
 	}
-	write := &Write{Node: cmp.Or(n.of, n), acked: never, shownAt: never}
+	write.Node, write.acked, write.shownAt = cmp.Or(n.of, n), never, never
 	if !n.Running() {
 		write.Err, write.Done = ErrNoReply, true
 		return write
 	}
 	for _, op := range ops {
-		write.values = append(write.values, idValue{op.ID, op.Record})
+		if op.ID != answer.AnyID {
+			write.values = append(write.values, idValue{op.ID, op.Record})
+		}
 	}
 	r := &request{process: n.process, write: write}
 	if arrived == n.world.now {
 		r.reign = n.process.reign()
 	}
 	r.Write = n.process.role.NewWrite(ops, 0, func() { r.stepAfter(n.world.upTo(taskDelay)) })
+	if mayQueue {
+		r.MayQueue()
+	}
 	r.step()
 	return write
 }
@@ -161,7 +171,7 @@ func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
 		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway, shelf.ErrUnavailable,
 		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
-		store.ErrWait,
+		store.ErrWait, core.ErrQueued,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -175,6 +185,15 @@ func (r *request) reply() {
 		}
 		return
 	}
+	if r.acknowledge(write); write.confirms != nil && write.confirms.Queued() && p.Keeps(write.confirms.Token.Incarnation, write.confirms.Token.Seq) {
+		w.logf("%s confirms write %v", p.node.Archive, write.confirms.Token)
+		write.confirms.Err = nil
+		r.acknowledge(write.confirms)
+	}
+}
+
+func (r *request) acknowledge(write *Write) {
+	p, w := r.process, r.process.node.world
 	if write.acked = w.now; !w.Unjudged {
 		p.trace(write)
 	}

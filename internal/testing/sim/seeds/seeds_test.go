@@ -37,6 +37,8 @@ func TestUnpaired(t *testing.T) { playSeeds(t, sim.RunUnpaired) }
 
 func TestEvenings(t *testing.T) { playSeeds(t, sim.RunAfterEvening) }
 
+func TestAlone(t *testing.T) { playSeeds(t, sim.RunAlone) }
+
 func TestPackets(t *testing.T) { playSeeds(t, sim.RunOverPackets) }
 
 func TestShelves(t *testing.T) { playSeeds(t, sim.RunShelved) }

@@ -50,11 +50,12 @@ type Call struct {
 	Failure       Failure `json:",omitzero"`
 	Problem       string  `json:",omitzero"` // the start of a reply that is an error or cannot be read
 	Date          Time    `json:",omitzero"` // the reply's Date header: the node's own clock, in whole seconds
+	MayQueue      bool    `json:",omitzero"` // it had Prefer: respond-async
 	Final         bool    `json:",omitzero"` // part of the audit after the load
 }
 
-// OK reports a 2xx reply.
-func (c *Call) OK() bool { return c.Status/100 == 2 }
+// OK reports a 2xx reply, but for the 202 of a write that is only queued.
+func (c *Call) OK() bool { return c.Status/100 == 2 && c.Status != 202 }
 
 // The kinds of Write.
 const (
@@ -72,6 +73,18 @@ type Write struct {
 	Ballast int    `json:",omitzero"` // further records of a bulk, which no search matches
 	Spoilt  bool   `json:",omitzero"` // a bulk whose last line is invalid
 	Token   string `json:",omitzero"`
+	// Fate is the last request for the fate of a write that was queued.
+	Fate *Call `json:",omitzero"`
+}
+
+// Acknowledgement returns the call whose reply acknowledged the write, or nil.
+func (w *Write) Acknowledgement() *Call {
+	if w.OK() {
+		return &w.Call
+	} else if w.Fate != nil && w.Fate.OK() {
+		return w.Fate
+	}
+	return nil
 }
 
 // Item is a returned record. Archive is -1 if the reply named no member.

@@ -75,6 +75,7 @@ type Coverage struct {
 	Outranked                          int       `json:",omitzero"`
 	Missing                            []Missing `json:",omitempty"`
 	AsOf                               time.Time `json:"as_of"`
+	UnconfirmedSince                   time.Time `json:"unconfirmed_since,omitzero"`
 	InDoubt                            bool      `json:"roster_in_doubt,omitzero"`
 	EligibleArchives                   []string  `json:"eligible_archives,omitempty"`
 	OutrankedArchives                  []string  `json:"outranked_archives,omitempty"`

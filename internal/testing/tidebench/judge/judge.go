@@ -131,7 +131,7 @@ func (j *judge) write(w *history.Write) {
 		return
 	}
 	if !w.Mirror || !j.TakesOver(w.Node) || j.faults.mute(w.Node, &w.Call) {
-		j.spoke(&w.Call, w.Node, w.OK() || w.Status == 404 || w.Status == 409, "answered a write")
+		j.spoke(&w.Call, w.Node, w.Status/100 == 2 || w.Status == 404 || w.Status == 409, "answered a write")
 	}
 	if !j.TakesOver(w.Node) && j.faults.unmirrored(w) && j.expect(Saved, &w.Call, !w.OK(), "a write was acknowledged while its mirror was dead or frozen") {
 		j.report.Seen["writes refused while the mirror was down"]++
@@ -150,6 +150,9 @@ func (j *judge) write(w *history.Write) {
 		j.expect(Writes, &w.Call, mayRefuse.touch(&w.Call) && w.Kind != history.Delete, "a %s got 403 %s", w.Kind, w.Problem)
 	case w.Spoilt:
 		j.expect(Writes, &w.Call, w.Status == 400, "a bulk with a bad line got %d", w.Status)
+	case w.Status == 202:
+		j.queued(w)
+		j.expect(Writes, &w.Call, w.Kind == history.Delete || !sealed.cover(&w.Call), "a sealed archive queued a %s", w.Kind)
 	case w.OK():
 		j.expect(After, &w.Call, w.Token != "", "an acknowledgement has no token")
 		j.expect(Writes, &w.Call, w.Kind == history.Delete || !sealed.cover(&w.Call), "a sealed archive took a %s", w.Kind)
@@ -163,6 +166,19 @@ func (j *judge) write(w *history.Write) {
 	default:
 		j.expect(Saved, &w.Call, false, "a valid write got %d %s", w.Status, w.Problem)
 	}
+}
+
+// queued judges a 202, and the write's fate. Until that is known the write counts like one that had a 503.
+func (j *judge) queued(w *history.Write) {
+	j.expect(Writes, &w.Call, w.MayQueue && w.Token != "" && !j.Mirrors, "a write was queued unasked, with no token, or beside a mirror")
+	if !j.expect(Heals, &w.Call, w.Fate != nil && (w.Fate.OK() || w.Fate.Status == 410), "the fate of a queued write stayed unknown: %+v", w.Fate) {
+		return
+	}
+	j.count("queued writes' fates", w.Fate)
+	whole := &history.Call{Sent: w.Sent, Done: w.Fate.Done}
+	mayBeLost := j.faults.swapped[w.Node].touch(whole) || j.rekeyed(w.Node, whole.Sent, whole.Done)
+	j.expect(Saved, &w.Call, w.Fate.OK() || mayBeLost, "a queued write is lost, though its disk never went back")
+	j.spoke(w.Fate, w.Node, true, "told a write's fate")
 }
 
 func (j *judge) get(g *history.Get) {
@@ -225,7 +241,7 @@ func (j *judge) returned(call *history.Call, item history.Item) *version {
 func (j *judge) deletedInFlight(call *history.Call, transit history.Time, v *version) {
 	for _, c := range v.key.changes {
 		if c.removes(call) && c.acked != never && c.acked > call.Sent && c.sent < call.Done && v.write.Failure == "" && v.write.Done < c.sent && !j.faults.lost(c.write, call.Done) {
-			late := call.Arrived - c.write.Arrived
+			late := call.Arrived - c.write.Acknowledgement().Arrived
 			j.expect(DeletedInFlight, call, late <= transit, "the reply came %d ms after the delete of %s was acknowledged", late/history.Millisecond, v.ID)
 		}
 	}

@@ -117,6 +117,14 @@ func (s *story) inDoubt(statuses ...int) {
 	}
 }
 
+// queue adds a write that gets a 202, a request for its fate, and then a get of its record, each with a status.
+func (s *story) queue(fate, get int) *history.Write {
+	s.inDoubt(get)
+	w, g := s.Writes[len(s.Writes)-1], s.Gets[len(s.Gets)-1]
+	w.Status, w.MayQueue, w.Token, w.Fate, g.Call = 202, true, "t9", new(call(0, 203, fate)), call(1, 204, get)
+	return w
+}
+
 // putBack notes that the first archive got a copy of its disk.
 func (s *story) putBack(copied, when float64) {
 	s.Faults = append(s.Faults, &history.Fault{At: at(when), Kind: history.OldDisk, Archives: []string{"a"}, Copied: at(copied)})
@@ -259,6 +267,12 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		want   []Check
 	}{
 		"a write in doubt that is seen, and then not": {func(s *story) { s.inDoubt(200, 404) }, []Check{Linearizable}},
+		"a queued write that is acknowledged":         {func(s *story) { s.queue(200, 200) }, nil},
+		"one that is then lacking":                    {func(s *story) { s.queue(200, 404) }, []Check{Saved}},
+		"one that is lost for no reason":              {func(s *story) { s.queue(410, 404) }, []Check{Saved}},
+		"one that is lost with its disk":              {func(s *story) { s.queue(410, 404); s.putBack(199, 201.5) }, nil},
+		"one that stays queued":                       {func(s *story) { s.queue(202, 200) }, []Check{Heals}},
+		"one that is queued unasked":                  {func(s *story) { s.queue(200, 200).MayQueue = false }, []Check{Writes}},
 		"a 429 behind a full line":                    {func(s *story) { s.turnAway(4, 295) }, nil},
 		"a 429 after half of the deadline":            {func(s *story) { s.turnAway(1, 295).Done = at(300.4) }, nil},
 		"a 429 after a noted visit":                   {func(s *story) { s.turnAway(4, 280); s.note(295, history.Visit) }, nil},

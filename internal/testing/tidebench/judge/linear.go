@@ -131,7 +131,9 @@ func (j *judge) linearizable() {
 			}
 			k, call := j.key(w.Node, w.Records[i].ID), &w.Call
 			exempt[k] = exempt[k] || s.inDoubt && j.Mirrors && w.Sent < j.faults.upgraded // release 0.3.0 can take it back at any time
-			if at, seen := firstSeen[&w.Records[i]]; s.inDoubt && seen {
+			if ack := w.Acknowledgement(); s.inDoubt && ack != nil {                      // it took effect when it was queued
+				s.inDoubt = false
+			} else if at, seen := firstSeen[&w.Records[i]]; s.inDoubt && seen {
 				s.inDoubt, call = false, &history.Call{Sent: w.Sent, Done: max(at, w.Sent)}
 			} else if taken := ranks[k]; s.inDoubt {
 				taken[s.kind]++

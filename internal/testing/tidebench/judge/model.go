@@ -115,6 +115,8 @@ func (m *model) add(w *history.Write) {
 	c := change{write: w, sent: w.Sent, ended: w.Done, acked: never}
 	if w.OK() {
 		c.acked, m.byToken[w.Token] = w.Done, w
+	} else if ack := w.Acknowledgement(); ack != nil {
+		c.acked = ack.Done
 	} else if w.Failure == history.Pending {
 		c.ended = never
 	}

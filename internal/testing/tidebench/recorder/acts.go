@@ -20,6 +20,7 @@ func (r *recorder) recall(dice *rand.Rand) *history.Write {
 
 // writeAndRead makes a write, and often looks for it at once from another node.
 func (r *recorder) writeAndRead(ctx context.Context, dice *rand.Rand, w *history.Write) {
+	w.MayQueue = r.mayQueue(dice)
 	r.write(ctx, w)
 	if dice.IntN(3) == 0 {
 		r.get(ctx, dice.IntN(len(r.nodes)), r.anonymous(dice), w.Node, w.Records[0].ID)
@@ -89,7 +90,8 @@ func (r *recorder) raceDelete(ctx context.Context, dice *rand.Rand, s *history.S
 // remover returns what deletes a record or, if there are hidden ones, as often hides it.
 func (r *recorder) remover(dice *rand.Rand, archive int, id string) func(context.Context) {
 	if r.Hidden == 0 || dice.IntN(2) == 0 {
-		return func(ctx context.Context) { r.delete(ctx, archive, id) }
+		w := &history.Write{Call: history.Call{Node: archive, MayQueue: r.mayQueue(dice)}, Kind: history.Delete, Records: []history.Record{{ID: id}}}
+		return func(ctx context.Context) { r.write(ctx, w) }
 	}
 	w := &history.Write{Call: history.Call{Node: archive}, Kind: history.Replace, Records: r.newRecords(dice, archive, 1)}
 	w.Records[0].ID, w.Records[0].Visibility = id, history.Own

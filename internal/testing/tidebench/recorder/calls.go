@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/testing/tidebench/history"
 )
 
@@ -34,13 +36,29 @@ func (r *recorder) write(ctx context.Context, w *history.Write) {
 		r.either(&w.Call)
 	}
 	header, _ := r.send(ctx, r.client, &w.Call, method, r.collection(w.Node)+path, body)
-	w.Token = header.Get("Tidewater-Write")
-	r.log.Add(history.Event{Write: w})
+	if w.Token = header.Get("Tidewater-Write"); w.Status == http.StatusAccepted {
+		queued := *w
+		r.clients.Go(func() { r.awaitFate(ctx, &queued) })
+	} else {
+		r.log.Add(history.Event{Write: w})
+	}
 	if w.Kind != history.Delete && w.Failure != history.Unsent {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.written = append(r.written, w)
 	}
+}
+
+// awaitFate asks until a queued write is acknowledged or lost, and then records it.
+func (r *recorder) awaitFate(ctx context.Context, w *history.Write) {
+	const patience = 3 * time.Minute
+	for began := time.Now(); time.Since(began) < patience && clock.Sleep(ctx, 2*time.Second); {
+		w.Fate = &history.Call{Node: w.Node}
+		if r.send(ctx, r.client, w.Fate, http.MethodGet, r.collection(w.Node)+"/writes/"+w.Token, nil); w.Fate.OK() || w.Fate.Status/100 == 4 {
+			break
+		}
+	}
+	r.log.Add(history.Event{Write: w})
 }
 
 func (r *recorder) delete(ctx context.Context, archive int, id string) {

@@ -76,6 +76,9 @@ func (r *recorder) roundTrip(ctx context.Context, client *http.Client, call *his
 	if !call.Anonymous {
 		req.Header.Set("Authorization", "Bearer "+node.Token)
 	}
+	if call.MayQueue {
+		req.Header.Set("Prefer", "respond-async")
+	}
 	resp, err := client.Do(req)
 	if err != nil {
 		return 0, nil, nil, err

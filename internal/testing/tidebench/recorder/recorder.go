@@ -26,6 +26,8 @@ type Config struct {
 	Healing          time.Duration // how long the audit waits for the cluster to be whole
 	// Hidden is the share of records that have a visibility or an embargo. If there are any, half of the reads have no token.
 	Hidden float64
+	// Queued is the share of the load's writes that a node may queue.
+	Queued float64
 	// SameAddress has clients reach the nodes of this machine from those nodes' addresses, and not as remote ones.
 	SameAddress bool
 }

@@ -55,6 +55,8 @@ func (r *recorder) newRecords(dice *rand.Rand, archive, n int) []history.Record 
 	return records
 }
 
+func (r *recorder) mayQueue(dice *rand.Rand) bool { return r.Queued > 0 && dice.Float64() < r.Queued }
+
 func (r *recorder) anonymous(dice *rand.Rand) bool { return r.Hidden > 0 && dice.IntN(2) == 0 }
 
 // newWrite returns an insert, a bulk, a replacement or a delete. Archives range from busy to nearly idle.
