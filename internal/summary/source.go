@@ -23,6 +23,9 @@ type Source struct {
 	// LoadOutline returns a summary that covers its live records.
 	LoadOutline func() (*Summary, error)
 
+	// Makers is nil unless the part is on other machines, which can make its tiers themselves. Each call gives new ones.
+	Makers func() Makers
+
 	// Runs uses the first of these that is not nil.
 
 	// Fetch is StagedRuns itself, for a part that is on other machines.

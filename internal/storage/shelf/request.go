@@ -42,7 +42,13 @@ const (
 	// OpMerge. If the copies together have the whole file, that is the output. If no record is left, there is none.
 	OpMend
 
-	lastOp = OpMend
+	// These are for a fold whose tiers the shelves make. Release 0.5.0 refuses them.
+
+	OpSlice  // Names, At (a slice of the keys), Data (whether with ids, 1); as in AppendSlice
+	OpMake   // Names, Sources, Data, as in Making; the plan of a tier or one of its layers, as in AppendMade
+	OpFolded // Names; nothing. The shelf removes the entries that it has kept of those
+
+	lastOp = OpFolded
 )
 
 // Lane returns the connection that an operation uses.

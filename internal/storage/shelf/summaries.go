@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -36,6 +35,7 @@ func (c *Client) Summaries(t *layout.Table) []summary.Source {
 	}
 	if len(sources) > 0 {
 		sources[newest].LoadOutline = OutlineSource(t.Outline).LoadOutline
+		sources[newest].Makers = func() summary.Makers { return &makers{entryHolders: c.holdersIn(t)} }
 		sources[newest].Fetch = func(after uint64, stage summary.Stage, emit func(terms.Run) error) error {
 			return c.readEntries(t, after, stage, emit)
 		}
@@ -47,22 +47,15 @@ func (c *Client) Summaries(t *layout.Table) []summary.Source {
 // Folding each few as they came would take the shelves' cores from the load, and leave small tiers under large ones.
 func (c *Client) ExpectSegments(until time.Duration) { c.expectedUntil.Store(int64(until)) }
 
-const (
-	// runsAhead is how many runs a fold fetches while it works on earlier ones.
-	runsAhead = 4
-	// retryEvery is how often a fold that has come far asks again for a segment that no shelf has given.
-	retryEvery = 30 * time.Second
-)
+// runsAhead is how many runs a fold fetches while it works on earlier ones.
+const runsAhead = 4
 
 // entryReader reads the entries of some segments. All shelves work at once. Each derives those of its own segments, which
 // takes seconds for each, and joins them in one run. That has each key once.
 type entryReader struct {
-	*Client
-	table *layout.Table
-	stage summary.Stage
-	// left is the segments that are in no batch, and failed has a bit for each of a segment's copies that has failed.
-	left    []int
-	failed  map[int]uint8
+	entryHolders
+	stage   summary.Stage
+	left    []int    // the segments that are in no batch
 	batches []*batch // at most one for each shelf, the earliest first
 	ended   atomic.Bool
 }
@@ -81,27 +74,18 @@ type batch struct {
 	err     error
 }
 
-func (c *Client) readEntries(t *layout.Table, after uint64, stage summary.Stage, emit func(terms.Run) error) error {
-	if c.host.Now() < time.Duration(c.expectedUntil.Load()) {
-		return summary.ErrNotYet
-	}
-	r, failures := &entryReader{Client: c, table: t, stage: stage, failed: map[int]uint8{}}, ErrUnavailable
+func (c *Client) readEntries(t *layout.Table, after uint64, stage summary.Stage, emit func(terms.Run) error) (err error) {
+	r := &entryReader{entryHolders: c.holdersIn(t), stage: stage}
 	defer r.end()
-	for i, seg := range t.Segments {
-		if (&summary.Source{Newest: seg.Newest}).After(after) {
-			r.left = append(r.left, i)
-		}
+	if r.left, err = r.segmentsAfter(after); err != nil {
+		return err
 	}
 	defer Hold(c.host, t.Shelves, r.names(r.left))()
-	began := c.host.Now()
-	for workedUntil := began; len(r.left)+len(r.batches) > 0; {
+	for len(r.left)+len(r.batches) > 0 {
 		if !r.deal() {
-			// Work is not given up until shelves have had as long again to come back.
-			if c.host.Now()+retryEvery-workedUntil > workedUntil-began {
-				return failures
+			if err := r.awaitShelves(); err != nil {
+				return err
 			}
-			c.host.NewSignal().Wait(retryEvery)
-			failures, r.failed = ErrUnavailable, map[int]uint8{}
 			continue
 		}
 		b := r.awaitFirst()
@@ -109,11 +93,10 @@ func (c *Client) readEntries(t *layout.Table, after uint64, stage summary.Stage,
 			if err := emit(b.run); err != nil {
 				return err
 			}
-			workedUntil = c.host.Now()
+			r.workedUntil = c.host.Now()
 			continue
 		}
-		failures = errors.Join(failures, b.err)
-		r.failed[b.segments[0]] |= 1 << slices.Index(t.Segments[b.segments[0]].Copies, b.shelf)
+		r.fail(b.err, b.shelf, b.segments[0])
 	}
 	return nil
 }
@@ -144,23 +127,6 @@ func (r *entryReader) deal() bool {
 	return true
 }
 
-func (r *entryReader) names(segments []int) (names []layout.Name) {
-	for _, segment := range segments {
-		names = append(names, r.table.Segments[segment].Digest.Name())
-	}
-	return names
-}
-
-// shelfFor returns the first of a segment's shelves that is known to be up and has not failed, or -1.
-func (r *entryReader) shelfFor(segment int) int {
-	for i, at := range r.table.Segments[segment].Copies {
-		if r.failed[segment]>>i&1 == 0 && r.peer(r.table.Shelves[at].Key).surveyed.Load() {
-			return at
-		}
-	}
-	return -1
-}
-
 // awaitFirst takes the first batch, once it has ended.
 func (r *entryReader) awaitFirst() *batch {
 	for _, b := range r.batches[:min(len(r.batches), runsAhead+1)] {
@@ -186,7 +152,7 @@ func (r *entryReader) fetch(b *batch) (run terms.Run, covered int, err error) {
 	var got, rest int
 	// advance takes the next piece, and asks for the one after it.
 	advance := func() error {
-		payload, err := b.next(func() bool { return r.ended.Load() || !r.peer(from.Key).surveyed.Load() })
+		payload, err := b.next(func() bool { return r.ended.Load() || !r.isUp(b.shelf) })
 		in := wire.NewReader(payload)
 		covered, rest, piece = 1+in.Int(len(b.segments)-1), in.Int(math.MaxUint32), in.Bytes()
 		if got, err = got+len(piece), cmp.Or(err, in.Done()); err == nil && rest > 0 {

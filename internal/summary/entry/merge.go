@@ -25,6 +25,17 @@ func MergeSlice(out io.Writer, slice int, runs []Run) error {
 	return (&writer{out: out}).merge(slice, slice+1, runs)
 }
 
+// JoinSlice is Join for the entries of one slice, with or without those of ids.
+func JoinSlice(slice int, ids bool, runs ...Run) (Run, error) {
+	size := trailerSize
+	for _, r := range runs {
+		size += int(min(r.end(slice)-r.end(slice-1), uint64(len(r))))
+	}
+	w := writer{data: make([]byte, 0, size), noIDs: !ids}
+	err := w.merge(slice, slice+1, runs)
+	return w.data, err
+}
+
 // Splicer returns a function that must be given the MergeSlice of each slice in turn. It writes what Merge would.
 func Splicer(out io.Writer) func(slice int, part Run) error {
 	w := writer{out: out}
@@ -46,8 +57,10 @@ func (w *writer) merge(from, to int, runs []Run) (err error) {
 	cursors, next := make([]Cursor, len(runs)), make([]Key, len(runs)+1)
 	next[len(runs)] = ended
 	advance := func(i int) {
-		if next[i] = ended; cursors[i].Next() {
-			next[i] = cursors[i].Key
+		for next[i] = ended; next[i] == ended && cursors[i].Next(); {
+			if key := cursors[i].Key; !w.noIDs || key.Kind() != ID {
+				next[i] = key
+			}
 		}
 	}
 	var sum, part Entry

@@ -44,12 +44,15 @@ func checksum(sum uint32, data []byte) uint32 {
 
 // CheckRun returns data as a Run, if its end is sound. Each slice is checked when it is read.
 func CheckRun(data []byte) (Run, error) {
-	end := len(data) - 4
-	if len(data) < trailerSize || trailerSum(data[len(data)-trailerSize:end]) != binary.LittleEndian.Uint32(data[end:]) ||
-		Run(data).end(Slices-1) != uint64(len(data)-trailerSize) {
+	if !Run(data).hasTrailer() || Run(data).end(Slices-1) != uint64(len(data)-trailerSize) {
 		return nil, ErrDamaged
 	}
 	return data, nil
+}
+
+func (r Run) hasTrailer() bool {
+	end := len(r) - 4
+	return len(r) >= trailerSize && trailerSum(r[len(r)-trailerSize:end]) == binary.LittleEndian.Uint32(r[end:])
 }
 
 func (r Run) sliceRef(slice int) []byte { return r[len(r)-trailerSize+slice*sliceRefSize:] }
@@ -79,6 +82,37 @@ func (r Run) Slice(slice int) (Cursor, error) {
 		return Cursor{}, ErrDamaged
 	}
 	return Cursor{in: numbers{r, int(from)}, end: int(to)}, nil
+}
+
+// ReadSlice returns a run with one slice of the entries of a stored one. It reads no others.
+func ReadSlice(stored *io.SectionReader, slice int) (Run, error) {
+	entries, trailer := stored.Size()-trailerSize, make(Run, trailerSize)
+	if _, err := stored.ReadAt(trailer, entries); err != nil || !trailer.hasTrailer() {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	from, to, ref := trailer.end(slice-1), trailer.end(slice), trailer.sliceRef(slice)
+	if from > to || to > uint64(entries) {
+		return nil, ErrDamaged
+	}
+	var w writer
+	w.endSlices(slice)
+	w.data, w.entries = make([]byte, to-from, to-from+trailerSize), binary.LittleEndian.Uint32(ref[8:])
+	_, err := stored.ReadAt(w.data, int64(from))
+	if w.addUp(); w.sum != binary.LittleEndian.Uint32(ref[12:]) || err != nil {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	w.finish(trailer.Records())
+	return w.data, nil
+}
+
+// Alone returns a run with only this entry, of a Word, unless it has no record.
+func (e *Entry) Alone() Run {
+	var w writer
+	if e.Records > 0 {
+		w.add(e.Key, e.appendBody(nil))
+	}
+	w.finish(e.Records)
+	return w.data
 }
 
 // Cursor reads the entries of one slice.
@@ -180,6 +214,7 @@ func (e *Entry) appendBody(dst []byte) []byte {
 // writer encodes a run. Without out, it keeps all of it in data.
 type writer struct {
 	out     io.Writer
+	noIDs   bool // a merge leaves their keys out
 	err     error
 	data    []byte
 	written uint64 // to out

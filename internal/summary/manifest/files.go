@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
 )
@@ -54,10 +55,15 @@ func (fs *files) writeTier(t *ownTier, run entry.Run, below *tier.Tier, o tier.O
 	for range widthFor(weightOf(run)) - 1 {
 		builders = append(builders, b.Twin())
 	}
+	return fs.storeTier(t, &b.Plan, below, len(builders), func(worker, slice int) (*tier.Layer, error) { return builders[worker].Layer(slice) })
+}
+
+// storeTier writes the layers that so many workers make, and maps them.
+func (fs *files) storeTier(t *ownTier, plan *tier.Plan, below *tier.Tier, width int, layer func(worker, slice int) (*tier.Layer, error)) error {
 	var sizes [entry.Slices]int
-	err = vfs.Publish(fs, tierName(t.file), func(file vfs.File) error {
+	err := vfs.Publish(fs, tierName(t.file), func(file vfs.File) error {
 		out := bufio.NewWriterSize(file, 64<<10)
-		err := bySlice(len(builders), func(worker, slice int) (*tier.Layer, error) { return builders[worker].Layer(slice) }, func(slice int, l *tier.Layer) error {
+		err := bySlice(width, layer, func(slice int, l *tier.Layer) error {
 			sizes[slice] = l.Size()
 			return l.Store(out)
 		})
@@ -66,7 +72,10 @@ func (fs *files) writeTier(t *ownTier, run entry.Run, below *tier.Tier, o tier.O
 	if err != nil {
 		return err
 	}
-	return fs.mapTier(t, b.Shape, sizes, below)
+	if plan.NoIDs {
+		t.gaps = summary.AnyID
+	}
+	return fs.mapTier(t, plan.Shape, sizes, below)
 }
 
 // mapTier sets t.Tier from its file. It checks a small file at once. Damage to a large one is found as it is used.

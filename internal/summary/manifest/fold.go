@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 )
 
 // fold replaces the upper tiers of a stack by one in a file. It merges their runs, and reads from the store only the records
@@ -62,20 +63,33 @@ func (f *fold) run(d *draft, snap Snapshot) (err error) {
 		return f.finish(d, f.before, largest)
 	}
 	sources := slices.SortedStableFunc(slices.Values(append(snap.Summaries(), f.live[:merged].lapsed(snap)...)), func(a, b summary.Source) int { return cmp.Compare(a.Newest, b.Newest) })
-	for _, source := range sources {
-		err := source.StagedRuns(f.live[:merged].through(), f.inputs.staging.stage, func(part entry.Run) { f.inputs.staging.take(part).clear() }, func(run entry.Run) error {
-			if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
-				if err := f.file(d, &ownTier{partial: true, at: summary.Position{Seq: d.stack.through()}}); err != nil {
-					return err
-				}
-			}
-			return f.inputs.add(run)
-		})
-		if err != nil {
-			return err
+	after := f.live[:merged].through()
+	far, sources, err := setAside(sources, after, largest, len(d.stack))
+	for i := 0; i < len(sources) && err == nil; i++ {
+		err = f.read(d, &sources[i], after, largest)
+	}
+	if err == nil && far != nil {
+		var covered bool
+		if covered, err = f.delegate(d, far, after, largest); covered {
+			return nil
 		}
 	}
+	if err != nil {
+		return err
+	}
 	return f.finish(d, store.position, largest)
+}
+
+// read adds the entries of a source to the inputs. If those grow too large for one tier, it files them first.
+func (f *fold) read(d *draft, source *summary.Source, after uint64, largest weight) error {
+	return source.StagedRuns(after, f.inputs.staging.stage, func(part entry.Run) { f.inputs.staging.take(part).clear() }, func(run entry.Run) error {
+		if sum := weightOf(f.inputs.runs...); sum.records > 0 && sum.plus(weightOf(run)).exceeds(largest) && len(d.stack) < maxFiled {
+			if err := f.file(d, d.stack.nextPartial()); err != nil {
+				return err
+			}
+		}
+		return f.inputs.add(run)
+	})
 }
 
 // choose returns how many tiers stay, and up to which the others' runs may be used.
@@ -130,8 +144,7 @@ func (s stack) clean(snap Snapshot, live int64, none bool) int {
 func (f *fold) finish(d *draft, at summary.Position, largest weight) error {
 	sum := weightOf(f.inputs.runs...)
 	if sum.exceeds(quickMerge) || len(f.inputs.mapped) > 0 || len(d.stack.whole()) < len(d.stack) {
-		// The bottom tier is merged only as the archive doubles, and the largest never. They have most of the records, and their runs are not worth the disk.
-		return f.file(d, &ownTier{at: at, hasRun: len(d.stack) > 0 && !sum.plus(sum).exceeds(largest)})
+		return f.file(d, &ownTier{at: at, hasRun: d.stack.keepsRunOf(sum, largest)})
 	}
 	o, err := f.options(at.Seq)
 	if err == nil {
@@ -142,35 +155,29 @@ func (f *fold) finish(d *draft, at summary.Position, largest weight) error {
 
 // file completes a tier from the inputs, and puts it on the draft's stack.
 func (f *fold) file(d *draft, t *ownTier) error {
-	// Serial ids share their keys, so only random ones come to maxIDs. The budget for visits is about 1.6 bytes a record, or 55 MB.
-	const maxIDs, leastVisits = 1 << 22, 1 << 24
 	defer f.inputs.clear()
-	o, err := f.options(t.at.Seq)
+	t.weight = weightOf(f.inputs.runs...)
+	o, err := f.begin(t)
 	if err != nil {
 		return err
 	}
-	t.file, t.until, t.hidings = f.files.next(), f.embargoes.First(), f.hidings
 	run, err := f.inputs.merge(t)
 	if err == nil {
 		err = touch(func() error {
 			t.weight = weightOf(run)
-			o.Lasting, o.NoIDs, o.MostVisits = true, run.Len() > maxIDs && idsIn(run) > maxIDs, max(leastVisits, t.records/2)
 			return f.files.writeTier(t, run, d.stack.top(), o)
 		})
-	}
-	if o.NoIDs {
-		t.gaps = summary.AnyID
 	}
 	d.stack = d.stack.with(t)
 	return err
 }
 
-// idsIn returns about how many of a run's keys are those of ids.
-func idsIn(run entry.Run) (ids int) {
-	for c, _ := run.Slice(0); c.Next(); {
-		if c.Key.Kind() == entry.ID {
-			ids += entry.Slices
-		}
-	}
-	return ids
+// begin names the file of a tier that has its weight, and returns its options.
+func (f *fold) begin(t *ownTier) (tier.Options, error) {
+	// Serial ids share their keys, so only random ones come to maxIDs. The budget for visits is about 1.6 bytes a record, or 55 MB.
+	const maxIDs, leastVisits = 1 << 22, 1 << 24
+	t.file, t.until, t.hidings = f.files.next(), f.embargoes.First(), f.hidings
+	o, err := f.options(t.at.Seq)
+	o.Lasting, o.MostIDs, o.MostVisits = true, maxIDs, max(leastVisits, t.records/2)
+	return o, err
 }

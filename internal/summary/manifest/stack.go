@@ -107,6 +107,15 @@ func (s stack) whole() stack {
 	return s
 }
 
+// nextPartial returns a partial tier for the top of the stack.
+func (s stack) nextPartial() *ownTier {
+	return &ownTier{partial: true, at: summary.Position{Seq: s.through()}}
+}
+
+// keepsRunOf reports whether a new tier in a file keeps its run. The bottom one is merged only as the archive doubles, and
+// the largest never. They have most of the records, and their runs are not worth the disk.
+func (s stack) keepsRunOf(w, largest weight) bool { return len(s) > 0 && !w.plus(w).exceeds(largest) }
+
 func (s stack) with(t *ownTier) stack { return append(slices.Clip(s), t) }
 
 func (s stack) top() *tier.Tier {

@@ -26,8 +26,8 @@ type Options struct {
 	Sifted bool
 	// AtOnce says that the disk must not be waited for. The tiers below must be on the heap, or have their Crest.
 	AtOnce bool
-	// NoIDs leaves out the keys of ids.
-	NoIDs bool
+	// MostIDs, unless it is 0, is about how many keys of ids the tier may have. With more it has none.
+	MostIDs int
 	// MostVisits, unless it is 0, is about how many the tier may list. The words with the most then give up their older squares for wider ones.
 	MostVisits int64
 }
@@ -35,20 +35,15 @@ type Options struct {
 // Builder makes the layers of a tier from a run. It leaves out the prefixes and ids that a tier below passes, but never
 // a word: a search compares the words of a record within one tier.
 type Builder struct {
-	Shape
+	Plan
 	run    entry.Run
+	slices int // how many of the first the run has
 	below  *Tier
-	noIDs  bool
 	atOnce bool
-	// A word lists its visits if it has placedFrom records, and no more than wordVisits of them.
-	placedFrom int64
-	wordVisits int
-	wordSpans  int // the most of one word
-	tileList   []uint32
 
 	finders            []Finder // for each tier below, unless all keys are kept
 	stretches          []stretch
-	empty, entry       entry.Entry
+	entry              entry.Entry
 	keys               [entry.Kinds][]entry.Key // of the page
 	page, values, list bitWriter
 	listCount          int // of the page
@@ -57,14 +52,19 @@ type Builder struct {
 
 // NewBuilder chooses the shape of a tier that goes on another, or at the bottom if that is nil.
 func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
+	return newBuilder(run, entry.Slices, below, o)
+}
+
+func newBuilder(run entry.Run, slices int, below *Tier, o Options) (*Builder, error) {
 	const neighboursFrom = 512
 	n := run.Records()
-	b := &Builder{
+	b := &Builder{run: run, slices: slices, below: below, atOnce: o.AtOnce}
+	b.Plan = Plan{
 		Shape: Shape{
 			salt: o.Salt<<16 | uint64(o.Serial), Through: o.Through, spanPrecision: maxPrecision, visitPrecision: 1,
 			neighbours: below == nil || n >= neighboursFrom,
 		},
-		run: run, below: below, noIDs: o.NoIDs, atOnce: o.AtOnce, placedFrom: min(n/4096, int64(math.Sqrt(float64(n))/16)), wordVisits: math.MaxInt32,
+		placedFrom: min(n/4096, int64(math.Sqrt(float64(n))/16)), wordVisits: math.MaxInt32,
 	}
 	if o.Lasting || below == nil {
 		b.visitPrecision, b.since = 3, true
@@ -78,10 +78,7 @@ func NewBuilder(run entry.Run, below *Tier, o Options) (*Builder, error) {
 
 // Twin returns a builder of the same tier, for another goroutine.
 func (b *Builder) Twin() *Builder {
-	twin := &Builder{
-		Shape: b.Shape, run: b.run, below: b.below, noIDs: b.noIDs, atOnce: b.atOnce, placedFrom: b.placedFrom, wordVisits: b.wordVisits, wordSpans: b.wordSpans, tileList: b.tileList,
-		empty: b.empty,
-	}
+	twin := &Builder{Plan: b.Plan, run: b.run, slices: b.slices, below: b.below, atOnce: b.atOnce}
 	if b.finders != nil {
 		twin.finders = b.newFinders()
 	}
@@ -102,7 +99,7 @@ func (b *Builder) newFinders() []Finder {
 
 // omits reports whether a key is left out.
 func (b *Builder) omits(k entry.Key) (omitted bool) {
-	if k.Kind() == entry.Word || k.Kind() == entry.ID && b.noIDs {
+	if k.Kind() == entry.Word || k.Kind() == entry.ID && b.NoIDs {
 		return k.Kind() != entry.Word
 	}
 	for i := 0; i < len(b.finders) && !omitted; i++ {
@@ -115,6 +112,15 @@ func (b *Builder) omits(k entry.Key) (omitted bool) {
 
 // Layer builds one layer, on the heap. Crown completes it.
 func (b *Builder) Layer(slice int) (*Layer, error) {
+	sent, err := b.encode(slice)
+	if err != nil {
+		return nil, err
+	}
+	return b.Open(slice, sent, b.below)
+}
+
+// encode returns a layer as it is sent, which is valid until the next call.
+func (b *Builder) encode(slice int) ([]byte, error) {
 	c, err := b.run.Slice(slice)
 	if err != nil {
 		return nil, err
@@ -138,7 +144,7 @@ func (b *Builder) Layer(slice int) (*Layer, error) {
 		b.endPage()
 	}
 	b.sent = append(wire.AppendBytes(b.sent[:0], b.pages), b.lists...)
-	return Open(Label{Shape: b.Shape, Slice: uint8(slice)}, b.sent, b.below.Slice(slice), MaxLayerSize)
+	return b.sent, nil
 }
 
 // Build makes a whole tier on the heap.

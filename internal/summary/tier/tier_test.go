@@ -289,3 +289,34 @@ func TestADigestIsTheStartOfSHA256(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanSurvivesItsEncodingAndDoesWithoutTooManyIDs(t *testing.T) {
+	run := entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(3, 4)), 5000))
+	for most, none := range map[int]bool{0: false, 2000: true, 9000: false} {
+		r := wire.NewReader(AppendOptions(nil, Options{Salt: 5, Serial: 6, Through: 7, Now: entrytest.Now, MostIDs: most, MostVisits: 100}))
+		plan := must(NewPlan(must(entry.JoinSlice(0, true, run)), ReadOptions(&r)))
+		r = wire.NewReader(AppendPlan(nil, plan))
+		read := ReadPlan(&r)
+		if r.Done() != nil || read.NoIDs != none || read.Serial() != 6 || read.Through != 7 {
+			t.Fatalf("with up to %d ids the plan is %+v", most, read)
+		}
+		for slice := range entry.Slices {
+			if !bytes.Equal(must(read.Encode(slice, must(entry.JoinSlice(slice, !none, run)))), must(plan.Encode(slice, run))) {
+				t.Errorf("with up to %d ids, layer %d differs", most, slice)
+			}
+		}
+	}
+}
+
+func FuzzReadPlan(f *testing.F) {
+	f.Add(AppendPlan(nil, must(NewPlan(entrytest.Run(entrytest.Records(rand.New(rand.NewPCG(3, 4)), 300)), Options{Now: entrytest.Now}))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := wire.NewReader(data)
+		if plan := ReadPlan(&r); r.Done() == nil {
+			r = wire.NewReader(AppendPlan(nil, plan))
+			if again := ReadPlan(&r); r.Done() != nil || !bytes.Equal(AppendPlan(nil, again), AppendPlan(nil, plan)) {
+				t.Error("a plan changes as it is passed on")
+			}
+		}
+	})
+}

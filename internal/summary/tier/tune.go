@@ -37,7 +37,7 @@ func (b *Builder) chooseDetail() {
 
 // tune chooses what depends on the entries.
 func (b *Builder) tune(o Options) error {
-	all := b.run.Len()
+	all := b.run.Len() * entry.Slices / b.slices
 	s := sample{entries: make([]entry.Cursor, 0, min(all, max(all/16, 128), 1<<14))}
 	for slice := 0; slice < entry.Slices && len(s.entries) < cap(s.entries); slice++ {
 		c, err := b.run.Slice(slice)
@@ -54,6 +54,7 @@ func (b *Builder) tune(o Options) error {
 	}
 	s.weight = float64(all) / float64(max(len(s.entries), 1))
 	b.chooseEpoch(o)
+	b.NoIDs = o.MostIDs > 0 && all > o.MostIDs && b.ids() > o.MostIDs
 	if err := b.chooseWordVisits(o.MostVisits); err != nil {
 		return err
 	}
@@ -61,6 +62,16 @@ func (b *Builder) tune(o Options) error {
 	b.chooseOrders(s)
 	b.chooseDepth(s)
 	return nil
+}
+
+// ids returns about how many of the keys are those of ids.
+func (b *Builder) ids() (ids int) {
+	for c, _ := b.run.Slice(0); c.Next(); { // sampling has checked it
+		if c.Key.Kind() == entry.ID {
+			ids += entry.Slices
+		}
+	}
+	return ids
 }
 
 // chooseEpoch takes the latest time that is not in the future. The empty word has most of the latest.
@@ -79,20 +90,21 @@ func (b *Builder) chooseEpoch(o Options) {
 	}
 }
 
-// chooseWordVisits finds the most visits of one word that keep the tier to about so many, judging by two slices.
+// chooseWordVisits finds the most visits of one word that keep the tier to about so many, judging by up to two slices.
 func (b *Builder) chooseWordVisits(most int64) error {
-	const judged, fewest = 2, 256
-	if most == 0 || int64(len(b.run))/2 <= most { // a visit takes two bytes of a run or more
+	const fewest = 256
+	judged := min(b.slices, 2)
+	if most == 0 || int64(len(b.run))*int64(entry.Slices/b.slices)/2 <= most { // a visit takes two bytes of a run or more
 		return nil
 	}
 	var counts []int
-	for slice := 1; slice <= judged; slice++ {
+	for slice := range judged {
 		c, err := b.run.Slice(slice)
 		if err != nil {
 			return err
 		}
 		for c.Next() {
-			if c.Read(&b.entry); len(b.entry.Visits) > 0 && b.placed(&b.entry) {
+			if c.Read(&b.entry); len(b.entry.Visits) > 0 && b.placed(&b.entry) && c.Key != entry.EmptyKey(0) {
 				counts = append(counts, len(b.entry.Visits))
 			}
 		}
@@ -102,7 +114,7 @@ func (b *Builder) chooseWordVisits(most int64) error {
 		for _, n := range counts {
 			sum += int64(min(n, fewest+more))
 		}
-		return sum*entry.Slices/judged > most
+		return sum*entry.Slices/int64(judged) > most
 	})
 	return nil
 }

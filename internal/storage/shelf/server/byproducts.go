@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"slices"
@@ -25,15 +26,23 @@ import (
 //
 //	| content | XXH3 of that, seeded with the file's name and the versions, 16 bytes |
 //
-// The sketch stays as long as its segment. The entries are far larger, and go once a fold has read them.
+// Entries are read a slice at a time, and have checksums of their own, so the XXH3 is only of the end that has those.
+// The sketch stays as long as its segment. The entries are far larger, and go once a fold has read them. A shelf that has
+// none for a fold writes them itself.
 const (
 	entriesSuffix, sketchSuffix = ".entries", ".sketch"
 	byproductSumBytes           = 16
+	entriesEndBytes             = 256
 	// entriesLife is how long entries wait for a fold, which may have taken them from another copy of the segment.
 	entriesLife = 24 * time.Hour
+	// foldPause is how long they wait for one that has read some of them.
+	foldPause = time.Hour
 )
 
 func byproductSum(name string, content []byte) []byte {
+	if path.Ext(name) == entriesSuffix {
+		content = content[max(len(content)-entriesEndBytes, 0):]
+	}
 	sum := xxh3.Hash128Seed(content, xxh3.HashString(fmt.Sprint(name, summary.SectionVersion, words.Version, terms.Version))).Bytes()
 	return sum[:]
 }
@@ -67,9 +76,33 @@ func (s *Server) byproduct(f *file, suffix string) []byte {
 
 // takeEntries returns the entries that a load has left for a segment, or nil, and removes their file.
 func (s *Server) takeEntries(f *file) terms.Run {
-	run := s.byproduct(f, entriesSuffix)
-	_ = s.cfg.Data.Remove(f.digest.String() + entriesSuffix) // or else it goes when it is old, or with its segment
+	run, err := terms.CheckRun(s.byproduct(f, entriesSuffix))
+	for slice := 0; slice < terms.Slices && err == nil; slice++ {
+		_, err = run.Slice(slice)
+	}
+	if _ = s.cfg.Data.Remove(f.digest.String() + entriesSuffix); err != nil { // or else it goes when it is old, or with its segment
+		return nil
+	}
 	return run
+}
+
+// readEntries gives read the stored entries of a segment, whose end is sound.
+func readEntries(dir vfs.FS, digest layout.Digest, read func(*io.SectionReader) error) error {
+	name := digest.String() + entriesSuffix
+	stored, err := dir.OpenRead(name)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	var end [entriesEndBytes + byproductSumBytes]byte
+	size, err := stored.Size()
+	if err == nil {
+		_, err = stored.ReadAt(end[:], size-int64(len(end)))
+	}
+	if err != nil || !slices.Equal(end[entriesEndBytes:], byproductSum(name, end[:entriesEndBytes])) {
+		return errors.Join(terms.ErrDamaged, err)
+	}
+	return read(io.NewSectionReader(stored, 0, size-byproductSumBytes))
 }
 
 func removeByproducts(dir vfs.FS, digest layout.Digest) error {
@@ -93,7 +126,7 @@ func (s *Server) sweepByproducts(names []string, orphans bool) {
 		s.mu.Lock()
 		f := s.files[digest.Name()]
 		s.mu.Unlock()
-		if ok && (f == nil && orphans || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > f.openedAt+entriesLife) {
+		if ok && (f == nil && orphans || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > max(f.openedAt+entriesLife, time.Duration(f.foldedAt.Load())+foldPause)) {
 			_ = s.cfg.Data.Remove(name) // a later sweep tries again
 		}
 	}

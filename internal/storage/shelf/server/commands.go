@@ -24,6 +24,13 @@ func (c *Session) command(req *shelf.Request, parts []index.Part, stop func() bo
 		return c.remains(req.Digest, req.At)
 	case shelf.OpEntries:
 		return c.nextEntries(req, stop)
+	case shelf.OpSlice:
+		return c.entries.answerSlice(req, stop)
+	case shelf.OpMake:
+		return c.entries.answerMake(req, stop)
+	case shelf.OpFolded:
+		c.entries.remove(req.Names)
+		return nil, nil
 	case shelf.OpSketch:
 		return c.sketch(req, stop)
 	case shelf.OpHold:

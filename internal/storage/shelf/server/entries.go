@@ -44,14 +44,15 @@ func (s *Server) joinEntries(req *shelf.Request, stop func() bool) (j joined, er
 			return j, index.ErrStopped
 		}
 		names := req.Names[j.segments:]
-		for _, d := range s.derive(names[:min(len(names), s.spareCores())]) {
-			if err = d.err; err != nil {
+		derived := make([]terms.Run, min(len(names), s.spareCores()))
+		for i, failed := range sideBySide(s.cfg.Host, len(derived), func(i int) (err error) {
+			derived[i], err = s.derive(names[i])
+			return err
+		}) {
+			if err = failed; err != nil {
 				break
 			}
-			for _, run := range d.runs {
-				runs, room = append(runs, run), room-len(run)
-			}
-			j.segments++
+			runs, room, j.segments = append(runs, derived[i]), room-len(derived[i]), j.segments+1
 		}
 	}
 	if j.segments == 0 { // so an error is always about the first
@@ -71,36 +72,30 @@ func (s *Server) spareCores() int {
 	return max(min(cores, int(s.cfg.Memory/memoryEach)), 1)
 }
 
-// derived is the entries of one segment.
-type derived struct {
-	runs []terms.Run
-	err  error
-	done shelf.Signal
+// derive returns the entries of one segment.
+func (s *Server) derive(name layout.Name) (terms.Run, error) {
+	f := s.use(name, s.cfg.Host.Now())
+	if f == nil {
+		return nil, lack{byte(shelf.LacksFiles)}
+	}
+	defer f.release()
+	if made := s.takeEntries(f); made != nil {
+		return made, nil
+	}
+	return entriesOf(f)
 }
 
-// derive works on some segments side by side.
-func (s *Server) derive(names []layout.Name) []derived {
-	all := make([]derived, len(names))
-	for i, name := range names {
-		d := &all[i]
-		d.done, d.err = s.cfg.Host.NewSignal(), lack{byte(shelf.LacksFiles)}
-		s.cfg.Host.Go(func() {
-			defer d.done.Notify()
-			if f := s.use(name, s.cfg.Host.Now()); f != nil {
-				defer f.release()
-				if made := s.takeEntries(f); made != nil {
-					d.runs, d.err = []terms.Run{made}, nil
-					return
-				}
-				source := index.Part{Source: f.Segment}.Summary()
-				d.err = source.Runs(0, func(run terms.Run) error { d.runs = append(d.runs, run); return nil })
-			}
-		})
+// entriesOf reads them from the segment itself.
+func entriesOf(f *file) (terms.Run, error) {
+	var runs []terms.Run
+	source := index.Part{Source: f.Segment}.Summary()
+	if err := source.Runs(0, func(run terms.Run) error { runs = append(runs, run); return nil }); err != nil {
+		return nil, err
 	}
-	for i := range all {
-		shelf.Await(all[i].done)
+	if len(runs) == 1 {
+		return runs[0], nil
 	}
-	return all
+	return terms.Join(runs...)
 }
 
 // nextEntries answers OpEntries.

@@ -45,6 +45,7 @@ type file struct {
 	refs           atomic.Int32
 	damaged        atomic.Bool
 	deletions      versions
+	foldedAt       atomic.Int64 // when a fold last asked for a slice of its entries
 
 	// Server.mu guards these.
 	stamp     uint64

@@ -60,6 +60,7 @@ type Server struct {
 	drafts     atomic.Int32
 	closed     atomic.Bool
 	closing    shelf.Signal
+	entries    maker
 
 	changing sync.Mutex // held while a file's name or the orders change on the disk
 	stored   orders     // as the disk has them; under changing
@@ -99,6 +100,7 @@ func Open(cfg Config) (*Server, error) {
 	}
 	s := &Server{cfg: cfg, queue: admission.NewQueue[read](0, cfg.Cores), work: cfg.Host.NewSignal(), closing: cfg.Host.NewSignal(), files: map[layout.Name]*file{}}
 	s.admission = admission.New(0, func() int { return 1 })
+	s.entries.server, s.entries.turnEnded = s, cfg.Host.NewSignal()
 	s.serial.Store(cfg.Nonce >> 1)
 	s.queue.FollowDisk(pagecache.Shared())
 	if err := vfs.LoadCBOR(cfg.Home, ordersFile, ordersFormat, &s.orders); errors.Is(err, vfs.ErrCorrupt) {
