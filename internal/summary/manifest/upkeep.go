@@ -20,8 +20,8 @@ const (
 	// The next fold then waits restFactor times as long as that one took, up to maxRest.
 	restFactor = 7
 	maxRest    = time.Minute
-	// retryTime is the wait after a job has failed.
-	retryTime = 10 * time.Second
+	// retryTime is the wait after a job has failed, and notYetTime after a fold has been put off.
+	retryTime, notYetTime = 10 * time.Second, time.Second
 	// minGrowth is the fewest new records for which the cells are tightened.
 	minGrowth = 64
 	// hiddenNarrowing is the longest that the outline of an archive with hidden records keeps what merges have dropped.
@@ -254,8 +254,11 @@ func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 	defer p.mu.Unlock()
 	p.draft, p.backlog, p.retryAt = nil, nil, now.Mono+retryTime
 	p.serveLocked(now.Mono)
-	if errors.Is(err, summary.ErrNotYet) {
-		return false, nil
+	if !errors.Is(err, summary.ErrNotYet) {
+		return false, err
 	}
-	return false, err
+	if next == foldKeys { // it has cost nothing, and keepers nothing, so it is no reason to wait longer
+		p.retryAt, p.load.folded = now.Mono+notYetTime, false
+	}
+	return false, nil
 }
