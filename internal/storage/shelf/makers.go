@@ -234,7 +234,7 @@ func (m *makers) start(a *attempt) {
 		order.Holders = append(order.Holders, Holder{m.table.Shelves[at], m.names(a.segments[i])})
 	}
 	a.running, m.busy[a.maker] = a, true
-	a.cancel = m.host.Call(&m.table.Shelves[a.maker], Bulk, order.request().Append(nil), func(reply []byte, err error) { m.replies.put(a, reply, err) })
+	a.cancel = m.host.Call(&m.table.Shelves[a.maker], Bulk, order.request().Append(nil), func(reply []byte, err error) { m.replies.put(arrival[*attempt]{call: a, reply: reply, err: err}) })
 }
 
 // sayFolded lets every shelf that has some segments remove their entries. One that does not hear it removes them later.
