@@ -47,6 +47,7 @@ func newServeCommand() *cobra.Command {
 				tuning.AdviseHugePages(garbage)
 			}
 			ctx := cmd.Context()
+			vfs.GiveWayTo(pagecache.Shared())
 			go pagecache.Shared().Run(ctx)
 			if hosted {
 				ctx = whileHosted(ctx, dir, cmd.InOrStdin())

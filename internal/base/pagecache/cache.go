@@ -43,7 +43,8 @@ type Cache struct {
 	loading map[uint32]*batch // by frame
 	grown   chan struct{}     // closed, and replaced, when the frames come to leastBytes
 
-	disk disk
+	disk  disk
+	aside chan struct{} // has a token while nothing runs by Reader.Aside
 
 	hits, misses, waits, waited atomic.Uint64
 	waiting                     atomic.Int32
@@ -54,6 +55,8 @@ const cacheLine = 64
 // New returns a cache that holds up to so many bytes. Its memory is taken as it fills, and is never unmapped.
 func New(bytes int64) *Cache {
 	c := &Cache{arena: reserve(bytes), files: map[uint32]*File{}, loading: map[uint32]*batch{}, grown: make(chan struct{})}
+	c.aside = make(chan struct{}, 1)
+	c.aside <- struct{}{}
 	c.frames.init(len(c.arena) / PageBytes)
 	return c
 }
@@ -98,3 +101,17 @@ func (c *Cache) Waiting() int { return int(c.waiting.Load()) }
 
 // Backlog returns how long the oldest unfinished read has been waiting for the disk, or 0 if there is none.
 func (c *Cache) Backlog() time.Duration { return c.disk.backlog() }
+
+// busyDisk is the backlog from which searches have the disk to themselves.
+const busyDisk = 20 * time.Millisecond
+
+// Behind implements vfs.Searches.
+func (c *Cache) Behind() bool { return c.Backlog() >= busyDisk }
+
+// NeedDisk implements vfs.Searches.
+func (c *Cache) NeedDisk() bool {
+	const lately = 30 * time.Second
+	c.disk.mu.Lock()
+	defer c.disk.mu.Unlock()
+	return time.Since(c.disk.lastSent) < lately
+}

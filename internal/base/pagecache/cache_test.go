@@ -340,3 +340,19 @@ func TestProcessesDivideTheSpareMemory(t *testing.T) {
 		t.Errorf("after programs have grown, three have %v, and leave %d", held, left)
 	}
 }
+
+func TestWorkAsideIsLeftBehindAndRunsAlone(t *testing.T) {
+	w, gate := newTwin(t, New(1<<20), "direct", 1, PageBytes), make(chan struct{})
+	var began atomic.Int32
+	for range 3 {
+		polls := 0
+		r := Reader{Stop: func() bool { polls++; return polls > 2 }}
+		if err := r.Aside(w.File, func() { began.Add(1); <-gate }); !errors.Is(err, ErrStopped) {
+			t.Fatal(err)
+		}
+	}
+	close(gate)
+	if err := new(Reader).Aside(w.File, func() { began.Add(10) }); err != nil || began.Load() != 11 {
+		t.Errorf("%v, and %d began", err, began.Load())
+	}
+}

@@ -20,6 +20,7 @@ type disk struct {
 
 	mu             sync.Mutex
 	oldest, newest *batch // of those that have not ended
+	lastSent       time.Time
 	waiting        []request
 	running        int
 
@@ -36,7 +37,7 @@ func (d *disk) read(b *batch, requests []request) {
 	} else {
 		d.newest.later = b
 	}
-	d.newest, d.waiting = b, append(d.waiting, requests...)
+	d.newest, d.lastSent, d.waiting = b, b.sent, append(d.waiting, requests...)
 	d.mu.Unlock()
 	d.advance(0)
 }

@@ -29,15 +29,12 @@ func (f *File) Expect(how Likelihood, at, n uint64) {
 	}
 }
 
-// busyDisk is the backlog from which searches have the disk to themselves.
-const busyDisk = 20 * time.Millisecond
-
 // preload reads expected pages for up to a time. It has one batch under way, so a search waits behind no more than that.
 func (c *Cache) preload(most time.Duration) {
 	start := time.Now()
 	r := Reader{Stop: func() bool { return time.Since(start) >= most }}
 	defer r.Reset()
-	for c.Cold() && !r.Stop() && c.Backlog() < busyDisk {
+	for c.Cold() && !r.Stop() && !c.Behind() {
 		f, p := c.nextExpected()
 		if f == nil {
 			return

@@ -182,13 +182,38 @@ func (r *Reader) wait(b *batch) error {
 	if b == nil || b.ended() {
 		return nil
 	}
-	c, start := b.cache, time.Now()
+	return r.receive(b.cache, b.done)
+}
+
+// Aside runs read, which may wait for the file's mapping, on a goroutine that the reader can leave behind. Only one runs at
+// a time, since each may hold a thread.
+func (r *Reader) Aside(f *File, read func()) error {
+	if f.closed.Load() {
+		return ErrUnreadable
+	}
+	c, done := f.cache, make(chan struct{})
+	if err := r.receive(c, c.aside); err != nil {
+		return err
+	}
+	f.disk.Retain()
+	go func() {
+		read()
+		f.disk.Release()
+		close(done)
+		c.aside <- struct{}{}
+	}()
+	return r.receive(c, done)
+}
+
+// receive waits for the disk, until a channel gives or Stop says so.
+func (r *Reader) receive(c *Cache, done <-chan struct{}) error {
+	start := time.Now()
 	c.waits.Add(1)
 	c.waiting.Add(1)
 	defer c.waiting.Add(-1)
 	defer func() { c.waited.Add(uint64(time.Since(start))) }()
 	if r.Stop == nil {
-		<-b.done
+		<-done
 		return nil
 	}
 	for !r.Stop() {
@@ -197,7 +222,7 @@ func (r *Reader) wait(b *batch) error {
 			r.poll, r.timer = poll, time.AfterFunc(pollEvery, func() { close(poll) })
 		}
 		select {
-		case <-b.done:
+		case <-done:
 			return nil
 		case <-r.poll:
 			r.poll = nil

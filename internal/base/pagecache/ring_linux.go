@@ -73,7 +73,8 @@ func newRing(d *disk) *ring {
 // submit hands requests to the kernel. The disk keeps their number within that of the tickets.
 //
 // The kernel is told to refuse one that it cannot take without a wait, which then takes a goroutine. So Go need not be
-// told of the call, for which it would wake its monitor and hand the processor to another thread.
+// told of the call, for which it would wake its monitor and hand the processor to another thread. Only on a disk that
+// is behind is it told, since a filesystem may still wait to learn where a file lies.
 func (r *ring) submit(requests []request) {
 	const readVector, withSignal = 7, 1
 	var room [diskDepth]*ticket // each starts with its ioControl
@@ -97,8 +98,14 @@ func (r *ring) submit(requests []request) {
 		go r.collect()
 	}
 	r.mu.Unlock()
-	for len(tickets) > 0 {
-		n, _, refused := unix.RawSyscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(tickets)), uintptr(unsafe.Pointer(&tickets[0]))) //nolint:gosec // a system call
+	for behind := r.disk.backlog() >= busyDisk; len(tickets) > 0; {
+		var n uintptr
+		var refused unix.Errno
+		if behind {
+			n, _, refused = unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(tickets)), uintptr(unsafe.Pointer(&tickets[0]))) //nolint:gosec // a system call
+		} else {
+			n, _, refused = unix.RawSyscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(tickets)), uintptr(unsafe.Pointer(&tickets[0]))) //nolint:gosec // likewise
+		}
 		if refused != 0 {
 			go r.disk.readAlone(r.redeem(tickets[0]))
 			n = 1

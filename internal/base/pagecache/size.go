@@ -59,6 +59,7 @@ func (c *Cache) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+	go c.keepProgram(ctx)
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
 		spare := memory.Spare()
 		c.Resize(fairSize(c.Stats().Bytes, spare))
@@ -66,5 +67,14 @@ func (c *Cache) Run(ctx context.Context) {
 		start := time.Now()
 		c.preload(wait)
 		wait -= time.Since(start)
+	}
+}
+
+// keepProgram keeps the program in memory while searches need the disk.
+func (c *Cache) keepProgram(ctx context.Context) {
+	for !c.NeedDisk() || !memory.KeepProgram() {
+		if !clock.Sleep(ctx, 2*time.Second) {
+			return
+		}
 	}
 }

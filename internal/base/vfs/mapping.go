@@ -2,10 +2,8 @@ package vfs
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,17 +39,8 @@ func (m *osMapping) Bytes() []byte { return m.data }
 func (m *osMapping) Descriptor() (fd int, bypasses bool) { return m.fd, m.bypasses() }
 
 func (m *osMapping) Resident(at, n uint64) []byte {
-	size := uint64(unix.Getpagesize())
-	var room [64]byte
-	// The first page goes alone, since each that is asked about takes time, and one that is lacking settles it.
-	for from, step := at-at%size, size; from < at+n; from, step = from+step, uint64(len(room))*size {
-		part := m.data[from:min(from+step, at+n)]
-		pages := room[:(uint64(len(part))+size-1)/size]
-		//nolint:gosec // package unix has no wrapper
-		_, _, failed := unix.RawSyscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&part[0])), uintptr(len(part)), uintptr(unsafe.Pointer(&pages[0])))
-		if failed != 0 || slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 }) {
-			return nil
-		}
+	if !resident(m.data[at : at+n]) {
+		return nil
 	}
 	if m.scattered != nil { // which sets off no reading ahead
 		return m.scattered[at : at+n]
@@ -99,17 +88,8 @@ func (m *osMapping) Scattered() (_ []byte, err error) {
 	return m.scattered, errors.Join(unix.Madvise(m.scattered, unix.MADV_RANDOM), unix.Madvise(m.data, unix.MADV_SEQUENTIAL))
 }
 
-func (m *osMapping) Fetch(from, to uint64) {
-	from -= from % uint64(unix.Getpagesize())
-	_ = unix.Madvise(m.data[from:to], unix.MADV_WILLNEED) // only speed depends on it
-}
-
-func (m *osMapping) Favour(from, to uint64) {
-	from -= from % uint64(unix.Getpagesize())
-	_ = unix.Madvise(m.scattered[from:to], unix.MADV_NORMAL) // only speed depends on it
-}
-
 func (m *osMapping) ReadDisk(at, n uint64) ([]byte, error) {
+	giveWay()
 	m.bypasses()
 	// A direct read needs aligned memory, and the runtime aligns any allocation of this size.
 	const large = 64 << 10
@@ -125,8 +105,6 @@ type heapMapping []byte
 
 func (m heapMapping) Bytes() []byte              { return m }
 func (m heapMapping) Scattered() ([]byte, error) { return m, nil }
-func (m heapMapping) Fetch(_, _ uint64)          {}
-func (m heapMapping) Favour(_, _ uint64)         {}
 func (m heapMapping) ReadDisk(at, n uint64) ([]byte, error) {
 	return m[at:min(at+n, uint64(len(m)))], nil
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -85,7 +86,7 @@ func openFile(full string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return &osFile{File: f}, nil
 }
 
 func (root osFS) Map(name string) (Mapping, error) {
@@ -97,7 +98,7 @@ func (root osFS) Map(name string) (Mapping, error) {
 	if err != nil || size == 0 {
 		return heapMapping(nil), errors.Join(err, f.Close())
 	}
-	m := &osMapping{file: f, fd: int(f.(osFile).Fd())}
+	m := &osMapping{file: f, fd: int(f.(*osFile).Fd())}
 	m.bypasses = sync.OnceValue(func() bool { return bypassCache(m.fd) })
 	if m.data, err = unix.Mmap(m.fd, 0, int(size), unix.PROT_READ, unix.MAP_SHARED); err != nil {
 		return nil, errors.Join(fmt.Errorf("map %s: %w", name, err), f.Close())
@@ -149,7 +150,7 @@ func Evict(f File) error {
 	if watched, ok := f.(*watchedFile); ok {
 		f = watched.File
 	}
-	if onDisk, ok := f.(osFile); ok && err == nil {
+	if onDisk, ok := f.(*osFile); ok && err == nil {
 		dropCache(int(onDisk.Fd()))
 	}
 	return err
@@ -173,9 +174,13 @@ func (u *uncached) Write(data []byte) (int, error) {
 	return n, err
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	unsent atomic.Int64          // bytes written since the last chance to write behind
+	lost   atomic.Pointer[error] // what writing behind has met, for the next Sync to report
+}
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err

@@ -13,3 +13,7 @@ func dropCache(fd int) { bypassCache(fd) }
 
 // roomOn returns a filesystem's free bytes.
 func roomOn(disk *unix.Statfs_t) int64 { return int64(disk.Bavail) * int64(disk.Bsize) }
+
+// macOS has no call for either of these.
+func (f *osFile) writeBehind() {}
+func populate(pages)           {}

@@ -9,12 +9,30 @@ import (
 
 // Sync leaves out the file's timestamps, so that overwriting bytes in place
 // needs no commit of the filesystem's journal.
-func (f osFile) Sync() error {
-	if err := uninterrupted(unix.Fdatasync, int(f.Fd())); err != nil {
+func (f *osFile) Sync() error {
+	err := uninterrupted(unix.Fdatasync, int(f.Fd()))
+	if lost := f.lost.Swap(nil); lost != nil {
+		err = *lost
+	}
+	if err != nil {
 		return &fs.PathError{Op: "sync", Path: f.Name(), Err: err}
 	}
 	return nil
 }
+
+// writeBehind waits for what the disk was given of the file, and gives it the rest. Linux reports a failed write only
+// once, so that is kept. A system that refuses the call has lost nothing.
+func (f *osFile) writeBehind() {
+	err := uninterrupted(func(fd int) error {
+		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	}, int(f.Fd()))
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, fs.ErrPermission) {
+		f.lost.Store(&err)
+	}
+}
+
+// populate waits for some mapped pages. Linux before 5.14 refuses.
+func populate(p pages) { p.advise(unix.MADV_POPULATE_READ) }
 
 // uninterrupted repeats a call that a signal cut short, as package os does. The
 // runtime sends signals all the time, and some filesystems let them end a sync.

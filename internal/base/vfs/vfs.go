@@ -51,18 +51,13 @@ type File interface {
 	Sync() error
 }
 
-// Mapping is a file's content, valid until Close.
+// Mapping is a file's content, valid until Close. A process that answers searches reads it as scan.go says.
 type Mapping interface {
 	// Bytes is for reading in order: a page that is not in memory brings its neighbours from the disk.
 	Bytes() []byte
 	// Scattered is for a few bytes here and there, where megabytes for each would push what is
 	// in use out of a memory that is smaller than the file. It may be called once.
 	Scattered() ([]byte, error)
-	// Fetch starts reading the bytes in [from, to) that are not in memory, and does not wait for them.
-	Fetch(from, to uint64)
-	// Favour says that all of a part of Scattered is in constant use. Linux then keeps it in memory ahead of the rest,
-	// whose use it ignores, and reads a page's neighbours with it.
-	Favour(from, to uint64)
 	// ReadDisk returns up to n bytes from the disk, and neither uses nor fills the memory that caches
 	// the file, if the filesystem allows that. Both numbers must be multiples of 4,096.
 	ReadDisk(at, n uint64) ([]byte, error)

@@ -26,7 +26,7 @@ func (s *source) answer(conn Conn, m *message, data vfs.FS, from *store.Store) e
 		return errOutOfTurn
 	}
 	c.Data = content[c.Offset:min(c.Offset+chunkSize, int64(len(content)))]
-	if !vfs.Touch(func() { send(conn, message{Chunk: &c}) }) {
+	if vfs.PageIn(c.Data); !vfs.Touch(func() { send(conn, message{Chunk: &c}) }) {
 		return fmt.Errorf("%s cannot be read: %w", c.Name, vfs.ErrCorrupt)
 	}
 	return nil

@@ -45,8 +45,13 @@ func around(at uint64, list extent) extent {
 	if list.Len <= wholeBytes {
 		return list
 	}
-	from := max(at&^(runBytes-1), list.At)
-	return extent{from, min(at|(runBytes-1)+1, list.At+list.Len) - from}
+	return aroundBy(at, list, runBytes)
+}
+
+// aroundBy returns the part of e that is in the same aligned run of some length as an offset.
+func aroundBy(at uint64, e extent, run uint64) extent {
+	from := max(at&-run, e.At)
+	return extent{from, min(at|(run-1)+1, e.At+e.Len) - from}
 }
 
 // stream follows the misses of one window, to tell when they go forwards through the file.
@@ -176,7 +181,7 @@ func (c *condition) lacksTermIn(seg *reader) bool {
 func (s *Segment) expectSearches() {
 	l := &s.layout
 	for how, parts := range [...][]extent{
-		pagecache.Certain:  {l.Groups, l.Tree, l.TermIndex, l.TermKeys, l.TermTable},
+		pagecache.Certain:  {l.Groups, l.Tree, l.TermIndex, l.TermKeys, l.TermTable, l.section(idFilterSection).extent},
 		pagecache.Likely:   {l.Ticks},
 		pagecache.Possible: {l.section(termsSection).extent},
 	} {

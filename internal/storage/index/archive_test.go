@@ -313,8 +313,6 @@ type medium struct{ bytes []byte }
 
 func (m *medium) Bytes() []byte              { return m.bytes }
 func (m *medium) Scattered() ([]byte, error) { return m.bytes, nil }
-func (m *medium) Fetch(from, to uint64)      { _ = m.bytes[from:to] }
-func (m *medium) Favour(from, to uint64)     { _ = m.bytes[from:to] }
 func (m *medium) ReadDisk(at, n uint64) ([]byte, error) {
 	return m.bytes[at:min(at+n, uint64(len(m.bytes)))], nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -24,7 +25,7 @@ func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 func (s *Segment) Digest() (_ Digest, err error) {
 	defer guard(&err, trapFaults())
 	hash := sha256.New()
-	for chunk := range slices.Chunk(s.body.whole(), spareBytes) {
+	for chunk := range vfs.InOrder(s.body.whole()) {
 		hash.Write(chunk)
 	}
 	return Digest(hash.Sum(nil)), nil

@@ -1,9 +1,6 @@
 package index
 
-import (
-	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/wire"
-)
+import "tidewater/internal/base/wire"
 
 // FindIDs yields each live doc of parts that has one of ids. What it yields counts only if it returns no error.
 func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err error) {
@@ -19,7 +16,7 @@ func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err
 			}
 		case *Segment:
 			if f.mayBeIn(source) {
-				f.findIn(source, p)
+				f.findIn(f.reading.of(source), p)
 			}
 		}
 	}
@@ -36,7 +33,6 @@ type finder struct {
 	ids     []Key
 	yield   func(id, part int, doc uint32)
 	reading *reading
-	reader  *reader // the last that was needed
 	waiting [32]idSearch
 	started uint
 	sought  Bounds // of the ids, once that is needed
@@ -44,7 +40,7 @@ type finder struct {
 
 // idSearch is the search for one id in one segment.
 type idSearch struct {
-	segment  *Segment
+	segment  *reader
 	part, id int
 	block    uint64 // of the segment's id filter
 }
@@ -65,9 +61,8 @@ func (f *finder) mayBeIn(seg *Segment) bool {
 
 // findIn seeks all the ids in one segment. With many ids it prefetches ahead within the segment. A few go through
 // waiting, so that their cache misses overlap with those in the next segments.
-func (f *finder) findIn(seg *Segment, part int) {
+func (f *finder) findIn(seg *reader, part int) {
 	ids, filter, ahead := f.ids, seg.idFilter, len(f.waiting)
-	seg.expectIDs(len(ids))
 	if len(ids) < ahead || len(filter) == 0 {
 		for i := range ids {
 			f.start(idSearch{segment: seg, part: part, id: i})
@@ -76,7 +71,7 @@ func (f *finder) findIn(seg *Segment, part int) {
 	}
 	for i, id := range ids {
 		if i+ahead < len(ids) {
-			cpu.PrefetchAt(&filter[filter.blockOf(ids[i+ahead])*cacheLine])
+			seg.warmIDs(filter.blockOf(ids[i+ahead]))
 		}
 		if seg.mayHaveID(id, filter.blockOf(id)) {
 			f.lookUp(idSearch{segment: seg, part: part, id: i})
@@ -88,7 +83,7 @@ func (f *finder) findIn(seg *Segment, part int) {
 func (f *finder) start(next idSearch) {
 	if seg := next.segment; seg != nil && len(seg.idFilter) > 0 {
 		next.block = seg.idFilter.blockOf(f.ids[next.id])
-		cpu.Prefetch(seg.idFilter[next.block*cacheLine:][:1])
+		seg.warmIDs(next.block)
 	}
 	slot := &f.waiting[f.started%uint(len(f.waiting))]
 	p := *slot
@@ -100,10 +95,7 @@ func (f *finder) start(next idSearch) {
 
 // lookUp seeks an id that the filter has not ruled out in the segment's id table.
 func (f *finder) lookUp(p idSearch) {
-	if f.reader == nil || f.reader.Segment != p.segment {
-		f.reader = f.reading.of(p.segment)
-	}
-	doc, ok := f.reader.findID(f.ids[p.id])
+	doc, ok := p.segment.findID(f.ids[p.id])
 	f.found(p.id, p.part, doc, ok)
 }
 

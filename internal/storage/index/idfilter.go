@@ -4,7 +4,7 @@ import "math/bits"
 
 // idFilter is a Bloom filter of a segment's ids. Every new record is sought in every segment, and the filter rules out
 // all but one absent id in 200 by reading one cache line. It is a third of the size of the id table. Each block has a
-// checksum of its own, verified at every read, so it is read in place and not through a window.
+// checksum of its own, so a filter that is in memory is read in place, with no check of its pages.
 //
 //	block: | 7 words, u64, in each of which an id sets one bit | checksum u64 |
 //
@@ -21,11 +21,6 @@ const (
 type idBlock = [cacheLine]byte
 
 func emptyIDFilter(ids int) idFilter { return make(idFilter, (ids/idsPerBlock+1)*cacheLine) }
-
-// newIDFilter returns the filter in a section of a body.
-func newIDFilter(body []byte, section extent) idFilter {
-	return body[section.At+section.Len%cacheLine : section.At+section.Len]
-}
 
 // blockOf returns the number of an id's block. The filter must not be empty.
 func (f idFilter) blockOf(id Key) uint64 { return uint64(id.high) * uint64(len(f)/cacheLine) >> 32 }
@@ -87,17 +82,23 @@ func (f idFilter) probe(id Key, n uint64) (has, sound bool) {
 	return has, sum == le.Uint64(block[8*idBlockWords:])
 }
 
-// expectIDs counts the ids that are sought in the segment. Each would bring in one page of the filter from the disk. So
-// once they come to one for every fetchShare pages, it has the disk read the filter whole, which is far quicker.
-func (s *Segment) expectIDs(n int) {
-	const fetchShare = 64
-	enough := int64(len(s.idFilter) / pageBytes / fetchShare)
-	if s.idsSought.Load() >= enough {
-		return
+// mayHaveID is that of the segment, through the cache.
+func (s *reader) mayHaveID(id Key, n uint64) bool {
+	p, at := &s.pages, s.idFilterAt+n*cacheLine
+	if !p.onDisk {
+		return s.Segment.mayHaveID(id, n)
 	}
-	if sought := s.idsSought.Add(int64(n)); sought >= enough && sought-int64(n) < enough {
-		e := s.layout.section(idFilterSection)
-		s.body.favour(e.extent)
-		s.body.fetch(e.extent)
+	block := (*idBlock)(p.windows.page[:])
+	if !p.cache.CopyHeld(p.cached, block[:], at) {
+		p.want(aroundBy(at, extent{s.idFilterAt, uint64(len(s.idFilter))}, 2*runBytes)) // all its pages are in equal use
+		if p.cache.Read(p.cached, block[:], at) != nil {
+			p.raiseAlarm()
+			return true
+		}
 	}
+	has, _ := scanBlock(block, n, id.picks())
+	return has
 }
+
+// warmIDs prefetches a block of the filter.
+func (s *reader) warmIDs(n uint64) { s.pages.cached.Prefetch(s.idFilterAt+n*cacheLine, 1) }

@@ -2,12 +2,10 @@ package index
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/base/memory"
 	"tidewater/internal/base/pagecache"
 	"tidewater/internal/base/vfs"
 )
@@ -15,12 +13,13 @@ import (
 // pagefile is a segment's file as pages with checksums, and the only holder of its mapping. It is read in two ways.
 //
 // A search reads through the process's cache of checked pages, so it never waits in a page fault, and its wait for the
-// disk ends when it does. A scan, a merge or a repair reads the mapping. Mapped bytes can change at any moment: someone
-// writes the file, or the kernel drops a page and reads it again from a failing disk. So it copies each page and checks
-// the copy, every time. window.go has both ways, and parity.go what either does about a page that fails.
+// disk ends when it does. A scan, a merge or a repair reads the mapping, once vfs has paged it in. Mapped bytes can change
+// at any moment: someone writes the file, or the kernel drops a page and reads it again from a failing disk. So it copies
+// each page and checks the copy, every time. window.go has both ways, and parity.go what either does about a page that fails.
 type pagefile struct {
 	mapping vfs.Mapping     // nil for a body that was made in memory
 	cached  *pagecache.File // nil unless the segment is fit for searches
+	onDisk  bool
 
 	bytes  []byte // the body, which is the part that has checksums
 	sums   []byte
@@ -39,10 +38,7 @@ type pagefile struct {
 // pageCache returns the cache through which new segments are searched. Tests replace it.
 var pageCache = pagecache.Shared
 
-var (
-	nextAddress atomic.Uint64
-	bytesOpen   atomic.Int64 // of the bodies that can be searched
-)
+var nextAddress atomic.Uint64
 
 // newBody returns a body in memory. Its addresses are followed by a gap, so that no window runs into the next body.
 func newBody(bytes, sums []byte) pagefile {
@@ -54,6 +50,7 @@ func newBody(bytes, sums []byte) pagefile {
 func mappedBody(m vfs.Mapping, bytes, sums []byte) pagefile {
 	f := newBody(bytes, sums)
 	f.mapping = m
+	_, f.onDisk = m.(vfs.DiskMapping)
 	return f
 }
 
@@ -80,38 +77,24 @@ func openPagefile(m vfs.Mapping, data []byte, l layout) pagefile {
 func (f *pagefile) openCached() {
 	size := uint64(len(f.bytes))
 	sums := f.sums[:4*pageCount(size)]
-	if _, onDisk := f.mapping.(vfs.DiskMapping); onDisk {
-		f.fetch(extent{size, uint64(len(sums))})
+	if f.onDisk {
+		vfs.PageIn(sums)
 		sums = make([]byte, len(sums))
 		for at := 0; at < len(sums); at += pageBytes {
 			copyMapped(sums[at:min(at+pageBytes, len(sums))], f.sums[at:])
 		}
 	}
 	f.cached = pageCache().Open(f.mapping, size, func(page uint32, content []byte) bool { return hasSum(sums, page, content) })
-	bytesOpen.Add(int64(size))
-	runtime.AddCleanup(f, func(size int64) { bytesOpen.Add(-size) }, int64(size))
 }
 
 // whole returns all of the file unchecked, and inOrder the body, in the mapping that reads ahead.
 func (f *pagefile) whole() []byte   { return f.mapping.Bytes() }
 func (f *pagefile) inOrder() []byte { return slices.Clip(f.whole()[:len(f.bytes)]) }
 
-// fetch has the kernel start reading a part of the mapping.
-func (f *pagefile) fetch(e extent) {
-	const step = 128 << 10 // Linux may ignore any more of one request
-	for at, end := e.At, e.At+e.Len; at < end; at += step {
-		f.mapping.Fetch(at, min(at+step, end))
-	}
-}
-
-var physicalMemory = sync.OnceValue(memory.Physical)
-
-// favour has the kernel keep in memory a part of the mapping that is in constant use. A miss then reads up to
-// megabytes, so it does that only if the like parts of all open segments fit in a sixth of the memory.
-func (f *pagefile) favour(e extent) {
-	const least, memoryShare = 1 << 20, 6
-	if e.Len >= least && float64(e.Len)/float64(len(f.bytes))*float64(bytesOpen.Load()) <= float64(physicalMemory()/memoryShare) {
-		f.mapping.Favour(e.At, e.At+e.Len)
+// pageIn is vfs.PageIn for up to n bytes from an offset in some part of the mapping.
+func (f *pagefile) pageIn(mapped []byte, at, n uint64) {
+	if size := uint64(len(mapped)); f.onDisk && at < size {
+		vfs.PageIn(mapped[at:min(at+n, size)])
 	}
 }
 

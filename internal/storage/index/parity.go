@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+
+	"tidewater/internal/base/vfs"
 )
 
 // A segment's parity lets a reader work out a damaged page from the others. The body is cut
@@ -37,6 +39,7 @@ func addParity(parity []byte, at uint64, page []byte) []byte {
 // a checksum: damage can make a page agree with its parity, as when both are zeroed.
 func (f *pagefile) restore(damaged uint32) []byte {
 	asItLies := make([]byte, len(f.page(damaged)))
+	f.pageIn(f.spareSums, 4*uint64(damaged), 4)
 	readable := copyMapped(asItLies, f.page(damaged))
 	if readable && hasSum(f.spareSums, damaged, asItLies) {
 		return asItLies
@@ -61,8 +64,10 @@ func (f *pagefile) fromParity(damaged uint32) []byte {
 	}
 	defer ignoreFault()
 	at := uint64(damaged) * pageBytes
-	page := slices.Clone(f.parity[parityAt(at):][:len(f.page(damaged))])
 	block := at / blockBytes * blockBytes
+	f.pageIn(f.parity, parityAt(at), pageBytes)
+	f.pageIn(f.bytes, block, blockBytes)
+	page := slices.Clone(f.parity[parityAt(at):][:len(f.page(damaged))])
 	for other := block + at%stripBytes; other < min(block+blockBytes, uint64(len(f.bytes))); other += stripBytes {
 		if n := uint32(other / pageBytes); n != damaged {
 			subtle.XORBytes(page, page, f.page(n))
@@ -81,8 +86,11 @@ func (f *pagefile) rebuildSums(paritySum uint32, last []byte) (sums []byte) {
 	var parity []byte
 	changes := map[uint64]uint32{} // by offset in the parity, where any page differs from its stored checksum
 	buf := make([]byte, pageBytes)
+	var scan vfs.Scan
 	for n := range uint32(pageCount(uint64(len(f.bytes)))) {
 		at, page := uint64(n)*pageBytes, buf[:len(f.page(n))]
+		scan.Need(f.bytes, int(at), pageBytes)
+		scan.Need(f.sums, 4*int(n), 4)
 		if last != nil && at+pageBytes >= uint64(len(f.bytes)) {
 			page = last
 		} else if !copyMapped(page, f.page(n)) {
@@ -111,9 +119,13 @@ func (p *pages) patch(damaged uint32) (page []byte) {
 	if page == nil {
 		panic(badPage(damaged))
 	}
+	return p.keepPatch(damaged, page)
+}
+
+func (p *pages) keepPatch(n uint32, page []byte) []byte {
 	if p.patches == nil {
 		p.patches = map[uint32][]byte{}
 	}
-	p.patches[damaged] = page
+	p.patches[n] = page
 	return page
 }

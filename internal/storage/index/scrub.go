@@ -29,6 +29,8 @@ func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 	}
 	inBody := min(uint64(len(stored)), s.layout.Body-min(at, s.layout.Body))
 	page := uint32(at / pageBytes)
+	s.body.pageIn(s.body.sums, 4*uint64(page), 4*pageCount(inBody))
+	s.body.pageIn(s.body.whole(), at+inBody, uint64(len(stored))-inBody)
 	for content := range slices.Chunk(stored[:inBody], pageBytes) {
 		if !hasSum(s.body.sums, page, content) {
 			panic(badPage(page))
@@ -40,6 +42,7 @@ func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 		panic(damage("its end differs on the disk"))
 	}
 	if piece == s.Pieces()-1 {
+		s.body.pageIn(s.body.whole(), s.layout.Body, uint64(s.Size()))
 		l, _, err := readFooter(s.body.whole())
 		if err != nil || l.badFooter || checksum(s.body.parity) != s.layout.ParitySum {
 			panic(damage("its parity or its footer fails its checksum"))

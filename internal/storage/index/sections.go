@@ -79,22 +79,14 @@ func readAll(section *io.SectionReader) ([]byte, error) {
 // checkedBody reads a segment's body, within its bounds.
 type checkedBody struct{ segment *Segment }
 
-// ReadAt asks the disk for little more than p. A starting node reads only the two ends of a section, and the read-ahead
-// used for scans would cost it megabytes for each segment.
 func (b checkedBody) ReadAt(p []byte, at int64) (n int, err error) {
-	const ahead = 128 << 10
 	defer guard(&err, trapFaults())
-	from, to := uint64(at), uint64(at)+uint64(len(p))
-	if from/ahead != to/ahead {
-		b.segment.body.fetch(extent{from, min(to+ahead, b.segment.layout.Body) - from})
-	} else if len(p) > pageBytes {
-		b.segment.body.fetch(extent{from, to - from})
-	}
+	from := uint64(at)
 	read := beginReading()
 	defer read.end()
 	pages := &read.of(b.segment).pages
 	pages.searches = false
-	for part := range slices.Chunk(p, ahead) {
+	for part := range slices.Chunk(p, spareBytes) {
 		n += copy(part, pages.read(&pages.brief, from+uint64(n), uint64(len(part))))
 	}
 	return n, nil

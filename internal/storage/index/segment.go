@@ -25,7 +25,7 @@ type Segment struct {
 	plain        plainDocs
 	levels       levels
 	idFilter     idFilter
-	idsSought    atomic.Int64 // see expectIDs
+	idFilterAt   uint64
 	allSieves    atomic.Pointer[[]sieve]
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
 	heldTables   atomic.Pointer[tables]
@@ -46,13 +46,15 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	if err != nil {
 		return nil, err
 	}
+	vfs.PageIn(data[max(len(data)-pageBytes, 0):])
 	l, _, err := readFooter(data)
 	if err != nil {
 		return nil, err
 	}
 	s := newSegment(m, data, l)
 	if e := l.section(idFilterSection); e.version == idFilterVersion {
-		s.idFilter = newIDFilter(s.body.bytes, e.extent)
+		s.idFilterAt = e.At + e.Len%cacheLine
+		s.idFilter = s.body.bytes[s.idFilterAt : e.At+e.Len]
 	}
 	if l.Docs > 0 && !unlessDamaged(func() { s.wary().envelope(s.levels.top, 0, &s.root) }) {
 		s.root, s.badRoot = widestEnvelope, true
@@ -78,6 +80,7 @@ func (s *Segment) Verify() (err error) {
 		r.pages.checkedPage(page)
 	}
 	sound := false
+	s.body.pageIn(s.body.parity, 0, s.layout.Parity)
 	if unlessDamaged(func() { sound = checksum(s.body.parity) == s.layout.ParitySum }); !sound || s.layout.badFooter {
 		s.body.raiseAlarm()
 		panic(damage("its parity or one copy of its footer fails its checksum"))
@@ -136,15 +139,17 @@ func (s *reader) appendBody(dst []byte, doc uint32) []byte {
 // book returns the phrase book. It is a copy on the heap, since one body uses bytes from all over it.
 func (s *reader) book() book {
 	if s.phrases == nil {
-		s.phrases = s.sharedBook()
+		s.phrases = s.bookUntil(s.pages.cache.Stop)
 	}
 	return s.phrases
 }
 
-func (s *Segment) sharedBook() book {
+func (s *Segment) sharedBook() book { return s.bookUntil(nil) }
+
+func (s *Segment) bookUntil(stop func() bool) book {
 	held := s.heldBook.Load()
 	if e := s.layout.Book; held == nil {
-		read := beginReading()
+		read := beginReading().until(stop)
 		defer read.end()
 		held = new(unique.Make(wire.Lent(read.of(s).pages.read(new(window), e.At, e.Len))))
 		s.heldBook.Store(held)

@@ -5,6 +5,8 @@ import (
 	"io"
 	"math"
 	"slices"
+
+	"tidewater/internal/base/vfs"
 )
 
 // The checksums, the parity and the footers lie together at the end of a file, where one run of bad pages can take them
@@ -69,8 +71,9 @@ func (l *layout) spareSums(body []byte) []byte {
 func (f *pagefile) rebuildSpareSums(l layout) []byte {
 	spare, paritySum := l.section(spareSection), l.ParitySum
 	out, page := pageWriter{w: io.Discard}, make([]byte, pageBytes)
+	var scan vfs.Scan
 	for n := range uint32(spare.At / pageBytes) {
-		if !copyMapped(page, f.page(n)) {
+		if scan.Need(f.bytes, int(n)*pageBytes, pageBytes); !copyMapped(page, f.page(n)) {
 			return nil
 		}
 		out.write(page)

@@ -19,17 +19,17 @@ type tables struct {
 // sharedTables leads from the unique.Handle of a book to a weak pointer to its tables.
 var sharedTables sync.Map
 
-func (s *Segment) tables() *tables {
+func (s *reader) tables() *tables {
 	if t := s.heldTables.Load(); t != nil {
 		return t
 	}
 	return s.loadTables()
 }
 
-func (s *Segment) loadTables() *tables {
+func (s *reader) loadTables() *tables {
 	t := new(tables)
 	if s.layout.packed() {
-		s.sharedBook()
+		s.bookUntil(s.pages.cache.Stop)
 		t = tablesOf(*s.heldBook.Load())
 	}
 	s.heldTables.Store(t)

@@ -3,6 +3,7 @@ package index
 import (
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
@@ -37,7 +38,7 @@ type tallies struct {
 	mu  sync.Mutex
 	all map[tallyKey]tally
 
-	deadWords [property.Audiences]lastSum // by how many audiences are hidden; each has a lock of its own
+	deadWords [property.Audiences]atomic.Pointer[lastSum] // by how many audiences are hidden
 }
 
 func (ts *tallies) get(key tallyKey) (tally, bool) {

@@ -6,6 +6,7 @@ import (
 	"weak"
 
 	"tidewater/internal/base/pagecache"
+	"tidewater/internal/base/vfs"
 )
 
 // chunkBytes is the least that a search copies out of the cache.
@@ -31,6 +32,7 @@ type windows struct {
 	// shared has the long runs of bytes that cursors are at, by their address and length.
 	shared map[[2]uint64]weak.Pointer[window]
 	cache  pagecache.Reader
+	scan   vfs.Scan
 }
 
 // empty has the next reading use the segments again, and so notice any damage to them.
@@ -137,11 +139,37 @@ func (p *pages) checkedPage(n uint32) []byte {
 	if restored := p.patches[n]; restored != nil {
 		return restored
 	}
+	if p.onDisk {
+		if p.searches {
+			return p.pageAside(n)
+		}
+		p.scan.Need(p.mapped, int(n)*pageBytes, pageBytes)
+		p.scan.Need(p.sums, 4*int(n), 4)
+	}
 	page := p.windows.page[:len(p.pagefile.page(n))]
 	if !p.copyPage(page, p.mapped[uint64(n)*pageBytes:], n) {
 		return p.patch(n)
 	}
 	return page
+}
+
+// pageAside is checkedPage for a search that the cache has failed. Restoring a page may take seconds of the disk, which
+// the search need not wait out.
+func (p *pages) pageAside(n uint32) []byte {
+	var page []byte
+	var failed error
+	other := pages{pagefile: p.pagefile, windows: new(windows), mapped: p.bytes}
+	err := p.cache.Aside(p.cached, func() {
+		defer guard(&failed, trapFaults())
+		page = other.checkedPage(n)
+	})
+	if errors.Is(err, pagecache.ErrStopped) {
+		panic(stopped{})
+	}
+	if err != nil || failed != nil {
+		panic(badPage(n))
+	}
+	return p.keepPatch(n, page)
 }
 
 func (p *pages) uint32(at uint64) uint32 { return le.Uint32(p.read(&p.brief, at, 4)) }

@@ -117,3 +117,28 @@ func TestDamageDuringASearchIsNeverAWrongAnswer(t *testing.T) {
 	}
 	workers.Wait()
 }
+
+func TestIDsAreFoundThroughTheCacheEvenIfTheirFilterIsDamaged(t *testing.T) {
+	a := new(archive)
+	file := a.write(newMaker(35).records(5000), nil)
+	useCache(t, 16)
+	for _, spoilt := range []bool{false, true} {
+		if sound := a.parts[0].Source.(*Segment); spoilt {
+			clear(file[sound.idFilterAt+pageBytes:][:cacheLine])
+		}
+		s, alarms := openOnDisk(t, file), atomic.Int64{}
+		s.OnDamage(func() { alarms.Add(1) })
+		for want := 0; want < len(a.records[0]); want += 7 {
+			id := a.records[0][want].ID
+			if doc, ok, err := lookup(s, id); !ok || int(doc) != want || err != nil {
+				t.Fatalf("%s is at %d, %v, %v", id, doc, ok, err)
+			}
+			if _, ok, err := lookup(s, id+" not"); ok || err != nil {
+				t.Fatalf("an absent id: %v, %v", ok, err)
+			}
+		}
+		if alarms.Load() > 0 != spoilt {
+			t.Errorf("%d alarms, where damage is %v", alarms.Load(), spoilt)
+		}
+	}
+}

@@ -27,7 +27,7 @@ func loadDeleted(dir vfs.FS, file uint64, docs int) (deleted index.Bitmap, err e
 		return deleted, mustExist(err)
 	}
 	masks := make([]uint64, (docs+63)/64)
-	if !vfs.Touch(func() { err = decodeDeleted(masks, name, mapping.Bytes()) }) {
+	if vfs.PageIn(mapping.Bytes()); !vfs.Touch(func() { err = decodeDeleted(masks, name, mapping.Bytes()) }) {
 		err = fmt.Errorf("%s cannot be read: %w", name, vfs.ErrCorrupt)
 	}
 	return index.BitmapOf(masks), errors.Join(err, mapping.Close())

@@ -116,7 +116,7 @@ func DigestOf(name string, content []byte) Digest {
 	if path.Ext(name) == segmentSuffix {
 		content = content[digestedFrom(d.Size):]
 	}
-	if !vfs.Touch(func() { d.Hash = xxh3.Hash128(content).Bytes() }) {
+	if vfs.PageIn(content); !vfs.Touch(func() { d.Hash = xxh3.Hash128(content).Bytes() }) {
 		d.Size = -1
 	}
 	return d

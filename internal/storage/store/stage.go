@@ -157,7 +157,7 @@ func (s *Store) unlessFailed(file *stagedFile, err error) (*stagedFile, error) {
 
 // read gives use the whole file, which it must not keep.
 func (seg *segment) read(use func(content []byte)) error {
-	if !vfs.Touch(func() { use(seg.mapping.Bytes()) }) {
+	if vfs.PageIn(seg.mapping.Bytes()); !vfs.Touch(func() { use(seg.mapping.Bytes()) }) {
 		return fmt.Errorf("%s cannot be read: %w", fileName(seg.file, segmentSuffix), vfs.ErrCorrupt)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/summary/cells"
 )
@@ -78,7 +79,7 @@ func (r Run) Len() (n int) {
 // Slice returns a cursor before the first entry of one slice.
 func (r Run) Slice(slice int) (Cursor, error) {
 	from, to := r.end(slice-1), r.end(slice)
-	if from > to || to > uint64(len(r)-trailerSize) || checksum(0, r[from:to]) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
+	if from > to || to > uint64(len(r)-trailerSize) || r.sumOf(from, to) != binary.LittleEndian.Uint32(r.sliceRef(slice)[12:]) {
 		return Cursor{}, ErrDamaged
 	}
 	return Cursor{in: numbers{r, int(from)}, end: int(to)}, nil
@@ -113,6 +114,20 @@ func (e *Entry) Alone() Run {
 	}
 	w.finish(e.Records)
 	return w.data
+}
+
+// SmallRun is the size up to which all of a mapped run must be paged in before it is read.
+const SmallRun = 1 << 20
+
+// sumOf returns the CRC of some bytes. It pages in those of a large run, which their cursor then finds in memory.
+func (r Run) sumOf(from, to uint64) (sum uint32) {
+	if len(r) <= SmallRun {
+		return checksum(0, r[from:to])
+	}
+	for piece := range vfs.InOrder(r[from:to]) {
+		sum = checksum(sum, piece)
+	}
+	return sum
 }
 
 // Cursor reads the entries of one slice.

@@ -115,6 +115,8 @@ func openPack(fs vfs.FS, name string) (*pack, []slot, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	const mostHead = 64 << 10
+	vfs.PageIn(mapping.Bytes()[:min(len(mapping.Bytes()), mostHead)])
 	var slots []slot
 	if !vfs.Touch(func() { slots, err = readPack(mapping.Bytes()) }) {
 		err = vfs.ErrCorrupt

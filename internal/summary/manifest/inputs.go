@@ -110,6 +110,7 @@ func (in *inputs) open(name string) (run entry.Run, err error) {
 		return nil, err
 	}
 	in.mapped = append(in.mapped, mapping)
+	vfs.PageIn(mapping.Bytes()[max(len(mapping.Bytes())-entry.SmallRun, 0):])
 	err = touch(func() (err error) {
 		run, err = entry.CheckRun(mapping.Bytes())
 		for slice := 0; slice < entry.Slices && err == nil; slice++ {

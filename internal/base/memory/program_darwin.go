@@ -1,0 +1,4 @@
+package memory
+
+// KeepProgram does nothing on macOS.
+func KeepProgram() (locked bool) { return true }
