@@ -57,6 +57,8 @@ type backlog struct {
 	// Only the Witnessing task uses the rest. The ticket is for so many of the changes.
 	ticket  *register.Ticket
 	covered int
+	// nextLook spaces its looks while the node is cut off, since each wakes this task.
+	nextLook time.Duration
 }
 
 func (b *backlog) add(seq uint64, changes int, now time.Time) {
@@ -89,8 +91,12 @@ func (b *backlog) flush(m *Member) time.Duration {
 	if changes == 0 {
 		return Idle
 	}
+	now := m.cfg.Clock()
+	if now.Mono < b.nextLook {
+		return b.nextLook - now.Mono
+	}
 	if m.cutOff() {
-		if b.ticket != nil {
+		if b.nextLook = now.Mono + flushPoll; b.ticket != nil {
 			b.ticket.Abandon()
 		}
 		b.ticket = nil
@@ -99,7 +105,7 @@ func (b *backlog) flush(m *Member) time.Duration {
 	var err error
 	if b.ticket == nil {
 		b.covered = changes
-		b.ticket, err = m.Witness.Committed(m.cfg.Clock(), last, func() { m.cfg.Wake(Witnessing) })
+		b.ticket, err = m.Witness.Committed(now, last, func() { m.cfg.Wake(Witnessing) })
 	}
 	if b.ticket != nil {
 		progress, wait, failed := b.ticket.Step()
@@ -110,6 +116,8 @@ func (b *backlog) flush(m *Member) time.Duration {
 	}
 	if err == nil {
 		b.remove(b.covered)
+	} else {
+		b.nextLook = now.Mono + flushPoll
 	}
 	return flushPoll
 }
