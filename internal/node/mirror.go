@@ -102,7 +102,7 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	})
 	running.Go(func() { m.NoteInStep(ctx, inStep) })
 	running.Go(func() { m.keepMesh(ctx) })
-	running.Go(func() { m.threads.follow(ctx, vfs.Faults, cpu.NewShare()) })
+	running.Go(func() { m.threads.follow(ctx, cpu.NewShare()) })
 	m.tasks.run(ctx, m.step)
 	running.Wait()
 	m.core.Shelver().Close()

@@ -211,7 +211,7 @@ func (n *Node) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		n.threads.follow(ctx, vfs.Faults, cpu.NewShare())
+		n.threads.follow(ctx, cpu.NewShare())
 		return nil
 	})
 	group.Go(func() error {

@@ -52,7 +52,7 @@ func (s *Shelf) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.host.Go(func() { s.threads.follow(ctx, vfs.Faults, cpu.NewShare()) })
+	s.host.Go(func() { s.threads.follow(ctx, cpu.NewShare()) })
 	return shelflink.Serve(ctx, listener, s.cfg.Key, s.Server, func(err error) { s.noisy.Warn("refused a connection", "error", err) })
 }
 

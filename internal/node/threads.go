@@ -30,7 +30,6 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
-	forDisk    int // the least that follow wants
 	forLoad    int // as many as suit its use of CPU, unless it has borrowed; zero until that is known
 	// Each of these is made once at a time.
 	forQueue, forStarved, forLasting, forCommand loan
@@ -56,12 +55,8 @@ func (t *threads) applyLocked() {
 	} else if t.lent > 0 {
 		n = max(min(max(n, t.base)+t.lent, runtime.NumCPU()), t.base)
 	}
-	runtime.GOMAXPROCS(max(n, t.forDisk))
+	runtime.GOMAXPROCS(n)
 }
-
-// ThreadsPerCore is for a process that waits for the disk. Go does not know when a thread waits for a mapped page, and
-// so runs nothing in its place (journal/out-of-memory.md).
-const ThreadsPerCore = 3
 
 // A tuned process has enough threads for each to be busy for under mostBusy of its time. It gives some up once the rest would
 // have been half as busy at restLooks looks in a row. While a thread is idle, each message that ends a sleep wakes two, and
@@ -71,37 +66,22 @@ const mostBusy, restLooks = 0.7, 3
 // threadsFor returns how many threads a process needs that uses so many cores.
 func threadsFor(cores float64) int { return min(int(cores/mostBusy)+1, runtime.NumCPU()) }
 
-// follow gives any process ThreadsPerCore while it often waits for mapped pages, as in a merge on a slow disk, and a
-// tuned one the threads that suit its load. Faults returns how often it has waited so far. A crowded node does without, since looking would wake it.
-func (t *threads) follow(ctx context.Context, faults func() uint64, share *cpu.Share) {
-	const lookEvery, manyFaults, calmLooks = 200 * time.Millisecond, 10, 50
-	began, first, idle, suited := time.Now(), runtime.GOMAXPROCS(0), 0, 0
-	for before, calm, wait := faults(), calmLooks, lookEvery; !tuning.Crowded() && clock.Sleep(ctx, wait); {
-		now, wanted := faults(), 0
-		if calm++; now-before >= manyFaults*uint64(wait/lookEvery) {
-			calm = 0
+// follow gives a tuned process the threads that suit its load. A crowded node does without, since looking would wake it.
+func (t *threads) follow(ctx context.Context, share *cpu.Share) {
+	began, has, idle := time.Now(), runtime.GOMAXPROCS(0), 0
+	for tuning.On() && !tuning.Crowded() && clock.Sleep(ctx, time.Second) {
+		cores, had := share.At(time.Since(began)), has
+		if idle++; threadsFor(2*cores) >= has {
+			has, idle = max(has, threadsFor(cores)), 0
+		} else if idle >= restLooks {
+			has, idle = threadsFor(2*cores), 0
 		}
-		if wait = lookEvery; now == before && calm >= calmLooks {
-			wait = time.Second // so that an idle node sleeps
-		}
-		if before = now; calm < calmLooks {
-			wanted = ThreadsPerCore * cpu.Cores
-		}
-		switch cores, has := share.At(time.Since(began)), cmp.Or(suited, first); {
-		case !tuning.On():
-		case threadsFor(2*cores) >= has:
-			idle, suited = 0, max(has, threadsFor(cores))
-		default:
-			if idle++; idle >= restLooks {
-				idle, suited = 0, threadsFor(2*cores)
-			}
-		}
-		t.mu.Lock()
-		if wanted != t.forDisk || suited != t.forLoad {
-			t.forDisk, t.forLoad = wanted, suited
+		if has != had {
+			t.mu.Lock()
+			t.forLoad = has
 			t.applyLocked()
+			t.mu.Unlock()
 		}
-		t.mu.Unlock()
 	}
 }
 

@@ -78,23 +78,6 @@ func TestANodeThatIsNotTunedBorrowsNothing(t *testing.T) {
 	})
 }
 
-func TestAProcessHasMoreThreadsWhileItWaitsForPages(t *testing.T) {
-	onOneThread(t, false, func(threads *threads, want func(int)) {
-		var faults atomic.Uint64
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		go threads.follow(ctx, func() uint64 { return faults.Add(1) }, cpu.NewShare())
-		time.Sleep(time.Minute)
-		want(0)
-		faults.Add(100)
-		if time.Sleep(time.Second); runtime.GOMAXPROCS(0) != ThreadsPerCore*cpu.Cores {
-			t.Errorf("%d threads for %d cores", runtime.GOMAXPROCS(0), cpu.Cores)
-		}
-		time.Sleep(time.Minute)
-		want(0)
-	})
-}
-
 func TestATunedProcessRestsOnOneThreadUnlessItIsBusyOrPressed(t *testing.T) {
 	if runtime.NumCPU() < 2 {
 		return
@@ -105,7 +88,7 @@ func TestATunedProcessRestsOnOneThreadUnlessItIsBusyOrPressed(t *testing.T) {
 		var used time.Duration
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		go threads.follow(ctx, func() uint64 { return 0 }, &cpu.Share{Used: func() time.Duration {
+		go threads.follow(ctx, &cpu.Share{Used: func() time.Duration {
 			used += time.Second * time.Duration(percent.Load()) / 100
 			return used
 		}})

@@ -15,9 +15,6 @@ func DiskReads() uint64 {
 	return max(uint64(usage.Inblock)*512, uint64(usage.Majflt)*uint64(unix.Getpagesize()))
 }
 
-// Faults returns how often the process has waited for the disk to read a mapped page.
-func Faults() uint64 { return uint64(ownUsage().Majflt) }
-
 func ownUsage() (usage unix.Rusage) {
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for bad arguments
 	return usage
