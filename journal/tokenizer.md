@@ -68,6 +68,34 @@ Nanoseconds for a sentence of about 70 characters (24 in Japanese), the best of 
 
 The three NOAA files, whole, go at 312 MB/s, from 338. That is lost in the cost of [writing a record](sections.md#what-the-format-costs).
 
+## Second readings (version 5)
+
+Searches for `côte`, `20km`, `كيش` and `"آب سنگ"` were complete and empty, beside `C&ocirc;te`, `20㎞`, `کیش` and the compound with a half space.
+The difficulty is the upgrade. Any Latin word may hide behind a reference, so no word is safe to prune by, as all but 240 were for [radicals](bugs/radicals-were-spaces.md).
+
+| way | beside a member of 0.5.0 |
+| --- | --- |
+| Fold anew, and raise the version of queries and summaries | Every search for a word is `unsupported` across the releases. Nobody could upgrade one node at a time |
+| Fold anew, and keep those versions | An old planner asks for the Persian kaf, which a new summary no longer has: a false elimination of a record that was found yesterday. A new planner does the same to an old archive |
+| Only widen the query | Works for kaf and yeh, with 2ⁿ spellings. No query can find `ⓞⓘⓛ`, which has no term |
+| **Keep the first reading, and add a second as a further field** | Every word that an old planner can ask for is still there. A new planner asks for what was typed or its second reading, so old archives give all that they gave |
+
+So a query still names tokenizer 4 at most, and other members see the same version of summaries. Each archive's summary agrees with its own answers, which is what pruning needs.
+What an archive's own machines keep has `summary.KeysVersion`: the tiers' checkpoint, which a mirror copies too, and the sketches. A request for a shelf's entries names the tokenizer, and a shelf of 0.5.0 refuses it.
+Old segments keep their outlines and tags. Their entries come from parsing, and their words from the way of [searching before the rebuild](#searching-before-the-rebuild).
+
+References are decoded in the first reading instead, by the standard library. Nobody looks for `nbsp`, and they are the commonest case, which should not double a field.
+Squared letters are decomposed by `x/text`, in the second reading only, since `SonarⓇ` must still have `sonar`. `™` and `№` stay spaces.
+The seven Arabic letters are a table of our own: Unicode relates none of them, and Bleve's normalizer, which does, belongs to a whole search library. Teh marbuta stays apart from heh.
+
+The price: nearly every Persian field, and each Arabic one with a final `ى`, has its terms twice. Its words then count twice in a field twice as long, which moves a rank little.
+A planner checks each record by its own tokenizer, so across the releases an archive can be missing as `error` for a record that they read differently. That is never a wrong answer.
+All segments are rewritten, though most would give the same terms. A flag in the footer for "only plain text" would spare the next version that.
+
+An ampersand now stops the loop for ASCII, which costs one more instruction for 16 bytes. BENCH
+
+Stemmers, a thesaurus and corrections need no further version: each is a choice among folded words in the query.
+
 ## Pinning the tables
 
 `x/text` picks its tables by the compiler: Unicode 15.0 with Go 1.26, and 17.0 with 1.27. Two members that built one release with different compilers

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/entry"
 )
@@ -19,6 +20,10 @@ const (
 	SectionName    = "summary"
 	SectionVersion = property.Version<<32 | PlaceVersion<<16 | WordVersion
 )
+
+// KeysVersion is that of what an archive's own machines keep of its words: its tiers, and its segments' sketches. Unlike
+// WordVersion, which other members compare, it follows every change of the tokenizer.
+const KeysVersion = words.Version<<56 | SectionVersion
 
 // Write stores s. Numbers are varints, and times are in seconds. The segment around it has the version and the checksums.
 //

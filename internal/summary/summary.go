@@ -21,7 +21,7 @@ const (
 	PlaceVersion = uint64(geo.Version)<<8 | 2
 	// WordVersion covers the tokenizer, the keys of tags, and that an outline has a census of properties. Summaries of
 	// one version may differ in the keys of text that is words.Recased, and of words for which words.HasRadicalForm holds, so
-	// nothing is ruled out by those.
+	// nothing is ruled out by those. They have the words of second readings just if their owner matches those.
 	WordVersion = uint64(words.Alike)<<8 | 6
 )
 

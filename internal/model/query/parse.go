@@ -28,6 +28,25 @@ func ParseText(text string) (*Query, error) {
 	case strings.TrimSpace(text) == "":
 		return nil, nil
 	}
+	q, err := parseReading(text)
+	others := words.OtherReadings(text)
+	if err != nil || len(others) == 0 {
+		return q, err
+	}
+	trees := []*Query{q}
+	for _, other := range others {
+		if q, err = parseReading(other); err != nil {
+			return nil, err
+		}
+		trees = append(trees, q)
+	}
+	if q = anyReading(trees); q.countWords() > MaxWords {
+		return nil, fmt.Errorf("more than %d words, counting their other spellings", MaxWords)
+	}
+	return q, nil
+}
+
+func parseReading(text string) (*Query, error) {
 	p := parser{rest: text}
 	p.advance()
 	q := p.or(0)

@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/words"
 )
 
 // SameTerms reports whether a body is sure to have the text and tags now that it had under an earlier
 // version of the tokenizer. The first differs only beyond ASCII, at apostrophes, and in our own properties.
-// The second differs only in text that is words.Recased or has a radical, and the third only in the latter.
+// The others differ only in text that is words.Reread, before the fourth if it has a radical, and the second if it is words.Recased.
 func SameTerms(tokenizer uint64, body []byte) bool {
-	if tokenizer == words.Alike || tokenizer == words.BeforeRadicals {
-		text := string(body)
-		return !bytes.Contains(body, []byte(`\u`)) && !words.HasRadical(text) && (tokenizer != words.Alike || !words.Recased(text))
+	text := wire.Lent(body)
+	if words.Reread(text) {
+		return false
+	}
+	if words.Alike <= tokenizer && tokenizer <= words.BeforeReadings {
+		return !bytes.Contains(body, []byte(`\u`)) && (tokenizer > words.BeforeRadicals || !words.HasRadical(text)) &&
+			(tokenizer > words.Alike || !words.Recased(text))
 	}
 	for _, odd := range [...]string{"'", "`", `\u`, "tidewater:"} {
 		if tokenizer != 1 || bytes.Contains(body, []byte(odd)) {

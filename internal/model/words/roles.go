@@ -23,10 +23,11 @@ const (
 	stacking              // likewise, but two in a row may need to be put in order, as a Thai vowel and tone do
 )
 
-// character is how one is folded, and its role.
+// character is how one is folded, its role, and its second reading if it has one.
 type character struct {
-	folded string
-	role   role
+	folded, other string
+	role          role
+	respelled     bool // in some place
 }
 
 // seen remembers the characters in common use.
@@ -34,12 +35,12 @@ var seen [1 << 16]atomic.Pointer[character]
 
 func characterFor(r rune) *character {
 	if int(r) >= len(seen) {
-		return &character{folded: foldRune(r)}
+		return &character{folded: foldRune(r), respelled: isBoxed(r)}
 	}
 	c := seen[r].Load()
 	if c == nil {
-		c = &character{folded: foldRune(r)}
-		c.role = roleOf(c.folded)
+		c = &character{folded: foldRune(r), other: otherLetter(r)}
+		c.role, c.respelled = roleOf(c.folded), c.other != "" || r == halfSpace || isBoxed(r)
 		seen[r].Store(c)
 	}
 	return c

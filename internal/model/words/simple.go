@@ -11,7 +11,7 @@ var simple = func() (folded [256]byte) {
 		switch {
 		case isAlphanumeric(c):
 			folded[c] = c | 0x20 // digits have that bit already
-		case c != '\'' && c != '`':
+		case c != '\'' && c != '`' && c != '&':
 			folded[c] = ' '
 		}
 	}

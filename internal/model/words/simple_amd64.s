@@ -18,7 +18,8 @@ TEXT ·foldBlocks(SB), NOSPLIT, $0-72
 	SPLAT(0x9a, X10) // 26 above that
 	SPLAT(0x50, X11) // likewise for '0'
 	SPLAT(0x8a, X12)
-	SPLAT(0x27, X13) // an apostrophe
+	SPLAT(0x01, X7)
+	SPLAT(0x27, X13) // an apostrophe, or with that bit set, an ampersand
 	SPLAT(0x60, X14) // a grave accent
 
 block:
@@ -39,6 +40,7 @@ block:
 	POR X8, X1 // all else is a space
 	MOVOU X1, (DI)(R11*1)
 	MOVO X0, X2
+	POR X7, X2
 	PCMPEQB X13, X2
 	POR X0, X2
 	PCMPEQB X14, X0

@@ -6,12 +6,16 @@ import "strings"
 
 // Version changes whenever some text would give different words or tags. Stored
 // segments name it, and are rebuilt if theirs is another.
-const Version = 4
+const Version = 5
 
-// BeforeRadicals is the version before, which differs only in taking radicals for spaces.
+// BeforeReadings is the version before, which differs only in text that is Reread. No query needs a later one: a member
+// that has it answers without second readings, and its summaries agree with those answers.
+const BeforeReadings = 4
+
+// BeforeRadicals is the one before that, which also takes radicals for spaces.
 const BeforeRadicals = 3
 
-// Alike is the earliest version that gives the same words and tags as this one for all text that is not Recased and has
+// Alike is the earliest version that gives the same words and tags as BeforeReadings for all text that is not Recased and has
 // no radical. Between the two, only such text needs stored terms to be rebuilt, or members to run the same release.
 const Alike = 2
 
@@ -31,13 +35,23 @@ const (
 // Append appends the words of a record's text, with one space between positions.
 // A word is a run of letters and digits, folded so that case and accents do not count.
 // In a script that is written without spaces, each character with its marks is a word.
-func Append(dst []byte, text string) []byte {
-	start := len(dst)
+// A second reading of the text follows as a field of its own, after a '\n'.
+func Append(dst []byte, text string) []byte { return appendReadings(dst, text, true) }
+
+// appendReadings appends the words of text as it stands, and if both is set, those of any second reading.
+func appendReadings(dst []byte, text string, both bool) []byte {
+	start, odd := len(dst), false
 	for i := 0; ; {
 		var n int
 		dst, n = appendSimple(dst, text[i:], len(dst) > start && dst[len(dst)-1] != ' ')
 		if i += n; i == len(text) {
 			break
+		}
+		if text[i] == '&' {
+			if _, n := cutEntity(text[i:]); n == 0 {
+				dst, i = endWord(dst, start), i+1
+				continue
+			}
 		}
 		// The word so far is taken back, and read again with all up to the next space.
 		from, to := i, i
@@ -47,10 +61,15 @@ func Append(dst []byte, text string) []byte {
 		for to < len(text) && text[to] > ' ' {
 			to++
 		}
-		dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, text[from:to]), to
+		stretch := unescaped(text[from:to])
+		odd = odd || mayRespell(stretch)
+		dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, stretch), to
 	}
 	if len(dst) > start && dst[len(dst)-1] == ' ' {
 		dst = dst[:len(dst)-1]
+	}
+	if odd && both {
+		return appendSecondReading(dst, start, text)
 	}
 	return dst
 }
@@ -65,9 +84,9 @@ func endWord(dst []byte, start int) []byte {
 	return dst
 }
 
-// Split returns the words of a query's text: the first that Append gives at each position.
+// Split returns the words of a query's text: the first that Append gives at each position of one reading.
 func Split(text string) []string {
-	all := strings.Fields(string(Append(nil, text)))
+	all := strings.Fields(string(appendReadings(nil, unboxed(text), false)))
 	for i, position := range all {
 		all[i], _, _ = strings.Cut(position, string(Also))
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 func fold(text string) string {
-	return strings.NewReplacer(string(Also), "|", string(Then), "|").Replace(string(Append(nil, text)))
+	first := appendReadings(nil, text, false)
+	return strings.NewReplacer(string(Also), "|", string(Then), "|").Replace(string(first))
 }
 
 func TestAppend(t *testing.T) {
@@ -63,7 +64,15 @@ func TestEveryLetterMatchesItsOtherForms(t *testing.T) {
 	}
 }
 
+// finds reports whether some reading of a phrase is in a text.
+func finds(phrase, text string) bool {
+	return slices.ContainsFunc(append(OtherReadings(phrase), phrase), func(reading string) bool {
+		return len(Split(reading)) > 0 && HasPhrase(string(Append(nil, text)), Split(reading), nil)
+	})
+}
+
 func FuzzAppend(f *testing.F) {
+	f.Add("R&D C&ocirc;te&#39;s &amp;lt; &copyright; 20㎞ ῃ \u06a9\u06cc\u200c\u0634")
 	f.Add("Érosion côtière ½ \u0301x")
 	f.Add("O‘ahu's 1990's 'a''b 東京データ해안 ฝั่ง")
 	f.Fuzz(func(t *testing.T, text string) {
@@ -71,11 +80,14 @@ func FuzzAppend(f *testing.F) {
 		if !utf8.ValidString(got) || got != strings.Join(strings.Fields(got), " ") || strings.ContainsFunc(got, unicode.IsControl) {
 			t.Fatalf("%q gives %q", text, got)
 		}
-		if slow := string(appendUnicode(nil, 0, text)); slow != string(Append(nil, text)) {
-			t.Fatalf("%q gives %q, but %q without the path for ASCII", text, got, slow)
+		if first := appendReadings(nil, text, false); string(first) != string(appendUnicode(nil, 0, unescaped(text))) {
+			t.Fatalf("%q gives %q, but other words without the path for ASCII", text, got)
 		}
-		if phrase := Split(text); slices.Contains(phrase, "") || len(phrase) > 0 && !HasPhrase(string(Append(nil, text)), phrase, nil) {
+		if phrase := Split(text); slices.Contains(phrase, "") || len(phrase) > 0 && !finds(text, text) {
 			t.Fatalf("%q is not found by its own words %q", text, phrase)
+		}
+		if first := appendReadings(nil, text, false); !Reread(text) && string(first) != string(Append(nil, text)) {
+			t.Fatalf("%q has a second reading, and is not Reread", text)
 		}
 		if twice := fold(text + " " + text); twice != strings.TrimSpace(got+" "+got) {
 			t.Fatalf("%q depends on its neighbours: %q", text, twice)
@@ -91,10 +103,22 @@ func TestSpellingsFindEachOther(t *testing.T) {
 		"l'érosion d’Ouessant":     {"érosion d'Ouessant", "ouessant", "l'erosion", "-rosion"},
 		"Jeanne d'Arc, a'a lava":   {"jeanne d arc", "a a lava", "-a a a", "-arc d"},
 		"O'Brien's boat, Oʻahu’s":  {"O'Brien", "obrien boat", "o brien s boat", "oahu", "-obrien o", "-s obrien"},
-		"Hawaiʻi":                  {"hawaii", "Hawai'i"},
-		"Coeur, Aero":              {"cœur ærø"},
-		"東京湾の海岸侵食調査":               {"海岸", "東京湾", "侵食調査", "-岸海", "-東海"},
-		"センチネルデータ":                 {"データ", "ﾃﾞｰﾀ", "-テータ"},
+		"C&ocirc;te d&#39;Opale: salt&nbsp;marsh &amp; &#x6D77;岸": {"côte dopale", "salt marsh 海岸", "C&ocirc;te", "-nbsp", "-amp", "-ocirc"},
+		"R&D at ?a=1&copy=2&notes;x &amp;lt;":                     {"r d", "copy 2 notes x", "lt"},
+		"a slick of 20㎞ at 18℃, ⓞⓘⓛ, ㈱, SonarⓇ, №5":               {"slick of 20km", "20㎞", "18°C oil 株", "sonar", "5", "-20kg", "-20㎏"},
+		"20km, 3m²":               {"20㎞ 3㎡"},
+		"ἐν θαλάσσῃ":              {"εν θαλασση", "θαλάσσηι"},
+		"θαλασση":                 {"θαλάσσῃ", "-θαλάσσηι"},
+		"\u06a9\u06cc\u0634 reef": {"\u0643\u064a\u0634 reef", "\u06a9\u064a\u0634", "-reef \u0643\u064a\u0634"},
+		"\u0643\u064a\u0634":      {"\u06a9\u06cc\u0634", "\ufb90\ufbff\ufeb6"},
+		"آب\u200cسنگی a":          {"آب سنگی a", "آبسنگي a", "سنگي", "آب\u200cسنگي", "-سنگی آب"},
+		"آب سنگ":                  {"آب\u200cسنگ", "-آبسنگ"},
+		"آبسنگ":                   {"آب\u200cسنگ"},
+		"Auf\u200clage":           {"auflage", "-lage"},
+		"Hawaiʻi":                 {"hawaii", "Hawai'i"},
+		"Coeur, Aero":             {"cœur ærø"},
+		"東京湾の海岸侵食調査":              {"海岸", "東京湾", "侵食調査", "-岸海", "-東海"},
+		"センチネルデータ":                {"データ", "ﾃﾞｰﾀ", "-テータ"},
 		"การกัดเซาะชายฝั่ง":          {"ชายฝั่ง", "กัดเซาะ", "-ชายฝ"},
 		"ការហូរច្រោះឆ្នេរសមុទ្រ":     {"ឆ្នេរ"},
 		"부산 해안의 침식":                  {"해안", "-해아"},
@@ -102,7 +126,7 @@ func TestSpellingsFindEachOther(t *testing.T) {
 	} {
 		for _, q := range queries {
 			q, absent := strings.CutPrefix(q, "-")
-			if HasPhrase(string(Append(nil, text)), Split(q), nil) == absent {
+			if finds(q, text) == absent {
 				t.Errorf("%q in %q: want %v", q, text, !absent)
 			}
 		}
@@ -127,14 +151,17 @@ func TestCaseNeverCounts(t *testing.T) {
 // Stored segments and other members rely on one Version giving the same words for good. If this
 // fails after a change here, or an upgrade of Go or a library, raise Version and add its digest.
 func TestVersionPinsEveryCharacter(t *testing.T) {
-	digests := map[int]string{4: "708c4ff86995b730eb9d96b5797d41d0"}
+	digests := map[int]string{4: "708c4ff86995b730eb9d96b5797d41d0", 5: "070a1008d86f22d701b0771f18ee7da1"}
 	const unrecased = "bd2da04c5aae7e535e749c89a50964c9" // as version Alike gave it
-	sum, alike := sha256.New(), sha256.New()
+	sum, first, alike := sha256.New(), sha256.New(), sha256.New()
 	for r := range rune(unicode.MaxRune + 1) {
 		if r < 0x40000 || 0xe0000 <= r && r < 0xe1000 { // the planes in use
 			c := string(r)
-			terms := append(Append(nil, c+c+" a"+c+"b 1"+c+"2 a'"+c), FoldTag("A"+c)...)
-			if sum.Write(terms); HasRadical(c) { // which was a space
+			text := c + c + " a" + c + "b 1" + c + "2 a'" + c
+			terms := appendReadings(nil, text, false)
+			terms = append(terms, FoldTag("A"+c)...)
+			sum.Write(Append(slices.Clip(terms), text+" \u0628"+c+"\u0628"))
+			if first.Write(terms); HasRadical(c) { // which was a space
 				terms = append(Append(nil, "a b 1 2 a'"), FoldTag("A"+c)...)
 			}
 			if !Recased(c) {
@@ -144,6 +171,9 @@ func TestVersionPinsEveryCharacter(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%x", sum.Sum(nil)[:16]); got != digests[Version] {
 		t.Errorf("version %d now has the digest %s", Version, got)
+	}
+	if got := fmt.Sprintf("%x", first.Sum(nil)[:16]); got != digests[BeforeReadings] {
+		t.Errorf("the first reading now has the digest %s, so earlier members would prune by other words", got)
 	}
 	if got := fmt.Sprintf("%x", alike.Sum(nil)[:16]); got != unrecased {
 		t.Errorf("the text that is not recased now has the digest %s, so Alike must be raised too", got)

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
+	terms "tidewater/internal/summary/entry"
 )
 
 // The segment has terms in which Cherokee's cases are apart, and columns in which large numbers are rounded.
@@ -150,6 +151,49 @@ func TestRadicalsChangeNoRankAndNoPhraseSkipsOne(t *testing.T) {
 		}
 		if got := must(Search(a.parts, ownArchive, must(query.ParseText("海岸")), query.Page{Limit: 1, Count: true}, nil)).Count; got != 1500 {
 			t.Errorf("outdated %v: the phrase is in %d", outdated, got)
+		}
+		a.merge(nil)
+	}
+}
+
+func TestSecondReadingsAreFoundAndSummarisedInSegmentsThatLackThem(t *testing.T) {
+	titles := [][2]string{{"C&ocirc;te", "c ocirc te"}, {"20\u339e", "20"}, {"\u06a9\u06cc\u0634", "\u06a9\u06cc\u0634"}, {"plain", "plain"}} // and their former words
+	var records, misread []*record.Record
+	for i := range 200 {
+		r := must(record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":"%s"}}`, i, titles[i%4][0])))
+		other := *r
+		other.Text = titles[i%4][1]
+		records, misread = append(records, r), append(misread, &other)
+	}
+	var file bytes.Buffer
+	a, byDoc := new(archive), make([]*record.Record, len(records))
+	for i, doc := range must(Write(&file, misread, nil)) {
+		byDoc[doc] = records[i]
+	}
+	a.add(must(openBytes(withFooter(file.Bytes(), func(l *layout) { l.sections[2].version = words.BeforeReadings }))), byDoc)
+	for _, outdated := range []bool{true, false} {
+		seg, source, keys := a.parts[0].Source.(*Segment), a.parts[0].Summary(), map[terms.Key]bool{}
+		if got := seg.Outdated(); got != outdated {
+			t.Fatalf("Outdated() = %v", got)
+		}
+		if err := source.Runs(0, func(run terms.Run) error {
+			for slice := range terms.Slices {
+				for c := must(run.Slice(slice)); c.Next(); {
+					keys[c.Key] = true
+				}
+			}
+			return nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		for word, want := range map[string]int64{"cote": 50, "20km": 50, "20": 50, "\u0643\u064a\u0634": 50, "plain": 50, "ocirc": 0} {
+			q := must(query.ParseText(word))
+			if got := must(Search(a.parts, ownArchive, q, query.Page{Limit: 1, Count: true}, nil)).Count; int64(got) != want {
+				t.Errorf("outdated %v: %s finds %d", outdated, word, got)
+			}
+			if _, may := must(ParseSketch(must(seg.Sketch(nil)))).MayMatch(q.Split()); want > 0 && (!may || !keys[terms.WordKey(word)]) {
+				t.Errorf("outdated %v: the sketch or the entries rule out %s", outdated, word)
+			}
 		}
 		a.merge(nil)
 	}

@@ -151,7 +151,7 @@ func (seg *reader) searchGrouped(s *searcher) {
 	g, before, steps, key := &s.groups, s.count, s.poll.total, s.tallyKey(d)
 	t, known := seg.groupTallies.get(key)
 	gone, related := s.deleted.since(t.deleted)
-	if known = known && related && !seg.staleTerms && !seg.staleFor(s.request.query); known {
+	if known = known && related && !seg.staleTags && !seg.staleFor(s.request.query); known {
 		g.notes, s.count = append(g.notes, t.notes...), before+t.count
 		if len(gone) == 0 {
 			return

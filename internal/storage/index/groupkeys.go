@@ -102,7 +102,7 @@ func (seg *reader) group(s *searcher, matches set) {
 			seg.groupByTile(s, i, matches)
 		case !grouping.Kind.IsTag():
 			seg.groupByTime(s, grouping.Kind, matches)
-		case !seg.staleTerms:
+		case !seg.staleTags:
 			seg.groupByTag(s, i, matches)
 		default:
 			eachDoc(s, matches, parseSteps, func(doc uint32) {

@@ -124,7 +124,7 @@ func (g *valueGrouper) findKeys() {
 		eachDoc(g.searcher, g.run, 1, func(doc uint32) { grouping.KeysOf(view.records[doc], func(key bucket.Key) { g.add(key, doc) }) })
 	case !grouping.Kind.IsTag():
 		g.keyByRows(seg)
-	case seg.staleTerms:
+	case seg.staleTags:
 		eachDoc(g.searcher, g.run, 1, func(doc uint32) {
 			if r := seg.recordFor(g.searcher, doc); r != nil {
 				grouping.KeysOf(r, func(key bucket.Key) { g.add(key, doc) })

@@ -225,7 +225,7 @@ func (p Part) OutlineOf(a property.Audience, clock record.Time) (_ *summary.Summ
 		return p.Summary().LoadOutline()
 	}
 	var stored *Outlines
-	if seg, ok := p.Source.(*Segment); ok && seg.has(outlineSection, outlineVersion) && !seg.staleTerms {
+	if seg, ok := p.Source.(*Segment); ok && seg.has(outlineSection, outlineVersion) && !seg.staleTags {
 		if stored, err = seg.readOutlines(); err != nil {
 			return nil, err
 		}

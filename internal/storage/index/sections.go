@@ -55,9 +55,10 @@ func (s *Segment) has(name string, version uint64) bool {
 
 func (s *Segment) hasTerms() bool { return s.has(termsSection, words.Version) }
 
-// hasAlikeTerms also holds for terms that lack only the radicals.
-func (s *Segment) hasAlikeTerms() bool {
-	return s.hasTerms() || s.has(termsSection, words.BeforeRadicals)
+// hasTags holds if the terms have today's tags, whatever their words.
+func (s *Segment) hasTags() bool {
+	version := s.layout.section(termsSection).version
+	return words.BeforeRadicals <= version && version <= words.Version
 }
 
 // Section returns a derived section, or nil if the segment has none of that name and version.

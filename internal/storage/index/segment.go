@@ -20,7 +20,7 @@ type Segment struct {
 	foundOffsets atomic.Pointer[[]uint64] // see offsets.go
 	body         pagefile
 	layout       layout
-	staleTerms   bool                 // see stale.go
+	staleTags    bool                 // see stale.go
 	ideographs   atomic.Pointer[bool] // see hasIdeographs
 	plain        plainDocs
 	levels       levels
@@ -67,7 +67,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 // newSegment returns a segment with the body that a layout describes in data, which is m's content.
 func newSegment(m vfs.Mapping, data []byte, l layout) *Segment {
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), body: openPagefile(m, data, l)}
-	s.staleTerms = !s.hasAlikeTerms()
+	s.staleTags = !s.hasTags()
 	return s
 }
 

@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/model/words"
 	"tidewater/internal/summary"
 )
 
@@ -19,7 +18,7 @@ import (
 // Most segments have a few misplaced docs far from the others, or one as wide as an ocean, and would be needed by every
 // search of those places. So the zones with the fewest docs are listed: the filter also says which terms each has.
 //
-//	| summary.SectionVersion u64 | zones uvarint | (envelope, listed u8) ... | length, filter |
+//	| summary.KeysVersion u64 | zones uvarint | (envelope, listed u8) ... | length, filter |
 type Sketch struct {
 	zones  []zone     // in the order of the curve
 	groups []envelope // of each zonesPerGroup
@@ -113,7 +112,7 @@ func (k *Sketch) mayMeet(q *query.Query, zone int) bool {
 	}
 	switch q.Op {
 	case query.Word, query.Phrase:
-		return !slices.ContainsFunc(q.Words, func(word string) bool { return !mayHave(word) && !words.HasRadicalForm(word) })
+		return !slices.ContainsFunc(q.Words, func(word string) bool { return !mayHave(word) })
 	case query.Tags:
 		return slices.ContainsFunc(q.Words, mayHave)
 	case query.And, query.Sequence, query.Pattern:
@@ -128,7 +127,7 @@ func (k *Sketch) mayMeet(q *query.Query, zone int) bool {
 // ParseSketch reads what Segment.Sketch returned, and keeps those bytes. It refuses the sketch of a release that reads words otherwise.
 func ParseSketch(encoded []byte) (*Sketch, error) {
 	k, r := new(Sketch), wire.NewReader(encoded)
-	if r.Uint64() != summary.SectionVersion {
+	if r.Uint64() != summary.KeysVersion {
 		r.Fail()
 	}
 	k.zones = make([]zone, r.Count(envelopeBytes+1))

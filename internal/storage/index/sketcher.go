@@ -23,12 +23,12 @@ func (s *Segment) Sketch(stop func() bool) (encoded []byte, err error) {
 	}
 	k := v.sketcher()
 	var c cursor
-	for terms := r.termsFrom(0, nil); !s.staleTerms && terms.next() && !poll.spend(int(terms.list.docs)); k.endTerm(terms.term) {
+	for terms := r.termsFrom(0, nil); s.hasTerms() && terms.next() && !poll.spend(int(terms.list.docs)); k.endTerm(terms.term) {
 		for c.reset(r, terms.list); c.load(0); {
 			k.addDocs(c.docs[:c.n])
 		}
 	}
-	return k.encode(!s.staleTerms), poll.err
+	return k.encode(s.hasTerms()), poll.err
 }
 
 // survey gathers the zones of a segment.
@@ -145,7 +145,7 @@ func (k *sketcher) encode(hasTerms bool) []byte {
 			filter.add(Key{hash: key.hash, high: key.high})
 		}
 	}
-	encoded := binary.AppendUvarint(le.AppendUint64(nil, summary.SectionVersion), uint64(len(k.zones)))
+	encoded := binary.AppendUvarint(le.AppendUint64(nil, summary.KeysVersion), uint64(len(k.zones)))
 	for _, z := range k.zones {
 		encoded = wire.AppendBool(z.append(encoded), z.listed)
 	}

@@ -12,8 +12,7 @@ import (
 // A segment's terms are stale if another version of the tokenizer derived them. Until a merge has rebuilt them, a
 // search that needs terms parses the records instead, except for the docs whose terms are the same under both
 // (plain.go). The statistics for relevance still come from the stale terms: they affect the order of matches, but never
-// what matches. The terms of words.BeforeRadicals are stale only for a search for a character that a radical stands for,
-// or for a Chinese phrase.
+// what matches. The tags of words.Alike and later are not stale, unless they are in Cherokee.
 
 const (
 	// parseSteps is the work of parsing one record, in a poller's steps.
@@ -46,7 +45,7 @@ func (seg *reader) recordFor(s *searcher, doc uint32) *record.Record {
 // staleFor reports whether the segment's terms may differ from today's in a way that matters to q.
 func (seg *reader) staleFor(q *query.Query) bool {
 	stored := seg.layout.section(termsSection).version
-	return stored != words.Version && (stored < q.Tokenizer() || stored > words.Version || q.MaySkipRadical())
+	return stored != words.Version && (stored < q.Tokenizer() || stored > words.Version || q.HasText())
 }
 
 // needsTerms reports whether any condition is decided by postings.

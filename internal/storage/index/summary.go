@@ -31,13 +31,13 @@ func (s *Segment) summary(p Part) summary.Source {
 		sequenceOf := s.sequences(p.Written)
 		return s.Records(p.Deleted, func(doc uint32, r *record.Record) { yield(r, sequenceOf(doc)) })
 	}
-	if !s.staleTerms {
+	if s.hasTerms() {
 		source.Scan = func(to summary.Scanner) error { return s.scan(p, to) }
 	}
 	switch stored := s.Section(summary.SectionName, summary.SectionVersion); {
 	case stored != nil:
 		source.LoadOutline = func() (*summary.Summary, error) { return summary.ReadOutline(stored) }
-	case s.has(outlineSection, outlineVersion) && !s.staleTerms:
+	case s.has(outlineSection, outlineVersion) && !s.staleTags:
 		source.LoadOutline = s.wholeOutline
 	case s.Len() > mostReread:
 		source.LoadOutline = func() (*summary.Summary, error) {

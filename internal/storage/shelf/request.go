@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/model/words"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/transport/admission"
@@ -120,6 +121,8 @@ const (
 
 	tagBid      = 24*wire.Field | wire.Number
 	tagTellsLag = 25*wire.Field | wire.Number
+	// tagTokenizer has a shelf refuse to give entries with other words than the caller's, which would keep them for good.
+	tagTokenizer = 18*wire.Field | number
 )
 
 // Append appends r for ParseRequest.
@@ -135,6 +138,9 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagEpoch, r.Epoch), tagAfresh, r.Afresh)
 	dst = wire.AppendFlag(dst, tagMayLose, r.MayLose)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagBid, r.Bid), tagTellsLag, r.TellsLag)
+	if r.Op == OpEntries {
+		dst = wire.AppendUint(dst, tagTokenizer, words.Version)
+	}
 	unlessEmpty(tagParts, r.Parts)
 	unlessEmpty(tagData, r.Data)
 	unlessEmpty(tagPage, r.Page)
@@ -192,6 +198,10 @@ func ParseRequest(data []byte) (r Request, _ error) {
 			r.Sources = append(r.Sources, layout.ReadShelf(&f))
 		case tagWritten:
 			r.Written = append(r.Written, uint64(f.Int()))
+		case tagTokenizer:
+			if f.Uint() != words.Version {
+				f.Unknown()
+			}
 		case tagMayLose:
 			r.MayLose = f.Flag()
 		case tagBid:

@@ -45,7 +45,7 @@ func (p *Publisher) checkpoint(filed stack, purged uint64) error {
 //	version of the summaries | of the entries | purged when last narrowed
 //	for each tier: its file | records | bytes of its run | gaps | epoch | process | whether it has its run (1) | is partial (1) | name (16) | shape | the size of each layer
 func encodeCheckpoint(filed stack, purged uint64) []byte {
-	body := appendNumbers(nil, summary.SectionVersion, entry.Version, purged)
+	body := appendNumbers(nil, summary.KeysVersion, entry.Version, purged)
 	for _, t := range filed {
 		if body = appendNumbers(body, t.file, uint64(t.records), uint64(t.bytes)); t.until == 0 && t.hidings == 0 {
 			body = appendNumbers(body, uint64(t.gaps), t.at.Epoch, t.at.Process)
@@ -71,7 +71,7 @@ type savedTier struct {
 // decodeCheckpoint returns the tiers up to the first that cannot be read.
 func decodeCheckpoint(body []byte) (saved []savedTier, purged uint64) {
 	r := wire.NewReader(body)
-	if r.Uvarint() != summary.SectionVersion || r.Uvarint() != entry.Version {
+	if r.Uvarint() != summary.KeysVersion || r.Uvarint() != entry.Version {
 		return nil, 0
 	}
 	for purged = r.Uvarint(); r.Len() > 0 && len(saved) < tier.MaxTiers-1; {
