@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 )
 
 // formatFour returns segments of 300 to 1,296 records in the format before this one, which nothing writes any more.
@@ -54,6 +55,8 @@ func TestSearchAgreesWithScanInFormatFourAmongAreasAndSpans(t *testing.T) {
 	file := must(os.ReadFile("testdata/format-4.seg"))
 	for seed := range uint64(2) {
 		m, a, s := newMaker(4), new(archive), must(openBytes(file))
+		// A maker's words are the same under any tokenizer, and cannot be derived again from its bodies.
+		s.layout.sections[slices.IndexFunc(s.layout.sections, func(e sectionEntry) bool { return e.name == termsSection })].version = words.Version
 		byDoc := make([]*record.Record, s.Len())
 		for _, r := range m.records(s.Len()) {
 			doc, ok, err := lookup(s, r.ID)
