@@ -150,6 +150,7 @@ func (s *server) routes() map[string]methods {
 		},
 		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
 		"/map/{file...}":      {"GET": read(s.mapPage)},
+		"/sign-out":           {"GET": signOut},
 		"/sign-in":            {"GET": read(s.signIn)},
 		"/places":             {"GET": read(s.places)},
 		"/network":            {"GET": read(s.network)},

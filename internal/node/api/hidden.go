@@ -56,7 +56,19 @@ func (s *server) signIn(w http.ResponseWriter, r *http.Request) error {
 
 // notSignedIn is what a browser shows if its user cancels the prompt.
 const notSignedIn = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Not signed in</title>` +
-	`<p>You are not signed in. The password is a reader token of this node.<p><a href="map/">Back to the map</a>`
+	`<p>You are not signed in. The password is a reader token of this node.<p><a href="map/">Back to the map</a>` +
+	`<script>document.links[0].hash = location.hash</script>` // which is the search
+
+// signOut has a browser forget its token. Nothing makes it do that but another password for the same realm, which
+// the map offers under this user's name.
+func signOut(w http.ResponseWriter, r *http.Request) error {
+	if user, _, _ := r.BasicAuth(); user != "signed-out" {
+		return unauthorized(w, "to sign out, give any password as the user signed-out")
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
 
 // parseRecord reads a record that is to be written.
 func parseRecord(text []byte) (*record.Record, error) { return withValidAccess(record.Parse(text)) }

@@ -118,13 +118,37 @@ let signedIn: boolean | undefined;
 export const isSignedIn = (): boolean => signedIn === true;
 
 /** Refuses a reply for another reader than the page's. A browser sends the password that was given in any tab. */
-export function noteReader(hasToken: boolean): void {
+function noteReader(hasToken: boolean): void {
   signedIn ??= hasToken;
-  byId("sign-in").hidden = signedIn && hasToken;
+  showReader(signedIn && hasToken);
   if (hasToken !== signedIn) {
     throw new Error(`You have been signed ${hasToken ? "in" : "out"} since this page was opened. Reload it.`);
   }
 }
+
+function showReader(hasToken: boolean): void {
+  byId("sign-in").hidden = hasToken;
+  byId("signed-in").hidden = byId("sign-out").hidden = !hasToken;
+}
+
+/** Asks for something that needs a token at a private node. To /readyz, which never does, a browser may not send it. */
+export const learnReader = () => request("../conformance", { cache: "no-store" });
+
+/** Has the browser replace the token by a password that opens nothing. Only XMLHttpRequest can give it one to keep. */
+export function signOut(): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const asking = new XMLHttpRequest();
+    asking.open("GET", urlOf("../sign-out"), true, "signed-out", "none");
+    asking.onloadend = () =>
+      asking.status === 204
+        ? resolve()
+        : reject(new Error("You are still signed in. Try again, or close the browser."));
+    asking.send();
+  });
+}
+
+/** The node wants a token that the browser does not have. Asking again would only prompt again. */
+export class SignedOut extends Error {}
 
 const noAnswer = "This node does not answer. Try again, or open the map of another node.";
 
@@ -156,8 +180,12 @@ export async function request<T>(path: string, init: RequestInit = {}, parse = J
 }
 
 async function read<T>(response: Response, init: RequestInit, parse: typeof JSON.parse): Promise<T> {
-  if (response.status === 401) byId("sign-in").hidden = false;
-  if (response.ok && init.method === "POST") noteReader(response.headers.has("Tidewater-Has-Token")); // a GET may be cached
+  if (response.status === 401) {
+    showReader(false);
+    throw new SignedOut(signedIn ? "Your token is no longer valid. Sign in again." : "Sign in to use this node.");
+  }
+  const fresh = init.method === "POST" || init.cache === "no-store";
+  if (response.ok && fresh) noteReader(response.headers.has("Tidewater-Has-Token"));
   const body = await response
     .text()
     .then(parse)

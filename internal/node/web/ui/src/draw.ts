@@ -6,6 +6,7 @@ import { map } from "./map";
 
 type Tool = "box" | "polygon";
 
+const touchHints: Record<Tool, string> = { box: "Drag, or tap two corners.", polygon: "Tap each corner, then Done." };
 const hints: Record<Tool, string> = {
   box: "Drag, or click two corners. Space marks the centre of the map, and Esc cancels.",
   polygon:
@@ -63,7 +64,7 @@ export class Drawing {
     this.setCorners([]);
     map.closePopup();
     for (const name of ["box", "polygon"]) byId(`draw-${name}`).ariaPressed = String(name === tool);
-    byId("hint").textContent = tool ? hints[tool] : "";
+    byId("hint").textContent = tool ? (matchMedia("(hover: none)").matches ? touchHints : hints)[tool] : "";
     byId("chart").classList.toggle("drawing", Boolean(tool));
     byId("chart").dataset.tool = tool ?? "";
     map.dragging[tool === "box" ? "disable" : "enable"]();

@@ -12,7 +12,7 @@ export class FieldError extends Error {
   }
 }
 
-const labels: Record<string, string> = {
+export const labels: Record<string, string> = {
   q: "Words",
   place: "Place",
   since: "Since",
@@ -47,11 +47,11 @@ export function unmarkFields(): void {
   }
 }
 
-/** Marks the field at fault, if there is one, and returns the error in the words of the form. */
-export function markField(error: unknown): string {
+/** Marks the field at fault, if there is one, and returns the error in the words of the form, with that field's hint. */
+export function markField(error: unknown, hints: Record<string, string | undefined>): string {
   const [field, message] = read(error);
   if (!field) return message;
-  const told = `${labels[field]}: ${message}`;
+  const told = [`${labels[field]}: ${message}`, hints[field]].filter(Boolean).join(". ");
   const control = byId("form").querySelector(`[name=${field}]`)!;
   control.ariaInvalid = "true";
   control.setAttribute("aria-describedby", "fault");

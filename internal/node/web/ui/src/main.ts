@@ -1,7 +1,8 @@
 // Routes the address to a view. All state is in the fragment, which no server logs.
 import "./style.css";
-import { isSignedIn, noteReader, request, urlOf } from "./api";
+import { isSignedIn, learnReader, request, signOut, urlOf } from "./api";
 import { byId } from "./dom";
+import { messageOf } from "./format";
 import { NetworkView } from "./network";
 import { SearchView, type Trail } from "./search";
 
@@ -47,12 +48,13 @@ byId("share").onclick = share;
 addEventListener("popstate", route);
 route();
 byId("sign-in").onclick = () => byId("sign-in").setAttribute("href", `../sign-in${location.hash}`);
-request<{ archive: string; has_token?: boolean }>("../readyz")
-  .then(({ archive, has_token }) => {
-    byId("node").textContent = `Asking through ${archive}`;
-    noteReader(has_token === true);
-  })
-  .catch(() => {
-    byId("node").textContent ||= "This node is not ready";
-    if (!isSignedIn()) byId("sign-in").hidden = false;
-  });
+byId("sign-out").onclick = () =>
+  signOut().then(
+    () => location.reload(),
+    (error) => alert(messageOf(error)),
+  );
+learnReader().catch(() => (byId("sign-in").hidden &&= isSignedIn()));
+request<{ archive: string }>("../readyz").then(
+  ({ archive }) => (byId("node").textContent = `Asking through ${archive}`),
+  () => (byId("node").textContent = "This node is not ready"),
+);

@@ -30,6 +30,7 @@ export class NetworkView {
       } catch (error) {
         byId("health").dataset.status = "failed";
         fill(byId("health"), h("p", { role: "alert" }, `${messageOf(error)} What is shown is out of date.`));
+        if (error instanceof api.SignedOut) return;
       }
       // A hidden tab gets no frames, and so stops asking.
       await new Promise((resume) => setTimeout(() => requestAnimationFrame(resume), refreshMs));

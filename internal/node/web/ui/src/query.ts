@@ -57,6 +57,15 @@ function instant(text: string, field: "since" | "until"): string {
   return `${date.toJSON().slice(0, 10)}T23:59:59.999999Z`;
 }
 
+/** Cuts a period of the timeline to the dates that were searched, since its first and last bars may reach beyond them. */
+export function cutTo(searched: URLSearchParams, since: string, until: string): [since: string, until: string] {
+  const inner = (field: "since" | "until", bar: string, sign: number) => {
+    const given = searched.get(field)?.trim() ?? "";
+    return sign * (Date.parse(instant(given, field)) - Date.parse(instant(bar, field))) > 0 ? given : bar;
+  };
+  return [inner("since", since, 1), inner("until", until, -1)]; // a blank is no date, and so is never the inner one
+}
+
 /** The entries of a field that is a list with commas. One in double quotes may have commas of its own. */
 export function listOf(fields: URLSearchParams, name: string): string[] {
   const entries = fields
@@ -106,11 +115,21 @@ export function pageOf(fields: URLSearchParams): { sortby: string; limit: number
   return { sortby: text("sort") || "newest", limit: Number(text("limit") || 25), token: text("token") };
 }
 
+/** Says how to write a date that stands bare in a filter. */
+export function bareDateIn(filter: string): string | undefined {
+  const date = /(?:[<>=]|BETWEEN)\s*(\d{4}-\d\d-\d\d(T[\d:.]+Z)?)/i.exec(filter.replace(/'[^']*'/g, ""));
+  return date ? `A time is written as ${date[2] ? "TIMESTAMP" : "DATE"}('${date[1]}').` : undefined;
+}
+
 /** Names a likely slip in a search that matches nothing. */
 export function slipIn({ q, filter = "" }: Conditions): string | undefined {
   const operator = /"(and|or|not)"/i.exec(q)?.[1];
   if (operator)
     return `“${operator}” was searched for as a word. As an operator it is written ${operator.toUpperCase()}.`;
+  const wildcard = /LIKE\s*(?:CASEI\s*\(\s*)?'([^']*[*?][^']*)'/i.exec(filter)?.[1];
+  if (wildcard) {
+    return `In LIKE, % stands for any text and _ for one character: '${wildcard.replaceAll("*", "%").replaceAll("?", "_")}'.`;
+  }
   const quoted = /[<>=]\s*'([-+]?\.?\d[\d.]*)'/.exec(filter)?.[1];
   return quoted && `In quotes, '${quoted}' is text, and matches no number. To compare numbers, write ${quoted}.`;
 }

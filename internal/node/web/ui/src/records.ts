@@ -50,17 +50,13 @@ function restrictions({ properties }: Item): string[] {
 
 function summary(item: Item, marker: Marker, about: About): HTMLElement {
   const { instruments, keywords } = item.properties;
-  const tags = [
-    ...restrictions(item),
-    ...tagsOf(instruments),
-    ...tagsOf(keywords),
-    ...(item.geometry ? [] : ["no position"]),
-  ];
+  const tags = [...tagsOf(instruments), ...tagsOf(keywords), ...(item.geometry ? [] : ["no position"])];
   return h(
     "summary",
     "",
     h("span", "title", ...marker.inContext(titleOf(item))),
     h("span", "description", ...context(item, marker)),
+    h("span", "restrictions", ...restrictions(item).map((tag) => h("span", "tag", tag))),
     h(
       "span",
       "facts",

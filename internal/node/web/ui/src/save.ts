@@ -3,6 +3,7 @@ import * as api from "./api";
 import { changesSince, Copy, readAgain, startOf } from "./catchup";
 import { byId, h } from "./dom";
 import { isExactNumber } from "./exact";
+import { labels } from "./faults";
 import { counted, messageOf, number } from "./format";
 import { Pager } from "./pager";
 import type { Conditions } from "./query";
@@ -123,10 +124,31 @@ function report(search: string, state: NonNullable<typeof latest>["state"], text
   show();
 }
 
+/** What tells a search from another, to follow the word "search". */
+function described(search = ""): string {
+  const fields = new URLSearchParams(search);
+  const [words, switches] = [
+    fields.get("q"),
+    {
+      exact: "exact forms",
+      within: "wholly inside",
+      bbox: "a drawn box",
+      polygon: "a drawn polygon",
+      tile: "one tile",
+    },
+  ];
+  const others = [
+    ...Object.entries(labels).flatMap(([name, label]) =>
+      name !== "q" && fields.get(name) ? `${label} ${fields.get(name)}` : [],
+    ),
+    ...Object.entries(switches).flatMap(([name, label]) => (fields.has(name) ? label : [])),
+  ];
+  return (words ? ` for “${words}”` : "") + (others.length > 0 ? ` (${others.join(", ")})` : "");
+}
+
 function show(): void {
   const running = latest?.state === "running";
-  const words = new URLSearchParams(latest?.search).get("q");
-  const whose = latest?.search === offer?.search ? "" : `Your earlier search${words ? ` for “${words}”` : ""}: `;
+  const whose = latest?.search === offer?.search ? "" : `Your earlier search${described(latest?.search)}: `;
   byId("saving").textContent = latest ? whose + latest.text : "";
   byId("save").hidden = !offer?.matched && !latest;
   byId("cancel-save").hidden = !running;

@@ -13,7 +13,7 @@ import { Marker } from "./matched";
 import { type Mark, Overlay } from "./overlay";
 import { Overview } from "./overview";
 import { pick } from "./pick";
-import { conditionsOf, pageOf, slipIn } from "./query";
+import { bareDateIn, conditionsOf, cutTo, pageOf, slipIn } from "./query";
 import { recordsAt, showRecords } from "./records";
 import { offerToSave } from "./save";
 
@@ -38,7 +38,9 @@ export class SearchView {
   private area = new Overlay("behind");
   private absent = new Overlay("behind");
   private drawing = new Drawing((field, value) => this.setArea(field, value));
-  private overview = new Overview((since, until) => this.setTime(since, until));
+  private overview = new Overview((since, until) =>
+    this.setTime(...cutTo(new URLSearchParams(this.shown), since, until)),
+  );
   private running = new AbortController();
   private loadedPlaces?: Promise<Places>;
   /** The area that the map was last moved to, or that was drawn on it. Paging leaves the map alone. */
@@ -130,8 +132,12 @@ export class SearchView {
 
   private fillForm(fields: URLSearchParams): void {
     for (const control of this.form.querySelectorAll<Control>("[name]")) {
+      const value = fields.get(control.name) ?? "";
+      if (control instanceof HTMLSelectElement && ![...control.options].some((option) => option.value === value)) {
+        control.append(h("option", { value }, value)); // a link may have any order or size that the API takes
+      }
       if (control.type === "checkbox") (control as HTMLInputElement).checked = fields.has(control.name);
-      else control.value = fields.get(control.name) ?? "";
+      else control.value = value;
       if (fields.has(control.name)) control.closest("details")?.setAttribute("open", "");
     }
     const drawn = fields.has("bbox") ? "The drawn box" : fields.has("polygon") ? "The drawn polygon" : "Anywhere";
@@ -240,7 +246,7 @@ export class SearchView {
       this.clear();
       const onclick = () => this.go(new URLSearchParams(firstPageOf(fields)));
       const wayOut = fields.has("token") && h("button", { type: "button", onclick }, "First page");
-      showNotice("failed", "No answer", markField(error), wayOut);
+      showNotice("failed", "No answer", markField(error, { filter: bareDateIn(fields.get("filter") ?? "") }), wayOut);
     }
   }
 

@@ -27,7 +27,10 @@ function scenario(name, use, options = {}) {
     const faults = [];
     page.on("pageerror", (error) => faults.push(error.message));
     page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && faults.push(message.text()));
-    page.on("request", (request) => /^(data:|http:..127\.0\.0\.1:)/.test(request.url()) || faults.push(request.url()));
+    page.on(
+      "request",
+      (request) => /^(data:|http:..(signed-out:none@)?127\.0\.0\.1:)/.test(request.url()) || faults.push(request.url()),
+    );
     await use(page);
     assert.deepEqual(faults, []);
   });
@@ -418,6 +421,83 @@ scenario(
   { httpCredentials: { username: "", password: readerToken } },
 );
 
+for (const attempt of [1, 2, 3]) {
+  scenario(
+    `a copied link opens at a private node that is 80 ms away (${attempt})`,
+    async (page) => {
+      const devTools = await page.context().newCDPSession(page);
+      await devTools.send("Network.enable");
+      const line = { offline: false, latency: 80, downloadThroughput: -1, uploadThroughput: -1 };
+      await devTools.send("Network.emulateNetworkConditions", line);
+      await page.goto(`${nodes[5].url}/map/#q=buoy&collections=a0005`);
+      await shows(page, "#tally", "of 1,000");
+      await shows(page, "#signed-in", "Signed in");
+    },
+    { httpCredentials: { username: "", password: readerToken } },
+  );
+}
+
+scenario(
+  "signing out forgets the token, and a replaced one is not asked with again and again",
+  async (page) => {
+    await open(page, { q: "erosion" });
+    await page.getByRole("link", { name: "Sign in" }).click();
+    await page.getByRole("button", { name: "Sign out" }).click();
+    await page.getByRole("link", { name: "Sign in" }).waitFor();
+    await page.getByRole("link", { name: "Network" }).click();
+    const reader = await page.evaluate(async () => (await fetch("../readyz")).json());
+    assert.equal(reader.has_token, undefined);
+
+    await page.getByRole("link", { name: "Sign in" }).click();
+    await shows(page, "#signed-in", "Signed in");
+    let asked = 0;
+    await page.route("**/network", (route) => (asked++, route.fulfill({ status: 401, json: {} })));
+    await shows(page, "#health", "Your token is no longer valid");
+    await page.waitForTimeout(4000);
+    assert.equal(asked, 1);
+  },
+  { httpCredentials: { username: "", password: nodes[0].token } },
+);
+
+scenario(
+  "a phone shows what hides a record beside a long title, and is not told about keys",
+  async (page) => {
+    await page.route("**/search", async (route) => {
+      const json = await (await route.fetch()).json();
+      const hidden = { "tidewater:visibility": "members", "tidewater:embargo_until": "2999-01-01T00:00:00Z" };
+      Object.assign(json.features[0].properties, hidden);
+      json.features[0].collection = "The archive with a very long title indeed ".repeat(3);
+      await route.fulfill({ json });
+    });
+    await open(page, { q: "reef" });
+    for (const hasText of ["members only", "embargo until"]) {
+      const { x, width } = (await page.locator(".tag", { hasText }).boundingBox()) ?? assert.fail();
+      assert(x + width <= 360 - 16, hasText);
+    }
+    await page.getByRole("button", { name: "Draw box" }).tap();
+    await shows(page, "#hint", /^Drag, or tap two corners.$/);
+  },
+  { viewport: { width: 360, height: 740 }, hasTouch: true, isMobile: true },
+);
+
+scenario("a bar of the timeline stays within the search's dates, and a link's order and size stay", async (page) => {
+  await open(page, { q: "erosion", since: "2005-02-10", until: "2024-02-20", sort: "+datetime", limit: "50" });
+  await shows(page, "#latest", "2024");
+  await page.locator("#bars").press("ArrowRight");
+  await page.locator("#bars").press("Enter");
+  await shows(page, "#tally", "of 2 records");
+  assert.match(page.url(), /since=2005-02-10&until=2005&sort=%2Bdatetime&limit=50$/);
+});
+
+scenario("slips in a filter get a hint, and one match is not several", async (page) => {
+  await open(page, { filter: "datetime > 2022-01-01" });
+  await shows(page, "#verdict", "DATE('2022-01-01')");
+  await open(page, { filter: "title LIKE 'Dog*'" });
+  await shows(page, "#verdict", "'Dog%'");
+  await open(page, { filter: "title LIKE 'Dog%'" });
+  await shows(page, "#scale", /1 match a tile/);
+});
+
 scenario(
   "signing in shows hidden records, marks them and keeps the search",
   async (page) => {
@@ -453,7 +533,7 @@ scenario(
     assert(await page.locator("#sign-in").isHidden());
     await page.setExtraHTTPHeaders({ Authorization: "Bearer one-that-has-been-replaced" });
     await page.evaluate(() => (location.hash = "q=bluff"));
-    await shows(page, "#verdict", "does not know that token");
+    await shows(page, "#verdict", "Your token is no longer valid. Sign in again.");
     await page.getByRole("link", { name: "Sign in" }).waitFor();
   },
   { httpCredentials: { username: "", password: "a-wrong-answer-to-the-prompt" } },
@@ -665,7 +745,7 @@ scenario("a timeline of too many months is drawn by year, and is whole", async (
 
 scenario("a track keeps its tile once its line is out of sight", async (page) => {
   await open(page, { q: "dogleg" });
-  await shows(page, "#scale", "1 matches a tile");
+  await shows(page, "#scale", "1 match a tile");
   /** @type {object[]} */
   let tiles = [];
   for (let i = 0; i < 4; i++) {
@@ -675,7 +755,7 @@ scenario("a track keeps its tile once its line is out of sight", async (page) =>
     await page.waitForTimeout(400);
   }
   assert.equal(tiles.length, 1);
-  await shows(page, "#scale:visible", "1 matches a tile");
+  await shows(page, "#scale:visible", "1 match a tile");
 });
 
 scenario("while a search waits, nothing acts on the one before or describes it", async (page) => {
@@ -793,7 +873,7 @@ scenario("a tile is searched within the search's area and filter", async (page) 
 scenario("a tile's search finds the track that it counts, and its button lies clear of the tools", async (page) => {
   await open(page, { q: "dogleg", bbox: "29,-41,41,-29" });
   await shows(page, "[aria-busy=false] #tally", "1–1 of 1");
-  await shows(page, "#scale", "1 matches a tile");
+  await shows(page, "#scale", "1 match a tile");
   const [x, y] = await onMap(page, 3, -3);
   const tool = await page.locator("#clear-area").boundingBox();
   assert(tool);
@@ -936,7 +1016,7 @@ scenario(
     await open(page, { q: "reef" });
     await page.getByRole("link", { name: "Sign in" }).click();
     await page.getByRole("link", { name: "Back to the map" }).click();
-    await shows(page, "#verdict", "Search every archive");
+    await shows(page, "#tally", "of 2 records");
   },
   { httpCredentials: { username: "", password: "a-wrong-answer-to-the-prompt" } },
 );
