@@ -92,7 +92,7 @@ def settle(source: str, reads: int = 4, seconds: float = 40) -> None:
 
 def follow(name: str, query: str, more: str = "") -> None:
     with open(f"{WORK}/cluster/{OWNER['dir']}/tidewater.toml", "a") as settings:
-        settings.write(f"\n[[source]]\nname = '{name}'\nevery = '1s'\npostgres = 'host={WORK} user=postgres'\nquery = '''{query}'''\n{more}\n")
+        settings.write(f"\n[[source]]\nname = '{name}'\nevery = '1s'\npostgres = 'host={WORK} user=postgres keepalives=1 client_encoding=auto'\nquery = '''{query}'''\n{more}\n")
 
 
 SHAPES = {
@@ -113,6 +113,9 @@ SEAMLESS = {
     "mercator": ("ST_Transform(ST_MakeEnvelope(-180, -80, 180, 80, 4326), 3857)", "0 0", "0 81"),
     "nad83": ("ST_MakeEnvelope(-170, 10, 170, 20, 4269)", "0 15", "179 15"),
 }
+
+# Values of type json, of which jsonb takes only the first two.
+RAW = [r'{"b": "\ud83d\ude00", "a": "\\u0000"}', '{"b": "e12345", "a": 1}', r'"\u0000"', r'"\ud83d"', r'"\ud83d\\\ude00"', "[1e999999]"]
 
 # For each kind of changed column, its type and what a write sets it to.
 STAMPS = {
@@ -177,6 +180,9 @@ def set_up() -> None:
     follow("writer", "SELECT nextval('counter') AS id")
     sql("CREATE SEQUENCE counter; CREATE TABLE large (LIKE log); CREATE INDEX ON large (changed)")
     follow("large", "SELECT * FROM large", "changed_column = 'changed'\nid_prefix = 'large-'\ntime = 'time'")
+    sql("CREATE TABLE raw (id int, date date DEFAULT '2020-01-01', one json, many json[]); INSERT INTO raw (id, one) VALUES "
+        + ", ".join(f"({n}, '{text}')" for n, text in enumerate(RAW)) + r"; UPDATE raw SET many = ARRAY[E'{\r\n\"a\": 4}'::json]")
+    follow("raw", "SELECT * FROM raw; -- it's all", "id_prefix = 'raw'")
     set_up_edits()
     sql("ALTER ROLE postgres SET log_statement = 'all'")
     tidewater("cluster", "up", "--dir", f"{WORK}/cluster")
@@ -200,6 +206,13 @@ def check_shapes() -> None:
     assert properties["datetime"] == "1850-01-01T00:00:00Z" and properties["extra"] == {"a": "Tromsø"}, properties
 
 
+def check_raw() -> None:
+    until("rows load beside JSON that jsonb refuses", lambda: {"0", "1"} <= stored("raw").keys())
+    for n in "01":
+        properties = stored("raw")[n]["properties"]
+        assert list(properties["one"]) == ["a", "b"] and properties["many"] == [{"a": 4}], properties
+
+
 def title(source: str, number: int) -> str:
     return str(stored(source).get(str(number), {}).get("properties", {}).get("title"))
 
@@ -207,7 +220,7 @@ def title(source: str, number: int) -> str:
 def full_reads_of_log() -> int:
     """A read of the changed rows has a condition between the query and its UNION."""
     with open(f"{WORK}/db/log") as log:
-        return " ".join(log.read().split()).count("-- all of it ) q UNION ALL")
+        return " ".join(log.read().split()).count("( SELECT * FROM log ) q UNION ALL")
 
 
 def check_changes() -> None:
@@ -348,6 +361,7 @@ def time_large() -> None:
 
 set_up()
 check_shapes()
+check_raw()
 check_changes()
 check_stamps()
 check_join()
