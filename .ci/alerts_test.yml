@@ -48,3 +48,12 @@ tests:
         eval_time: 49h
         exp_samples:
           - { labels: '{alertname="TidewaterBackupOld",instance="once"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_disk_free_bytes{instance="just loaded"}', values: _x200 1e12-1e10x10 9e11x30 }
+      - { series: 'tidewater_disk_free_bytes{instance="filling"}', values: 1e12-1e9x240 }
+    promql_expr_test:
+      - expr: count without (alertstate) (ALERTS)
+        eval_time: 220m
+        exp_samples:
+          - { labels: '{alertname="TidewaterDiskFilling",instance="filling"}', value: 1 }

@@ -42,7 +42,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has merged two rosters. Have the stewards check its members."
       - alert: TidewaterDiskFilling
-        expr: tidewater_disk_free_bytes < 2^30 or predict_linear(tidewater_disk_free_bytes[6h], 86400) < 0
+        expr: tidewater_disk_free_bytes < 2^30 or (predict_linear(tidewater_disk_free_bytes[6h], 86400) < 0 and tidewater_disk_free_bytes offset 3h)
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} has under 1 GiB of disk left, or will have none in a day. It then refuses writes."

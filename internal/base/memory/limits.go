@@ -21,7 +21,7 @@ type Limits struct {
 
 // ReadLimits returns this process's limits, given the target that its operator chose, or 0. Call it before setting Go's memory limit.
 func ReadLimits(target int64) Limits {
-	hard := debug.SetMemoryLimit(-1)
+	hard := min(debug.SetMemoryLimit(-1), slowedPast())
 	if capped, err := memlimit.FromCgroup(); err == nil { // it fails where there is no limit
 		hard = int64(min(uint64(hard), capped))
 	}

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -14,3 +15,5 @@ func Spare() (bytes int64) {
 	}
 	return bytes
 }
+
+func slowedPast() int64 { return math.MaxInt64 }

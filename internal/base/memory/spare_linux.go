@@ -1,7 +1,10 @@
 package memory
 
 import (
+	"cmp"
 	"io/fs"
+	"iter"
+	"math"
 	"os"
 	"path"
 	"strconv"
@@ -22,25 +25,58 @@ var controllers = map[string]controller{
 	"memory": {"sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_", "total_"},
 }
 
-func spareIn(root fs.FS) int64 {
-	text := func(name ...string) string {
-		content, _ := fs.ReadFile(root, path.Join(name...)) // a file that is lacking sets no limit
-		return string(content)
-	}
-	machine := text("proc/meminfo")
-	total, spare := figure(machine, "MemTotal:")<<10, figure(machine, "MemAvailable:")<<10
-	for line := range strings.Lines(text("proc/self/cgroup")) {
-		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
-		name, group, _ := strings.Cut(line, ":")
-		c, ok := controllers[name]
-		// A container sees its own group at the top, whatever its path is.
-		for ; ok; group, ok = path.Dir(group), len(group) > 1 {
-			if limit := figure(text(c.mount, group, c.limit), ""); limit > 0 && limit < total {
-				stat := text(c.mount, group, "memory.stat")
-				cached := figure(stat, c.prefix+"active_file ") + figure(stat, c.prefix+"inactive_file ")
-				cached -= figure(stat, c.writing+"dirty ") + figure(stat, c.writing+"writeback ")
-				spare = min(spare, limit-figure(text(c.mount, group, c.usage), "")+cached)
+// slowing is the file of cgroups 2 with the limit past which a group is slowed, and not killed. systemd's MemoryHigh sets it.
+const slowing = "memory.high"
+
+func textIn(root fs.FS, name ...string) string {
+	content, _ := fs.ReadFile(root, path.Join(name...)) // a file that is lacking sets no limit
+	return string(content)
+}
+
+// cgroupsIn yields the folder of each cgroup that the process is in.
+func cgroupsIn(root fs.FS) iter.Seq2[string, controller] {
+	return func(yield func(string, controller) bool) {
+		for line := range strings.Lines(textIn(root, "proc/self/cgroup")) {
+			_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
+			name, group, _ := strings.Cut(line, ":")
+			c, ok := controllers[name]
+			// A container sees its own group at the top, whatever its path is.
+			for ; ok; group, ok = path.Dir(group), len(group) > 1 {
+				if !yield(path.Join(c.mount, group), c) {
+					return
+				}
 			}
+		}
+	}
+}
+
+// limitIn returns the least of some files' limits, or math.MaxInt64.
+func limitIn(root fs.FS, folder string, names ...string) int64 {
+	least := int64(math.MaxInt64)
+	for _, name := range names {
+		least = min(least, cmp.Or(figure(textIn(root, folder, name), ""), least))
+	}
+	return least
+}
+
+// slowedPast returns the memory past which a cgroup slows the process.
+func slowedPast() int64 {
+	root, least := os.DirFS("/"), int64(math.MaxInt64)
+	for folder := range cgroupsIn(root) {
+		least = min(least, limitIn(root, folder, slowing))
+	}
+	return least
+}
+
+func spareIn(root fs.FS) int64 {
+	machine := textIn(root, "proc/meminfo")
+	total, spare := figure(machine, "MemTotal:")<<10, figure(machine, "MemAvailable:")<<10
+	for folder, c := range cgroupsIn(root) {
+		if limit := limitIn(root, folder, c.limit, slowing); limit < total {
+			stat := textIn(root, folder, "memory.stat")
+			cached := figure(stat, c.prefix+"active_file ") + figure(stat, c.prefix+"inactive_file ")
+			cached -= figure(stat, c.writing+"dirty ") + figure(stat, c.writing+"writeback ")
+			spare = min(spare, limit-figure(textIn(root, folder, c.usage), "")+cached)
 		}
 	}
 	return max(spare, 0)

@@ -12,6 +12,7 @@ func TestSpareIsTheLeastOfTheMachineAndItsCgroups(t *testing.T) {
 			"proc/self/cgroup": "0::/a/b\n", "sys/fs/cgroup/a/b/memory.max": "max\n", "sys/fs/cgroup/a/memory.max": "1000\n",
 			"sys/fs/cgroup/a/memory.current": "900\n", "sys/fs/cgroup/a/memory.stat": "anon 400\ninactive_file 300\nactive_file 200\n",
 		},
+		100: {"proc/self/cgroup": "0::/a\n", "sys/fs/cgroup/a/memory.max": "2000\n", "sys/fs/cgroup/a/memory.high": "1000\n", "sys/fs/cgroup/a/memory.current": "900\n"},
 		250: {
 			"proc/self/cgroup": "0::/\n", "sys/fs/cgroup/memory.max": "1000\n", "sys/fs/cgroup/memory.current": "900\n",
 			"sys/fs/cgroup/memory.stat": "file_dirty 100\nfile_writeback 50\ninactive_file 300\n",

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -51,19 +52,20 @@ var corners = []string{"xmin", "ymin", "xmax", "ymax"}
 
 // shapes writes the columns geometry and bbox, and keeps what the file's metadata says of them.
 type shapes struct {
-	types  map[string]bool
-	extent geom.Envelope
-	wkb    []byte
+	types   map[string]bool
+	extent  geom.Envelope
+	heights []float64 // the least and the greatest, if there are any
+	wkb     []byte
 }
 
 func (s *shapes) append(row parquet.Row, geometry gjson.Result) parquet.Row {
 	var box geom.Envelope
 	wkb := parquet.NullValue().Level(0, 0, keyColumns)
-	if geometry.IsObject() {
-		g := shapeOf(geometry)
+	if g := shapeOf(geometry); !g.IsEmpty() { // one that is has no box, and GeoParquet wants both or neither
 		name := g.Type().String()
 		if g.CoordinatesType().Is3D() {
 			name += " Z"
+			s.noteHeights(g.DumpCoordinates())
 		}
 		box, s.wkb, s.types[name] = g.Envelope(), g.AppendWKB(s.wkb[:0]), true
 		wkb, s.extent = parquet.ByteArrayValue(s.wkb).Level(0, 1, keyColumns), s.extent.ExpandToIncludeEnvelope(box)
@@ -80,6 +82,18 @@ func (s *shapes) append(row parquet.Row, geometry gjson.Result) parquet.Row {
 	return row
 }
 
+func (s *shapes) noteHeights(positions geom.Sequence) {
+	for i := range positions.Length() {
+		switch z := positions.Get(i).Z; {
+		case math.IsNaN(z) || math.IsInf(z, 0):
+		case s.heights == nil:
+			s.heights = []float64{z, z}
+		default:
+			s.heights[0], s.heights[1] = min(s.heights[0], z), max(s.heights[1], z)
+		}
+	}
+}
+
 // metadata names no coordinate system, which means WGS 84 with longitude first.
 func (s *shapes) metadata() string {
 	covering := map[string][]string{}
@@ -91,7 +105,9 @@ func (s *shapes) metadata() string {
 		"geometry_types": append([]string{}, slices.Sorted(maps.Keys(s.types))...),
 		"covering":       map[string]any{"bbox": covering},
 	}
-	if low, high, ok := s.extent.MinMaxXYs(); ok {
+	if low, high, ok := s.extent.MinMaxXYs(); ok && s.heights != nil {
+		column["bbox"] = []float64{low.X, low.Y, s.heights[0], high.X, high.Y, s.heights[1]}
+	} else if ok {
 		column["bbox"] = []float64{low.X, low.Y, high.X, high.Y}
 	}
 	text, _ := json.Marshal(map[string]any{ // numbers that came from JSON always encode

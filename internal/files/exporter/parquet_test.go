@@ -60,7 +60,7 @@ func TestParquetMetadataHasTheShapesAndTheCoverage(t *testing.T) {
 	geo, _ := file.Lookup("geo")
 	report, _ := file.Lookup(coverageKey)
 	got := gjson.Get(geo, "columns.geometry.[geometry_types,bbox]").Raw + gjson.Get(report, "[status,missing.0.archive]").Raw
-	if want := `[["LineString","Point Z"],[-4,2,6,7]]["partial","b"]`; got != want {
+	if want := `[["LineString","Point Z"],[-4,2,3,6,7,3]]["partial","b"]`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	parquetOf(t, Result{})
@@ -75,7 +75,7 @@ func TestParquetHasEachGeometryAsTheNodeReadsIt(t *testing.T) {
 		`{"type":"GeometryCollection","geometries":[{"type":"MultiPoint","coordinates":[[]]},{"type":"Point","coordinates":[]},{"type":"Point","coordinates":[1,2,3,4,5]}]}`,
 	} {
 		geo, _ := parquetOf(t, Result{}, `{"geometry":`+geometry+`}`).Lookup("geo")
-		if box := gjson.Get(geo, "columns.geometry.bbox").Raw; box != "[1,2,1,2]" {
+		if box := gjson.Get(geo, "columns.geometry.bbox").Raw; box != "[1,2,1,2]" && box != "[1,2,3,1,2,3]" {
 			t.Errorf("%s lies in %s", geometry, box)
 		}
 	}
@@ -96,5 +96,17 @@ func TestParquetKeepsTheHeightsOfSomePositions(t *testing.T) {
 		if got, err := geom.UnmarshalWKB(rows[0][keyColumns].ByteArray(), geom.NoValidate{}); err != nil || got.AsText() != want {
 			t.Errorf("%s became %s, %v", geometry, got.AsText(), err)
 		}
+	}
+}
+
+func TestAnEmptyGeometryIsNoneAndANamelessPropertyGetsAName(t *testing.T) {
+	file := parquetOf(t, Result{}, `{"geometry":{"type":"MultiPolygon","coordinates":[]},"properties":{"":1}}`)
+	rows := make([]parquet.Row, 1)
+	_, _ = parquet.NewReader(file).ReadRows(rows)
+	if geometry, corner := rows[0][keyColumns], rows[0][keyColumns+1]; !geometry.IsNull() || !corner.IsNull() {
+		t.Errorf("the geometry is %v, and its box begins at %v", geometry, corner)
+	}
+	if _, ok := file.Schema().Lookup("properties."); !ok {
+		t.Errorf("the columns are %q", file.Schema().Columns())
 	}
 }

@@ -27,7 +27,7 @@ type table struct {
 func (r *Result) newTable() (*table, error) {
 	t := &table{members: map[string]*column{}, properties: map[string]*column{}}
 	// Names differ in more than case, since SQL ignores it.
-	taken := map[string]bool{"geometry": true, "bbox": true}
+	taken := map[string]bool{"geometry": true, "bbox": true, "": true} // GDAL takes a column with no name for the geometry
 	add := func(to map[string]*column, key string) *column {
 		c := newColumn(key)
 		for taken[strings.ToLower(c.name)] {

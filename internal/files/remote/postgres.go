@@ -31,12 +31,9 @@ type Postgres struct {
 	MostChanged int
 }
 
-// checkAddress returns an error unless an address is a connection string. The error does not repeat it.
 func checkAddress(address string) error {
-	if _, err := pgconn.ParseConfig(address); err != nil {
-		return errors.New("postgres must be a connection string such as postgresql://USER:PASSWORD@HOST/DATABASE, and any file that it names must be there")
-	}
-	return nil
+	_, err := parseAddress(address)
+	return err
 }
 
 // rewritten ends a statement with a row of nulls for each table that it has read, and that was truncated, rewritten or
@@ -57,15 +54,19 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 	defer watch.Stop()
 	connecting, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	conn, err := pgconn.Connect(connecting, p.Address)
+	config, err := parseAddress(p.Address)
 	if err != nil {
-		return nil, cmp.Or(checkAddress(p.Address), err)
+		return nil, err
+	}
+	conn, err := pgconn.ConnectConfig(connecting, config)
+	if err != nil {
+		return nil, err
 	}
 	defer conn.Close(ctx)
 	if err := conn.Exec(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; SET LOCAL client_encoding = 'UTF8'").Close(); err != nil {
 		return nil, err
 	}
-	from := " FROM (\n" + strings.TrimRight(p.Query, "; \t\r\n") + "\n) q" // it may end in a comment
+	from := " FROM (\n" + withoutEnding(p.Query) + "\n) q"
 	columns, err := describe(ctx, conn, from)
 	if err != nil {
 		return nil, err
@@ -97,7 +98,7 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 		}
 		row, err := withSeams(rows.Values()[0], shapes)
 		if err == nil {
-			_, err = fmt.Fprintf(io.MultiWriter(out, watch), "%s\n", row)
+			_, err = fmt.Fprintf(io.MultiWriter(out, watch), "%s\n", oneLine.Replace(string(row)))
 		}
 		if err = cmp.Or(err, sums.add(rows.Values()[1:])); err != nil {
 			return nil, err
@@ -110,6 +111,16 @@ func (p Postgres) Read(ctx context.Context, w io.Writer) (*Sums, error) {
 	sums.Foreign = err == nil && string(foreign[0]) == "t"
 	return sums, cmp.Or(err, out.Flush())
 }
+
+// oneLine is for the white space that json values keep, also within arrays and row types. No string of JSON has a line break.
+var oneLine = strings.NewReplacer("\n", " ", "\r", " ")
+
+// orderedJSON puts the keys of a json value in jsonb's order, on which the ids of rows without one depend. It leaves a value
+// that jsonb might refuse, and so fail the whole read: for \u0000, half a surrogate pair, a vast number, or an escape that the database's encoding lacks.
+const orderedJSON = `CASE WHEN %[1]s::text !~ $$\\u|[eE][-+]?\d{4}$$ THEN %[1]s::jsonb::json
+	WHEN getdatabaseencoding() <> 'UTF8' AND %[1]s::text ~ $$\\u(?!00[0-7])$$ THEN %[1]s
+	WHEN regexp_replace(%[1]s::text, $$\\\\|\\ud[89ab]..\\ud[c-f]..$$, '_', 'gi') ~* $$\\u(0000|d[89a-f])|(^|[\s:,[])-?[\d.]+e[-+]?\d{5}$$ THEN %[1]s
+	ELSE %[1]s::jsonb::json END`
 
 type column struct{ name, kind string }
 
@@ -171,8 +182,8 @@ func selectJSON(columns []column) string {
 			value = shapeJSON(name, c.kind == "geography")
 		case c.kind == "timestamptz": // the session's own zone had offsets with seconds, long ago
 			value = fmt.Sprintf(`(to_json(%s AT TIME ZONE 'UTC') #>> '{}') || CASE WHEN isfinite(%[1]s) THEN 'Z' ELSE '' END`, name)
-		case c.kind == "json": // which may span lines
-			value = name + "::jsonb"
+		case c.kind == "json":
+			value = fmt.Sprintf(orderedJSON, name)
 		}
 		if values = append(values, value+" AS "+name); isShape && footprint == "" {
 			footprint = name

@@ -7,20 +7,18 @@ import (
 	"tidewater/internal/model/record"
 )
 
+// conformsTo lacks the classes of free text: the basic one has no operators, and in the advanced one a space means OR.
 var conformsTo = []string{
 	"https://api.stacspec.org/v1.0.0/core",
 	"https://api.stacspec.org/v1.0.0/collections",
 	"https://api.stacspec.org/v1.0.0-rc.1/collection-search",
-	"https://api.stacspec.org/v1.0.0-rc.1/collection-search#free-text",
 	"https://api.stacspec.org/v1.0.0/item-search",
 	"https://api.stacspec.org/v1.0.0/item-search#fields",
 	"https://api.stacspec.org/v1.0.0/item-search#filter",
 	"https://api.stacspec.org/v1.0.0/item-search#sort",
-	"https://api.stacspec.org/v1.0.0-rc.1/item-search#free-text",
 	"https://api.stacspec.org/v1.0.0/ogcapi-features",
 	"https://api.stacspec.org/v1.0.0/ogcapi-features#fields",
 	"https://api.stacspec.org/v1.0.0/ogcapi-features#sort",
-	"https://api.stacspec.org/v1.0.0-rc.1/ogcapi-features#free-text",
 	"https://api.stacspec.org/v1.0.0/ogcapi-features/extensions/transaction",
 	"https://api.stacspec.org/v0.3.0/aggregation",
 	"https://api.stacspec.org/v0.3.0/aggregation#filter",

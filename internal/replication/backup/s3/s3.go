@@ -61,7 +61,7 @@ func open(address string, a Access, patience time.Duration) (*Bucket, error) {
 		return impatient{conn, patience}, nil
 	}
 	client, err := minio.New(u.Host, &minio.Options{
-		Transport: transport,
+		Transport: givingUp{transport, patience},
 		Creds:     credentials.NewStaticV4(a.AccessKey, a.SecretKey, ""), Secure: u.Scheme == "https", Region: cmp.Or(a.Region, "us-east-1"),
 	})
 	if err != nil {
@@ -71,22 +71,6 @@ func open(address string, a Access, patience time.Duration) (*Bucket, error) {
 	return &Bucket{client, name, strings.Trim(prefix, "/")}, nil
 }
 
-// impatient is a connection that fails once it has been silent both ways for too long.
-type impatient struct {
-	net.Conn
-	patience time.Duration
-}
-
-func (c impatient) Read(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.patience)) // if this fails, so does the read
-	return c.Conn.Read(b)
-}
-
-func (c impatient) Write(b []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(c.patience))
-	return c.Conn.Write(b)
-}
-
 func (b *Bucket) key(name string) string { return path.Join(b.prefix, name) }
 
 // partBytes is how much of a file is in memory, and is sent again if its request fails.
@@ -94,6 +78,8 @@ const partBytes = 16 << 20
 
 // Put implements backup.Place.
 func (b *Bucket) Put(ctx context.Context, name string, size int64, fill func(io.Writer) error) error {
+	ctx, end := begin(ctx)
+	defer end()
 	r, w := io.Pipe()
 	filled := make(chan error, 1)
 	go func() {
@@ -108,7 +94,7 @@ func (b *Bucket) Put(ctx context.Context, name string, size int64, fill func(io.
 	}()
 	_, err := b.client.PutObject(ctx, b.name, b.key(name), r, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
 	r.CloseWithError(err)
-	return b.failure(name, cmp.Or(<-filled, err))
+	return b.failure(ctx, name, cmp.Or(<-filled, err))
 }
 
 // holdingBack passes on so many bytes, and keeps the rest.
@@ -127,36 +113,42 @@ func (h *holdingBack) Write(data []byte) (int, error) {
 
 // Get implements backup.Place. A download that is cut off goes on where it was, unless that keeps bringing nothing.
 func (b *Bucket) Get(ctx context.Context, name string, w io.Writer) error {
+	ctx, end := begin(ctx)
+	defer end()
 	d := &download{bucket: b, ctx: ctx, name: name}
 	defer d.hangUp()
 	_, err := io.Copy(w, d)
-	return b.failure(name, err)
+	return b.failure(ctx, name, err)
 }
 
 // List implements backup.Place.
 func (b *Bucket) List(ctx context.Context, dir string) (map[string]int64, error) {
+	ctx, end := begin(ctx)
+	defer end()
 	sizes := map[string]int64{}
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.key(dir) + "/"}) {
 		if object.Err != nil {
-			return nil, b.failure(dir, object.Err)
+			return nil, b.failure(ctx, dir, object.Err)
 		}
 		if !strings.HasSuffix(object.Key, "/") {
 			sizes[path.Base(object.Key)] = object.Size
 		}
 	}
-	return sizes, ctx.Err() // a list that was cut short says nothing of it
+	return sizes, context.Cause(ctx) // a list that was cut short says nothing of it
 }
 
 // Remove implements backup.Place.
 func (b *Bucket) Remove(ctx context.Context, name string) error {
-	return b.failure(name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
+	ctx, end := begin(ctx)
+	defer end()
+	return b.failure(ctx, name, b.client.RemoveObject(ctx, b.name, b.key(name), minio.RemoveObjectOptions{}))
 }
 
-func (b *Bucket) failure(name string, err error) error {
+func (b *Bucket) failure(ctx context.Context, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if err = cmp.Or(context.Cause(ctx), err); minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
 	return fmt.Errorf("%s%s/%s: %w", Scheme, b.name, b.key(name), err)

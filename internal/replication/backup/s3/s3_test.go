@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,6 +87,27 @@ func TestKnownBucketOverItsQuotaInWhichNoRoomIsMade(t *testing.T) {
 		})
 		if err == nil || vfs.NoRoom(err) {
 			t.Errorf("%s: %v", code, err)
+		}
+	}
+}
+
+func TestARequestThatMeetsSilenceIsNotTriedAgain(t *testing.T) {
+	var tries atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		tries.Add(1)
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	bucket, err := open("s3://bucket", Access{Endpoint: server.URL, AccessKey: "key", SecretKey: "secret"}, time.Second/2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, listed := bucket.List(t.Context(), "dir")
+	put := bucket.Put(t.Context(), "file", 1, func(w io.Writer) error { _, err := w.Write([]byte{1}); return err })
+	for _, err := range []error{listed, put, bucket.Get(t.Context(), "file", io.Discard), bucket.Remove(t.Context(), "file")} {
+		if err == nil || !strings.Contains(err.Error(), "silent") || tries.Load() > 4 {
+			t.Errorf("after %d tries in all, one ended with %v", tries.Load(), err)
 		}
 	}
 }
