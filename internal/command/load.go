@@ -71,7 +71,7 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has; for a table's last rows, add --whole")
 	f.BoolVar(&o.load.Append, "append", false, "the file is only a part of its source, such as one page or one day, and holds no edits of other parts")
 	cmd.MarkFlagsMutuallyExclusive("sync", "append")
-	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync that the program which wrote the file has finished, so it was not cut short")
+	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync or --append that the program which wrote the file has finished, so it was not cut short")
 	f.BoolVar(&o.load.DeleteMany, "delete-many", false, "let --sync delete a large share of the source's records")
 	f.BoolVar(&o.load.NewLayout, "new-layout", false, "the file is the source's table, though it has other columns")
 	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it replaces or deletes (default ~/.local/state/tidewater, for 30 days)")

@@ -199,6 +199,8 @@ type claims struct {
 	paging
 	// lacking stays once it is set.
 	lacking error
+	// first has the members of the first collection, and sudden those that later ones have had besides. See noteMembers.
+	first, sudden map[string]bool
 	// only is the file's one value, if it has no more and no collection. It may be a page whose list has a name that an import does not know.
 	only string
 }
@@ -207,6 +209,7 @@ func (c *claims) add(e *envelope) {
 	members := gjson.Parse(e.json)
 	c.collections, c.records, c.next = c.collections+1, c.records+int64(e.records), false
 	c.strange, c.onward, c.ended = "", "", false
+	c.noteMembers(members)
 	if c.read(members, "", 0); c.counted || members.Get("coverage.status").Exists() { // either says whether it is whole
 		c.strange, c.onward = "", ""
 	}
@@ -222,6 +225,39 @@ func (c *claims) add(e *envelope) {
 	case c.collections == 1 && c.previous:
 		c.lacking = errors.New("the file says that a page comes before it")
 	}
+}
+
+// noteMembers keeps the members by which a page differs from the first, each with whether the latest page has it too. One
+// that only pages in the middle have, such as a message, may be how their server says that they lack records.
+func (c *claims) noteMembers(page gjson.Result) {
+	const mostKept = 100
+	if c.first == nil {
+		c.first, c.sudden = map[string]bool{}, map[string]bool{}
+	}
+	for name := range c.sudden {
+		c.sudden[name] = false
+	}
+	for member, value := range page.ForEach {
+		var p paging
+		p.read(gjson.Parse("{"+member.Raw+":"+value.Raw+"}"), "", 0)
+		switch name := strings.Clone(member.Str); {
+		case (p.strange == "" || p.onward != "") && (!p.next || !isOneOf(key(name), cutNames)):
+		case c.collections == 1:
+			c.first[name] = true
+		case !c.first[name] && len(c.sudden) < mostKept:
+			c.sudden[name] = true
+		}
+	}
+}
+
+// oddMember returns one that neither the first page has nor the last, or "".
+func (c *claims) oddMember() (odd string) {
+	for name, onLast := range c.sudden {
+		if !onLast {
+			odd = max(odd, name)
+		}
+	}
+	return odd
 }
 
 func hasListOfObjects(object gjson.Result) bool {
@@ -247,6 +283,8 @@ func (c *claims) partial(f format) error {
 		said = errors.New("the file says that more records follow, on another page")
 	case c.gap != "":
 		said = fmt.Errorf("a page says by its member %.60q that it lacks records", c.gap)
+	case c.oddMember() != "" && !c.counted:
+		said = fmt.Errorf("only a page in the middle has the member %.60q, by which it may say that it lacks records", c.oddMember())
 	case c.total > c.records:
 		said = fmt.Errorf("the file says that it has only %d of %d records", c.records, c.total)
 	case c.pages > c.collections:

@@ -31,14 +31,18 @@ func TestAReadWhoseHeadersNameALaterPageIsAPart(t *testing.T) {
 	}
 }
 
-func TestKnownWordsOfAMiddlePageThatAreForgotten(t *testing.T) {
-	for _, page := range []string{`{"truncated":true}`, `{"message":"rate limit"}`} {
+func TestAMemberThatOnlyAMiddlePageHasIsDoubted(t *testing.T) {
+	for pages, whole := range map[[3]string]bool{
+		{`{}`, `{"truncated":true}`, `{}`}: false, {`{"truncated":false}`, `{"truncated":true}`, `{}`}: false, {`{"maker":"a"}`, `{"maker":"a","message":"rate limit"}`, `{}`}: false,
+		{`{"truncated":true}`, `{"truncated":true}`, `{}`}: true, {`{"weiter":"b"}`, `{"weiter":"c","vorher":"a"}`, `{"vorher":"b"}`}: true,
+		{`{}`, `{"message":""}`, `{}`}: true, {`{}`, `{"message":"slow"}`, `{"numberMatched":3}`}: true,
+	} {
 		var c claims
-		for _, members := range []string{`{}`, page, `{}`} {
+		for _, members := range pages {
 			c.add(&envelope{members, 1})
 		}
-		if c.partial(nil) != nil || c.strange != "" {
-			t.Errorf("%s: this known bug no longer shows, so make it an ordinary test", page)
+		if err := c.partial(nil); (err == nil) != whole {
+			t.Errorf("%s gave %v", pages, err)
 		}
 	}
 }

@@ -46,9 +46,10 @@ func (p *plan) checkLastRows(ctx context.Context) error {
 	return p.suspect(ctx, &p.last, errCutRow, unfinished)
 }
 
-// mayBeUnfinished holds for a table that ends without a line break where a writer's buffer does, or while a program has it open for writing.
+// mayBeUnfinished holds for a table that ends without a line break where a writer's buffer does, or while a program has it
+// open for writing. It also holds for a part that ends so, since no later import would correct its last row.
 func (p *plan) mayBeUnfinished() bool {
-	return p.IsTable && !p.load.Whole && !p.EndsInLineBreak() && (p.Size()%blockSize == 0 || p.IsBeingWritten())
+	return p.IsTable && !p.load.Whole && !p.EndsInLineBreak() && (p.load.Append || p.Size()%blockSize == 0 || p.IsBeingWritten())
 }
 
 // suspect takes a row for cut unless an equal stored record shows that it is whole, or it displaces nothing and its file is finished.

@@ -67,6 +67,9 @@ func isDoubted(got Fetched, err error) bool {
 func TestHeadersThatSpeakOfOtherPagesAreHeeded(t *testing.T) {
 	for header, want := range map[string]bool{
 		"X-Next-Page:2": true, "X-Next-Page:1": true, "X-Next-Page:eyJpZCI6MX0": true, "X-Total-Pages:2": true, "X-WP-TotalPages:2": true, "X-WP-Total:2": true, "Total-Count:2": true, "Content-Range:6-6/*": true, "Content-Range:items 6-6/*": true,
+		"X-Continuation-Token:eyJpZCI6MX0": true, "x-ms-continuation:a": true, "X-Has-More:true": true, "Next-Range:]5..": true, "X-Pagination-Page-Count:2": true, "X-Pagination-Total-Count:2": true, "X-Total:2": true,
+		"X-Cache:Hit from cloudfront": true, "X-Cache-Status:STALE": true, "CF-Cache-Status:HIT": true, "Cache-Status:edge; hit": true, "X-Cache:TCP_HIT": true,
+		"X-Has-More:false": false, "X-Pagination-Page-Count:1": false, "X-Cache:MISS": false, "X-Cache-Hits:0": false, "X-RateLimit-Total:60": false, "X-Response-Time-Total:5": false,
 		"X-Next-Page:": false, "X-Next-Page:0": false, "X-Next-Page:null": false, "X-Total-Pages:1": false, "Content-Range:0-0/*": false, "Content-Range:id 5..5; max=200": false, "Content-Range:items 1-1/1": false,
 	} {
 		_, got, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {
@@ -83,6 +86,7 @@ func TestHeadersThatSpeakOfOtherPagesAreHeeded(t *testing.T) {
 func TestALinkToTheLastPageIsHeededIfThatIsALaterOne(t *testing.T) {
 	for links, want := range map[string]bool{
 		"<?page=2>; rel=last": true, "<?offset=30&limit=10>; rel=last": true, "<?page=0>; rel=first, <?page=1>; rel=last": true,
+		"</pages/2>; rel=last": true, "</pages/1>; rel=last": false, "</days/7>; rel=self, </days/7>; rel=last": false,
 		"<?page=1&per_page=30>; rel=last": false, "<?offset=0>; rel=last": false, "</first>; rel=last": false, "<?page=2>; rel=self, <?page=2>; rel=last": false,
 	} {
 		_, got, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {

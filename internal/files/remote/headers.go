@@ -2,8 +2,10 @@ package remote
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -43,9 +45,28 @@ func isVersion(relation string) bool {
 	return relation == "memento" || strings.HasSuffix(relation, "-version")
 }
 
+// Servers name their headers of paging freely, but from few words.
+var (
+	totalHeader  = regexp.MustCompile(`(?i)^(ogc-numbermatched|x-(wp-|pagination-)?total|(x-)?(pagination-|paging-)?total-?(count|items|records|results|rows|elements))$`)
+	pagesHeader  = regexp.MustCompile(`(?i)(total-?pages|page-?count|last-?page)$`)
+	onwardHeader = regexp.MustCompile(`(?i)(continuation(-?token)?|next-?(page|cursor|token|link|url|offset|range|marker)\w*|has-?(more|next)(-?page)?)$`)
+	cacheHeader  = regexp.MustCompile(`(?i)(^|-)cache(-status)?$`)
+	cacheHit     = regexp.MustCompile(`(?i)(\b|_)(hit|stale|updating)\b`)
+)
+
+// valuesOf returns those of the headers whose names match, in the order of the names.
+func valuesOf(header http.Header, names *regexp.Regexp) (values []string) {
+	for _, name := range slices.Sorted(maps.Keys(header)) {
+		if names.MatchString(name) {
+			values = append(values, header[name]...)
+		}
+	}
+	return values
+}
+
 // totalIn returns how many rows a reply's headers say that the whole answer has, or 0.
 func totalIn(header http.Header) (total int) {
-	counts := []string{header.Get("OGC-NumberMatched"), header.Get("X-Total-Count"), header.Get("X-Total"), header.Get("X-WP-Total"), header.Get("Total-Count")}
+	counts := valuesOf(header, totalHeader)
 	if span, all, _ := strings.Cut(header.Get("Content-Range"), "/"); !strings.HasPrefix(span, "bytes") {
 		counts = append(counts, all)
 	}
@@ -66,10 +87,14 @@ func isShifted(header http.Header) bool {
 // isContinued reports whether a reply's headers speak of a page beyond those that have been read. Some servers name
 // a next page even on the last, so a count of pages comes first, and an empty page after others is the end.
 func isContinued(header http.Header, pages int, hasRows bool) bool {
-	if count, _ := strconv.Atoi(cmp.Or(header.Get("X-Total-Pages"), header.Get("X-WP-TotalPages"))); count > 0 {
+	if count, _ := strconv.Atoi(cmp.Or(valuesOf(header, pagesHeader)...)); count > 0 {
 		return count > pages
 	}
-	next := strings.ToLower(header.Get("X-Next-Page"))
+	next := header.Get("X-Next-Page")
+	if pages == 1 { // where links have led on, they are the better guide
+		next = cmp.Or(next, cmp.Or(valuesOf(header, onwardHeader)...))
+	}
+	next = strings.ToLower(next)
 	if pages > 1 && !hasRows {
 		return false
 	} else if n, err := strconv.Atoi(next); err == nil {
@@ -99,13 +124,23 @@ func endsLater(link func(relation string) string, at *url.URL, isFirst bool) boo
 			return true
 		}
 	}
-	return false
+	return isFirst && lastIsElsewhere(link, at)
+}
+
+// lastIsElsewhere reports whether a first page's link to the last has a later number at the end of its path.
+func lastIsElsewhere(link func(relation string) string, at *url.URL) bool {
+	number := func(address string) int {
+		address, _, _ = strings.Cut(address, "?")
+		n, _ := strconv.Atoi(path.Base(address)) // 0 if it has none
+		return n
+	}
+	return number(link("last")) > max(number(at.Path), number(link("self")), 1)
 }
 
 // isCached reports whether a cache has answered with a copy that it had before.
 func isCached(header http.Header) bool {
 	age, _ := strconv.Atoi(header.Get("Age")) // most replies have none
-	return age > 0
+	return age > 0 || slices.ContainsFunc(valuesOf(header, cacheHeader), cacheHit.MatchString)
 }
 
 // otherSystemIn returns the coordinate system that a reply's headers name, unless it is CRS84 or the like.

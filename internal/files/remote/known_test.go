@@ -11,19 +11,6 @@ import (
 
 const noLongerShows = "%s: this known bug no longer shows, so make it an ordinary test"
 
-func TestKnownPagesThatPassForAWholeAnswer(t *testing.T) {
-	for _, header := range []string{"X-Cache:HIT", "X-Continuation-Token:eyJpZCI6MX0", "X-Pagination-Page-Count:2", "Link:</pages/2>; rel=last"} {
-		_, got, err := fetched(t, func(w http.ResponseWriter, _ *http.Request) {
-			name, value, _ := strings.Cut(header, ":")
-			w.Header().Set(name, value)
-			fmt.Fprint(w, `[{"id":"a"}]`)
-		})
-		if isDoubted(got, err) {
-			t.Errorf(noLongerShows, header)
-		}
-	}
-}
-
 func TestKnownPagesThatFailARead(t *testing.T) {
 	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, page("a", `"href":"http://`+r.FormValue("from")+`/second"`))

@@ -27,6 +27,18 @@ func TestHalfARowOfAGrowingLogIsLeftForTheNextImport(t *testing.T) {
 	onOneNode(t, tests)
 }
 
+func TestAPartsLastRowWaitsForItsLineBreak(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	a := start(t)
+	a.loadAs("gauge", 1, "add a line break", "date,depth\n2023,1234\n2024,12", "--append")
+	a.holds("gauge", 1)
+	a.loadAs("gauge", 0, "1 added", "date,depth\n2023,1234\n2024,1234\n", "--append")
+	a.loadAs("gauge", 0, "2 unchanged", "date,depth\n2023,1234\n2024,1234", "--append")
+	a.holds("gauge", 2)
+}
+
 func TestALogMayGrowThroughAPipe(t *testing.T) {
 	t.Parallel()
 	a := start(t)

@@ -24,7 +24,7 @@ func TestKnownHalfRowOfACopyThatIsLoaded(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
-	start(t).loadAs("gauge", 0, "2 added", "date,depth\n2023,1234\n2024,12", "--append")
+	start(t).loadAs("gauge", 0, "2 added", "date,depth\n2023,1234\n2024,12")
 }
 
 // This is expected to fail. It ends in an error once its bug no longer shows.
