@@ -77,7 +77,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | Current | Subject |
 | --- | --- |
 | [geometry](geometry.md) | One geometry, exact and planar |
-| [tokenizer](tokenizer.md) | The second tokenizer |
+| [tokenizer](tokenizer.md) | The second tokenizer, and second readings |
 | [stems](stems.md) | Other forms of a word |
 | [filters](filters.md) | Property filters |
 | [aggregation](aggregation.md) | Counts by group |

@@ -92,7 +92,11 @@ The price: nearly every Persian field, and each Arabic one with a final `ى`, ha
 A planner checks each record by its own tokenizer, so across the releases an archive can be missing as `error` for a record that they read differently. That is never a wrong answer.
 All segments are rewritten, though most would give the same terms. A flag in the footer for "only plain text" would spare the next version that.
 
-An ampersand now stops the loop for ASCII, which costs one more instruction for 16 bytes. BENCH
+An ampersand now stops the loop for ASCII, which costs one more instruction for 16 bytes. Taking the rest out of that loop's function paid for it: the ASCII sentence takes 583 instructions, for 593 (callgrind).
+The look for letters with a second reading is a pass of its own, which made Russian and Japanese 40 to 60% slower (1,390 and 690 ns, best of ten on a busy machine).
+
+Six real nodes of 0.5.0, one with shelves, were upgraded in steps. At each step and from planners of both releases, all that was found before was found, and a nonsense word ruled out every archive but the one whose head was ahead of its shelves.
+New planners found the new forms at upgraded archives. Old planners called those archives `error` for just those searches.
 
 Stemmers, a thesaurus and corrections need no further version: each is a choice among folded words in the query.
 

@@ -841,3 +841,5 @@ Most of these are fixed in part. The [known issues](../../docs/known-issues.md) 
 - [The timed steps of CI compiled while others were being timed](timed-steps-compiled-beside-each-other.md)
 - [A boat with a full disk forgot deletes that it had not forwarded](full-boat-forgot-deletes.md)
 - [A purge that found no room added a log at each start](purge-added-a-log-at-each-start.md)
+- [PostgreSQL, buckets, GeoParquet and systemd did not do what was assumed](outside-assumptions.md)
+- [A copied link to a private node's map gave "No answer"](copied-link-at-a-private-node.md)

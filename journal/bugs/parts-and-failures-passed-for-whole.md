@@ -12,4 +12,7 @@
 
 **Test.** `sourcetest.TestAPageIsToldByTheWordsOfItsMembers` and `TestACollectionThatEndsWithAFailureIsNotWhole`.
 
+**Later.** Headers of paging and of caches are told by the words of their names too, and a `last` link by a number at the end of its path. A member that only a middle page has marks a part, whatever its name.
+A single file from a cache still confirms its own gap. To doubt it would make every user of a CDN give `--whole`, and so lose the guards against a cut.
+
 **What has no cure.** `"weiter": "b"` and `"maker": "b"` differ only in a word that we do not know. GeoJSON allows any member, so to refuse both would refuse whole files. Such a page exits with 0, but [shows no end](web-reads-passed-for-whole.md) to a sync. `TestKnownFilesThatAreMisread` has it.

@@ -12,6 +12,6 @@
 
 **Test.** `words.TestARadicalIsTheCharacterThatItStandsFor`, `index.TestRadicalsAndLongStringsAreFoundInSegmentsOfTheLastRelease`, `manifest.TestNothingIsRuledOutByARadicalThatTheLastReleaseDropped`.
 
-**What was rejected.** The same for `㎞`, `ⓞ` and the iota of `ῃ`. Any Latin or Greek word could then be missing from a summary, so those need a new version of summaries. They stay open.
+**What was rejected.** The same for `㎞`, `ⓞ` and the iota of `ῃ`. Any Latin or Greek word could then be missing from a summary, so those need a new version of summaries. [Second readings](../tokenizer.md#second-readings-version-5) have since mended them.
 No change to queries alone can mend them. `20㎞`, `20㎏` and `20` are all stored as the word `20`, and `ⓞⓘⓛ` as none, so segments and word filters rule out `20km` and `oil` before any record is read.
 `ῃ` is stored as `ηι`. A query could try an iota after each α, η and ω, but would then find `και` for `κα`.

@@ -23,6 +23,11 @@ func cutEntity(text string) (meant string, n int) {
 	return meant, n + 1
 }
 
+func startsWithEntity(text string) bool {
+	_, n := cutEntity(text)
+	return n > 0
+}
+
 // unescaped returns text with characters in place of the references to them.
 func unescaped(text string) string {
 	var b strings.Builder

@@ -40,36 +40,43 @@ func Append(dst []byte, text string) []byte { return appendReadings(dst, text, t
 
 // appendReadings appends the words of text as it stands, and if both is set, those of any second reading.
 func appendReadings(dst []byte, text string, both bool) []byte {
-	start, odd := len(dst), false
-	for i := 0; ; {
-		var n int
-		dst, n = appendSimple(dst, text[i:], len(dst) > start && dst[len(dst)-1] != ' ')
-		if i += n; i == len(text) {
-			break
-		}
-		if text[i] == '&' {
-			if _, n := cutEntity(text[i:]); n == 0 {
-				dst, i = endWord(dst, start), i+1
-				continue
+	start := len(dst)
+	dst, n := appendSimple(dst, text, false)
+	if n < len(text) {
+		return appendRest(dst, start, text, n, both)
+	}
+	return withoutSpace(dst, start)
+}
+
+// appendRest goes on from the first byte of text that is not simple, at i.
+func appendRest(dst []byte, start int, text string, i int, both bool) []byte {
+	odd := false
+	for n := 0; i < len(text); i += n {
+		if text[i] == '&' && !startsWithEntity(text[i:]) {
+			dst, i = endWord(dst, start), i+1
+		} else { // the word so far is taken back, and read again with all up to the next space
+			from, to := i, i
+			for from > 0 && isAlphanumeric(text[from-1]) {
+				from--
 			}
+			for to < len(text) && text[to] > ' ' {
+				to++
+			}
+			stretch := unescaped(text[from:to])
+			odd = odd || mayRespell(stretch)
+			dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, stretch), to
 		}
-		// The word so far is taken back, and read again with all up to the next space.
-		from, to := i, i
-		for from > 0 && isAlphanumeric(text[from-1]) {
-			from--
-		}
-		for to < len(text) && text[to] > ' ' {
-			to++
-		}
-		stretch := unescaped(text[from:to])
-		odd = odd || mayRespell(stretch)
-		dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, stretch), to
+		dst, n = appendSimple(dst, text[i:], len(dst) > start && dst[len(dst)-1] != ' ')
 	}
-	if len(dst) > start && dst[len(dst)-1] == ' ' {
-		dst = dst[:len(dst)-1]
-	}
-	if odd && both {
+	if dst = withoutSpace(dst, start); odd && both {
 		return appendSecondReading(dst, start, text)
+	}
+	return dst
+}
+
+func withoutSpace(dst []byte, start int) []byte {
+	if len(dst) > start && dst[len(dst)-1] == ' ' {
+		return dst[:len(dst)-1]
 	}
 	return dst
 }
