@@ -252,7 +252,7 @@ scenario("the timeline and the density count every match, and a brush narrows th
     buckets.reduce((sum, { frequency }) => sum + frequency, 0),
     1000,
   );
-  await shows(page, "#scale", `${buckets[0].frequency} matches a tile`);
+  await shows(page, "#scale", `${buckets[0].frequency} match${buckets[0].frequency === 1 ? "" : "es"} a tile`);
 });
 
 scenario("all the matches are saved, as text that a spreadsheet will not run", async (page) => {
