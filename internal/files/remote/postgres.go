@@ -31,11 +31,6 @@ type Postgres struct {
 	MostChanged int
 }
 
-func checkAddress(address string) error {
-	_, err := parseAddress(address)
-	return err
-}
-
 // rewritten ends a statement with a row of nulls for each table that it has read, and that was truncated, rewritten or
 // made after its snapshot. PostgreSQL shows such a table as empty.
 const rewritten = `

@@ -188,7 +188,7 @@ func TestSecondReadingsAreFoundAndSummarisedInSegmentsThatLackThem(t *testing.T)
 		}
 		for word, want := range map[string]int64{"cote": 50, "20km": 50, "20": 50, "\u0643\u064a\u0634": 50, "plain": 50, "ocirc": 0} {
 			q := must(query.ParseText(word))
-			if got := must(Search(a.parts, ownArchive, q, query.Page{Limit: 1, Count: true}, nil)).Count; int64(got) != want {
+			if got := must(Search(a.parts, ownArchive, q, query.Page{Limit: 1, Count: true}, nil)).Count; got != want {
 				t.Errorf("outdated %v: %s finds %d", outdated, word, got)
 			}
 			if _, may := must(ParseSketch(must(seg.Sketch(nil)))).MayMatch(q.Split()); want > 0 && (!may || !keys[terms.WordKey(word)]) {
