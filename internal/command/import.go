@@ -10,6 +10,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/dates"
 )
@@ -52,6 +53,7 @@ page of more.`,
 			if err := o.checkAccess(cmd); err != nil {
 				return misuse(err)
 			}
+			memory.AllowGarbage(importGarbage)
 			if len(args) > 1 {
 				return o.importEach(cmd, args)
 			}
@@ -216,3 +218,6 @@ func printRowNotes(out io.Writer, s datafile.Summary) error {
 	}
 	return nil
 }
+
+// importGarbage spares the collector a run for every few thousand rows.
+const importGarbage = 64 << 20

@@ -27,7 +27,12 @@ func checkCollectionAccess(text string) error {
 
 // settleAccess prepares a row's visibility and embargo for a source. They are properties, even where a query or a Feature has
 // them beside the rest. An exported record that had them from another source keeps them as its own.
-func (it *item) settleAccess(source string) {
+// It reports whether the row has anything of the kind.
+func (it *item) settleAccess(source string) (has bool) {
+	isAccess := func(f field) bool { return sources.IsAccess(f.name) }
+	if !slices.ContainsFunc(it.members, isAccess) && !slices.ContainsFunc(it.columns, isAccess) {
+		return false
+	}
 	it.members = slices.DeleteFunc(it.members, func(f field) bool {
 		if sources.IsAccess(f.name) {
 			it.columns = append(it.columns, f)
@@ -36,7 +41,7 @@ func (it *item) settleAccess(source string) {
 	})
 	isMark := func(f field) bool { return slices.Contains(sources.Marks, f.name) }
 	if !slices.ContainsFunc(it.columns, isMark) || source != "" && it.columns.get(record.SourceProperty).text == source {
-		return
+		return true
 	}
 	for name, mark := range sources.Carriers(func(name string) string { return it.columns.get(name).text }) {
 		it.columns = slices.DeleteFunc(it.columns, func(f field) bool { return f.name == name })
@@ -47,6 +52,7 @@ func (it *item) settleAccess(source string) {
 		}
 	}
 	it.columns = slices.DeleteFunc(it.columns, isMark)
+	return true
 }
 
 // checkEmbargo refuses the dates that a year becomes in a spreadsheet's cell with a date format, which counts days from 1900 or 1904.

@@ -48,6 +48,7 @@ type converter struct {
 	item    item
 	parts   textParts // of the row
 	scratch []byte
+	checker record.Batch
 	// written is the title and the description of the row, and marked the names of its other text.
 	written [2]string
 	marked  []string
@@ -60,9 +61,10 @@ func (c *converter) convert(r *Row) (f Feature) {
 	if f.Err = c.item.read(r, c.format); f.Err != nil {
 		return f
 	}
-	c.item.settleAccess(c.LoadsInto)
-	if r.Cells == nil || c.layout.hasAccess {
-		f.Wish = sources.Wish(func(name string) string { return c.item.columns.get(name).text })
+	if hasAccess := c.item.settleAccess(c.LoadsInto); r.Cells == nil || c.layout.hasAccess {
+		if hasAccess {
+			f.Wish = sources.Wish(func(name string) string { return c.item.columns.get(name).text })
+		}
 		f.exported = c.LoadsInto != "" && c.item.columns.get(record.SourceProperty).text == c.LoadsInto
 	}
 	if c.IsSavedCopy {
@@ -81,7 +83,7 @@ func (c *converter) convert(r *Row) (f Feature) {
 	}
 	// A node refuses a whole batch for one bad record, so this one is checked by the node's own rules.
 	c.scratch = appendRecord(c.scratch[:0], f.ID, f.Rest)
-	rec, err := record.Parse(c.scratch)
+	rec, err := c.checker.Check(c.scratch)
 	if f.Err = err; err == nil {
 		f.Err, f.outsideBox = property.CheckAccess(rec), f.servedAs != "" && liesOutsideItsBox(rec)
 	}
@@ -116,7 +118,7 @@ func (c *converter) writeRest(f *Feature, r *Row) error {
 	if l.exported {
 		it.restoreExported()
 	}
-	b := append(make([]byte, 0, r.size+r.size/2+256), `,"type":"Feature","geometry":`...)
+	b := append(c.scratch[:0], `,"type":"Feature","geometry":`...)
 	if f.unplaced {
 		geometry = "null"
 	}
@@ -125,7 +127,7 @@ func (c *converter) writeRest(f *Feature, r *Row) error {
 		if m.name == "assets" || m.name == "links" {
 			m.json = withoutNulls(m.json)
 		}
-		if !isOneOf(m.name, "id type geometry properties") && (m.name != "bbox" || geometryFrom[0] == "") {
+		if !isOfEveryFeature(m.name) && (m.name != "bbox" || geometryFrom[0] == "") {
 			b = appendJSON(appendKey(b, m.name), m.json)
 		}
 	}
@@ -145,7 +147,8 @@ func (c *converter) writeRest(f *Feature, r *Row) error {
 	if b, err = c.appendAllTags(c.appendText(b)); err != nil {
 		return err
 	}
-	f.Rest = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
+	c.scratch = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
+	f.Rest = slices.Clone(c.scratch)
 	return c.doubt
 }
 

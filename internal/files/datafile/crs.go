@@ -42,7 +42,7 @@ func crsOf(object string) (crs gjson.Result) {
 // crs returns the JSON of that member, or "".
 func (fs fields) crs() string {
 	for _, f := range fs {
-		if f.text != "" && isOneOf(f.name, crsNames) {
+		if f.text != "" && len(f.name) == len("crs") && isOneOf(f.name, crsNames) {
 			return f.json
 		}
 	}
@@ -107,8 +107,11 @@ func (it *item) checkOwnCRS(geometry string) error {
 	if column := it.columns.crs(); len(it.members) == 0 && strings.HasPrefix(column, "{") { // checkSystem reads text
 		crs = column
 	}
-	if lastCRS(geometry) >= 0 {
+	if (strings.IndexByte(geometry, 'R') >= 0 || strings.Contains(geometry, "rs")) && lastCRS(geometry) >= 0 {
 		crs = cmp.Or(crsOf(geometry).Raw, crs)
+	}
+	if crs == "" {
+		return nil
 	}
 	return checkNamedCRS(gjson.Parse(crs))
 }

@@ -6,6 +6,9 @@ import (
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
+
+	"tidewater/internal/base/rawjson"
+	"tidewater/internal/base/wire"
 )
 
 // maxDigits is what every JSON reader keeps of a number.
@@ -30,6 +33,9 @@ func withPlainStart(number string) string {
 
 // hasExponent holds for a number with any exponent, if a float can hold it.
 func hasExponent(text string) bool {
+	if text == "" || text[0] > '9' {
+		return false
+	}
 	at := strings.IndexAny(text, "eE")
 	if at < 1 || !isPlainNumber(text[:at]) || !allDigits(strings.TrimLeft(text[at+1:], "+-")) {
 		return false
@@ -48,7 +54,12 @@ func isScientific(text string) bool {
 }
 
 func allDigits(text string) bool {
-	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+	for i := range len(text) {
+		if text[i]-'0' > 9 {
+			return false
+		}
+	}
+	return text != ""
 }
 
 // appendKey begins a member that is not the first of its object.
@@ -58,25 +69,24 @@ func appendKey(b []byte, name string) []byte { return append(appendString(append
 func appendString(b []byte, text string) []byte {
 	const hex = "0123456789abcdef"
 	b = append(b, '"')
-	from := 0
-	for i := range len(text) {
-		c := text[i]
-		if c >= ' ' && c != '"' && c != '\\' {
-			continue
+	for {
+		i := rawjson.SkipPlain(wire.Borrowed(text), 0)
+		if b = append(b, text[:i]...); i == len(text) {
+			return append(b, '"')
 		}
-		b, from = append(b, text[from:i]...), i+1
+		c := text[i]
+		text = text[i+1:]
 		if short := strings.IndexByte("\"\\\n\r\t", c); short >= 0 {
 			b = append(b, '\\', `"\nrt`[short])
 		} else {
 			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
 		}
 	}
-	return append(append(b, text[from:]...), '"')
 }
 
 // withoutNulls leaves out the assets or the links that are null, or hold only nulls. A table of Items, such as stac-geoparquet, has one for each that only other Items have.
 func withoutNulls(value string) string {
-	if strings.IndexAny(value, "{[") != 0 || !strings.Contains(value, "null") {
+	if !isStructure(value) || !strings.Contains(value, "null") {
 		return value
 	}
 	var members []string

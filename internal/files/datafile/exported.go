@@ -49,7 +49,7 @@ func (it *item) restoreExported() {
 	properties := it.columns[:0]
 	for _, f := range it.columns {
 		isText := isOneOf(f.name, "title description keywords instruments")
-		if !isText && (spreadsheet.IsTruth(f.text) && f.json == "" || strings.IndexAny(f.text, "{[") == 0 && gjson.Valid(f.text)) {
+		if !isText && (spreadsheet.IsTruth(f.text) && f.json == "" || isStructure(f.text) && gjson.Valid(f.text)) {
 			f.json = f.text
 		}
 		switch name, isProperty := spreadsheet.PropertyOf(f.name); {

@@ -73,6 +73,9 @@ func (h heading) isFraction() bool {
 
 // hemisphere returns the sign that a cell such as S, West or SW gives, or 0.
 func (k axisKind) hemisphere(cell string) float64 {
+	if cell == "" {
+		return 0
+	}
 	cell = strings.ToUpper(strings.Trim(cell, ".° "))
 	switch lower := strings.ToLower(cell); {
 	case isOneOf(lower, "north south east west"):

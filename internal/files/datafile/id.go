@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/files/idtable"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -31,10 +32,10 @@ func (c *converter) readID(f *Feature) error {
 		f.Collection = it.columns.get("collection").text
 	}
 	switch f.ID = id.text; {
-	case strings.IndexAny(id.json, "{[") == 0:
+	case isStructure(id.json):
 		return fmt.Errorf("%s must be a string or a number", id.name)
 	case id.text != "" && strings.HasPrefix(id.json, `"`):
-		f.ID = gjson.Parse(id.json).Str // with its spaces
+		f.ID = rawjson.Value(id.json).Text() // with its spaces
 	case id.text == "" && l.idNamed:
 		return fmt.Errorf("%s is missing, and a record needs an id", l.id)
 	case id.text == "":
@@ -70,7 +71,7 @@ func (c *converter) appendMeaning(b []byte, f field) []byte {
 	if number, ok := plainNumber(f.text); ok {
 		return append(b, number...)
 	}
-	if strings.IndexAny(f.json, "{[") == 0 {
+	if isStructure(f.json) {
 		return append(b, gjson.Get(f.text, "@ugly").Raw...)
 	}
 	return append(b, strings.ReplaceAll(f.text, "\r\n", "\n")...)

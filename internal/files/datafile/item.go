@@ -8,8 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/tidwall/gjson"
-
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/files/spreadsheet"
 )
 
@@ -51,6 +50,7 @@ func (fs fields) value(name string) string {
 type item struct {
 	columns fields // cells, the properties of a Feature, or the members of another object
 	members fields // of a Feature, other than its type and properties
+	scanner *rawjson.Scanner
 }
 
 // read fills the item again from a row.
@@ -72,24 +72,29 @@ func (it *item) read(r *Row, f format) error {
 		}
 		return nil
 	}
-	if !utf8.ValidString(r.json) {
+	if it.scanner == nil {
+		it.scanner = new(rawjson.Scanner)
+	}
+	const deepest = 10_000 // as for the library that words the error
+	valid := it.scanner.Scan(r.json, deepest)
+	if !it.scanner.ASCII && !utf8.ValidString(r.json) {
 		return errNotUTF8
 	}
-	text := r.json
-	if !json.Valid([]byte(text)) {
-		if text = withNullForNaN(text); !json.Valid([]byte(text)) {
+	if !valid {
+		if text := withNullForNaN(r.json); !it.scanner.Scan(text, deepest) {
 			return fmt.Errorf("not valid JSON: %w", json.Unmarshal([]byte(text), new(struct{})))
 		}
 	}
-	return it.readObject(gjson.Parse(text))
+	return it.readObject(it.scanner)
 }
 
-func (it *item) readObject(object gjson.Result) error {
-	if !object.IsObject() {
+func (it *item) readObject(s *rawjson.Scanner) error {
+	if !s.Value(s.Root()).IsObject() {
 		return errors.New("a record must be a JSON object")
 	}
-	it.members = appendFields(it.members, object)
-	kind, properties := it.members.get("type").text, gjson.Parse(it.members.get("properties").json)
+	it.members = appendFields(it.members, s, s.Root())
+	inner := s.Get(s.Root(), "properties")
+	kind, properties := it.members.get("type").text, s.Value(inner)
 	switch {
 	case kind == "FeatureCollection":
 		return errors.New("a FeatureCollection cannot be one record among others; import it as a file of its own")
@@ -98,23 +103,27 @@ func (it *item) readObject(object gjson.Result) error {
 	case kind != "Feature" && !properties.IsObject():
 		it.columns, it.members = it.members, it.columns
 	case properties.IsObject():
-		it.columns = appendFields(it.columns, properties)
+		it.columns = appendFields(it.columns, s, inner)
 		it.readOuterMembers(kind == "Feature")
-	case properties.Type != gjson.Null:
+	case !properties.IsNull():
 		return errors.New("properties must be a JSON object")
 	}
 	return nil
 }
 
-func appendFields(dst fields, object gjson.Result) fields {
-	for key, value := range object.ForEach {
-		f := field{name: key.Str, text: value.Raw, json: value.Raw}
-		if value.Type == gjson.String || value.Type == gjson.Null {
-			if f.text = strings.TrimSpace(value.Str); spreadsheet.Missing(f.text) {
-				f.text = ""
+func appendFields(dst fields, s *rawjson.Scanner, object *rawjson.Node) fields {
+	for member := range s.Within(object) {
+		value := s.Value(member)
+		text := string(value)
+		if value.IsString() || value.IsNull() {
+			if text = strings.TrimSpace(s.Text(member)); spreadsheet.Missing(text) {
+				text = ""
 			}
 		}
-		dst = append(dst, f)
+		dst = append(dst, field{name: s.Name(member), text: text, json: string(value)})
 	}
 	return dst
 }
+
+// isStructure holds for the JSON of an object or a list.
+func isStructure(json string) bool { return json != "" && json[0]|0x20 == '{' }

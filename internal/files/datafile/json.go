@@ -69,7 +69,7 @@ func (jsonLines) rows(text *bufio.Reader) iter.Seq[Row] {
 			if line == "" {
 				return
 			}
-			r := Row{Line: n, LastLine: n, json: strings.Trim(line, jsonSpace), size: len(line)}
+			r := Row{Line: n, LastLine: n, json: trimJSON(line), size: len(line)}
 			if len(line) > maxRow {
 				r.err = errTooLong
 			}
@@ -78,6 +78,13 @@ func (jsonLines) rows(text *bufio.Reader) iter.Seq[Row] {
 			}
 		}
 	}
+}
+
+func trimJSON(line string) string {
+	if line = strings.TrimSuffix(line, "\n"); strings.HasPrefix(line, "{") && strings.HasSuffix(line, "}") {
+		return line
+	}
+	return strings.Trim(line, jsonSpace)
 }
 
 // jsonDocuments is any number of FeatureCollections, lists and single objects.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/model/record"
 )
 
@@ -16,8 +17,8 @@ func (c *converter) mark(name string, f field) {
 	text := f.text
 	if strings.HasPrefix(f.json, "[") {
 		text = ""
-		for _, v := range gjson.Parse(f.json).ForEach {
-			if text = v.Str; text != "" {
+		for _, v := range rawjson.Value(f.json).Members() {
+			if text = v.Text(); text != "" {
 				break
 			}
 		}
@@ -32,7 +33,9 @@ func (c *converter) mark(name string, f field) {
 
 // isQuantity holds for 17 and for 1,250.5, but not for a code such as 007 or 12-345.
 func isQuantity(text string) bool {
-	text = strings.TrimPrefix(text, "-")
+	if text = strings.TrimPrefix(text, "-"); text != "" && text[0] > '9' {
+		return false
+	}
 	return strings.Trim(text, "0123456789.,") == "" && (len(text) < 2 || text[0] != '0' || !allDigits(text[1:2]))
 }
 

@@ -72,11 +72,17 @@ func wordsOf(name string) []string {
 	return forms.of.FindAllString(strings.ToLower(forms.humps.ReplaceAllString(forms.marks.Replace(name), "$1$3 $2$4")), -1)
 }
 
+// isOneOf reports whether a word is among names that spaces part.
 func isOneOf(word, names string) bool {
-	for name := range strings.SplitSeq(names, " ") {
-		if name == word {
+	for start := 0; start+len(word) <= len(names); start++ {
+		end := start
+		for end < len(names) && names[end] != ' ' {
+			end++
+		}
+		if names[start:end] == word {
 			return true
 		}
+		start = end
 	}
 	return false
 }

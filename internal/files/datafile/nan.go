@@ -14,10 +14,17 @@ var nanForms = sync.OnceValue(func() (forms struct{ cell, token *regexp.Regexp }
 	return forms
 })
 
+var startsNaN = [256]bool{'n': true, 'N': true, 'q': true, 'Q': true, 's': true, 'S': true, '#': true, '<': true, '\\': true}
+
 // isNotANumber holds for what programs write in place of a missing number.
 func isNotANumber(text string) bool {
-	text = strings.TrimLeft(text, "+-")
-	if text == "" || len(text) > len("nan(0x8000000000000)") || strings.IndexByte(`nNqsQS#<\`, text[0]) < 0 && !strings.HasPrefix(text, "1.#") { // which spares most cells the pattern
+	for text != "" && (text[0] == '+' || text[0] == '-') {
+		text = text[1:]
+	}
+	if text == "" || len(text) > len("nan(0x8000000000000)") || !startsNaN[text[0]] && !strings.HasPrefix(text, "1.#") { // which spares most cells the pattern
+		return false
+	}
+	if first := text[0] | 0x20; (first == 'q' || first == 's') && (len(text) < len("sNaN") || text[1]|0x20 != 'n') {
 		return false
 	}
 	return nanForms().cell.MatchString(text)

@@ -13,7 +13,7 @@ import (
 // nested returns the member that a dotted name leads to.
 func (fs fields) nested(name string) field {
 	for _, f := range fs {
-		if path, ok := strings.CutPrefix(name, f.name+"."); ok && strings.IndexAny(f.json, "{[") == 0 {
+		if path, ok := strings.CutPrefix(name, f.name+"."); ok && isStructure(f.json) {
 			value := gjson.Parse(f.json)
 			for step := range strings.SplitSeq(path, ".") {
 				value = value.Get(gjson.Escape(step))

@@ -22,7 +22,7 @@ var groupedForm = sync.OnceValue(func() *regexp.Regexp {
 // numberWith returns the JSON of a number that has a certain decimal mark, or "" if the text is none.
 func numberWith(mark, text string) string {
 	whole, fraction, hasMark := strings.Cut(strings.Replace(text, "−", "-", 1), mark)
-	if !allDigits(whole) && groupedForm().MatchString(whole) {
+	if last := len(whole) - len("000"); last > 0 && !allDigits(whole[last-1:]) && allDigits(whole[last:]) && groupedForm().MatchString(whole) {
 		whole = strings.Join(strings.FieldsFunc(whole, func(r rune) bool { return r != '-' && (r < '0' || r > '9') }), "")
 	}
 	if strings.Contains(whole, ".") {
@@ -38,7 +38,9 @@ func numberWith(mark, text string) string {
 }
 
 func mayBeNumber(text string) bool {
-	return len(text) <= 2*maxDigits && strings.Trim(text, "0123456789.,+-−eE'’ \u00a0\u202f\u2009") == ""
+	return len(text) <= 2*maxDigits && !strings.ContainsFunc(text, func(r rune) bool {
+		return (r < '0' || r > '9') && !strings.ContainsRune(".,+-−eE'’ \u00a0\u202f\u2009", r)
+	})
 }
 
 // spellings counts the cells of a column, or of a table, by what they show of its decimal mark.

@@ -12,7 +12,15 @@ import (
 
 // isOuter holds for a member with a value that has no place in a Feature.
 func isOuter(m field) bool {
-	return !isOneOf(m.name, "id type geometry properties bbox links assets collection stac_version stac_extensions "+savedMember) && m.text != ""
+	switch m.name {
+	case "bbox", "links", "assets", "collection", "stac_version", "stac_extensions", savedMember:
+		return false
+	}
+	return !isOfEveryFeature(m.name) && m.text != ""
+}
+
+func isOfEveryFeature(member string) bool {
+	return member == "id" || member == "type" || member == "geometry" || member == "properties"
 }
 
 // readOuterMembers makes columns of what an object has beside its properties: a Feature's time and position, and the rest of any other object,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +17,7 @@ const (
 	chunkBytes = 128 << 10
 	chunkRows  = 1024
 	batchBytes = 4 << 20
-	converters = 8
+	converters = 16 // more would outrun the one goroutine that cuts rows
 )
 
 // Output takes what an import yields. Reject and Progress are called in the
@@ -125,6 +126,7 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 
 func (im *File) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, summary *Summary) error {
 	p := im.newPass()
+	idle := sync.Pool{New: func() any { return &converter{File: im} }}
 	var rows []Row
 	size := 0
 	flush := func() error {
@@ -133,7 +135,8 @@ func (im *File) readChunks(ctx context.Context, group *errgroup.Group, chunks ch
 		group.Go(func() error {
 			defer close(c.converted)
 			defer bug.Contain(&c.err)
-			converter := converter{File: im}
+			converter := idle.Get().(*converter)
+			defer idle.Put(converter)
 			for i := range c.rows {
 				c.features[i] = converter.convert(&c.rows[i])
 			}

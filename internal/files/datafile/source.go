@@ -61,7 +61,7 @@ type pass struct {
 }
 
 func (im *File) newPass() *pass {
-	p := &pass{file: io.NewSectionReader(im.file, 0, im.size), worksheet: im.worksheet}
+	p := &pass{file: bufio.NewReaderSize(io.NewSectionReader(im.file, 0, im.size), int(min(chunkBytes, im.size))), worksheet: im.worksheet}
 	text := transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder()))
 	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.size)))
 	return p

@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/text/language"
 
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/files/spreadsheet"
 )
@@ -21,17 +22,28 @@ const labelNames = "title label preflabel displayname name value text term keywo
 // structureOf returns the list or the object that a field is or spells, if any. Bare is as for spreadsheet.Literal.
 func (c *converter) structureOf(f field, bare bool) (_ gjson.Result, is bool) {
 	text := f.json
-	if strings.IndexAny(text, "{[") != 0 {
+	if !isStructure(text) {
 		if c.layout.exported { // its text was stored as text
 			return gjson.Result{}, false
 		}
 		text = spreadsheet.Literal(f.text, bare)
 	}
-	return gjson.Parse(text), text != ""
+	if text == "" {
+		return gjson.Result{}, false
+	}
+	return gjson.Parse(text), true
 }
 
 func isListOfTexts(json string) bool {
-	return strings.HasPrefix(json, "[") && !slices.ContainsFunc(gjson.Parse(json).Array(), func(item gjson.Result) bool { return item.Type != gjson.String })
+	if !rawjson.Value(json).IsList() {
+		return false
+	}
+	for _, entry := range rawjson.Value(json).Members() {
+		if !entry.IsString() {
+			return false
+		}
+	}
+	return true
 }
 
 // isTranslations holds for an object whose members are all named for languages.
@@ -90,7 +102,7 @@ func (c *converter) prose(name, separator string) field {
 		}
 		return field{name: name, text: strings.Join(lines, "\n")}
 	}
-	if strings.IndexAny(f.json, "{[") != 0 && (f.text[0] == '(' || !strings.ContainsAny(f.text, `'"`)) { // such as [1920], which is no list
+	if !isStructure(f.json) && (f.text[0] == '(' || !strings.ContainsAny(f.text, `'"`)) { // such as [1920], which is no list
 		return f
 	}
 	texts, _ := appendTexts(nil, structure)

@@ -47,9 +47,18 @@ func (u *Uploader) Connect(ctx context.Context) error {
 // Import returns once the node has acknowledged the lines. If it takes a second attempt,
 // what the first one wrote counts as unchanged.
 func (u *Uploader) Import(ctx context.Context, lines []byte, intent sources.Intent) (result sources.Imported, err error) {
-	err = inParts(&u.limit, slices.Collect(bytes.Lines(lines)), func(line []byte) int { return len(line) }, func(part [][]byte) error {
+	type span struct{ from, to int }
+	spans, at := make([]span, 0, bytes.Count(lines, []byte{'\n'})+1), 0
+	for line := range bytes.Lines(lines) {
+		spans, at = append(spans, span{at, at + len(line)}), at+len(line)
+	}
+	err = inParts(&u.limit, spans, func(line span) int { return line.to - line.from }, func(part []span) error {
+		var text []byte
+		if len(part) > 0 {
+			text = lines[part[0].from:part[len(part)-1].to]
+		}
 		return u.retry(ctx, true, func(ctx context.Context) error {
-			done, err := u.importOnce(ctx, slices.Concat(part...), intent)
+			done, err := u.importOnce(ctx, text, intent)
 			result.Add(done)
 			return err
 		})

@@ -18,7 +18,7 @@ const deepestLiteral = 16
 
 // Literal returns the JSON of a cell that is such a list or mapping, or "" if it is none. Bare lets its texts go without quotes.
 func Literal(cell string, bare bool) string {
-	if cell == "" || !strings.ContainsAny(cell[len(cell)-1:], ")]}") {
+	if cell == "" || cell[len(cell)-1] != ')' && cell[len(cell)-1]|0x20 != '}' {
 		return ""
 	}
 	if strings.ContainsAny(cell[:1], "[{") && json.Valid([]byte(cell)) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -50,7 +51,7 @@ type Access struct{ Visibility, Embargo string }
 
 // IsAccess reports whether a property only says who may see its record.
 func IsAccess(name string) bool {
-	return name == property.VisibilityName || name == property.EmbargoName || slices.Contains(Marks, name)
+	return strings.HasPrefix(name, "tidewater:") && (name == property.VisibilityName || name == property.EmbargoName || slices.Contains(Marks, name))
 }
 
 // Check returns an error if a field means nothing. It takes the names that the user knows them by.
