@@ -40,6 +40,8 @@ type Collector struct {
 	Renamed map[string]string
 	// Yields, if not nil, reports whether a row must be COLLECTION:ID though it is the first with its id. It may fail the row.
 	Yields func(*Feature) bool
+	// Chosen, if not nil, comes before each good row whose id is derived or guessed. It may set Renamed, and its error ends the reading.
+	Chosen func(*Feature) error
 	// CutLines has the lines of last rows to refuse, and why.
 	CutLines map[int]error
 	// Visit, if not nil, is shown every row.
@@ -100,6 +102,11 @@ func (c *Collector) take(b *Batch, r *Row, f *Feature) error {
 	if f.ID != "" {
 		if f.ID = c.prefix + f.ID; !f.Derived {
 			f.Given = f.ID
+		}
+	}
+	if f.Err == nil && c.Chosen != nil && (f.Derived || f.Guessed) {
+		if err := c.Chosen(f); err != nil {
+			return err
 		}
 	}
 	if f.Err == nil {

@@ -224,6 +224,9 @@ func (l Load) Run(ctx context.Context, im *datafile.File, to *Uploader) (report 
 		c.BatchBytes, c.Output.Writers = bulkBatchBytes, bulkUploaders
 	}
 	c.Renamed, c.Yields, c.CutLines = p.renamed, p.namesakes.mustYield, p.cutLines
+	if err := p.watchIDs(ctx, c); err != nil {
+		return report, err
+	}
 	c.Visit = func(r *datafile.Row, f *datafile.Feature) {
 		if p.order.note(r, f); f.Err != nil && !errors.Is(f.Err, datafile.ErrDuplicate) {
 			mu.Lock()

@@ -45,6 +45,8 @@ type plan struct {
 	// isFirst says that the source had no records, and inherited is the setting that it takes from its former name.
 	isFirst   bool
 	inherited sources.Access
+	// putOff says that the file has not been compared, since most first loads never need that.
+	putOff bool
 	// former is the source that has most of the rows of a first load, if any.
 	former string
 	// unguarded says that the source held back no new rows when the load began.
@@ -125,26 +127,65 @@ func (p *plan) mayBeDerived(id string) bool {
 	return (!p.hashesAreGiven || len(p.derived) > 0) && isDerived(id, p.IDPrefix)
 }
 
+func (p *plan) own() client.Selection { return client.Selection{Source: p.load.Source, IDsOnly: true} }
+
 // make lists the source first, so that a record which is added while the file is read is not taken for one that it lacks.
 func (p *plan) make(ctx context.Context) (err error) {
-	own := client.Selection{Source: p.load.Source, IDsOnly: true}
 	var errStored error
-	err = p.to.List(ctx, own, func(held sources.Listed) {
+	err = p.to.List(ctx, p.own(), func(held sources.Listed) {
 		_, err := p.stored.Add(held.ID, 1, 0)
 		p.held, errStored = p.held+1, cmp.Or(errStored, err)
 	})
 	if err = cmp.Or(err, errStored); err != nil {
 		return err
 	}
-	if p.isFirst = p.held == 0; p.isFirst && !p.load.Sync && p.IDNamed && !p.mayBeUnfinished() { // no record can be missing, and no row has a twin
+	// At a first load no record can be missing, and a row with an id of its own has no twin.
+	if p.isFirst = p.held == 0; p.isFirst && !p.load.Sync && !p.mayBeUnfinished() && (p.IDNamed || !p.load.Edits) {
+		p.putOff = !p.IDNamed
 		return nil
 	}
+	return p.compareWhole(ctx)
+}
+
+// compareIfPutOff is for a first load that turns out to need the comparison after all.
+func (p *plan) compareIfPutOff(ctx context.Context) error {
+	if !p.putOff {
+		return nil
+	}
+	p.putOff = false
+	if err := p.compareWhole(ctx); err != nil {
+		return err
+	}
+	return p.notePart()
+}
+
+// watchIDs has a collector make a comparison that was put off, before it takes a row that may have a twin or is to be noted.
+func (p *plan) watchIDs(ctx context.Context, c *datafile.Collector) error {
+	if !p.putOff {
+		return nil
+	}
+	mayHaveTwins, err := p.to.hasAny(ctx, client.Selection{All: true})
+	c.Chosen = func(f *datafile.Feature) error {
+		if !p.putOff || !f.Derived && !mayHaveTwins {
+			return nil
+		}
+		err := p.compareIfPutOff(ctx)
+		if c.Renamed = p.renamed; err == nil && !p.load.DryRun && !p.IsSavedCopy {
+			p.savePart()
+		}
+		return err
+	}
+	return err
+}
+
+// compareWhole reads the whole file, once the source has been listed.
+func (p *plan) compareWhole(ctx context.Context) (err error) {
 	if err = p.readRows(ctx); err != nil {
 		return err
 	}
 	if p.held > 0 {
 		listed, shared := 0, 0
-		err = p.to.List(ctx, own, func(held sources.Listed) {
+		err = p.to.List(ctx, p.own(), func(held sources.Listed) {
 			if !p.stored.Has(held.ID) {
 				return
 			}

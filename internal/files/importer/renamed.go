@@ -35,6 +35,9 @@ func (p *plan) inheritSetting(ctx context.Context) (why, err error) {
 	if hides, err := p.to.hasAny(ctx, client.Selection{All: true, Search: client.Search{Filter: sources.MayBeHidden}}); err != nil || !hides {
 		return nil, err
 	}
+	if err := p.compareIfPutOff(ctx); err != nil {
+		return nil, err
+	}
 	rows, err := p.sampleRows(ctx)
 	if err != nil {
 		return nil, err
