@@ -33,7 +33,18 @@ func (s Set) Overlaps(o Set) bool {
 	if len(s) < len(o) {
 		s, o = o, s
 	}
-	return s.HasAny(o)
+	const searchSteps = 8 // a search costs at least as much as so many steps of a walk
+	if len(o)*searchSteps < len(s) {
+		return s.HasAny(o)
+	}
+	for len(s) > 0 && len(o) > 0 && s[0] != o[0] {
+		if s[0] < o[0] {
+			s = s[1:]
+		} else {
+			o = o[1:]
+		}
+	}
+	return len(s) > 0 && len(o) > 0
 }
 
 // OfIDs returns the set of some ids.

@@ -1,10 +1,10 @@
 package api
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -22,8 +22,10 @@ const (
 	// maxUploadSize is the most that one write may carry, and defaultUploadSize what a node takes unless it is given more memory, or a hard limit.
 	maxUploadSize, defaultUploadSize = 256 << 20, 64 << 20
 	uploadTime                       = 15 * time.Minute
-	// heldUpload is the most of an upload that waits in memory for the rest. It covers any one record, and an import's batch.
-	heldUpload = 8 << 20
+	// heldUpload is the most of an upload that waits in memory for the rest. It covers any one record, and the batch of a bulk load.
+	heldUpload = 16 << 20
+	// uploadStep is the most of that which is in one piece.
+	uploadStep = 256 << 10
 	// Writes of up to smallUpload have a line of their own, so that none waits behind a load.
 	smallUpload, smallUploadBudget = 1 << 20, 32 << 20
 	// Of the writes that admission holds, a few short ones are read at once, and wait in their turn. A later write of one
@@ -58,19 +60,38 @@ type upload struct {
 	account *memory.Account
 	dir     string
 	size    int64
-	held    bytes.Buffer
+	held    net.Buffers
 	file    *os.File
 	failed  error // the disk's
 }
 
 func (u *upload) Write(p []byte) (int, error) {
-	if u.size += int64(len(p)); u.file == nil && u.size <= heldUpload && u.account.Take(2*len(p)) {
-		return u.held.Write(p)
+	if u.size += int64(len(p)); u.file == nil && u.size <= heldUpload && u.hold(p) {
+		return len(p), nil
 	}
 	if u.spill(); u.failed == nil {
 		_, u.failed = u.file.Write(p)
 	}
 	return len(p), u.failed
+}
+
+// hold keeps all of p in memory, or reports that there is none. Its pieces grow with the upload, and are never copied.
+func (u *upload) hold(p []byte) bool {
+	last, fits := len(u.held)-1, 0
+	if last >= 0 {
+		fits = min(cap(u.held[last])-len(u.held[last]), len(p))
+	}
+	if rest := p[fits:]; len(rest) > 0 {
+		size := max(len(rest), int(min(u.size, uploadStep)))
+		if !u.account.Take(size) {
+			return false
+		}
+		u.held = append(u.held, append(make([]byte, 0, size), rest...))
+	}
+	if fits > 0 {
+		u.held[last] = append(u.held[last], p[:fits]...)
+	}
+	return true
 }
 
 // spill moves what is held to the file.
@@ -80,7 +101,7 @@ func (u *upload) spill() {
 	}
 	if u.file, u.failed = vfs.ScratchFileIn(u.dir); u.failed == nil {
 		_, u.failed = u.held.WriteTo(u.file)
-		u.held = bytes.Buffer{}
+		u.held = nil
 		u.account.Release()
 	}
 }
@@ -93,7 +114,7 @@ func (u *upload) reader() io.Reader {
 }
 
 func (u *upload) close() {
-	u.held = bytes.Buffer{}
+	u.held = nil
 	if u.account.Release(); u.file != nil {
 		_ = u.file.Close() // it has no name, and is not read again
 	}
