@@ -101,7 +101,7 @@ func TestTheBudgetsTogetherStayWithinAHardLimit(t *testing.T) {
 	for _, hard := range []int64{128 * mib, 256 * mib, 512 * mib, 640 * mib, 1024 * mib} {
 		f.cfg.Memory = memory.Limits{Target: hard / 4 * 3, Hard: hard}
 		s := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler))
-		if sum := s.transit.Free() + s.uploads.small.size + s.uploads.large.size; sum > hard*7/8 || s.uploads.most < heldUpload {
+		if sum := s.transit.Free() + s.uploads.small.size + s.uploads.large.size; sum > hard*7/8 || s.uploads.most < 11*mib { // the batch of a bulk import
 			t.Errorf("under %d MiB requests may hold %d, and a write may have %d", hard/mib, sum/mib, s.uploads.most/mib)
 		}
 	}
