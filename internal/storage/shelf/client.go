@@ -92,6 +92,9 @@ const (
 // leastPatience is what a call may take, beyond four times the usual, before it is slow.
 var leastPatience = [costs]time.Duration{cheap: 5 * time.Millisecond, wide: 20 * time.Millisecond, costly: 100 * time.Millisecond}
 
+// noticeable is the least by which one shelf can count as slower than another.
+const noticeable = 6 * time.Millisecond
+
 // peer is what a client has seen of one shelf. Only speed depends on it.
 type peer struct {
 	down     atomic.Bool  // its last call found no connection
@@ -136,13 +139,13 @@ func (p *peer) halts() bool { return p.lost.Load() > 200 }
 
 // lagsBehind reports whether a shelf's usual call would be a slow one for another, and for long enough to be noticed.
 func (p *peer) lagsBehind(other *peer) bool {
-	return time.Duration(p.usual[cheap].Load()) > Linger+other.patience(cheap)
+	return time.Duration(p.usual[cheap].Load()) > noticeable+other.patience(cheap)
 }
 
 // took moves the usual time of a class towards that of one call. One pause must not make the client patient for long.
 func (p *peer) took(class cost, d time.Duration) {
 	usual := p.usual[class].Load()
-	if class == cheap && d < time.Duration(usual)/4-Linger { // a slow spell has ended, and few calls come to show it
+	if class == cheap && d < time.Duration(usual)/4-noticeable { // a slow spell has ended, and few calls come to show it
 		p.usual[class].Add(-usual / 2)
 		return
 	}
@@ -158,7 +161,7 @@ func (c *Client) silent(to *layout.Shelf, p *peer, now time.Duration) bool {
 	if since := p.pinged.Load(); since != 0 {
 		return now-time.Duration(since) > 2*p.patience(cheap)
 	}
-	if since := p.waiting.Load(); since != 0 && now-time.Duration(since) > 2*Linger+p.patience(cheap) && p.pinged.CompareAndSwap(0, int64(now)+1) {
+	if since := p.waiting.Load(); since != 0 && now-time.Duration(since) > CallLinger+ReplyLinger+p.patience(cheap) && p.pinged.CompareAndSwap(0, int64(now)+1) {
 		c.host.Call(to, Quick, ping, func(_ []byte, err error) { p.heard(err == nil) })
 	}
 	return false

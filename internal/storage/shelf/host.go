@@ -70,13 +70,17 @@ const (
 	Quick Lane = iota // searches
 	Bulk              // files, which must not hold those up
 	Lanes
-	// Unhurried is the connection of Quick, for a call that is one of many. It and its reply may each wait up to Linger
+	// Unhurried is the connection of Quick, for a call that is one of many. It and its reply may each wait
 	// for others, so that a busy head sends and gets fewer packets.
 	Unhurried
 )
 
-// Linger is how soon after its last write a connection sends what is Unhurried.
-const Linger = 6 * time.Millisecond
+const (
+	// CallLinger is how often a busy connection sends the calls that are Unhurried.
+	CallLinger = 12 * time.Millisecond
+	// ReplyLinger is the longest that the reply to one waits for those to the others that are open.
+	ReplyLinger = 6 * time.Millisecond
+)
 
 // The errors of a call.
 var (

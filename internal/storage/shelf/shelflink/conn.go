@@ -63,15 +63,28 @@ func newOutbox() outbox {
 	return outbox{ready: make(chan struct{}, 1), linger: linger}
 }
 
-// put reports false if there is no room. The caller then calls send, with no lock held.
-func (o *outbox) put(call uint64, body []byte) bool {
+func isUnhurried(call uint64) bool { return call%2 == 1 }
+
+// putCall is put for a call, or for its cancellation.
+func (o *outbox) putCall(call uint64, body []byte) bool {
+	now, wait := time.Now(), time.Duration(0)
+	o.mu.Lock()
+	if isUnhurried(call) && now.Sub(o.wroteAt) < shelf.CallLinger { // all connections then write at one wake-up
+		wait = shelf.CallLinger - time.Duration(now.UnixNano())%shelf.CallLinger
+	}
+	o.mu.Unlock()
+	return o.put(call, body, wait)
+}
+
+// put queues a frame that may wait so long for others, and reports false if there is no room. The caller then calls send, with no lock held.
+func (o *outbox) put(call uint64, body []byte, wait time.Duration) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	first, fits := len(o.queued) == 0, len(o.queued) < maxQueued && len(body) <= maxBody
 	if fits {
 		o.queued = append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(o.queued, uint32(len(body))), call), body...)
 	}
-	if wait := shelf.Linger - time.Since(o.wroteAt); call%2 == 0 || wait <= 0 {
+	if wait <= 0 {
 		o.hurried = true
 	} else if first {
 		o.linger.Reset(wait)

@@ -14,10 +14,10 @@ func TestOnlyUnhurriedFramesWaitAndOnlyAfterAWrite(t *testing.T) {
 		for _, step := range []struct {
 			calls []uint64
 			wait  time.Duration
-		}{{[]uint64{1}, 0}, {[]uint64{3, 5}, shelf.Linger}, {[]uint64{6}, 0}, {[]uint64{7, 8}, 0}} {
+		}{{[]uint64{1}, 0}, {[]uint64{3, 5}, shelf.CallLinger}, {[]uint64{6}, 0}, {[]uint64{7, 8}, 0}} {
 			began := time.Now()
 			for _, call := range step.calls {
-				o.put(call, nil)
+				o.putCall(call, nil)
 				o.send()
 			}
 			select {
@@ -30,4 +30,19 @@ func TestOnlyUnhurriedFramesWaitAndOnlyAfterAWrite(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReplyWaitsOnlyForOtherUnhurriedCalls(t *testing.T) {
+	open := openCalls{cancels: map[uint64]func(){}}
+	for _, call := range []uint64{1, 2, 3, 3, 4, 5} {
+		open.add(call)
+	}
+	for _, step := range []struct {
+		call uint64
+		wait time.Duration
+	}{{2, 0}, {3, shelf.ReplyLinger}, {3, shelf.ReplyLinger}, {5, shelf.ReplyLinger}, {1, 0}, {4, 0}} {
+		if _, wait := open.end(step.call); wait != step.wait {
+			t.Errorf("the reply to %d waits for %v", step.call, wait)
+		}
+	}
 }

@@ -103,7 +103,7 @@ func (h *Host) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func
 	}
 	return func() {
 		if l.take(call) != nil {
-			l.out.put(call, nil)
+			l.out.putCall(call, nil)
 			l.out.send()
 		}
 	}
@@ -211,7 +211,7 @@ func (l *line) send(request []byte, odd uint64, done func([]byte, error), now ti
 	if l.err != nil {
 		return 0, l.err
 	}
-	if l.last = l.last&^1 + 2 + odd; !l.out.put(l.last, request) {
+	if l.last = l.last&^1 + 2 + odd; !l.out.putCall(l.last, request) {
 		return 0, errors.Join(shelf.ErrUnreachable, shelf.ErrBusy)
 	}
 	if l.open[l.last] = done; l.askedAt == 0 {

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/sockets"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/server"
 	"tidewater/internal/transport/mtls"
@@ -58,19 +59,59 @@ func Serve(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, s
 	return nil
 }
 
+// openCalls is those of one connection that have yet to be answered. It is safe for concurrent use.
+type openCalls struct {
+	mu        sync.Mutex
+	cancels   map[uint64]func()
+	unhurried int
+}
+
+// add opens a call that nothing can cancel yet.
+func (o *openCalls) add(call uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if _, open := o.cancels[call]; !open && isUnhurried(call) {
+		o.unhurried++
+	}
+	o.cancels[call] = func() {}
+}
+
+func (o *openCalls) setCancel(call uint64, cancel func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if _, open := o.cancels[call]; open {
+		o.cancels[call] = cancel
+	}
+}
+
+// end returns what cancels a call, if it was open, and how long its reply may wait for those of others.
+func (o *openCalls) end(call uint64) (cancel func(), wait time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	cancel = o.cancels[call]
+	if delete(o.cancels, call); cancel != nil && isUnhurried(call) {
+		o.unhurried--
+	}
+	if isUnhurried(call) && o.unhurried > 0 {
+		wait = shelf.ReplyLinger
+	}
+	return cancel, wait
+}
+
+func (o *openCalls) cancelAll() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, cancel := range o.cancels {
+		cancel()
+	}
+}
+
 // serveCalls returns once the connection has failed, or its caller may no longer call.
 func serveCalls(conn *tls.Conn, s *server.Server) {
 	session, out, caller := s.Connect(), newOutbox(), layout.Key(mtls.Key(conn.ConnectionState()))
 	defer session.Close()
-	var mu sync.Mutex
-	open := map[uint64]func(){} // what cancels each call
-	take := func(call uint64) func() {
-		mu.Lock()
-		defer mu.Unlock()
-		cancel := open[call]
-		delete(open, call)
-		return cancel
-	}
+	open := openCalls{cancels: map[uint64]func(){}}
+	defer open.cancelAll()
 	// A caller that hangs up is no fault of the shelf's.
 	_ = out.exchange(conn, func(call uint64, request []byte) {
 		if !s.Allows(caller) {
@@ -78,29 +119,17 @@ func serveCalls(conn *tls.Conn, s *server.Server) {
 			return
 		}
 		if len(request) == 0 {
-			if cancel := take(call); cancel != nil {
+			if cancel, _ := open.end(call); cancel != nil {
 				cancel()
 			}
 			return
 		}
-		mu.Lock()
-		open[call] = nil
-		mu.Unlock()
-		cancel := session.Handle(request, func(reply []byte) {
-			if take(call); !out.put(call, reply) {
+		open.add(call)
+		open.setCancel(call, session.Handle(request, func(reply []byte) {
+			if _, wait := open.end(call); !out.put(call, reply, wait) {
 				_ = conn.NetConn().Close()
 			}
 			out.send()
-		})
-		mu.Lock()
-		defer mu.Unlock()
-		if _, unanswered := open[call]; unanswered {
-			open[call] = cancel
-		}
+		}))
 	})
-	mu.Lock()
-	defer mu.Unlock()
-	for _, cancel := range open {
-		cancel()
-	}
 }

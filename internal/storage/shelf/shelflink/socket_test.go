@@ -39,7 +39,7 @@ func TestSendersNeverWaitForAReaderThatHasStalledAndLoseNothing(t *testing.T) {
 	for sender := range uint64(senders) {
 		sending.Go(func() {
 			for call := sender * frames; call < (sender+1)*frames; call++ {
-				out.put(call, bodyOf(call))
+				out.putCall(call, bodyOf(call))
 				out.send()
 				time.Sleep(senders * quietAfter)
 			}
