@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"os"
 
 	"tidewater/internal/base/pagecache"
 )
@@ -20,9 +21,19 @@ func startCache(ctx context.Context) {
 	}
 }
 
-func cacheCounts() (reads, rounds float64) {
+var preloads = flag.Bool("preload", true, "with -frames: wait for the preload after the first asks")
+
+func preload() {
+	if c := pagecache.Shared(); *frames > 0 && *preloads {
+		before := c.Stats()
+		c.Preload()
+		fmt.Fprintf(os.Stderr, "preloaded %d MiB in %d reads\n", (c.Stats().ReadBytes-before.ReadBytes)>>20, c.Stats().Reads-before.Reads)
+	}
+}
+
+func cacheCounts() (reads, rounds, pages float64) {
 	s := pagecache.Shared().Stats()
-	return float64(s.Reads), float64(s.Waits)
+	return float64(s.Reads), float64(s.Waits), float64(s.ReadBytes) / pagecache.PageBytes
 }
 
 func cacheSize() string { return fmt.Sprintf(", %d MiB", pagecache.Shared().Stats().Bytes>>20) }

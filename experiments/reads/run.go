@@ -38,8 +38,11 @@ type cost struct{ asks, cpu, kernel, wall, pages, reads, rounds float64 }
 func costSoFar() cost {
 	var u unix.Rusage
 	must(0, unix.Getrusage(unix.RUSAGE_SELF, &u))
-	reads, rounds := cacheCounts()
-	return cost{0, float64(u.Utime.Nano()+u.Stime.Nano()) / 1e3, float64(u.Stime.Nano()) / 1e3, float64(time.Since(began)) / 1e3, float64(u.Inblock) / 8, reads, rounds}
+	reads, rounds, pages := cacheCounts()
+	if !*model {
+		pages = float64(u.Inblock) / 8
+	}
+	return cost{0, float64(u.Utime.Nano()+u.Stime.Nano()) / 1e3, float64(u.Stime.Nano()) / 1e3, float64(time.Since(began)) / 1e3, pages, reads, rounds}
 }
 
 var began = time.Now()
@@ -67,7 +70,9 @@ func run(c *corpus.Corpus) {
 			var r index.Result
 			for n := next.Add(1) - 1; n < int64(*warm); n = next.Add(1) - 1 {
 				a := plans[n].ready(m, segments)
-				must(a.run(&r, nil))
+				if must(a.run(&r, nil)); n == 100 {
+					preload()
+				}
 			}
 		})
 	}
@@ -100,11 +105,11 @@ func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	byKind, digest := map[string]cost{}, int64(0)
 	for _, p := range plans {
 		a := p.ready(m, segments)
-		blaming = strings.Fields(a.kind)[0]
+		blaming = strings.ReplaceAll(a.kind, " ", "-")
 		before := costSoFar()
 		digest = digest*31 + must(a.run(&r, func() bool { return false }))
 		after := costSoFar()
-		for _, kind := range []string{"ALL", strings.Fields(a.kind)[0]} {
+		for _, kind := range []string{"ALL", blaming} {
 			byKind[kind] = byKind[kind].plus(before, after)
 		}
 	}

@@ -36,18 +36,20 @@ type Cache struct {
 	cold  atomic.Int32    // see Cold
 	_     [cacheLine]byte // hits read the fields above, and misses write those below
 
-	mu      sync.Mutex
-	frames  frames
-	files   map[uint32]*File // the open ones, by number
-	opened  uint32
-	loading map[uint32]*batch // by frame
-	grown   chan struct{}     // closed, and replaced, when the frames come to leastBytes
+	mu       sync.Mutex
+	frames   frames
+	files    map[uint32]*File // the open ones, by number
+	opened   uint32
+	expected [Possible]int     // pages of the open files
+	loading  map[uint32]*batch // by frame
+	grown    chan struct{}     // closed, and replaced, when the frames come to leastBytes
 
 	disk  disk
 	aside chan struct{} // has a token while nothing runs by Reader.Aside
 
 	hits, misses, waits, waited atomic.Uint64
 	waiting                     atomic.Int32
+	preloading                  atomic.Bool
 }
 
 const cacheLine = 64

@@ -298,19 +298,38 @@ func TestPagesInUseOutlastAScan(t *testing.T) {
 func TestAColdCacheReadsTheLikeliestPartsIntoItsSpareRoom(t *testing.T) {
 	c := New(1200 * PageBytes)
 	w, closed := newTwin(t, c, "direct", 1, 2000*PageBytes), newTwin(t, c, "direct", 2, PageBytes)
-	w.Expect(Possible, 0, 1400*PageBytes)
-	w.Expect(Certain, 1500*PageBytes+5, 300*PageBytes)
-	closed.Expect(Certain, 0, PageBytes)
+	w.Expect(func() Forecast {
+		return Forecast{Certain: {{1500*PageBytes + 5, 1800*PageBytes + 5}}, Possible: {{0, 1400 * PageBytes}}}
+	})
+	closed.Expect(func() Forecast { panic("the file is closed") })
 	must(0, closed.mapping.Close())
-	if c.preload(time.Minute); c.Stats().Reads != 0 {
+	if c.Preload(); c.Stats().Reads != 0 {
 		t.Error("it read before searches had needed the disk")
 	}
 	for _, page := range []int{1900, 1950, 1999} {
 		w.expect(t, new(Reader), page*PageBytes, 1)
 	}
-	c.preload(time.Minute)
+	c.Preload()
 	if s := c.Stats(); !w.Holds(1500*PageBytes+5, 300*PageBytes) || !w.Holds(0, 512*PageBytes) || !w.Holds(1999*PageBytes, 1) || s.Reads != 16 {
 		t.Errorf("%+v", s)
+	}
+}
+
+func TestLikelyPagesOutlastOthersIfTheyAllFit(t *testing.T) {
+	for likely, kept := range map[uint64]bool{600: true, 1000: false} {
+		c := New(1200 * PageBytes)
+		w := newTwin(t, c, "direct", 1, 4000*PageBytes)
+		w.Expect(func() Forecast { return Forecast{Certain: {{0, 10 * PageBytes}}, Likely: {{0, likely * PageBytes}}} })
+		for page := 1000; page < 4000; page += 20 {
+			w.expect(t, new(Reader), page*PageBytes, 20*PageBytes)
+			c.Preload()
+		}
+		if !w.Holds(0, 10*PageBytes) || w.Holds(10*PageBytes, 200*PageBytes) != kept {
+			t.Errorf("with %d likely pages, the wrong ones were kept", likely)
+		}
+		if must(0, w.mapping.Close()); c.expected != [Possible]int{} {
+			t.Errorf("%v pages are still expected", c.expected)
+		}
 	}
 }
 

@@ -16,10 +16,10 @@ type File struct {
 	bytes []byte // in the mapping
 	check func(page uint32, content []byte) bool
 
-	disk     vfs.DiskMapping
-	number   uint32
-	closed   atomic.Bool
-	expected [likelihoods][]part // not yet preloaded; the cache's lock guards it
+	disk    vfs.DiskMapping
+	number  uint32
+	closed  atomic.Bool
+	outlook outlook
 }
 
 // slot says where a page is. Only its uses change without the cache's lock.
@@ -136,5 +136,6 @@ func (f *File) close() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.setOutlookLocked(f, outlook{})
 	delete(c.files, f.number)
 }

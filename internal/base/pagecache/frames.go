@@ -4,7 +4,8 @@ import "sync/atomic"
 
 // Frames are reused by the rule S3-FIFO (Yang and others, 2023). A new page joins a small queue, and is dropped at its end
 // unless it was used again. Otherwise it moves to the main queue, where each use buys one more pass. A page that comes
-// back soon after it was dropped goes straight there. So one search that reads thousands of pages displaces few others.
+// back soon after it was dropped goes straight there, and one that is likely to be needed (preload.go) gets there unused.
+// So one search that reads thousands of pages displaces few others.
 
 // smallShare is the part of the frames that the small queue has.
 const smallShare = 20
@@ -114,6 +115,8 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 		at := c.slotOf(n)
 		s := slot(at.Load())
 		switch {
+		case from == smallQueue && spared < mostSpared && c.favoursLocked(n):
+			at.Store(uint64(s&^usesMask | oneUse))
 		case s.uses() > 0 && from == smallQueue && spared < mostSpared:
 			at.Store(uint64(s &^ usesMask))
 		case s.uses() > 0 && spared < mostSpared:

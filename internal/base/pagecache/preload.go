@@ -2,14 +2,15 @@ package pagecache
 
 import "time"
 
-// A cache that starts empty takes tens of thousands of searches to fill, a few pages at a time. So while searches need
-// the disk and there are frames to spare, it reads in the parts of files that they are likely to need, in large requests.
-// Such pages displace none, and are the first to go if nobody uses them.
+// A cache that starts empty takes tens of thousands of searches to fill, a few pages at a time. Even then most pages are
+// used too seldom for their uses to tell which are worth their frames. So a file says which of its parts searches are likely
+// to need. While they need the disk and there are frames to spare, those are read in large requests, and displace nothing.
+// The likelier ones are also kept longer than other pages, if all of them fit.
 
 // Likelihood is how likely searches are to need a part of a file.
-type Likelihood int
+type Likelihood uint8
 
-// The likelihoods, in the order of reading.
+// The likelihoods, in the order of reading. A page that is only Possible is the first to go if nobody uses it.
 const (
 	Certain Likelihood = iota
 	Likely
@@ -17,63 +18,141 @@ const (
 	likelihoods
 )
 
-// part is the bytes in [at, end) of a file.
-type part struct{ at, end uint64 }
+// Part is the bytes of a file from At to End.
+type Part struct{ At, End uint64 }
 
-// Expect says how likely some bytes are to be needed.
-func (f *File) Expect(how Likelihood, at, n uint64) {
-	if !f.InPlace() && n > 0 {
+// Forecast is the parts of a file that have each likelihood.
+type Forecast [likelihoods][]Part
+
+// Expect gives the file a function that makes its forecast. That is called once searches need the disk, and may read the file.
+func (f *File) Expect(forecast func() Forecast) {
+	if !f.InPlace() {
 		f.cache.mu.Lock()
 		defer f.cache.mu.Unlock()
-		f.expected[how] = append(f.expected[how], part{at, at + n})
+		f.outlook.forecast = forecast
 	}
 }
 
-// preload reads expected pages for up to a time. It has one batch under way, so a search waits behind no more than that.
-func (c *Cache) preload(most time.Duration) {
-	start := time.Now()
-	r := Reader{Stop: func() bool { return time.Since(start) >= most }}
-	defer r.Reset()
-	for c.Cold() && !r.Stop() && !c.Behind() {
-		f, p := c.nextExpected()
+// outlook is what is expected of a file. The cache's lock guards it.
+type outlook struct {
+	forecast func() Forecast // until it is called
+	unread   Forecast
+	// likelihoods has one for each page, once there is a forecast, and pages counts those that are more than Possible.
+	likelihoods []Likelihood
+	pages       [Possible]int
+}
+
+func newOutlook(forecast Forecast, pages int) outlook {
+	o := outlook{unread: forecast, likelihoods: make([]Likelihood, pages)}
+	for i := range o.likelihoods {
+		o.likelihoods[i] = Possible
+	}
+	for how := range Possible {
+		for _, p := range forecast[how] {
+			for page := p.At / PageBytes; page < min(pageCount(p.End), uint64(pages)); page++ {
+				if o.likelihoods[page] == Possible {
+					o.likelihoods[page] = how
+					o.pages[how]++
+				}
+			}
+		}
+	}
+	return o
+}
+
+func (c *Cache) setOutlookLocked(f *File, o outlook) {
+	for how := range Possible {
+		c.expected[how] += o.pages[how] - f.outlook.pages[how]
+	}
+	f.outlook = o
+}
+
+// favoursLocked reports whether a frame's page is to be kept longer than its uses warrant.
+func (c *Cache) favoursLocked(n uint32) bool {
+	frame := &c.frames.all[n]
+	all, pages := c.files[frame.file].outlook.likelihoods, 0
+	if all == nil || all[frame.page] == Possible {
+		return false
+	}
+	for _, more := range c.expected[:all[frame.page]+1] {
+		pages += more
+	}
+	return pages <= c.frames.limit/4*3
+}
+
+// Preload reads expected pages, for as long as searches need the disk and there is room. It has one batch under way, so a
+// search waits behind no more than that. It goes on at half speed while they are behind, since it is what ends that.
+func (c *Cache) Preload() {
+	if c.preloading.Swap(true) {
+		return
+	}
+	defer c.preloading.Store(false)
+	var r Reader
+	for c.Cold() {
+		if c.forecastOne() {
+			continue
+		}
+		f := c.wantExpected(&r)
 		if f == nil {
 			return
 		}
-		var b *batch
-		if f.disk.Resident(p.at, p.end-p.at) == nil { // otherwise a miss costs little
-			r.Want(f, p.at, p.end-p.at)
-		}
-		if len(r.wanted) > 0 {
-			if b, r.wanted = c.claim(r.wanted), r.wanted[:0]; b != nil {
-				b.start()
-			}
+		start, b := time.Now(), c.claim(r.wanted)
+		if r.Reset(); b != nil {
+			b.start()
 		}
 		if f.disk.Release(); b != nil {
-			_ = r.wait(b) // memory must be looked at even if the disk hangs
+			<-b.done
+		}
+		if c.Behind() {
+			time.Sleep(time.Since(start))
 		}
 	}
 }
 
-// nextExpected takes a batch's worth of the likeliest part, if there is room for it. The caller releases the file.
-func (c *Cache) nextExpected() (*File, part) {
+// forecastOne makes the forecast of some file, and reports whether any lacked its own.
+func (c *Cache) forecastOne() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range c.files {
+		if forecast := f.outlook.forecast; forecast != nil && !f.closed.Load() {
+			f.disk.Retain() // a file that is being closed has yet to get the lock
+			c.mu.Unlock()
+			o := newOutlook(forecast(), len(f.slots))
+			f.disk.Release()
+			if c.mu.Lock(); !f.closed.Load() {
+				c.setOutlookLocked(f, o)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// wantExpected has a reader want a batch's worth of the likeliest parts of some file, if there is room. The caller releases the file.
+func (c *Cache) wantExpected(r *Reader) *File {
+	const mostParts = batchRequests / 4
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if fs := &c.frames; fs.limit-fs.size+fs.ends[freeQueue].len < 2*batchPages {
-		return nil, part{}
+		return nil
 	}
 	for how := range likelihoods {
 		for _, f := range c.files {
-			if len(f.expected[how]) == 0 || f.closed.Load() {
+			parts := &f.outlook.unread[how]
+			if len(*parts) == 0 || f.closed.Load() {
 				continue
 			}
-			rest := &f.expected[how][0]
-			next := part{rest.at, min(rest.end, rest.at&^(PageBytes-1)+batchPages*PageBytes)}
-			if rest.at = next.end; rest.at == rest.end {
-				f.expected[how] = f.expected[how][1:]
+			for n, room := 0, uint64(batchPages); n < mostParts && room > 0 && len(*parts) > 0; n++ {
+				p := &(*parts)[0]
+				end := min(p.End, (p.At/PageBytes+room)*PageBytes)
+				r.Want(f, p.At, end-p.At)
+				if room, p.At = room-(pageCount(end)-p.At/PageBytes), end; end == p.End {
+					*parts = (*parts)[1:]
+				}
 			}
-			f.disk.Retain() // a file that is being closed has yet to get the lock
-			return f, next
+			f.disk.Retain()
+			return f
 		}
 	}
-	return nil, part{}
+	return nil
 }

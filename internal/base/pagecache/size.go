@@ -64,9 +64,9 @@ func (c *Cache) Run(ctx context.Context) {
 		spare := memory.Spare()
 		c.Resize(fairSize(c.Stats().Bytes, spare))
 		wait = min(max(time.Duration(float64(spare)/bytesPerSecond*float64(time.Second)), soonest), latest)
-		start := time.Now()
-		c.preload(wait)
-		wait -= time.Since(start)
+		if c.Cold() {
+			go c.Preload()
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tidewater/internal/base/cpu"
-	"tidewater/internal/base/pagecache"
 )
 
 // A search says what it will read next, so that the waits for memory overlap, and so that one batch of reads brings in
@@ -175,20 +174,6 @@ func (c *condition) lacksTermIn(seg *reader) bool {
 		return !seg.mayHaveTerm(c.key)
 	}
 	return (c.op == opAnd || c.op == opPhrase) && slices.ContainsFunc(c.kids, func(kid *condition) bool { return kid.lacksTermIn(seg) })
-}
-
-// expectSearches tells the cache which parts of the segment to read in while it has room.
-func (s *Segment) expectSearches() {
-	l := &s.layout
-	for how, parts := range [...][]extent{
-		pagecache.Certain:  {l.Groups, l.Tree, l.TermIndex, l.TermKeys, l.TermTable, l.section(idFilterSection).extent},
-		pagecache.Likely:   {l.Ticks},
-		pagecache.Possible: {l.section(termsSection).extent},
-	} {
-		for _, e := range parts {
-			s.body.cached.Expect(pagecache.Likelihood(how), e.At, e.Len)
-		}
-	}
 }
 
 // fetchTerms brings in what finding some words in some parts will read, for all together. It gives up once stop says so.

@@ -60,7 +60,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 		s.root, s.badRoot = widestEnvelope, true
 	}
 	s.body.openCached()
-	s.expectSearches()
+	s.body.cached.Expect(s.forecast)
 	return s, nil
 }
 
