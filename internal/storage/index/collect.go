@@ -107,7 +107,7 @@ func (c *collector) offerWithRest(offered candidate, rest int32) {
 			c.sink(i)
 		}
 	}
-	c.floor = c.best[0].rank
+	c.floor = max(c.floor, c.best[0].rank)
 }
 
 // sink restores the heap below i. (container/heap would box every candidate.)

@@ -101,7 +101,10 @@ func (s *searcher) searchOne(req request, part int32, floor int64) (err error) {
 	defer guard(&err, trapFaults())
 	s.begin(req, read)
 	s.top.floor = floor
-	return s.searchPart(part)
+	if err = s.searchPart(part); err == nil {
+		s.keepPromises()
+	}
+	return err
 }
 
 // dismiss lets no more helpers begin, and waits for the running ones. They read the caller's parts, so Search must not

@@ -47,8 +47,8 @@ func (s *reader) pinsOf(leaf uint32) []byte {
 }
 
 // worthPins reports whether there are pins, and so many candidates in a leaf that those are less to read than their entries.
-func (s *Segment) worthPins(mask uint64) bool {
-	return s.layout.packed() && bits.OnesCount64(mask) >= tickDocs
+func (s *reader) worthPins(mask uint64) bool {
+	return s.layout.packed() && (bits.OnesCount64(mask) >= tickDocs || s.pages.cold())
 }
 
 // pinned is what pins show of how the docs of a leaf lie to a box, or to one of its two ranges.
@@ -103,7 +103,7 @@ func (s *searcher) screenPins(p *pendingLeaf, open uint64) {
 
 // takeInside counts the docs of a leaf that are surely in the search's area, but for the open ones.
 func (s *searcher) takeInside(p *pendingLeaf, sure, open uint64) {
-	switch {
+	switch p.placed = sure; {
 	case p.mask&^sure == 0:
 		p.doubts &^= doubtArea
 	case !s.plan.root.hasPhrase:

@@ -52,6 +52,7 @@ type searcher struct {
 	poll     poller
 	plan     plan
 	top      collector
+	promised promises
 	groups   grouper
 	// The query's regions, metered by poll.
 	intersects, within geo.Region
@@ -145,6 +146,7 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 			return err
 		}
 	}
+	s.keepPromises()
 	if err := s.gatherHelp(); err != nil {
 		return err
 	}
@@ -176,6 +178,7 @@ func (s *searcher) begin(req request, read *reading) {
 	for _, part := range req.parts {
 		s.parts = append(s.parts, part.Source.open(read))
 	}
+	s.promised = promises{s.promised.open[:0], s.promised.lows[:0]}
 	s.top.reset(s.parts, req.archive, req.page)
 	s.groups.counters, s.groups.gathers = countersOf(req.page.Groupings), len(req.page.Groupings) > 0 || s.order.HasBasis()
 	s.plan.compile(s.query.Rest)

@@ -41,6 +41,13 @@ func (s *reader) ticks(leaf uint32, sum *envelope) ticks {
 	return ticks{(*[tickBytes]byte)(s.pages.read(&s.pages.ticks, s.ticksAt(leaf), tickBytes)), sum.spans}
 }
 
+// spanOf returns a span that holds that of a doc.
+func (t ticks) spanOf(doc uint32) record.Span {
+	shift := max(bits.Len64(uint64(t.leaf.End-t.leaf.Start))-8, 0)
+	start, end := record.Time(t.steps[doc%leafDocs]), record.Time(t.steps[leafDocs+doc%leafDocs])
+	return record.Span{Start: t.leaf.Start + start<<shift, End: t.leaf.Start + (end+1)<<shift - 1}
+}
+
 // overlap returns the docs that may overlap span, and those that surely do.
 func (t ticks) overlap(span record.Span) (maybe, sure uint64) {
 	if !span.Overlaps(t.leaf) {
