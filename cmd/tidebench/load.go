@@ -37,6 +37,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
 	flags.IntVar(&o.Batch, "batch", 0, "records a request (default 2000, or 40000 for an archive of 200000 or more)")
 	flags.BoolVar(&o.AsArrived, "as-arrived", false, "do not sort the records of large archives by region and time first")
+	flags.BoolVar(&o.ThroughNodes, "through-nodes", false, "send every archive without shelves to its node as NDJSON, and build none for it")
 	flags.IntVar(&o.AtOnce, "at-once", usual.AtOnce, "archives being loaded at one time; 0 is all, which is slower")
 	flags.IntVar(&o.Connections, "connections", usual.Connections, "requests in flight")
 	flags.IntVar(&o.PerArchive, "per-archive", usual.PerArchive, "the most requests in flight to one node")
@@ -77,7 +78,7 @@ func (o *loadOptions) run(cmd *cobra.Command) error {
 		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(!o.quiet))
 	o.Progress = func(records int) { _ = bar.Add(records) } // a bar that cannot be drawn is no reason to stop
 	before, began := cluster.Processes(), time.Now()
-	loader, err := load.New(cluster, c, o.Options)
+	loader, err := load.New(cmd.Context(), cluster, c, o.Options)
 	if err != nil {
 		return err
 	}

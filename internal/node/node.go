@@ -267,6 +267,7 @@ func (n *Node) Close() error {
 	defer n.unlock()
 	defer n.line.Close()
 	n.member.Shelver.Close()
+	n.member.Adopter.Close()
 	n.shelves.Close()
 	return n.member.Close()
 }

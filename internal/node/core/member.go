@@ -30,6 +30,7 @@ import (
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/search/answer"
+	"tidewater/internal/storage/adopter"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/summary/gossip"
@@ -114,7 +115,8 @@ type Member struct {
 	Errands mirror.Errands
 	Self    roster.Member
 	Witness *witness.Witness
-	Leader  *mirror.Leader // nil without a mirror
+	Leader  *mirror.Leader   // nil without a mirror
+	Adopter *adopter.Adopter // or nil
 
 	inFlight atomic.Int64 // bytes of the records that are being written, if there is a mirror
 	writing  atomic.Int64 // writes outside a register that are admitted, and may yet wait for other machines
@@ -216,6 +218,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.openPlanner(&m.cfg, net, m.judgeSelf, m.disowned, newRand())
 	m.openShelver(cfg.Mirror, m.authority, m.NewWrite)
+	m.openAdopter()
 	return m, nil
 }
 

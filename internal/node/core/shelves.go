@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"tidewater/internal/base/vfs"
 	"tidewater/internal/replication/register"
+	"tidewater/internal/storage/adopter"
 	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/storage/shelf/shelver"
@@ -28,11 +30,25 @@ func (r *replica) openShelver(other ed25519.PublicKey, authority func() (bool, u
 	r.Shelver = shelver.New(shelver.Config{
 		Store: r.Store, Host: r.cfg.Shelves, Home: r.cfg.Home, Log: r.cfg.Log, Authority: authority, Heads: heads, Widen: r.Publisher.WidenBy,
 		WantLead: func() { _ = r.Register.Admit(0) }, // it refuses, and takes note
-		Write: func(op store.Op, stop func() bool) (uint64, error) {
-			woken := r.cfg.Shelves.NewSignal()
-			return finish(newWrite([]store.Op{op}, 0, woken.Notify), woken, stop)
-		},
+		Write:    r.writerOf(newWrite),
 	})
+}
+
+// openAdopter needs the Store and the Publisher.
+func (m *Member) openAdopter() {
+	if m.cfg.Shelves != nil {
+		m.Adopter = adopter.New(adopter.Config{
+			Store: m.Store, Dir: vfs.Sub(m.cfg.Home, adopter.Folder), Host: m.cfg.Shelves, Log: m.cfg.Log, Write: m.writerOf(m.NewWrite), Widen: m.Publisher.WidenBy,
+		})
+	}
+}
+
+// writerOf returns what writes one op of the archive's own, and waits for that.
+func (r *replica) writerOf(newWrite func([]store.Op, time.Duration, func()) *Write) func(store.Op, func() bool) (uint64, error) {
+	return func(op store.Op, stop func() bool) (uint64, error) {
+		woken := r.cfg.Shelves.NewSignal()
+		return finish(newWrite([]store.Op{op}, 0, woken.Notify), woken, stop)
+	}
 }
 
 // finish takes a write that deletes nothing through all its steps.

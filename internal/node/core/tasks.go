@@ -54,6 +54,7 @@ func (m *Member) Run(task Task) time.Duration {
 	case Compacting:
 		m.Answerer.Sweep(m.cfg.Clock().Mono)
 		m.Shelver.Start()
+		m.Adopter.Look()
 		m.reviewFitness()
 		return m.upkeep.compact(m.Store)
 	case Lapsing:

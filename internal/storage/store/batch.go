@@ -47,7 +47,8 @@ type Op struct {
 	// when Apply ends. It is given an outline of the batch's public records if it has made a segment of them, and otherwise nil.
 	Widen func(outline *summary.Summary) (done func())
 
-	own *ownEntry
+	own   *ownEntry
+	offer *Offer
 }
 
 func (op Op) id() string {
@@ -70,6 +71,7 @@ type Batch struct {
 	shelved shelvedSighting
 	age     func() time.Duration
 	own     *ownEntry
+	offered *offered
 	file    *stagedFile // the segment of a large batch, until an entry has it
 }
 
@@ -89,6 +91,9 @@ func (s *Store) Prepare(ops []Op, stageFrom int) (*Batch, error) {
 }
 
 func (s *Store) prepare(ops []Op, stageFrom int) (*Batch, error) {
+	if len(ops) == 1 && ops[0].offer != nil {
+		return s.prepareOffer(ops[0].offer)
+	}
 	if len(ops) == 1 && ops[0].Kind == Entry {
 		return &Batch{store: s, own: ops[0].own}, nil
 	}

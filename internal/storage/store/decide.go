@@ -71,6 +71,9 @@ func (s *Store) decideLocked(b *Batch) (_ *decoded, err error) {
 	if s.overtakenLocked(b) {
 		return nil, ErrOvertaken
 	}
+	if b.offered != nil && b.offered.newAt != s.lastLocked() {
+		return nil, ErrMovedOn
+	}
 	d := decision{Batch: b, entry: e, ahead: &s.ahead, clock: cmp.Or(s.ahead.clock, s.current.Load().clock)}
 	if slices.ContainsFunc(b.ops, Op.Restricts) {
 		e.clock = s.nextClockLocked()

@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/summary"
+	terms "tidewater/internal/summary/entry"
 )
 
 // segment is a mapped segment file. It is unmapped with the last snapshot that shows it.
@@ -24,6 +26,8 @@ type segment struct {
 	hollow  atomic.Bool // its deleted records take too many of its bytes
 	isRun   atomic.Bool // a large batch of this process made it
 	weighed int         // how many they were when the patrol last looked
+	// entries is those of the Offer that it was, or nil.
+	entries func(summary.Stage) (terms.Run, error)
 
 	// These two are guarded by the store's saving, which is also held whenever spilled changes.
 	hasSpare   bool

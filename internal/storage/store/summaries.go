@@ -18,7 +18,7 @@ func (snap *Snapshot) Summaries() []summary.Source {
 	sources := make([]summary.Source, len(snap.parts))
 	for i, part := range public.parts {
 		part.Written = snap.written(i).Written
-		sources[i] = part.Summary()
+		sources[i] = withOfferedEntries(part.Summary(), snap.origins[i].segment, part)
 		sources[i].LoadOutline = func() (*summary.Summary, error) { return snap.outlineOf(i, property.Public) }
 	}
 	return append(sources, snap.shelves.Summaries(snap.Shelved())...)

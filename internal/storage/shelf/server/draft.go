@@ -137,8 +137,10 @@ func Offer(data vfs.FS, load string, fill func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err := writeByproducts(data, d.digest(), &made); err != nil {
-		return errors.Join(err, removeByproducts(data, d.digest()))
+	if writeByproducts(data, d.digest(), &made) != nil { // they only spare work, and a full disk is better rid of them
+		if err := removeByproducts(data, d.digest()); err != nil {
+			return err
+		}
 	}
 	return d.publish(load)
 }

@@ -192,6 +192,7 @@ func (p *plan) balance() {
 	if p.balanced == p.Placement && p.now < p.balancedAt+10*roundEvery {
 		return
 	}
+	p.evening = p.evening || !p.areAsLoaded()
 	started := len(p.due)
 	for segment := range p.Segments {
 		for i := p.Copies - 1; i >= 0 && !p.claimed(segment); i-- {
@@ -199,9 +200,21 @@ func (p *plan) balance() {
 		}
 	}
 	if len(p.due) == started {
-		p.balanced, p.balancedAt = p.Placement, p.now
+		p.balanced, p.balancedAt, p.evening = p.Placement, p.now, p.evening && len(p.jobs) > 0
 		p.balanceFirsts()
 	}
+}
+
+// areAsLoaded reports whether the shelves may be as uneven as a load that named its size has left them. That deals its
+// pieces by the speed of their machines, which moving them would undo.
+func (p *plan) areAsLoaded() bool {
+	const mostUneven = 3
+	for at, known := range p.Shelves {
+		if known.Service == layout.Active && mostUneven*p.loads[at] < slices.Max(p.loads) {
+			return false
+		}
+	}
+	return layout.SizeOfLoad(p.Load.Name) > 0
 }
 
 // improve moves the i'th copy of a segment, if another shelf is better for it.
@@ -213,7 +226,7 @@ func (p *plan) improve(segment, i int) {
 		return
 	}
 	to := suitable[0]
-	if gain := p.nearness(from, others) - p.nearness(to, others); gain > 0 || gain == 0 && p.loads[from]-p.loads[to] > max(seg.Size/2*3, p.loads[from]/16) {
+	if gain := p.nearness(from, others) - p.nearness(to, others); gain > 0 || gain == 0 && p.evening && p.loads[from]-p.loads[to] > max(seg.Size/2*3, p.loads[from]/16) {
 		p.move(segment, to, slices.Insert(others, i, to))
 		p.loads[from] -= seg.Size
 	}

@@ -212,3 +212,23 @@ func TestShelvesWithLittleMemorySendSeveralRunsInPieces(t *testing.T) {
 		}
 	})
 }
+
+func TestShelvesStayAsALoadHasLeftThemUntilOneIsAdded(t *testing.T) {
+	inRig(t, 2, 1000, func(r *rig) {
+		r.settings.Copies = 1
+		r.must(r.settings.Save(r.home))
+		r.settle()
+		for piece := range 9 {
+			r.offer(min(piece%3, 1), "load-of-900")
+		}
+		time.Sleep(time.Minute)
+		if held := r.shelver.Status().Shelves[0].Segments; held > 3 {
+			r.Errorf("the first shelf has %d segments, and was given 3", held)
+		}
+		r.addShelf("")
+		r.eventually("the new shelf has its share", func() bool {
+			shelves := r.shelver.Status().Shelves
+			return len(shelves) == 3 && shelves[2].Segments > 0
+		})
+	})
+}

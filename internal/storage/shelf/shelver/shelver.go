@@ -80,6 +80,7 @@ type Shelver struct {
 	// balanced is the last in which no copy was worth moving, as of balancedAt.
 	balanced   *layout.Placement
 	balancedAt time.Duration
+	evening    bool // the shelves have been found so uneven that copies move for that alone
 	// loadingUntil is when the next piece of a load should have come. Merges and moves wait, since it may undo their reasons.
 	loadingUntil time.Duration
 	// made is the files that this process's jobs last put on shelves. It explains those that a failed job has left.

@@ -129,6 +129,7 @@ func Run(ctx context.Context, cfg Config, steps []Step, log *slog.Logger) error 
 	defer m.pairs.close()
 	mux := http.NewServeMux()
 	m.handle(mux, "/hand/{archive}/{slice}/{piece}", m.serveHand)
+	m.handle(mux, "/pass", m.servePass)
 	m.handle(mux, "/scan", m.serveScan)
 	m.read()
 	m.serve(ctx, mux, func(name string) ([]byte, error) { return os.ReadFile(filepath.Join(files, filepath.Base(name))) })

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"net/http"
@@ -60,9 +61,10 @@ func (m *machine) fill(ctx context.Context, ready func(bool)) error {
 		defer debug.SetMemoryLimit(debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(all/5*2))))
 	}
 	options := load.Defaults()
-	options.Host, options.Peers = m.Host, m
+	dealt := m.marks.named("deal ends").Layout
+	options.Host, options.Peers, options.Reserves, options.Disks = m.Host, m, dealt.Loads[m.Host].Reserves, dealt.Disks
 	options.Progress = func(records int) { m.update(func(own *report) { own.Records += int64(records) }) }
-	loader, err := load.New(p.cluster, c, options)
+	loader, err := load.New(ctx, p.cluster, c, options)
 	if err != nil {
 		return err
 	}
@@ -73,7 +75,12 @@ func (m *machine) fill(ctx context.Context, ready func(bool)) error {
 		m.update(func(own *report) { own.Built = time.Now() })
 		close(built)
 		for debug.FreeOSMemory(); clock.Sleep(ctx, m.beat()); {
-			m.note(loader.BuildShelved(ctx))
+			m.note(loader.BuildPieces(ctx))
+		}
+	}()
+	go func() {
+		for clock.Sleep(ctx, m.beat()) {
+			loader.PassOn(ctx)
 		}
 	}()
 	for building := true; clock.Sleep(ctx, m.beat()); {
@@ -118,6 +125,20 @@ func (m *machine) noteStates(states []load.State, building bool) (ready bool) {
 // Hand implements load.Peers.
 func (m *machine) Hand(ctx context.Context, host string, archive, slice, piece int) (sorted.Hand, error) {
 	return m.get(ctx, m.Patience, host, fmt.Sprintf("/hand/%d/%d/%d", archive, slice, piece))
+}
+
+// Pass implements load.Peers.
+func (m *machine) Pass(ctx context.Context, host string, pass load.Pass) (taken bool) {
+	return m.exchange(ctx, m.Patience/4, host, "/pass", pass, &taken) == nil && taken
+}
+
+func (m *machine) servePass(_ *http.Request, body []byte) ([]byte, error) {
+	var pass load.Pass
+	if err := json.Unmarshal(body, &pass); err != nil {
+		return nil, err
+	}
+	loader := m.loader.Load()
+	return json.Marshal(loader != nil && loader.Take(pass))
 }
 
 func (m *machine) serveHand(r *http.Request, _ []byte) ([]byte, error) {

@@ -28,7 +28,9 @@ type Load struct {
 	Host
 	Members, Shelves int // a member is a node or a mirror
 	Needs
-	peaks []int64 // by disk
+	// Reserves has, by disk, the bytes of its peak that are neither segments nor their entries.
+	Reserves map[int]int64
+	peaks    []int64 // by disk
 }
 
 // A process has its place in Deal.Hosts.
@@ -52,7 +54,7 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 	d := &Deal{}
 	for _, h := range hosts {
 		if !h.Driver {
-			d.Loads = append(d.Loads, Load{Host: h, peaks: make([]int64, len(h.Disks))})
+			d.Loads = append(d.Loads, Load{Host: h, Reserves: map[int]int64{}, peaks: make([]int64, len(h.Disks))})
 		}
 	}
 	processes := w.processes(d)
@@ -174,6 +176,7 @@ func (l *Load) diskFor(p process) int {
 func (l *Load) take(p process) (disk int) {
 	if disk = l.diskFor(p); l.Disks != nil {
 		l.peaks[disk] += p.PeakBytes()
+		l.Reserves[disk] += p.PeakBytes() - p.built
 	}
 	if l.Needs = l.plus(p.Needs); p.kind == shelf {
 		l.Shelves++

@@ -14,6 +14,7 @@ type Needs struct {
 	Records int64 // that it stores, and so must index
 	Bytes   int64 // of the files that searches read
 	scratch int64 // bytes more while the folds after a load run
+	built   int64
 	weight  float64
 	Work    float64 // the CPU that its load takes, in records that are built on a shelf
 }
@@ -36,7 +37,7 @@ const (
 func (n Needs) PeakBytes() int64 { return n.Bytes + n.scratch }
 
 func (n Needs) plus(o Needs) Needs {
-	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.scratch + o.scratch, n.weight + o.weight, n.Work + o.Work}
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.scratch + o.scratch, n.built + o.built, n.weight + o.weight, n.Work + o.Work}
 }
 
 func needsOfRecords(records int64) Needs {

@@ -26,6 +26,7 @@ type State struct {
 
 // States returns that of each archive whose node is on this host.
 func (l *Loader) States(ctx context.Context) (states []State) {
+	var err error
 	for _, archive := range l.own {
 		_, whole := l.whole.Load(archive)
 		state := State{archive, whole, ""}
@@ -42,6 +43,14 @@ func (l *Loader) States(ctx context.Context) (states []State) {
 				}
 			}
 			if _, left := shelfOf(l.cluster.Nodes[archive].Shelves, 0, l.lost()); !left {
+				state.Awaits = ""
+			}
+		}
+		if !l.onShelves(archive) && l.isBuiltHere(archive) && !whole {
+			if state.Whole, err = l.hasAdopted(archive); state.Whole {
+				l.whole.Store(archive, true)
+			}
+			if state.Whole || err != nil {
 				state.Awaits = ""
 			}
 		}
@@ -79,9 +88,12 @@ func (l *Loader) awaits(archive int, s *schema.Shelves) string {
 	return ""
 }
 
-// awaitAdoption returns once an archive with shelves is ready, or has stalled.
+// awaitAdoption returns once an archive that is built is ready, or has stalled.
 func (l *Loader) awaitAdoption(ctx context.Context, archive int) error {
 	name, size := l.cluster.Nodes[archive].Archive, l.corpus.Members[archive].Size
+	if !l.onShelves(archive) {
+		return l.awaitOffers(ctx, archive)
+	}
 	for adopted, since := int64(0), time.Now(); ctx.Err() == nil; clock.Sleep(ctx, time.Second/2) {
 		switch s, err := l.shelvesOf(ctx, archive); {
 		case err != nil && time.Since(since) > patience:

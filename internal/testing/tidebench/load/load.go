@@ -27,13 +27,17 @@ import (
 
 // Options tune a load.
 type Options struct {
-	Host        string // unless it is empty, the only one whose nodes and shelves are loaded
-	Peers       Peers  // with Host
-	Batch       int    // records a request, or 0 for what suits each archive
-	AsArrived   bool   // no archive is sorted first, or built on its shelves
-	AtOnce      int    // the most archives being sent to their nodes at one time, or 0 for all
-	Connections int    // in all
-	PerArchive  int    // the most connections to one node
+	Host  string // unless it is empty, the only one whose nodes and shelves are loaded
+	Peers Peers  // with Host
+	// Disks numbers the disk of each process, by its folder. Reserves has the bytes of each disk that are foreseen for other files than segments.
+	Disks        map[string]int
+	Reserves     map[int]int64
+	ThroughNodes bool // no archive without shelves is built beside its node
+	Batch        int  // records a request, or 0 for what suits each archive
+	AsArrived    bool // no archive is sorted first, or built on its shelves
+	AtOnce       int  // the most archives being sent to their nodes at one time, or 0 for all
+	Connections  int  // in all
+	PerArchive   int  // the most connections to one node
 	// Progress is told of each acknowledged batch, by many goroutines at once.
 	Progress func(records int)
 }
@@ -57,15 +61,18 @@ type Loader struct {
 	inFlight chan struct{} // holds a token for each batch being made or sent
 
 	// The biggest come first, since the load cannot end before they do.
-	own    []int // the archives whose nodes are here
-	builds []*build
-	taking sync.Mutex // guards the pieces that builds have begun
+	own     []int // the archives whose nodes are here
+	builds  []*build
+	started atomic.Bool // this host's slices are dealt
+
+	taking sync.Mutex // guards the pieces of builds, and pace
+	pace   pace
 
 	whole, failed sync.Map // by archive
 }
 
 // New prepares a load.
-func New(cluster *testbed.Cluster, c *corpus.Corpus, options Options) (*Loader, error) {
+func New(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, options Options) (*Loader, error) {
 	api, err := engine.For(cluster, c, "")
 	l := &Loader{Options: options, cluster: cluster, corpus: c, engine: api, inFlight: make(chan struct{}, options.Connections)}
 	l.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: options.PerArchive, MaxIdleConns: options.Connections, DisableCompression: true}}
@@ -73,7 +80,7 @@ func New(cluster *testbed.Cluster, c *corpus.Corpus, options Options) (*Loader, 
 		if l.isHere(node) {
 			l.own = append(l.own, archive)
 		}
-		if l.onShelves(archive) && slices.ContainsFunc(node.Shelves, l.isHere) {
+		if l.onShelves(archive) && slices.ContainsFunc(node.Shelves, l.isHere) || l.isHere(node) && l.adopts(ctx, archive) {
 			l.builds = append(l.builds, l.newBuild(archive))
 		}
 	}
@@ -88,6 +95,11 @@ func (l *Loader) isHere(n testbed.Node) bool { return l.Host == "" || n.Host() =
 // onShelves reports whether an archive is built on its shelves.
 func (l *Loader) onShelves(archive int) bool {
 	return l.cluster.Nodes[archive].Shelves != nil && !l.AsArrived
+}
+
+// isBuiltHere reports whether this host makes any of an archive's segments.
+func (l *Loader) isBuiltHere(archive int) bool {
+	return slices.ContainsFunc(l.builds, func(b *build) bool { return b.Archive == archive })
 }
 
 func (l *Loader) lost() []string {
@@ -127,7 +139,7 @@ func (l *Loader) Fill(ctx context.Context) error {
 	defer l.client.CloseIdleConnections()
 	l.dealOwn(ctx)
 	var group errgroup.Group
-	group.Go(func() error { return l.BuildShelved(ctx) })
+	group.Go(func() error { return l.BuildPieces(ctx) })
 	group.Go(func() error { return l.loadThroughNodes(ctx) })
 	return group.Wait()
 }
@@ -173,7 +185,7 @@ func (l *Loader) order(archive int) (batch int64, at func(n int64) uint64, _ err
 func (l *Loader) loadThroughNodes(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(cmp.Or(l.AtOnce, -1))
-	for _, archive := range slices.DeleteFunc(slices.Clone(l.own), l.onShelves) {
+	for _, archive := range slices.DeleteFunc(slices.DeleteFunc(slices.Clone(l.own), l.onShelves), l.isBuiltHere) {
 		group.Go(func() error {
 			err := l.cluster.RequireRunning([]int{archive})
 			if err == nil {

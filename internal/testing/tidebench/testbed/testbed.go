@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater/internal/local/corpus"
+	"tidewater/internal/storage/adopter"
 )
 
 // Node is one entry of cluster.json. Its place in the list is its archive's number in the corpus.
@@ -81,6 +82,9 @@ func (c *Cluster) Archives() []string {
 
 // DataDir returns the data folder of a node or a shelf.
 func (c *Cluster) DataDir(n Node) string { return filepath.Join(c.dir, n.Dir, "data") }
+
+// OfferDir returns the folder from which a node takes finished segments.
+func (c *Cluster) OfferDir(n Node) string { return filepath.Join(c.dir, n.Dir, adopter.Folder) }
 
 // Path returns the place of one of the kit's own files.
 func (c *Cluster) Path(name string) string { return filepath.Join(c.dir, "bench", name) }

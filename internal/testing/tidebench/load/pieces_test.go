@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/local/corpus"
 	"tidewater/internal/testing/tidebench/sorted"
@@ -33,6 +34,10 @@ func (c *crowd) Hand(_ context.Context, host string, archive, slice, piece int) 
 	return c.loaders[host].Hand(archive, slice, piece)
 }
 
+func (c *crowd) Pass(_ context.Context, host string, pass Pass) bool {
+	return host != c.silent && c.loaders[host].Take(pass)
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -54,8 +59,9 @@ func newCrowd(t *testing.T, hosts ...string) *crowd {
 	records, err := corpus.New(corpus.Spec{Name: corpus.Field, Seed: 3, Archives: 1, Records: 3000})
 	must(t, err)
 	for _, host := range hosts {
-		c.loaders[host], err = New(cluster, records, Options{Host: host, Peers: c, Progress: func(int) {}})
+		c.loaders[host], err = New(t.Context(), cluster, records, Options{Host: host, Peers: c, Progress: func(int) {}})
 		must(t, err)
+		c.loaders[host].dealOwn(t.Context())
 	}
 	return c
 }
@@ -64,7 +70,7 @@ func newCrowd(t *testing.T, hosts ...string) *crowd {
 func (c *crowd) build(t *testing.T) (names []string) {
 	for _, host := range slices.Sorted(maps.Keys(c.loaders)) {
 		if !slices.Contains(c.lost, host) {
-			must(t, c.loaders[host].BuildShelved(t.Context()))
+			must(t, c.loaders[host].BuildPieces(t.Context()))
 		}
 	}
 	paths, _ := filepath.Glob(filepath.Join(c.dir, "*", "data", "*.seg"))
@@ -97,5 +103,49 @@ func TestHostsTogetherBuildWhatOneDoes(t *testing.T) {
 	c.silent = "c"
 	if got := c.build(t); !slices.Equal(got, want) {
 		t.Errorf("with a host that gives no hands: got %v, want %v", got, want)
+	}
+}
+
+// passOn has each host offer pieces many times, and returns how many each then has.
+func (c *crowd) passOn(t *testing.T) map[string]int {
+	has := map[string]int{}
+	for range 200 {
+		for _, l := range c.loaders {
+			l.PassOn(t.Context())
+		}
+	}
+	for host, l := range c.loaders {
+		tasks, err := l.tasksLocked()
+		must(t, err)
+		has[host] = len(tasks)
+	}
+	return has
+}
+
+func TestASlowHostPassesSomePiecesOnAndTakesThemBackFromALostOne(t *testing.T) {
+	want, c := newCrowd(t, "").build(t), newCrowd(t, "a", "b", "c")
+	before := c.passOn(t)
+	for host, took := range map[string]time.Duration{"a": 9 * time.Second, "b": time.Second, "c": time.Second} {
+		c.loaders[host].pace.add(100, took)
+	}
+	if has := c.passOn(t); has["a"] >= before["a"] || 3*has["a"] < 2*before["a"]-1 || has["a"]+has["b"]+has["c"] != before["a"]+before["b"]+before["c"] {
+		t.Errorf("the hosts had %v pieces, and have %v", before, has)
+	}
+	c.lost = []string{"b", "c"}
+	if got := c.build(t); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestOtherHostsBuildThePiecesThatOneCannot(t *testing.T) {
+	want, c := newCrowd(t, "").build(t), newCrowd(t, "a", "b", "c")
+	data := filepath.Join(c.dir, "b", "data")
+	must(t, errors.Join(os.Remove(data), os.WriteFile(data, nil, 0o600)))
+	if c.loaders["b"].BuildPieces(t.Context()) == nil {
+		t.Fatal("it has built in a file")
+	}
+	c.passOn(t)
+	if got := c.build(t); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
