@@ -131,6 +131,9 @@ func (c *Corpus) chooseBays(a *Archive, d *Dice) {
 // DatesOnly reports whether the records have no time of day.
 func (a *Archive) DatesOnly() bool { return a.datesOnly }
 
+// RandomIDs reports whether the ids look random, and are not serial.
+func (a *Archive) RandomIDs() bool { return a.idPrefix == "" }
+
 // AppendID appends the id of the record at an index.
 func (a *Archive) AppendID(dst []byte, index uint64) []byte {
 	if a.idPrefix == "" {

@@ -161,15 +161,18 @@ func (f *fold) file(d *draft, t *ownTier) error {
 	if err != nil {
 		return err
 	}
-	run, err := f.inputs.merge(t)
-	if err == nil {
-		err = touch(func() error {
-			t.weight = weightOf(run)
-			return f.files.writeTier(t, run, d.stack.top(), o)
-		})
+	below := d.stack.top()
+	if d.stack = d.stack.with(t); below == nil && len(f.inputs.runs) > 1 && t.bytes > int64(heapInputBytes) {
+		return f.inputs.writeBottom(t, o)
 	}
-	d.stack = d.stack.with(t)
-	return err
+	run, err := f.inputs.merge(t)
+	if err != nil {
+		return err
+	}
+	return touch(func() error {
+		t.weight = weightOf(run)
+		return f.files.writeTier(t, run, below, o)
+	})
 }
 
 // begin names the file of a tier that has its weight, and returns its options.

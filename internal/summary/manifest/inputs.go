@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/summary/entry"
+	"tidewater/internal/summary/tier"
 )
 
 // heapInputBytes is how much of a fold's inputs stays on the heap.
@@ -69,6 +70,29 @@ func (in *inputs) merge(t *ownTier) (run entry.Run, err error) {
 		return err
 	})
 	return run, err
+}
+
+// writeBottom builds a bottom tier of the inputs. It keeps no run, so only the slices that are being built are ever merged.
+func (in *inputs) writeBottom(t *ownTier, o tier.Options) error {
+	withSlice := func(slice int, use func(entry.Run) error) error {
+		part, err := in.staging.stage(func(w io.Writer) error { return entry.MergeSlice(w, slice, in.runs) })
+		if err != nil {
+			return err
+		}
+		defer in.staging.take(part).clear()
+		return touch(func() error { return use(part) })
+	}
+	var plan *tier.Plan
+	if err := withSlice(0, func(first entry.Run) (err error) { plan, err = tier.NewPlan(first, o); return err }); err != nil {
+		return err
+	}
+	return in.files.storeTier(t, plan, nil, widthFor(t.weight), func(_, slice int) (*tier.Layer, error) {
+		var sent []byte
+		if err := withSlice(slice, func(part entry.Run) (err error) { sent, err = plan.Encode(slice, part); return err }); err != nil {
+			return nil, err
+		}
+		return plan.Open(slice, sent, nil)
+	})
 }
 
 func (in *inputs) newScratch() string {

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"tidewater/internal/testing/tidebench/sorted"
 )
 
 // Wanted describes the processes of a network.
 type Wanted struct {
-	Sizes   []int64 // of the archives, in records
+	Sizes []int64 // of the archives, in records
+	// Bytes has what a record of each takes, or is nil for sorted.UsualBytes.
+	Bytes   []sorted.RecordBytes
 	Mirrors bool
 	// An archive of over ShelfRecords has shelves that each hold about that many, with their copies. Zero means no shelves.
 	ShelfRecords int64
@@ -28,9 +32,9 @@ type Load struct {
 	Host
 	Members, Shelves int // a member is a node or a mirror
 	Needs
-	// Reserves has, by disk, the bytes of its peak that are neither segments nor their entries.
+	// Reserves has, by disk, the bytes that are foreseen for other files than segments.
 	Reserves map[int]int64
-	peaks    []int64 // by disk
+	onDisk   []Needs
 }
 
 // A process has its place in Deal.Hosts.
@@ -54,7 +58,7 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 	d := &Deal{}
 	for _, h := range hosts {
 		if !h.Driver {
-			d.Loads = append(d.Loads, Load{Host: h, Reserves: map[int]int64{}, peaks: make([]int64, len(h.Disks))})
+			d.Loads = append(d.Loads, Load{Host: h, Reserves: map[int]int64{}, onDisk: make([]Needs, len(h.Disks))})
 		}
 	}
 	processes := w.processes(d)
@@ -76,8 +80,8 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 			}
 		}
 		if best == nil {
-			return nil, fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves. All need %.1f GB, and up to %.1f in the load",
-				w.Sizes[p.archive], d.Shelves[p.archive], float64(all.Bytes)/1e9, float64(all.PeakBytes())/1e9)
+			return nil, fmt.Errorf("too few hosts with room, in all or in one site, for an archive of %d records with %d shelves. All need %.1f GB, and more in the load",
+				w.Sizes[p.archive], d.Shelves[p.archive], float64(all.Bytes)/1e9)
 		}
 		d.Hosts[p.place], d.Disks[p.place], used[p.archive] = best.Name, best.take(p), append(used[p.archive], best)
 		homes[p.archive] = cmp.Or(homes[p.archive], best.Site) // a node comes before its mirror
@@ -146,15 +150,22 @@ func (w Wanted) processes(d *Deal) (all []process) {
 	}
 	for _, k := range members {
 		for archive, size := range w.Sizes {
-			all = append(all, process{len(all), archive, k, upkeep.plus(needsOfMember(size, d.Shelves[archive] > 0))})
+			all = append(all, process{len(all), archive, k, upkeep.plus(needsOfMember(size, w.bytesOf(archive), d.Shelves[archive] > 0, w.Mirrors))})
 		}
 	}
 	for archive, shelves := range d.Shelves {
 		for number := range shelves {
-			all = append(all, process{len(all), archive, shelf, needsOfShelf(w.Sizes[archive], w.ShelfCopies, number, shelves)})
+			all = append(all, process{len(all), archive, shelf, needsOfShelf(w.Sizes[archive], w.bytesOf(archive), w.ShelfCopies, number, shelves)})
 		}
 	}
 	return all
+}
+
+func (w Wanted) bytesOf(archive int) sorted.RecordBytes {
+	if w.Bytes == nil {
+		return sorted.UsualBytes
+	}
+	return w.Bytes[archive]
 }
 
 // with returns its share of all the weight or work, whichever is more, for its speed, were the host to take a process.
@@ -163,10 +174,13 @@ func (l *Load) with(p process, all Needs) float64 {
 	return max(n.weight/all.weight, n.Work/all.Work) / l.Speed
 }
 
+// slackShare is the share of each disk that is not dealt, since the estimates may be wrong.
+const slackShare = 32
+
 // diskFor returns the first of the host's disks that has room for a process, or a negative number.
 func (l *Load) diskFor(p process) int {
 	for disk, free := range l.Disks {
-		if l.peaks[disk]+p.PeakBytes() <= free {
+		if l.onDisk[disk].plus(p.Needs).PeakBytes() <= free-free/slackShare {
 			return disk
 		}
 	}
@@ -175,8 +189,8 @@ func (l *Load) diskFor(p process) int {
 
 func (l *Load) take(p process) (disk int) {
 	if disk = l.diskFor(p); l.Disks != nil {
-		l.peaks[disk] += p.PeakBytes()
-		l.Reserves[disk] += p.PeakBytes() - p.built
+		l.onDisk[disk] = l.onDisk[disk].plus(p.Needs)
+		l.Reserves[disk] = l.onDisk[disk].Bytes - l.onDisk[disk].Segments
 	}
 	if l.Needs = l.plus(p.Needs); p.kind == shelf {
 		l.Shelves++

@@ -110,8 +110,8 @@ func TestSixtyBillionRecordsFitOnTwelveHundredCores(t *testing.T) {
 		speed += h.Speed
 	}
 	for _, l := range d.Loads {
-		if share := l.Work / work(d) * speed / l.Speed; l.peaks[0] > 22e9 || l.peaks[1] > 8e9 || share > 1.25 {
-			t.Errorf("%v has %.2f times its share of the work, and %v on its disks", l, share, l.peaks)
+		if share := l.Work / work(d) * speed / l.Speed; l.onDisk[0].PeakBytes() > 22e9 || l.onDisk[1].PeakBytes() > 8e9 || share > 1.25 {
+			t.Errorf("%v has %.2f times its share of the work, and %v on its disks", l, share, l.onDisk)
 		}
 	}
 	if _, err := a.Deal(servers[:300]); err == nil {

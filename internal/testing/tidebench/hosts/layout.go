@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/local/cluster"
 	"tidewater/internal/local/corpus"
+	"tidewater/internal/testing/tidebench/sorted"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -24,8 +25,8 @@ func (a Alliance) Deal(hosts []Host) (*Deal, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, archive := range c.Members {
-		a.Sizes = append(a.Sizes, archive.Size)
+	for i, archive := range c.Members {
+		a.Sizes, a.Bytes = append(a.Sizes, archive.Size), append(a.Bytes, sorted.BytesOf(c, i))
 	}
 	d, err := a.To(hosts)
 	if err != nil {
@@ -61,13 +62,14 @@ func (a Alliance) Write(dir string, d *Deal) (disks map[string]int, _ error) {
 // String sums the deal up in a few lines.
 func (d *Deal) String() string {
 	var all Load
+	var peaks int64
 	for _, l := range d.Loads {
 		all.Needs, all.Members, all.Shelves = all.plus(l.Needs), all.Members+l.Members, all.Shelves+l.Shelves
-		all.Cores, all.Speed = all.Cores+l.Cores, all.Speed+l.Speed
+		all.Cores, all.Speed, peaks = all.Cores+l.Cores, all.Speed+l.Speed, peaks+l.PeakBytes()
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d servers with %d cores have %d members and %d shelves, on %d ports: about %.1f GB, and up to %.1f in the load\n",
-		len(d.Loads), all.Cores, all.Members, all.Shelves, 2*len(d.Hosts), float64(all.Bytes)/1e9, float64(all.PeakBytes())/1e9)
+		len(d.Loads), all.Cores, all.Members, all.Shelves, 2*len(d.Hosts), float64(all.Bytes)/1e9, float64(peaks)/1e9)
 	fullest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(a.PeakBytes(), b.PeakBytes()) })
 	longest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(a.Work/a.Speed, b.Work/b.Speed) })
 	fmt.Fprintf(&text, "the fullest is %v\nthe last to load will be %v, which for its speed is %.2f times the mean\n",

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/shelf/shelver"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/testing/tidebench/sorted"
@@ -11,10 +12,12 @@ import (
 
 // Needs is an estimate of what some processes take of a host, with the field corpus.
 type Needs struct {
-	Records int64 // that it stores, and so must index
-	Bytes   int64 // of the files that searches read
-	scratch int64 // bytes more while the folds after a load run
-	built   int64
+	Records  int64 // that it stores, and so must index
+	Bytes    int64 // of the files that searches read
+	Segments int64 // of those bytes
+	// Scratch is the most bytes more that any two of the processes take until their folds have ended, the larger first. A host builds
+	// one archive after another, so the folds of the earlier ones have ended by the time that its disk is nearly full.
+	Scratch [2]int64
 	weight  float64
 	Work    float64 // the CPU that its load takes, in records that are built on a shelf
 }
@@ -24,36 +27,39 @@ const (
 	// mean archives. A head holds no records, but passes on every ask, and weighs one in headShare of them.
 	memberWeight, headShare = 1.0, 5
 
-	// A record that passes through a node is nodeWork times the work of one that is built on a shelf. A head's fold is foldWork.
-	nodeWork, foldWork = 3, 0.1
+	// A record that passes through a node to its mirror is pairWork times the work of one that is built, at each of them.
+	// A head's part in a fold, with the layers that it sends, is headWork. A second copy on a shelf is copyWork.
+	pairWork, headWork, copyWork = 1.7, 0.01, 0.3
 
-	// These are bytes a record. A fold has its inputs and their merge on the disk together, for up to foldedRecords.
-	segmentBytes, foldBytes, foldedRecords = 147, 45, 1 << 28
-	// A shelf keeps entryBytes beside each record that it has built, until the archive's fold has read them.
-	entryBytes = 20
+	foldedRecords = 1 << 28
 )
 
-// PeakBytes returns the disk that is needed if all folds run at once.
-func (n Needs) PeakBytes() int64 { return n.Bytes + n.scratch }
+// PeakBytes returns the disk that the load needs.
+func (n Needs) PeakBytes() int64 { return n.Bytes + n.Scratch[0] + n.Scratch[1] }
 
 func (n Needs) plus(o Needs) Needs {
-	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.scratch + o.scratch, n.built + o.built, n.weight + o.weight, n.Work + o.Work}
+	scratch := [2]int64{max(n.Scratch[0], o.Scratch[0]), max(min(n.Scratch[0], o.Scratch[0]), n.Scratch[1], o.Scratch[1])}
+	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.weight + o.weight, n.Work + o.Work}
 }
 
-func needsOfRecords(records int64) Needs {
-	return Needs{Records: records, Bytes: segmentBytes * records, weight: float64(records), Work: float64(records)}
+// needsOfRecords returns those of some records, of which so many are built on the host and keep their entries there until a fold.
+func needsOfRecords(records, built int64, each sorted.RecordBytes) Needs {
+	return Needs{
+		Records: records, Bytes: each.Segment * records, Segments: each.Segment * records, Scratch: [2]int64{each.Entries * built},
+		weight: float64(records), Work: float64(built) + copyWork*float64(records-built),
+	}
 }
 
 // tierSizes are measured: the records of a tier, and its bytes for each. Larger tiers keep less detail.
-var tierSizes = [...]struct{ records, bytes float64 }{{1e5, 52}, {8e6, 13.5}, {foldedRecords, 1.8}}
+var tierSizes = [...]struct{ records, bytes float64 }{{1e5, 52}, {8e6, 13.5}, {3.3e7, 5.5}, {6.5e7, 3}, {foldedRecords, 2}}
 
 // bytesOfTiers follows a power law between the nearest two of tierSizes.
 func bytesOfTiers(records int64) int64 {
-	each := float64(records) / math.Ceil(float64(records)/foldedRecords)
-	a, b := tierSizes[0], tierSizes[1]
-	if each > b.records {
-		a, b = b, tierSizes[2]
+	each, at := float64(records)/math.Ceil(float64(records)/foldedRecords), 1
+	for at < len(tierSizes)-1 && each > tierSizes[at].records {
+		at++
 	}
+	a, b := tierSizes[at-1], tierSizes[at]
 	return int64(float64(records) * a.bytes * math.Pow(b.bytes/a.bytes, math.Log(each/a.records)/math.Log(b.records/a.records)))
 }
 
@@ -68,19 +74,23 @@ func upkeepAmong(sizes []int64) (n Needs) {
 }
 
 // needsOfMember returns what a node or a mirror needs for its own archive.
-func needsOfMember(size int64, shelved bool) Needs {
-	n := Needs{Bytes: bytesOfTiers(size), scratch: foldBytes * min(size, foldedRecords)}
+func needsOfMember(size int64, each sorted.RecordBytes, shelved, paired bool) Needs {
+	n := Needs{Bytes: bytesOfTiers(size)}
 	if shelved {
-		return n.plus(Needs{weight: float64(size) / headShare, Work: foldWork * float64(size)})
+		return n.plus(Needs{weight: float64(size) / headShare, Work: headWork * float64(size)})
 	}
-	return n.plus(needsOfRecords(size)).plus(Needs{Work: (nodeWork - 1) * float64(size)})
+	n = n.plus(needsOfRecords(size, size, each))
+	if n.Scratch[0] += each.Segment * min(size, index.MaxDocs); paired { // a segment is held twice, as it is taken or merged
+		n.Work *= pairWork
+	}
+	return n
 }
 
 // needsOfShelf returns those of one of an archive's shelves. A load deals its pieces in turn, so the first few have one more.
-func needsOfShelf(size int64, copies, number, shelves int) Needs {
+func needsOfShelf(size int64, each sorted.RecordBytes, copies, number, shelves int) Needs {
 	planned := sorted.Planned(shelver.SegmentDocs(shelves, size))
 	pieces := (int(size) + planned - 1) / planned
 	own := (pieces - number + shelves - 1) / shelves
 	built := size * int64(own) / int64(pieces)
-	return needsOfRecords(built + size*int64(copies-1)/int64(shelves)).plus(Needs{scratch: entryBytes * built})
+	return needsOfRecords(built+size*int64(copies-1)/int64(shelves), built, each)
 }

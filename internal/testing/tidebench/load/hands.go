@@ -38,6 +38,7 @@ type build struct {
 	slices  []func() ([]sorted.Hand, error) // each deals one, once
 	dealt   []atomic.Bool                   // by slice: it is dealt here, or was for want of its host
 	records int64                           // about those of a piece
+	each    sorted.RecordBytes
 	pieces  map[int]progress
 }
 
@@ -50,7 +51,7 @@ func (l *Loader) newBuild(archive int) *build {
 	b := &build{
 		Share:   sorted.Share{Corpus: l.corpus, Archive: archive, PieceRecords: most},
 		shelves: shelves, dealt: make([]atomic.Bool, len(shelves)), pieces: map[int]progress{},
-		records: size / ((size-1)/int64(sorted.Planned(most)) + 1),
+		each: sorted.BytesOf(l.corpus, archive), records: size / ((size-1)/int64(sorted.Planned(most)) + 1),
 	}
 	b.name = fmt.Sprintf("tidebench-%016x-of-%d", xxh3.HashString(fmt.Sprint(l.corpus.Spec, archive, b.PieceRecords)), size)
 	b.dealer = sync.OnceValues(b.Dealer)

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// recordBytes is more than a record takes in a piece, with its entries. spareBytes of each disk stay free.
-	recordBytes, spareBytes = 185, 200e6
+	// spareBytes of each disk stay free.
+	spareBytes = 200e6
 	// retryTime is how long a piece that has failed waits for another host to take it, before this one tries again.
 	retryTime = 5 * time.Second
 )
@@ -101,7 +101,8 @@ func (l *Loader) tasksLocked() (tasks []task, _ error) {
 	return tasks, nil
 }
 
-func (t task) bytes() int64 { return recordBytes * t.records }
+// bytes returns a little more than the piece takes, with its entries.
+func (t task) bytes() int64 { return (t.each.Segment + t.each.Entries) * t.records * 17 / 16 }
 
 // roomBeside returns what is left of a task's disk once it and some others have been built. A node copies its piece as it takes it.
 func (l *Loader) roomBeside(t task, others []task) int64 {
