@@ -125,6 +125,14 @@ func (s spread) allows(r run) bool {
 	return true
 }
 
+// secedes reports whether the run has removed every founder that does not follow it. That settles it too, which is why a steward
+// may remove only members that have left.
+func (s spread) secedes(r run) bool {
+	return slices.ContainsFunc(r.rosters[1:], func(held *roster.Roster) bool {
+		return !slices.ContainsFunc(held.Members, func(m roster.Member) bool { return !slices.Contains(r.rosters[1:], s[m.Archive]) })
+	})
+}
+
 // misled returns a member of r that takes another roster for current, or "".
 func (s spread) misled(r *roster.Roster) string {
 	for _, m := range r.Members {
@@ -177,7 +185,7 @@ func TestNoPlannerTrustsTheSideOfAForkThatHasLost(t *testing.T) {
 					continue
 				}
 				for s := range spreads(slices.Concat(won.rosters, lost.rosters[1:])) {
-					if states++; !s.settled(won.last()) || !s.allows(won) || !s.allows(lost) {
+					if states++; !s.settled(won.last()) || !s.allows(won) || !s.allows(lost) || s.secedes(lost) {
 						continue
 					}
 					if settled++; s.misled(won.last()) != "" {
