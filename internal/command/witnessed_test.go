@@ -43,6 +43,7 @@ func TestAnOperatorVouchesForADiskThatPartnersCannotConfirm(t *testing.T) {
 	l.write("before", 1)
 	c.Stop(2)
 	c.Stop(0)
+	t.Setenv("RUNTIME_DIRECTORY", "/") // so it finds no note, as after a reboot
 	wantFailure(t, exitFailure, "not running", "vouch", "--dir", c.Folder(0))
 	c.Launch(0)
 	l.waitsFor("not heard yet: a0002.")
