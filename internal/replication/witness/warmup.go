@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/replication/rules"
 )
 
@@ -22,9 +23,15 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 	}
 	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
 	abstains := func(d *ward) bool { return d.Stamps[header].paired() && d.unconfirmed(w.cfg.Self) }
+	// A pair may be about to take this node as a witness. If that has forgotten it, it counts as off until it has caught up.
+	forgotten := func(m roster.Member) bool {
+		i := w.wards.findWard(m.ID)
+		return m.ID != w.cfg.Self && m.Mirror().Key != nil && w.wards.mayHaveForgotten(&m) && (i < 0 || w.state.Wards[i].Doubt)
+	}
 	var doing string
 	switch own := w.state.Own.p; {
-	case now.Mono < max(w.wards.mergeFrom, w.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains):
+	case now.Mono < max(w.wards.mergeFrom, w.originalEnds+rules.MergeWait)+patience && slices.ContainsFunc(w.state.Wards, abstains),
+		now.Mono < w.wards.mergeFrom && w.state.Amnesia && slices.ContainsFunc(w.roster.Members, forgotten):
 		doing = "starting: learning what other members have written, so as to be their witness again"
 	case w.paired() && w.overlaps(now): // any other node is Outwaiting
 		doing = "starting: waiting about 10 s after a reboot or vouch, so as to be the other members' witness again"
@@ -35,7 +42,7 @@ func (w *Witness) noteWarmUp(now clock.Instant) {
 		doing = "starting: learning what silent members have written, from their other witnesses"
 	}
 	if w.warmingUp.Store(&doing); doing != "" {
-		for _, at := range [...]time.Duration{w.wards.mergeFrom + patience, w.originalEnds, w.originalEnds + rules.MergeWait + patience} {
+		for _, at := range [...]time.Duration{w.wards.mergeFrom, w.wards.mergeFrom + patience, w.originalEnds, w.originalEnds + rules.MergeWait + patience} {
 			if at > now.Mono { // any other change comes with a Tick
 				w.dueBy(at)
 			}
