@@ -26,7 +26,7 @@ func newNemesisCommand() *cobra.Command {
 		if earlier != "" {
 			s.Pledge = "area" // which every release knows
 		}
-		if nemesis.Roams(node) && !faults.TakeOver {
+		if nemesis.Roams(node) && !faults.TakeOver && !faults.Night {
 			s.Pledge = "anything"
 		}
 		if node%2 == 1 {
@@ -41,6 +41,9 @@ func newNemesisCommand() *cobra.Command {
 			least := nemesis.MinNodes
 			if faults.TakeOver {
 				least, spec.Mirrors, r.Probes = nemesis.MinTakeOverNodes, true, cmp.Or(r.Probes, 8)
+			}
+			if faults.PartTime = spec.PartTime; faults.Night {
+				least = nemesis.MinNightNodes + spec.PartTime
 			}
 			if spec.Nodes < least {
 				return fmt.Errorf("--nodes must be at least %d", least)
@@ -89,6 +92,8 @@ func newNemesisCommand() *cobra.Command {
 	flags.IntVar(&faults.Rounds, "rounds", 6, "rounds of faults, of about 35 s on average")
 	flags.BoolVar(&faults.Partitions, "partitions", false, "also cut links; needs root, nft and a new network namespace")
 	flags.BoolVar(&faults.TakeOver, "take-over", false, "only take one machine from some archives at a time, and time how they go on")
+	flags.BoolVar(&faults.Night, "night", false, "only restart members while one other is off, and all that are part-time")
+	flags.IntVar(&spec.PartTime, "part-time", 0, "make so many of the nodes part-time")
 	flags.BoolVar(&faults.Members, "members", false, "also remove members, and admit them with new keys")
 	flags.StringVar(&earlier, "upgrade-from", "", "the path of an earlier program, which takes the first 20 s of load")
 	flags.StringVar(&keep, "keep", "", "copy the nodes' folders, with their logs, into this new folder at the end")

@@ -53,6 +53,7 @@ The nodes are tuned for sharing a machine, unless TIDEWATER_TUNING=off is set.`,
 	}
 	for _, cmd := range []*cobra.Command{create, up} {
 		cmd.Flags().IntVar(&o.spec.BasePort, "base-port", cluster.DefaultBasePort, "first port of a new cluster; each node takes two")
+		cmd.Flags().IntVar(&o.spec.PartTime, "part-time", 0, "make the last so many nodes of a new cluster part-time")
 		cmd.Flags().BoolVar(&o.spec.Mirrors, "mirrors", false, "give each node of a new cluster a mirror that answers searches, on two more ports")
 		cmd.Flags().IntSliceVar(&o.spec.Shelves, "shelves", nil, "give the first archives of a new cluster so many shelves each, on two more ports a shelf")
 		cmd.Flags().Int64Var(o.spec.HeadRecords, "head-records", shelver.DefaultHeadRecords, "about how many records a node with shelves keeps for itself")

@@ -175,8 +175,12 @@ func (v *invitation) step(ctx context.Context, members *roster.Roster, card stew
 	if v.mirror {
 		return card.MirrorAdmission(members)
 	}
-	if err := awaitRoom(ctx, v.node, members, v.patience); err != nil {
-		return roster.Step{}, err
+	step, err := card.Admission(members)
+	if err == nil {
+		err = checkMark(ctx, v.node, members, step)
 	}
-	return card.Admission(members)
+	if err == nil {
+		err = awaitRoom(ctx, v.node, members, v.patience)
+	}
+	return step, err
 }

@@ -37,13 +37,16 @@ func newJoinCommand() *cobra.Command {
 		Long: `Make the folder of a node or a mirror, and have it admitted, by the code that
 "tidewater steward invite" printed. If this is cut short, run it again with the same folder,
 which keeps the settings that it was made with.`,
-		Example: "  tidewater join CODE --addr crew.example.org:7701\n  tidewater join CODE --outbound-only",
+		Example: "  tidewater join CODE --addr crew.example.org:7701\n  tidewater join CODE --outbound-only --part-time",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if j.code, err = invite.ParseCode(strings.Join(args, "")); err != nil {
 				return misuse(err)
 			}
 			if j.code.Mirror && cmd.Flags().Changed("pledge") {
 				return usagef("the code is for a mirror, which has no --pledge")
+			}
+			if j.code.Mirror && j.partTime {
+				return usagef("the code is for a mirror, and only a node can be --part-time")
 			}
 			if err := j.settings.CheckNewPledge(); err != nil {
 				return misuse(err)
@@ -85,6 +88,7 @@ func (j *joiner) run(ctx context.Context, out io.Writer) error {
 	if notice := j.settings.PledgeNotice(); notice != "" {
 		fmt.Fprintln(out, notice)
 	}
+	j.notePartTime(out)
 	fmt.Fprintf(out, "Done: %s has joined, with the key %s\nStart it now: tidewater serve --dir %s\n", j.code.Newcomer(), config.PublicKey(j.card.MachineKey()), j.dir)
 	if j.code.Mirror {
 		fmt.Fprintf(out, "Then let it have the records. On the node's machine, run:\ntidewater mirror use %s --dir NODE_DIR\n", config.PublicKey(j.card.MachineKey()))
@@ -127,6 +131,10 @@ func (j *joiner) prepare(offer invite.Offer) (steward.Card, error) {
 	}
 	if err == nil {
 		err = j.card.BindIfUnused(filepath.Join(j.dir, steward.CardFile), j.code.Alliance)
+	}
+	if err == nil && j.partTime && !j.card.PartTime { // the folder was made without
+		j.card.PartTime = true
+		err = j.card.Write(filepath.Join(j.dir, steward.CardFile))
 	}
 	return j.card, err
 }

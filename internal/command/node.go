@@ -16,16 +16,16 @@ import (
 )
 
 type nodeInitOptions struct {
-	dir, addr, alliance string
-	outboundOnly        bool
-	settings            config.Settings
+	dir, addr, alliance    string
+	outboundOnly, partTime bool
+	settings               config.Settings
 }
 
 func newNodeCommand() *cobra.Command {
 	o := nodeInitOptions{settings: config.Defaults()}
 	cmd := &cobra.Command{
 		Use: "init", Short: "Make the folder of a new node: its key, write token, settings and card", Args: cobra.NoArgs,
-		Example: "  tidewater node init --dir harbor --archive harbor --addr harbor.example.org:7701\n  tidewater node init --dir skiff --archive skiff --outbound-only",
+		Example: "  tidewater node init --dir harbor --archive harbor --addr harbor.example.org:7701\n  tidewater node init --dir skiff --archive skiff --outbound-only --part-time",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runNodeInit(o, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &o.dir, "the folder to make")
@@ -45,6 +45,7 @@ func newNodeCommand() *cobra.Command {
 func (o *nodeInitOptions) addrFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.addr, "addr", "", "HOST:PORT at which other members reach the node (required, unless it is --outbound-only)")
 	cmd.Flags().BoolVar(&o.outboundOnly, "outbound-only", false, "nobody can dial the node, so it has no address")
+	cmd.Flags().BoolVar(&o.partTime, "part-time", false, "the node is often off, as in an office or on a boat, so the others never wait for it")
 }
 
 func (o *nodeInitOptions) settingsFlags(cmd *cobra.Command) {
@@ -78,7 +79,7 @@ func runNodeCard(o nodeInitOptions, out io.Writer) error {
 		return err
 	}
 	path, public := filepath.Join(dir, steward.CardFile), key.Public().(ed25519.PublicKey)
-	if err := (steward.Card{Archive: settings.Archive, Key: public, Addr: cmp.Or(o.addr, roster.NoAddr(public))}).Write(path); err != nil {
+	if err := (steward.Card{Archive: settings.Archive, Key: public, Addr: cmp.Or(o.addr, roster.NoAddr(public)), PartTime: o.partTime}).Write(path); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "Wrote %s. It holds no secret.\n", path)
@@ -99,7 +100,7 @@ func runNodeInit(o nodeInitOptions, out io.Writer) error {
 		if err != nil {
 			return err
 		}
-		card := steward.Card{Archive: o.settings.Archive, Key: key, Addr: cmp.Or(o.addr, roster.NoAddr(key)), Unused: true}
+		card := steward.Card{Archive: o.settings.Archive, Key: key, Addr: cmp.Or(o.addr, roster.NoAddr(key)), Unused: true, PartTime: o.partTime}
 		if alliance != "" {
 			return card.Bind(draft, alliance)
 		}

@@ -104,6 +104,8 @@ func printNetwork(out io.Writer, network schema.Network, silentMirrors []string)
 		switch {
 		case m.Unsupported:
 			state = "UNSUPPORTED"
+		case !m.Fresh && m.PartTime:
+			state = "off (part-time)"
 		case !m.Fresh:
 		case m.Link == "down":
 			state = "UNREACHABLE"
@@ -133,6 +135,7 @@ func printNetwork(out io.Writer, network schema.Network, silentMirrors []string)
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)
+	printPartTime(out, network)
 	printLinks(out, network)
 	if len(apart) > 0 {
 		fmt.Fprintf(out, "%s has no link to these members, though they are running: %s.\n", printable(network.Archive), strings.Join(apart, ", "))

@@ -75,6 +75,8 @@ copying roster.pem into the node's folder and restarting the node.`
 		change("remove-mirror ARCHIVE", "Stop members asking an archive's mirror", roster.SetMirror, 1),
 		change("move ARCHIVE HOST:PORT", "Give a member a new address", roster.Move, 2),
 		change("remove ARCHIVE", "Remove a member, and bar its key for good", roster.Remove, 1),
+		change("part-time ARCHIVE", "Mark a member as often off, so that the others never wait for it", roster.MakePartTime, 1),
+		change("full-time ARCHIVE", "Take that mark away, so that the member is a witness again", roster.MakeFullTime, 1),
 		change("reset-witnesses ARCHIVE", "Let a member that has lost most of its witnesses choose new ones", roster.ResetWitnesses, 1),
 		stewards,
 		submit,
@@ -112,6 +114,7 @@ func (o *stewardOptions) found(_ context.Context, paths []string, out io.Writer)
 	if err != nil {
 		return err
 	}
+	printIdleMarks(out, book.Roster)
 	_, err = fmt.Fprintf(out, "Founded %s. Copy %s into the folder of each founding node.\nLater members give `node init` its id: --alliance %s\n",
 		o.name, book.Path(), book.Roster.AllianceID())
 	return err
@@ -235,6 +238,9 @@ func (o *stewardOptions) refresh(ctx context.Context, book *steward.Book, step r
 	if err == nil && o.node.URL != "" && step.Action == roster.ResetWitnesses {
 		err = checkReset(ctx, o.node, book.Roster, step.Archive)
 	}
+	if err == nil && o.node.URL != "" {
+		err = checkMark(ctx, o.node, book.Roster, step)
+	}
 	return err
 }
 
@@ -258,6 +264,9 @@ func (o *stewardOptions) signRefreshed(ctx context.Context, book *steward.Book, 
 	if step.Used {
 		fmt.Fprintf(out, "%s may bring records, so no search of all archives is complete until it starts. "+
 			"A new node avoids that with: tidewater node init --alliance %s\n", step.Archive, book.Roster.AllianceID())
+	}
+	if step.PartTime || step.Action == roster.MakePartTime || step.Action == roster.Remove {
+		printIdleMarks(out, book.Roster)
 	}
 	if o.node.URL != "" {
 		return o.submit(ctx, nil, out)
@@ -288,6 +297,9 @@ func (o *stewardOptions) list(_ context.Context, _ []string, out io.Writer) erro
 	fmt.Fprintf(table, "%q, roster %d\nARCHIVE\tADDRESS\tSINCE ROSTER\tKEY\n", book.Roster.Name, book.Roster.Number)
 	for _, m := range book.Roster.Members {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", m.Archive, describeAddr(m.Addr()), m.Admitted, config.PublicKey(m.Key))
+		if m.PartTime {
+			fmt.Fprint(table, "  part-time\t\t\t\n")
+		}
 		if m.Mirror().Key != nil {
 			fmt.Fprintf(table, "  its mirror\t%s\t\t%s\n", m.Mirror().Addr(), config.PublicKey(m.Mirror().Key))
 		}

@@ -21,10 +21,10 @@ func newVouchCommand() *cobra.Command {
 recovery while too many of them are off. It also waits while an earlier process
 with its key may still be running, as on a machine that failed. Run this beside
 it to give your word instead: that its folder is the newest, that no other
-process runs with its key, and that its mirror takes no writes without it, and
-has taken none. If that is untrue, acknowledged writes are lost and deleted
-records come back. It counts for this start alone, and overrules no loss that
-the node or a witness knows of.
+process runs with its key or will start within 10 minutes, and that its mirror
+takes no writes without it, and has taken none. If that is untrue, acknowledged
+writes are lost and deleted records come back. It counts for this start alone,
+and overrules no loss that the node or a witness knows of.
 
 A running node that has lost touch with its witnesses stops answering too. This
 command lets it answer, and export, until it hears from them again. It does not

@@ -55,7 +55,9 @@ type Member struct {
 	// Unreachable says that the member has vouched for its manifest since the link went down, so both ends are running.
 	Unreachable bool
 
-	OnceAlone bool // see roster.Member
+	OnceAlone, PartTime bool // see roster.Member
+	// KnowsPartTime says that its manifest is of a release that can read a roster with that mark.
+	KnowsPartTime bool
 
 	Mirror *MemberMirror // nil unless the roster gives it one
 }
@@ -102,7 +104,7 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 		for i, rm := range state.Roster.Members {
 			e := &state.Entries[rm.ID]
 			m := Member{
-				key: hex.EncodeToString(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
+				key: hex.EncodeToString(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone, PartTime: rm.PartTime,
 				Link: n.mesh.Path(rm.ID.FirstMachine()), Load: n.plans.Planner.Load(now.Mono, rm.ID.FirstMachine()),
 			}
 			if held := e.Manifest; held != nil {
@@ -110,6 +112,7 @@ func (n *front) members(complete func(wire.NodeID, *Member)) (members []Member) 
 				m.Forked, m.Properties = state.Roster.Rivals(e.RosterVersion), held.Properties()
 				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
 				m.ByMirror = held.Machine != 0
+				_, m.KnowsPartTime = held.Keeping() // which came in the same release
 				m.addHidden(held.ForMembers())
 				if held.About != nil {
 					m.About = *held.About

@@ -158,6 +158,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter("addenda_sent_total", w.Addenda)
 	s.counter("addenda_syncs_total", w.Syncs)
 	s.counter("witness_merges_total", w.Merges)
+	s.counter("resumes_total", w.Resumes)
 }
 
 func (n *Node) writeStoreMetrics(s exposition) {

@@ -4,6 +4,7 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ type mesh interface {
 // A Process calls it, once the data is as new as any mirror's.
 func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	place, unlock := findPlace(dir, cfg.Key)
+	place.runtime = runtimeFolder(dir, cfg.Key.Public().(ed25519.PublicKey))
 	connect := func(c peer.Config) (mesh, error) { return listen(c, cfg.Mirror != "") }
 	n, err := open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), place, connect, cfg, log)
 	if err != nil {
@@ -133,7 +135,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		return nil, err
 	}
 	n.member, err = core.Open(core.Config{
-		Key: cfg.Key, Chain: n.chain, Place: at.place, Machine: at.machine, System: at.system, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
+		Key: cfg.Key, Chain: n.chain, Place: at.place, Machine: at.machine, System: at.system, Home: home, Data: data, Runtime: at.runtime, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Region: cfg.Region, Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Memory: cfg.Memory.Target, Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,

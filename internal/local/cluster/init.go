@@ -36,6 +36,8 @@ type Spec struct {
 	Mirrors bool
 	// Unadmitted leaves the mirrors out of the charter, and gives them no URL, so that release 0.2.0 can run them.
 	Unadmitted bool
+	// PartTime is how many of the nodes, counted from the last, have that mark.
+	PartTime int
 	Shelving
 	// Adjust, if set, may change each node's settings. Calls for different nodes overlap.
 	Adjust func(node int, s *config.Settings)
@@ -54,7 +56,7 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 	founders := make([]steward.Card, spec.Nodes)
 	err := forEach(spec.Nodes, func(i int) (err error) {
 		node, settings := spec.layOut(i)
-		founders[i] = steward.Card{Archive: node.Archive, Addr: node.PeerAddr}
+		founders[i] = steward.Card{Archive: node.Archive, Addr: node.PeerAddr, PartTime: i >= spec.Nodes-spec.PartTime}
 		founders[i].Key, node.Token, err = config.Create(filepath.Join(dir, node.Dir), settings)
 		if err == nil && spec.Mirrors {
 			err = spec.addMirror(dir, i, &node, &founders[i], settings)
@@ -86,6 +88,9 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 func (s Spec) Check() error {
 	if s.Nodes < 1 {
 		return fmt.Errorf("a cluster needs at least one node, not %d", s.Nodes)
+	}
+	if s.PartTime < 0 || s.PartTime > s.Nodes {
+		return fmt.Errorf("%d of %d nodes cannot be part-time", s.PartTime, s.Nodes)
 	}
 	if err := s.checkShelves(); err != nil {
 		return err

@@ -75,3 +75,14 @@ func (m *Member) Hours() string {
 	}
 	return "full-time"
 }
+
+// Marked returns a roster with the voters that r would have if a step gave an archive that mark. It is good for nothing else.
+func (r *Roster) Marked(archive string, partTime bool) (*Roster, error) {
+	next := *r
+	next.Members = slices.Clone(r.Members)
+	m, ok := next.ByArchive(archive)
+	if !ok {
+		return nil, fmt.Errorf("%q is not a member", archive)
+	}
+	return &next, next.mark(m, partTime)
+}

@@ -49,6 +49,9 @@ type Member struct {
 	Forked          bool   `json:"forked,omitzero"`
 	// ByMirror says that the member's mirror signed the manifest, and not its node.
 	ByMirror bool `json:"by_mirror,omitzero"`
+	// PartTime is the roster's mark. KnowsPartTime says that the member's release can read one.
+	PartTime      bool `json:"part_time,omitzero"`
+	KnowsPartTime bool `json:"knows_part_time,omitzero"`
 	// OnceAlone says that no search can rule the member out while it is silent, since it was once the only one.
 	OnceAlone bool      `json:"once_alone,omitzero"`
 	Records   int64     `json:"records"`

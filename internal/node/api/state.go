@@ -42,7 +42,7 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	for _, m := range s.asSeenBy(r, members) {
 		out := schema.Member{
 			Archive: m.Archive, ManifestVersion: m.Version, MayLag: m.MayLag, Fresh: m.Fresh, ByMirror: m.ByMirror, Synced: m.Synced, Records: m.Records,
-			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked, OnceAlone: m.OnceAlone,
+			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked, OnceAlone: m.OnceAlone, PartTime: m.PartTime, KnowsPartTime: m.KnowsPartTime,
 			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About, Line: lineOf(m.Link, m.Relay),
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}

@@ -45,6 +45,8 @@ type Config struct {
 	Chain *roster.Chain
 	// Home is the node's folder, and Data the folder of records and state within it.
 	Home, Data vfs.FS
+	// Runtime is as for a witness.Config.
+	Runtime vfs.FS
 	// Place, Machine and System are as for a witness.Config.
 	Place   witness.Place
 	Machine wire.NodeID
@@ -190,7 +192,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		m.startUnfit()
 	}
 	m.Witness, err = witness.Open(witness.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home, Runtime: cfg.Runtime,
 		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Region: cfg.Region, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorStraight: m.mirrorStraight,

@@ -29,7 +29,9 @@ func (m *Member) Submit(entry []byte) error {
 func (m *Member) restarts(old, next *roster.Roster) bool {
 	was, _ := old.ByID(m.Self.ID)
 	is, stays := next.ByID(m.Self.ID)
-	switch {
+	switch err := m.Witness.NoteRoster(next); {
+	case err != nil:
+		m.cfg.Restart(err)
 	case !next.Keeps(old):
 		m.cfg.Restart(fmt.Errorf("roster %d merges a fork, and gives members other IDs", next.Number))
 	case stays && is.Addr() != was.Addr() && !m.Witness.Claimed():

@@ -28,6 +28,8 @@ type Card struct {
 	Unused bool `json:"unused,omitzero"`
 	// Alliance is the one to which an unused node is bound, if any; see witness.Bind. Its members may count the node as empty.
 	Alliance roster.AllianceID `json:"alliance,omitzero"`
+	// PartTime asks for that mark in the roster.
+	PartTime bool `json:"part_time,omitzero"`
 	// Mirror is set only in the card of a mirror, which has its node's name and key.
 	Mirror roster.Mirror `json:"mirror,omitzero"`
 	// Host is the key of the member that hosts that mirror, if one does.
@@ -114,7 +116,7 @@ func (c Card) Admission(r *roster.Roster) (roster.Step, error) {
 	if err := c.checkFreeFor(r.AllianceID()); err != nil {
 		return roster.Step{}, err
 	}
-	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr, Used: c.Alliance == ""}, nil
+	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr, Used: c.Alliance == "", PartTime: c.PartTime}, nil
 }
 
 // isInUnusedFolder reports whether path is the card of a folder that holds the node's key, and no data.
@@ -173,7 +175,7 @@ func foundersOf(cards []Card) (founders []roster.Founder, _ error) {
 		if c.Addr == "" && c.Mirror.Key != nil {
 			mirrors = append(mirrors, c)
 		} else {
-			founders = append(founders, roster.Founder{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror})
+			founders = append(founders, roster.Founder{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror, PartTime: c.PartTime})
 		}
 	}
 	at := func(key ed25519.PublicKey) int {

@@ -19,10 +19,18 @@ type merge struct {
 	counted []Key
 	// unchecked says that Ward.coming has entries from a witness.
 	unchecked bool
+	inherited bool // see Inherit
 }
 
 // Merges reports whether Merge may have anything to do.
 func (w *Ward) Merges() bool { return !w.caughtUp }
+
+// Inherit says that the process before had caught up, and that this one is known to have forgotten nothing since.
+// It still waits as long, since it knows nothing of the leases that the other gave.
+func (w *Ward) Inherit() { w.merge.inherited = true }
+
+// Intact reports whether the ward has all that any process of this witness has stored.
+func (w *Ward) Intact() bool { return w.caughtUp || w.merge.inherited }
 
 // Merge asks the other witnesses, if that is due, and returns when to call it again.
 func (w *Ward) Merge(now time.Duration, f *Footing, send func(to Key, m *Message)) (due time.Duration) {
@@ -33,6 +41,9 @@ func (w *Ward) Merge(now time.Duration, f *Footing, send func(to Key, m *Message
 		return never
 	case !f.ripe(now):
 		return f.Since + rules.AbstainTime
+	case g.inherited && !blank && !f.Forgetful && w.held.whole():
+		w.caughtUp = true
+		return never
 	case g.beganAt == 0:
 		g.beganAt = now
 	case now < g.askedAt+g.wait:

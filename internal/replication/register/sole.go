@@ -114,6 +114,16 @@ func (m *Machine) Holder(witness Key, of *pledge.Pledge) uint64 {
 	return 0
 }
 
+// StoredAt returns when the last round was sent for which a witness has given its receipt, or zero.
+func (m *Machine) StoredAt(witness Key) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.witness(witness); p != nil && p.receipt.exists() {
+		return p.receipt.asked.Mono
+	}
+	return 0
+}
+
 func (m *Machine) holdsPledge(p *peer) bool {
 	return m.state == Serving && p.flags&Led != 0 && p.receipt.exists() && p.receipt.asked.Mono >= m.reign.pledgedAt
 }

@@ -36,6 +36,7 @@ func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 
 // recheck starts the check again, unless the phase is lost or fenced.
 func (w *Witness) recheck(now clock.Instant) {
+	w.resumer.from = nil
 	if w.phase <= checked {
 		w.phase, w.header, w.checkingSince, w.stragglersBy, w.vouched = checking, stamp{}, now.Mono, 0, false
 	}
@@ -71,7 +72,7 @@ func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
 // are still members.
 func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
 	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
-	return heard == members || w.quorum(rules.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
+	return heard == members || w.checkQuorum(witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
 }
 
 // sure reports whether a witness's last echo gives no sign that it has forgotten something. The signs are its doubt
@@ -111,7 +112,7 @@ func (w *Witness) check(now clock.Instant) {
 	}
 	short, oldest := w.unconfirmed()
 	shown := w.jointly(func(ids []wire.NodeID) bool {
-		return w.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })
+		return w.checkQuorum(ids, func(c *contact) bool { return c.shown != 0 })
 	})
 	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
 		w.meet(now)
@@ -143,6 +144,7 @@ func (w *Witness) check(now clock.Instant) {
 
 // pass ends the check.
 func (w *Witness) pass(now clock.Instant) {
+	w.endResume()
 	if w.ranSince == 0 && !w.vouched && !w.takingOver && len(w.roster.Members) > 1 {
 		w.ranSince = w.roster.Number
 	}

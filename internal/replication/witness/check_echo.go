@@ -14,7 +14,7 @@ func (w *Witness) outclaims(s stamp) bool { return s.Major >= w.claim.Major && !
 func (w *Witness) isNews(slot int, s stamp) bool {
 	switch slot {
 	case claim:
-		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s)
+		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s) || w.endsResume(s)
 	case progress:
 		return !w.explains(s.position()) && !w.registerHas(s.position())
 	}
@@ -48,6 +48,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	w.widenAcceptance(now, m)
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
+	if w.endsResume(rival) {
+		w.resumer.from = nil
+	}
 	c := w.contact(from)
 	if m.asker == w.wards.nonce {
 		if c != nil && c.shown != rival.name() {

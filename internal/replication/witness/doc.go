@@ -11,6 +11,7 @@
 //
 //	key_       One process has the key. It reads and votes only under a lease, which a successor waits out.
 //	check_     At each start, a read quorum say whether the disk lacks a write or a pledge.
+//	resume     A restart within one boot can show that it has forgotten nothing, and so needs fewer.
 //	roster_    Enough members show that the node's roster is current.
 //	pledge_    A write quorum store each pledge before the node relies on it.
 //	write_     A node that is not paired admits its own writes, and numbers them.

@@ -20,6 +20,7 @@ type mark struct {
 	file    *slotFile
 	home    vfs.FS
 	anchors anchoring
+	trail   *trail
 
 	mu sync.Mutex // guards the values and orders the writes; never held over a sync
 	markValues
@@ -84,6 +85,9 @@ func (m *mark) update(change func(*markValues)) error {
 	m.saved.Store(nil)
 	if err := m.file.put(0, value); err != nil {
 		return fmt.Errorf("write the mark: %w", err)
+	}
+	if err := m.trail.put(trailMark, value); err != nil {
+		return err
 	}
 	m.saved.Store(new(m.written))
 	return nil

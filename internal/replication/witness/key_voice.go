@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/replication/register"
-	"tidewater/internal/replication/rules"
 )
 
 // A process votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
@@ -17,7 +16,7 @@ import (
 // processes that could each take over, one has then been shown the other.
 func (w *Witness) holdsKey() bool {
 	return w.jointly(func(ids []wire.NodeID) bool {
-		return w.quorum(rules.ReadQuorum, ids, func(c *contact) bool { return c.claimed })
+		return w.checkQuorum(ids, func(c *contact) bool { return c.claimed })
 	})
 }
 

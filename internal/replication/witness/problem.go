@@ -104,7 +104,7 @@ func (w *Witness) describeLoss() string {
 }
 
 func (w *Witness) describeWait() string {
-	vouch := ". If you know that this folder is the node's newest and that no copy of it is running"
+	vouch := ". If you know that this folder is the node's newest and that no copy of it is running or about to start"
 	if w.paired() {
 		vouch += ", and that its mirror has taken no write without it and will take none"
 	}
@@ -131,7 +131,7 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: this node's own witnesses are too few, or not known for sure, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
-	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.quorum(rules.ReadQuorum, ids, reached) }):
+	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.checkQuorum(ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
 			"Check that they are up, and the peer port both ways", w.confirmers()) + vouch
 	}

@@ -46,6 +46,9 @@ func drawSample(r *roster.Roster, self wire.NodeID) (sample []wire.NodeID) {
 
 // confirmers returns how many other voters make up half of the roster.
 func (w *Witness) confirmers() int {
+	if w.resumes() {
+		return w.otherHalf()
+	}
 	return min(w.roster.Half(), w.roster.Voters()-1) // a node that is no voter has three to ask, or more
 }
 

@@ -37,6 +37,8 @@ type ward struct {
 	// confirmed is set once the owner has sent this process its header, and current once the owner has sent it a
 	// manifest or said that its writes need no addenda. A merge sets both.
 	confirmed, current bool
+	// inherited says that the process before had both, and that this one has resumed.
+	inherited bool
 	// cured says that those have ended a Doubt, on the strength of something that the log may yet lack.
 	cured bool
 	merge

@@ -34,7 +34,7 @@ func (w *Wards) hearDropped(m *message) {
 	w.cfg.View.Write((*view.State).ForgetEmpty)
 	for _, d := range w.state.Wards {
 		if owner, ok := w.node.members().ByID(d.Owner); ok && !d.Stamps[header].exists() && w.cfg.Chain.Dropped(owner.Key) {
-			d.Doubt, d.confirmed, d.current, w.dirty = true, false, false, true
+			d.Doubt, d.confirmed, d.current, d.inherited, w.dirty = true, false, false, false, true
 			w.unlist(d)
 		}
 	}

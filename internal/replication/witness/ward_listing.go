@@ -97,6 +97,9 @@ func (w *Wards) lookAtWards(now clock.Instant) {
 		if lookBy(now.Mono + lookEvery); d.neverStarted() && d.viewed == nil && d.hint == nil && !d.Doubt && d.wait >= lookEvery && w.node.sawAllOf(member) {
 			w.confirm(d, true, true) // too few others answer for a merge, which could only bring what this node has missed
 		}
+		if d.inherited && !d.Doubt && now.Mono >= w.mergeFrom { // a ward that runs has until then to learn of this process
+			w.confirm(d, true, true)
+		}
 		switch {
 		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
 			lookBy(d.heardAt + lookEvery) // a busy ward may have had only 9 s of its lease left

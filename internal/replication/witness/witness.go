@@ -61,10 +61,12 @@ type Config struct {
 	Memory int64
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
-	Store      *store.Store
-	View       *view.Table
-	Net        wire.Net
-	Rand       *rand.Rand
+	// Runtime is nil, or lies in the machine's memory: it outlasts a process, and goes with the boot.
+	Runtime vfs.FS
+	Store   *store.Store
+	View    *view.Table
+	Net     wire.Net
+	Rand    *rand.Rand
 	// Wake asks for an early Tick. Changed says that the status or the pledge has moved. Neither may block.
 	Wake, Changed func()
 	// Stop asks for the process to end, and says why. It must not block.
@@ -112,6 +114,7 @@ type Witness struct {
 	owner
 	shown   shown
 	standIn standIn
+	resumer resumer // its trail is set only by Open
 }
 
 // Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
@@ -143,7 +146,12 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 		return nil, errors.Join(err, w.mark.file.close())
 	}
 	w.takeSeat()
+	w.openResumer(now)
 	if err = errors.Join(w.openWards(now), w.openOwner(now)); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	w.resumer.from = w.resumer.saved
+	if err = w.keepResumeNote(now); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	w.show(now, nil)
@@ -160,7 +168,7 @@ func (w *Witness) openWards(now clock.Instant) error {
 	w.wentBack = w.state.Generation < w.mark.generation
 	old := !whole || w.wentBack
 	if old || w.wards.strays || w.state.Generation == 0 {
-		err = w.notes.update(w.cfg.Home, func(n *notes) { n.ForgotUpTo = 0 })
+		err = errors.Join(w.resumer.save(nil), w.notes.update(w.cfg.Home, func(n *notes) { n.ForgotUpTo = 0 }))
 	}
 	if err != nil || !old {
 		return err
@@ -207,6 +215,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.noteWarmUp(now)
 
 	err := w.save(now)
+	err = errors.Join(err, w.keepResumeNote(now))
 	if w.show(now, err); err != nil || w.wards.unlogged {
 		w.wards.replies, w.wards.reports = nil, nil // they are asked for again
 		w.dueBy(now.Mono + retryMost)
@@ -303,7 +312,7 @@ func (w *Witness) Close() error {
 	if w.begun() {
 		w.noteOriginal()
 	}
-	return errors.Join(w.noteRosterFile(), w.noteStop(), w.mark.file.close(), w.wards.close())
+	return errors.Join(w.noteRosterFile(), w.noteStop(), w.closeResumer(), w.mark.file.close(), w.wards.close())
 }
 
 // Stats counts what a Witness has done since Open.
@@ -316,15 +325,16 @@ type Stats struct {
 	Addenda  uint64 // sent, to one witness each
 	Syncs    uint64 // of the log of other members' addenda
 	Merges   uint64 // wards brought up to date from their other witnesses
+	Resumes  uint64 // 1 once this process has resumed; see resume.go
 }
 
-type counters struct{ pledges, replaced, saves, forged, syncs, merges atomic.Uint64 }
+type counters struct{ pledges, replaced, saves, forged, syncs, merges, resumes atomic.Uint64 }
 
 // Stats returns the counters.
 func (w *Witness) Stats() Stats {
 	c, r := &w.counts, w.cfg.Register.Stats()
 	return Stats{
 		c.pledges.Load(), c.replaced.Load(), c.saves.Load(), c.forged.Load(),
-		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(),
+		r.Rounds, r.Appends, c.syncs.Load(), c.merges.Load(), c.resumes.Load(),
 	}
 }

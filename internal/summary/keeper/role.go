@@ -56,6 +56,9 @@ func (k *Keeper) Review(now clock.Instant) {
 	k.nextReview = k.now + reviewEvery
 	k.followRoster()
 	k.keeping.Line = max(k.keeping.Line, k.cfg.Net.Path(k.cfg.Self.FirstMachine()).Grade())
+	if k.roster.Excused(k.cfg.Self) { // so it keeps only where no other can
+		k.keeping.Line = max(k.keeping.Line, wire.Poor)
+	}
 	group, allKnown := k.candidates(now)
 	chosen, age := elect(group), k.now-k.cfg.Started.Mono
 	elected := slices.ContainsFunc(chosen, func(c candidate) bool { return c.id == k.cfg.Self })

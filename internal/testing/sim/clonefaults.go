@@ -16,7 +16,7 @@ func (n *Node) Clone(loyal []*Node) (original *Node) {
 	p.traceAll()
 	n.twin = &Node{
 		ID: n.ID, Archive: n.Archive, Setting: n.Setting, Sealed: n.Sealed, Mirror: n.Mirror, world: n.world, seed: n.seed, original: n, host: n.host, boots: n.boots,
-		loyal: append([]*Node{}, loyal...), disk: n.disk, process: p,
+		loyal: append([]*Node{}, loyal...), disk: n.disk, memory: n.memory, process: p,
 	}
 	p.node, n.process, n.disk, n.doubled = n.twin, nil, d, true
 	n.twin.disk.setHook(nil)

@@ -51,9 +51,11 @@ func (f *faults) fork(n *Node) {
 			via := pick(f.World, *among)
 			via = cmp.Or(via.of, via) // a mirror takes no step from a steward
 			switch subject := pick(f.World, members); {
-			case f.chance(0.7):
+			case f.chance(0.7 - f.offices/2):
 				*among = append(*among, f.Admit(via))
 			case subject.removed:
+			case f.offices > 0 && f.chance(0.5):
+				f.Remark(subject, via)
 			case f.chance(0.5) && subject != via:
 				f.Remove(subject, via)
 			default:

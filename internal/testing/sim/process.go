@@ -53,6 +53,7 @@ type Node struct {
 	host      int // counts its moves to another machine
 	names     int // counts its changes of host name
 	boots     int // counts its losses of power
+	memory    memory
 	removed   bool
 	// uncopied, if not nil, is the writes that its disk has if the last copy from its mirror was lost with the power.
 	uncopied *[]*Write
@@ -138,7 +139,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	net, lag := p.network()
 	return core.Config{
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
-		Home: n.disk.home, Data: n.disk.data,
+		Home: n.disk.home, Data: n.disk.data, Runtime: n.runtime(),
 		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, Region: n.Region, KeptBytes: n.KeptBytes, Memory: n.Memory, Cores: 1,
 		Lag: func() time.Duration { return max(lag(), n.world.Weather.Lag) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },

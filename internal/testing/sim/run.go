@@ -63,6 +63,17 @@ func RunAfterEvening(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, []variant{plain, mirrored, copying, cloning, mixed, forking}[seed%6]|evening)
 }
 
+// RunWithOffices is one of the same kinds, in an alliance of four to ten with part-time members. They are first all off for a night.
+// Then stewards admit more, and change the marks.
+func RunWithOffices(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, []variant{forking, plain, mirrored, forking, cloning, mixed}[seed%6]|night)
+}
+
+// RunRestarting is one of the same kinds, in an alliance of three to five whose programs restart while a member is away.
+func RunRestarting(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, []variant{plain, mirrored, copying, cloning, mixed, forking}[seed%6]|upgrades)
+}
+
 type variant int
 
 const (
@@ -83,12 +94,15 @@ const (
 	unpaired variant = 1 << (8 + iota)
 	evening
 	alone
+	night
+	upgrades
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	goOff := kind&evening != 0
 	cutsOff := kind&alone != 0
-	kind &^= evening | alone
+	offices, restarts := kind&night != 0, kind&upgrades != 0
+	kind &^= evening | alone | night | upgrades
 	hides := kind == hiding || kind == following
 	var keepers []*copyKeeper
 	if kind == following {
@@ -104,14 +118,25 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if members == 0 {
 		maxExcess = maxSmallExcess
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
-		if goOff {
+		switch {
+		case goOff:
 			members = 4 + int(seed/6%5)
+		case offices:
+			members = 4 + int(seed/6%7)
+		case restarts:
+			members = []int{3, 3, 3, 4, 5}[seed/6%5]
 		}
 	}
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || (kind == copying || kind == shelved) && i%2 == 0
 	})
-	w.Unpaired = released
+	w.Unpaired, w.Resumes = released, func(n *Node) bool { return (seed/16+uint64(n.ID))%4 != 3 }
+	if offices {
+		w.markFounders()
+	}
+	if restarts {
+		w.Resumes = func(*Node) bool { return true }
+	}
 	if w.Log, w.maxExcess = log, maxExcess; kind == packets {
 		w.connect(seed)
 	}
@@ -140,6 +165,12 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if cutsOff {
 		f.strikeAlone()
 	}
+	if offices {
+		f.kinds = append(f.kinds, f.remark, f.closeOffices)
+	}
+	if restarts {
+		f.kinds = append(f.kinds, f.restartBesideAbsence, f.restartBesideAbsence, f.revertWithMemory)
+	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
 	}
@@ -165,6 +196,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w.Advance(syncedWithin)
 	if w.settleTraces(); goOff {
 		w.prelude(f.goOffInTurn)
+	}
+	if offices {
+		w.prelude(f.passNight)
 	}
 
 	c.eitherMachine = true

@@ -83,6 +83,7 @@ type story struct {
 	t        *testing.T
 	out      strings.Builder
 	copies   map[*Node]Disk
+	memory   memory         // as of "suspend"
 	trusted  *roster.Roster // the one on which "set-stewards" is signed
 	serial   int
 	unpaired bool
@@ -242,6 +243,12 @@ func (s *story) found(c command) {
 	if s.Unpaired = s.unpaired || c.has("unpaired"); testing.Verbose() {
 		s.Log = os.Stdout
 	}
+	if c.has("resumes") {
+		s.Resumes = func(*Node) bool { return true }
+	}
+	if c.has("offices") {
+		s.MarkLast(c.number("offices"))
+	}
 	if c.has("sites") {
 		s.Sites = [][]time.Duration{{0, far, far}, {far, 0, far}, {far, far, 0}}
 	}
@@ -285,6 +292,10 @@ func (s *story) doAt(n *Node, c command) {
 		"remove":       func() { s.Remove(n, c.second[0]) },
 		"readmit":      func() { s.Readmit(n, c.second[0]) },
 		"reset":        func() { s.Reset(n, c.second[0]) },
+		"remark":       func() { s.Remark(n, c.second[0]) },
+		"resumed":      func() { s.printf("resumed n%d: %v", n.ID, n.process.Witness.Stats().Resumes > 0) },
+		"suspend":      func() { s.memory = n.memory.clone() },
+		"revert":       func() { n.memory = s.memory.clone() },
 		"current":      func() { s.printf("current m%d: %v", n.of.ID, n.process.mirror.Ready()) },
 		"overtake":     func() { n.Overtake(s.copies[n], c.second) },
 		"stray":        func() { n.Stray(s.copies[n], c.second) },

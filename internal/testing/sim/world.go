@@ -31,6 +31,8 @@ type World struct {
 	// Unpaired hides from each node that its witnesses keep registers, as before their first greeting. It then names its mirror
 	// without pairing, as this release and 0.5.0 both can.
 	Unpaired bool
+	// Resumes, if set, picks the nodes that have a runtime folder. Any other makes its whole check at each start.
+	Resumes func(*Node) bool
 	// Dawdle, if set, is the longest that a write's goroutine stands still between two steps, while the node's tasks run on.
 	Dawdle time.Duration
 	// Log, if set, is told of faults, writes and searches.
@@ -43,6 +45,7 @@ type World struct {
 	internet  *internet // nil unless members talk over packets
 	founders  int
 	forked    bool
+	offices   float64 // the share of newcomers that are part-time
 	now       time.Duration
 	events    events
 	scheduled uint64
@@ -83,7 +86,7 @@ func (w *World) addNode() *Node {
 
 // Admit has the steward admit a new node, and hand the entry to via.
 func (w *World) Admit(via *Node) *Node {
-	w.alliance.Admit(w.addr(len(w.Nodes), fmt.Sprintf("newcomer%d:1", len(w.Nodes))))
+	w.alliance.AdmitAs(w.addr(len(w.Nodes), fmt.Sprintf("newcomer%d:1", len(w.Nodes))), w.offices > 0 && w.chance(w.offices))
 	n := w.addNode()
 	w.logf("%s is admitted through %s", n.Archive, via.Archive)
 	w.Submit(via)

@@ -73,9 +73,12 @@ func (a *Alliance) Merge(other *roster.Roster) {
 }
 
 // Admit makes the next member, adds its key to Keys, and returns the entry that admits it.
-func (a *Alliance) Admit(addr string) []byte {
+func (a *Alliance) Admit(addr string) []byte { return a.AdmitAs(addr, false) }
+
+// AdmitAs is Admit for a member that may be part-time.
+func (a *Alliance) AdmitAs(addr string, partTime bool) []byte {
 	m := a.newMember(addr)
-	return a.Step(roster.Step{Action: roster.Admit, Archive: m.Archive, Key: m.Key, Addr: m.Addr})
+	return a.Step(roster.Step{Action: roster.Admit, Archive: m.Archive, Key: m.Key, Addr: m.Addr, PartTime: partTime})
 }
 
 // Founders returns the newest roster's members, for another charter. They have no mirrors.

@@ -39,6 +39,10 @@ func TestEvenings(t *testing.T) { playSeeds(t, sim.RunAfterEvening) }
 
 func TestAlone(t *testing.T) { playSeeds(t, sim.RunAlone) }
 
+func TestOffices(t *testing.T) { playSeeds(t, sim.RunWithOffices) }
+
+func TestRestarts(t *testing.T) { playSeeds(t, sim.RunRestarting) }
+
 func TestPackets(t *testing.T) { playSeeds(t, sim.RunOverPackets) }
 
 func TestShelves(t *testing.T) { playSeeds(t, sim.RunShelved) }

@@ -28,6 +28,9 @@ type Config struct {
 	Members bool
 	// TakeOver has each round take one machine from some archives, and nothing else. It needs mirrors.
 	TakeOver bool
+	// Night has each round restart some members while others are off, and nothing else. The last PartTime nodes are always among those.
+	Night    bool
+	PartTime int
 	// Upgrade, if set, is the program with which all nodes restart before the first round.
 	Upgrade string
 }
@@ -66,9 +69,12 @@ func Run(ctx context.Context, c *cluster.Temporary, config Config, log *history.
 			length += 35 * time.Second
 		}
 		var err error
-		if config.TakeOver {
+		switch {
+		case config.TakeOver:
 			err = n.takeOverRound(ctx, dice, round)
-		} else {
+		case config.Night:
+			err = n.nightRound(ctx, dice, length)
+		default:
 			err = n.round(ctx, dice, length, round%3 == 1)
 		}
 		if err != nil {
