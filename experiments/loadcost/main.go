@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/local/corpus"
 	"tidewater/internal/model/record"
@@ -107,6 +108,7 @@ func entriesOf(s *index.Segment) (run entry.Run) {
 }
 
 func generated() {
+	tuning.AdviseHugeHeap(2 << 30) // as a load does
 	share := sorted.Share{Corpus: archive(), PieceRecords: index.MaxDocs, Takes: func(n int) bool { return n == *number }}
 	var piece []uint32
 	deal := each(cpu(func() { piece = must(share.Pieces())[0].Records }), int(*records))

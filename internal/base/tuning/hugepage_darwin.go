@@ -2,3 +2,6 @@ package tuning
 
 // AdviseHugePages does nothing, since macOS takes no such advice.
 func AdviseHugePages(int64) {}
+
+// AdviseHugeHeap does nothing either.
+func AdviseHugeHeap(int64) {}

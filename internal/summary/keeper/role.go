@@ -20,6 +20,8 @@ const (
 	startTime = time.Minute
 	// surplusFor is how long a keeper must have been needless before it gives its layers up.
 	surplusFor = 30 * time.Second
+	// A keeper with dearShare bytes of layers takes its line for worse only after poorFor.
+	dearShare, poorFor = 128 << 20, 10 * time.Minute
 )
 
 // role is the state of this member's part in the election (election.go).
@@ -27,6 +29,7 @@ type role struct {
 	keeping    manifest.Keeping
 	gaveUp     bool // spareFile exists
 	nextReview time.Duration
+	lineHeldAt time.Duration                 // the last review at which the line was no worse than keeping says
 	neededAt   time.Duration                 // the last review at which it could not give up
 	beats      map[wire.NodeID]time.Duration // the last that each node of the group signed itself, on this clock
 }
@@ -55,7 +58,7 @@ func (k *Keeper) Review(now clock.Instant) {
 	}
 	k.nextReview = k.now + reviewEvery
 	k.followRoster()
-	k.keeping.Line = max(k.keeping.Line, k.cfg.Net.Path(k.cfg.Self.FirstMachine()).Grade())
+	k.gradeLine(k.cfg.Net.Path(k.cfg.Self.FirstMachine()).Grade())
 	if k.roster.Excused(k.cfg.Self) { // so it keeps only where no other can
 		k.keeping.Line = max(k.keeping.Line, wire.Poor)
 	}
@@ -79,6 +82,16 @@ func (k *Keeper) Review(now clock.Instant) {
 		k.setRole(manifest.Spare, now)
 	case role == manifest.Learns && !slices.ContainsFunc(k.fetching, (*fetch).isMissed):
 		k.setRole(manifest.Keeps, now)
+	}
+}
+
+// gradeLine notes the worst that this node's line has been. An overload makes any line seem poor for a while, and is the worst
+// time for another member to fetch a whole share. So a keeper that holds much says so only once that has lasted.
+func (k *Keeper) gradeLine(now wire.Grade) {
+	if now <= k.keeping.Line {
+		k.lineHeldAt = k.now
+	} else if k.stats.Bytes < dearShare || k.now-k.lineHeldAt >= poorFor {
+		k.keeping.Line = now
 	}
 }
 

@@ -3,6 +3,7 @@ package hosts
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewater/internal/testing/tidebench/sorted"
@@ -34,6 +35,7 @@ type Load struct {
 	Needs
 	// Reserves has, by disk, the bytes that are foreseen for other files than segments.
 	Reserves map[int]int64
+	capacity float64
 	onDisk   []Needs
 }
 
@@ -52,22 +54,31 @@ const (
 	shelf
 )
 
-// To deals the process that needs most disk first, each to the host that is then least loaded for its speed. An archive's
-// shelves are in its node's site, on hosts that have no other process of it. Its mirror is in another site, if there are several.
+// To deals the heaviest process first, each to the host that is then least loaded. If they do not fit so, it begins again with those
+// that need most disk. An archive's shelves are in its node's site, on hosts that have no other process of it. Its mirror is
+// in another site, if there are several.
 func (w Wanted) To(hosts []Host) (*Deal, error) {
+	if d, err := w.deal(hosts, func(p process, all Needs) float64 { return p.shareOf(all) }); err == nil {
+		return d, nil
+	}
+	return w.deal(hosts, func(p process, _ Needs) float64 { return float64(p.PeakBytes()) })
+}
+
+func (w Wanted) deal(hosts []Host, rank func(p process, all Needs) float64) (*Deal, error) {
 	d := &Deal{}
 	for _, h := range hosts {
 		if !h.Driver {
 			d.Loads = append(d.Loads, Load{Host: h, Reserves: map[int]int64{}, onDisk: make([]Needs, len(h.Disks))})
 		}
 	}
+	d.setCapacities()
 	processes := w.processes(d)
 	d.Hosts, d.Disks = make([]string, len(processes)), make([]int, len(processes))
 	var all Needs
 	for _, p := range processes {
 		all = all.plus(p.Needs)
 	}
-	slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(b.PeakBytes(), a.PeakBytes()) })
+	slices.SortStableFunc(processes, func(a, b process) int { return cmp.Compare(rank(b, all), rank(a, all)) })
 	homes, several := w.homes(d)
 	used := make([][]*Load, len(w.Sizes)) // by archive
 	for _, p := range processes {
@@ -90,7 +101,7 @@ func (w Wanted) To(hosts []Host) (*Deal, error) {
 	return d, nil
 }
 
-// homes gives each archive with shelves a site, the largest first, so that the sites get records in proportion to their speed.
+// homes gives each archive with shelves a site, the largest first, so that the sites get records in proportion to their capacity.
 func (w Wanted) homes(d *Deal) (homes []string, several bool) {
 	type site struct {
 		name           string
@@ -103,7 +114,7 @@ func (w Wanted) homes(d *Deal) (homes []string, several bool) {
 		if at < 0 {
 			at, sites = len(sites), append(sites, site{name: l.Site})
 		}
-		sites[at].hosts, sites[at].speed = sites[at].hosts+1, sites[at].speed+l.Speed
+		sites[at].hosts, sites[at].speed = sites[at].hosts+1, sites[at].speed+l.capacity
 	}
 	homes, archives := make([]string, len(w.Sizes)), make([]int, len(w.Sizes))
 	for i := range archives {
@@ -168,11 +179,22 @@ func (w Wanted) bytesOf(archive int) sorted.RecordBytes {
 	return w.Bytes[archive]
 }
 
-// with returns its share of all the weight or work, whichever is more, for its speed, were the host to take a process.
-func (l *Load) with(p process, all Needs) float64 {
-	n := l.plus(p.Needs)
-	return max(n.weight/all.weight, n.Work/all.Work) / l.Speed
+// setCapacities goes by cores, since memory does, and a disk is as fast on every machine. A speed is measured in seconds, and only
+// half of what it shows lasts. So a host that seems fast gets no more for that, and one that seems slow a little less.
+func (d *Deal) setCapacities() {
+	var speeds []float64
+	for _, l := range d.Loads {
+		speeds = append(speeds, l.Speed/float64(l.Cores))
+	}
+	slices.Sort(speeds)
+	for i := range d.Loads {
+		l := &d.Loads[i]
+		l.capacity = float64(l.Cores) * math.Sqrt(min(l.Speed/float64(l.Cores)/speeds[len(speeds)/2], 1))
+	}
 }
+
+// with returns how loaded the host would be, were it to take a process.
+func (l *Load) with(p process, all Needs) float64 { return l.plus(p.Needs).shareOf(all) / l.capacity }
 
 // slackShare is the share of each disk that is not dealt, since the estimates may be wrong.
 const slackShare = 32

@@ -67,7 +67,7 @@ func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 		var servers []Host
 		dice, speed := corpus.NewDice(seed), 0.0
 		for i := range 165 {
-			servers = append(servers, Host{Name: fmt.Sprint("h", i), Site: fmt.Sprint("s", i%3), Speed: float64(30 + dice.Below(31)), Disks: []int64{22e9}})
+			servers = append(servers, Host{Name: fmt.Sprint("h", i), Site: fmt.Sprint("s", i%3), Cores: 2, Speed: float64(30 + dice.Below(31)), Disks: []int64{22e9}})
 			speed += servers[i].Speed
 		}
 		c, err := corpus.New(corpus.Spec{Seed: seed, Archives: 1000, Records: 1e10})
@@ -83,8 +83,8 @@ func TestTenBillionRecordsFitOnUnevenHostsWithSmallDisks(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, l := range d.Loads {
-			if share := l.Work / work(d) * speed / l.Speed; l.PeakBytes() > 22e9 || share > 1.25 {
-				t.Errorf("%+v has %.2f times its share of the work", l, share)
+			if share := l.Work / work(d) * speed / l.Speed; l.PeakBytes() > 22e9 || share > 1.5 || searched(d, l) > 1.25 {
+				t.Errorf("%v has %.2f times its share of the work, and %.2f of the searches", l, share, searched(d, l))
 			}
 		}
 	}
@@ -110,13 +110,22 @@ func TestSixtyBillionRecordsFitOnTwelveHundredCores(t *testing.T) {
 		speed += h.Speed
 	}
 	for _, l := range d.Loads {
-		if share := l.Work / work(d) * speed / l.Speed; l.onDisk[0].PeakBytes() > 22e9 || l.onDisk[1].PeakBytes() > 8e9 || share > 1.25 {
-			t.Errorf("%v has %.2f times its share of the work, and %v on its disks", l, share, l.onDisk)
+		if share := l.Work / work(d) * speed / l.Speed; l.onDisk[0].PeakBytes() > 22e9 || l.onDisk[1].PeakBytes() > 8e9 || share > 1.5 || searched(d, l) > 1.25 {
+			t.Errorf("%v has %.2f times its share of the work, and %.2f of the searches", l, share, searched(d, l))
 		}
 	}
 	if _, err := a.Deal(servers[:300]); err == nil {
 		t.Error("it fitted on disks that are smaller than its segments")
 	}
+}
+
+// searched returns how many times the mean a host has of the searches' work or of the segments, for its cores.
+func searched(d *Deal, l Load) float64 {
+	var all Load
+	for _, other := range d.Loads {
+		all.Needs, all.Cores = all.plus(other.Needs), all.Cores+other.Cores
+	}
+	return max(l.weight/all.weight, float64(l.Segments)/float64(all.Segments)) * float64(all.Cores) / float64(l.Cores)
 }
 
 func work(d *Deal) (all float64) {

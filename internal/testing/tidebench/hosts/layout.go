@@ -74,6 +74,14 @@ func (d *Deal) String() string {
 	longest := slices.MaxFunc(d.Loads, func(a, b Load) int { return cmp.Compare(a.Work/a.Speed, b.Work/b.Speed) })
 	fmt.Fprintf(&text, "the fullest is %v\nthe last to load will be %v, which for its speed is %.2f times the mean\n",
 		fullest, longest, longest.Work/longest.Speed*all.Speed/all.Work)
+	most := func(of func(Needs) float64) (times float64) {
+		for _, l := range d.Loads {
+			times = max(times, of(l.Needs)/float64(l.Cores)*float64(all.Cores)/of(all.Needs))
+		}
+		return times
+	}
+	fmt.Fprintf(&text, "for its cores, a server has up to %.2f times the mean of the searches' work, and %.2f times that of the segments\n",
+		most(func(n Needs) float64 { return n.weight }), most(func(n Needs) float64 { return float64(n.Segments) }))
 	return text.String()
 }
 

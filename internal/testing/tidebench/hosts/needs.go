@@ -37,6 +37,11 @@ const (
 // PeakBytes returns the disk that the load needs.
 func (n Needs) PeakBytes() int64 { return n.Bytes + n.Scratch[0] + n.Scratch[1] }
 
+// shareOf returns the largest of three shares: of the CPU for searches, of the segments that they read, and of the load's work.
+func (n Needs) shareOf(all Needs) float64 {
+	return max(n.weight/all.weight, float64(n.Segments)/float64(max(all.Segments, 1)), n.Work/all.Work)
+}
+
 func (n Needs) plus(o Needs) Needs {
 	scratch := [2]int64{max(n.Scratch[0], o.Scratch[0]), max(min(n.Scratch[0], o.Scratch[0]), n.Scratch[1], o.Scratch[1])}
 	return Needs{n.Records + o.Records, n.Bytes + o.Bytes, n.Segments + o.Segments, scratch, n.weight + o.weight, n.Work + o.Work}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/index"
 	"tidewater/internal/testing/tidebench/engine"
@@ -137,6 +139,9 @@ func (l *Loader) Run(ctx context.Context) error {
 // Fill builds this host's pieces, and sends its other archives to their nodes. One that fails does not stop the others.
 func (l *Loader) Fill(ctx context.Context) error {
 	defer l.client.CloseIdleConnections()
+	if len(l.builds) > 0 {
+		tuning.AdviseHugeHeap(min(builderBytes*int64(runtime.GOMAXPROCS(0)), debug.SetMemoryLimit(-1)))
+	}
 	l.dealOwn(ctx)
 	var group errgroup.Group
 	group.Go(func() error { return l.BuildPieces(ctx) })

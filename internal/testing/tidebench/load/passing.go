@@ -19,8 +19,9 @@ type Pass struct {
 	Failed bool
 }
 
-// mostPassed is the share of its pieces that a shelf may gain or lose for speed. With much more, the archive would even its shelves out again.
-const mostPassed = 3
+// For speed a shelf may gain one in mostTaken of its pieces, since its host must then search them too. It may lose one in
+// mostGiven. With much more, the archive would even its shelves out again.
+const mostTaken, mostGiven = 4, 3
 
 // pace is how long a builder has lately taken for a record.
 type pace struct{ records, seconds float64 }
@@ -57,7 +58,7 @@ func (b *build) mayShift(by int) bool {
 			by--
 		}
 	}
-	return int64(max(by, -by))*mostPassed*b.records*int64(len(b.shelves)) <= b.Corpus.Members[b.Archive].Size
+	return int64(max(by*mostTaken, -by*mostGiven))*b.records*int64(len(b.shelves)) <= b.Corpus.Members[b.Archive].Size
 }
 
 // PassOn offers one piece of each archive to one other host. Call it every few seconds.

@@ -22,6 +22,8 @@ import (
 const (
 	// spareBytes of each disk stay free.
 	spareBytes = 200e6
+	// builderBytes is about the heap of one builder.
+	builderBytes = 2 << 30
 	// retryTime is how long a piece that has failed waits for another host to take it, before this one tries again.
 	retryTime = 5 * time.Second
 )
