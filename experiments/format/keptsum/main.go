@@ -13,7 +13,8 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
-// bytesARecord goes by tiers of 1, 4, 17 and 67 million records that command kept has built. It assumes no gain beyond the last.
+// bytesARecord goes by tiers of 1, 4, 17 and 67 million records that command kept has built, or for the last row a load of 50 archives.
+// It assumes no gain beyond the last.
 func bytesARecord(measured []float64, records int64) float64 {
 	at := min(math.Log2(float64(records)/(1<<20))/2, float64(len(measured)-1))
 	below := min(max(int(at), 0), len(measured)-2)
@@ -26,7 +27,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	for _, measured := range [][]float64{{21.9, 11.3, 6.1, 3.1}, {27.3, 16.2, 9.0, 5.0}} {
+	for _, measured := range [][]float64{{21.9, 11.3, 6.1, 3.1}, {27.3, 16.2, 9.0, 5.0}, {22, 16, 9.5, 2.5}} {
 		held := make([]float64, groups)
 		for id, m := range c.Members {
 			for slice := range entry.Slices {

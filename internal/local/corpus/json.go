@@ -3,27 +3,30 @@ package corpus
 import (
 	"strconv"
 	"time"
-
-	"tidewater/internal/base/cpu"
 )
 
 // AppendJSON appends the record as a GeoJSON Feature on one line, without a newline.
 func (c *Corpus) AppendJSON(dst []byte, r *Record) []byte {
-	known := spellings()
-	for _, word := range r.Words {
-		cpu.PrefetchLine(&known[min(word, knee)])
-	}
 	dst = c.Members[r.Archive].AppendID(append(dst, `{"type":"Feature","id":"`...), r.Index)
-	dst = r.Footprint.AppendJSON(append(dst, `","geometry":`...))
+	dst, _ = r.AppendProperties(r.Footprint.AppendJSON(append(dst, `","geometry":`...)))
+	return dst
+}
+
+// Texts says where in some JSON a record's title and description are: from each first offset up to the second.
+type Texts struct{ Title, Description [2]int }
+
+// AppendProperties appends what ends the record's Feature, from the comma before its properties on.
+func (r *Record) AppendProperties(dst []byte) (_ []byte, at Texts) {
 	if r.Start == r.End {
 		dst = AppendTime(append(dst, `,"properties":{"datetime":"`...), r.Start)
 	} else {
 		dst = AppendTime(append(dst, `,"properties":{"datetime":null,"start_datetime":"`...), r.Start)
 		dst = AppendTime(append(dst, `","end_datetime":"`...), r.End)
 	}
-	dst = appendSentence(append(dst, `","title":"`...), r.Words[:r.Description])
-	dst = appendSentence(append(dst, `","description":"`...), r.Words[r.Description:r.Keywords])
+	dst, at.Title = appendSentence(append(dst, `","title":"`...), r.Words[:r.Description])
+	dst, at.Description = appendSentence(append(dst, `","description":"`...), r.Words[r.Description:r.Keywords])
 	dst = append(dst, `."`...)
+	at.Description[1]++
 	if r.Instruments != 0 {
 		dst = AppendInstruments(append(dst, `,"instruments":`...), r.Instruments)
 	}
@@ -37,19 +40,19 @@ func (c *Corpus) AppendJSON(dst []byte, r *Record) []byte {
 	if r.Readings != nil {
 		dst = r.Readings.appendJSON(dst)
 	}
-	return append(dst, "}}"...)
+	return append(dst, "}}"...), at
 }
 
 // closeList turns the comma after a list's last element into its closing bracket.
 func closeList(dst []byte) []byte { return append(dst[:len(dst)-1], ']') }
 
-func appendSentence(dst []byte, words []Word) []byte {
+func appendSentence(dst []byte, words []Word) (_ []byte, at [2]int) {
 	first := len(dst)
 	for known := spellings(); len(words) > 0; words = words[1:] {
 		dst = append(words[0].appendFrom(dst, known), ' ')
 	}
 	dst[first] -= 'a' - 'A'
-	return dst[:len(dst)-1]
+	return dst[:len(dst)-1], [2]int{first, len(dst) - 1}
 }
 
 // AppendInstruments appends a set that is not empty as a JSON array.

@@ -17,12 +17,31 @@ var ErrRepeatedID = errors.New("two records have one id")
 // Build writes a segment of that many Features in one pass, and holds few of them at a time. They should be in the order
 // of Arrange. Feature returns the JSON of the i'th, which need last only until the next call. It is called for a sample,
 // and then for each in turn. One that record.Parse refuses is an error, and so is a repeated id.
-func Build(w io.Writer, docs int, feature func(i int) []byte, like *Segment) (err error) {
+func Build(w io.Writer, docs int, feature func(i int) []byte, like *Segment) error {
+	return BuildFrom(w, docs, func() Feed { return &featureFeed{feature: feature} }, like)
+}
+
+// Feed makes the records of a segment, in memory that it uses again after each Reset.
+type Feed interface {
+	// Record returns the i'th, as record.Parse would.
+	Record(i int) (*record.Record, error)
+	Reset()
+}
+
+type featureFeed struct {
+	record.Batch
+	feature func(i int) []byte
+}
+
+func (f *featureFeed) Record(i int) (*record.Record, error) { return f.Parse(f.feature(i)) }
+
+// BuildFrom is Build for records that need not be parsed. It takes one feed for the sample, and one for all records in turn.
+func BuildFrom(w io.Writer, docs int, newFeed func() Feed, like *Segment) (err error) {
 	defer guard(&err, trapFaults())
-	var parsed, sampled record.Batch
+	parsed, sampled := newFeed(), newFeed()
 	var failed error
-	parse := func(into *record.Batch, i int) *record.Record {
-		r, err := into.Parse(feature(i))
+	parse := func(from Feed, i int) *record.Record {
+		r, err := from.Record(i)
 		if err == nil {
 			return r
 		}
@@ -33,7 +52,7 @@ func Build(w io.Writer, docs int, feature func(i int) []byte, like *Segment) (er
 	}
 	sample := func(i int) *record.Record {
 		sampled.Reset()
-		return parse(&sampled, i)
+		return parse(sampled, i)
 	}
 	const usualUses = 32
 	b, err := newRecordBuilder(w, docs, docs*usualUses, sample, like)
@@ -47,7 +66,7 @@ func Build(w io.Writer, docs int, feature func(i int) []byte, like *Segment) (er
 	}
 	for next := 0; failed == nil && next < docs && b.out.err == nil; parsed.Reset() {
 		for ; next < docs && !b.full(); next++ {
-			b.queue(parse(&parsed, next), 0)
+			b.queue(parse(parsed, next), 0)
 		}
 		b.addQueued()
 	}

@@ -91,18 +91,27 @@ func (m *makers) Make(options []tier.Options, below *tier.Shape, take func(int, 
 	for layer := range len(m.shares) * terms.Slices {
 		m.tasks = append(m.tasks, task{share: layer / terms.Slices, slice: layer % terms.Slices})
 	}
-	defer Hold(m.host, m.table.Shelves, m.names(slices.Concat(m.shares...)))()
+	all := slices.Concat(m.shares...)
+	if !m.canReach(all) {
+		return ErrUnavailable
+	}
+	defer Hold(m.host, m.table.Shelves, m.names(all))()
 	defer m.cancelIf(func(*attempt) bool { return true })
-	for share, segments := range m.shares {
+	for share := range m.shares {
 		if err := m.await(func() bool { return share < len(m.plans) }); err != nil {
 			return err
 		}
 		if err := take(share, m.plans[share], m.nextLayer); err != nil {
 			return err
 		}
-		m.sayFolded(segments)
 	}
+	m.sayFolded(all) // no sooner, since a fold that fails begins again
 	return nil
+}
+
+// canReach reports whether each of some segments is on a shelf that is up.
+func (m *makers) canReach(segments []int) bool {
+	return !slices.ContainsFunc(segments, func(segment int) bool { return !slices.ContainsFunc(m.table.Segments[segment].Copies, m.isUp) })
 }
 
 func (m *makers) nextLayer() (sent []byte, _ error) {
@@ -131,7 +140,9 @@ func (m *makers) await(done func() bool) error {
 		}
 		if m.retries++; m.retries <= quickTries {
 			m.tryAgainAfter(quickPause)
-		} else if err := m.awaitShelves(); err != nil {
+		} else if err := m.awaitShelves(); err != nil && m.canReach(slices.Concat(m.shares...)) {
+			return errors.Join(summary.ErrCannotMake, err)
+		} else if err != nil {
 			return err
 		}
 		clear(m.unable)

@@ -52,7 +52,9 @@ func (f *fold) delegate(d *draft, far *farSource, after uint64, largest weight) 
 		d.stack = made
 		return rest.records == 0, nil
 	}
-	// The machines may be of an earlier release, or out of each other's reach, and yet give their entries.
+	if !errors.Is(failed, summary.ErrCannotMake) {
+		return false, failed
+	}
 	for _, t := range tiers {
 		_ = f.files.Remove(tierName(t.file)) // the next sweep removes any that stays
 	}

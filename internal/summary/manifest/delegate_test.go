@@ -60,7 +60,7 @@ func (m *machines) Make(options []tier.Options, below *tier.Shape, take func(int
 		below = &plan.Shape
 		if err := take(share, plan, func() ([]byte, error) {
 			if slice, m.layers = slice+1, m.layers+1; m.layers == m.failsAt {
-				return nil, errors.New("gone")
+				return nil, summary.ErrCannotMake
 			}
 			return plan.Encode(slice, must(entry.JoinSlice(slice, !plan.NoIDs, two...)))
 		}); err != nil {

@@ -2,6 +2,7 @@ package shelver
 
 import (
 	"bytes"
+	"errors"
 	"path"
 	"slices"
 	"testing"
@@ -119,14 +120,14 @@ func TestMakingFailsWithoutSomeSegmentOrWithoutTheMemory(t *testing.T) {
 		r.memory = 4 << 10
 		r.restartShelves()
 		r.settle()
-		if _, err := r.makeTiers(1, func(int) {}); err == nil {
-			r.Error("shelves with no memory have made a tier")
+		if _, err := r.makeTiers(1, func(int) {}); !errors.Is(err, summary.ErrCannotMake) {
+			r.Errorf("shelves with no memory gave %v", err)
 		}
 		r.memory = 0
 		r.restartShelves()
 		r.settle()
-		if _, err := r.makeTiers(1, func(int) { r.stopShelf(0); r.stopShelf(1); r.stopShelf(2) }); err == nil {
-			r.Error("one shelf has made a tier")
+		if _, err := r.makeTiers(1, func(int) { r.stopShelf(0); r.stopShelf(1); r.stopShelf(2) }); err == nil || errors.Is(err, summary.ErrCannotMake) {
+			r.Errorf("one shelf of four gave %v", err)
 		}
 	})
 }

@@ -68,6 +68,19 @@ func (l *Loader) newBuild(archive int) *build {
 	return b
 }
 
+// turn says when an archive is built. The very largest come first, since their folds and their layers take minutes. Those without
+// shelves follow: their pieces cannot be passed on, and for each record they have several times the layers of the others.
+func (b *build) turn() int {
+	const manyShelves = 20
+	switch {
+	case len(b.shelves) >= manyShelves:
+		return 0
+	case b.shelves[0].Archive != "": // a node
+		return 1
+	}
+	return 2
+}
+
 // Hand returns the records of a piece that are in one slice of an archive.
 func (l *Loader) Hand(archive, slice, piece int) (sorted.Hand, error) {
 	at := slices.IndexFunc(l.builds, func(b *build) bool { return b.Archive == archive })

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/local/corpus"
 	"tidewater/internal/storage/index"
@@ -88,7 +89,7 @@ func New(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	}
 	bySize := func(a, b int) int { return cmp.Compare(c.Members[b].Size, c.Members[a].Size) }
 	slices.SortStableFunc(l.own, bySize)
-	slices.SortStableFunc(l.builds, func(a, b *build) int { return bySize(a.Archive, b.Archive) })
+	slices.SortStableFunc(l.builds, func(a, b *build) int { return cmp.Or(a.turn()-b.turn(), bySize(a.Archive, b.Archive)) })
 	return l, err
 }
 
@@ -140,7 +141,7 @@ func (l *Loader) Run(ctx context.Context) error {
 func (l *Loader) Fill(ctx context.Context) error {
 	defer l.client.CloseIdleConnections()
 	if len(l.builds) > 0 {
-		tuning.AdviseHugeHeap(min(builderBytes*int64(runtime.GOMAXPROCS(0)), debug.SetMemoryLimit(-1)))
+		tuning.AdviseHugeHeap(min(builderBytes*int64(runtime.GOMAXPROCS(0)), debug.SetMemoryLimit(-1), memory.Physical()/2))
 	}
 	l.dealOwn(ctx)
 	var group errgroup.Group

@@ -80,8 +80,8 @@ func shelfOf(shelves []testbed.Node, piece int, lost []string) (testbed.Node, bo
 	return testbed.Node{}, false
 }
 
-// tasksLocked lists the pieces that are this host's and are not done, in the order in which to build them. The largest archive comes
-// first on every host, since its fold is the longest, and begins with its last piece.
+// tasksLocked lists the pieces that are this host's and are not done, in the order in which to build them. Every host
+// has the archives in one order, since a fold begins only with the last piece.
 func (l *Loader) tasksLocked() (tasks []task, _ error) {
 	lost := l.lost()
 	for _, b := range l.builds {

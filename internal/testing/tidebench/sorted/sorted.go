@@ -135,7 +135,7 @@ func (s Share) WritePiece(w io.Writer, piece []uint32) error {
 	for doc, i := range index.Arrange(places) {
 		arranged[doc] = piece[i]
 	}
-	return index.Build(w, len(piece), func(i int) []byte { return m.feature(arranged[i]) }, nil)
+	return index.BuildFrom(w, len(piece), func() index.Feed { return &feed{maker: maker{Share: s}, numbers: arranged} }, nil)
 }
 
 func onAllCores(n int, do func(i int)) {
@@ -151,7 +151,6 @@ func onAllCores(n int, do func(i int)) {
 type maker struct {
 	Share
 	made corpus.Record
-	json []byte
 }
 
 func (m *maker) version(number uint32) corpus.Version {
@@ -171,11 +170,4 @@ const micro = 1e6
 func placeOf(b corpus.Box, seconds int64) index.Place {
 	box := geo.Box{West: float64(b.Min.X) / micro, South: float64(b.Min.Y) / micro, East: float64(b.Max.X) / micro, North: float64(b.Max.Y) / micro}
 	return index.PlaceOfBox(box, record.Time(seconds*micro))
-}
-
-// feature returns the JSON of a record, which is valid until the next call.
-func (m *maker) feature(number uint32) []byte {
-	m.Corpus.Fill(&m.made, m.version(number))
-	m.json = m.Corpus.AppendJSON(m.json[:0], &m.made)
-	return m.json
 }

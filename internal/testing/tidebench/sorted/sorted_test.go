@@ -37,7 +37,8 @@ func TestTheSharesHoldEveryRecordOnceInSegmentsThatDoNotOverlap(t *testing.T) {
 	m, word, holders, sought := maker{Share: Share{Corpus: c}}, must(query.ParseText("the")), int64(0), 0
 	var found index.Result
 	for number := range uint32(records) {
-		r := must(record.Parse(m.feature(number)))
+		m.Corpus.Fill(&m.made, m.version(number))
+		r := must(record.Parse(m.Corpus.AppendJSON(nil, &m.made)))
 		must(0, found.Search(parts, "", query.AnyID(r.ID), query.Page{Limit: 2}, index.Fetch{Hits: 1, Bytes: 1 << 20}, nil))
 		if len(found.Hits) != 1 || !bytes.Equal(found.Hits[0].Body, r.JSON) {
 			t.Fatalf("record %d is stored as %v", number, found.Hits)
