@@ -257,6 +257,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [hundred-million](hundred-million.md) | Why 100 million records fail on one machine, and the rate on the `holdout` mix |
 | [timer-and-releases-at-scale](timer-and-releases-at-scale.md) | What stopping the lookout's timer and lazy releases gain among 1,000 nodes |
 | [ten-billion](ten-billion.md) | `field` on separate machines, at one and ten billion records |
+| [true-density](true-density.md) | Fifty archives of the full mean size, on machines whose files are twice their memory |
 | [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
