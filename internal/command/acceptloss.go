@@ -20,7 +20,7 @@ import (
 
 func newAcceptLossCommand() *cobra.Command {
 	var dir string
-	var withoutMirror bool
+	var withoutMirror, ended bool
 	cmd := &cobra.Command{
 		Use: "accept-loss", Short: "Let a stopped node go on from whatever its disk holds", Args: cobra.NoArgs,
 		Long: `A node whose data lacks writes that it acknowledged stays in recovery. If no
@@ -30,11 +30,12 @@ as it is. The missing records stay lost, and records deleted since come back.
 Of its mirror's writes, a node gives up only those that it has already reported
 as lacking. So start it first, and run this once it asks for it.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return runAcceptLoss(dir, withoutMirror, cmd.OutOrStdout())
+			return runAcceptLoss(dir, withoutMirror, ended, cmd.OutOrStdout())
 		},
 	}
 	dirFlag(cmd, &dir, "the node's folder")
 	cmd.Flags().BoolVar(&withoutMirror, "without-mirror", false, "if no witness can tell, as under a new key or charter: also give up whatever only its mirror has")
+	cmd.Flags().BoolVar(&ended, "ended", false, endedUsage)
 	return cmd
 }
 
@@ -53,7 +54,7 @@ func checkNotForeign(f *folder) error {
 	return nil
 }
 
-func runAcceptLoss(dir string, withoutMirror bool, out io.Writer) error {
+func runAcceptLoss(dir string, withoutMirror, ended bool, out io.Writer) error {
 	if _, err := config.LoadSettings(dir); err != nil { // a mirror has none
 		return err
 	}
@@ -74,6 +75,9 @@ func runAcceptLoss(dir string, withoutMirror bool, out io.Writer) error {
 	damage, err := salvage.AcceptLoss(vfs.OS(dir), vfs.OS(data), shelves, rand.Reader)
 	if err == nil && withoutMirror {
 		err = witness.AcceptLossOfMirror(vfs.OS(dir))
+	}
+	if err == nil && ended {
+		err = witness.AcceptEnded(vfs.OS(dir))
 	}
 	if errors.Is(err, vfs.ErrCorrupt) {
 		return fmt.Errorf("%w; restore a backup, or move %s away and run this again to start empty", err, data)

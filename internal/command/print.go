@@ -137,7 +137,9 @@ func printCoverage(out io.Writer, c *coverage.Report) {
 		}
 		fmt.Fprintln(out, printable(fmt.Sprintf("  missing: %s (%s%s)", m.Archive, m.Reason, note)))
 	}
-	if c.RosterInDoubt {
+	if !c.UnconfirmedSince.IsZero() {
+		fmt.Fprintf(out, "  UNCONFIRMED: this node has been cut off from its witnesses since %s. Its own records are as its disk has them, with any writes that are only queued.\n", moment(c.UnconfirmedSince))
+	} else if c.RosterInDoubt {
 		fmt.Fprintln(out, "  This node has heard from too few members to know that no archive has joined.")
 	}
 }

@@ -59,8 +59,19 @@ func warnTo(errOut io.Writer) func(string) {
 // printLocal says what the node has done for its own clients that the alliance has not confirmed.
 func printLocal(out io.Writer, network schema.Network) {
 	l, archive := network.Local, printable(network.Archive)
-	if l.Withholds() {
+	if l.CutOff && l.UnconfirmedSince.IsZero() {
 		fmt.Fprintf(out, "%s is cut off from its witnesses. It queues writes, and shows none of its records, since it has no home lease.\n", archive)
+	}
+	if !l.UnconfirmedSince.IsZero() {
+		fmt.Fprintf(out, "UNCONFIRMED: %s has been cut off from its witnesses since %s. It queues writes, and answers its own clients until %s.\n",
+			archive, moment(l.UnconfirmedSince), moment(l.HomeLeaseEnds))
+	}
+	if until := "until more witnesses are back"; l.OwesDeletes {
+		if l.OwedSeconds > 0 {
+			until = fmt.Sprintf("for another %v of running", time.Duration(l.OwedSeconds)*time.Second)
+		}
+		fmt.Fprintf(out, "Deletes and hidings take effect at once, but are only queued %s: an earlier process of %s was not seen to end, and may still answer its own clients.\n"+
+			"If you know that it has ended, run `tidewater vouch --ended --dir NODE_DIR`.\n", until, archive)
 	}
 	if l.Queued > 0 {
 		fmt.Fprintf(out, "NOT YET SAVED: %s, queued since %s. They are on this node's disk alone until its witnesses are back.\n", counted(l.Queued, "change"), moment(l.QueuedSince))

@@ -93,7 +93,7 @@ func killRestoreAtEachStep(t *testing.T, kind string) {
 	for step, dir := range killed {
 		// A start claims the folder as accept-loss does.
 		accepted := clustertest.CopyOfFolder(t, dir)
-		check(t, runAcceptLoss(accepted, false, io.Discard))
+		check(t, runAcceptLoss(accepted, false, false, io.Discard))
 		if seq := lastWrite(filepath.Join(accepted, config.DataDir)); seq != before && seq != after {
 			t.Errorf("step %d: the data ends at write %d, which is neither %d nor %d", step, seq, before, after)
 		}

@@ -13,8 +13,11 @@ import (
 	"tidewater/internal/replication/witness"
 )
 
+const endedUsage = "you have seen that every earlier process of this node has ended, so deletes need not wait out its home lease"
+
 func newVouchCommand() *cobra.Command {
 	var dir string
+	var ended bool
 	cmd := &cobra.Command{
 		Use: "vouch", Short: "Tell a running node that it is the current copy, when the members cannot", Args: cobra.NoArgs,
 		Long: `A node that starts asks its witnesses whether its disk is current, and stays in
@@ -28,14 +31,18 @@ and overrules no loss that the node or a witness knows of.
 
 A running node that has lost touch with its witnesses stops answering too. This
 command lets it answer, and export, until it hears from them again. It does not
-if the node is paired, since its mirror may have taken writes meanwhile.`,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runVouch(dir, cmd.OutOrStdout()) },
+if the node is paired, since its mirror may have taken writes meanwhile.
+
+A node with a home lease still allows for an earlier process that is cut off and
+answers its own clients, and only queues deletes for that long. --ended waives that.`,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runVouch(dir, ended, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &dir, "the node's folder")
+	cmd.Flags().BoolVar(&ended, "ended", false, endedUsage)
 	return cmd
 }
 
-func runVouch(dir string, out io.Writer) error {
+func runVouch(dir string, ended bool, out io.Writer) error {
 	settings, err := config.LoadSettings(dir)
 	if err != nil {
 		return err
@@ -52,15 +59,21 @@ func runVouch(dir string, out io.Writer) error {
 		return fmt.Errorf("%s has not opened its data, so your word would have no effect: it may be waiting for its mirror, or copying from it. "+
 			"See why with `tidewater status`, and vouch once that asks for it", settings.Archive)
 	}
-	if err := vouchFor(vfs.OS(dir), dataOf(dir)); err != nil {
+	if err := vouchFor(vfs.OS(dir), dataOf(dir), ended); err != nil {
 		return err
+	}
+	if ended {
+		fmt.Fprintln(out, "Within a few seconds its deletes no longer wait for any earlier process.")
 	}
 	_, err = fmt.Fprintf(out, "If %s is waiting for its disk to be confirmed, it goes on within a second. See: tidewater status\n", settings.Archive)
 	return err
 }
 
 // vouchFor draws on the node's reserve, since a node whose disk is full may need the operator's word to start.
-func vouchFor(home, data vfs.FS) error {
+func vouchFor(home, data vfs.FS, ended bool) error {
 	home, _ = datadir.Backed(home, data, vfs.NewReserve(data, datadir.ReserveFile))
+	if ended {
+		return witness.VouchEnded(home)
+	}
 	return witness.Vouch(home)
 }

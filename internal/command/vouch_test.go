@@ -18,7 +18,7 @@ func TestVouchWorksOnAFullDisk(t *testing.T) {
 	check(t, vfs.NewReserve(data, datadir.ReserveFile).Fill(datadir.ReserveSize(0)))
 	check(t, vfs.WriteFile(home, "mark", nil))
 	home.SetCapacity(home.Used())
-	check(t, vouchFor(home, data))
+	check(t, vouchFor(home, data, false))
 }
 
 func TestVouchFailsUntilARefillHasEnded(t *testing.T) {

@@ -53,7 +53,10 @@ func (n *Node) writeMetrics(w io.Writer) {
 	n.writeNetworkMetrics(s)
 	n.writeStoreMetrics(s)
 	s.pairing(n.Pairing())
-	s.gauge("queued_changes", float64(n.Local().Queued))
+	local := n.Local()
+	s.gauge("queued_changes", float64(local.Queued))
+	s.flag("answers_unconfirmed", !local.UnconfirmedSince.IsZero())
+	s.flag("owes_deletes", local.OwesDeletes)
 }
 
 func (s exposition) pairing(status *register.Status) {

@@ -136,6 +136,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	}
 	n.member, err = core.Open(core.Config{
 		Key: cfg.Key, Chain: n.chain, Place: at.place, Machine: at.machine, System: at.system, Home: home, Data: data, Runtime: at.runtime, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
+		HomeLease: homeLeaseOf(cfg, n.chain.Current(), at.hardware), Hardware: at.hardware,
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Region: cfg.Region, Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Memory: cfg.Memory.Target, Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,

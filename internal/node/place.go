@@ -14,12 +14,13 @@ import (
 	"tidewater/internal/replication/witness"
 )
 
-// whereabouts holds the Place, the Machine and the System of a witness.Config.
+// whereabouts holds the Place, the Machine, the System and the Hardware of a witness.Config.
 type whereabouts struct {
-	place   witness.Place
-	machine wire.NodeID
-	system  uint64
-	runtime vfs.FS // see runtimeFolder
+	place    witness.Place
+	machine  wire.NodeID
+	system   uint64
+	hardware witness.Hardware
+	runtime  vfs.FS // see runtimeFolder
 }
 
 // findPlace says where this process runs, so that a later one can tell whether it has ended. The caller has claimed
@@ -43,7 +44,10 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ whereabouts, unlock func()
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
 	machine := machineName(host, string(id), vfs.OS(dir).Stat(config.LockFile).Birth())
-	return whereabouts{place: witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), machine: witness.MachineOf(machine), system: witness.SystemOf(machineName("", string(id), ""))}, unlock
+	return whereabouts{
+		place: witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), machine: witness.MachineOf(machine),
+		system: witness.SystemOf(machineName("", string(id), "")), hardware: hardwareOf(os.DirFS("/")),
+	}, unlock
 }
 
 // noteStop is for a process that has claimed dir, and stops cleanly without having opened the node.

@@ -87,7 +87,7 @@ func (s *server) choose(p plan) ([]store.Op, error) {
 	}
 	defer snap.Release()
 	ops, err := p(snap)
-	if err != nil && s.node.Local().Withholds() { // it may quote a record
+	if err != nil && s.node.Local().Withholds { // it may quote a record
 		return nil, errUnshown
 	}
 	return ops, err

@@ -76,7 +76,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if err := s.awaitSafe(w, r); err != nil {
 		return err
 	}
-	if queuedBy(r.Context()) != nil && len(l.entries) > 0 && s.node.Local().Withholds() {
+	if queuedBy(r.Context()) != nil && len(l.entries) > 0 && s.node.Local().Withholds {
 		return errUnshown
 	}
 	if forward.Of(r) != nil {

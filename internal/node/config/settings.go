@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/BurntSushi/toml"
 
@@ -21,6 +22,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/about"
+	"tidewater/internal/replication/witness"
 	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/link"
 )
@@ -36,6 +38,7 @@ type Settings struct {
 	TLSKey         string         `toml:"tls_key"`
 	Pledge         string         `toml:"pledge"`
 	Region         string         `toml:"region"`
+	HomeLease      *time.Duration `toml:"home_lease"`
 	Places         string         `toml:"places"`
 	KeptMiB        int64          `toml:"kept_mib"`
 	Mirror         string         `toml:"mirror"`
@@ -103,6 +106,9 @@ func (s *Settings) Check() error {
 	if s.KeptMiB < 0 || s.KeptMiB > 1<<30 {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
+	if l := s.HomeLease; l != nil && *l != 0 && (*l < time.Second || *l > witness.MaxHomeLease) {
+		return fmt.Errorf(`home_lease must be "0", or from "1s" to "%.0fh", with its unit and its quotes`, witness.MaxHomeLease.Hours())
+	}
 	return errors.Join(s.checkLine(), checkSources(s.Sources), checkTLS(s.TLSCert, s.TLSKey), s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
 }
 
@@ -156,6 +162,13 @@ func ListenFor(addr string) string {
 	return addr
 }
 
+func (s *Settings) homeLeaseLine() string {
+	if s.HomeLease == nil {
+		return `# home_lease = "168h"`
+	}
+	return fmt.Sprintf("home_lease = %q", s.HomeLease)
+}
+
 //go:embed settings.toml
 var settingsForm string
 
@@ -163,5 +176,5 @@ var settingsForm string
 func (s *Settings) encode() []byte {
 	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
 		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen, optional("uplink_mbit", s.UplinkMbit, 0), optional("relay_mbit", s.RelayMbit, Defaults().RelayMbit),
-		s.Pledge, optional("region", s.Region, ""), s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
+		s.Pledge, optional("region", s.Region, ""), s.homeLeaseLine(), s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

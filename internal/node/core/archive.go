@@ -98,13 +98,6 @@ func (m *Mirror) Keeps(name, seq uint64) bool {
 }
 
 // Local implements Archive.
-func (m *Member) Local() (l schema.Local) {
-	l.CutOff = m.queues() && m.Witness.Status().Writes && m.Reads() != nil
-	l.Queued, l.QueuedSince, _ = m.backlog.read()
-	return l
-}
-
-// Local implements Archive.
 func (*Mirror) Local() schema.Local { return schema.Local{} }
 
 // Load implements Archive.

@@ -18,6 +18,10 @@ type holds struct {
 func (w *Write) heldUntil() time.Duration { return max(w.searched, w.receipt.Held, w.leased) }
 
 func (w *Write) beginHolding() {
+	if err := w.owed(); err != nil {
+		w.endUnacknowledged(err)
+		return
+	}
 	w.stopWaiting()
 	w.state = Holding
 	w.reviewAfter(w.now(), firstHoldPoll*time.Duration(1+len(w.deleted)/1000))

@@ -51,6 +51,9 @@ type Config struct {
 	Place   witness.Place
 	Machine wire.NodeID
 	System  uint64
+	// HomeLease and Hardware are too.
+	HomeLease time.Duration
+	Hardware  witness.Hardware
 	// Reserve, if not nil, is what Home and Data draw on when the disk is full. Only deletes go on while it is short.
 	Reserve *vfs.Reserve
 	Net     wire.Net
@@ -129,6 +132,7 @@ type Member struct {
 	told       told
 	parting    bool         // as the witness's status had it when Witnessing last looked
 	answeredAt atomic.Int64 // see pairReady
+	hasDeleted atomic.Bool  // this process has stored a delete or a hiding
 	wasReady   atomic.Bool
 	unfit      atomic.Pointer[fitAgain] // nil unless it has offered the lead
 	// doubtedUntil is the latest time from which entryClock has taken the archive's clock back.
@@ -193,7 +197,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home, Runtime: cfg.Runtime,
-		Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
+		HomeLease: cfg.HomeLease, Hardware: cfg.Hardware, Store: m.Store, Courier: m.courier, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), Memory: cfg.Memory, Sealed: cfg.Sealed, Region: cfg.Region, Changed: m.changed, Stop: cfg.Stop, Failed: cfg.Failed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel, MirrorStraight: m.mirrorStraight,
 		MirrorPairs: func() bool { return m.Leader.Status().Pairs }, Writing: m.stillWriting, Register: m.Register,
@@ -218,6 +222,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
+	m.unconfirmed = m.unconfirmedSince
 	m.openPlanner(&m.cfg, net, m.judgeSelf, m.disowned, newRand())
 	m.openShelver(cfg.Mirror, m.authority, m.NewWrite)
 	m.openAdopter()
@@ -309,7 +314,7 @@ func (m *Member) holds(req *ask.Request) bool {
 			return false
 		}
 	}
-	return m.Reads() == nil
+	return m.Reads() == nil || req.AtHome && m.readsAtHome()
 }
 
 func (m *Member) judgeSelf(p *manifest.Pruner) (manifest.Judgement, bool) {

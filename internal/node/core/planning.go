@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
@@ -25,6 +26,8 @@ type Planning struct {
 	Gossip    *gossip.Gossip
 	Planner   *planner.Planner
 	Admission *admission.Controller
+
+	unconfirmed func(clock.Instant) time.Time // nil at a mirror
 }
 
 func newPlanning(self wire.MachineID, chain *roster.Chain) Planning {
@@ -46,7 +49,7 @@ func (p *Planning) openPlanner(cfg *Config, net wire.Net, judgeSelf func(*manife
 	p.Planner = planner.New(planner.Config{
 		Self: p.Machine, View: p.View, Layers: p.Gossip.Layers(), Net: net, JudgeSelf: judgeSelf, Lag: cfg.Lag, Rand: random,
 		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: p.Admission, Clock: cfg.Clock, Within: cfg.Within,
-		Disowned: disowned, Today: func() record.Time { return p.Gossip.Today(cfg.Clock()).Latest },
+		UnconfirmedSince: p.unconfirmed, Disowned: disowned, Today: func() record.Time { return p.Gossip.Today(cfg.Clock()).Latest },
 	})
 }
 

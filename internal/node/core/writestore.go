@@ -154,6 +154,7 @@ func (w *Write) handOn() {
 		w.deleted = nil
 	}
 	if len(w.deleted) > 0 {
+		w.noteDeletes()
 		w.searched = now.Mono + m.Answerer.Deleted(now, w.token.Seq, w.deleted...)
 	}
 	if w.resumeWaiting(); m.Leader != nil {

@@ -52,6 +52,7 @@ type Lease struct {
 	budget   *memory.Budget
 	log      *slog.Logger
 	hasToken bool          // as in its first search
+	atHome   bool          // that was answered under the node's home lease
 	deadline time.Duration // of each such search
 	searched time.Time     // when the first began
 	asked    time.Time     // when the one began that holds the hits
@@ -93,7 +94,9 @@ func (l *Lease) Start(received arrival.Receipt, req *planner.Request) {
 
 // Search runs the first search.
 func (l *Lease) Search(ctx context.Context, req planner.Request) planner.Result {
-	return l.search(ctx, req, l.expires)
+	result := l.search(ctx, req, l.expires)
+	l.atHome = !result.Coverage.UnconfirmedSince.IsZero()
+	return result
 }
 
 // search runs a search whose hits will not be sent after expires, unless they are held anew.
@@ -233,13 +236,16 @@ func (l *Lease) reread(archive string, hits []planner.Hit, expires time.Time, un
 		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.budget.Open(), HasToken: l.hasToken,
 	}
 	defer req.Memory.Release()
+	if l.atHome {
+		req.MinCoverage = 0
+	}
 	result := l.search(context.Background(), req, expires)
 	switch c := &result.Coverage; {
 	case len(result.Hits) == len(hits):
 		return slices.DeleteFunc(result.Hits, func(hit planner.Hit) bool {
 			return string(hit.Body) == record.ETag(bodies[hit.ID]) || bytes.Equal(hit.Body, bodies[hit.ID])
 		}), nil
-	case c.Status == coverage.Complete, len(c.Missing) > 0 && c.Missing[0].Reason == coverage.Unsupported:
+	case c.Status != coverage.Refused && len(c.Missing) == 0 && (c.Status == coverage.Complete || !c.UnconfirmedSince.IsZero()), len(c.Missing) > 0 && c.Missing[0].Reason == coverage.Unsupported:
 		return nil, delivery.ErrWithdrawn
 	}
 	return nil, errUnconfirmed

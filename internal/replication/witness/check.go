@@ -27,7 +27,7 @@ const (
 func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
 	nonce := newNonce(w.cfg.Rand.Uint64(), incarnation, w.ownStartTick(now))
-	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: nonce, Before: w.cfg.machineField()})
+	w.signClaim(now, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: nonce, Before: w.cfg.machineField()})
 	for _, c := range w.contacts {
 		*c = contact{id: c.id, shown: c.shown, silentSince: c.silentSince}
 	}
@@ -145,6 +145,7 @@ func (w *Witness) check(now clock.Instant) {
 // pass ends the check.
 func (w *Witness) pass(now clock.Instant) {
 	w.endResume()
+	w.noteBlindPass(now)
 	if w.ranSince == 0 && !w.vouched && !w.takingOver && len(w.roster.Members) > 1 {
 		w.ranSince = w.roster.Number
 	}

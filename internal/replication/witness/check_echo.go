@@ -14,7 +14,7 @@ func (w *Witness) outclaims(s stamp) bool { return s.Major >= w.claim.Major && !
 func (w *Witness) isNews(slot int, s stamp) bool {
 	switch slot {
 	case claim:
-		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s) || w.endsResume(s)
+		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s) || w.endsResume(s) || w.Home.isNews(s)
 	case progress:
 		return !w.explains(s.position()) && !w.registerHas(s.position())
 	}
@@ -61,6 +61,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		w.noteRoster(now, from, m)
 	}
 	w.forGood = w.forGood || h.forGood()
+	w.Home.meet(now, rival)
 	if c != nil && w.mayHideLease(rival) {
 		w.takingOver, w.takeoverEnds = true, 0
 	}

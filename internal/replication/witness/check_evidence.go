@@ -15,15 +15,21 @@ import (
 // unproven says why the witnesses' silence does not show the disk to be current, or returns "" if it does, or if the
 // operator has given their word.
 func (w *Witness) unproven() string {
-	switch {
-	case w.vouched:
+	if w.vouched {
 		return ""
+	}
+	return w.doubts(w.waives(w.newest.Minor))
+}
+
+// doubts is unproven without vouch. Waived says that accept-loss covers the last process that the witnesses know of.
+func (w *Witness) doubts(waived bool) string {
+	switch {
 	case w.leftCharter:
 		return "its witnesses are those of another charter. They go on vouching for what it held there, " +
 			"so first have that alliance remove it, or see that none of its members still runs under that charter"
 	case w.mayHaveLeftCharter():
 		return "this folder has never run here, and other members have come from an earlier charter. If this node had records under that, restore them first"
-	case w.waives(w.newest.Minor): // accept-loss says nothing of the old alliance
+	case waived: // accept-loss says nothing of the old alliance
 		return ""
 	case w.copied && !w.vetted && !w.writesKnownElsewhere():
 		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"

@@ -9,7 +9,7 @@
 //
 // Begin with state.go, which says whether the node may write, answer or vote. The other files are named by their jobs:
 //
-//	key_       One process has the key. It reads and votes only under a lease, which a successor waits out.
+//	key_       One process has the key. It reads and votes only under a lease, which a successor waits out. Type HomeLease has a longer one, for its own clients.
 //	check_     At each start, a read quorum say whether the disk lacks a write or a pledge.
 //	resume     A restart within one boot can show that it has forgotten nothing, and so needs fewer.
 //	roster_    Enough members show that the node's roster is current.

@@ -14,7 +14,7 @@ import (
 
 // acceptFile is the request that accept-loss leaves beside the mark. Its first line is the Birth of acceptAnchor, an empty
 // file that goes when the request does, so that a copy shows. Its second has the fields of an acceptance, as "true 7884000",
-// its third the tick, and its fourth the rest, as "7884001 12 false".
+// its third the tick, and its fourth the rest, as "7884001 12 false false".
 const acceptFile, acceptAnchor = "accept-loss", "accept-loss.0"
 
 // acceptance is the operator's word that the node may go on from whatever its disk holds.
@@ -33,6 +33,8 @@ type acceptance struct {
 	entries register.Point
 	// withoutMirror also gives up the writes of a mirror that nobody can report: under another key or charter, or with witnesses that are gone.
 	withoutMirror bool
+	// allEnded also waives the home leases of those processes.
+	allEnded bool
 }
 
 // noteLack keeps the last entry that the node has been Behind, until it has caught up or gone on without.
@@ -103,7 +105,10 @@ func (w *Witness) ownStartTick(now clock.Instant) uint64 {
 func (w *Witness) widenAcceptance(now clock.Instant, m *message) {
 	for _, slot := range []int{claim, progress} {
 		if s := m.stamps[slot]; w.waives(0) && s.Major > w.upTo && w.isNews(slot, s) && startTick(s.Major, s.Tag) <= w.tick {
-			if w.upTo = s.Major; w.incarnation <= w.upTo {
+			if w.upTo = s.Major; w.allEnded {
+				w.Home.forgive(w.upTo)
+			}
+			if w.incarnation <= w.upTo {
 				w.claimIncarnation(now, w.upTo+1)
 			}
 		}
@@ -143,11 +148,20 @@ func AcceptLoss(home vfs.FS, gaps bool, now time.Time) error {
 
 // AcceptLossOfMirror widens the request that AcceptLoss has just made. See acceptance.
 func AcceptLossOfMirror(home vfs.FS) error {
+	return widenRequest(home, func(a *acceptance) { a.withoutMirror = true })
+}
+
+// AcceptEnded does so too.
+func AcceptEnded(home vfs.FS) error {
+	return widenRequest(home, func(a *acceptance) { a.allEnded = true })
+}
+
+func widenRequest(home vfs.FS, widen func(*acceptance)) error {
 	a, err := readAcceptance(home)
 	if err != nil {
 		return err
 	}
-	a.withoutMirror = true
+	widen(&a)
 	return a.leaveIn(home)
 }
 
@@ -155,8 +169,8 @@ func (a acceptance) leaveIn(home vfs.FS) error {
 	if err := makeEmpty(home, acceptAnchor); err != nil {
 		return err
 	}
-	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n%d\n%d %d %t\n",
-		home.Stat(acceptAnchor).Birth(), a.gaps, a.upTo, a.tick, a.entries.Epoch, a.entries.Seq, a.withoutMirror))
+	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n%d\n%d %d %t %t\n",
+		home.Stat(acceptAnchor).Birth(), a.gaps, a.upTo, a.tick, a.entries.Epoch, a.entries.Seq, a.withoutMirror, a.allEnded))
 }
 
 func readAcceptance(home vfs.FS) (acceptance, error) {
@@ -166,7 +180,7 @@ func readAcceptance(home vfs.FS) (acceptance, error) {
 	}
 	a := acceptance{accepting: err == nil}
 	birth, text, _ := strings.Cut(string(content), "\n")
-	if fields, _ := fmt.Sscan(text, &a.gaps, &a.upTo, &a.tick, &a.entries.Epoch, &a.entries.Seq, &a.withoutMirror); fields < 2 {
+	if fields, _ := fmt.Sscan(text, &a.gaps, &a.upTo, &a.tick, &a.entries.Epoch, &a.entries.Seq, &a.withoutMirror, &a.allEnded); fields < 2 {
 		a.gaps = true // which is safe to assume
 	}
 	if birth == "" || birth != home.Stat(acceptAnchor).Birth() {

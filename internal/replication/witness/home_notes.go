@@ -10,7 +10,10 @@ import (
 )
 
 // notesFile lies beside the mark, and exists only while there is something to note.
-const notesFile, notesFormat = "notes", 1
+const notesFile = "notes"
+
+// The notes have the later format only while they tell of a home lease, so that no release which would ignore that opens the folder.
+const plainNotesFormat, notesFormat = 1, 2
 
 // notes is what a folder must remember apart from its data, and changes seldom. It is stored by vfs.SaveCBOR as a map of these fields.
 type notes struct {
@@ -31,6 +34,7 @@ type notes struct {
 	Behind     behind
 	// Lacks is the last entry of its register that the node has found its data to lack; see home_accept.go.
 	Lacks register.Point
+	Home  homeNote
 }
 
 // takeover says whether a process that was not seen to end may still be answering.
@@ -44,7 +48,10 @@ const (
 
 // readNotes takes damaged ones for none, but for the wait, which is safe to assume.
 func readNotes(home vfs.FS) (n notes, err error) {
-	switch err := vfs.LoadCBOR(home, notesFile, notesFormat, &n); {
+	if err = vfs.LoadCBOR(home, notesFile, plainNotesFormat, &n); errors.Is(err, vfs.ErrNewerFormat) {
+		err = vfs.LoadCBOR(home, notesFile, notesFormat, &n)
+	}
+	switch {
 	case errors.Is(err, vfs.ErrCorrupt):
 		n = notes{Takeover: leaseOwed}
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -63,7 +70,7 @@ func (n *notes) update(home vfs.FS, change func(*notes)) (err error) {
 	case notes{}:
 		err = removeFiles(home, notesFile)
 	default:
-		err = vfs.SaveCBOR(home, notesFile, notesFormat, next)
+		err = vfs.SaveCBOR(home, notesFile, next.format(), next)
 	}
 	if err == nil {
 		err = removeFiles(home, releasedNotes...)
@@ -72,6 +79,13 @@ func (n *notes) update(home vfs.FS, change func(*notes)) (err error) {
 		*n = next
 	}
 	return err
+}
+
+func (n *notes) format() uint16 {
+	if n.Home == (homeNote{}) {
+		return plainNotesFormat
+	}
+	return notesFormat
 }
 
 // updateNotes is update for a folder that no Witness has open.
@@ -102,5 +116,6 @@ func (w *Witness) saveNotes() error {
 		w.noteCharter(n)
 		w.noteRemovals(n)
 		w.noteLack(n)
+		n.Home = w.Home.note()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"strings"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/vfs"
@@ -14,14 +15,22 @@ import (
 // Every start takes a higher one, so the file cannot outlast the process for which it was meant.
 const vouchFile = "vouched"
 
+// endedWord follows that number if the operator also waives the home leases of all earlier processes.
+const endedWord = " ended"
+
 // Vouch gives the operator's word, for the node that is running in home, that its disk is
 // current and that no other copy of it runs. Its check then ends without its witnesses.
-func Vouch(home vfs.FS) error {
+func Vouch(home vfs.FS) error { return vouch(home, "") }
+
+// VouchEnded is Vouch that also ends the node's debt; see HomeLease.
+func VouchEnded(home vfs.FS) error { return vouch(home, endedWord) }
+
+func vouch(home vfs.FS, more string) error {
 	v, err := readMark(home)
 	if err != nil {
 		return fmt.Errorf("read the mark: %w", err)
 	}
-	return vfs.WriteFile(home, vouchFile, strconv.AppendUint(nil, v.incarnation, 10))
+	return vfs.WriteFile(home, vouchFile, append(strconv.AppendUint(nil, v.incarnation, 10), more...))
 }
 
 // pollVouch is lookForVouch, and has Tick called again when the next look is due.
@@ -39,7 +48,12 @@ func (w *Witness) lookForVouch(now clock.Instant) bool {
 		return false
 	}
 	w.soughtVouch = new(now)
-	vouched := w.takeVouch() && (last == nil || leased(now, last))
+	vouched, ended := w.takeVouch()
+	if vouched = vouched && (last == nil || leased(now, last)); vouched && ended {
+		w.Home.forgive(w.incarnation)
+	} else if vouched {
+		w.Home.ended = false
+	}
 	if vouched && w.paired() {
 		w.cfg.Register.Vouch()
 	}
@@ -47,10 +61,11 @@ func (w *Witness) lookForVouch(now clock.Instant) bool {
 }
 
 // takeVouch reports whether the operator has vouched for this check, and uses that up.
-func (w *Witness) takeVouch() bool {
+func (w *Witness) takeVouch() (vouched, ended bool) {
 	text, err := vfs.ReadFile(w.cfg.Home, vouchFile)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && w.cfg.Home.Remove(vouchFile) != nil {
-		return false
+		return false, false
 	}
-	return string(text) == strconv.FormatUint(w.incarnation, 10)
+	incarnation, ended := strings.CutSuffix(string(text), endedWord)
+	return incarnation == strconv.FormatUint(w.incarnation, 10), ended
 }

@@ -107,6 +107,13 @@ func (w *Witness) mayHideLease(s stamp) bool {
 	return w.phase == checking && w.isStranger(s) && (!w.cfg.Place.sawEnd(s.Minor) || s.Major > w.remembered)
 }
 
+// shutsOut reports whether so many witnesses hold this process's claim that no other gets a lease.
+func (w *Witness) shutsOut() bool {
+	return w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(rules.ClaimQuorum, ids, func(c *contact) bool { return c.claimed })
+	})
+}
+
 // stepLease renews the node's lease, and ends the wait for a predecessor's.
 func (w *Witness) stepLease(now clock.Instant) {
 	if w.stepOverlap(now); w.phase != checked {
@@ -114,9 +121,7 @@ func (w *Witness) stepLease(now clock.Instant) {
 	}
 	witnessed := len(w.witnessing()) > 0
 	if w.takingOver && (w.takeoverEnds == 0 || !w.shutOut) {
-		w.shutOut = w.vouched || w.jointly(func(ids []wire.NodeID) bool {
-			return w.quorum(rules.ClaimQuorum, ids, func(c *contact) bool { return c.claimed })
-		})
+		w.shutOut = w.vouched || w.shutsOut()
 		w.takeoverEnds, w.hadLease = now.Mono+rules.TakeoverWait, witnessed || w.hadLease && len(w.contacts) > 0
 	}
 	if w.takingOver = w.takingOver && w.hadLease && now.Mono < w.takeoverEnds; w.takingOver {

@@ -34,7 +34,7 @@ type stamp struct {
 	_                 struct{} `cbor:",toarray"`
 	Major, Minor, Tag uint64
 	// Witnesses are those of a header's pledge, and Before those of the committed pledge before it. In a claim, Before
-	// holds the Config's Machine.
+	// holds the Config's Machine, and Witnesses its homeTerms.
 	Witnesses, Before []wire.NodeID
 	Signature         []byte
 }
@@ -150,6 +150,8 @@ type message struct {
 	joint bool
 	// knowsRegisters says that the sender is of a later release than 0.3.0. encode always sets it.
 	knowsRegisters bool
+	// knowsHomeLeases says the same of 0.5.0.
+	knowsHomeLeases bool
 	// parting says that an echo came by Witness.Parted. It is not encoded.
 	parting bool
 
@@ -197,6 +199,7 @@ const (
 	tagLeases    = 30*wire.Field | wire.Blob
 	tagDropped   = 31*wire.Field | wire.Blob // one for each
 	tagRecharter = 44*wire.Field | wire.Number
+	tagHome      = 27*wire.Field | wire.Number
 )
 
 // maxSteps bounds the roster steps in one testimony.
@@ -216,7 +219,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagUnsure, m.unsure), tagBeside, m.beside)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagCurrent, m.current), tagRegisters, true)
-	dst = wire.AppendFlag(dst, tagRecharter, m.rechartered)
+	dst = wire.AppendFlag(wire.AppendFlag(dst, tagRecharter, m.rechartered), tagHome, true)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -275,6 +278,8 @@ func decode(body []byte) (m message, err error) {
 			m.joint = f.Flag()
 		case tagRegisters:
 			m.knowsRegisters = f.Flag()
+		case tagHome:
+			m.knowsHomeLeases = f.Flag()
 		case tagBeside:
 			m.beside = f.Flag()
 		case tagCurrent:

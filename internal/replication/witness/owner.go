@@ -71,6 +71,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	}
 	w.trustsUnbound = w.state.Writer == nil
 	w.ranBefore = used > 0 || w.accepting
+	w.openHomeLease()
 	w.claimIncarnation(now, max(used+1, w.upTo+1, register.TickAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged

@@ -136,7 +136,7 @@ func (w *Witness) mirrorIsAway() bool {
 // mayPair reports whether the next pledge may turn the register on.
 func (w *Witness) mayPair() bool {
 	witnesses := w.state.Own.p.Witnesses
-	return w.suitsPair() && w.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.mirrorLevel() && w.cfg.MirrorPairs() &&
+	return w.suitsPair() && w.successors == nil && w.state.Dropped == 0 && !w.takingOver && w.Home.owed == 0 && w.Home.unheard == 0 && w.mirrorLevel() && w.cfg.MirrorPairs() &&
 		len(witnesses) > 0 && w.remaining(witnesses) == len(witnesses) && !slices.ContainsFunc(witnesses, w.keepsNoRegisters)
 }
 

@@ -70,6 +70,7 @@ type shown struct {
 
 // show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
 func (w *Witness) show(now clock.Instant, unsaved error) {
+	w.Home.show(unsaved == nil)
 	status, refusal := w.judge()
 	old := w.status.Load()
 	if unsaved != nil {

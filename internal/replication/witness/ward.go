@@ -236,7 +236,7 @@ func (w *Wards) hearTell(now clock.Instant, sender wire.ReturnAddress, m *messag
 	}
 	d := w.ward(from)
 	// A claim replaces only one that its process has seen, or two that start together could both pass their checks.
-	if m.stamps[claim].outranks(d.Stamps[claim]) && (m.over == 0 || m.over == d.Stamps[claim].name()) {
+	if m.stamps[claim].outranks(d.Stamps[claim]) && (m.over == 0 || m.over == d.Stamps[claim].name()) && m.mayReplace(d.Stamps[claim]) {
 		d.Stamps[claim], w.dirty = m.stamps[claim], true
 		if d.manifest == nil {
 			w.unlist(d) // it was listed as one that never started

@@ -43,6 +43,9 @@ type Config struct {
 	// Setting is the kind of pledge that the operator asks for. Writes are witnessed under each. Sealed refuses every write but deletes.
 	Setting pledge.Kind
 	Sealed  bool
+	// HomeLease is how long the node may answer its own clients after its last lease. One with a Mirror has none.
+	HomeLease time.Duration
+	Hardware  Hardware
 	// Region is the name in the settings, or empty.
 	Region string
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
@@ -86,6 +89,8 @@ type Config struct {
 //
 // It is safe for concurrent use. Only Tick and Close wait for a disk sync, and Committed if the node is alone.
 type Witness struct {
+	Home HomeLease
+
 	cfg          Config
 	signer       signer
 	status       atomic.Pointer[Status]
@@ -207,6 +212,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.stepDrop(now)
 	w.stepOutdating(now)
 	w.stepLease(now)
+	w.stepHomeLease(now)
 	if w.phase == checked {
 		w.wards.lookAtWards(now)
 		w.dueBy(w.wards.nextLook)
@@ -312,7 +318,8 @@ func (w *Witness) Close() error {
 	if w.begun() {
 		w.noteOriginal()
 	}
-	return errors.Join(w.noteRosterFile(), w.noteStop(), w.closeResumer(), w.mark.file.close(), w.wards.close())
+	w.Home.stop(w.claim)
+	return errors.Join(w.noteHome(), w.noteRosterFile(), w.noteStop(), w.closeResumer(), w.mark.file.close(), w.wards.close())
 }
 
 // Stats counts what a Witness has done since Open.

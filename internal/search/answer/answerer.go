@@ -152,7 +152,7 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 		a.handouts.release(from, &req)
 		return nil
 	}
-	req.Payload = bytes.Clone(req.Payload)
+	req.Payload, req.AtHome = bytes.Clone(req.Payload), a.atHome(from, &req)
 	a.rate.add(now.Mono)
 	a.cfg.Admission.Heard(now.Mono, from.Member(), req.Report)
 	if !a.cfg.Admission.AskTooLate(now.Mono, sender.Waited, req.Budget) &&

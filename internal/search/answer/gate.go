@@ -48,7 +48,7 @@ func (g *Gate) Receive(now clock.Instant, sender wire.ReturnAddress, body []byte
 	}
 	req, err := ask.ParseRequest(body)
 	switch {
-	case err != nil || req.Op != ask.OpSearch || refusal == nil && !g.touches(&req):
+	case err != nil || req.Op != ask.OpSearch || refusal != nil && a.atHome(sender.Machine, &req) || refusal == nil && !g.touches(&req):
 		return a.Receive(now, sender, body)
 	case refusal != nil:
 		reply := ask.Reply{ID: req.ID, Status: ask.Recovering}

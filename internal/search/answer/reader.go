@@ -3,8 +3,10 @@ package answer
 import (
 	"time"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
+	"tidewater/internal/transport/ask"
 )
 
 // OverdueAfter is how long after an embargo has ended a store that still hides its record stops answering the readers who may see that.
@@ -36,4 +38,9 @@ func (a *Answerer) Overdue(reader property.Audience) bool {
 		today = a.cfg.Today()
 	}
 	return first != 0 && first <= today-patience || set > today+patience
+}
+
+// atHome reports whether a home lease is enough for an ask.
+func (a *Answerer) atHome(from wire.MachineID, req *ask.Request) bool {
+	return req.AtHome && from == a.cfg.Admission.Self().FirstMachine()
 }

@@ -46,6 +46,8 @@ type Report struct {
 	AsOf time.Time `json:"as_of"`
 	// RosterInDoubt: too few members confirmed that nobody has joined unseen.
 	RosterInDoubt bool `json:"roster_in_doubt,omitzero"`
+	// UnconfirmedSince: the node has answered for its own archive without its witnesses. Since then a copy of it may have taken writes, though no delete.
+	UnconfirmedSince time.Time `json:"unconfirmed_since,omitzero"`
 
 	// The rest is filled only for a search with explain.
 	EligibleArchives  []string          `json:"eligible_archives,omitzero"`

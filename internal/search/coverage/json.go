@@ -42,5 +42,8 @@ func (r *Report) AppendJSON(b []byte) []byte {
 	if r.RosterInDoubt {
 		b = append(b, `,"roster_in_doubt":true`...)
 	}
+	if !r.UnconfirmedSince.IsZero() {
+		b = append(r.UnconfirmedSince.AppendFormat(append(b, `,"unconfirmed_since":"`...), time.RFC3339Nano), '"')
+	}
 	return append(b, '}')
 }

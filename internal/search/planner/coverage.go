@@ -66,6 +66,9 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	}
 	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
 	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < j.roster.Half())
+	if c.UnconfirmedSince = p.unconfirmedSince; !c.UnconfirmedSince.IsZero() {
+		c.RosterInDoubt = true // it may have been removed
+	}
 	r.RosterEchoed = !p.disputed && echoed >= j.roster.Half()
 	if o.changes != nil && !j.Since.Now {
 		current := !c.RosterInDoubt && len(p.strangers) == 0

@@ -147,6 +147,11 @@ func (el *eliminator) judgeSelf(t *target) {
 	if t.silent = !current; current && !t.watched && el.Since == nil {
 		t.judgement = j
 	}
+	// Only a client that reads the coverage gets such an answer. A cursor of changes would pass over what a copy has written.
+	if !current && el.cfg.UnconfirmedSince != nil && el.MinCoverage < 1 && el.Since == nil {
+		el.plan.unconfirmedSince = el.cfg.UnconfirmedSince(el.start)
+		t.silent = el.plan.unconfirmedSince.IsZero()
+	}
 }
 
 // judge sets t.judgement from a member's manifest, if the member or its witnesses vouch for that and it covers the

@@ -34,7 +34,9 @@ type plan struct {
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.
 	oldest time.Duration
-	copied bool // some target has a copy that may be asked
+	// unconfirmedSince is set if this node answers for its own archive under its home lease.
+	unconfirmedSince time.Time
+	copied           bool // some target has a copy that may be asked
 	// refused says that admission has turned the search away, perhaps before its manifests were opened, or has ended it.
 	refused bool
 }

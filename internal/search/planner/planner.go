@@ -65,6 +65,8 @@ type Config struct {
 	// node does not know that its disk is current.
 	// A second machine judges only the records that are in no manifest, since they are the archive's own.
 	JudgeSelf func(*manifest.Pruner) (manifest.Judgement, bool)
+	// UnconfirmedSince, unless it is nil, returns when the witnesses last confirmed a node that has only its home lease, and otherwise zero.
+	UnconfirmedSince func(clock.Instant) time.Time
 	// Disowned and Today, which may be nil, are as for an answerer.
 	Disowned func(wire.MachineID) bool
 	Today    func() record.Time

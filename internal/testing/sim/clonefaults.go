@@ -20,7 +20,7 @@ func (n *Node) Clone(loyal []*Node) (original *Node) {
 	}
 	p.node, n.process, n.disk, n.doubled = n.twin, nil, d, true
 	n.twin.disk.setHook(nil)
-	n.boots++
+	n.boots, n.board = n.boots+1, n.board+1
 	n.Start()
 	return n.twin
 }
@@ -43,9 +43,13 @@ func (f *faults) strikeClones() {
 // cloneFor is how long an original runs on beside its clone.
 const cloneFor = 40 * time.Second
 
+func (f *faults) mayClone(n *Node) bool {
+	return n.Ready() && !n.removed && n.Setting == pledge.Manifest && !n.roamed && len(n.process.witnesses()) > 0 && (n.twin == nil || n.twin.process == nil)
+}
+
 // clone runs a node beside its original. Clients write to both and to a node that they witness, and search on both sides.
 func (f *faults) clone(n *Node) {
-	if !n.Ready() || n.removed || n.Setting != pledge.Manifest || n.roamed || len(n.process.witnesses()) == 0 || n.twin != nil && n.twin.process != nil {
+	if !f.mayClone(n) {
 		return
 	}
 	loyal := slices.DeleteFunc(f.some(pick(f.World, []float64{0, 0.3})), func(other *Node) bool { return other == n })

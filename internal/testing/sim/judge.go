@@ -43,6 +43,8 @@ func (s *Search) judge(p *process) {
 		fail("the status overstates the coverage")
 	case c.Outranked > 0 && (s.request.Page.Count || c.Status != coverage.Refused && (len(s.Hits) < s.request.Page.Limit || !s.More)):
 		fail("archives are outranked by a count, a short page or a last one")
+	case !c.UnconfirmedSince.IsZero() && (c.Status == coverage.Complete || s.request.MinCoverage >= 1):
+		fail("an unconfirmed answer passes for a whole one")
 	case c.Status == coverage.Refused && len(s.Hits) > 0:
 		fail("a refusal has records")
 	case !slices.IsSortedFunc(s.Hits, func(a, b planner.Hit) int { return a.Compare(b.Position) }):
@@ -77,12 +79,15 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	c, q := &s.Coverage, s.request.Query
 	missing := s.lacks(n.Archive)
 	answered := !missing && slices.Contains(c.EligibleArchives, n.Archive) && !slices.Contains(c.OutrankedArchives, n.Archive)
-	returned := map[string][]byte{}
+	returned, began, unconfirmed := map[string][]byte{}, s.began, s.unconfirmed(n)
+	if unconfirmed {
+		began = min(began, s.trueTime(c.UnconfirmedSince))
+	}
 	for _, hit := range s.Hits {
 		if hit.Archive != n.Archive {
 			continue
 		}
-		possible := n.possible(hit.ID, s.began, nil)
+		possible := n.possible(hit.ID, began, nil)
 		switch i := slices.IndexFunc(possible, sameRecord(hit.Body)); {
 		case !answered || returned[hit.ID] != nil:
 			fail("%s/%s is repeated, or comes from a node that did not answer", n.Archive, hit.ID)
@@ -110,7 +115,9 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	// One that a sure planner has never heard of had nothing, since a get would call its records absent.
 	since := s.asOf()
 	if answered || !known && s.checked {
-		since = s.began
+		since = began
+	} else if unconfirmed {
+		since = min(since, began)
 	}
 	for _, id := range n.ids {
 		possible := n.known(s.planner, id, since, s.after)
@@ -123,7 +130,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 				fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
 			}
 		}
-		if answered && !n.readForward(id, since, n.world.now, fits) {
+		if answered && (!unconfirmed || !n.doubled) && !n.readForward(id, since, n.world.now, fits) {
 			fail("%s/%s is as it was before a write that an earlier search has shown", n.Archive, id)
 		}
 	}

@@ -35,6 +35,9 @@ type Node struct {
 	Region    string
 	KeptBytes int64
 	Memory    int64
+	// HomeLease does too. Physical says that its machine can show a reboot from a clone.
+	HomeLease time.Duration
+	Physical  bool
 	// Skew is how wrong the wall clock is. It may change at any moment.
 	Skew time.Duration
 	// Machine, if set, makes work take time. AskCost is what the store then takes for one ask.
@@ -53,6 +56,7 @@ type Node struct {
 	host      int // counts its moves to another machine
 	names     int // counts its changes of host name
 	boots     int // counts its losses of power
+	board     int // counts its moves to a clone of its machine
 	memory    memory
 	removed   bool
 	// uncopied, if not nil, is the writes that its disk has if the last copy from its mirror was lost with the power.
@@ -139,6 +143,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	net, lag := p.network()
 	return core.Config{
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
+		HomeLease: n.HomeLease, Hardware: n.hardware(),
 		Home: n.disk.home, Data: n.disk.data, Runtime: n.runtime(),
 		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, Region: n.Region, KeptBytes: n.KeptBytes, Memory: n.Memory, Cores: 1,
 		Lag: func() time.Duration { return max(lag(), n.world.Weather.Lag) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,

@@ -163,7 +163,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		f.strikeInternet()
 	}
 	if cutsOff {
-		f.strikeAlone()
+		f.strikeAlone(kind == cloning || kind == mixed)
 	}
 	if offices {
 		f.kinds = append(f.kinds, f.remark, f.closeOffices)

@@ -118,6 +118,8 @@ func (s *Search) String() string {
 }
 
 // asOf returns the coverage's as_of in true time.
-func (s *Search) asOf() time.Duration {
-	return time.Duration(s.Coverage.AsOf.UnixMicro()-epoch)*time.Microsecond - s.skew
+func (s *Search) asOf() time.Duration { return s.trueTime(s.Coverage.AsOf) }
+
+func (s *Search) trueTime(t time.Time) time.Duration {
+	return time.Duration(t.UnixMicro()-epoch)*time.Microsecond - s.skew
 }

@@ -171,7 +171,7 @@ func turnedAway(err error) bool {
 	return slices.ContainsFunc([]error{
 		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway, shelf.ErrUnavailable,
 		register.ErrBehind, register.ErrStranded, register.ErrRetired, register.ErrNotLeading, register.ErrFollowing, register.ErrDeposed, register.ErrCutOff, register.ErrUnpaired,
-		store.ErrWait, core.ErrQueued,
+		store.ErrWait, core.ErrQueued, core.ErrOwed,
 	}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -195,6 +195,7 @@ func (r *request) reply() {
 func (r *request) acknowledge(write *Write) {
 	p, w := r.process, r.process.node.world
 	if write.acked = w.now; !w.Unjudged {
+		p.auditHomeLeases(write)
 		p.trace(write)
 	}
 	// The node is held to its setting, and also to whichever of the witnesses and the mark it says it has used.

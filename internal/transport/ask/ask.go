@@ -69,6 +69,8 @@ type Request struct {
 	Compress bool
 	// Token says that the reader has given a token that the planner's node accepts. No earlier release says so.
 	Token bool
+	// AtHome says that the answer will be marked as unconfirmed. It counts only from a node's own planner.
+	AtHome bool
 	// Bid is the search's. An owner whose price is higher replies Busy.
 	Bid     admission.Bid
 	Report  admission.Report
@@ -101,7 +103,8 @@ const (
 	tagAsk     = 26*wire.Field | wire.Number // one for each
 	tagRecalls = 16*wire.Field | wire.Number
 
-	tagToken = 29*wire.Field | wire.Number
+	tagToken  = 29*wire.Field | wire.Number
+	tagAtHome = 45*wire.Field | wire.Number
 
 	tagCompress = 17*wire.Field | wire.Number
 	tagPlain    = 18*wire.Field | wire.Number | wire.Required
@@ -137,7 +140,7 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagLinger, r.Linger), tagCompress, r.Compress)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagPlanner, r.Released.Planner), tagBelow, r.Released.Below)
-	dst = wire.AppendFlag(dst, tagToken, r.Token)
+	dst = wire.AppendFlag(wire.AppendFlag(dst, tagToken, r.Token), tagAtHome, r.AtHome)
 	for _, id := range r.Asks {
 		dst = wire.AppendUint(dst, tagAsk, id)
 	}
@@ -196,6 +199,8 @@ func ParseRequest(body []byte) (r Request, err error) {
 			r.Linger = f.Flag()
 		case tagToken:
 			r.Token = f.Flag()
+		case tagAtHome:
+			r.AtHome = f.Flag()
 		case tagCompress:
 			r.Compress = f.Flag()
 		case tagPlanner:

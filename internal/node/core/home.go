@@ -1,0 +1,83 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/schema"
+	"tidewater/internal/replication/witness"
+	"tidewater/internal/search/answer"
+)
+
+// What a member does under a home lease, and while it owes one. Package witness keeps both.
+
+// ErrOwed is within the outcome of a delete or a hiding that has taken effect, and may not be acknowledged yet.
+var ErrOwed = errors.New("an earlier process with this node's key was not seen to end, and may still show the records to its own clients")
+
+// homeLease is witness.HomeLease.Since, for a member that may use it.
+func (m *Member) homeLease(now clock.Instant) (since clock.Instant, left time.Duration) {
+	if !m.queues() || !m.Witness.Status().Answers {
+		return since, 0
+	}
+	return m.Witness.Home.Since(now)
+}
+
+// unconfirmedSince is a planner.Config's.
+func (m *Member) unconfirmedSince(now clock.Instant) time.Time {
+	if since, left := m.homeLease(now); left > 0 && !m.Witness.Leased(now) {
+		return time.UnixMicro(since.Wall).UTC()
+	}
+	return time.Time{}
+}
+
+func (m *Member) readsAtHome() bool {
+	_, left := m.homeLease(m.cfg.Clock())
+	return left > 0
+}
+
+// debt returns the member's. A register has none: it begins only once that is paid, and no home lease begins until it is closed.
+func (m *Member) debt(now clock.Instant) witness.Debt {
+	if m.paired() || len(m.cfg.Chain.Current().Members) == 1 {
+		return witness.Debt{}
+	}
+	return m.Witness.Home.Debt(now)
+}
+
+// noteDeletes is called for each stored write that waits for searches.
+func (w *Write) noteDeletes() {
+	if w.deleted[0] != answer.AnyID {
+		w.member.hasDeleted.Store(true)
+	}
+}
+
+// owed returns why a write that has had its round may still not be acknowledged, or nil.
+func (w *Write) owed() error {
+	if len(w.deleted) == 0 || w.registered {
+		return nil
+	}
+	const remedy = "If you know that it has ended, run `tidewater vouch --ended --dir NODE_DIR`"
+	switch d := w.member.debt(w.at.cfg.Clock()); {
+	case d == witness.Debt{} || !d.Inherited && !w.member.hasDeleted.Load():
+		return nil
+	case d.Left > 0:
+		return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged in %v. %s", ErrOwed, d.Left.Round(time.Second), remedy)
+	}
+	return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged when more witnesses are back. %s", ErrOwed, remedy)
+}
+
+// Local implements Archive.
+func (m *Member) Local() (l schema.Local) {
+	now := m.cfg.Clock()
+	l.CutOff = m.queues() && m.Witness.Status().Writes && !m.Witness.Leased(now)
+	l.Withholds = m.queues() && m.Reads() != nil && !m.readsAtHome()
+	l.Queued, l.QueuedSince, _ = m.backlog.read()
+	if l.UnconfirmedSince = m.unconfirmedSince(now); !l.UnconfirmedSince.IsZero() {
+		_, left := m.homeLease(now)
+		l.HomeLeaseEnds = time.UnixMicro(now.Add(left).Wall).UTC()
+	}
+	d := m.debt(now)
+	l.OwesDeletes, l.OwedSeconds = d != witness.Debt{}, int64((d.Left+time.Second-1)/time.Second)
+	return l
+}

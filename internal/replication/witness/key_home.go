@@ -1,0 +1,288 @@
+package witness
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/replication/rules"
+)
+
+// A home lease lets a process that has lost its lease go on answering its own clients, who are told that nothing is confirmed. It
+// hears the same silence whether or not a copy has taken over. So a successor that cannot show it to have ended owes that time, and
+// acknowledges no delete until it has paid. It pays only while it runs, since no clock is trusted for the time between.
+//
+// Each claim states its process's home lease and its debt. A claim replaces only one that its process has seen, so whoever
+// hears a read quorum learns of every debt, whatever its folder has forgotten. experiments/homelease has the model.
+
+// noteDebtEvery is how much of its payment a process can forget in a crash.
+const noteDebtEvery = time.Minute
+
+// HomeLease is a process's own, and its debt to others. The exported methods are safe for concurrent use, and Witness.mu guards the rest.
+type HomeLease struct {
+	shown atomic.Pointer[homeView]
+	homeView
+	place    Place
+	hardware Hardware
+	// carried is the debt in this process's claim. It never falls under one incarnation, since witnesses keep the first that they get.
+	carried time.Duration
+	// last is the last process that could take a home lease in this folder, unless it stopped cleanly.
+	last claimant
+	// unheard is what an earlier process may be owed, if the operator has vouched and too few witnesses have said since. It becomes a
+	// debt if they are replaced first. Among names those witnesses.
+	unheard time.Duration
+	among   uint64
+	// The claims up to settled, but for that of crashed, are accounted for in the folder. Met has the debts of the others that are.
+	settled, crashed uint64
+	met              map[uint64]time.Duration
+	ended            bool // the operator's last word says that every earlier process has
+}
+
+// homeView is what readers and writers see of a HomeLease.
+type homeView struct {
+	length time.Duration
+	from   clock.Instant // when the last lease began that gave one, or zero
+	// owed is the debt as of paidTo, which is zero unless it is being paid.
+	owed, paidTo time.Duration
+	blind        bool // unheard is not zero
+	inherited    bool // an earlier process has owed too
+}
+
+// claimant is a process, as its claim or the folder's notes describe it.
+type claimant struct {
+	Nonce, Place uint64
+	homeTerms
+}
+
+// homeNote is the part of the notes that a HomeLease keeps.
+type homeNote struct {
+	Last          claimant
+	Owed, Unheard time.Duration
+	Among         uint64
+}
+
+// Since returns when the witnesses last confirmed the process, and reports whether its home lease lasts.
+func (h *HomeLease) Since(now clock.Instant) (_ clock.Instant, left time.Duration) {
+	v := h.shown.Load()
+	if v.from == (clock.Instant{}) {
+		return v.from, 0
+	}
+	age := now.Age(v.from)
+	return now.Add(-age), max(v.length-v.length/32-age, 0)
+}
+
+// Debt is why a process may acknowledge no delete. Its zero value says that it may.
+type Debt struct {
+	// Left is how long the process must still run. Unheard says that it waits for more of its witnesses.
+	Left    time.Duration
+	Unheard bool
+	// Inherited says that earlier processes may have stored deletes which they could not acknowledge either.
+	Inherited bool
+}
+
+// Debt returns the present one.
+func (h *HomeLease) Debt(now clock.Instant) Debt {
+	v := h.shown.Load()
+	if left := v.left(now); left > 0 || v.blind {
+		return Debt{left, v.blind, v.inherited}
+	}
+	return Debt{}
+}
+
+func (v *homeView) left(now clock.Instant) time.Duration {
+	if v.paidTo == 0 {
+		return v.owed
+	}
+	return max(v.owed-max(now.Mono-v.paidTo, 0), 0)
+}
+
+// open takes the mark's last incarnation that passed its check, and the same as crashed unless that stopped cleanly.
+func (h *HomeLease) open(cfg *Config, n homeNote, passed, crashed uint64) {
+	if h.place, h.hardware = cfg.Place, cfg.Hardware; cfg.Mirror == nil {
+		h.length = cfg.HomeLease
+	}
+	h.last, h.owed, h.unheard, h.among = n.Last, n.Owed, n.Unheard, n.Among
+	h.settled, h.crashed, h.inherited = passed, crashed, n.Owed > 0 || n.Unheard > 0
+	h.met = map[uint64]time.Duration{n.Last.Nonce: n.Last.Owed}
+	if !h.outlives(n.Last) {
+		h.owe(clock.Instant{}, n.Last.Lease)
+	}
+	h.shown.Store(&homeView{})
+}
+
+// outlives reports whether this process shows that another has ended: by a lock within one boot, or by being a later boot of its hardware.
+func (h *HomeLease) outlives(c claimant) bool {
+	return h.place.sawEnd(c.Place) || h.place&placeBoot != Place(c.Place)&placeBoot && h.hardware.shares(c.Hardware)
+}
+
+// owe takes on a home lease, and the searches that may begin under it.
+func (h *HomeLease) owe(now clock.Instant, lease time.Duration) {
+	if lease > 0 {
+		h.inherit(now, lease+rules.TakeoverWait)
+	}
+}
+
+func (h *HomeLease) inherit(now clock.Instant, debt time.Duration) {
+	h.owed, h.paidTo = max(h.left(now), debt), 0
+}
+
+// isNews reports whether a claim would add to the debt.
+func (h *HomeLease) isNews(s stamp) bool {
+	if len(s.Witnesses) == 0 || s.Major <= h.settled && s.Major != h.crashed {
+		return false
+	}
+	c := claimantOf(s)
+	if owed, met := h.met[c.Nonce]; met {
+		return c.Owed > owed
+	}
+	return c.Owed > 0 || c.Lease > 0 && !h.outlives(c)
+}
+
+// meet takes a claim whose signature has been checked.
+func (h *HomeLease) meet(now clock.Instant, s stamp) {
+	if !h.isNews(s) {
+		return
+	}
+	c := claimantOf(s)
+	if h.met[c.Nonce] = c.Owed; c.Owed > 0 {
+		h.inherited = true
+		h.inherit(now, c.Owed)
+	}
+	if !h.outlives(c) {
+		h.owe(now, c.Lease)
+	}
+}
+
+// state returns a claim of this process with its present terms. A new one begins without a home lease.
+func (h *HomeLease) state(now clock.Instant, s stamp) stamp {
+	if _, again := h.met[s.Tag]; !again {
+		h.from, h.carried, h.owed, h.paidTo = clock.Instant{}, 0, h.left(now), 0
+	}
+	h.carried = max(h.carried, h.left(now))
+	s.Witnesses = homeTerms{h.length, h.carried, h.hardware}.encode()
+	h.met[s.Tag] = claimantOf(s).Owed
+	return s
+}
+
+// forgive takes the operator's word that every other process up to an incarnation has ended.
+func (h *HomeLease) forgive(upTo uint64) {
+	h.owed, h.paidTo, h.unheard, h.last.Lease = 0, 0, 0, 0
+	h.settled, h.crashed, h.ended = max(h.settled, upTo), 0, true
+}
+
+// passBlind is for a check that ends on the operator's word. The witnesses may then know nothing of the last process, or may be yet
+// to say. That is taken to have had this one's home lease, or the last that the folder knows of.
+func (h *HomeLease) passBlind(now clock.Instant, witnessesKnow bool, among uint64) {
+	switch feared := max(h.length, h.last.Lease); {
+	case h.ended:
+	case witnessesKnow:
+		h.unheard, h.among = max(h.unheard, feared), among
+	default:
+		h.owe(now, feared)
+	}
+	h.ended = false
+}
+
+// pay follows the witnesses, who are named by among. ShutOut says that so many hold this process's claim that no other gets a lease.
+func (h *HomeLease) pay(now clock.Instant, among uint64, shutOut bool) {
+	if h.unheard > 0 && among != h.among {
+		h.owe(now, h.unheard)
+		h.unheard = 0
+	}
+	if shutOut {
+		h.unheard = 0
+	}
+	switch left := h.left(now); {
+	case left == 0:
+		h.owed, h.paidTo = 0, 0
+	case h.paidTo == 0 && shutOut, h.paidTo != 0 && now.Mono >= h.paidTo+noteDebtEvery:
+		h.owed, h.paidTo = left, max(now.Mono, 1)
+	}
+}
+
+// stop is for a process that answers no more.
+func (h *HomeLease) stop(own stamp) {
+	if h.last.Nonce == own.Tag || h.outlives(h.last) {
+		h.last = claimant{}
+	}
+}
+
+func (h *HomeLease) note() (n homeNote) {
+	if n = (homeNote{Last: h.last, Owed: h.owed, Unheard: h.unheard}); h.unheard > 0 {
+		n.Among = h.among
+	}
+	return n
+}
+
+// show publishes a debt at once, and a home lease only once the notes have its process.
+func (h *HomeLease) show(saved bool) {
+	v := h.homeView
+	if old := h.shown.Load(); !saved && old.from == (clock.Instant{}) {
+		v.from = clock.Instant{}
+	}
+	if v.blind = h.unheard > 0; v != *h.shown.Load() {
+		h.shown.Store(&v)
+	}
+}
+
+// The rest joins a HomeLease to its Witness.
+
+// signClaim makes s this process's claim. It is called again whenever the debt has grown.
+func (w *Witness) signClaim(now clock.Instant, s stamp) {
+	w.claim = w.signer.sign(claim, w.Home.state(now, s))
+}
+
+// witnessesName stands for the committed set of witnesses, since the last reset.
+func (w *Witness) witnessesName() (name uint64) {
+	name = w.self().WitnessReset
+	for _, id := range w.state.Own.p.Witnesses {
+		name = name*0x9e3779b97f4a7c15 + uint64(id) + 1
+	}
+	return name
+}
+
+// stepHomeLease follows stepLease.
+func (w *Witness) stepHomeLease(now clock.Instant) {
+	h := &w.Home
+	if h.owed > 0 || h.unheard > 0 {
+		h.pay(now, w.witnessesName(), w.phase == checked && w.shutsOut())
+	}
+	if h.left(now) > h.carried {
+		w.signClaim(now, w.claim)
+	}
+	if w.phase != checked || len(w.witnessing()) == 0 {
+		h.from = clock.Instant{}
+		return
+	}
+	if h.last = (claimant{}); len(w.claim.Witnesses) > 0 {
+		h.last = claimantOf(w.claim)
+	}
+	// A witness of an earlier release would let a successor of that release take over, which owes nothing.
+	if from := w.leasedFrom.Load(); h.length == 0 || w.paired() || slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
+		h.from = clock.Instant{}
+	} else if from != nil && leased(now, from) {
+		h.from = *from
+	}
+}
+
+func (w *Witness) openHomeLease() {
+	crashed := w.mark.passed
+	if w.mark.place == 0 {
+		crashed = 0
+	}
+	if w.Home.open(&w.cfg, w.notes.Home, w.mark.passed, crashed); w.allEnded && w.waives(0) {
+		w.Home.forgive(w.upTo)
+	}
+}
+
+// noteBlindPass comes before a check ends.
+func (w *Witness) noteBlindPass(now clock.Instant) {
+	if (w.vouched || w.accepting) && len(w.roster.Members) > 1 {
+		w.Home.passBlind(now, w.doubts(false) == "" && !w.inherited(), w.witnessesName())
+	}
+}
+
+func (w *Witness) noteHome() error {
+	return w.notes.update(w.cfg.Home, func(n *notes) { n.Home = w.Home.note() })
+}
