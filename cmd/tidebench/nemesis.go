@@ -22,12 +22,16 @@ func newNemesisCommand() *cobra.Command {
 	var r recording
 	var faults nemesis.Config
 	var binary, earlier, keep string
+	var homeLease time.Duration
 	spec := cluster.Spec{Adjust: func(node int, s *config.Settings) {
 		if earlier != "" {
 			s.Pledge = "area" // which every release knows
 		}
 		if nemesis.Roams(node) && !faults.TakeOver && !faults.Night {
 			s.Pledge = "anything"
+		}
+		if homeLease > 0 {
+			s.HomeLease = &homeLease
 		}
 		if node%2 == 1 {
 			s.KeptMiB = 0 // so that it needs proofs from keepers
@@ -81,6 +85,7 @@ func newNemesisCommand() *cobra.Command {
 		},
 	}
 	r.register(cmd)
+	cmd.Flags().DurationVar(&homeLease, "home-lease", 0, "give every node this home_lease")
 	flags := cmd.Flags()
 	beside, _ := filepath.Split(os.Args[0]) // keeps a leading ./
 	flags.StringVar(&binary, "tidewater", beside+"tidewater", "the program to test")

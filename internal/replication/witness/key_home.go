@@ -36,7 +36,9 @@ type HomeLease struct {
 	// The claims up to settled, but for that of crashed, are accounted for in the folder. Met has the debts of the others that are.
 	settled, crashed uint64
 	met              map[uint64]time.Duration
-	ended            bool // the operator's last word says that every earlier process has
+	// unproven says that the process was vouched for, and has yet to shut out an original. That would not know to owe it anything.
+	unproven bool
+	ended    bool // the operator's last word says that every earlier process has
 }
 
 // homeView is what readers and writers see of a HomeLease.
@@ -59,7 +61,8 @@ type claimant struct {
 type homeNote struct {
 	Last          claimant
 	Owed, Unheard time.Duration
-	Among         uint64
+	// While Unheard is set, the mark tells of a check that has not heard every claim. So the HomeLease's own are kept.
+	Among, Settled, Crashed uint64
 }
 
 // Since returns when the witnesses last confirmed the process, and reports whether its home lease lasts.
@@ -104,6 +107,9 @@ func (h *HomeLease) open(cfg *Config, n homeNote, passed, crashed uint64) {
 	}
 	h.last, h.owed, h.unheard, h.among = n.Last, n.Owed, n.Unheard, n.Among
 	h.settled, h.crashed, h.inherited = passed, crashed, n.Owed > 0 || n.Unheard > 0
+	if n.Unheard > 0 {
+		h.settled, h.crashed = n.Settled, n.Crashed
+	}
 	h.met = map[uint64]time.Duration{n.Last.Nonce: n.Last.Owed}
 	if !h.outlives(n.Last) {
 		h.owe(clock.Instant{}, n.Last.Lease)
@@ -181,7 +187,7 @@ func (h *HomeLease) passBlind(now clock.Instant, witnessesKnow bool, among uint6
 	default:
 		h.owe(now, feared)
 	}
-	h.ended = false
+	h.ended, h.unproven = false, true
 }
 
 // pay follows the witnesses, who are named by among. ShutOut says that so many hold this process's claim that no other gets a lease.
@@ -191,7 +197,7 @@ func (h *HomeLease) pay(now clock.Instant, among uint64, shutOut bool) {
 		h.unheard = 0
 	}
 	if shutOut {
-		h.unheard = 0
+		h.unheard, h.unproven = 0, false
 	}
 	switch left := h.left(now); {
 	case left == 0:
@@ -210,7 +216,7 @@ func (h *HomeLease) stop(own stamp) {
 
 func (h *HomeLease) note() (n homeNote) {
 	if n = (homeNote{Last: h.last, Owed: h.owed, Unheard: h.unheard}); h.unheard > 0 {
-		n.Among = h.among
+		n.Among, n.Settled, n.Crashed = h.among, h.settled, h.crashed
 	}
 	return n
 }
@@ -245,7 +251,7 @@ func (w *Witness) witnessesName() (name uint64) {
 // stepHomeLease follows stepLease.
 func (w *Witness) stepHomeLease(now clock.Instant) {
 	h := &w.Home
-	if h.owed > 0 || h.unheard > 0 {
+	if h.owed > 0 || h.unheard > 0 || h.unproven {
 		h.pay(now, w.witnessesName(), w.phase == checked && w.shutsOut())
 	}
 	if h.left(now) > h.carried {
@@ -259,7 +265,7 @@ func (w *Witness) stepHomeLease(now clock.Instant) {
 		h.last = claimantOf(w.claim)
 	}
 	// A witness of an earlier release would let a successor of that release take over, which owes nothing.
-	if from := w.leasedFrom.Load(); h.length == 0 || w.paired() || slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
+	if from := w.leasedFrom.Load(); h.length == 0 || h.unproven || w.paired() || slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
 		h.from = clock.Instant{}
 	} else if from != nil && leased(now, from) {
 		h.from = *from

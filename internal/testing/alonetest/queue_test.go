@@ -30,7 +30,7 @@ func startPair(t *testing.T, adjust func(*config.Settings)) *pair {
 	return &pair{c, t, c.Nodes[0]}
 }
 
-func noHomeLease(*config.Settings) {}
+func noHomeLease(s *config.Settings) { s.HomeLease = new(time.Duration) }
 
 // cutOff stops the partner, and waits out the office's lease.
 func (p *pair) cutOff() {

@@ -47,6 +47,8 @@ func readCoverage(s *history.Search, archives []string) ([]part, error) {
 		return nil, fmt.Errorf("%s with %d of %d, and min_coverage %g", c.Status, c.Answered, c.Eligible, o.MinCoverage)
 	case c.Status == "complete" && c.InDoubt, c.Status == "partial" && len(c.Missing) == 0 && !c.InDoubt:
 		return nil, fmt.Errorf("%s with %d of %d; roster in doubt: %t", c.Status, c.Answered, c.Eligible, c.InDoubt)
+	case !c.UnconfirmedSince.IsZero() && (c.Status == "complete" || s.Query.Archives != nil && !slices.Contains(s.Query.Archives, s.Node)):
+		return nil, fmt.Errorf("an unconfirmed answer is %s, or is not of its own node's archive", c.Status)
 	case c.Status == "refused" && (s.Items != nil || s.Next):
 		return nil, errors.New("a refusal has records")
 	case c.Outranked > 0 && (o.Count || o.Order == history.Relevance):

@@ -273,6 +273,7 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"one that is lost with its disk":              {func(s *story) { s.queue(410, 404); s.putBack(199, 201.5) }, nil},
 		"one that stays queued":                       {func(s *story) { s.queue(202, 200) }, []Check{Heals}},
 		"one that is queued unasked":                  {func(s *story) { s.queue(200, 200).MayQueue = false }, []Check{Writes}},
+		"an unconfirmed answer that is complete":      {func(s *story) { s.later.Coverage.UnconfirmedSince = time.Unix(1, 0) }, []Check{TrueCoverage}},
 		"a 429 behind a full line":                    {func(s *story) { s.turnAway(4, 295) }, nil},
 		"a 429 after half of the deadline":            {func(s *story) { s.turnAway(1, 295).Done = at(300.4) }, nil},
 		"a 429 after a noted visit":                   {func(s *story) { s.turnAway(4, 280); s.note(295, history.Visit) }, nil},

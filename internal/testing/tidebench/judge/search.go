@@ -39,6 +39,9 @@ func (j *judge) search(s *history.Search) {
 		return
 	}
 	j.report.Seen["searches: "+s.Coverage.Status]++
+	if !s.Coverage.UnconfirmedSince.IsZero() && s.OK() { // no fault makes a clone, so these are held to all that others are
+		j.report.Seen["searches under a home lease"]++
+	}
 	p := &page{Search: s, parts: parts, asOf: s.Sent - lease}
 	if earliest, latest, ok := j.clocks.asOf(s); ok {
 		p.asOf = max(p.asOf, min(earliest, s.Sent))
