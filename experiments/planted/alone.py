@@ -19,7 +19,7 @@ FAULTS = [
     Fault("Vouch after a reset owes nothing", HOME, 'w.doubts(false) == "" && ', ""),
     Fault("A new key owes nothing", HOME, " && !w.inherited()", ""),
     Fault("A node pairs while it owes", "replication/witness/pair.go", "w.Home.owed == 0 && ", ""),
-    Fault("A home lease serves every ask", "node/core/member.go", "req.AtHome && m.readsAtHome()", "m.readsAtHome()"),
+    Fault("A home lease serves every ask", "search/answer/reader.go", "req.AtHome && from == a.cfg.Admission.Self().FirstMachine()", "true"),
     Fault("A home lease serves a cursor of changes", "search/planner/eliminate.go", " && el.MinCoverage < 1 && el.Since == nil", " && el.MinCoverage < 1"),
     Fault("An unconfirmed answer is complete", "search/planner/coverage.go", "c.RosterInDoubt = true // it", "// it"),
     Fault("A queued write gets a 200", "node/api/queue.go", "status = http.StatusAccepted", ""),

@@ -140,7 +140,14 @@ func TestACloneOwesItsOriginalsHomeLeaseWhateverItForgets(t *testing.T) {
 	for name, forget := range map[string]func(o office, before Disk){
 		"nothing":     func(office, Disk) {},
 		"its process": func(o office, _ Disk) { o.Stop(); o.Start() },
-		"its folder":  func(o office, before Disk) { o.Restore(before, true); o.Start() },
+		"its folder twice": func(o office, before Disk) { // and so learns of the debt only from a claim
+			for range 2 {
+				o.Restore(before, true)
+				o.Start()
+				o.Advance(5 * time.Second)
+			}
+		},
+		"its folder": func(o office, before Disk) { o.Restore(before, true); o.Start() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			o := newOffice(t, 5, true)
