@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/model/schema"
 )
 
@@ -80,6 +82,12 @@ func (s StillQueued) Error() string { return string(s) }
 func IsLost(err error) bool {
 	refusal, ok := errors.AsType[*Error](err)
 	return ok && refusal.Status == http.StatusGone
+}
+
+// IsWithheld reports whether a node has refused to list records that it has.
+func IsWithheld(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && gjson.GetBytes(refusal.body, "code").Str == schema.Withheld
 }
 
 // Confirm returns nil once all the writes in a queue are acknowledged, and takes them out. No write may be under way.

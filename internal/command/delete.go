@@ -117,7 +117,7 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 	fmt.Fprintf(out, "Deleting %s from %s.\n", count, archive)
 	done, err := o.writer.Delete(ctx, leaving)
 	if err != nil {
-		return fmt.Errorf("stopped with %s %s; it is safe to run the command again: %w", counted(done.Deleted, "record"), doneOrQueued("deleted", "queued", o.writer.queued()), err)
+		return fmt.Errorf("stopped with %s; it is safe to run the command again: %w", o.writer.soFar(done.Deleted, "deleted"), err)
 	}
 	unsaved := o.writer.awaitSaved(ctx, warnTo(errOut))
 	fmt.Fprintf(out, "%s %s.\n", doneOrQueued("Deleted", "queued the delete of", unsaved != nil), counted(done.Deleted, "record"))

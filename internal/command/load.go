@@ -142,8 +142,7 @@ func (o *loadFlags) run(ctx context.Context, im *datafile.File, output datafile.
 	r, err := l.Run(ctx, im, &o.node.Uploader)
 	if err != nil && !l.DryRun {
 		o.printUndo(out, &r)
-		err = fmt.Errorf("stopped with %s %s and %d deleted; it is safe to run the import again: %w",
-			counted(r.Saved(), "record"), doneOrQueued("acknowledged", "queued", o.node.queued()), r.Deleted, err)
+		err = fmt.Errorf("stopped with %s and %d deleted; it is safe to run the import again: %w", o.node.soFar(r.Saved(), "acknowledged"), r.Deleted, err)
 	} else if !l.DryRun && r.Refusal == nil {
 		o.unsaved = o.node.awaitSaved(ctx, warn)
 	}

@@ -70,7 +70,7 @@ func runPublish(ctx context.Context, o *publishOptions, words []string, out, err
 	}
 	done, err := o.writer.Publish(ctx, o.asked)
 	if err != nil {
-		return fmt.Errorf("stopped with %s published; it is safe to run the command again: %w", counted(done.Published, "record"), err)
+		return fmt.Errorf("stopped with %s; it is safe to run the command again: %w", o.writer.soFar(done.Published, "published"), err)
 	}
 	later := "are not held back"
 	if done.HoldsBack {

@@ -18,6 +18,14 @@ type queuedError struct{ error }
 // queued reports whether the node has only queued some of the command's requests.
 func (o *writerFlags) queued() bool { return o.queue != nil && len(o.queue.Tokens()) > 0 }
 
+// soFar says what has become of some records, when a command fails.
+func (o *writerFlags) soFar(records int, done string) string {
+	if o.queued() {
+		done = "only queued"
+	}
+	return counted(records, "record") + " " + done
+}
+
 // awaitSaved returns nil once all that the command has written is acknowledged.
 func (o *writerFlags) awaitSaved(ctx context.Context, warn func(string)) error {
 	if !o.queued() {

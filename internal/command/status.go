@@ -145,7 +145,7 @@ func printNetwork(out io.Writer, network schema.Network, silentMirrors []string)
 	}
 	for _, archive := range onceAlone {
 		fmt.Fprintf(out, "While %s is down, no search is complete: it was once alone, or its only partner has left, and a snapshot from then would take writes unseen.\n"+
-			"To end that, give it a new key: stop it, have a steward remove it, make a new node with its name, move `data` there, run `tidewater accept-loss`, and join again.\n", archive)
+			"To end that, give it a new key: stop it, have a steward remove it, make a new node with its name, move `data` there, run `tidewater accept-loss --ended`, and join again.\n", archive)
 	}
 	if forked > 0 {
 		fmt.Fprintf(out, "The roster has forked: %d members hold steps that conflict with this node's. Nodes merge a fork within seconds.\n"+

@@ -107,7 +107,7 @@ func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sour
 
 // hasAny reports whether a selection has any record.
 func (u *Uploader) hasAny(ctx context.Context, s client.Selection) (bool, error) {
-	return u.hasAnyBut(ctx, s, func(string) bool { return false })
+	return u.hasAnyBut(ctx, s, nil)
 }
 
 // hasAnyBut is hasAny that passes over some ids.
@@ -117,7 +117,9 @@ func (u *Uploader) hasAnyBut(ctx context.Context, s client.Selection, passedOver
 		err = u.retry(ctx, true, func(ctx context.Context) error {
 			page, err := u.Node.List(ctx, u.Archive, s)
 			if err == nil {
-				has, s.Cursor = slices.ContainsFunc(page.Records, func(held sources.Listed) bool { return !passedOver(held.ID) }), page.Next
+				has, s.Cursor = slices.ContainsFunc(page.Records, func(held sources.Listed) bool { return passedOver == nil || !passedOver(held.ID) }), page.Next
+			} else if passedOver == nil && client.IsWithheld(err) {
+				has, err = true, nil
 			}
 			return err
 		})

@@ -26,3 +26,6 @@ type Fate struct {
 	Queued       int    `json:"queued,omitzero"` // records
 	Description  string `json:"description,omitzero"`
 }
+
+// Withheld is the code of the 503 to a request whose reply would have had records, at a node that may show none.
+const Withheld = "Withheld"

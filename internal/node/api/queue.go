@@ -104,8 +104,10 @@ func (s *server) note(ctx context.Context, ops []store.Op) error {
 }
 
 // errUnshown refuses a request whose reply would tell of stored records.
-var errUnshown = problemf(http.StatusServiceUnavailable,
-	"this node is cut off from its witnesses and has no home lease, so it shows none of its records: another copy of it may have deleted some")
+var errUnshown = &problem{
+	status: http.StatusServiceUnavailable, Code: schema.Withheld,
+	Description: "this node is cut off from its witnesses and has no home lease, so it shows none of its records: another copy of it may have deleted some",
+}
 
 // confirm acknowledges the write that a token names, and all before it, if that can be done now.
 func (s *server) confirm(w http.ResponseWriter, r *http.Request) error {

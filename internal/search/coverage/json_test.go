@@ -9,13 +9,13 @@ import (
 )
 
 func TestCoverageIsWhatMarshalGives(t *testing.T) {
-	if reflect.TypeFor[Report]().NumField() != 16 || reflect.TypeFor[Missing]().NumField() != 3 {
+	if reflect.TypeFor[Report]().NumField() != 17 || reflect.TypeFor[Missing]().NumField() != 3 {
 		t.Fatal("teach AppendJSON and this test the new field")
 	}
 	asOf := time.UnixMicro(1_800_000_000_123_400).UTC()
 	for _, c := range []Report{
 		{Status: Complete, Ratio: 1, Members: 9, Missing: []Missing{}, AsOf: asOf},
-		{Status: Partial, Ratio: 1.0 / 3, Members: 9, Eligible: 3, Asked: 2, Answered: 1, Outranked: 4, RosterInDoubt: true, Missing: []Missing{
+		{Status: Partial, Ratio: 1.0 / 3, Members: 9, Eligible: 3, Asked: 2, Answered: 1, Outranked: 4, RosterInDoubt: true, UnconfirmedSince: asOf, Missing: []Missing{
 			{Archive: `a "stranger"`, Reason: Unreachable}, {Archive: "a0001", Reason: TimedOut, Stale: true},
 		}},
 		{EligibleArchives: []string{}, OutrankedArchives: []string{"a"}, RuledOut: &RuledOut{Area: 2}, Probes: 1},

@@ -21,6 +21,7 @@ export interface Coverage {
   missing: Missing[];
   as_of: string;
   roster_in_doubt?: boolean;
+  unconfirmed_since?: string;
   ruled_out?: Record<string, number>;
 }
 
@@ -101,6 +102,17 @@ export interface Member {
 export interface Network {
   archive: string;
   members: Member[];
+  local?: Local;
+}
+
+/** What the node does for its own clients, and the alliance has not confirmed. */
+export interface Local {
+  cut_off?: boolean;
+  queued?: number;
+  queued_since?: string;
+  unconfirmed_since?: string;
+  home_lease_ends?: string;
+  owes_deletes?: boolean;
 }
 
 export const longestDeadlineMs = 10_000;

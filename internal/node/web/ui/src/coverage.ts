@@ -1,7 +1,7 @@
 // The verdict on an answer, and the funnel from members to archives that answered.
 import type { Coverage, Missing, Page } from "./api";
 import { byId, type Child, fill, h } from "./dom";
-import { counted, duration, number } from "./format";
+import { counted, duration, moment, number } from "./format";
 
 const reasons: Record<Missing["reason"], string> = {
   timeout: "did not answer in time",
@@ -59,9 +59,18 @@ export function showCoverage(
     const [is, it] = c.missing.length === 1 ? ["is", "It"] : ["are", "They"];
     showVerdict(
       "partial",
-      "Partial answer",
+      c.unconfirmed_since ? "Unconfirmed answer" : "Partial answer",
+      c.unconfirmed_since &&
+        h(
+          "p",
+          "lead",
+          `This node has been cut off from its witnesses since ${moment(c.unconfirmed_since)}. `,
+          "Its own records are as its disk has them, with any changes that are only queued.",
+        ),
       c.missing.length > 0 && h("p", "lead", `${lacking} ${is} missing. ${it} may hold more matches.`),
-      c.roster_in_doubt && h("p", "lead", "Too few members confirm the roster, so an archive may have joined unseen."),
+      c.roster_in_doubt &&
+        !c.unconfirmed_since &&
+        h("p", "lead", "Too few members confirm the roster, so an archive may have joined unseen."),
       missingList(c.missing),
       gap,
       again,

@@ -21,3 +21,6 @@ export function day(instant: string): string {
 export function messageOf(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
+
+/** Gives a time of the node's, to the minute. */
+export const moment = (time: string): string => `${new Date(time).toJSON().slice(0, 16).replace("T", " ")} UTC`;

@@ -2,7 +2,7 @@
 import * as api from "./api";
 import { boxShape } from "./area";
 import { byId, colour, fill, h } from "./dom";
-import { duration, messageOf, number, roughly } from "./format";
+import { counted, duration, messageOf, moment, number, roughly } from "./format";
 import { frame } from "./map";
 import { MemberTable, mirrorStateOf, stateOf, states } from "./members";
 import { Overlay } from "./overlay";
@@ -22,9 +22,9 @@ export class NetworkView {
     const { signal } = (this.visit = new AbortController());
     do {
       try {
-        const { archive, members } = await api.network();
+        const { archive, members, local } = await api.network();
         if (signal.aborted) return;
-        showHealth(archive, members);
+        showHealth(archive, members, local ?? {});
         this.table.show(members);
         this.showExtents(members);
       } catch (error) {
@@ -76,7 +76,23 @@ export class NetworkView {
   }
 }
 
-function showHealth(self: string, members: api.Member[]): void {
+/** Says what the node has done that the alliance has not confirmed. */
+function describeLocal(self: string, local: api.Local): string[] {
+  const { unconfirmed_since: since, home_lease_ends: ends, queued, queued_since: first } = local;
+  return [
+    since && ends
+      ? `${self} has been cut off from its witnesses since ${moment(since)}. It gives unconfirmed answers until ${moment(ends)}.`
+      : local.cut_off &&
+        `${self} is cut off from its witnesses. It has no home lease, so it shows none of its records.`,
+    queued &&
+      first &&
+      `Not yet saved: ${counted(queued, "change")}, queued on this node's disk since ${moment(first)}.`,
+    local.owes_deletes &&
+      "Deletes take effect at once, but are only queued: an earlier process of this node was not seen to end.",
+  ].filter((text) => typeof text === "string");
+}
+
+function showHealth(self: string, members: api.Member[], local: api.Local): void {
   const figure = (value: string, name: string, alarming = false) =>
     h("div", alarming ? "figure alarming" : "figure", h("b", "", value), " ", name);
   const count = (state: (typeof states)[number]): number => members.filter((m) => stateOf(m) === state).length;
@@ -101,6 +117,7 @@ function showHealth(self: string, members: api.Member[]): void {
       figure(duration(members.reduce((most, m) => Math.max(most, m.load_ms), 0)), "Longest queue"),
     ),
     h("div", { className: members.length > 200 ? "cells many" : "cells", ariaHidden: "true" }, ...cells),
+    ...describeLocal(self, local).map((text) => h("p", "", h("strong", "", text))),
     apart.length > 0 &&
       h("p", "", `${self} has no link to these members, though they are running: ${apart.join(", ")}.`),
   );

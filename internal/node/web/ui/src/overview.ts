@@ -109,6 +109,7 @@ export class Overview {
       byId("scale-most").textContent = buckets.length > 0 ? number(buckets[0].frequency) : "";
       note.textContent = [
         buckets.length > 0 ? `${buckets[0].frequency === 1 ? "match" : "matches"} a tile` : "No tiles in sight",
+        partial?.unconfirmed_since && "unconfirmed",
         partial &&
           `partial, with ${partial.missing.length > 0 ? `${counted(partial.missing.length, "archive")} missing` : "the roster in doubt"}`,
         undrawn > 0 && `${number(undrawn)} not drawn`,

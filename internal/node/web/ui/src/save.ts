@@ -101,7 +101,9 @@ async function save(
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
   const lacks = missing.size
     ? `it may lack records of ${[...missing].slice(0, 10).join(", ")}`
-    : "the roster is in doubt";
+    : page.coverage.unconfirmed_since
+      ? "this node is cut off, so its records are unconfirmed"
+      : "the roster is in doubt";
   return `Saved ${counted(items.length, "record")}.${partial ? ` The file is partial: ${lacks}.` : ""}`;
 }
 

@@ -1079,6 +1079,24 @@ scenario("asking again counts again, on any page", async (page) => {
   }
 });
 
+scenario("a node that is cut off says what is unconfirmed, and what is only queued", async (page) => {
+  const since = "2027-03-04T05:06:07.5Z";
+  const change = (/** @type {string} */ glob, /** @type {(json: any) => void} */ edit) =>
+    page.route(glob, async (route) => {
+      const json = await (await route.fetch()).json();
+      edit(json);
+      await route.fulfill({ json });
+    });
+  await change("**/search", (json) => Object.assign(json.coverage, { status: "partial", unconfirmed_since: since }));
+  await change("**/network", (json) => {
+    json.local = { cut_off: true, unconfirmed_since: since, home_lease_ends: since, queued: 3, queued_since: since };
+  });
+  await open(page, { q: "reef" });
+  await shows(page, "[data-status=partial] #verdict", /Unconfirmed answer.*cut off .* since 2027-03-04 05:06 UTC/);
+  await page.getByRole("link", { name: "Network" }).click();
+  await shows(page, "#health", /unconfirmed answers until.*Not yet saved: 3 changes/);
+});
+
 scenario("a paused node is named, and so is the gap that it left in paging", async (page) => {
   signal(1, "SIGSTOP");
   try {
