@@ -97,8 +97,8 @@ func TestANodeThatIsCutOffAnswersItsOwnClientsUntilItsHomeLeaseEnds(t *testing.T
 		o.dropLine()
 		o.wantAtHome(o.Node, 2)
 		queued := o.Queue(Put("c", "erosion", nil, 3))
-		if o.ended(queued); !queued.Queued() {
-			t.Fatal(queued.Err)
+		if err := o.ended(queued); !queued.Queued() {
+			t.Fatal(err)
 		}
 		o.wantAtHome(o.Node, 3)
 		if s := o.searchAt(o.Node, func(r *planner.Request) { r.MinCoverage = 1 }); s.Coverage.Status != coverage.Refused {
