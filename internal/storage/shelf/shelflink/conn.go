@@ -3,7 +3,7 @@
 //
 //	frame:  | length of the body u32 | number of the call u64 | body |     little-endian; an empty body cancels the call
 //
-// The number is odd for a call that is shelf.Unhurried.
+// The number is odd for a call that is unhurried: see shelf.Unhurried, and crowdedAt.
 package shelflink
 
 import (

@@ -46,3 +46,18 @@ func TestAReplyWaitsOnlyForOtherUnhurriedCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuickCallIsUnhurriedOnlyAmongOthers(t *testing.T) {
+	l := &line{out: newOutbox(), open: map[uint64]func([]byte, error){}}
+	send := func(lane shelf.Lane) uint64 {
+		call, _ := l.send([]byte{1}, lane, func([]byte, error) {}, 0)
+		return call
+	}
+	first, second, third, file := send(shelf.Quick), send(shelf.Quick), send(shelf.Quick), send(shelf.Bulk)
+	for _, call := range []uint64{first, second, third} {
+		l.take(call)
+	}
+	if isUnhurried(second) || !isUnhurried(third) || isUnhurried(file) || isUnhurried(send(shelf.Quick)) {
+		t.Errorf("the calls are %d, %d, %d, %d and %d", first, second, third, file, l.last)
+	}
+}

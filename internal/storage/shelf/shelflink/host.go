@@ -23,6 +23,8 @@ const (
 	// deafAfter is how long a quick lane may bring no reply before the connections to its shelf are made anew. TCP's own
 	// retries can be minutes apart after a long cut.
 	deafAfter = 12 * time.Second
+	// A quick call that finds crowdedAt others open is unhurried too. A lone client never waits, and from about 200 calls a second all share their packets.
+	crowdedAt = 2
 )
 
 // Host is the shelf.Host of a real process. It opens no socket and starts no goroutine until it is used.
@@ -92,12 +94,12 @@ func (h *Host) Now() time.Duration { return time.Since(h.began) }
 
 // Call implements shelf.Host.
 func (h *Host) Call(to *layout.Shelf, lane shelf.Lane, request []byte, done func([]byte, error)) (cancel func()) {
-	now, odd := h.Now(), uint64(0)
+	now, r := h.Now(), route{to.Key, to.Addr, lane}
 	if lane == shelf.Unhurried {
-		lane, odd = shelf.Quick, 1
+		r.lane = shelf.Quick
 	}
-	l := h.lineFor(route{to.Key, to.Addr, lane}, now)
-	call, err := l.send(request, odd, done, now)
+	l := h.lineFor(r, now)
+	call, err := l.send(request, lane, done, now)
 	if l.out.send(); err != nil {
 		done(nil, err)
 	}
@@ -205,13 +207,16 @@ func (l *line) state(lane shelf.Lane, now time.Duration) lineState {
 	return usable
 }
 
-func (l *line) send(request []byte, odd uint64, done func([]byte, error), now time.Duration) (call uint64, _ error) {
+func (l *line) send(request []byte, lane shelf.Lane, done func([]byte, error), now time.Duration) (call uint64, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.err != nil {
 		return 0, l.err
 	}
-	if l.last = l.last&^1 + 2 + odd; !l.out.putCall(l.last, request) {
+	if l.last = l.last&^1 + 2; lane == shelf.Unhurried || lane == shelf.Quick && len(l.open) >= crowdedAt {
+		l.last++
+	}
+	if !l.out.putCall(l.last, request) {
 		return 0, errors.Join(shelf.ErrUnreachable, shelf.ErrBusy)
 	}
 	if l.open[l.last] = done; l.askedAt == 0 {
