@@ -156,7 +156,7 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 	a.rate.add(now.Mono)
 	a.cfg.Admission.Heard(now.Mono, from.Member(), req.Report)
 	if !a.cfg.Admission.AskTooLate(now.Mono, sender.Waited, req.Budget) &&
-		a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.delay(now.Mono, from), req.Bid) &&
+		a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.delay(now.Mono, sender), req.Bid) &&
 		a.queue.Push(&job{Work: req, From: from, Exchange: sender.Exchange, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		if a.cfg.Wake(); a.queue.NeedsWorker() {
 			a.cfg.Go(a.serveWhileNeeded)
@@ -169,11 +169,13 @@ func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []
 }
 
 // delay returns what an ask would wait for. Shelves are a head's disk.
-func (a *Answerer) delay(now time.Duration, from wire.MachineID) admission.Delay {
-	d := a.queue.Delay(now, from)
+func (a *Answerer) delay(now time.Duration, sender wire.ReturnAddress) admission.Delay {
+	const prompt = 2 * time.Millisecond
+	d := a.queue.Delay(now, sender.Machine)
 	if a.cfg.Store != nil {
 		d.Disk = max(d.Disk, a.cfg.Store.Shelves().Backlog())
 	}
+	d.Clear = d.Clear && d.Disk == 0 && sender.Waited < prompt
 	return d
 }
 

@@ -36,6 +36,7 @@ type Controller struct {
 	// longest is of the waits of clients' requests for a core.
 	longest peak
 	passage passage
+	stalls  stalls
 
 	mu sync.Mutex
 	// Go starts some searches at once while most queue, so their spells follow a mean, which is unclamped.
@@ -84,7 +85,8 @@ func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) boo
 	c.passage.noteSearch(now)
 	lag += queued.Disk
 	c.note(now, lag, lag+queued.Common)
-	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now))
+	c.stalls.note(now, queued)
+	return bid.Meets(ownPrice(queued.Line)) && (bid.Meets(c.OwnPrice(now)) || bid.Meets(ownPrice(queued.Common)) && c.MerelySlow(now) || c.catchesUp(now))
 }
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.

@@ -30,7 +30,7 @@ func TestAShelfThatStaysBehindTurnsAwayLowBidsAndTellsItsLag(t *testing.T) {
 		return nil
 	}
 	var last []byte
-	for turn := range 200 {
+	for turn := range 300 {
 		if turn == 10 && call(1, true) != nil {
 			t.Error("a short queue has a price")
 		}
