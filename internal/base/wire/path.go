@@ -34,6 +34,12 @@ const remoteTrip = 560 * time.Millisecond
 // Remote reports whether one of the two machines seems to be on a geostationary line.
 func (p Path) Remote() bool { return p.RTT >= remoteTrip }
 
+// thinRate is 4 Mbit/s, in bytes a second.
+const thinRate = 500_000
+
+// Thin reports whether the machine's uplink is so slow that it should send little but its own news, and that only once.
+func (p Path) Thin() bool { return p.Rate != 0 && p.Rate < thinRate }
+
 // LinkState says whether messages are likely to get through.
 type LinkState uint8
 

@@ -95,7 +95,7 @@ func (w *Write) propose() time.Duration {
 	if len(w.ops) > 0 && w.ops[0].Queued != nil {
 		w.ops[0].Queued()
 	}
-	w.began, w.state = w.countsFrom(), AwaitingRegister
+	w.began, w.state = w.countsFrom()+w.ticket.Paced(), AwaitingRegister
 	return 0
 }
 

@@ -120,6 +120,8 @@ func (w *Write) commit() (err error) {
 	w.ticket, err = w.member.Witness.Committed(w.at.cfg.Clock(), w.token.Seq, w.wake)
 	if w.state = AwaitingWitnesses; w.ticket == nil {
 		w.state = AwaitingLeases
+	} else {
+		w.began += w.ticket.Paced()
 	}
 	return err
 }

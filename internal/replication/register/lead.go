@@ -183,7 +183,7 @@ func (r *reign) owesRound() bool {
 
 func (m *Machine) mayBeginRound(now clock.Instant) bool {
 	r := &m.reign
-	return r.waitingAt == never || m.reached(now, r.beganAt+max(r.usual/8, roundGap))
+	return m.reached(now, m.pacedTo()) && (r.waitingAt == never || m.reached(now, r.beganAt+max(r.usual/8, roundGap)))
 }
 
 // Refresh has a leader look now whether its witnesses need a newer manifest.

@@ -101,6 +101,7 @@ type Machine struct {
 	since   time.Duration // when it was entered
 	mandate Mandate
 	sole    Sole
+	pace    pace
 	spacing func(now time.Duration) time.Duration // see SpaceRounds
 	book
 	// best is the highest tail that a witness has shown, and highest the highest epoch that anyone is known to have claimed.

@@ -283,5 +283,6 @@ func (m *Machine) sendWitness(now clock.Instant, p *peer, r *Message) {
 		p.usual = m.cfg.Witnesses.Path(p.key).RTT
 	}
 	m.cfg.Witnesses.Send(p.key, r)
+	m.charge(now, p, r)
 	m.noteTransit(now, p, r) // with the manifest that Send has added
 }

@@ -15,6 +15,7 @@ type Ticket struct {
 	machine *Machine
 	seq     uint64
 	after   time.Duration // its round is the first to be committed of those that began later
+	paced   time.Duration // see Paced
 	round   *round
 	fence   *round
 	wake    func()
@@ -112,7 +113,7 @@ func (m *Machine) enqueue(now clock.Instant, t *Ticket, reigns bool) {
 		return
 	}
 	t.after, t.fence, m.reign.tickets = m.stamp(now), m.reign.fence, append(m.reign.tickets, t)
-	if m.timekeeper == nil {
+	if t.paced = max(m.pacedTo()-now.Mono, 0); m.timekeeper == nil {
 		m.timekeeper, m.keptAt = t, longAgo
 	}
 }

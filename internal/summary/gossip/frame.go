@@ -31,7 +31,7 @@ const (
 	flagListing                 // the items are the sender's listing
 	flagUnheard                 // the sender has not heard from the receiver lately, so that direction may be cut
 	flagShort                   // the items are encoded as in item.go, and not as in released.go
-	flagThin                    // the sender's uplink is under thinRate
+	flagThin                    // the sender's uplink is thin; see wire.Path
 	flagQuiet                   // the receiver is excused (lines.go)
 )
 

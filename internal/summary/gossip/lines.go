@@ -9,12 +9,9 @@ import (
 
 // A node passes on about as much news as it takes in, which is more than a thin uplink carries. So a neighbour on a thin
 // or remote line is left to send its own news, for as long as others can bring the rest.
-const (
-	// thinRate is 4 Mbit/s, in bytes a second.
-	thinRate = 500_000
-	// choices is among how many of its nearest successors a node prefers those with better paths.
-	choices = 8
-)
+
+// choices is among how many of its nearest successors a node prefers those with better paths.
+const choices = 8
 
 // role is what a node wants of a neighbour, beyond the news of that one's own member.
 type role uint8
@@ -27,8 +24,7 @@ const (
 
 // ownLineIsThin is what flagThin says.
 func (g *Gossip) ownLineIsThin() bool {
-	rate := g.cfg.Net.Path(g.cfg.Self.Machine(g.cfg.Ordinal)).Rate
-	return rate != 0 && rate < thinRate
+	return g.cfg.Net.Path(g.cfg.Self.Machine(g.cfg.Ordinal)).Thin()
 }
 
 func (g *Gossip) weak(l *link) bool { return l.thin || g.cfg.Net.Path(l.id).Remote() }

@@ -14,7 +14,7 @@ import (
 )
 
 // Nearly every version of a busy owner names a new small tier, and a quarter of the keepers keep one of its layers.
-// So the owner sends them unasked, ahead of the manifest. In a large alliance it sends each to one keeper
+// So the owner sends them unasked, ahead of the manifest. In a large alliance, or on a thin line, it sends each to one keeper
 // of the group, the relay, which passes on all that it has had in one message. A layer that is lost is fetched.
 const (
 	// maxOffer is the largest layer that is taken unasked, as it is stored.
@@ -159,7 +159,7 @@ func (k *Keeper) sendOffer(group, turn int, message []byte) {
 	if !ok || len(message) == 1 {
 		return
 	}
-	if k.small.Load() {
+	if k.small.Load() && !k.cfg.Net.Path(k.machine()).Thin() {
 		k.sendToGroup(group, chosen, message)
 	} else {
 		message[0] = msgRelay

@@ -29,6 +29,13 @@ var thinLimit = ratelimit.Limit{PerSecond: 2 * smallAnswer, Burst: smallAnswer}
 
 func (k *Keeper) thinLine() bool { return k.cfg.ThinLine != nil && k.cfg.ThinLine() }
 
+func (k *Keeper) machine() wire.MachineID {
+	if k.cfg.OwnOnly {
+		return k.cfg.Self.Machine(1)
+	}
+	return k.cfg.Self.FirstMachine()
+}
+
 // maxSpeed bounds speedOf, and maxChunks one answer.
 const maxSpeed, maxChunks = 8, 4
 
@@ -39,11 +46,7 @@ func speedOf(layerSize int) int { return min(max(layerSize/(2<<20), 1), maxSpeed
 // serveLimit is transferLimit, or half of this machine's uplink if that is less. More would only wait in its queues until the
 // keepers had given up and asked again.
 func (k *Keeper) serveLimit() ratelimit.Limit {
-	self := k.cfg.Self.FirstMachine()
-	if k.cfg.OwnOnly {
-		self = k.cfg.Self.Machine(1)
-	}
-	if rate := int64(k.cfg.Net.Path(self).Rate); rate > 0 && rate/2 < transferLimit.PerSecond {
+	if rate := int64(k.cfg.Net.Path(k.machine()).Rate); rate > 0 && rate/2 < transferLimit.PerSecond {
 		return ratelimit.Limit{PerSecond: (rate + 1) / 2, Burst: 2*chunkSize + smallAnswer}
 	}
 	return transferLimit

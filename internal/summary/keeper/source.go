@@ -63,7 +63,7 @@ func (k *Keeper) help(member, owner wire.NodeID) {
 func (k *Keeper) pickSource(f *fetch, later int) wire.NodeID {
 	turn := f.failures + f.bad + later
 	switch {
-	case f.cheap():
+	case f.cheap() && !k.cfg.Net.Path(k.machineOf(f.owner, f.owner)).Thin():
 	case f.duty:
 		above := slices.DeleteFunc(k.ancestors(k.cfg.Self, f.owner), func(id wire.NodeID) bool {
 			return !k.reachable(id) || k.cfg.Net.Path(id.FirstMachine()).Grade() >= wire.Poor

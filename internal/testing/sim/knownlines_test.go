@@ -103,30 +103,6 @@ func TestKnownThinUplinkThatAFewWritesFill(t *testing.T) {
 	})
 }
 
-// The archive has no match. Its mirror is down, and it has been sent writes for 30 s.
-func TestKnownGeostationaryArchiveThatSpoilsSearches(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		play := func(change func([]links.Machine)) served {
-			w := onLines(t, seed, 8, true, change)
-			write := func() *Write { return w.Nodes[0].Write(w.wordy(5)) }
-			w.Nodes[0].Mirror.Crash()
-			w.Advance(15 * time.Second)
-			for range 150 {
-				write()
-				w.Advance(200 * time.Millisecond)
-			}
-			return serve(t, w, "dredging", 30*time.Second, write)
-		}
-		ashore := play(func([]links.Machine) {})
-		afloat := play(func(m []links.Machine) {
-			m[0].Up, m[0].Down, m[0].Access, m[0].Buffer = .25*mbit, 2*mbit, 600*time.Millisecond, 600*time.Millisecond
-		})
-		if t.Logf("ashore %+v, afloat %+v", ashore, afloat); ashore.searches < .95 || afloat.searches > .7 {
-			t.Error("wanted searches to be incomplete beside the geostationary line alone, as docs/known-issues.md says")
-		}
-	})
-}
-
 func TestKnownNodeWithNoTCPThatKeepsTheLead(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		outage := func(fault func(*Node)) time.Duration {
