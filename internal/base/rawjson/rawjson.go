@@ -50,14 +50,16 @@ const escapeSize = len(`\u0000`)
 
 var escaped = [256]byte{'"': '"', '\\': '\\', '/': '/', 'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t'}
 
+// EscapedUnit reads the \u escape that a text starts with.
+func EscapedUnit(text string) (r rune) {
+	for _, digit := range []byte(text[2:escapeSize]) {
+		r = r<<4 | rune((digit+digit>>6*9)&0xf) // the letters have bit 6
+	}
+	return r
+}
+
 func appendUnescaped(dst []byte, text string) []byte {
 	const size = escapeSize
-	unit := func(text string) (r rune) {
-		for _, digit := range []byte(text[2:size]) {
-			r = r<<4 | rune((digit+digit>>6*9)&0xf) // the letters have bit 6
-		}
-		return r
-	}
 	for {
 		at := strings.IndexByte(text, '\\')
 		if at < 0 || at == len(text)-1 {
@@ -67,9 +69,9 @@ func appendUnescaped(dst []byte, text string) []byte {
 			dst, text = append(dst, escaped[text[1]]), text[2:]
 			continue
 		}
-		r := unit(text)
+		r := EscapedUnit(text)
 		if text = text[size:]; utf16.IsSurrogate(r) && len(text) >= size && text[:2] == `\u` {
-			if pair := utf16.DecodeRune(r, unit(text)); pair != utf8.RuneError {
+			if pair := utf16.DecodeRune(r, EscapedUnit(text)); pair != utf8.RuneError {
 				r, text = pair, text[size:]
 			}
 		}

@@ -11,9 +11,9 @@ import (
 // A Scanner validates a JSON text (RFC 8259), and in the same pass notes the Nodes of its outer levels. A library takes
 // a pass to validate and another for each level, which was half of reading a record. The zero Scanner is ready.
 type Scanner struct {
-	// Spaced says that there is white space between tokens, and ASCII that the text has no other character.
+	// Spaced says that there is white space between tokens, and ASCII that the text has no other character, and no \u escape.
 	Spaced, ASCII bool
-	// Odd says that there is a \u escape, an exponent, or a number that may not fit a float64.
+	// Odd says that there is an escaped surrogate, an exponent, or a number that may not fit a float64.
 	Odd bool
 	// Depth is how deep objects and lists nest.
 	Depth int
@@ -182,7 +182,8 @@ func (s *Scanner) quoted(i int) (end int, escapes bool) {
 					return invalid, true
 				}
 			}
-			i, s.Odd = i+escapeSize, true
+			s.Odd = s.Odd || s.text[i+2]|0x20 == 'd' && s.text[i+3] >= '8'
+			i, s.ASCII = i+escapeSize, false
 		default:
 			return invalid, true
 		}

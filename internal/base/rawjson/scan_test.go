@@ -13,7 +13,7 @@ import (
 func FuzzScan(f *testing.F) {
 	for _, text := range []string{
 		"", " ", `-`, `-0.0e+1`, `01`, `1.`, `1e`, `[1,]`, `[,1]`, `{"a":1,}`, `{"a"1}`, `{"a":}`, `{1:1}`, `tru`,
-		`"\u12g4"`, `"\ud800"`, `"\`, `"12345678\x"`, "\"12345678\n12345678\"", `"éééééééé\"ééééé"`, ` { "a" : { "b" : [ ] } , "c" : [{"d":1}] } `, `{} x`,
+		`"\u12g4"`, `"\ud800"`, `"\u00e9"`, `"\`, `"12345678\x"`, "\"12345678\n12345678\"", `"éééééééé\"ééééé"`, ` { "a" : { "b" : [ ] } , "c" : [{"d":1}] } `, `{} x`,
 		`{"a\n":{"b":["c\t",1,{"d":[2]},["e"]]},"f":[["g",3],{"h":{"i":4}},"j"]}`, `"` + strings.Repeat("x", 62) + `"`, `"` + strings.Repeat("x", 62) + `\n`,
 		`[1e999]`, "[" + strings.Repeat("9", 400) + "]", strings.Repeat("[", 65) + strings.Repeat("]", 65),
 	} {
@@ -27,7 +27,7 @@ func FuzzScan(f *testing.F) {
 		} else if !valid {
 			return
 		}
-		if s.Spaced == bytes.Equal(data, pretty.Ugly(data)) || s.ASCII == slices.ContainsFunc(data, func(c byte) bool { return c >= 0x80 }) {
+		if s.Spaced == bytes.Equal(data, pretty.Ugly(data)) || s.ASCII && slices.ContainsFunc([]byte(s.Value(s.Root()).Text()+string(data)), func(c byte) bool { return c >= 0x80 }) {
 			t.Errorf("%q: spaced is %v, and ASCII %v", data, s.Spaced, s.ASCII)
 		}
 		wantNodes(t, &s, s.Root(), 1)

@@ -51,7 +51,9 @@ type converter struct {
 	checker record.Batch
 	// written is the title and the description of the row, and marked the names of its other text.
 	written [2]string
-	marked  []string
+	// paragraphs are the offsets at which those of that description start.
+	paragraphs []int
+	marked     []string
 	// lossy has the columns of which the title, the description or the tags hold only the texts.
 	lossy []string
 	doubt error // about the first of the row's numbers that has two readings
@@ -164,11 +166,11 @@ func (c *converter) appendText(b []byte) []byte {
 		switch f := c.prose(name, "\n"); {
 		case text.text == "" && (f.text != "" || name == "description"):
 			text = f
-		case f.text != "" && !hasParagraph(text.text, f.text): // as in an exported table
+		case f.text != "" && !hasParagraph(text.text, appendParagraphs(nil, text.text), f.text): // as in an exported table
 			text = field{text: text.text + "\n\n" + f.text}
 		}
 	}
-	c.written = [2]string{title.text, text.text}
+	c.written, c.paragraphs = [2]string{title.text, text.text}, appendParagraphs(c.paragraphs[:0], text.text)
 	return appendProse(b, "description", text)
 }
 

@@ -51,6 +51,8 @@ type item struct {
 	columns fields // cells, the properties of a Feature, or the members of another object
 	members fields // of a Feature, other than its type and properties
 	scanner *rawjson.Scanner
+	// goodSystem is the last coordinate system that an earlier row named, and that passed. Judging one is slow.
+	goodSystem string
 }
 
 // read fills the item again from a row.

@@ -22,7 +22,7 @@ func (c *converter) mark(name string, f field) {
 				break
 			}
 		}
-	} else if text == c.written[0] || hasParagraph(c.written[1], text) || text != "" && strings.IndexByte("{[", text[0]) >= 0 && gjson.Valid(text) {
+	} else if text == c.written[0] || hasParagraph(c.written[1], c.paragraphs, text) || text != "" && strings.IndexByte("{[", text[0]) >= 0 && gjson.Valid(text) {
 		return
 	}
 	isCode := c.layout.codes[f.name] && allDigits(text) && !c.layout.times.uses(f.name)
@@ -48,18 +48,24 @@ func isTimestamp(text string) bool {
 		len(text) <= 10 && strings.Count(text, "/") == 2 && strings.Trim(text, "0123456789/") == "" || isDate(text)
 }
 
-// hasParagraph reports whether part is all of text, or stands in it between blank lines.
-func hasParagraph(text, part string) bool {
-	for {
-		if rest, ok := strings.CutPrefix(text, part); ok && (rest == "" || strings.HasPrefix(rest, "\n\n")) {
-			return true
+// appendParagraphs appends the offsets at which those of a text start.
+func appendParagraphs(starts []int, text string) []int {
+	for start := 0; ; {
+		starts = append(starts, start)
+		length := strings.Index(text[start:], "\n\n")
+		if length < 0 {
+			return starts
 		}
-		at := strings.Index(text, "\n\n")
-		if at < 0 || len(text) < len(part) {
-			return false
-		}
-		text = text[at+2:]
+		start += length + len("\n\n")
 	}
+}
+
+// hasParagraph reports whether part is all of text, or stands in it between blank lines.
+func hasParagraph(text string, paragraphs []int, part string) bool {
+	return slices.ContainsFunc(paragraphs, func(start int) bool {
+		rest, ok := strings.CutPrefix(text[start:], part)
+		return ok && (rest == "" || strings.HasPrefix(rest, "\n\n"))
+	})
 }
 
 func (c *converter) appendMarks(b []byte) []byte {

@@ -232,7 +232,7 @@ func TraitOf(column string) string {
 func IsMade(name string, value, properties gjson.Result) bool {
 	if name == "title" || name == "description" {
 		for other, part := range properties.ForEach {
-			if other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, part.String()) {
+			if other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, appendParagraphs(nil, value.Str), part.String()) {
 				return true
 			}
 		}

@@ -149,13 +149,16 @@ func (p *positionLayout) chooseSystem(s *sample, plain bool) error {
 }
 
 // checkSystem refuses a row unless the system that it names is known to be like WGS 84.
-func (p *positionLayout) checkSystem(columns fields) error {
+func (p *positionLayout) checkSystem(it *item) error {
 	for _, name := range p.systems {
-		if system := columns.value(name); system != "" && !mayBeWGS84(system) {
-			return otherSystem(name, system)
+		if system := it.columns.value(name); system != "" && system != it.goodSystem {
+			if !mayBeWGS84(system) {
+				return otherSystem(name, system)
+			}
+			it.goodSystem = system
 		}
 	}
-	if datum := columns.value(p.datum); datum != "" && isOtherDatum(datum) {
+	if datum := it.columns.value(p.datum); datum != "" && isOtherDatum(datum) {
 		return otherSystem(p.datum, datum)
 	}
 	return nil
@@ -342,8 +345,8 @@ func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, er
 	}
 	switch {
 	case p.assumeWGS84 || geometry == "" && err == nil:
-	case inColumns && p.checkSystem(it.columns) != nil:
-		err = p.checkSystem(it.columns)
+	case inColumns && p.checkSystem(it) != nil:
+		err = p.checkSystem(it)
 	case err == nil:
 		err = it.checkOwnCRS(geometry)
 	}

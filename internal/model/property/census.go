@@ -118,6 +118,9 @@ type Counter struct {
 	index  map[string]int // of those
 	at     int            // of the last, since records tend to have their properties in one order
 	folded []byte
+
+	folds     map[string]string
+	foldBytes int
 }
 
 // Add is the Visitor for Reader.Extras.
@@ -136,9 +139,23 @@ func (c *Counter) Add(name string, v Value, t Type) {
 	e.Types |= t
 	bin := v.bin()
 	if e.widen(v.Kind(), bin, bin); v.Kind() == Text && !e.manyTexts {
-		c.folded = appendFolded(c.folded[:0], string(v), censusFold)
+		c.folded = appendFolded(c.folded[:0], string(v), c.fold)
 		e.addText(hashText(wire.Lent(c.folded)))
 	}
+}
+
+// fold is censusFold, which is slow. Only properties with few texts come here, so it remembers some.
+func (c *Counter) fold(text string) string {
+	const mostBytes, entryBytes = 256 << 10, 64
+	folded, known := c.folds[text]
+	if !known {
+		if c.foldBytes += len(text) + entryBytes; c.folds == nil || c.foldBytes > mostBytes {
+			c.folds, c.foldBytes = map[string]string{}, 0
+		}
+		folded = censusFold(text)
+		c.folds[text] = folded // appendFolded has made a copy
+	}
+	return folded
 }
 
 func (c *Counter) indexOf(name string) int {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/base/rawjson"
+	"tidewater/internal/base/wire"
 )
 
 // An edit replaces the bytes from start to end of a JSON text.
@@ -112,8 +113,7 @@ func escapedRune(rest []byte) rune {
 	if !bytes.HasPrefix(rest, []byte(`\u`)) {
 		return 0
 	}
-	n, _ := strconv.ParseUint(string(rest[2:escapeSize]), 16, 16)
-	return rune(n)
+	return rawjson.EscapedUnit(wire.Lent(rest))
 }
 
 func overflows(number []byte) bool {

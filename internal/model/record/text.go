@@ -112,7 +112,7 @@ func (p *parser) addField(text string) {
 	if p.buffer = words.Append(p.buffer, text); len(p.buffer) > before {
 		p.buffer = append(p.buffer, '\n')
 	}
-	if (p.Odd || !p.ASCII) && words.HasRadical(text) {
+	if !p.ASCII && words.HasRadical(text) {
 		p.radicals += uint32(max(countWords(text)-countWords(words.WithoutRadicals(text)), 0))
 	}
 }

@@ -79,7 +79,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		}
 		b.derived = append(b.derived, section)
 	}
-	if records.founds = to.Founds; like != nil {
+	if records.isRun = to.IsRun; like != nil {
 		b.coder, b.layout.BookInfo = like.lend(records), like.layout.BookInfo
 	}
 	if b.coder == nil {

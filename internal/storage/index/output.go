@@ -17,8 +17,9 @@ type Output struct {
 	// Spill, if not nil, returns a copy of data that is outside the heap, and valid until the merge returns.
 	// Without it, columns, and terms that are derived anew, take as much memory as they take disk.
 	Spill func(data []byte) ([]byte, error)
-	// Founds says that a large archive will share the segment's phrase book. If it trains one, it does so as for LeastPackedDocs.
-	Founds bool
+	// IsRun says that the segment will soon be merged with many of its like, and so is not worth a phrase book of its own.
+	// It takes a final one however well that suits, and otherwise trains one as for LeastPackedDocs.
+	IsRun bool
 	// Byproducts, if not nil, is set by a Write or Build that succeeds. A merge leaves it as it is.
 	Byproducts *Byproducts
 }

@@ -37,15 +37,15 @@ type bookInfo struct {
 
 // bodies gives access to the bodies of a segment that is about to be written.
 type bodies struct {
-	docs   int
-	founds bool // as in Output
+	docs  int
+	isRun bool // as in Output
 	// at returns the i'th, which is valid until the next call.
 	at func(i int) (body []byte, f *facts)
 }
 
 // served returns how many docs a book for b is trained for.
 func (b bodies) served() int {
-	if b.founds {
+	if b.isRun {
 		return max(b.docs, packedDocs)
 	}
 	return b.docs
@@ -91,7 +91,7 @@ func (s *Segment) lend(b bodies) *coder {
 		!s.layout.packed() || int(info.Docs) < packedDocs && b.served() >= packedDocs {
 		return nil
 	}
-	if c := s.coder(); c != nil && c.cost(b) <= info.Cost*3/2 {
+	if c := s.coder(); c != nil && (b.isRun || c.cost(b) <= info.Cost*3/2) {
 		return c
 	}
 	return nil
@@ -130,7 +130,11 @@ func train(b bodies) (*coder, bookInfo) {
 func trainPhrases(b bodies) (*coder, bookInfo) {
 	c, info := trainWith(b, nil)
 	var text []byte
-	for body := range b.sample(min(passageDocs, b.docs/passageShare+1)) {
+	chosen := min(passageDocs, b.docs/passageShare+1)
+	if chosen == trialDocs { // the trial would be of the passages themselves, and no later segment would seem to suit the book
+		chosen++
+	}
+	for body := range b.sample(chosen) {
 		text = append(text, body[:min(len(body), maxPassages-len(text))]...)
 	}
 	trial := *c

@@ -46,7 +46,7 @@ func (s *Store) stageRun(records []*record.Record) (*stagedFile, error) {
 		if staged != nil && staged.era == b.era && (b.like == nil || !b.like.HasFinalBook()) {
 			b.like = staged
 		}
-		if b.founds = b.like == nil || !b.like.HasFinalBook(); !b.founds {
+		if b.isRun = true; b.like != nil && b.like.HasFinalBook() {
 			letOthersOn()
 		}
 		return s.writeRecords(b, records)

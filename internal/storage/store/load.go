@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"tidewater/internal/storage/index"
 )
@@ -29,12 +28,14 @@ func (s *Store) noteBulk(seg *segment) {
 	}
 }
 
-// mostRuns is how many runs one merge takes. Segments that are too small for so many to fill half of one are merged as
-// usual until they count as runs.
+// mostRuns is how many runs one merge takes. Smaller segments are merged as usual until they count as runs.
 const mostRuns = 256
 
 // isRun reports whether a segment is large enough to wait, during a load, until its like fill a whole one.
-func (l limits) isRun(c candidate) bool { return c.size > max(l.segment/2/mostRuns, 8*l.tiny) }
+func (l limits) isRun(c candidate) bool {
+	const ofLargeRecords = 3 << 20 // a batch of a bulk import makes as many bytes, and that of another does not
+	return c.size >= max(l.segment/mostRuns, 16*l.tiny) || c.bytes >= ofLargeRecords
+}
 
 // Unmerged returns how many records are in runs that Tidy would merge. They are far cheaper to summarise after that.
 func (snap *Snapshot) Unmerged() int64 {
@@ -65,8 +66,7 @@ func (s *Store) pickInLoad(idle []candidate) []candidate {
 }
 
 func (s *Store) pickInBuild(idle []candidate) []candidate {
-	small := sort.Search(len(idle), func(i int) bool { return s.limits.isRun(idle[i]) })
-	if chosen := s.pickInLoad(idle[:small]); len(chosen) > 0 || !s.mayStartLongLocked() {
+	if chosen := s.pickInLoad(slices.DeleteFunc(slices.Clone(idle), s.limits.isRun)); len(chosen) > 0 || !s.mayStartLongLocked() {
 		return chosen
 	}
 	// Batches too small to found a book are merged as soon as they are enough for one, and later bodies are then coded only once.

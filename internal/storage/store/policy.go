@@ -25,6 +25,7 @@ const (
 type candidate struct {
 	part, live int
 	size       int // see limits.size
+	bytes      int64
 	wasteful   bool
 }
 
@@ -52,7 +53,7 @@ func (s *Store) candidatesLocked(snap *Snapshot, fit func(seg *segment, live int
 	var idle []candidate
 	for i, part := range snap.parts {
 		if seg := snap.origins[i].segment; snap.listed(i) && !snap.fenced(i) && !seg.merging && fit(seg, live(part)) {
-			idle = append(idle, candidate{i, live(part), s.limits.size(part), wasteful(part) || seg.hollow.Load()})
+			idle = append(idle, candidate{i, live(part), s.limits.size(part), seg.Size(), wasteful(part) || seg.hollow.Load()})
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })

@@ -83,7 +83,7 @@ type basis struct {
 	horizon uint64
 	clock   record.Time
 	like    *segment // the best lender of that era, whose compression it shares, or nil
-	founds  bool     // as in index.Output
+	isRun   bool     // as in index.Output
 	shipped bool     // it is a copy of another store's, and may draw on the disk's reserve
 }
 
@@ -113,7 +113,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
 		scratch := spiller{store: s}
 		defer scratch.close()
-		return fill(&index.Output{Writer: w, Horizon: b.horizon, Clock: b.clock, Founds: b.founds, Spill: scratch.Spill}, like)
+		return fill(&index.Output{Writer: w, Horizon: b.horizon, Clock: b.clock, IsRun: b.isRun, Spill: scratch.Spill}, like)
 	})
 	s.full.Store(vfs.NoRoom(err))
 	var seg *segment
