@@ -15,6 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
@@ -225,18 +226,31 @@ const MaxTraits = 1 << 16
 // TraitOf returns one name for all the spellings of a column's, and for the property that it may become.
 func TraitOf(column string) string {
 	column = strings.TrimPrefix(column, "source_")
-	return cmp.Or(key(column), strconv.Quote(column))
+	if k := key(column); k != "" {
+		return k
+	}
+	return strconv.Quote(column)
 }
 
 // IsMade reports whether an import may have made one of some properties from the others.
-func IsMade(name string, value, properties gjson.Result) bool {
-	if name == "title" || name == "description" {
-		for other, part := range properties.ForEach {
-			if other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, appendParagraphs(nil, value.Str), part.String()) {
+func IsMade(name string, value, properties rawjson.Value) bool {
+	if name != "title" && name != "description" {
+		return IsAlwaysMade(name)
+	}
+	text := value.Text()
+	paragraphs := appendParagraphs(nil, text)
+	for key, other := range properties.Members() {
+		if name := key.Text(); name != "title" && name != "description" {
+			if part := gjson.Parse(string(other)).String(); part != "" && hasParagraph(text, paragraphs, part) {
 				return true
 			}
 		}
 	}
+	return false
+}
+
+// IsAlwaysMade is IsMade for the names whose values do not matter.
+func IsAlwaysMade(name string) bool {
 	return strings.HasPrefix(name, "tidewater:") || isOneOf(name, "datetime start_datetime end_datetime keywords instruments")
 }
 

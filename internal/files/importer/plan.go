@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/files/idtable"
@@ -78,6 +79,8 @@ type findings struct {
 	// span holds the times of the strangers with a derived id, if there are any.
 	span   *record.Span
 	traits traits
+	// settled is as for traits.add.
+	settled map[rawjson.Value]bool
 	// unmatched is the line of the first bad row that may have a twin, or 0.
 	unmatched int
 	// last is the file's last row, and unended are those of pages that may be cut within them.
@@ -88,7 +91,9 @@ type findings struct {
 	cut      error
 }
 
-func newFindings() findings { return findings{traits: traits{}, compared: map[string]gjson.Result{}} }
+func newFindings() findings {
+	return findings{traits: traits{}, settled: map[rawjson.Value]bool{}, compared: map[string]gjson.Result{}}
+}
 
 func newPlan(im *datafile.File, to *Uploader, l *Load) *plan {
 	im.LoadsInto, im.Vouched = l.Source, l.Whole && im.Fetched.Pages > 0
@@ -254,7 +259,7 @@ func (p *plan) note(r *datafile.Row, f *datafile.Feature) {
 		}
 	}
 	if p.held > 0 && (r.Cells == nil || r.Line <= datafile.FirstLines) { // a table's header shows the rest
-		p.traits.add(f.Parsed(), p.IDPrefix, true)
+		p.traits.add(f.Parsed(), p.IDPrefix, true, p.settled)
 	}
 	switch {
 	case p.stored.Has(f.ID):

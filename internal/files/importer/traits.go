@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/rawjson"
 	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/sources"
@@ -26,17 +27,29 @@ const (
 type traits map[string]int
 
 // add counts a record, and its nulls only if asked to. It leaves out what an import makes of other columns, which flags may change.
-func (t traits) add(rec gjson.Result, prefix string, nulls bool) {
-	if rec.Get("geometry").IsObject() {
+// If settled is not nil, it only matters which traits there are. That then gathers the keys that can add no more, to pass them over.
+func (t traits) add(rec gjson.Result, prefix string, nulls bool, settled map[rawjson.Value]bool) {
+	counts := func(trait string) bool { return settled == nil || t[trait] == 0 }
+	if counts(hasPosition) && rec.Get("geometry").IsObject() {
 		t[hasPosition]++
 	}
-	if _, chosen := twinOf(rec, prefix); !chosen {
-		t[hasID]++
+	if counts(hasID) && !isDerived(rec.Get("id").String(), prefix) {
+		if _, chosen := twinOf(rec, prefix); !chosen {
+			t[hasID]++
+		}
 	}
-	properties := rec.Get("properties")
-	for name, value := range properties.ForEach {
-		if trait := datafile.TraitOf(name.Str); !datafile.IsMade(name.Str, value, properties) && (nulls || value.Type != gjson.Null) && (len(t) < datafile.MaxTraits || t[trait] > 0) {
+	properties := rawjson.Value(rec.Raw).From("properties")
+	for key, value := range properties.Members() {
+		if settled[key] {
+			continue
+		}
+		name := key.Text()
+		trait := datafile.TraitOf(name)
+		if !datafile.IsMade(name, value, properties) && (nulls || !value.IsNull()) && (len(t) < datafile.MaxTraits || t[trait] > 0) {
 			t[trait]++
+		}
+		if settled != nil && len(settled) < datafile.MaxTraits && (t[trait] > 0 || datafile.IsAlwaysMade(name)) {
+			settled[rawjson.Value(strings.Clone(string(key)))] = true
 		}
 	}
 }
@@ -48,8 +61,8 @@ func (p *plan) otherLayout(ctx context.Context, ids []string) (string, error) {
 	stored, named, examples := traits{}, traits{}, 0
 	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, ids, func(part []sources.Listed) {
 		for _, held := range part {
-			stored.add(gjson.ParseBytes(held.Record), p.IDPrefix, false)
-			named.add(gjson.ParseBytes(held.Record), p.IDPrefix, true)
+			stored.add(gjson.ParseBytes(held.Record), p.IDPrefix, false, nil)
+			named.add(gjson.ParseBytes(held.Record), p.IDPrefix, true, nil)
 		}
 		examples += len(part)
 	})
@@ -141,7 +154,7 @@ var spelledTime = sync.OnceValue(func() *regexp.Regexp {
 func agrees(row, stored gjson.Result) bool {
 	columns, properties := row.Get("properties").Map(), stored.Get("properties")
 	for name, was := range properties.ForEach {
-		if is, has := columns[name.Str]; has && is.String() != was.String() && !spelledTime().MatchString(was.String()) && !datafile.IsMade(name.Str, was, properties) {
+		if is, has := columns[name.Str]; has && is.String() != was.String() && !spelledTime().MatchString(was.String()) && !datafile.IsMade(name.Str, rawjson.Value(was.Raw), rawjson.Value(properties.Raw)) {
 			return false
 		}
 	}
