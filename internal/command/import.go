@@ -131,6 +131,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	if err := o.greet(ctx, errOut); err != nil {
 		return err
 	}
+	if o.load.Bulk {
+		o.Scanning = func(size int64) func(int64) { return logScanning(errOut, size) }
+	}
 	im, err := o.open(ctx, path)
 	if err != nil {
 		return printableError{err}

@@ -49,11 +49,21 @@ func (o *importOptions) importEach(cmd *cobra.Command, paths []string) error {
 // logProgress stands in for the bar where there is no terminal. It writes a line for each hundredth of a large file.
 func logProgress(w io.Writer, size int64) func(read int64) {
 	const leastStep = 64 << 20
-	step, shown := max(size/100, leastStep), int64(0)
+	return logSteps(w, size, max(size/100, leastStep), "read")
+}
+
+// logScanning writes a line for each tenth of a pass that only looks through a very large file.
+func logScanning(w io.Writer, size int64) func(read int64) {
+	const leastStep = 256 << 20
+	return logSteps(w, size, max(size/10, leastStep), "looked through")
+}
+
+func logSteps(w io.Writer, size, step int64, done string) func(read int64) {
+	shown := int64(0)
 	return func(read int64) {
 		if read/step > shown {
 			shown = read / step
-			fmt.Fprintf(w, "%d%% of the file is read\n", read*100/size)
+			fmt.Fprintf(w, "%d%% of the file is %s\n", read*100/size, done)
 		}
 	}
 }

@@ -97,21 +97,15 @@ func (im *File) laterCodes(ctx context.Context) (names []string, _ error) {
 	for name := range im.layout.wholes {
 		all[name] = new(codeSigns)
 	}
-	var it item
-	for r := range p.rows(im.format) {
-		if p.rowsRead%chunkRows == 0 && ctx.Err() != nil {
-			break
-		}
-		if it.read(&r, im.format) == nil {
-			all.add(it.columns)
-		}
+	for _, it := range p.items(ctx, im.format) {
+		all.add(it.columns)
 	}
 	for name, e := range all {
 		if e.hasPadded() {
 			names = append(names, name)
 		}
 	}
-	return names, cmp.Or(p.err, ctx.Err())
+	return names, p.err
 }
 
 // mayHavePadded reports whether a text has digits that stand alone, and begin with a zero or are too many for a number.

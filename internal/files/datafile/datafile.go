@@ -104,6 +104,14 @@ func newImport(o Options) (*File, error) {
 // Size is that of the file once unpacked, in bytes.
 func (im *File) Size() int64 { return im.size }
 
+// Scanning returns what to tell of the bytes read so far, in one pass that only looks through the file.
+func (im *File) Scanning() func(bytes int64) {
+	if im.options.Scanning == nil {
+		return func(int64) {}
+	}
+	return im.options.Scanning(im.size)
+}
+
 // Close releases the file.
 func (im *File) Close() error {
 	if im.original != nil && im.original != im.file {

@@ -263,3 +263,31 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+func TestAPassThatLooksThroughAFileTellsHowFarItIsAndEndsWithItsContext(t *testing.T) {
+	table := []byte("sample_id,date\n")
+	for i := range 100_000 {
+		table = fmt.Appendf(table, "s%d,2020-01-01\n", i)
+	}
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, table, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, stopAt := range []int64{int64(len(table)) + 1, headSize + chunkBytes} {
+		ctx, cancel := context.WithCancel(t.Context())
+		furthest := int64(0)
+		im, err := Open(ctx, path, Options{Scanning: func(int64) func(int64) {
+			return func(bytes int64) {
+				if furthest = max(furthest, bytes); bytes >= stopAt {
+					cancel()
+				}
+			}
+		}})
+		if stops := ctx.Err() != nil; errors.Is(err, context.Canceled) != stops || (furthest < int64(len(table))) != stops {
+			t.Errorf("stopped at %d of %d bytes, it read %d: %v", stopAt, len(table), furthest, err)
+		}
+		if cancel(); err == nil {
+			im.Close()
+		}
+	}
+}

@@ -107,15 +107,8 @@ func (im *File) chooseID(ctx context.Context, s *sample) (string, error) {
 	defer values.Close()
 	all, filled, distinct := sample{}, map[string]int{}, map[string]int{}
 	suits := map[string]bool{}
-	var it item
 	p := im.newPass()
-	for r := range p.rows(im.format) {
-		if ctx.Err() != nil {
-			return "", ctx.Err()
-		}
-		if it.read(&r, im.format) != nil {
-			continue
-		}
+	for _, it := range p.items(ctx, im.format) {
 		for _, f := range it.columns {
 			suited, known := suits[f.name]
 			if !known {

@@ -59,8 +59,11 @@ func (e *spellings) add(text string) {
 	if !mayBeNumber(text) {
 		return
 	}
-	if slices.ContainsFunc(strings.Split(text, ","), func(part string) bool { return len(part) != 3 || part[0] == '0' }) {
-		e.uneven++
+	for part := range strings.SplitSeq(text, ",") {
+		if len(part) != 3 || part[0] == '0' {
+			e.uneven++
+			break
+		}
 	}
 	if !strings.ContainsAny(text, ".,") {
 		if isPlainNumber(text) {

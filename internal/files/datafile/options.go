@@ -39,6 +39,10 @@ type Options struct {
 	Encoding       string // of a file without a byte order mark; UTF-8 if empty
 	LooseQuotes    bool
 	MultilineCells bool // a quoted cell is one even if each of its lines could be a row of text
+
+	// Scanning, if not nil, is called at the start of each pass that looks through a file of some size and loads nothing.
+	// Its result is told of the bytes read so far.
+	Scanning func(size int64) func(bytes int64)
 }
 
 // noColumn is given for the id, a time of day, an end or tags, to say that no column holds it.

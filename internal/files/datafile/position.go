@@ -253,6 +253,9 @@ func findPair(s *sample) (name string, latFirst bool) {
 
 // cutPair splits "(41.5, -70.6)", "41,5; -70,6" and "41.5 -70.6". It returns nothing for other text.
 func cutPair(text string) (first, second string) {
+	if text == "" {
+		return "", ""
+	}
 	for _, separator := range []string{";", "/", ", ", ",", " "} {
 		if parts := strings.Split(strings.Trim(text, "()[] "), separator); len(parts) == 2 && (separator != "," && separator != " " || strings.Contains(text, ".")) {
 			return strings.TrimSpace(parts[0]), strings.TrimSpace(parts[1])

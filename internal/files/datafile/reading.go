@@ -53,14 +53,7 @@ func (r *Reading) Open(ctx context.Context, file *os.File) (_ *File, err error) 
 
 func (im *File) filledColumns(ctx context.Context) (map[string]bool, error) {
 	filled, p := map[string]bool{}, im.newPass()
-	var it item
-	for r := range p.rows(im.format) {
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		if it.read(&r, im.format) != nil {
-			continue
-		}
+	for _, it := range p.items(ctx, im.format) {
 		for _, f := range slices.Concat(it.columns, it.members) {
 			if f.text != "" && !filled[f.name] {
 				filled[f.name] = true

@@ -126,12 +126,10 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 
 func (im *File) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, summary *Summary) error {
 	p := im.newPass()
+	p.scanning = nil // the collector has its own Progress
 	idle := sync.Pool{New: func() any { return &converter{File: im} }}
-	var rows []Row
-	size := 0
-	flush := func() error {
+	err := p.inChunks(im.format, func(rows []Row) error {
 		c := &chunk{rows: rows, features: make([]Feature, len(rows)), converted: make(chan struct{}), bytesRead: p.bytes}
-		rows, size = make([]Row, 0, len(rows)), 0
 		group.Go(func() error {
 			defer close(c.converted)
 			defer bug.Contain(&c.err)
@@ -143,20 +141,14 @@ func (im *File) readChunks(ctx context.Context, group *errgroup.Group, chunks ch
 			return nil
 		})
 		return send(ctx, chunks, c)
-	}
-	for r := range p.rows(im.format) {
-		if rows, size = append(rows, r), size+r.size; size >= chunkBytes || len(rows) == chunkRows {
-			if err := flush(); err != nil {
-				return err
-			}
-		}
+	})
+	if err != nil {
+		return err
 	}
 	if im.Vouched && key(p.claims.gap) == "partial" { // some servers say so of each page but the last
 		p.claims.gap = ""
 	}
 	summary.Part = p.claims.partial(im.format)
-	if summary.Strange, summary.Worded = p.claims.strange, p.claims.worded; p.err != nil {
-		return p.err
-	}
-	return flush()
+	summary.Strange, summary.Worded = p.claims.strange, p.claims.worded
+	return nil
 }

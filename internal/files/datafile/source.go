@@ -58,10 +58,11 @@ type pass struct {
 	worksheet *spreadsheet.Worksheet
 	claims    claims
 	rowsRead  int
+	scanning  func(bytes int64) // or nil
 }
 
 func (im *File) newPass() *pass {
-	p := &pass{file: bufio.NewReaderSize(io.NewSectionReader(im.file, 0, im.size), int(min(chunkBytes, im.size))), worksheet: im.worksheet}
+	p := &pass{file: bufio.NewReaderSize(io.NewSectionReader(im.file, 0, im.size), int(min(chunkBytes, im.size))), worksheet: im.worksheet, scanning: im.Scanning()}
 	text := transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder()))
 	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.size)))
 	return p
@@ -71,6 +72,9 @@ func (p *pass) Read(b []byte) (int, error) {
 	n, err := p.file.Read(b)
 	if p.bytes += int64(n); err != nil && err != io.EOF {
 		p.err = err
+	}
+	if p.scanning != nil {
+		p.scanning(p.bytes)
 	}
 	return n, err
 }

@@ -73,23 +73,18 @@ func (im *File) prepare(ctx context.Context) (err error) {
 // gather adds the whole file to e. If that is cut short, it has no evidence to give.
 func (im *File) gather(ctx context.Context, e *evidence) *evidence {
 	l, p := &im.layout, im.newPass()
-	var it item
-	for r := range p.rows(im.format) {
-		if ctx.Err() != nil {
-			return new(evidence)
+	axes := append([]axis{l.position.lon, l.position.lat}, l.position.box[:]...)
+	for r, it := range p.items(ctx, im.format) {
+		e.times.Add(it.columns.value(l.times.start))
+		e.times.Add(it.columns.value(l.times.end))
+		if r.Cells != nil && e.numbers != nil {
+			e.numbers.add(it.columns)
 		}
-		if it.read(&r, im.format) == nil {
-			e.times.Add(it.columns.value(l.times.start))
-			e.times.Add(it.columns.value(l.times.end))
-			if r.Cells != nil && e.numbers != nil {
-				e.numbers.add(it.columns)
-			}
-			lon, lat := l.position.splitPair(it.columns)
-			e.lon.add(lon)
-			e.lat.add(lat)
-			for i, a := range append([]axis{l.position.lon, l.position.lat}, l.position.box[:]...) {
-				[...]*signs{&e.lon, &e.lat}[i%2].add(it.columns.value(a.degrees))
-			}
+		lon, lat := l.position.splitPair(it.columns)
+		e.lon.add(lon)
+		e.lat.add(lat)
+		for i, a := range axes {
+			[...]*signs{&e.lon, &e.lat}[i%2].add(it.columns.value(a.degrees))
 		}
 	}
 	if p.err != nil {

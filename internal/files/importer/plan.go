@@ -236,7 +236,7 @@ func (p *plan) readRows(ctx context.Context) (err error) {
 
 // read shows every row to visit, with the id that the file gives it.
 func (p *plan) read(ctx context.Context, visit func(*datafile.Row, *datafile.Feature)) (*datafile.Collector, error) {
-	c := p.NewCollector(p.load.Source, datafile.Output{Writers: 1, Reject: func(datafile.BadRow) {}, Progress: func(int64) {}})
+	c := p.NewCollector(p.load.Source, datafile.Output{Writers: 1, Reject: func(datafile.BadRow) {}, Progress: p.Scanning()})
 	c.Yields, c.Visit = p.namesakes.mustYield, visit
 	return c, p.Collect(ctx, c, func(context.Context, *datafile.Batch) error { return nil })
 }
