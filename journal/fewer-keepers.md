@@ -16,6 +16,7 @@ Each member sorts its group by what the manifests say, takes the first of each s
 | --- | --- |
 | The order is the line, the role, the time since which it has kept, and a hash | Every member sees the same order, so the first three never give up. A keeper that restarts goes last, and machines that stay on end up with the work |
 | A line counts as the worst that it has been since the start | A grade that swings would move a whole share each time |
+| With over 128 MB of layers, it counts as worse only after ten minutes | After 40 s of overload among 50 real archives, a spare began to fetch 2.2 GB, and layers rose from 59 to 237 KB/s a member. We take a keeper's grade for the cause, but had no metric that showed it |
 | Only a site with a tenth of the members counts | A site is 15 ms wide. On real links many members are alone in theirs, and nearly all would keep |
 | Ten minutes for a silent keeper, or one lease if fewer than two are left | A share takes minutes to fetch, and a reboot should move none |
 | A new keeper says that it is learning | Owners must send to it at once, and planners should not probe it yet |
@@ -37,8 +38,9 @@ and a spare then follows that owner for a lease. Sources that were drawn at rand
 | --- | --- | --- |
 | By typical archives | 1.4 to 1.8 | Up to 2.6 |
 | If all were like the most widely spread | 2.2 to 2.9 | Up to 4.1 |
+| By the tiers of [50 real archives](true-density.md), of 1 to 765 million records | 1.35 to 1.70 | Up to 2.4 |
 
-So the limit of 2 GiB would have dropped filters. It is now 6, which leaves room for folds that are held twice. **No tier was built for this count**, and the figure for 67 million typical records is that of a wide archive with few visits a word.
+So the limit of 2 GiB would have dropped filters. It is now 6, which leaves room for folds that are held twice. No tier was built for the first two rows, and the figure for 67 million typical records is that of a wide archive with few visits a word.
 
 ## Contenders
 
