@@ -40,8 +40,12 @@ func (s *sorter) sortSpans(spans []Span) {
 
 // sortVisits sorts by square.
 func (s *sorter) sortVisits(visits []Visit) {
-	if len(visits) <= fewSorted || len(visits) >= 1<<indexBits {
+	if len(visits) <= fewSorted {
 		slices.SortFunc(visits, bySquare)
+		return
+	}
+	if len(visits) >= manyVisits {
+		s.dealVisits(visits)
 		return
 	}
 	s.order = s.order[:0]
@@ -49,6 +53,38 @@ func (s *sorter) sortVisits(visits []Visit) {
 		s.order = append(s.order, int64(visits[i].Square)<<indexBits|int64(i))
 	}
 	s.visits = arrange(visits, s.visits, s.order)
+}
+
+// manyVisits is the number from which dealing is quicker than comparing.
+const manyVisits = 64
+
+// dealVisits is a radix sort, by the three bytes of a square.
+func (s *sorter) dealVisits(visits []Visit) {
+	var next [3][256]int32
+	for i := range visits {
+		square := visits[i].Square
+		next[0][byte(square)]++
+		next[1][byte(square>>8)]++
+		next[2][byte(square>>16)]++
+	}
+	s.visits = slices.Grow(s.visits[:0], len(visits))[:len(visits)]
+	from, to := visits, s.visits
+	for pass := range next {
+		shift, next, start := 8*pass, &next[pass], int32(0)
+		if int(next[byte(from[0].Square>>shift)]) == len(from) {
+			continue
+		}
+		for digit, n := range next {
+			next[digit], start = start, start+n
+		}
+		for i := range from {
+			at := &next[byte(from[i].Square>>shift)]
+			to[*at] = from[i]
+			*at++
+		}
+		from, to = to, from
+	}
+	copy(visits, from)
 }
 
 // arrange puts elements in the order of their numbers, and returns the spare that it has used.
