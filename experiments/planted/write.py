@@ -7,7 +7,8 @@ UNWITNESSED = (Tests("node/core", "TestAWriteThatNoWitness|TestAWriteThatCannotB
 FAULTS = [
     Fault("Admitting: the pledge is not asked", "node/core/writestore.go", "m.Witness.Admit(w.records, w.mayQueue); err != nil {", "m.Witness.Admit(w.records, w.mayQueue); err != nil {\nw.release = func() {}\n}\nif false {"),
     Fault("Admitting: the mirror is not asked", "node/core/writestore.go", "err = m.Leader.Admit(together);", "_ = m.Leader.Admit(together);"),
-    Fault("Admitting: the summary is not widened", "node/core/writestore.go", "m.Publisher.Widen(w.records)", "m.Publisher.Widen(nil)"),
+    Fault("Admitting: the summary is not widened", "node/core/writestore.go", "w.widened, w.state = w.widen(),", "w.widened, w.state = m.Publisher.Widen(nil),"),
+    Fault("Storing: a large write does not widen the summary", "node/core/writestore.go", "return p.WidenBy(outline)", "return func() {}", (Tests("node/core", "TestAWriteOfAnySize"),)),
     Fault("TurnedAway: a batch is tried again after it had its place in the queue", "node/core/writestore.go", " || w.queued", "", (Tests("node/core", "TestABatchThatLetLater"),)),
     Fault("Stored: a delete does not wait for searches", "node/core/writestore.go", "w.searched = now.Mono + m.Answerer.Deleted(", "_ = m.Answerer.Deleted("),
     Fault("Stored: a repeated delete does not wait", "node/core/writestore.go", " && !errors.Is(w.err, store.ErrNotFound)", ""),

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -204,8 +205,15 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, err := Parse(data); err == nil {
-			checkRoundTrip(t, data, r)
+		r, err := Parse(data)
+		if _, checked := new(Batch).Check(data); fmt.Sprint(checked) != fmt.Sprint(err) {
+			t.Fatalf("%s: Check gives %v, and Parse %v", data, checked, err)
+		}
+		if err != nil {
+			return
+		}
+		if checkRoundTrip(t, data, r); memberFlaws(r.JSON) != nil || tokenFlaws(r.JSON) != nil {
+			t.Errorf("%s has a flaw, which the parser did not look for", r.JSON)
 		}
 	})
 }

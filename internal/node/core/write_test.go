@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -9,9 +10,12 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/replication/register"
 	"tidewater/internal/replication/witness"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/summary/manifest"
 )
 
 // Once a batch has had its place in the store's queue, later writes of its records are let go. A second try would undo those.
@@ -87,5 +91,29 @@ func TestAWriteThatCannotBeSentToItsWitnessesFails(t *testing.T) {
 	w.Step()
 	if ack, err := w.Outcome(); !errors.Is(err, syscall.EIO) || ack.Token.Seq != 0 || w.Witnessed() {
 		t.Errorf("got %+v, %v, and witnessed is %v", ack, err, w.Witnessed())
+	}
+}
+
+func TestAWriteOfAnySizeIsInTheSummaryOnceItIsStored(t *testing.T) {
+	dune, _ := query.ParseText("dune")
+	start := put("a").Record.Sort
+	during := func(at record.Time) *manifest.Pruner {
+		return manifest.NewPruner(query.All(dune, query.Overlapping(record.Span{Start: at, End: at})), query.Page{Limit: 1})
+	}
+	for _, records := range []int{1, 10_000} {
+		r, ops := startRig(t, rostertest.New(1, 1), vfs.NewMem()), make([]store.Op, records)
+		for i := range ops {
+			ops[i] = put(fmt.Sprint(i))
+		}
+		if !r.Publisher.JudgeOwn(during(start)).RuledOut() {
+			t.Fatal("an empty archive may match")
+		}
+		w := r.NewWrite(ops, 0, func() {})
+		for w.State() < Stored {
+			w.Step()
+		}
+		if r.Publisher.JudgeOwn(during(start)).RuledOut() || !r.Publisher.JudgeOwn(during(2*start)).RuledOut() {
+			t.Errorf("after %d records, the summary does not have just their time: %v", records, w.err)
+		}
 	}
 }
