@@ -105,14 +105,14 @@ func TestAWriteOfAnySizeIsInTheSummaryOnceItIsStored(t *testing.T) {
 		for i := range ops {
 			ops[i] = put(fmt.Sprint(i))
 		}
-		if !r.Publisher.JudgeOwn(during(start)).RuledOut() {
+		if !r.Publisher.JudgeSelf(during(start)).RuledOut() {
 			t.Fatal("an empty archive may match")
 		}
 		w := r.NewWrite(ops, 0, func() {})
 		for w.State() < Stored {
 			w.Step()
 		}
-		if r.Publisher.JudgeOwn(during(start)).RuledOut() || !r.Publisher.JudgeOwn(during(2*start)).RuledOut() {
+		if r.Publisher.JudgeSelf(during(start)).RuledOut() || !r.Publisher.JudgeSelf(during(start/2)).RuledOut() {
 			t.Errorf("after %d records, the summary does not have just their time: %v", records, w.err)
 		}
 	}
