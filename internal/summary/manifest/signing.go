@@ -17,8 +17,10 @@ const (
 	// rsaFrom is the fewest members among which the RSA form spares the others more time than it costs its owner.
 	rsaFrom = 40
 	// keyWorth is how many checks of the long form take as long as making an RSA key. A process makes its key once its
-	// writes have cost the others that many. So a start makes none, and nor does an archive that does not change.
+	// start and its writes cost the others that many. So in a small alliance an archive that does not change makes none.
 	keyWorth = 1000
+	// startVersions is about how many versions a process signs as it starts.
+	startVersions = 4
 )
 
 // signingKeys is the part of a Publisher's state that chooses a head's form and signs it. mu guards it.
@@ -29,7 +31,7 @@ type signingKeys struct {
 
 // wantsKeyLocked reports whether MakeKey has work to do.
 func (p *Publisher) wantsKeyLocked() bool {
-	return p.rsa == nil && p.members >= rsaFrom && p.checks >= keyWorth
+	return p.rsa == nil && p.members >= rsaFrom && startVersions*p.members+p.checks >= keyWorth
 }
 
 // MakeKey makes the RSA key if that is due, as Config.WakeMaintain says. Until then heads have the long form.
