@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
@@ -32,8 +33,11 @@ func (p *Publisher) lookUp(records []*record.Record, stop func() bool) (passed p
 		if passed.base = v.stack.base(); passed.base == nil || v.lost {
 			keys = nil
 		}
+		for _, k := range keys {
+			cpu.PrefetchLine(v.known.at(k))
+		}
 		keys = slices.DeleteFunc(keys, func(k entry.Key) bool {
-			known := *v.knownAt(k)
+			known := *v.known.at(k)
 			if known == k|inBase {
 				passed.keys = append(passed.keys, k)
 			}

@@ -131,6 +131,7 @@ func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
 	filed, purged := p.restore(snap)
 	_ = p.files.sweep(filed) // the next checkpoint tries again, and reports it
 	p.words = &vocabulary{owner: cfg.Self, listing: newListing(filed)}
+	p.words.known.restart(filed)
 	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
 	if len(filed) > 0 {
 		p.keysBuilt.store.purged, p.keysBuilt.store.hidings = min(purged, store.purged), filed[len(filed)-1].hidings

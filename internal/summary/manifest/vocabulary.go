@@ -19,8 +19,6 @@ const (
 	fewKeys = 1024
 	// maxOpen is the most cells of the records that are in no tier.
 	maxOpen = 64
-
-	knownKeys = 1 << 12
 )
 
 // maxPending is the most that waits for the next version. Its tier is built while writes wait.
@@ -107,8 +105,7 @@ type vocabulary struct {
 	pending pile
 	lost    bool
 
-	// known has some of the keys that the base passes, or the other tiers' runs or pending have, each at its low bits. Most of a write's keys are common ones.
-	known   [knownKeys]entry.Key
+	known   knownKeys
 	unknown []entry.Key
 }
 
@@ -144,16 +141,11 @@ func (v *vocabulary) settle(now time.Duration) {
 	}
 }
 
-// inBase marks a known key that the base passes, in place of its kind.
-const inBase entry.Key = 3
-
-func (v *vocabulary) knownAt(k entry.Key) *entry.Key { return &v.known[k>>2%knownKeys] }
-
 // admit makes sure that the stack or newest passes each of some keys, and returns those that the base is not known to.
 func (v *vocabulary) admit(keys []entry.Key, passed passedKeys) []entry.Key {
 	kept, unknown, base := keys[:0], v.unknown[:0], v.stack.base()
 	for _, k := range keys {
-		switch known := v.knownAt(k); {
+		switch known := v.known.at(k); {
 		case *known == k && k != 0:
 			kept = append(kept, k)
 		case *known == k|inBase:
@@ -170,11 +162,11 @@ func (v *vocabulary) admit(keys []entry.Key, passed passedKeys) []entry.Key {
 	}
 	for _, l := range v.listings() {
 		for _, k := range unknown {
-			*v.knownAt(k) = k
+			*v.known.at(k) = k
 			l.list(itemOf(k, v.owner))
 		}
 	}
-	if cap(unknown) <= 4*knownKeys {
+	if cap(unknown) <= 4*leastKnown {
 		v.unknown = unknown
 	}
 	return append(kept, unknown...)
@@ -200,7 +192,8 @@ func (v *vocabulary) restack(s stack) {
 // replace is restack for a stack that was not built from the vocabulary's own runs.
 func (v *vocabulary) replace(s stack) {
 	v.restack(s)
-	v.listing, v.pending, v.known = newListing(s), pile{}, [knownKeys]entry.Key{}
+	v.listing, v.pending = newListing(s), pile{}
+	v.known.restart(s)
 	if len(s.filed()) > 0 {
 		return
 	}
