@@ -51,6 +51,8 @@ func (c *Cluster) Up(ctx context.Context, l Launcher, nodes []Node, patience tim
 		before := len(waiting)
 		waiting = slices.DeleteFunc(waiting, func(s starting) bool { return s.why == "" })
 		switch {
+		case len(waiting) == 0 && l.Neighbours > crowd:
+			return awaitLinks(ctx, client, nodes)
 		case len(waiting) == 0:
 			return nil
 		case len(waiting) < before:
