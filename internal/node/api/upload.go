@@ -28,9 +28,9 @@ const (
 	uploadStep = 256 << 10
 	// Writes of up to smallUpload have a line of their own, so that none waits behind a load.
 	smallUpload, smallUploadBudget = 1 << 20, 32 << 20
-	// Of the writes that admission holds, a few short ones are read at once, and wait in their turn. A later write of one
+	// Of the writes that admission holds, short ones are read at once, and wait in their turn. A later write of one
 	// of their records then waits for them. It would overtake any other, which must then be refused.
-	mostHeldInTurn, heldInTurnSize = 4, 32 << 10
+	mostHeldInTurn, heldInTurnSize = 64, 32 << 10
 )
 
 // line is writes that wait, in order, for memory in which to be parsed and indexed.

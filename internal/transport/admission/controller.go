@@ -47,6 +47,7 @@ type Controller struct {
 	panel     panel
 	work      work
 	// price is the alliance's, and lasting is its integral part. They were set at stepped, from the median lag.
+	// Both count from where writes begin to wait, and searches pay only what is beyond the grace.
 	price, lasting  Price
 	stepped, median time.Duration
 	tight           float64 // from 0 to 1: how far the aim has moved to leastTarget
@@ -116,7 +117,7 @@ func (c *Controller) Report(now time.Duration) Report {
 }
 
 func (c *Controller) reportLocked(now time.Duration) Report {
-	r := Report{Lasting: uint8(math.Round(float64(c.lasting) * stepsInUnit))}
+	r := Report{Lasting: uint8(math.Round(float64(beyondGrace(c.lasting)) * stepsInUnit))}
 	if now-c.all.noted <= stillness {
 		r.Lag = c.lag
 	}
@@ -142,7 +143,7 @@ func (c *Controller) stepLocked(now time.Duration) {
 	}
 	// The lag stands for only a part of a long gap, and the rest was idle.
 	known := min(gap, 2*waitMemory+c.lag)
-	c.lasting = clamp(c.lasting - integral*mostExcess*Price((gap-known).Seconds()))
+	c.lasting = clampWhole(c.lasting - integral*mostExcess*Price((gap-known).Seconds()))
 
 	typical, high, heard := c.panel.median(now, c.reportLocked(now))
 	target := time.Duration(float64(Target) * math.Sqrt(smallAlliance/float64(max(c.members(), smallAlliance))))
@@ -159,13 +160,21 @@ func (c *Controller) stepLocked(now time.Duration) {
 		c.tight = min(c.tight+float64(span)*float64(stepEvery)/float64(tightenIn), 1)
 	}
 	over, lowered := excess(delay, target), Price(c.tight)*span
-	c.lasting += (Price(typical.Lasting)/stepsInUnit - c.lasting) * Price(known) / Price(agreeIn)
-	c.lasting = clamp(c.lasting + integral*min(max(over+lowered, -mostExcess), mostExcess)*Price(known.Seconds()))
+	c.lasting += (told(typical.Lasting, c.lasting) - c.lasting) * Price(known) / Price(agreeIn)
+	c.lasting = clampWhole(c.lasting + integral*min(max(over+lowered, -mostExcess), mostExcess)*Price(known.Seconds()))
 	// The proportional part starts only at e times the lowered aim. Nearer to it, the price would swing.
-	c.price, c.median, c.stepped = clamp(c.lasting+proportional*max(over, over+lowered-1, 0)), typical.Lag, now
+	c.price, c.median, c.stepped = clampWhole(c.lasting+proportional*max(over, over+lowered-1, 0)), typical.Lag, now
 	if c.lasting == 0 || gap > holdTime {
 		c.free = now
 	}
+}
+
+// told returns the lasting part that a report stands for. Reports leave out the grace, so within it a node keeps its own.
+func told(steps uint8, own Price) Price {
+	if steps == 0 {
+		return min(own, grace)
+	}
+	return grace + Price(steps)/stepsInUnit
 }
 
 // Quote returns the price of a search that starts here: the alliance's, or that of planning here if it is higher.
@@ -174,7 +183,7 @@ func (c *Controller) Quote(now time.Duration) Price {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stepLocked(now)
-	return max(c.price, own)
+	return max(beyondGrace(c.price), own)
 }
 
 // TooLate reports whether a search must be refused for the time that it waited to begin, with so much of its deadline
@@ -212,8 +221,9 @@ func (c *Controller) Margin(now, lag time.Duration) time.Duration {
 	const calm, priced, sitOut = 3, 12, 60
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	usual := time.Duration(float64(max(lag, c.median)) * (calm + (priced-calm)*min(max(float64(c.price), float64(lag)/float64(behind)), 1)))
-	return max(usual, 2*c.longest.at(now), time.Duration(float64(min(sitOut*c.median, maxWait))*float64(min(2*c.price, 1))))
+	price := float64(beyondGrace(c.price))
+	usual := time.Duration(float64(max(lag, c.median)) * (calm + (priced-calm)*min(max(price, float64(lag)/float64(behind)), 1)))
+	return max(usual, 2*c.longest.at(now), time.Duration(float64(min(sitOut*c.median, maxWait))*min(2*price, 1)))
 }
 
 // Loan is how many threads a starved node borrows, since the kernel shares the cores equally between threads.

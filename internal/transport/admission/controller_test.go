@@ -225,7 +225,7 @@ func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 		t.Errorf("in an overload: verdict %d after %v", verdict, took)
 	}
 	for _, bytes := range []int64{loadBytes + 1, -1} {
-		if verdict, took := outcome(b, bytes, time.Second); verdict != Admitted || took != holdTime {
+		if verdict, took := outcome(b, bytes, time.Second); verdict != Admitted || took != loadHoldTime {
 			t.Errorf("%d bytes: verdict %d after %v", bytes, verdict, took)
 		}
 	}

@@ -2,6 +2,7 @@
 //
 //   - Below capacity, refuse nothing, short bursts included.
 //   - Past it, spend the CPU on searches that will finish, cheap ones first, and starve no kind.
+//   - Let loads yield first, then dear searches, and small writes last.
 //   - Let no one member's reports refuse a search.
 //
 // The method is congestion pricing (Kelly 1998), with a proportional-integral controller on queue delay as in PIE
@@ -48,6 +49,8 @@ const (
 	// ownTarget is the wait from which a node has a price of its own, and ownGain is that price at e times the wait.
 	// Its queue shows a change at once, so this price can be steep, and needs no integral.
 	ownTarget, ownGain = 2 * Target, 5
+	// grace is how much of the alliance's price only makes writes wait. They have no deadline, and a burst often passes meanwhile.
+	grace Price = 2
 	// lucky is the share of work that runs at any price, so that no kind starves.
 	lucky = 1.0 / 50
 	// Overdraft is how many times its budget a search may go on to spend. Its cost is only
@@ -65,6 +68,11 @@ const maxPrice Price = 7
 const stepsInUnit = 24
 
 func clamp(p Price) Price { return min(max(p, 0), maxPrice) }
+
+// clampWhole is clamp for the alliance's price, which includes the grace.
+func clampWhole(p Price) Price { return min(max(p, 0), maxPrice+grace) }
+
+func beyondGrace(p Price) Price { return max(p-grace, 0) }
 
 // excess is the logarithm of a delay over its target. That is near to linear in the load, whereas the delay leaps at the capacity.
 func excess(delay, target time.Duration) Price {

@@ -29,5 +29,5 @@ func (c *Controller) catchesUp(now time.Duration) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.price == 0
+	return c.price <= grace
 }

@@ -85,7 +85,7 @@ func TestAHoldEndsByTheClock(t *testing.T) {
 	for w := NewWrite(b.now, loadBytes+1, 0.5); b.Try(b.now, w) == Held; {
 		b.feed(300*ms, ms, eachTry)
 	}
-	if held := b.now - began; held < holdTime || held > holdTime+eachTry {
+	if held := b.now - began; held < loadHoldTime || held > loadHoldTime+eachTry {
 		t.Errorf("a write is held for %v", held)
 	}
 }
