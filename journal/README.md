@@ -136,6 +136,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [second-machine](second-machine.md) | A mirror that plans, forwards and stages, and the checks of a take-over |
 | [hosted-mirrors](hosted-mirrors.md) | A pair's link through a relay, and a mirror at another member |
 | [retiring-areas](retiring-areas.md) | Two pledges in place of four |
+| [home-lease](home-lease.md) | A node that is cut off answers its own clients, and queues their writes |
 | [witnessed-writes](witnessed-writes.md), in part | Judging a silent node by its whole manifest |
 | [recovery](recovery.md), in part | Knowing that a disk is current |
 | [takeover](takeover.md), in part | One process for each key |
