@@ -17,6 +17,9 @@ Real processes, each in a network namespace, with tiny archives, `home_lease = "
 | Two of five go off together | 0 of 135, no write | not run | 135 of 135; 135 queued |
 | From the end of the cause to the next acknowledgement | | 0.8 s | 0.8, 0.3 and 0.4 s |
 
+An import of 600,000 rows was queued in 6 s. The witnesses had it within a second of their return, and the idle node used 0.2% of a core meanwhile.
+With real builds, a node of this release ran beside witnesses of 0.5.0 and took no home lease, and an old copy under 0.5.0 could not take over from one that had it.
+
 ## Queued writes
 
 A node with no mirror already stored a write before its round, so a queued write is just one that had a 503 and did happen. Nothing changed in the protocol. The work was in what surrounds it.

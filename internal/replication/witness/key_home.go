@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -65,14 +64,14 @@ type homeNote struct {
 	Among, Settled, Crashed uint64
 }
 
-// Since returns when the witnesses last confirmed the process, and reports whether its home lease lasts.
+// Since returns when the witnesses last confirmed the process, and how much of its home lease is left.
 func (h *HomeLease) Since(now clock.Instant) (_ clock.Instant, left time.Duration) {
 	v := h.shown.Load()
 	if v.from == (clock.Instant{}) {
 		return v.from, 0
 	}
 	age := now.Age(v.from)
-	return now.Add(-age), max(v.length-v.length/32-age, 0)
+	return now.Add(-age), max(v.length-age, 0)
 }
 
 // Debt is why a process may acknowledge no delete. Its zero value says that it may.
@@ -122,10 +121,10 @@ func (h *HomeLease) outlives(c claimant) bool {
 	return h.place.sawEnd(c.Place) || h.place&placeBoot != Place(c.Place)&placeBoot && h.hardware.shares(c.Hardware)
 }
 
-// owe takes on a home lease, and the searches that may begin under it.
+// owe takes on a home lease, a margin for clocks that run at different rates, and the searches that may begin under it.
 func (h *HomeLease) owe(now clock.Instant, lease time.Duration) {
 	if lease > 0 {
-		h.inherit(now, lease+rules.TakeoverWait)
+		h.inherit(now, lease+lease/32+rules.TakeoverWait)
 	}
 }
 
@@ -230,65 +229,4 @@ func (h *HomeLease) show(saved bool) {
 	if v.blind = h.unheard > 0; v != *h.shown.Load() {
 		h.shown.Store(&v)
 	}
-}
-
-// The rest joins a HomeLease to its Witness.
-
-// signClaim makes s this process's claim. It is called again whenever the debt has grown.
-func (w *Witness) signClaim(now clock.Instant, s stamp) {
-	w.claim = w.signer.sign(claim, w.Home.state(now, s))
-}
-
-// witnessesName stands for the committed set of witnesses, since the last reset.
-func (w *Witness) witnessesName() (name uint64) {
-	name = w.self().WitnessReset
-	for _, id := range w.state.Own.p.Witnesses {
-		name = name*0x9e3779b97f4a7c15 + uint64(id) + 1
-	}
-	return name
-}
-
-// stepHomeLease follows stepLease.
-func (w *Witness) stepHomeLease(now clock.Instant) {
-	h := &w.Home
-	if h.owed > 0 || h.unheard > 0 || h.unproven {
-		h.pay(now, w.witnessesName(), w.phase == checked && w.shutsOut())
-	}
-	if h.left(now) > h.carried {
-		w.signClaim(now, w.claim)
-	}
-	if w.phase != checked || len(w.witnessing()) == 0 {
-		h.from = clock.Instant{}
-		return
-	}
-	if h.last = (claimant{}); len(w.claim.Witnesses) > 0 {
-		h.last = claimantOf(w.claim)
-	}
-	// A witness of an earlier release would let a successor of that release take over, which owes nothing.
-	if from := w.leasedFrom.Load(); h.length == 0 || h.unproven || w.paired() || slices.ContainsFunc(w.contacts, func(c *contact) bool { return c.claimed && !c.last.knowsHomeLeases }) {
-		h.from = clock.Instant{}
-	} else if from != nil && leased(now, from) {
-		h.from = *from
-	}
-}
-
-func (w *Witness) openHomeLease() {
-	crashed := w.mark.passed
-	if w.mark.place == 0 {
-		crashed = 0
-	}
-	if w.Home.open(&w.cfg, w.notes.Home, w.mark.passed, crashed); w.allEnded && w.waives(0) {
-		w.Home.forgive(w.upTo)
-	}
-}
-
-// noteBlindPass comes before a check ends.
-func (w *Witness) noteBlindPass(now clock.Instant) {
-	if (w.vouched || w.accepting) && len(w.roster.Members) > 1 {
-		w.Home.passBlind(now, w.doubts(false) == "" && !w.inherited(), w.witnessesName())
-	}
-}
-
-func (w *Witness) noteHome() error {
-	return w.notes.update(w.cfg.Home, func(n *notes) { n.Home = w.Home.note() })
 }

@@ -112,7 +112,7 @@ func TestANodeThatIsCutOffAnswersItsOwnClientsUntilItsHomeLeaseEnds(t *testing.T
 		}
 		o.Advance(homeLease - time.Minute)
 		o.wantAtHome(o.Node, 3)
-		o.Advance(40 * time.Second)
+		o.Advance(45 * time.Second)
 		o.wantAtHome(o.Node, 0)
 
 		o.Heal()
@@ -167,7 +167,7 @@ func TestACloneOwesItsOriginalsHomeLeaseWhateverItForgets(t *testing.T) {
 				t.Fatal("the earlier delete is acknowledged:", err)
 			}
 			o.wantAtHome(original, 2)
-			o.Advance(homeLease)
+			o.Advance(homeLease + homeLease/32)
 			o.wantDelete(nil)
 			o.wantAtHome(original, 0)
 			o.Kill()
