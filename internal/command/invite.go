@@ -167,6 +167,9 @@ func (v *invitation) admit(ctx context.Context, card steward.Card) (*roster.Rost
 		if step.Used {
 			fmt.Fprintf(v.out, "%s may bring records, so no search of all archives is complete until it starts.\n", step.Archive)
 		}
+		if !v.mirror && len(book.Roster.Members) == roster.LeastFullTime {
+			printOnceAlone(v.out, book.Roster)
+		}
 		return book.Submit(ctx, v.node, v.patience)
 	})
 }

@@ -144,8 +144,7 @@ func printNetwork(out io.Writer, network schema.Network, silentMirrors []string)
 		fmt.Fprintf(out, "It cannot search %s. Open the peer port at either end, or give the member a mirror.\n", strings.Join(unsearched, ", "))
 	}
 	for _, archive := range onceAlone {
-		fmt.Fprintf(out, "While %s is down, no search is complete: it was once alone, or its only partner has left, and a snapshot from then would take writes unseen.\n"+
-			"To end that, give it a new key: stop it, have a steward remove it, make a new node with its name, move `data` there, run `tidewater accept-loss --ended`, and join again.\n", archive)
+		fmt.Fprintf(out, onceAloneAdvice, archive)
 	}
 	if forked > 0 {
 		fmt.Fprintf(out, "The roster has forked: %d members hold steps that conflict with this node's. Nodes merge a fork within seconds.\n"+

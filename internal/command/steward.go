@@ -63,6 +63,12 @@ func newStewardCommand() *cobra.Command {
 Signed by a steward, the step spreads like any other. If the stewards' keys are lost, or a
 thief has used one, a new key can sign it. Each node's operator then accepts it, by
 copying roster.pem into the node's folder and restarting the node.`
+	ordinary := change("make-ordinary ARCHIVE", "Let searches rule out a member that was once alone, as they do any other", roster.MakeOrdinary, 1)
+	ordinary.Long = `Let searches rule out a member that was once alone while it is down, as they do any other.
+
+By this you give your word that no snapshot of its whole disk, from before the alliance had
+three members, will ever be started. If one is, and no member reaches it, it takes writes
+that complete answers lack. Copies of its folder and backups are harmless.`
 	submit := online(command("submit", "Hand the roster file to a running node, and wait until it has spread; needs no key", cobra.NoArgs, o.submit))
 	cobra.CheckErr(submit.MarkFlagRequired("url"))
 
@@ -77,6 +83,7 @@ copying roster.pem into the node's folder and restarting the node.`
 		change("remove ARCHIVE", "Remove a member, and bar its key for good", roster.Remove, 1),
 		change("part-time ARCHIVE", "Mark a member as often off, so that the others never wait for it", roster.MakePartTime, 1),
 		change("full-time ARCHIVE", "Take that mark away, so that the member is a witness again", roster.MakeFullTime, 1),
+		ordinary,
 		change("reset-witnesses ARCHIVE", "Let a member that has lost most of its witnesses choose new ones", roster.ResetWitnesses, 1),
 		stewards,
 		submit,
@@ -264,6 +271,9 @@ func (o *stewardOptions) signRefreshed(ctx context.Context, book *steward.Book, 
 	if step.Used {
 		fmt.Fprintf(out, "%s may bring records, so no search of all archives is complete until it starts. "+
 			"A new node avoids that with: tidewater node init --alliance %s\n", step.Archive, book.Roster.AllianceID())
+	}
+	if step.Action == roster.Admit && len(book.Roster.Members) == roster.LeastFullTime {
+		printOnceAlone(out, book.Roster)
 	}
 	if step.PartTime || step.Action == roster.MakePartTime || step.Action == roster.Remove {
 		printIdleMarks(out, book.Roster)

@@ -51,7 +51,7 @@ type Member struct {
 	// Used says that it may have had records when it was admitted.
 	Used bool
 	// OnceAlone says that a roster had it alone, or with one other member that has since been removed. A snapshot from
-	// then takes writes without any of today's members.
+	// then takes writes without any of today's members. A steward can end that.
 	OnceAlone bool
 	// PartTime says that it is often off; see voters.go.
 	PartTime bool

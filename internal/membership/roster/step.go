@@ -23,9 +23,10 @@ const (
 	ResetWitnesses                   // lets Archive choose witnesses without the consent of its old ones
 	SetStewards                      // replaces the stewards with Stewards
 	SetMirror                        // gives Archive the mirror with Key and Addr, or with neither takes its mirror away
-	MakePartTime                     // marks Archive as often off; release 0.5.0 refuses this and the next two
+	MakePartTime                     // marks Archive as often off; release 0.5.0 refuses this and all that follow
 	MakeFullTime                     // takes that mark away
 	admitPartTime                    // stands in an entry for Admit with PartTime
+	MakeOrdinary                     // ends Archive's OnceAlone, on the word that no snapshot from then will run
 )
 
 // Waits reports whether a step needs the roster before it to be settled. A removal or a change
@@ -134,7 +135,7 @@ func Describe(signed []byte) string {
 	return map[Action]string{
 		Admit: "the admission of ", Move: "the move of ", Remove: "the removal of ", ResetWitnesses: "the reset of the witnesses of ",
 		SetStewards: "the change of stewards", SetMirror: "the change of the mirror of ",
-		MakePartTime: "the change to part-time of ", MakeFullTime: "the change to full-time of ",
+		MakePartTime: "the change to part-time of ", MakeFullTime: "the change to full-time of ", MakeOrdinary: "the end of the lone past of ",
 	}[e.step.Action] + e.step.Archive
 }
 
@@ -192,6 +193,13 @@ func (r *Roster) apply(e *entry) error {
 		return r.setMirror(m, Mirror{s.Key, s.Addr})
 	case MakePartTime, MakeFullTime:
 		return r.mark(m, s.Action == MakePartTime)
+	case MakeOrdinary:
+		if !m.OnceAlone {
+			return fmt.Errorf("%s is an ordinary member already", m.Archive)
+		} else if len(r.Members) < LeastFullTime {
+			return fmt.Errorf("no member is ruled out while it is silent until the alliance has %d", LeastFullTime)
+		}
+		m.OnceAlone = false
 	case ResetWitnesses:
 		m.WitnessReset = r.Number
 	case Remove:

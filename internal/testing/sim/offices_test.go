@@ -28,3 +28,15 @@ func TestNobodyWaitsForPartTimeMembers(t *testing.T) {
 		},
 	})
 }
+
+func TestAFounderThatWasAloneCanBeMadeOrdinary(t *testing.T) {
+	const grown, down = "found size=1; copy n0; admit n0 count=3; advance by=40s; ", "advance by=5s; kill n0; advance by=45s; search n1 text=erosion"
+	wantOutcomes(t, map[string]struct{ story, want string }{
+		"until then every search needs it": {grown + down, "partial"},
+		"and afterwards none":              {grown + "ordinary n0 / n1; " + down, "complete, 0 eligible"},
+		"to remove it marks the second":    {grown + "remove n0 / n1; advance by=40s; pledge n1 / n2", "but it was once alone"},
+		"a snapshot that members reach is still caught": {
+			grown + "ordinary n0 / n1; write n0 id=a text=erosion; rollback n0 machine; start n0; advance by=10s; status n0", "answers=false",
+		},
+	})
+}

@@ -15,10 +15,10 @@ import (
 	"tidewater/internal/node/config"
 )
 
-// checkMark refuses a step with a mark of part-time if a member could not read it, and a change of a mark after which too few voters would run.
+// checkMark refuses a step that sets or clears a mark if a member could not read it, and a change of a mark after which too few voters would run.
 func checkMark(ctx context.Context, node client.Client, r *roster.Roster, step roster.Step) error {
 	changes := step.Action == roster.MakePartTime || step.Action == roster.MakeFullTime
-	if !step.PartTime && !changes {
+	if !step.PartTime && !changes && step.Action != roster.MakeOrdinary {
 		return nil
 	}
 	network, err := node.Network(ctx)
@@ -32,8 +32,11 @@ func checkMark(ctx context.Context, node client.Client, r *roster.Roster, step r
 		}
 	}
 	if len(old) > 0 {
-		return fmt.Errorf("nothing was signed, since release 0.5.0 cannot read a roster with a part-time member. First upgrade these, and all mirrors: %.300s. "+
-			"Or admit the node without --part-time, and run `tidewater steward part-time` later", strings.Join(old, ", "))
+		instead := ""
+		if step.PartTime {
+			instead = ". Or admit the node without --part-time, and run `tidewater steward part-time` later"
+		}
+		return fmt.Errorf("nothing was signed, since release 0.5.0 cannot read such a step. First upgrade these, and all mirrors: %.300s%s", strings.Join(old, ", "), instead)
 	}
 	if !changes {
 		return nil
@@ -80,6 +83,17 @@ func printPartTime(out io.Writer, network schema.Network) {
 		fmt.Fprintln(out, idleMarks)
 	default:
 		fmt.Fprintf(out, "Part-time members, for which nobody waits: %d.\n", partTime)
+	}
+}
+
+const onceAloneAdvice = "While %[1]s is down, no search is complete: it was once alone, or its only partner has left, and a snapshot from then would take writes unseen.\n" +
+	"If no snapshot of its disk from then will ever be started, a steward ends that with: tidewater steward make-ordinary %[1]s\n"
+
+func printOnceAlone(out io.Writer, r *roster.Roster) {
+	for _, m := range r.Members {
+		if m.OnceAlone {
+			fmt.Fprintf(out, onceAloneAdvice, m.Archive)
+		}
 	}
 }
 
