@@ -62,6 +62,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [buying-less](buying-less.md) | Fewer blind asks across sites, and the floor before most proofs |
 | [weights-by-sample](weights-by-sample.md) | Whether relevance needs every archive's statistics |
 | [weak-members](weak-members.md) | Slow machines, poor lines, handing searches to a mirror, and stalls that pass for a queue |
+| [thin-rounds](thin-rounds.md) | Sharing a thin uplink between rounds of witnessing and word filters |
 | [planner](planner.md), in part | One wave of asks, and asking again for winners |
 | [releases](releases.md) | Releasing a remote client's records without a message for each ask |
 | [old-programs](old-programs.md) | What went with the releases before 0.5.0, and what had to stay |
@@ -132,6 +133,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [register](register.md) | One replicated log for a node and its mirror, so that either may lead |
 | [lost-site](lost-site.md) | What the loss of a site, or of power, costs searches, and how witnesses are spread |
 | [witnesses-at-night](witnesses-at-night.md) | Sets of witnesses that shrink, regions, and members that stay on |
+| [resumes](resumes.md) | What a restart within one boot may skip, and why |
+| [part-time](part-time.md) | Members for which nobody waits, and the founder that was alone |
 | [sole-machine](sole-machine.md) | The register for an archive without a mirror, and what is left of the older protocol |
 | [second-machine](second-machine.md) | A mirror that plans, forwards and stages, and the checks of a take-over |
 | [hosted-mirrors](hosted-mirrors.md) | A pair's link through a relay, and a mirror at another member |

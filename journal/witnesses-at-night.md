@@ -1,7 +1,7 @@
 # Witnesses that outlast an evening
 
 **Status: current.** It has had fewer seeds than a change of protocol should. So far none has failed: 200 each of `TestSeeds` and `TestForks`, 100 each of `TestMirrors`, `TestCopies`, `TestClones`, `TestMixed` and `TestUnpaired`, and 60 of `TestEvenings`.
-The other four kinds have had four each. All of that was before busy nodes signed every 20 s, and none of it has run on real processes.
+The other four kinds have had four each. All of that was before busy nodes signed every 20 s. On real processes, three of five answered 135 of 135 searches and took as many writes, after the other two had gone off 90 s apart.
 
 ## The problem
 
@@ -13,7 +13,7 @@ A node writes only while a write quorum of its witnesses run. Three things took 
 
 ## Shrinking
 
-The set now shrinks by the same handover that replaces a witness, and grows again as members return. A model of one archive, with clones, rollbacks and up to four witnesses, had found that safe once the [lease comes from both sets](bugs/lease-amid-a-change.md).
+The set now shrinks by the same handover that replaces a witness, and grows again as members return. `experiments/restarts`, a model of one archive with clones, rollbacks and up to four witnesses, finds that safe once the [lease comes from both sets](bugs/lease-amid-a-change.md).
 
 | Option | Outcome |
 | --- | --- |
@@ -37,5 +37,5 @@ Both are costs in the choice of witnesses, on which no safety rests.
 | One of four regions, among 16 members | 1 of 12 | 0 |
 | Eight offices at once, beside five servers | 5 of 5 | 0 |
 
-Each is one seed. With four servers the offices still stop them, since each needs three offices to make up six. A laptop that sleeps, and never restarts, passes for a server.
+Each is one seed. With four servers the offices still stop them, unless they are [part-time](part-time.md). A laptop that sleeps, and never restarts, passes for a server.
 A search, or a start, still needs half of the roster.

@@ -28,6 +28,8 @@ type joiner struct {
 	nodeInitOptions
 	code invite.Code
 	card steward.Card // of the folder, once that is made
+	// saysHours says that --part-time was given, true or false.
+	saysHours bool
 }
 
 func newJoinCommand() *cobra.Command {
@@ -45,7 +47,7 @@ which keeps the settings that it was made with.`,
 			if j.code.Mirror && cmd.Flags().Changed("pledge") {
 				return usagef("the code is for a mirror, which has no --pledge")
 			}
-			if j.code.Mirror && j.partTime {
+			if j.saysHours = cmd.Flags().Changed("part-time"); j.code.Mirror && j.partTime {
 				return usagef("the code is for a mirror, and only a node can be --part-time")
 			}
 			if err := j.settings.CheckNewPledge(); err != nil {
@@ -132,8 +134,8 @@ func (j *joiner) prepare(offer invite.Offer) (steward.Card, error) {
 	if err == nil {
 		err = j.card.BindIfUnused(filepath.Join(j.dir, steward.CardFile), j.code.Alliance)
 	}
-	if err == nil && j.partTime && !j.card.PartTime { // the folder was made without
-		j.card.PartTime = true
+	if err == nil && j.saysHours && j.partTime != j.card.PartTime { // the folder was made otherwise
+		j.card.PartTime = j.partTime
 		err = j.card.Write(filepath.Join(j.dir, steward.CardFile))
 	}
 	return j.card, err

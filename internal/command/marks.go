@@ -34,7 +34,7 @@ func checkMark(ctx context.Context, node client.Client, r *roster.Roster, step r
 	if len(old) > 0 {
 		instead := ""
 		if step.PartTime {
-			instead = ". Or admit the node without --part-time, and run `tidewater steward part-time` later"
+			instead = ". Or join with --part-time=false, or take part_time out of the card, and run `tidewater steward part-time` later"
 		}
 		return fmt.Errorf("nothing was signed, since release 0.5.0 cannot read such a step. First upgrade these, and all mirrors: %.300s%s", strings.Join(old, ", "), instead)
 	}

@@ -21,7 +21,11 @@ func TestNobodyWaitsForPartTimeMembers(t *testing.T) {
 		"the marks count once a third is full-time": {
 			"found size=7 offices=5; remark n2 / n0; advance by=40s; crash n3..n6; " + works, worked,
 		},
-		"and not before": {"found size=7 offices=5; crash n2..n6; write n0 id=a text=erosion", "too few"},
+		"and not before":                        {"found size=7 offices=5; crash n2..n6; write n0 id=a text=erosion", "too few"},
+		"offices that answer confirm no roster": {"found size=12 offices=8; mute n0..n3; cut n5 / n0..n3; advance by=35s; search n5 text=survey", "roster in doubt"},
+		"offices confirm no start": {
+			"found size=20 offices=6; kill n0.x0 n0.x1 n0.x2 n0.x3 n0.x4 n0.x5 n0.x6; crash n0; start n0; advance by=20s; status n0 why", "waiting for 7 members",
+		},
 		"offices confirm no roster among themselves": {
 			"found size=12 offices=8; cut n4..n11 / others; admit n0 count=1; cut n4..n11 / n12; ready n12; write n12 id=a text=erosion; search n5 text=erosion",
 			"roster in doubt",

@@ -1,0 +1,26 @@
+"""Faults of resumes and of part-time members."""
+from fault import Fault, Tests
+
+TESTS = (Tests("testing/sim", "TestARestartWithinOneBootResumes|TestNobodyWaitsForPartTimeMembers"),)
+MODEL = (Tests("membership/roster", "TestNoPlannerTrusts"),)
+RESUME, TRAIL, SETTLE = "replication/witness/resume.go", "replication/witness/resume_trail.go", "membership/roster/settle.go"
+
+FAULTS = [
+    Fault("A resume lacks a write", TRAIL, "!noted.written.after(marked.written) &&", "true &&", (Tests("replication/witness", "TestAFolderThatIsBehind"),)),
+    Fault("A resume lacks another's write", TRAIL, "noted.logged <= marked.logged", "true"),
+    Fault("A resume lacks a roster", TRAIL, "binary.LittleEndian.Uint64(values[trailRoster]) == rosterVersion", "true"),
+    Fault("A resume goes on beside another claim", RESUME, "return n != nil && s.exists()", "return false && s.exists()"),
+    Fault("A resume takes either witness", RESUME, "range w.resumer.from.Via", "range witnesses"),
+    Fault("A note lasts for ever", RESUME, "n.age(now) < ResumeWithin &&", ""),
+    Fault("An operator's word is passed on", RESUME, "w.vettedByOthers && !w.vouched", "w.vettedByOthers"),
+    Fault("A resume needs no half", "replication/witness/roster_confirm.go", "\t\treturn w.otherHalf()\n", "\t\treturn 0\n"),
+    Fault("A resume vouches for every ward", RESUME, "d.inherited || d.confirmed && d.current", "true", (Tests("replication/witness", "TestANoteNames"),)),
+    Fault("A part-time member helps to settle", SETTLE, "case r.votedIn(base, m):", "default:", MODEL),
+    Fault("A part-time member helps to supersede", SETTLE, "case r.votedIn(n, m):", "default:", MODEL),
+    Fault("A part-time planner may lag", SETTLE, "case m.Admitted > n:", "case !r.votedIn(n, m):", MODEL),
+    Fault("A part-time member rules out a rival", SETTLE, "r.votedIn(base, m) && confirms(m)", "m.Admitted <= base && confirms(m)", MODEL),
+    Fault("An earlier roster is held to today's marks", "membership/roster/voters.go", "partTime != (at > n)", "partTime != (at > r.Number)", MODEL),
+    Fault("A part-time member confirms to a planner", "search/planner/eliminate.go", "excused := el.roster.Excused(id)", "excused := false"),
+    Fault("A part-time member's reply confirms", "search/planner/coverage.go", " && !j.roster.Excused(t.id)", ""),
+    Fault("A part-time member is a witness", "replication/placement/draw.go", "!r.Excused(id) && ", ""),
+]
