@@ -126,19 +126,22 @@ func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 
 // offer runs each ask in a goroutine at its time, up to 64 at once, and stops it at its deadline.
 func offer(plans []planned, m *mix.Mix, segments []*index.Segment) {
+	ready := make([]ask, len(plans))
+	for n, p := range plans {
+		ready[n] = p.ready(m, segments)
+	}
 	fmt.Println("offering")
 	time.Sleep(time.Second) // for a script to cap the disk
 	var all sync.WaitGroup
 	var digest atomic.Int64
 	before := costSoFar()
 	start, slots, took := time.Now(), make(chan struct{}, 64), make([]time.Duration, len(plans))
-	for n, p := range plans {
+	for n, a := range ready {
 		due := start.Add(time.Duration(float64(n) / *rate * 1e9))
 		time.Sleep(time.Until(due))
 		all.Go(func() {
 			slots <- struct{}{}
 			if late := func() bool { return time.Since(due) >= deadline }; !late() {
-				a := p.ready(m, segments)
 				answer, _ := a.run(new(index.Result), late) // one that is stopped counts by its time
 				digest.Add(answer)
 			}

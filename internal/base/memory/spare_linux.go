@@ -11,10 +11,15 @@ import (
 	"strings"
 )
 
+// Gauge looks at the spare memory again and again, for one goroutine. Its zero value is ready.
+type Gauge struct {
+	unlimited int // how many more looks take it that no cgroup has a limit, since finding that out costs most of one
+}
+
 // Spare returns the memory that is free, or that only caches files: the least of the machine's and of each cgroup's that
 // the process is in. A cgroup's pages that are yet to be written are not spare. They can fill it, and then every
 // allocation waits for the disk.
-func Spare() int64 { return spareIn(os.DirFS("/")) }
+func (g *Gauge) Spare() int64 { return g.spareIn(os.DirFS("/")) }
 
 // controller is where a version of cgroups keeps its figures of memory.
 type controller struct{ mount, limit, usage, prefix, writing string }
@@ -68,11 +73,18 @@ func slowedPast() int64 {
 	return least
 }
 
-func spareIn(root fs.FS) int64 {
+func (g *Gauge) spareIn(root fs.FS) int64 {
+	const trustedLooks = 15
 	machine := textIn(root, "proc/meminfo")
 	total, spare := figure(machine, "MemTotal:")<<10, figure(machine, "MemAvailable:")<<10
+	if g.unlimited > 0 && spare < total/8 { // with more to spare, looks are few
+		g.unlimited--
+		return spare
+	}
+	g.unlimited = trustedLooks
 	for folder, c := range cgroupsIn(root) {
 		if limit := limitIn(root, folder, c.limit, slowing); limit < total {
+			g.unlimited = 0
 			stat := textIn(root, folder, "memory.stat")
 			cached := figure(stat, c.prefix+"active_file ") + figure(stat, c.prefix+"inactive_file ")
 			cached -= figure(stat, c.writing+"dirty ") + figure(stat, c.writing+"writeback ")

@@ -30,7 +30,7 @@ func TestSpareIsTheLeastOfTheMachineAndItsCgroups(t *testing.T) {
 		for name, text := range files {
 			root[name] = &fstest.MapFile{Data: []byte(text)}
 		}
-		if got := spareIn(root); got != want {
+		if got := new(Gauge).spareIn(root); got != want {
 			t.Errorf("%d bytes are spare, not %d", got, want)
 		}
 	}

@@ -25,6 +25,7 @@ type batch struct {
 	pages []incoming // in the order of files and offsets
 	left  atomic.Int32
 	done  chan struct{}
+	cheap bool // so far, its reading is
 
 	// The disk's lock guards these.
 	sent           time.Time
@@ -54,33 +55,38 @@ func (w wanted) follows(other wanted) bool { return w.file == other.file && w.pa
 // send starts a batch of the wanted pages that nobody is reading yet. It returns nil if there are none, or no frames.
 func (r *Reader) send() *batch {
 	c := r.wanted[0].file.cache
-	b := c.claim(r.wanted)
-	clear(r.wanted)
-	if r.cache, r.wanted = c, r.wanted[:0]; b == nil {
+	b, left := c.claim(r.wanted)
+	clear(r.wanted[left:])
+	if r.cache, r.wanted = c, r.wanted[:left]; b == nil {
 		return nil
 	}
 	for _, p := range b.pages {
 		r.count(p.frame)
 	}
-	if b.start() && c.cold.Load() < coldest {
-		c.cold.Add(chill)
+	b.cheap = r.reads <= cheapReads
+	if reads := b.start(); reads > 0 {
+		r.reads += reads
+		if c.demanded.Add(uint64(reads)); c.cold.Load() < coldest {
+			c.cold.Add(chill)
+		}
 	}
 	return b
 }
 
 // claim gives frames to as many pages as a batch may have, from the last backwards, and then to those in short gaps.
-func (c *Cache) claim(all []wanted) *batch {
+// It also returns how many are left for the next.
+func (c *Cache) claim(all []wanted) (_ *batch, left int) {
 	b := &batch{cache: c, pages: make([]incoming, 0, min(len(all), batchPages)), done: make(chan struct{})}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	most, runs := min(batchPages, c.frames.limit/4+1), 0
-	for i := len(all) - 1; i >= 0 && len(b.pages) < most && runs <= batchRequests; i-- {
-		if n := len(b.pages); b.addLocked(all[i]) && (n == 0 || !b.pages[n-1].follows(all[i])) {
+	for left = len(all); left > 0 && len(b.pages) < most && runs <= batchRequests; left-- {
+		if n, w := len(b.pages), all[left-1]; b.addLocked(w) && (n == 0 || !b.pages[n-1].follows(w)) {
 			runs++
 		}
 	}
 	if len(b.pages) == 0 {
-		return nil
+		return nil, 0
 	}
 	b.sort()
 	for i, n := 0, len(b.pages); i < n-1 && c.Cold(); i++ {
@@ -91,7 +97,7 @@ func (c *Cache) claim(all []wanted) *batch {
 			}
 		}
 	}
-	return b
+	return b, left
 }
 
 // bridgeLocked adds a page that lies between two wanted ones, even if the cache has it.
@@ -143,9 +149,9 @@ func (c *Cache) batchToAwait(w wanted) *batch {
 	return nil
 }
 
-// start copies the runs of pages that the kernel has in memory, and sends the others to the disk. It reports whether
-// there were any.
-func (b *batch) start() (sent bool) {
+// start copies the runs of pages that the kernel has in memory, and sends the others to the disk. It returns how many
+// those are.
+func (b *batch) start() (reads int) {
 	c := b.cache
 	c.misses.Add(uint64(len(b.pages)))
 	b.sort()
@@ -163,11 +169,11 @@ func (b *batch) start() (sent bool) {
 	}
 	if len(requests) == 0 {
 		b.end()
-		return false
+		return 0
 	}
 	b.left.Store(int32(len(requests)))
 	c.disk.read(b, requests)
-	return true
+	return len(requests)
 }
 
 func (q request) file() *File    { return q.pages[0].file }

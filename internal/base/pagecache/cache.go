@@ -48,6 +48,7 @@ type Cache struct {
 	aside chan struct{} // has a token while nothing runs by Reader.Aside
 
 	hits, misses, waits, waited atomic.Uint64
+	demanded                    atomic.Uint64 // reads, but for those of the preload
 	waiting                     atomic.Int32
 	preloading                  atomic.Bool
 }

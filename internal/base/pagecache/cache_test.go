@@ -336,6 +336,7 @@ func TestLikelyPagesOutlastOthersIfTheyAllFit(t *testing.T) {
 // Each cache fills to its limit or its need at once, and all look at the same moment.
 func TestProcessesDivideTheSpareMemory(t *testing.T) {
 	const gib = 1 << 30
+	sizers := slices.Repeat([]sizer{newSizer(10 * gib)}, 3)
 	settle := func(total int64, held, needs []int64) (left int64) {
 		for range 200 {
 			left = total
@@ -343,7 +344,7 @@ func TestProcessesDivideTheSpareMemory(t *testing.T) {
 				left -= h
 			}
 			for i := range held {
-				held[i] = min(fairSize(held[i], left), needs[i])
+				held[i] = min(sizers[i].fairSize(held[i], left), needs[i])
 			}
 		}
 		return left
@@ -355,7 +356,13 @@ func TestProcessesDivideTheSpareMemory(t *testing.T) {
 	if left := settle(10*gib, held, []int64{99 * gib, 99 * gib, gib / 10}); held[1] < held[0]/3 || held[2] < gib/11 || left < gib/2 {
 		t.Errorf("three have %v, and leave %d", held, left)
 	}
-	if left := settle(2*gib, held, []int64{99 * gib, 99 * gib, gib / 10}); left < headroom {
+	for range 100 {
+		sizers[1].note(1000, time.Second)
+	}
+	if left := settle(10*gib, held, []int64{99 * gib, 99 * gib, gib / 10}); held[1] < 3*held[0] || held[0] < gib || left < gib/3 {
+		t.Errorf("once the second reads much, three have %v, and leave %d", held, left)
+	}
+	if left := settle(2*gib, held, []int64{99 * gib, 99 * gib, gib / 10}); left < sizers[0].headroom {
 		t.Errorf("after programs have grown, three have %v, and leave %d", held, left)
 	}
 }
@@ -373,5 +380,20 @@ func TestWorkAsideIsLeftBehindAndRunsAlone(t *testing.T) {
 	close(gate)
 	if err := new(Reader).Aside(w.File, func() { began.Add(10) }); err != nil || began.Load() != 11 {
 		t.Errorf("%v, and %d began", err, began.Load())
+	}
+}
+
+func TestPagesThatABatchHasNoRoomForGoWithTheNext(t *testing.T) {
+	const wanted, apart = batchRequests * 3 / 2, 2 * gapPages
+	c := New(16 << 20)
+	w, r := newTwin(t, c, "direct", 1, wanted*apart*PageBytes), new(Reader)
+	for i := range uint64(wanted) {
+		r.Want(w.File, i*apart*PageBytes, 1)
+	}
+	for i := range wanted {
+		w.expect(t, r, i*apart*PageBytes, 1)
+	}
+	if s := c.Stats(); s.Reads != wanted || s.Waits > 2 {
+		t.Errorf("%+v", s)
 	}
 }

@@ -23,6 +23,7 @@ type disk struct {
 	lastSent       time.Time
 	waiting        []request
 	running        int
+	strain         strain
 
 	makeRing sync.Once
 	ring     *ring // nil if there is none
@@ -86,6 +87,7 @@ func (d *disk) readAlone(q request) {
 func (d *disk) forget(b *batch) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.strain.note(b.cheap, b.sent)
 	if b.earlier == nil {
 		d.oldest = b.later
 	} else {

@@ -81,7 +81,8 @@ func (c *Cache) favoursLocked(n uint32) bool {
 }
 
 // Preload reads expected pages, for as long as searches need the disk and there is room. It has one batch under way, so a
-// search waits behind no more than that. It goes on at half speed while they are behind, since it is what ends that.
+// search waits behind no more than that. While they are behind it goes on at half speed, since it is what ends that, but
+// leaves what is only Possible for later.
 func (c *Cache) Preload() {
 	if c.preloading.Swap(true) {
 		return
@@ -96,7 +97,8 @@ func (c *Cache) Preload() {
 		if f == nil {
 			return
 		}
-		start, b := time.Now(), c.claim(r.wanted)
+		start := time.Now()
+		b, _ := c.claim(r.wanted)
 		if r.Reset(); b != nil {
 			b.start()
 		}
@@ -131,12 +133,16 @@ func (c *Cache) forecastOne() bool {
 // wantExpected has a reader want a batch's worth of the likeliest parts of some file, if there is room. The caller releases the file.
 func (c *Cache) wantExpected(r *Reader) *File {
 	const mostParts = batchRequests / 4
+	behind := c.Behind() || c.disk.strain.level.Load() > 0
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if fs := &c.frames; fs.limit-fs.size+fs.ends[freeQueue].len < 2*batchPages {
 		return nil
 	}
 	for how := range likelihoods {
+		if how == Possible && behind {
+			break
+		}
 		for _, f := range c.files {
 			parts := &f.outlook.unread[how]
 			if len(*parts) == 0 || f.closed.Load() {

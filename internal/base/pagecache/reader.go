@@ -13,10 +13,14 @@ import (
 type Reader struct {
 	// Stop, if not nil, is polled during a wait for the disk.
 	Stop func() bool
+	// Yields has the reading give way to cheaper ones on a disk that cannot keep up (strain.go).
+	Yields bool
 
 	cache  *Cache // once it has read through one
 	wanted []wanted
 	hits   uint64
+	// reads is its requests to the disk, and yielded those for which it has paused.
+	reads, yielded int
 	// counted has the frames whose use by this reading has been counted, plus 1. A reading goes back to the same page
 	// many times, which says nothing about the next.
 	counted [256]uint32
@@ -44,6 +48,7 @@ func (r *Reader) Reset() {
 		r.timer.Stop()
 	}
 	clear(r.wanted)
+	r.Yields, r.reads, r.yielded = false, 0, 0
 	r.Stop, r.cache, r.wanted, r.hits, r.poll, r.timer = nil, nil, r.wanted[:0], 0, nil, nil
 }
 
@@ -162,6 +167,9 @@ func (r *Reader) bringIn(f *File, at, n uint64) error {
 		return ErrUnreadable
 	}
 	c, first := f.cache, wanted{f, uint32(at / PageBytes)}
+	if err := r.yield(c); err != nil {
+		return err
+	}
 	r.Want(f, at, n)
 	r.wanted = append(r.wanted, first) // the last has the first claim to a frame
 	b := r.send()

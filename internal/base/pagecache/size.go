@@ -9,32 +9,53 @@ import (
 	"tidewater/internal/base/memory"
 )
 
-// A process's cache may hold four times as much as it leaves spare, which is the rule of memory.Budget. Alone it takes
-// four fifths of what programs do not need. Several that all want more settle at equal shares with no word between them,
-// and one that wants little leaves the rest to the others. The kernel caches scans and writes in what is left.
+// A process's cache may hold some times as much as it leaves spare, which is the rule of memory.Budget. Alone it takes at
+// least four fifths of what programs do not need. Several that all want more settle with no word between them, and one that
+// wants little leaves the rest to the others. The kernel caches scans and writes in what is left.
+//
+// The factor is a cache's claim. It grows with the reads that its searches make, so shares settle where each has about as
+// many reads for a byte. Memory then saves as many reads in one as in another.
 const (
-	heldPerSpare = 4
+	leastClaim = 4
+	// mostClaimAt is the reads a second from which a claim grows no further, and claimMemory the time over which they are averaged.
+	mostClaimAt, claimMemory = 1200, 20 * time.Second
 	// leastBytes is what a cache may hold however short memory is.
 	leastBytes = 8 << 20
 )
 
-// headroom is kept spare besides, for a heap that grows between two looks.
-var headroom = min(96<<20, memory.Physical()/5)
+// sizer has the rule for a process that may use so much memory.
+type sizer struct {
+	// headroom is kept spare besides, for a heap that grows between two looks.
+	headroom int64
+	// mostClaim is low in a small memory, of which a greater one would leave too little.
+	mostClaim float64
+	rate      float64 // of reads, a second
+}
+
+func newSizer(memory int64) sizer {
+	return sizer{headroom: min(96<<20, memory/5) + memory/48, mostClaim: float64(min(max(memory>>28, leastClaim), 32))}
+}
 
 // Shared returns the cache of the process. It has the size that memory allows at first, unless Run is called.
 var Shared = sync.OnceValue(func() *Cache {
-	c := New(memory.Physical())
-	c.Resize(fairSize(0, memory.Spare()))
+	c, s := New(memory.Physical()), newSizer(memory.Physical())
+	c.Resize(s.fairSize(0, new(memory.Gauge).Spare()))
 	return c
 })
 
+// note takes the reads that searches have made in some time.
+func (s *sizer) note(reads uint64, took time.Duration) {
+	s.rate = (s.rate*claimMemory.Seconds() + float64(reads)) / (claimMemory + took).Seconds()
+}
+
 // fairSize returns the limit for a cache that holds some bytes while others are spare. It grants only a part of those at
 // a time, since other processes see the same ones.
-func fairSize(held, spare int64) int64 {
-	spare -= headroom
-	size := min((held+spare)/(heldPerSpare+1)*heldPerSpare, held+max(spare, 0)/4)
+func (s *sizer) fairSize(held, spare int64) int64 {
+	spare -= s.headroom
+	claim := max(s.mostClaim*min(s.rate/mostClaimAt, 1), leastClaim)
+	size := min(int64(float64(held+spare)*claim/(claim+1)), held+max(spare, 0)/4)
 	// Frames are given back whatever they hold, so the ups and downs of the heap should not move the limit.
-	if size < held && spare > held/heldPerSpare/2 {
+	if size < held && float64(spare)*claim*2 > float64(held) {
 		size = held
 	}
 	return max(size&^(hugePageBytes-1), leastBytes)
@@ -60,9 +81,13 @@ func (c *Cache) Run(ctx context.Context) {
 		}
 	}
 	go c.keepProgram(ctx)
+	s, reads := newSizer(memory.Physical()), c.demanded.Load()
+	var gauge memory.Gauge
 	for wait := time.Duration(0); clock.Sleep(ctx, wait); {
-		spare := memory.Spare()
-		c.Resize(fairSize(c.Stats().Bytes, spare))
+		spare, before := gauge.Spare(), reads
+		reads = c.demanded.Load()
+		s.note(reads-before, wait)
+		c.Resize(s.fairSize(c.Stats().Bytes, spare))
 		wait = min(max(time.Duration(float64(spare)/bytesPerSecond*float64(time.Second)), soonest), latest)
 		if c.Cold() {
 			go c.Preload()

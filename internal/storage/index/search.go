@@ -165,7 +165,7 @@ func (s *searcher) begin(req request, read *reading) {
 	if s.meter == nil {
 		s.meter = s.poll.spend
 	}
-	read.until(req.stop)
+	read.until(req.stop).windows.cache.Yields = req.stop != nil
 	s.request, s.query = req, req.query.Split()
 	s.order, s.counting, s.count, s.nearInAll, s.poll = req.page.Order, req.page.Count, 0, 0, poller{stop: req.stop}
 	s.bounds, s.encoded = geo.Box{West: math.Inf(-1), South: math.Inf(-1), East: math.Inf(1), North: math.Inf(1)}, s.encoded[:0]
