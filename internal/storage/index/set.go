@@ -23,7 +23,9 @@ type set []leafMask
 func (s *set) seek(leaf uint32) uint32 {
 	rest := *s
 	if len(rest) > 0 && rest[0].leaf < leaf {
-		rest = rest[sort.Search(len(rest), func(i int) bool { return rest[i].leaf >= leaf }):]
+		if rest = rest[1:]; len(rest) > 0 && rest[0].leaf < leaf { // most seeks are for the very next
+			rest = rest[sort.Search(len(rest), func(i int) bool { return rest[i].leaf >= leaf }):]
+		}
 		*s = rest
 	}
 	if len(rest) == 0 {

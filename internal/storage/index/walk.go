@@ -36,7 +36,7 @@ func (seg *reader) search(s *searcher) {
 
 // enter starts on a segment, and reports whether its terms and ids allow any match.
 func (s *searcher) enter(seg *reader) bool {
-	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
+	s.segment, s.batch.n, s.batch.docs, s.batch.screened = seg, 0, 0, 0
 	s.memo, s.sought, s.near, s.inside = nil, false, 0, nil
 	return s.bind(seg, seg.layout.Docs)
 }
