@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"runtime"
 	"runtime/debug"
 	"strings"
 
@@ -55,9 +56,16 @@ func AdviseHugePages(garbage int64) {
 // AdviseHugeHeap asks for huge pages for so many bytes of a heap that is about to grow, and to be used at random. Building a
 // segment then takes 5 to 7% less. The kernel may refuse.
 func AdviseHugeHeap(bytes int64) {
-	grown := reflect.ValueOf(make([]byte, bytes)).Pointer() // as above
+	// Go clears all of an allocation if any of it was used before, so the heap is grown in steps.
+	const step = 64 << 20
+	rooms := make([][]byte, bytes/step)
+	for i := range rooms {
+		rooms[i] = make([]byte, step)
+		from := reflect.ValueOf(rooms[i]).Pointer()
+		advise(from, from+step, unix.MADV_HUGEPAGE)
+	}
+	runtime.KeepAlive(rooms)
 	debug.FreeOSMemory()
-	advise(grown, grown+uintptr(bytes), unix.MADV_HUGEPAGE)
 }
 
 func advise(from, to, advice uintptr) (taken bool) {
