@@ -110,7 +110,9 @@ func (p *process) auditHomeLeases(write *Write) {
 		if other == nil || other == p || other.Member == nil || !other.Witness.Status().Answers {
 			continue
 		}
-		if _, left := other.Witness.Home.Since(other.clock()); left > 0 && (write.Err != nil || !other.Keeps(write.Token.Incarnation, write.Token.Seq)) {
+		// A 404 is in no log. One that a later process can have inherited only waits for searches.
+		shares := other.Keeps(write.Token.Incarnation, write.Token.Seq) && (write.Err == nil || other.started > write.began)
+		if _, left := other.Witness.Home.Since(other.clock()); left > 0 && !shares {
 			n.world.violate("%s acknowledges the delete %v, while another of its processes has %v of a home lease", n.Archive, write.Token, left)
 		}
 	}

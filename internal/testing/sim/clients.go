@@ -136,7 +136,7 @@ func (c *clients) search(planner, owner *Node) {
 		if c.chance(0.2) && len(owner.writes) > 0 {
 			write = pick(c.World, owner.writes)
 		}
-		if r := write.anyRecord(c.World); r != nil {
+		if r := pick(c.World, write.values).record; r != nil {
 			text, near := r.Text, (*[2]float64)(nil)
 			if lon, lat, ok := r.Shape.AsPoint(); ok && c.chance(0.8) {
 				near = &[2]float64{lon, lat}
@@ -182,12 +182,4 @@ func (c *clients) ask(n *Node, req planner.Request, after *Write) *Search {
 	s := n.Search(req, after)
 	s.Transit = c.upTo(pick(c.World, []time.Duration{10 * time.Millisecond, 300 * time.Millisecond, 10 * time.Second}))
 	return s
-}
-
-// anyRecord returns that of one of the write's ops, or nil.
-func (write *Write) anyRecord(w *World) *record.Record {
-	if len(write.values) == 0 {
-		return nil
-	}
-	return pick(w, write.values).record
 }

@@ -160,7 +160,7 @@ func (r *request) noteStoring(before uint64) {
 	write.witnessed, write.traces.needed = len(p.witnesses()) > 0, p.setting != pledge.Manifest
 	write.traces.madeAt, write.pairing = w.now, n.pairing()
 	// "Not found" tells a client that the record is gone, as much as a delete's acknowledgement does.
-	if archive.add(write); !errors.Is(err, store.ErrNotFound) {
+	if archive.add(write); !errors.Is(err, store.ErrNotFound) && write.confirms == nil {
 		write.durable = err == nil && !p.dead
 		archive.writes, n.disk.writes = append(archive.writes, write), append(n.disk.writes, write)
 	}
