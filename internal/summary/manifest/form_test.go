@@ -48,6 +48,19 @@ func releasedVersions() (before, m *manifest.Manifest) {
 	return before, m
 }
 
+// lacksKelp is ruledOut for one of twoVersions, by its number. The tiers of 0.5.0 had no periods, so a file has the proofs from those.
+func lacksKelp(t *testing.T, number int, m *manifest.Manifest, o *owner) bool {
+	if !strings.HasSuffix(t.Name(), "/released") {
+		return ruledOut(t, textQuery("kelp"), m, o)
+	}
+	p, proofs := prunerOf(textQuery("kelp")), strings.Fields(string(must(os.ReadFile("testdata/released-proofs.hex"))))
+	j, claims := claimsOf(p, m)
+	if err := p.Check(claims, must(hex.DecodeString(proofs[number]))); err != nil {
+		t.Fatalf("an honest proof was refused: %v", err)
+	}
+	return j.RuledOut()
+}
+
 func inEachForm(t *testing.T, test func(t *testing.T, o *owner, before, m *manifest.Manifest)) {
 	for form := range forms {
 		t.Run(form, func(t *testing.T) {
@@ -138,7 +151,7 @@ func TestAlteredDeltasAreRefused(t *testing.T) {
 					t.Fatalf("accepted %x", delta)
 				}
 			}
-			if got := must(manifest.Assemble(m.Head, prev, genuine)); ruledOut(t, textQuery("kelp"), got, o) {
+			if got := must(manifest.Assemble(m.Head, prev, genuine)); lacksKelp(t, 1, got, o) {
 				t.Error("the refused deltas spoiled the true one")
 			}
 		}
@@ -149,7 +162,7 @@ func TestAlteredDeltasAreRefused(t *testing.T) {
 		if _, err := manifest.Assemble(m.Head, nil, m.AppendSince(nil, before)); !errors.Is(err, manifest.ErrMissing) {
 			t.Errorf("an update with nothing under it: %v", err)
 		}
-		if !ruledOut(t, textQuery("kelp"), before, o) {
+		if !lacksKelp(t, 0, before, o) {
 			t.Error("the older version changed")
 		}
 	})
