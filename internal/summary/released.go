@@ -144,7 +144,7 @@ func oldKeys(records []*record.Record, places [][]uint64, visits []oldVisit) map
 	var e entry.Entry
 	for run, slice := b.Run(), 0; slice < entry.Slices; slice++ {
 		for c, _ := run.Slice(slice); c.Next(); {
-			if c.Read(&e); c.Key != entry.EmptyKey(0) {
+			if c.Read(&e); c.Key.Kind() != entry.Word || values[oldKey(c.Key, oldTerm)] != nil { // not the empty word, nor that of a period
 				v := add(oldKey(c.Key, [...]uint64{entry.Word: oldTerm, entry.Prefix: oldPrefix, entry.ID: oldID}[c.Key.Kind()]))
 				v.Neighbours = v.Neighbours.Union(e.Neighbours)
 			}

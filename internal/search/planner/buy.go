@@ -18,9 +18,10 @@ const atAnyCost = 1e6
 
 // market is the part of a prober that collects claims, and prices them.
 type market struct {
-	odds  pacing.Odds
-	own   *manifest.Manifest // until it has been counted in odds
-	order []int              // of the keys, the commonest first; nil until one is claimed
+	odds    pacing.Odds
+	periods manifest.KeySet    // as in the pruner. They only tighten bounds, so no estimate counts them as words
+	own     *manifest.Manifest // until it has been counted in odds
+	order   []int              // of the keys, the commonest first; nil until one is claimed
 	// wanted is the keys to claim for the evidence that was seen last. Most targets have the same.
 	evidence manifest.Evidence
 	wanted   manifest.KeySet
@@ -38,8 +39,11 @@ type lot struct {
 // begin prepares a prober for a search. It keeps the memory of the last.
 func (p *prober) begin(j *job, pruner *manifest.Pruner, g *groups, layers manifest.Layers) {
 	p.job, p.pruner, p.groups, p.layers = j, pruner, g, layers
-	p.odds = make(pacing.Odds, len(pruner.Lengths()))
+	p.odds, p.periods = make(pacing.Odds, len(pruner.Lengths())), pruner.Periods()
 }
+
+// keys returns how many the search has, but for periods.
+func (m *market) keys() int { return len(m.odds) - bits.OnesCount64(uint64(m.periods)) }
 
 // end forgets a search.
 func (p *prober) end() {
@@ -192,7 +196,7 @@ func (p *prober) wantsSecondKey(now time.Duration) bool {
 	for _, l := range p.lots {
 		claims += len(l.targets)
 	}
-	if claims == 0 || len(p.odds) < 2 || p.prices.TimeToReceive(claims) > tuned.ShareTime {
+	if claims == 0 || p.keys() < 2 || p.prices.TimeToReceive(claims) > tuned.ShareTime {
 		return false
 	}
 	return p.isFar(now, p.lots[0])

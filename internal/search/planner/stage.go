@@ -77,7 +77,7 @@ func shapeOf(req *Request) pacing.Shape {
 // schedule returns the time limits of a stage that begins now.
 func (j *job) schedule(now time.Duration) pacing.Schedule {
 	s := pacing.Schedule{Shape: j.shape, Began: now, Ends: never, Lag: j.lag}
-	s.Tight = len(j.prober.odds) <= 1 && !j.Query.Has(query.Prefix, query.IDs, query.Not, query.Property, query.ID)
+	s.Tight = j.prober.keys() <= 1 && !j.Query.Has(query.Prefix, query.IDs, query.Not, query.Property, query.ID)
 	j.hasten(now, &s)
 	return s
 }

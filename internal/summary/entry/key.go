@@ -41,6 +41,7 @@ const (
 const (
 	idSeed = iota + 1
 	prefixSeed
+	periodSeed
 )
 
 // golden is an odd multiplier: the top bits of a product depend on all bits of the other factor.

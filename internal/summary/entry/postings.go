@@ -159,6 +159,7 @@ func (p *Postings) Run() Run {
 			all[i] = uint32(i)
 		}
 		p.addWord(EmptyKey(0), all, Neighbours{})
+		p.addPeriods()
 	}
 	run := p.takeTerms(len(p.docs))
 	clear(p.numbers)

@@ -187,6 +187,9 @@ func (p *Pruner) listed(c *cover) (keys KeySet) {
 // checkable returns the keys that c's tiers answer for.
 func (p *Pruner) checkable(c *cover) KeySet {
 	keys := KeySet(1)<<len(p.keys) - 1
+	if !c.hasPeriods {
+		keys &^= p.periods
+	}
 	switch {
 	case c.gaps&summary.AnyWord != 0:
 		return 0
@@ -199,10 +202,10 @@ func (p *Pruner) checkable(c *cover) KeySet {
 // conclude sets the cause and lowers the bound, by what is known of the keys and the sightings of the sighted ones.
 func (p *Pruner) conclude(c *cover, j *Judgement, sightings []sighting) {
 	reason, sort := p.need.refute(j.Lacks), j.latest
-	if reason == 0 && j.sighted != 0 {
+	if known := j.sighted | j.Lacks&p.periods; reason == 0 && known != 0 {
 		// The records that no tier has may have any keys that the archive has at all.
 		if sort = min(max(p.latestInTiers(j, sightings), j.open), j.latest); sort == never {
-			reason = j.sighted
+			reason = known
 		}
 	}
 	switch {

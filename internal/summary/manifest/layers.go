@@ -26,11 +26,12 @@ func SliceNamed(layers Layers, owner wire.NodeID, slice int, name *tier.Name) *t
 
 // The parts that list tiers.
 //
-//	stack:  version of the entries (1) | gaps of the keys, and listsAll (1) | each tier, the bottom first
+//	stack:  version of the entries (1) | gaps of the keys, listsAll and hasPeriods (1) | each tier, the bottom first
 //	next:   how many of those stay (1) | each tier that will go on them
 const (
 	keyGaps      = summary.AnyWord | summary.AnyID
 	listsAll     = 1 << 7
+	hasPeriods   = 1 << 6 // every tier has the words of entry.Period. None of release 0.5.0 does
 	maxStackPart = 256 * tier.MaxTiers
 )
 
@@ -42,7 +43,7 @@ func appendTiers(dst []byte, tiers stack) []byte {
 }
 
 func (l *listing) stackPart() []byte {
-	flags := byte(l.gaps)
+	flags := byte(l.gaps) | hasPeriods
 	if l.whole {
 		flags |= listsAll
 	}
@@ -63,7 +64,7 @@ func (m *Manifest) decodeStack(prev *Manifest) {
 		m.stack, gaps = nil, keyGaps
 	}
 	m.cap = (*tier.Cap)(&m.Cap)
-	m.gaps, m.listsAll = m.gaps&^keyGaps|gaps&keyGaps, gaps&listsAll != 0
+	m.gaps, m.listsAll, m.hasPeriods = m.gaps&^keyGaps|gaps&keyGaps, gaps&listsAll != 0, gaps&hasPeriods != 0
 }
 
 // KeepsTiers reports whether the owner's program can keep others' tiers, and prove what they have.

@@ -19,6 +19,7 @@ import (
 // cold caches, so what every judgement needs comes first, and is not behind a pointer.
 type cover struct {
 	gaps       summary.Gaps
+	hasPeriods bool // the stack has the words of periods
 	listsAll   bool // newest has the keys of the stack too
 	keepsTiers bool
 	owner      wire.NodeID

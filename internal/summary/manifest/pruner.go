@@ -44,6 +44,9 @@ type Pruner struct {
 	properties *propertyNeed
 	// Which of the keys are of each sort.
 	instruments, keywords, ids, empty, timed KeySet
+	// The words of periods count among the empty ones, since no list of an archive's keys need have them.
+	periods, capped KeySet
+	ends            [timedKeys]int64 // of the capped keys; see endOf
 
 	region   *geo.Region // of the first search
 	area     cells.Area  // of that, once findArea has run
@@ -85,16 +88,22 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	if p.region = cmp.Or(q.Intersects, q.Within); p.placed && p.need.refute(p.timed) == 0 && (p.byAge || p.span != record.AllTime) {
 		p.addEmptyWord()
 	}
+	if p.placed {
+		p.addPeriods()
+	}
 	return p
 }
 
 // addEmptyWord gives a search that needs no word the one that every record has, whose visits are finer than cells. Every slice
 // has it, so the slice is chosen to spread searches over the keepers.
 func (p *Pruner) addEmptyWord() {
-	b := p.region.Bounds()
-	slice := entry.Key(entry.Key(math.Float64bits(b.West)).Mix(math.Float64bits(b.South))).Slice()
-	p.empty = p.addKey(entry.EmptyKey(slice), "", entry.Neighbours{})
+	p.empty = p.addKey(entry.EmptyKey(p.emptySlice()), "", entry.Neighbours{})
 	p.need = join(false, p.need, need{keys: p.empty})
+}
+
+func (p *Pruner) emptySlice() int {
+	b := p.region.Bounds()
+	return entry.Key(entry.Key(math.Float64bits(b.West)).Mix(math.Float64bits(b.South))).Slice()
 }
 
 // IsEmptyWord reports whether a key is that of the word which every record has. It tells only when an archive was last in the area.
@@ -120,7 +129,7 @@ func (p *Pruner) want(key int) tier.Want {
 		w.Area = p.area
 	}
 	if p.span.End < record.MaxTime {
-		w.Until = entry.Floor(p.span.End)
+		w.Until = min(entry.Floor(p.span.End), p.endOf(key))
 	}
 	switch compared := p.neighbours[key].Count() > 0 || p.meets(key) || w.Until != entry.Whenever; {
 	case p.IsEmptyWord(key):

@@ -267,7 +267,7 @@ func (p *Publisher) trackLocked(w write, bulk bool) (done func()) {
 func (p *Publisher) showLocked() {
 	c, v := p.outline.cover(p.wall), p.words
 	c.gaps, c.hidden = c.gaps|v.gaps, p.hiddenLocked()
-	c.stack, c.listsAll, c.newest, c.open = v.listed, v.whole, v.newest, v.open
+	c.stack, c.listsAll, c.hasPeriods, c.newest, c.open = v.listed, v.whole, true, v.newest, v.open
 	p.live.Store(c)
 }
 

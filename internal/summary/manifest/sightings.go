@@ -140,6 +140,7 @@ func (p *Pruner) Weigh(m *Manifest, layers Layers) Evidence {
 
 // inTier is what is known of the keys of one tier's records.
 type inTier struct {
+	*Pruner
 	lacks KeySet
 	of    [timedKeys]*sighting
 }
@@ -152,7 +153,7 @@ func (p *Pruner) latestInTiers(j *Judgement, sightings []sighting) record.Time {
 	}
 	from, until, by, latest := entry.Ceiling(p.span.Start), entry.Ceiling(p.span.End), entry.Ceiling(j.latest), entry.Never
 	for number := range tiers.All() {
-		t := inTier{lacks: j.Lacks | j.sighted}
+		t := inTier{Pruner: p, lacks: j.Lacks | j.sighted}
 		for i := range sightings {
 			if s := &sightings[i]; int(s.tier) == number {
 				t.of[s.key], t.lacks = s, t.lacks&^(1<<s.key)
@@ -174,7 +175,7 @@ func (p *Pruner) latestInTiers(j *Judgement, sightings []sighting) record.Time {
 
 // latestWith is need.latest for one key.
 func (t *inTier) latestWith(key int, by int64) int64 {
-	switch {
+	switch by = min(by, t.endOf(key)); {
 	case t.lacks&(1<<key) != 0:
 		return entry.Never
 	case key >= timedKeys || t.of[key] == nil:
