@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"reflect"
 	"slices"
 	"time"
 
@@ -36,20 +35,32 @@ const (
 
 // resumeNote is what a process leaves to its successor, beside its trail.
 type resumeNote struct {
-	Incarnation uint64
-	Place       Place
+	resumeTerms
 	// Claims names that of the last process that passed its check, and those of its successors.
 	Claims []uint64
-	// Renewed is when a process that had passed its check was last running, by the wall clock.
-	Renewed int64
-	Roster  uint64
-	Dropped int // counts the chain's dropped keys
-	Notes   notes
 	// Via is empty, or the witness that last gave a lease.
 	Via []wire.NodeID
 	// Wards are the owners that it could list, and Registers the archives for which it had caught up.
 	Wards     []wire.NodeID
 	Registers []register.Key
+}
+
+// resumeTerms says which process may take a note up.
+type resumeTerms struct {
+	Incarnation uint64
+	Place       Place
+	// Renewed is when a process that had passed its check was last running, by the wall clock.
+	Renewed int64
+	Roster  uint64
+	Dropped int // counts the chain's dropped keys
+	Notes   notes
+}
+
+func (n *resumeNote) equal(o *resumeNote) bool {
+	if n == nil || o == nil {
+		return n == o
+	}
+	return n.resumeTerms == o.resumeTerms && slices.Equal(n.Claims, o.Claims) && slices.Equal(n.Via, o.Via) && slices.Equal(n.Wards, o.Wards) && slices.Equal(n.Registers, o.Registers)
 }
 
 // resumer keeps the note. Its zero value is that of a machine with no memory to keep one in.
@@ -60,6 +71,8 @@ type resumer struct {
 	from *resumeNote
 	// saved is what resumeFile holds, or nil.
 	saved *resumeNote
+	// draft lends its lists to the note of each Tick.
+	draft resumeNote
 }
 
 // openResumer keeps the last process's note only if that fits the files beside the key. It must come before those are first written.
@@ -145,8 +158,10 @@ func (w *Witness) keepResumeNote(now clock.Instant) error {
 		if n.age(now) >= ResumeWithin/20 {
 			n.Renewed = now.Wall
 		}
-		if n.Claims, n.Via = []uint64{w.claim.name()}, w.lastLessor(n.Via); !w.wards.unlogged && !w.unsaved() {
-			w.wards.bequeath(&n)
+		r.draft.Claims = append(r.draft.Claims[:0], w.claim.name())
+		if n.Claims, n.Via = r.draft.Claims, w.lastLessor(n.Via); !w.wards.unlogged && !w.unsaved() {
+			w.wards.bequeath(&r.draft)
+			n.Wards, n.Registers = r.draft.Wards, r.draft.Registers
 		}
 	default:
 		r.from = nil
@@ -171,12 +186,12 @@ func (w *Witness) closeResumer() error {
 
 // lastLessor returns the Via of a note, given the last.
 func (w *Witness) lastLessor(last []wire.NodeID) []wire.NodeID {
-	if !slices.ContainsFunc(w.witnessing(), func(set []wire.NodeID) bool { return rules.WriteQuorum(len(set)) < rules.ReadQuorum(len(set)) }) {
+	if w.jointly(func(set []wire.NodeID) bool { return rules.WriteQuorum(len(set)) > 1 }) {
 		return nil
 	}
 	var best *contact
 	for _, c := range w.contacts {
-		if c.claimed && w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down && (best == nil || w.heldAt(c) > w.heldAt(best)) {
+		if c.claimed && w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down && !w.brokeSince(c) && (best == nil || w.heldAt(c) > w.heldAt(best)) {
 			best = c
 		}
 	}
@@ -186,6 +201,25 @@ func (w *Witness) lastLessor(last []wire.NodeID) []wire.NodeID {
 	return []wire.NodeID{best.id}
 }
 
+// brokenLink is the last link that has gone down.
+type brokenLink struct {
+	to wire.MachineID
+	at time.Duration
+}
+
+// LinkDown keeps the note from naming a witness that has just stopped, since this process may be the next.
+func (w *Witness) LinkDown(now clock.Instant, to wire.MachineID) {
+	if w.cfg.Runtime != nil {
+		w.broken.Store(&brokenLink{to, now.Mono})
+		w.cfg.Wake()
+	}
+}
+
+func (w *Witness) brokeSince(c *contact) bool {
+	last := w.broken.Load()
+	return last != nil && last.to == c.id.FirstMachine() && last.at >= w.heldAt(c)
+}
+
 // heldAt returns when a witness last showed that it holds this process's claim. One that stores writes is not asked for a lease.
 func (w *Witness) heldAt(c *contact) time.Duration {
 	return max(c.leasedAt.Mono, w.cfg.Register.StoredAt(w.keyOf(c)))
@@ -193,12 +227,16 @@ func (w *Witness) heldAt(c *contact) time.Duration {
 
 // save replaces the note, or with nil removes it. If it cannot be replaced it is removed too.
 func (r *resumer) save(n *resumeNote) error {
-	if reflect.DeepEqual(n, r.saved) {
+	if n.equal(r.saved) {
 		return nil
 	}
-	if n != nil && vfs.SaveCBOR(r.runtime, resumeFile, resumeFormat, n) == nil {
-		r.saved = n
-		return nil
+	if n != nil {
+		kept := *n
+		kept.Claims, kept.Via, kept.Wards, kept.Registers = slices.Clone(n.Claims), slices.Clone(n.Via), slices.Clone(n.Wards), slices.Clone(n.Registers)
+		if vfs.SaveCBOR(r.runtime, resumeFile, resumeFormat, &kept) == nil {
+			r.saved = &kept
+			return nil
+		}
 	}
 	if err := r.runtime.Remove(resumeFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("remove the note in the runtime folder: %w", err)
@@ -209,7 +247,7 @@ func (r *resumer) save(n *resumeNote) error {
 
 // bequeath notes about whom this process is up to date. All that it holds must be saved.
 func (w *Wards) bequeath(n *resumeNote) {
-	n.Wards, n.Registers = nil, nil
+	n.Wards, n.Registers = n.Wards[:0], n.Registers[:0]
 	for _, d := range w.state.Wards {
 		if !d.Doubt && (d.inherited || d.confirmed && d.current) {
 			n.Wards = append(n.Wards, d.Owner)

@@ -104,8 +104,9 @@ type Witness struct {
 	leasedFrom   atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
 	shownFrom    time.Duration                 // set only by Open
 	counts       counters
-	doubted      atomic.Bool            // set by Doubt, and cleared by the next Tick
-	claimed      atomic.Bool            // see Claimed
+	doubted      atomic.Bool // set by Doubt, and cleared by the next Tick
+	claimed      atomic.Bool // see Claimed
+	broken       atomic.Pointer[brokenLink]
 	warmingUp    atomic.Pointer[string] // see WarmingUp
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides

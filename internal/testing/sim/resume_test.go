@@ -12,6 +12,8 @@ func TestARestartWithinOneBootResumes(t *testing.T) {
 		"again and again":                             {oneOff + "kill n1; start n1; advance by=10ms; kill n1; start n1; advance by=5s; restart n1" + works, worked},
 		"both at once":                                {oneOff + "kill n0 n1; start n0 n1" + works, worked},
 		"just after the other has gone":               {"found size=3 resumes; kill n2; advance by=2s; stop n1; start n1; advance by=30s" + works, worked},
+		"killed just after the one":                   {"found size=3 resumes; kill n2; advance by=1s; kill n1; start n1; advance by=20s; resumed n1", "true"},
+		"killed just after the other":                 {"found size=3 resumes; kill n0; advance by=1s; kill n1; start n1; advance by=20s; resumed n1", "true"},
 		"with two of five off in turn":                {"found size=5 resumes; kill n4; advance by=90s; kill n3; advance by=90s; kill n1; start n1" + works, worked},
 		"as the witness of a pair, and paired itself": {"found size=3 mirrors=2 resumes; kill n2; advance by=60s; kill n1; start n1; advance by=20s; resumed n1; write n0 id=a text=erosion", "true\nwrite n0: acknowledged"},
 
