@@ -95,6 +95,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves |
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
 | [one-builder](one-builder.md) | One builder for flushes and loads, with entries and sketches as its byproducts; what a record costs to load |
+| [making-tiers](making-tiers.md) | Shelves build the layers of a large fold among themselves; what their entries are made of |
 | [dense](dense.md) | Loads, counts and cold pages at the density of 3 billion |
 | [sections](sections.md), in part | A segment of tagged sections |
 | [log-and-merges](log-and-merges.md), in part | The log and the merges |
@@ -244,7 +245,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | Current | Subject |
 | --- | --- |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
-| [many-machines](many-machines.md) | A run of 600 machines that needs no person, and goes on without those that are lost |
+| [loading-in-time](loading-in-time.md) | Nodes that take finished segments, hosts that pass pieces on, dealing by cores, and a load of 3 billion in ten minutes |
+| [many-machines](many-machines.md), in part | A run of 600 machines that needs no person, and goes on without those that are lost |
 | [field](field.md) | A yardstick with the traits of real collections |
 | [crowd](crowd.md) | Why 1,000 nodes on one machine failed by a hair, and what is left |
 | [whole-machine](whole-machine.md) | Sessions for busy nodes, spaced rounds that gained nothing, and the rate after the new formats |

@@ -1,6 +1,6 @@
 # One try on 600 machines
 
-**Status: current.**
+**Status: current in part.** [loading-in-time](loading-in-time.md) has replaced its dealing and its estimates of the disk, and [making-tiers](making-tiers.md) the fold of the largest archive.
 
 ## The problem
 

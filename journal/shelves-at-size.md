@@ -1,6 +1,6 @@
 # What grows with the archive at its head
 
-**Status: current.**
+**Status: current,** but for large folds, in which [the shelves now make the tiers](making-tiers.md).
 
 [Shelves](shelves.md) had run with 8 million records. To see what 3 billion would need, we built four of that archive's 740 segments, and ran 64 shelves with 16 million.
 All local figures are single runs on four cores of a very busy virtual machine, which lost up to 12% of their time to others.

@@ -47,7 +47,7 @@ const (
 
 	OpSlice  // Names, At (a slice of the keys), Data (whether with ids, 1); as in AppendSlice
 	OpMake   // Names, Sources, Data, as in Making; the plan of a tier or one of its layers, as in AppendMade
-	OpFolded // Names; nothing. The shelf removes the entries that it has kept of those
+	OpFolded // Names; nothing. The shelf removes the entries of those, once they are no longer held
 
 	lastOp = OpFolded
 )

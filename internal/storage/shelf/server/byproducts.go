@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/model/words"
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/shelf"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
@@ -114,6 +115,15 @@ func removeByproducts(dir vfs.FS, digest layout.Digest) error {
 	return nil
 }
 
+// entriesEnd returns when a segment's entries may go. Both of an archive's machines may be folding, and each holds the segment meanwhile.
+func (f *file) entriesEnd() time.Duration {
+	wantedAt := time.Duration(f.wantedAt.Load())
+	if f.folded.Load() {
+		return wantedAt + shelf.HoldTime/2
+	}
+	return max(f.openedAt+entriesLife, wantedAt+foldPause)
+}
+
 // sweepByproducts removes, among the files of the data folder, old entries, and with orphans set whatever has no segment. A load
 // writes byproducts just before their segment, so that is set only if some segment may have gone. The caller holds changing.
 func (s *Server) sweepByproducts(names []string, orphans bool) {
@@ -126,7 +136,7 @@ func (s *Server) sweepByproducts(names []string, orphans bool) {
 		s.mu.Lock()
 		f := s.files[digest.Name()]
 		s.mu.Unlock()
-		if ok && (f == nil && orphans || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > max(f.openedAt+entriesLife, time.Duration(f.foldedAt.Load())+foldPause)) {
+		if ok && (f == nil && orphans || f != nil && suffix == entriesSuffix && s.cfg.Host.Now() > f.entriesEnd()) {
 			_ = s.cfg.Data.Remove(name) // a later sweep tries again
 		}
 	}

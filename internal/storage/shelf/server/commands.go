@@ -29,13 +29,14 @@ func (c *Session) command(req *shelf.Request, parts []index.Part, stop func() bo
 	case shelf.OpMake:
 		return c.entries.answerMake(req, stop)
 	case shelf.OpFolded:
-		c.entries.remove(req.Names)
+		c.entries.noteFolded(req.Names)
 		return nil, nil
 	case shelf.OpSketch:
 		return c.sketch(req, stop)
 	case shelf.OpHold:
 		for _, name := range req.Names {
 			if f := c.use(name, c.cfg.Host.Now()); f != nil {
+				f.wantedAt.Store(int64(c.cfg.Host.Now()))
 				f.release()
 			}
 		}

@@ -45,7 +45,8 @@ type file struct {
 	refs           atomic.Int32
 	damaged        atomic.Bool
 	deletions      versions
-	foldedAt       atomic.Int64 // when a fold last asked for a slice of its entries
+	wantedAt       atomic.Int64 // when it was last held, or asked for a slice of its entries
+	folded         atomic.Bool  // a fold has ended that has read those
 
 	// Server.mu guards these.
 	stamp     uint64

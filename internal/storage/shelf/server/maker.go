@@ -85,7 +85,7 @@ func (m *maker) slice(names []layout.Name, slice int, ids bool, stop func() bool
 			return nil, 0, lack{byte(shelf.LacksFiles)}
 		}
 		defer f.release()
-		f.foldedAt.Store(int64(s.cfg.Host.Now()))
+		f.wantedAt.Store(int64(s.cfg.Host.Now()))
 		files = append(files, f)
 	}
 	join := func() error {
@@ -96,7 +96,7 @@ func (m *maker) slice(names []layout.Name, slice int, ids bool, stop func() bool
 				run, err = terms.ReadSlice(stored, slice)
 				return err
 			}); err != nil {
-				m.remove([]layout.Name{f.digest.Name()})
+				_ = s.cfg.Data.Remove(f.digest.String() + entriesSuffix) // or else the next try fails too
 				return err
 			}
 			runs = append(runs, run)
@@ -155,13 +155,13 @@ func (m *maker) storeEntries(f *file) error {
 	return s.cfg.Data.Rename(d.name, name)
 }
 
-// remove removes the entries of some segments. One that stays goes when it is old, or with its segment.
-func (m *maker) remove(names []layout.Name) {
+// noteFolded lets the entries of some segments go.
+func (m *maker) noteFolded(names []layout.Name) {
 	const muchGarbage = 32 << 20
 	s := m.server
 	for _, name := range names {
 		if f := s.use(name, s.cfg.Host.Now()); f != nil {
-			_ = s.cfg.Data.Remove(f.digest.String() + entriesSuffix)
+			f.folded.Store(true)
 			f.release()
 		}
 	}

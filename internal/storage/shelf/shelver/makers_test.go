@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/storage/shelf"
+	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
 	terms "tidewater/internal/summary/entry"
 	"tidewater/internal/summary/tier"
@@ -57,8 +59,8 @@ func (r *rig) makeTiers(tiers int, each func(layer int)) (records int64, err err
 	return records, err
 }
 
-func (r *rig) entriesFiles(shelf int) []string {
-	return slices.DeleteFunc(r.files(shelf), func(name string) bool { return path.Ext(name) != ".entries" })
+func (r *rig) entriesFiles(i int) []string {
+	return slices.DeleteFunc(r.files(i), func(name string) bool { return path.Ext(name) != ".entries" })
 }
 
 func TestShelvesMakeTheLayersThatTheHeadWouldAndKeepNothing(t *testing.T) {
@@ -69,7 +71,12 @@ func TestShelvesMakeTheLayersThatTheHeadWouldAndKeepNothing(t *testing.T) {
 				r.Errorf("%d tiers have %d records: %v", tiers, records, err)
 			}
 		}
-		time.Sleep(time.Second)
+		release := shelf.Hold(r, r.head.Shelved().Shelves, []layout.Name{r.head.Shelved().Segments[0].Digest.Name()})
+		if time.Sleep(time.Minute); len(r.entriesFiles(r.head.Shelved().Segments[0].Copies[0])) != 1 {
+			r.Error("a shelf has not kept the entries that another fold holds, or has kept others")
+		}
+		release()
+		time.Sleep(time.Minute)
 		for i := range r.shelves {
 			if left := r.entriesFiles(i); len(left) > 0 {
 				r.Errorf("shelf %d keeps %v", i, left)
