@@ -54,8 +54,11 @@ Both of these were in the first code, which had passed 280 seeds:
 - **A start after a `vouch` passed over the original's claim.** The mark says that all claims up to the last check are accounted for, and a vouched check has heard none. The notes now keep the earlier bound until the witnesses are heard.
 - **A vouched copy took a home lease from one of two witnesses,** while the original deleted with the other. It now takes none until it has shut others out.
 
-`seeds.TestAlone` adds home leases, queueing clients, dropped lines and unseen clones to six kinds of run. Beside the usual judge, it requires at each acknowledged delete that no other process has a home lease.
-`experiments/planted/alone.py` has 20 faults. At first no test caught two: a claim that is not signed again, since every clone knew of its debt from its folder, and a home lease for every ask, which the gate hid.
+A third came from reading the code again. The request for a fate waits for the debt only if there is a delete to wait for, or no sync would end well for a week. That passed over the deletes of an earlier process,
+which is right only if the creditor is that very process. The model has no writes, and no seed had a copy with a home lease beside an original with none.
+
+`seeds.TestAlone` adds home leases, queueing clients, dropped lines and unseen clones to six kinds of run. Beside the usual judge, it requires at each acknowledged delete that no other process has a home lease. With deletes that do not wait, 7 of 60 seeds fail.
+`experiments/planted/alone.py` has 21 faults. At first no test caught two: a claim that is not signed again, since every clone knew of its debt from its folder, and a home lease for every ask, which the gate hid.
 A history of 10 real nodes under faults, with 1,009 queued writes and 240 unconfirmed answers, broke no promise. The checker makes no clones, so it holds those answers to all that it holds others to.
 
 ## What stands in the way

@@ -7,6 +7,7 @@ HOME, STEPS = "replication/witness/key_home.go", "replication/witness/key_home_s
 FAULTS = [
     Fault("A delete does not wait", "node/core/home.go", "len(w.deleted) == 0 || w.registered", "true"),
     Fault("An earlier delete is forgotten", "node/core/home.go", "w.member.hasDeleted.Store(true)", "w.member.hasDeleted.Store(w.ops != nil && w.ops[0].MayBeAbsent == false)"),
+    Fault("A copy is taken to have the folder's deletes", HOME, "h.foreign = c.Owed, true;", "h.foreign = c.Owed, c.Owed > 0;"),
     Fault("A home lease never ends", HOME, "max(v.length-age, 0)", "v.length"),
     Fault("Any reboot proves an end", HOME, " && h.hardware.shares(c.Hardware)", ""),
     Fault("No reboot proves an end", HOME, "h.hardware.shares(c.Hardware)", "false"),

@@ -59,7 +59,7 @@ func (w *Write) owed() error {
 	}
 	const remedy = "If you know that it has ended, run `tidewater vouch --ended --dir NODE_DIR`"
 	switch d := w.member.debt(w.at.cfg.Clock()); {
-	case d == witness.Debt{} || !d.Inherited && !w.member.hasDeleted.Load():
+	case d == witness.Debt{} || !d.Foreign && !w.member.hasDeleted.Load():
 		return nil
 	case d.Left > 0:
 		return fmt.Errorf("%w. Deletes and hidings take effect at once, and are acknowledged in %v. %s", ErrOwed, d.Left.Round(time.Second), remedy)

@@ -47,7 +47,7 @@ type homeView struct {
 	// owed is the debt as of paidTo, which is zero unless it is being paid.
 	owed, paidTo time.Duration
 	blind        bool // unheard is not zero
-	inherited    bool // an earlier process has owed too
+	foreign      bool // see Debt
 }
 
 // claimant is a process, as its claim or the folder's notes describe it.
@@ -79,15 +79,15 @@ type Debt struct {
 	// Left is how long the process must still run. Unheard says that it waits for more of its witnesses.
 	Left    time.Duration
 	Unheard bool
-	// Inherited says that earlier processes may have stored deletes which they could not acknowledge either.
-	Inherited bool
+	// Foreign says that the creditor may lack deletes which the folder had at this start. Only its own last process cannot.
+	Foreign bool
 }
 
 // Debt returns the present one.
 func (h *HomeLease) Debt(now clock.Instant) Debt {
 	v := h.shown.Load()
 	if left := v.left(now); left > 0 || v.blind {
-		return Debt{left, v.blind, v.inherited}
+		return Debt{left, v.blind, v.foreign}
 	}
 	return Debt{}
 }
@@ -105,7 +105,7 @@ func (h *HomeLease) open(cfg *Config, n homeNote, passed, crashed uint64) {
 		h.length = cfg.HomeLease
 	}
 	h.last, h.owed, h.unheard, h.among = n.Last, n.Owed, n.Unheard, n.Among
-	h.settled, h.crashed, h.inherited = passed, crashed, n.Owed > 0 || n.Unheard > 0
+	h.settled, h.crashed, h.foreign = passed, crashed, n.Owed > 0 || n.Unheard > 0
 	if n.Unheard > 0 {
 		h.settled, h.crashed = n.Settled, n.Crashed
 	}
@@ -150,8 +150,7 @@ func (h *HomeLease) meet(now clock.Instant, s stamp) {
 		return
 	}
 	c := claimantOf(s)
-	if h.met[c.Nonce] = c.Owed; c.Owed > 0 {
-		h.inherited = true
+	if h.met[c.Nonce], h.foreign = c.Owed, true; c.Owed > 0 {
 		h.inherit(now, c.Owed)
 	}
 	if !h.outlives(c) {
@@ -186,7 +185,7 @@ func (h *HomeLease) passBlind(now clock.Instant, witnessesKnow bool, among uint6
 	default:
 		h.owe(now, feared)
 	}
-	h.ended, h.unproven = false, true
+	h.ended, h.unproven, h.foreign = false, true, true
 }
 
 // pay follows the witnesses, who are named by among. ShutOut says that so many hold this process's claim that no other gets a lease.

@@ -276,3 +276,38 @@ func TestANodePairsOnlyOnceItsDebtIsPaid(t *testing.T) {
 		t.Error("it never pairs", w.Err())
 	}
 }
+
+// The other process has a home lease and owes none, so nothing in its claim tells that it lacks a delete of this folder.
+func TestADeleteThatAnEarlierProcessQueuedWaitsForACopysHomeLease(t *testing.T) {
+	o := newOffice(t, 3, false)
+	o.Stop()
+	before := o.Copy()
+	o.HomeLease = 0
+	o.Start()
+	o.Advance(15 * time.Second)
+	o.dropLine()
+	queued := o.Queue(store.Op{Kind: store.Delete, ID: "a"})
+	o.Advance(5 * time.Second)
+	o.Stop()
+	withDelete := o.Copy()
+
+	o.Heal()
+	o.Restore(before, true)
+	o.HomeLease = homeLease
+	o.Start()
+	o.Advance(30 * time.Second)
+	other := o.Clone(nil)
+	o.Restore(withDelete, true)
+	o.Start()
+	o.Advance(30 * time.Second)
+	o.Confirm(queued)
+	o.Advance(15 * time.Second)
+	if o.wantAtHome(other, 2); !queued.Queued() {
+		t.Fatal("the delete is acknowledged:", queued.Err)
+	}
+	o.Advance(homeLease + homeLease/32)
+	o.Confirm(queued)
+	if o.Advance(15 * time.Second); queued.Err != nil {
+		t.Error(queued.Err)
+	}
+}
