@@ -35,7 +35,7 @@ These are bytes a record, once four pieces of that archive are joined. Its ids a
 - **The segments of a shelf go into one tier,** so that it sends each key once. Tiers are of equal size. The last used to be smaller, and so kept its run: 1.8 GB for one archive of 375 million.
 - **It yields.** All computing takes turns at the shelf's spare cores, which are half of them while it is searched.
 - **The head's own records get a tier on top.** If they are half as many as the shelved ones, it folds in the old way, or the next fold would find the lower tier outgrown and begin again.
-- The old way also stays for tiers that keep their runs, for under 2 million records, and for shelves that answer but cannot make a layer, as those of 0.5.0. A shelf that is down is no such case, or one outage would fill the head's disk.
+- The old way also stays for tiers that keep their runs, for under 2 million records, and for shelves that answer but cannot make a layer, for want of memory, of disk or of a way to each other. A shelf that is down is no such case, or one outage would fill the head's disk.
 
 **The price:** an upper tier no longer leaves out the prefixes that lower ones pass, which we put at a tenth of its size and did not measure. And the entries still cross the network once, among the shelves.
 
@@ -62,6 +62,9 @@ Real processes on a quiet machine of 32 cores took turns with 916b90f9, three ti
 | At the head and its shelves, with the entries' derivation before | 6.6 (6.2 to 9.4) | 1.0 (0.8 to 1.2) | 5.9 (5.7 to 7.4) | 0.64 (0.61 to 0.71) |
 | MB of the head's summaries: at their peak, and in the end | 1,164, 161 | 155, 155 | 2,525, 218 | 213, 213 |
 
+**Searches beside it.** A head with 12 million records on two shelves lost its summaries, so the shelves also derived their entries. All shared four cores with the driver, which sent 400 searches a second and checked none.
+Through the 40 s of that fold all were good, with a p99 of 12 to 14 ms in each 10 s. Before it, that was 14 to 22.
+
 **At 3.3 billion, by arithmetic,** from 1.2 to 1.5 bytes and 14 ns a record: the head takes in 4 to 5 GB, in about 35 s of its network and 50 s of one core.
 Two tiers are made at a time, and their 18 holders each send 310 MB and compute for 4 s. At the 35 MB/s of a small machine that is 15 s, or twice that beside builders, so the twelve tiers take **90 to 180 s.**
 Keepers then need the same 4 to 5 GB, at up to 32 MB/s: **two to three minutes more.** Nothing over 800 million records has been folded in this way.
@@ -71,4 +74,4 @@ Keepers then need the same 4 to 5 GB, at up to 32 MB/s: **two to three minutes m
 - **Keepers get no layer before the whole fold has ended,** since a tier's name depends on all of its layers, and they fetch only what a manifest lists. The largest archives are built first, so a load hides that wait.
 - A fold that fails still begins again, though it now finds the entries where they were.
 - Entries take 20 to 55 bytes a record on the shelves until then. Random ids are 8 of those, and are then thrown away.
-- Searches beside such a fold were not measured.
+- Searches beside a fold were measured only at 12 million records.

@@ -6,8 +6,8 @@ import (
 	"tidewater/internal/summary/tier"
 )
 
-// ErrCannotMake is the failure of Makers that all answer, and so may yet give their entries. They may be of an earlier
-// release, short of memory or disk, or out of each other's reach.
+// ErrCannotMake is the failure of Makers that all answer, and so may yet give their entries. They may be
+// short of memory or disk, or out of each other's reach.
 var ErrCannotMake = errors.New("the machines that store the records cannot make their tiers")
 
 // Size is how many records go into a tier, and about the bytes of their entries.

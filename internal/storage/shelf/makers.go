@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/shelf/layout"
 	"tidewater/internal/summary"
@@ -16,8 +17,8 @@ import (
 const (
 	// fileShare is about how many bytes of a segment go with one of its entries.
 	fileShare = 6
-	// layersAhead is the most layers that are being made, or wait at the head for those before them.
-	layersAhead = 2 * terms.Slices
+	// layerShare is no more than the bytes of entries that go with one of a layer, as it is sent.
+	layerShare = 8
 	// A fold tries all shelves again quickTries times, after quickPause, before it counts on their failures.
 	quickTries, quickPause = 2, 2 * time.Second
 )
@@ -31,6 +32,7 @@ type makers struct {
 	below   *tier.Shape
 	plans   []*tier.Plan // of the first tiers
 	tasks   []task       // one for the plan of each tier, and then one for each layer
+	ahead   int          // the most layers that are being made, or wait here for those before them
 	next    int          // the first whose layer is not taken
 	busy    map[int]bool // by shelf
 	unable  map[int]bool // likewise
@@ -84,6 +86,8 @@ func (m *makers) Divide(after uint64, largest summary.Size, most int) (sizes []s
 
 func (m *makers) Make(options []tier.Options, below *tier.Shape, take func(int, *tier.Plan, func() ([]byte, error)) error) error {
 	m.options, m.below, m.next = options, below, len(m.shares)
+	layerBytes := m.sizeOf(m.shares[0]...).Bytes / terms.Slices / layerShare
+	m.ahead = int(min(max(memory.Physical()/16/(layerBytes+1), 2), 2*terms.Slices))
 	m.busy, m.unable, m.replies.signal = map[int]bool{}, map[int]bool{}, m.host.NewSignal()
 	for share := range m.shares {
 		m.tasks = append(m.tasks, task{share: share, slice: -1})
@@ -194,7 +198,7 @@ func (m *makers) receive(got arrival[*attempt]) {
 
 // deal starts the first tasks that can be done.
 func (m *makers) deal() {
-	for i := range m.tasks[:min(m.next+layersAhead, len(m.tasks))] {
+	for i := range m.tasks[:min(m.next+m.ahead, len(m.tasks))] {
 		t := &m.tasks[i]
 		if t.done || t.running != nil || t.slice >= 0 && t.share >= len(m.plans) || len(m.busy) == len(m.table.Shelves) {
 			continue

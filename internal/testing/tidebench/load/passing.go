@@ -110,8 +110,9 @@ func (l *Loader) Take(pass Pass) bool {
 	if err != nil || room < 0 || slices.ContainsFunc(tasks, failing) {
 		return false
 	}
-	// A piece has one builder, so it takes far longer than its share of all of them.
-	done := max(l.leftLocked(tasks)+2*l.pace.of(t.records), l.pace.of(t.records)*time.Duration(runtime.GOMAXPROCS(0)))
+	// The margin keeps a piece from coming back. It has one builder, so by itself it takes far longer than its share of all of them.
+	share := l.pace.of(t.records)
+	done := max(l.leftLocked(tasks)+share+share/2, share*time.Duration(runtime.GOMAXPROCS(0)))
 	if !pass.Failed && (done == 0 || done >= pass.Left || !b.mayShift(+1) || room < l.Reserves[l.Disks[t.at.Dir]]) {
 		return false
 	}
