@@ -1,6 +1,9 @@
 package pagecache
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A cache that starts empty takes tens of thousands of searches to fill, a few pages at a time. Even then most pages are
 // used too seldom for their uses to tell which are worth their frames. So a file says which of its parts searches are likely
@@ -80,34 +83,48 @@ func (c *Cache) favoursLocked(n uint32) bool {
 	return pages <= c.frames.limit/4*3
 }
 
-// Preload reads expected pages, for as long as searches need the disk and there is room. It has one batch under way, so a
-// search waits behind no more than that. While they are behind it goes on at half speed, since it is what ends that, but
-// leaves what is only Possible for later.
+// While searches are behind, the preload starts a batch once in preloadStep, and has up to preloadDepth under way. It is what
+// ends their trouble, and a disk that has run out of operations has bytes to spare. Six processes then read 100 MB a second.
+const preloadStep, preloadDepth = 60 * time.Millisecond, 4
+
+// Preload reads expected pages, for as long as searches need the disk and there is room. While they keep up it has one batch
+// under way, so they wait behind no more than that. Otherwise it leaves what is only Possible for later.
 func (c *Cache) Preload() {
 	if c.preloading.Swap(true) {
 		return
 	}
 	defer c.preloading.Store(false)
 	var r Reader
+	var sent []*batch
 	for c.Cold() {
 		if c.forecastOne() {
 			continue
 		}
 		f := c.wantExpected(&r)
 		if f == nil {
-			return
+			break
 		}
-		start := time.Now()
 		b, _ := c.claim(r.wanted)
 		if r.Reset(); b != nil {
 			b.start()
 		}
-		if f.disk.Release(); b != nil {
-			<-b.done
+		if f.disk.Release(); b == nil {
+			continue
 		}
-		if c.Behind() {
-			time.Sleep(time.Since(start))
+		step := time.After(preloadStep)
+		select {
+		case <-step:
+		case <-b.done:
+			if c.Behind() {
+				<-step
+			}
 		}
+		if sent = slices.DeleteFunc(append(sent, b), (*batch).ended); len(sent) == preloadDepth {
+			<-sent[0].done
+		}
+	}
+	for _, b := range sent {
+		<-b.done
 	}
 }
 

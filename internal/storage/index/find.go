@@ -23,6 +23,7 @@ func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err
 	for range f.waiting {
 		f.start(idSearch{})
 	}
+	f.lookUpPassed()
 	return nil
 }
 
@@ -35,6 +36,7 @@ type finder struct {
 	reading *reading
 	waiting [32]idSearch
 	started uint
+	passed  []idSearch // by their filters, and put off so that their reads of the disk overlap
 	sought  Bounds // of the ids, once that is needed
 }
 
@@ -69,6 +71,9 @@ func (f *finder) findIn(seg *reader, part int) {
 		}
 		return
 	}
+	for _, id := range ids[:ahead] {
+		seg.warmIDs(filter.blockOf(id))
+	}
 	for i, id := range ids {
 		if i+ahead < len(ids) {
 			seg.warmIDs(filter.blockOf(ids[i+ahead]))
@@ -95,6 +100,30 @@ func (f *finder) start(next idSearch) {
 
 // lookUp seeks an id that the filter has not ruled out in the segment's id table.
 func (f *finder) lookUp(p idSearch) {
+	if !p.segment.pages.cold() {
+		f.confirm(p)
+	} else if f.passed = append(f.passed, p); len(f.passed) == aheadDocs {
+		f.lookUpPassed()
+	}
+}
+
+func (f *finder) lookUpPassed() {
+	for _, p := range f.passed {
+		p.segment.pages.warmSlot(p.segment.layout.IDs, f.ids[p.id].hash)
+	}
+	for _, p := range f.passed {
+		for doc := range p.segment.pages.leads(p.segment.layout.IDs, f.ids[p.id].hash) {
+			p.segment.wantDoc(doc, true)
+			break
+		}
+	}
+	for _, p := range f.passed {
+		f.confirm(p)
+	}
+	f.passed = f.passed[:0]
+}
+
+func (f *finder) confirm(p idSearch) {
 	doc, ok := p.segment.findID(f.ids[p.id])
 	f.found(p.id, p.part, doc, ok)
 }

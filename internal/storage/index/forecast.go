@@ -25,6 +25,7 @@ func (s *Segment) forecast() (f pagecache.Forecast) {
 	// A rare word is sought in every segment that may have it, and its list lies with its block. Long lists are read in parts.
 	const likelyRun = 12 << 10
 	r, end := read.of(s), terms.At
+	r.pages.want(l.TermIndex)
 	for i := range r.termBlocks() {
 		b := r.pages.read(&r.pages.terms, r.indexAt(i), blockIndexBytes)
 		block := extent{le.Uint64(b), uint64(le.Uint32(b[8:]))}

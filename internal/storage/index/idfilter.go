@@ -90,7 +90,7 @@ func (s *reader) mayHaveID(id Key, n uint64) bool {
 	}
 	block := (*idBlock)(p.windows.page[:])
 	if !p.cache.CopyHeld(p.cached, block[:], at) {
-		p.want(aroundBy(at, extent{s.idFilterAt, uint64(len(s.idFilter))}, 2*runBytes)) // all its pages are in equal use
+		s.warmIDs(n)
 		if p.cache.Read(p.cached, block[:], at) != nil {
 			p.raiseAlarm()
 			return true
@@ -100,5 +100,9 @@ func (s *reader) mayHaveID(id Key, n uint64) bool {
 	return has
 }
 
-// warmIDs prefetches a block of the filter.
-func (s *reader) warmIDs(n uint64) { s.pages.cached.Prefetch(s.idFilterAt+n*cacheLine, 1) }
+// warmIDs prefetches a block of the filter, or has the next miss bring it in. Its neighbours come too, since all are in equal use.
+func (s *reader) warmIDs(n uint64) {
+	if at := s.idFilterAt + n*cacheLine; !s.pages.cached.Prefetch(at, 1) {
+		s.pages.want(aroundBy(at, extent{s.idFilterAt, uint64(len(s.idFilter))}, 2*runBytes))
+	}
+}

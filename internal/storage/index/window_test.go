@@ -142,3 +142,21 @@ func TestIDsAreFoundThroughTheCacheEvenIfTheirFilterIsDamaged(t *testing.T) {
 		}
 	}
 }
+
+func TestManyIDsAreFoundInAFewRounds(t *testing.T) {
+	a := new(archive)
+	c := useCache(t, 4000)
+	s := openOnDisk(t, a.write(newMaker(39).records(20_000), nil))
+	for _, doc := range []uint32{0, 7000, 14_000} { // which makes the cache cold
+		must(s.AppendBody(nil, doc))
+	}
+	var ids []Key
+	for doc := 0; doc < s.Len(); doc += 500 {
+		ids = append(ids, NewKey(a.records[0][doc].ID))
+	}
+	found, before := 0, c.Stats().Waits
+	must(0, FindIDs([]Part{{Source: s}}, ids, func(id, _ int, doc uint32) { found += int(bit(int(doc) == 500*id)) }))
+	if rounds := c.Stats().Waits - before; found != len(ids) || rounds > uint64(len(ids))/2 {
+		t.Errorf("%d of %d were found, in %d rounds", found, len(ids), rounds)
+	}
+}
