@@ -102,7 +102,7 @@ func meet(step int) {
 // timeEach runs one ask at a time.
 func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 	var r index.Result
-	byKind, digest := map[string]cost{}, int64(0)
+	byKind, rounds, digest := map[string]cost{}, map[string][]float64{}, int64(0)
 	for _, p := range plans {
 		a := p.ready(m, segments)
 		blaming = strings.ReplaceAll(a.kind, " ", "-")
@@ -110,15 +110,16 @@ func timeEach(plans []planned, m *mix.Mix, segments []*index.Segment) {
 		digest = digest*31 + must(a.run(&r, func() bool { return false }))
 		after := costSoFar()
 		for _, kind := range []string{"ALL", blaming} {
-			byKind[kind] = byKind[kind].plus(before, after)
+			byKind[kind], rounds[kind] = byKind[kind].plus(before, after), append(rounds[kind], after.rounds-before.rounds)
 		}
 	}
 	s := byKind["ALL"]
-	fmt.Printf("digest %x: CPU %.0f µs (kernel %.0f), wall %.0f µs, %.1f pages, %.1f reads, %.1f rounds%s | CPU/pages/reads/rounds", uint32(digest),
+	fmt.Printf("digest %x: CPU %.0f µs (kernel %.0f), wall %.0f µs, %.1f pages, %.1f reads, %.1f rounds%s | CPU/pages/reads/rounds/their p99", uint32(digest),
 		s.cpu/s.asks, s.kernel/s.asks, s.wall/s.asks, s.pages/s.asks, s.reads/s.asks, s.rounds/s.asks, cacheSize())
 	for _, kind := range slices.Sorted(maps.Keys(byKind))[1:] {
 		s := byKind[kind]
-		fmt.Printf(" %s(%.0f) %.0f/%.1f/%.1f/%.1f", kind, s.asks, s.cpu/s.asks, s.pages/s.asks, s.reads/s.asks, s.rounds/s.asks)
+		slices.Sort(rounds[kind])
+		fmt.Printf(" %s(%.0f) %.0f/%.1f/%.1f/%.1f/%.0f", kind, s.asks, s.cpu/s.asks, s.pages/s.asks, s.reads/s.asks, s.rounds/s.asks, rounds[kind][int(s.asks*0.99)])
 	}
 	fmt.Println()
 	printBlame(s.asks)

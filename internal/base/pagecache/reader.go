@@ -52,6 +52,9 @@ func (r *Reader) Reset() {
 	r.Stop, r.cache, r.wanted, r.hits, r.poll, r.timer = nil, nil, r.wanted[:0], 0, nil, nil
 }
 
+// Reads returns how many requests the reading has sent to the disk.
+func (r *Reader) Reads() int { return r.reads }
+
 // Warm says that some bytes will soon be read. It prefetches those that the cache holds, and wants the others.
 func (r *Reader) Warm(f *File, at, n uint64) {
 	if !f.Prefetch(at, n) {

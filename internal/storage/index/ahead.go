@@ -1,10 +1,6 @@
 package index
 
-import (
-	"slices"
-
-	"tidewater/internal/base/cpu"
-)
+import "slices"
 
 // A search says what it will read next, so that the waits for memory overlap, and so that one batch of reads brings in
 // all that the cache lacks. Only speed depends on anything here.
@@ -55,9 +51,9 @@ func aroundBy(at uint64, e extent, run uint64) extent {
 
 // stream follows the misses of one window, to tell when they go forwards through the file.
 type stream struct {
-	missed bool
-	end    uint64 // the address after what the last one read
-	ahead  uint64 // how much more that was than it needed
+	hurries bool   // it reads as far ahead as any from the start
+	end     uint64 // the address after what the last one read
+	ahead   uint64 // how much more that was than it needed
 }
 
 // wantWith has a window's miss of some bytes bring in those that it is likely to need next. One that follows closely on
@@ -65,7 +61,9 @@ type stream struct {
 func (p *pages) wantWith(w *window, missed extent) {
 	const leastAhead, mostAhead, streamGap = 8 << 10, 256 << 10, 16 << 10
 	s, end := &w.stream, missed.At+missed.Len
-	if p.origin+missed.At+pageBytes-s.end > max(streamGap, s.ahead)+pageBytes {
+	if s.hurries {
+		s.ahead = mostAhead
+	} else if p.origin+missed.At+pageBytes-s.end > max(streamGap, s.ahead)+pageBytes {
 		s.ahead = 0
 	} else {
 		s.ahead = min(max(2*s.ahead, leastAhead), mostAhead)
@@ -75,71 +73,23 @@ func (p *pages) wantWith(w *window, missed extent) {
 		run := around(missed.At, w.list)
 		near = extent{run.At, max(run.At+run.Len, min(end+s.ahead, w.list.At+w.list.Len)) - run.At}
 	}
-	s.missed, s.end = true, p.origin+near.At+near.Len
+	s.end = p.origin + near.At + near.Len
 	p.want(near)
 }
 
-// seekAhead is for a bound AND or phrase whose rarest word sends seeks to one page after another of the next rarest.
-// It asks the disk for the blocks in which the next few will land, as far as a doc.
-func (c *condition) seekAhead(end uint32) {
-	const seeks, leastGap = 16, pageBytes / 4
-	if c.op != opAnd && c.op != opPhrase || c.none || len(c.byRarity) < 2 || c.byRarity[0].op != opTerm || c.byRarity[1].op != opTerm {
-		return
-	}
-	rare, common := &c.byRarity[0].cursor, &c.byRarity[1].cursor
-	if common.blocks == 0 || common.next < 0 || common.list.Len < uint64(rare.list.docs)*leastGap {
-		return
-	}
-	next := rare.docs[rare.i:min(rare.i+seeks, rare.n)]
-	for _, doc := range next {
-		if doc > common.sought && doc < end {
-			common.sought = doc
-			block, _ := common.blockOf(doc)
-			common.pages.want(block)
-		}
-	}
-	// Once a phrase has had to wait for positions, it is likely to need those of the next docs too.
-	for _, doc := range next {
-		if !common.positionWindow.stream.missed || doc >= end || doc > common.placed && !common.wantPositions(doc) {
-			break
-		}
-		common.placed = max(common.placed, doc)
-	}
-}
-
-// blockOf returns the place of the block that a seek for a doc will load, and the least doc that it could have. The place
-// is empty if that is the first, or there is none.
-func (c *cursor) blockOf(doc uint32) (_ extent, floor uint32) {
-	if block := c.findBlock(doc); block > 0 && block < c.blocks && c.lastDoc(block-1) < doc {
-		floor, _, start, end := c.about(block)
-		return extent{c.first + uint64(start), uint64(end - start)}, floor
-	}
-	return extent{}, 0
-}
-
-// wantPositions wants those of a doc that lies ahead, if the list has it. It reports false if only a read could tell.
-func (c *cursor) wantPositions(doc uint32) (known bool) {
-	block, floor := c.blockOf(doc)
-	if block.Len == 0 {
-		return true
-	}
-	if block.Len += cpu.GapSlack; !c.apart || !c.pages.holds(block) {
-		return false
-	}
-	ahead := cursor{apart: true}
-	if ahead.decodeBlock(c.pages.read(&c.pages.brief, block.At, block.Len), floor); slices.Contains(ahead.docs[:ahead.n], doc) {
-		c.pages.want(extent{c.list.At + ahead.unread.At, ahead.unread.Len})
-	}
-	return true
-}
+// hurry says that all of the list is likely to be read.
+func (c *cursor) hurry() { c.blockWindow.stream.hurries, c.positionWindow.stream.hurries = true, true }
 
 // warmParts is how many parts warmTerms takes at a time. The page may be full before the later ones are reached.
 const warmParts = 8
 
+// mostColdTerms is how many of a search's conditions it takes where they need the disk.
+const mostColdTerms = 16
+
 // warmTerms prefetches what finding the query's terms will read, in those parts that their roots do not rule out. It
 // takes each step in all of them before the next, so that their misses overlap.
 func (s *searcher) warmTerms(parts []candidate) {
-	const mostConditions, mostIfCold = 4, 16
+	const mostConditions = 4
 	var room [warmParts]*reader
 	segments, conditions, cold := room[:0], s.plan.pool[:min(s.plan.used, mostConditions)], false
 	for _, next := range parts {
@@ -150,7 +100,7 @@ func (s *searcher) warmTerms(parts []candidate) {
 		}
 	}
 	if cold {
-		conditions = s.plan.pool[:min(s.plan.used, mostIfCold)]
+		conditions = s.plan.pool[:min(s.plan.used, mostColdTerms)]
 	}
 	for step := range termSteps {
 		if step == 1 && cold {
@@ -165,6 +115,9 @@ func (s *searcher) warmTerms(parts []candidate) {
 				}
 			}
 		}
+	}
+	if cold {
+		s.scoutAll(segments)
 	}
 }
 

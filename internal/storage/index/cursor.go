@@ -20,7 +20,6 @@ type cursor struct {
 
 	skipWindow, blockWindow window
 	shared                  *window // in place of blockWindow, for a long block
-	sought, placed          uint32  // the last docs for which seekAhead has wanted the block, and the positions
 
 	apart          bool   // the list's positions lie before its blocks
 	warmed         uint64 // the offset up to which blocks have been prefetched
@@ -36,7 +35,7 @@ type cursor struct {
 }
 
 func (c *cursor) reset(s *reader, l list) {
-	c.sought, c.placed, c.positionWindow.stream.missed = 0, 0, false
+	c.blockWindow.stream.hurries, c.positionWindow.stream.hurries = false, false
 	c.shared, c.apart, c.unread = nil, s.layout.packed(), extent{}
 	c.skipWindow.list, c.blockWindow.list, c.positionWindow.list = l.extent, l.extent, l.extent
 	c.pages, c.list, c.blocks, c.next, c.i, c.n, c.warmed = &s.pages, l, 0, 0, 0, 0, 0
@@ -119,10 +118,7 @@ func (c *cursor) load(doc uint32) bool {
 		c.next = -1
 		return c.docs[c.n-1] >= doc
 	case c.blocks == 0:
-		end := c.list.At + c.list.Len - 4
-		c.blocks = int(le.Uint32(c.pages.read(&c.skipWindow, end, 4)))
-		c.skips = end - uint64(c.blocks)*skipBytes
-		c.first, c.last = c.skips-uint64(c.end(c.blocks-1)), c.lastDoc(c.blocks-1)
+		c.readEnd()
 	}
 	if doc > c.last || c.next == c.blocks {
 		c.next = -1
@@ -147,6 +143,14 @@ func (c *cursor) load(doc uint32) bool {
 	c.decodeBlock(c.readBlock(c.first+uint64(start), uint64(end-start)+cpu.GapSlack), floor)
 	c.next = block + 1
 	return true
+}
+
+// readEnd reads where a long list has its blocks and skips.
+func (c *cursor) readEnd() {
+	end := c.list.At + c.list.Len - 4
+	c.blocks = int(le.Uint32(c.pages.read(&c.skipWindow, end, 4)))
+	c.skips = end - uint64(c.blocks)*skipBytes
+	c.first, c.last = c.skips-uint64(c.end(c.blocks-1)), c.lastDoc(c.blocks-1)
 }
 
 // about returns the least doc that a block could have, its last one, and where it starts and ends.

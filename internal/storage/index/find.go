@@ -37,7 +37,7 @@ type finder struct {
 	waiting [32]idSearch
 	started uint
 	passed  []idSearch // by their filters, and put off so that their reads of the disk overlap
-	sought  Bounds // of the ids, once that is needed
+	sought  Bounds     // of the ids, once that is needed
 }
 
 // idSearch is the search for one id in one segment.

@@ -117,8 +117,17 @@ func (seg *reader) group(s *searcher, matches set) {
 	}
 }
 
-// groupAhead is how many leaves ahead memory is fetched.
-const groupAhead = 4
+// leavesAhead returns those to warm as the i'th is reached: one, a few ahead, or now and then many if they may need the disk.
+func (seg *reader) leavesAhead(all set, i int) set {
+	const inMemory, onDisk = 4, 128
+	switch {
+	case !seg.pages.cold():
+		return all[min(i+inMemory, len(all)):min(i+inMemory+1, len(all))]
+	case i%onDisk == 0:
+		return all[i:min(i+onDisk, len(all))]
+	}
+	return nil
+}
 
 // leafSteps is the work of going through the entries of some docs.
 func leafSteps(mask uint64) int { return 1 + bits.OnesCount64(mask)/8 }
@@ -131,11 +140,13 @@ func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
 		if s.poll.step() {
 			return
 		}
-		if byTicks && i+groupAhead < len(matches) {
-			seg.pages.warm(seg.envelopeAt(0, matches[i+groupAhead].leaf), envelopeBytes)
-			seg.pages.warm(seg.ticksAt(matches[i+groupAhead].leaf), tickBytes)
+		for _, next := range seg.leavesAhead(matches, i) {
+			if byTicks {
+				seg.pages.warm(seg.envelopeAt(0, next.leaf), envelopeBytes)
+				seg.pages.warm(seg.ticksAt(next.leaf), tickBytes)
+			}
 		}
-		if byTicks && bits.OnesCount64(m.mask) >= tickDocs {
+		if byTicks && (bits.OnesCount64(m.mask) >= tickDocs || seg.pages.cold()) {
 			m.mask = seg.groupByTicks(slots, &calendar, m)
 		}
 		if m.mask != 0 {
@@ -147,8 +158,8 @@ func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
 		if s.poll.spend(leafSteps(m.mask)) {
 			return
 		}
-		if i+groupAhead < len(rest) {
-			seg.warmEntries(rest[i+groupAhead].leaf, rest[i+groupAhead].mask)
+		for _, next := range seg.leavesAhead(rest, i) {
+			seg.warmEntries(next.leaf, next.mask)
 		}
 		for rows := seg.rowsOf(m.leaf); m.mask != 0; m.mask &= m.mask - 1 {
 			slots.add(calendar.PeriodOf(bucket.DayOf(rows.sort(firstDoc(0, m.mask)))).First, 1)
@@ -192,8 +203,8 @@ func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 	var sum envelope
 	rest := g.undecided[:0]
 	for i, m := range matches {
-		if i+groupAhead < len(matches) {
-			seg.pages.warm(seg.envelopeAt(0, matches[i+groupAhead].leaf), envelopeBytes)
+		for _, next := range seg.leavesAhead(matches, i) {
+			seg.pages.warm(seg.envelopeAt(0, next.leaf), envelopeBytes)
 		}
 		if seg.envelope(0, m.leaf, &sum); sum.traits&hasNull == 0 {
 			if tile, one := tileOf(sum.box); one {
@@ -209,8 +220,8 @@ func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 		if s.poll.spend(leafSteps(m.mask)) {
 			return
 		}
-		if i+groupAhead < len(rest) {
-			seg.warmEntries(rest[i+groupAhead].leaf, rest[i+groupAhead].mask)
+		for _, next := range seg.leavesAhead(rest, i) {
+			seg.warmEntries(next.leaf, next.mask)
 		}
 		for rows := seg.rowsOf(m.leaf); m.mask != 0; m.mask &= m.mask - 1 {
 			doc := firstDoc(m.leaf, m.mask)

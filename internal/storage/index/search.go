@@ -53,6 +53,7 @@ type searcher struct {
 	plan     plan
 	top      collector
 	promised promises
+	scouts   [warmParts]scout
 	groups   grouper
 	// The query's regions, metered by poll.
 	intersects, within geo.Region

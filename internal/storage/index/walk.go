@@ -37,7 +37,7 @@ func (seg *reader) search(s *searcher) {
 // enter starts on a segment, and reports whether its terms and ids allow any match.
 func (s *searcher) enter(seg *reader) bool {
 	s.segment, s.batch.n, s.batch.docs, s.batch.screened = seg, 0, 0, 0
-	s.memo, s.sought, s.near, s.inside = nil, false, 0, nil
+	s.memo, s.sought, s.near, s.inside, s.scouts[0].out = nil, false, 0, nil, false
 	return s.bind(seg, seg.layout.Docs)
 }
 
@@ -52,6 +52,7 @@ func (s *searcher) walkAll(d doubts) {
 	if s.order == query.Relevance {
 		s.bindScorers(seg)
 	}
+	s.startScout(d)
 	s.walk(seg.levels.top, 0, leaves(seg.layout.Docs), d)
 	s.flush()
 }
@@ -117,7 +118,7 @@ func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
 	if ok && level > 0 {
 		// A seek may decode a block, which is wasted where the terms are sure to occur.
 		if s.spacing*seekDocs >= leafDocs<<shift {
-			if leaf = s.plan.root.seek(leaf); leaf >= end {
+			if leaf = s.seek(leaf, end, d); leaf >= end {
 				return leaf
 			}
 		}
@@ -146,11 +147,8 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 		if leaf = s.inside.nextLeaf(leaf, end); leaf >= end {
 			return end
 		}
-		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
+		if leaf = s.seek(leaf, end, d); leaf >= end || s.poll.spend(s.plan.used) {
 			break
-		}
-		if d&doubtArea == 0 && s.segment.pages.cold() {
-			root.seekAhead(end << leafBits)
 		}
 		mask := docsOfLeaf(s.segment.layout.Docs, leaf)
 		if s.inside != nil {
