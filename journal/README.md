@@ -96,6 +96,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [segment-5](segment-5.md) | Building segment 5: the sorted build as a policy of the store, groups of 256, and what counts gained |
 | [one-builder](one-builder.md) | One builder for flushes and loads, with entries and sketches as its byproducts; what a record costs to load |
 | [making-tiers](making-tiers.md) | Shelves build the layers of a large fold among themselves; what their entries are made of |
+| [bulk-import](bulk-import.md) | A bulk import: one reading of the file, one coding of each body, and a fold after the merge |
 | [dense](dense.md) | Loads, counts and cold pages at the density of 3 billion |
 | [sections](sections.md), in part | A segment of tagged sections |
 | [log-and-merges](log-and-merges.md), in part | The log and the merges |

@@ -86,6 +86,8 @@ We took the saturated machine's profile for the truth, and worked on cache misse
 
 ## What stands in the way
 
+[A bulk import](bulk-import.md) has since taken up the last two of these.
+
 - **Of the 12 µs,** parsing has 2.7, coding 2.6, the generator 1.7, look-ups and chunks 2.5, rows 0.8 and the terms 0.7. Seven needs the parser to hand the coder its cuts and facts, or the generator to skip JSON.
 - **An import spends over half in its client.** In the node, a bulk's entries are still derived from its segment, each record is written again by a merge, and its body is coded again once the archive packs bodies.
   `Output.Byproducts` serves `Write` too, but the store has nowhere to keep them across merges.
