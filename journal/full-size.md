@@ -138,3 +138,9 @@ We tried mapping kept layers without read-ahead [on one machine](hundred-million
 
 Six times this cluster is 1,026 machines and 3,130 cores, and we could have 1,000 and 2,048 at most. Packed onto 700 machines of two cores, the load would take 600 to 900 core-hours, and start, run and scan 450 more, against a budget of 1,000.
 Left unshown: the rate, the filters' limit of 2 GiB, and an archive of 3 billion inside an alliance.
+
+## Ten billion with mirrors: the question, written before the run
+
+Do 2,000 searches a second stay good on slow disks, across three sites, while 2% of the machines lose power? And what does an alliance of over 256 machines meet that a smaller one does not?
+[Fifty archives](true-density.md) had 97 to 99.5% good with one copy, and failed through single slow machines, which a mirror and a second copy should hide. They say nothing of 2,000 processes' upkeep on two cores, of distance beside cold reads, or of `tidebench hosts` among hundreds.
+Sixty billion can be run once, and needs all three. We expect about 250 busy cores, and trials failed above half busy, so the run has about 700. Thirty-five minutes take about 430 core-hours.
