@@ -9,6 +9,7 @@ import (
 	"time"
 	"unsafe"
 
+	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 
 	"github.com/tidwall/gjson"
@@ -19,6 +20,8 @@ import (
 type Search struct {
 	Q           string          `json:"q,omitzero"`
 	Stem        bool            `json:"stem,omitzero"`
+	Match       query.Match     `json:"match,omitzero"`
+	Highlight   bool            `json:"highlight,omitzero"`
 	BBox        []float64       `json:"bbox,omitempty"`
 	Intersects  json.RawMessage `json:"intersects,omitzero"`
 	Within      json.RawMessage `json:"within,omitzero"`
@@ -41,6 +44,11 @@ type Search struct {
 	Why         []string        `json:"why,omitempty"`
 	// Cursor is the Next of the page before.
 	Cursor string `json:"token,omitzero"`
+}
+
+// Text returns the condition that a node makes of Q.
+func (s *Search) Text() (*query.Query, error) {
+	return query.Reading{Match: s.Match, Stem: s.Stem}.Parse(s.Q)
 }
 
 // Page is the reply to a search.

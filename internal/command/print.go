@@ -2,8 +2,10 @@ package command
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -70,20 +72,26 @@ func shorten(text string, most int) string {
 // printPages prints the records as one table, then how far to rely on them.
 func printPages(out io.Writer, pages []*client.Page, property string) {
 	table, shown := newTable(out), 0
-	row := func(cells ...string) { // the first is the property's
+	explained := slices.ContainsFunc(pages, func(page *client.Page) bool {
+		return slices.ContainsFunc(page.Features, func(feature json.RawMessage) bool { return whyMatched(feature) != "" })
+	})
+	row := func(cells ...string) { // the first is the property's, and the last the snippet's
 		if property == "" {
 			cells = cells[1:]
+		}
+		if !explained {
+			cells = cells[:len(cells)-1]
 		}
 		printRow(table, cells...)
 	}
 	for _, page := range pages {
 		for _, feature := range page.Features {
 			if shown++; shown == 1 {
-				row(property, "TIME (UTC)", "ARCHIVE", "ID", "TITLE")
+				row(property, "TIME (UTC)", "ARCHIVE", "ID", "TITLE", "MATCHED")
 			}
 			v := gjson.GetManyBytes(feature, "collection", "id",
-				"properties.datetime", "properties.start_datetime", "properties.title", "properties.description")
-			row(shorten(propertyText(feature, property), 30), minute(cmp.Or(v[2].Str, v[3].Str)), v[0].Str, v[1].Str, shorten(cmp.Or(v[4].Str, v[5].Str), 70))
+				"properties.datetime", "properties.start_datetime")
+			row(shorten(propertyText(feature, property), 30), minute(cmp.Or(v[2].Str, v[3].Str)), v[0].Str, v[1].Str, shownTitle(feature), whyMatched(feature))
 		}
 	}
 	table.Flush()

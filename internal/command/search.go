@@ -31,7 +31,8 @@ func newSearchCommand() *cobra.Command {
 		Short: "Search every archive, and report which ones answered",
 		Long: `Search every archive, and report which ones answered.
 
-All the words must occur. Also understood: OR, NOT, (parentheses), "a phrase"
+All the words must occur, or with --match any, one of them.
+Also understood: OR, NOT, (parentheses), "a phrase"
 and prefix*. Quote these from the shell.
 
 Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an error.`,
@@ -47,6 +48,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 	o.addSort(cmd)
 	f.BoolVar(&o.search.Count, "count", false, "count all the matches")
 	f.BoolVar(&o.json, "json", false, "print the node's replies, one line for each page of up to 1,000 records")
+	f.BoolVar(&o.search.Highlight, "highlight", false, "with --json, each record has the passage that matched")
 	return cmd
 }
 
@@ -58,10 +60,17 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 	if err != nil {
 		return err
 	}
+	if !o.json {
+		search.Highlight = search.Q != ""
+	}
 	var pages []*client.Page
 	for left := o.limit; left > 0 && (pages == nil || search.Cursor != ""); {
 		search.Limit = min(left, query.MaxLimit)
 		page, err := o.node.Search(ctx, search)
+		if !o.json && search.Highlight && lacksSnippets(err) {
+			search.Highlight = false
+			page, err = o.node.Search(ctx, search)
+		}
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tidewater/internal/client"
 	"tidewater/internal/files/datafile"
@@ -40,6 +41,7 @@ type searchFlags struct {
 	where               []string
 	deadline            time.Duration
 	maxFanout           int
+	sort                *pflag.Flag // nil if the command has no order
 }
 
 func (o *searchFlags) add(cmd *cobra.Command) {
@@ -56,6 +58,7 @@ func (o *searchFlags) add(cmd *cobra.Command) {
 func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.BoolVar(&o.search.Stem, "stem", false, "English words match their other inflections too: flood finds floods and flooded")
+	f.StringVar((*string)(&o.search.Match), "match", "", "`any` of the words is enough, and those with most come first; or all (default all)")
 	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
 	f.StringVar(&o.near, "near", "", "the footprint comes within --radius of this `place`: a name, or LON,LAT")
 	f.StringVar(&o.radius, "radius", "", "the `distance` for --near, in m, km, mi or nmi, such as 20km")
@@ -85,8 +88,14 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
 		return s, usageError{err}
 	}
+	if !s.Match.Valid() {
+		return s, usagef("--match takes any or all")
+	}
 	if _, err := query.ParseText(s.Q); err != nil {
 		return s, usagef("q: %w", err)
+	}
+	if s.Match == query.AnyWord && strings.TrimSpace(s.Q) != "" && o.sort != nil && !o.sort.Changed {
+		s.SortBy = "relevance"
 	}
 	if s.Filter, err = filterOf(ctx, o.where, o.node, os.Stderr); err != nil {
 		return s, err

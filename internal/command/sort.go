@@ -14,6 +14,7 @@ const sortOrders = "newest, oldest, relevance, distance (from --near), -PROPERTY
 
 func (o *searchFlags) addSort(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&o.search.SortBy, "sort", "newest", "the `order`: "+sortOrders)
+	o.sort = cmd.Flags().Lookup("sort")
 }
 
 // firstKey returns an order without the keys that break its ties.

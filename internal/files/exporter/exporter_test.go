@@ -83,7 +83,7 @@ func TestAnExportByRelevanceHasTheNodesOrderAndCostsItOneSuchPage(t *testing.T) 
 	for _, count := range []int{10, 3500} {
 		n, s := newScanner(t, count), client.Search{Q: "dune OR marsh", SortBy: "relevance"}
 		got := export(t, n, s)
-		if ranked := slices.DeleteFunc(n.asked, func(s client.Search) bool { return s.SortBy == "" }); len(ranked) != 1 {
+		if ranked := slices.DeleteFunc(n.asked, func(s client.Search) bool { return s.SortBy != "relevance" }); len(ranked) != 1 {
 			t.Errorf("%d pages were asked for by relevance", len(ranked))
 		}
 		s.Limit = count

@@ -127,9 +127,9 @@ func (f *fetcher) fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ranks := rankingFor(f.Search.Q, f.Search.Stem, f.plan.Weights)
+	ranks := rankingFor(f.Search, f.plan.Weights)
 	if ranks != nil {
-		pages.search.SortBy = ""
+		pages.search.SortBy = "newest"
 	}
 	pages.goOn(f.Patience, f.Partial, f.Missing)
 	if f.plan.Since != "" {
@@ -184,7 +184,7 @@ func (f *fetcher) begin(ctx context.Context, pages *pager) error {
 	}
 	n, rest := noteOf(everything, page), everything
 	n.Plan = &plan{Search: conditions(f.Search), Reader: f.Reader, Since: since, Members: f.Members, Filled: f.Filled}
-	if rankingFor(f.Search.Q, f.Search.Stem, page.Next) == nil {
+	if rankingFor(f.Search, page.Next) == nil {
 		rest.Cursor = page.Next
 	} else {
 		n.Plan.Weights, page.Features = page.Next, nil

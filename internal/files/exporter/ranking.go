@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/vfs"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/client"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 )
@@ -33,13 +34,10 @@ type line struct {
 	start, size int64
 }
 
-// rankingFor returns nil unless next is the cursor of a search by relevance for the words of text.
-func rankingFor(text string, stem bool, next string) *ranking {
+// rankingFor returns nil unless next is the cursor of a search by relevance for the words of s.
+func rankingFor(s client.Search, next string) *ranking {
 	cursor, ok := query.ParseCursor(next)
-	q, err := query.ParseText(text)
-	if err == nil && stem {
-		q, err = query.Stemmed(q)
-	}
+	q, err := s.Text()
 	if !ok || err != nil || cursor.Order != query.Relevance || len(q.ScoredWords()) != len(cursor.Weights.IDF) {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -19,7 +20,9 @@ import (
 //
 // Words that follow each other, or that punctuation joins, are a phrase. A star makes a prefix of the word before it,
 // which stays in the phrase of its term or its quotes.
-func ParseText(text string) (*Query, error) {
+func ParseText(text string) (*Query, error) { return parseText(text, AsPhrase) }
+
+func parseText(text string, match Match) (*Query, error) {
 	switch {
 	case len(text) > MaxTextSize:
 		return nil, fmt.Errorf("longer than %d bytes", MaxTextSize)
@@ -28,14 +31,14 @@ func ParseText(text string) (*Query, error) {
 	case strings.TrimSpace(text) == "":
 		return nil, nil
 	}
-	q, err := parseReading(text)
+	q, err := parseReading(text, match)
 	others := words.OtherReadings(text)
 	if err != nil || len(others) == 0 {
 		return q, err
 	}
 	trees := []*Query{q}
 	for _, other := range others {
-		if q, err = parseReading(other); err != nil {
+		if q, err = parseReading(other, match); err != nil {
 			return nil, err
 		}
 		trees = append(trees, q)
@@ -46,8 +49,8 @@ func ParseText(text string) (*Query, error) {
 	return q, nil
 }
 
-func parseReading(text string) (*Query, error) {
-	p := parser{rest: text}
+func parseReading(text string, match Match) (*Query, error) {
+	p := parser{rest: text, match: match}
 	p.advance()
 	q := p.or(0)
 	if p.token.kind != end {
@@ -92,6 +95,7 @@ type token struct {
 
 // parser keeps the first error, after which it sees only the end of the text.
 type parser struct {
+	match Match
 	rest  string
 	token token
 	words int
@@ -212,11 +216,36 @@ func (p *parser) or(depth int) *Query {
 }
 
 func (p *parser) and(depth int) *Query {
-	kids := []*Query{p.not(depth)}
-	for p.accept(and) || (p.token.kind != end && p.token.kind != or && p.token.kind != shut) {
-		kids = append(kids, p.not(depth))
+	runs := [][]*Query{{p.not(depth)}} // which stand side by side, each of terms that AND joins
+	for p.token.kind != end && p.token.kind != or && p.token.kind != shut {
+		if !p.accept(and) && p.match == AnyWord {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], p.not(depth))
 	}
-	return join(And, kids)
+	if len(runs) == 1 || p.err != nil {
+		return join(And, runs[0])
+	}
+	return alternatives(runs)
+}
+
+// alternatives matches any of some runs of terms. What is negated is no alternative: it is left out of them all.
+func alternatives(runs [][]*Query) *Query {
+	var wanted, unwanted []*Query
+	for _, run := range runs {
+		for _, term := range run {
+			if term.Op == Not {
+				unwanted = append(unwanted, term)
+			}
+		}
+		if run = slices.DeleteFunc(run, func(term *Query) bool { return term.Op == Not }); len(run) > 0 {
+			wanted = append(wanted, join(And, run))
+		}
+	}
+	if len(wanted) > 0 {
+		unwanted = slices.Insert(unwanted, 0, join(Or, wanted))
+	}
+	return join(And, unwanted)
 }
 
 func (p *parser) not(depth int) *Query {
@@ -238,7 +267,7 @@ func (p *parser) not(depth int) *Query {
 		p.advance()
 		return pattern(first.words, first.stars)
 	default:
-		for p.advance(); first.kind == bare && p.token.kind == bare; p.advance() {
+		for p.advance(); p.match == AsPhrase && first.kind == bare && p.token.kind == bare; p.advance() {
 			first.words = append(first.words, p.token.words...)
 		}
 		return phrase(first.words)

@@ -44,3 +44,20 @@ func (q *Query) appendPlaces(dst []words.Choice) []words.Choice {
 	}
 	return dst
 }
+
+// Wanted returns the places of each word, prefix and phrase of q that is not negated.
+func (q *Query) Wanted() [][]words.Choice { return q.appendWanted(nil, false) }
+
+func (q *Query) appendWanted(dst [][]words.Choice, negated bool) [][]words.Choice {
+	switch q.Op {
+	case Word, Phrase, Prefix, Sequence, Pattern:
+		if !negated {
+			dst = append(dst, q.appendPlaces(nil))
+		}
+	default:
+		for _, kid := range q.Kids {
+			dst = kid.appendWanted(dst, negated != (q.Op == Not))
+		}
+	}
+	return dst
+}

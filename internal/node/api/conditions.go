@@ -17,14 +17,11 @@ import (
 
 // query reads the conditions of a search.
 func (p params) query() (*query.Query, error) {
-	stem, err := p.flag("stem")
+	reading, err := p.reading()
 	if err != nil {
 		return nil, err
 	}
-	text, err := query.ParseText(p.first("q"))
-	if err == nil && stem {
-		text, err = query.Stemmed(text)
-	}
+	text, err := reading.Parse(p.first("q"))
 	if err != nil {
 		return nil, badRequest("q: %v", err)
 	}
@@ -69,6 +66,15 @@ func (p params) query() (*query.Query, error) {
 	}
 	return query.All(query.AnyID(ids...), text, query.AnyTag(instruments...), query.AnyTag(keywords...),
 		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within), query.CentredIn(centres), filter), nil
+}
+
+// reading reads how the words of q are meant.
+func (p params) reading() (r query.Reading, err error) {
+	if r.Match = query.Match(p.first("match")); !r.Match.Valid() {
+		return r, badRequest("match must be any or all")
+	}
+	r.Stem, err = p.flag("stem")
+	return r, err
 }
 
 // archives reads which archives a search covers.

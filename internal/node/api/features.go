@@ -129,6 +129,9 @@ func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
 	if s.fields != nil {
 		b = s.fields.appendRecord(b[:start], gjson.ParseBytes(b[start:]))
 	}
+	if s.marker != nil {
+		b = withSnippet(b[:start], gjson.ParseBytes(b[start:]), s.marker.Of(hit.Body))
+	}
 	return s.hideIDFromGDAL(s.quoteListsForGDAL(b, start), start)
 }
 

@@ -40,7 +40,8 @@ type params map[string][]string
 const cursorParam = "token"
 
 var forms = map[string]form{
-	"q": texts, "stem": boolean, "bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
+	"q": texts, "stem": boolean, "match": text, "highlight": boolean,
+	"bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
 	"instruments": literals, "keywords": literals, "collections": list, "exclude_collections": list, "ids": literals,
 	"filter": expression, "filter-lang": text, "filter-crs": text,
 	"limit": number, "sortby": sortKeys, "near": numbers, "fields": fieldSets, "count": boolean, cursorParam: text,

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/snippet"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/arrival"
@@ -26,9 +27,10 @@ const maxSearchSize = 16 << 20
 type search struct {
 	planner.Request
 	http        *http.Request
-	body        gjson.Result // of a POST
-	fields      *fieldRules  // nil for whole records
-	aggregation *aggregation // nil unless counts are wanted in place of records
+	body        gjson.Result    // of a POST
+	fields      *fieldRules     // nil for whole records
+	marker      *snippet.Marker // nil unless snippets are wanted
+	aggregation *aggregation    // nil unless counts are wanted in place of records
 	received    arrival.Receipt
 	forGDAL     bool
 	cursor      string        // of a request for changes, as it was given
@@ -173,6 +175,14 @@ func parseSearch(r *http.Request, chain *roster.Chain, body []byte) (*search, er
 		if _, ok := aggregationForms[name]; ok {
 			return nil, badRequest("%s belongs to /aggregate, and not to a search", name)
 		}
+	}
+	if p.first("match") == string(query.AnyWord) && p["sortby"] == nil && s.Since == nil && s.Query.HasText() {
+		p["sortby"] = []string{"-relevance"}
+	}
+	if highlight, err := p.flag("highlight"); err != nil {
+		return nil, err
+	} else if highlight {
+		s.marker = snippet.NewMarker(s.Query.Wanted())
 	}
 	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
 		return nil, err

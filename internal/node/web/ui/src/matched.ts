@@ -1,91 +1,41 @@
-// Marks the words of a search in a record's text. It only guides the eye: the nodes decide what matches.
+// Shows the words that the node marked in a record's text.
 import { type Child, h } from "./dom";
 
-const word = /[\p{Script=Han}\p{Script=Hiragana}]|[\p{L}\p{N}\p{M}]+/gu;
+/** Offsets in code points. */
+type Marks = [from: number, to: number][];
+
+export const snippetProperty = "tidewater:snippet";
+
+export interface Snippet {
+  property: string;
+  text: string;
+  marks: Marks;
+  title_marks?: Marks;
+  more_before?: boolean;
+}
+
 /** How much of a text stands before its first match. */
 const leadIn = 24;
 
-const fold = (text: string): string => text.normalize("NFKD").toLowerCase().replace(/\p{M}/gu, "");
-
-/** Cuts off the commonest English endings, which is near enough to the nodes' stemmer. */
-const root = (folded: string): string =>
-  folded
-    .replace(/(?<=...)(ies|ied|ings?|ed|es|(?<!s)s)$/, "")
-    .replace(/(?<=...)[ey]$/, "")
-    .replace(/(.)\1$/, "$1");
-
-/** A word of a search, with the star that makes it a prefix. */
-const searchedWord = new RegExp(`(?:${word.source})\\*?`, "gu");
-
-type Phrase = string[];
-
-/** The phrases of a search as it is sent, without those that must not occur. */
-function phrasesOf(q: string): Phrase[] {
-  const [phrases, negated] = [new Array<Phrase>(), [false]];
-  let not = false;
-  for (const [term] of q.matchAll(/"[^"]*"|[()-]|[^\s(),"]+/g)) {
-    const unwanted: boolean = negated.at(-1) !== not;
-    if (term === "(") negated.push(unwanted);
-    else if (term === ")") negated.length = Math.max(negated.length - 1, 1);
-    else if (!unwanted && !/^(AND|OR|NOT|-)$/.test(term)) {
-      phrases.push(fold(term).match(searchedWord) ?? []);
-    }
-    not = (term === "NOT" || term === "-") && !not;
-  }
-  return phrases.filter((words) => words.length > 0);
+/** Marks a text, and puts what stands long before the first match in an element that a closed record hides. */
+export function inContext(text: string, marks: Marks): Child[] {
+  const points = [...text];
+  const cut = (from: number, to?: number) => points.slice(from, to).join("");
+  const shown = marks.filter(([, to]) => to <= points.length);
+  const first = shown[0]?.[0] ?? 0;
+  let done = first <= 1.5 * leadIn ? 0 : Math.min(points.indexOf(" ", first - leadIn) + 1 || first, first);
+  const lead = done > 0 && h("span", "lead-in", h("span", "", cut(0, done)));
+  const parts = shown.flatMap(([from, to]) => [cut(done, from), h("mark", "", cut(from, (done = to)))]);
+  return [lead, ...parts, cut(done)];
 }
 
-export class Marker {
-  private phrases: Phrase[];
-
-  constructor(
-    q = "",
-    private stem = false,
-  ) {
-    this.phrases = phrasesOf(q);
-  }
-
-  /** Where the phrases stand in a text, in order. */
-  private find(text: string): [from: number, to: number][] {
-    if (this.phrases.length === 0) return [];
-    const words = [...text.matchAll(word)];
-    const folded = words.map(([text]) => fold(text));
-    const found: [number, number][] = [];
-    for (let at = 0; at < words.length; at++) {
-      const length = Math.max(...this.phrases.map((p) => (this.standsAt(p, folded, at) ? p.length : 0)));
-      if (length === 0) continue;
-      const [first, last] = [words[at], words[(at += length - 1)]];
-      found.push([first.index, last.index + last[0].length]);
-    }
-    return found;
-  }
-
-  private standsAt(words: Phrase, text: string[], at: number): boolean {
-    return words.every((wanted, i) => {
-      const found = text[at + i] ?? "";
-      if (wanted.endsWith("*")) return found.startsWith(wanted.slice(0, -1));
-      return found === wanted || (this.stem && found[0] === wanted[0] && root(found) === root(wanted));
-    });
-  }
-
-  has(text: string): boolean {
-    return this.find(text).length > 0;
-  }
-
-  mark(text: string): Child[] {
-    let done = 0;
-    const parts = this.find(text).flatMap(([from, to]) => [
-      text.slice(done, from),
-      h("mark", "", text.slice(from, (done = to))),
-    ]);
-    return [...parts, text.slice(done)];
-  }
-
-  /** Like mark, but puts what stands long before the first match in an element that a closed record hides. */
-  inContext(text: string): Child[] {
-    const first = this.find(text)[0]?.[0] ?? 0;
-    if (first <= 1.5 * leadIn) return this.mark(text);
-    const cut = Math.min(text.indexOf(" ", first - leadIn) + 1 || first, first);
-    return [h("span", "lead-in", h("span", "", text.slice(0, cut))), ...this.mark(text.slice(cut))];
-  }
+/** Like inContext, for the text that a snippet is from. If that is cut short of the snippet, the snippet stands alone. */
+export function within(whole: string, { text, marks, more_before }: Snippet): Child[] {
+  const at = whole.indexOf(text);
+  if (at < 0) return [more_before && "…", ...inContext(text, marks)];
+  const before = [...whole.slice(0, at)].length;
+  return inContext(
+    whole,
+    marks.map(([from, to]) => [before + from, before + to]),
+  );
 }

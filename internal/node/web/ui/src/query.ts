@@ -79,6 +79,7 @@ export function listOf(fields: URLSearchParams, name: string): string[] {
 export interface Conditions {
   q: string;
   stem: boolean;
+  match?: "any";
   intersects?: Geometry;
   /** A tile, whose matches are those that it counts. */
   centroid_bbox?: Box;
@@ -96,6 +97,7 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
   return {
     q: plainWords(text("q")),
     stem: !fields.has("exact"),
+    match: fields.has("any") ? "any" : undefined,
     [fields.has("within") ? "within" : "intersects"]: area,
     centroid_bbox: boxIn(fields, "tile"),
     datetime: interval === "../.." ? undefined : interval,
@@ -112,7 +114,8 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
 /** The parameters that say which page is wanted. */
 export function pageOf(fields: URLSearchParams): { sortby: string; limit: number; token: string } {
   const text = (name: string) => fields.get(name)?.trim() ?? "";
-  return { sortby: text("sort") || "newest", limit: Number(text("limit") || 25), token: text("token") };
+  const usual = fields.has("any") && text("q") ? "relevance" : "newest";
+  return { sortby: text("sort") || usual, limit: Number(text("limit") || 25), token: text("token") };
 }
 
 /** Says how to write a date that stands bare in a filter. */

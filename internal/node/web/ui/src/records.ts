@@ -4,12 +4,12 @@ import { type About, type Item, itemURL } from "./api";
 import { byId, type Child, colour, fill, h, painted } from "./dom";
 import { day } from "./format";
 import { frame, map } from "./map";
-import { Marker } from "./matched";
+import { inContext, type Snippet, snippetProperty, within } from "./matched";
 import { type Mark, Overlay } from "./overlay";
 
 /** A record may be 4 MiB. The page shows this much of any one value, and links to the whole. */
 const longestText = 2000;
-/** It looks through this much for the words of the search. */
+/** It shows this much of the text that has the words of the search. */
 const longestScan = 20_000;
 
 const spelt = (value: unknown): string =>
@@ -28,15 +28,12 @@ function when({ datetime, start_datetime: start, end_datetime: end }: Item["prop
   return [...new Set(days.map((instant) => day(text(instant))))].join(" to ");
 }
 
-/** The description, unless only some other text has a word of the search. */
-function context({ properties }: Item, marker: Marker): Child[] {
-  const { title, description, "tidewater:text": others } = properties;
-  const whole = (value: unknown) =>
-    (Array.isArray(value) ? value.map(spelt).join(", ") : spelt(value)).slice(0, longestScan);
-  const names = ["description", ...(marker.has(text(title)) ? [] : ["keywords", ...tagsOf(others, 200)])];
-  const name = names.find((name) => marker.has(whole(properties[name])));
-  if (!name) return [text(description)];
-  return [name !== "description" && h("i", "", `${name}: `), ...marker.inContext(whole(properties[name]))];
+/** The description, unless the node found the words of the search in some other text than the title. */
+function context({ properties }: Item, snippet?: Snippet): Child[] {
+  if (!snippet?.marks.length || snippet.property === "title") return [text(properties.description)];
+  const value = properties[snippet.property];
+  const whole = (Array.isArray(value) ? value.map(spelt).join(", ") : spelt(value)).slice(0, longestScan);
+  return [snippet.property !== "description" && h("i", "", `${snippet.property}: `), ...within(whole, snippet)];
 }
 
 /** What keeps a record from some readers. */
@@ -48,14 +45,15 @@ function restrictions({ properties }: Item): string[] {
   ];
 }
 
-function summary(item: Item, marker: Marker, about: About): HTMLElement {
+function summary(item: Item, about: About): HTMLElement {
   const { instruments, keywords } = item.properties;
+  const snippet = item.properties[snippetProperty] as Snippet | undefined;
   const tags = [...tagsOf(instruments), ...tagsOf(keywords), ...(item.geometry ? [] : ["no position"])];
   return h(
     "summary",
     "",
-    h("span", "title", ...marker.inContext(titleOf(item))),
-    h("span", "description", ...context(item, marker)),
+    h("span", "title", ...inContext(titleOf(item), snippet?.title_marks ?? [])),
+    h("span", "description", ...context(item, snippet)),
     h("span", "restrictions", ...restrictions(item).map((tag) => h("span", "tag", tag))),
     h(
       "span",
@@ -78,7 +76,7 @@ function asset(name: string, href: string): HTMLElement {
 }
 
 function particulars(item: Item, about: About): HTMLElement {
-  const { title, description, ...others } = item.properties;
+  const { title, description, [snippetProperty]: snippet, ...others } = item.properties;
   const properties = Object.entries(others).slice(0, 200);
   const archive = [item.collection, about.description, about.contact].filter(Boolean).join(" · ");
   const rows: [string, unknown][] = [
@@ -120,8 +118,8 @@ function point(item: Item | undefined): void {
   highlight.show(item?.geometry ? [{ geometry: item.geometry, style }] : []);
 }
 
-function row(item: Item, marker: Marker, about: About = {}): HTMLDetailsElement {
-  const details = h("details", { name: "record" }, summary(item, marker, about));
+function row(item: Item, about: About = {}): HTMLDetailsElement {
+  const details = h("details", { name: "record" }, summary(item, about));
   details.onmouseenter = () => point(item);
   details.onmouseleave = () => point(opened);
   details.addEventListener("focusin", () => point(item));
@@ -144,10 +142,10 @@ let shown: Item[] = [];
 /** More rows than this cannot be in sight, so the rest are made after the first paint. */
 const firstRows = 50;
 
-export function showRecords(items: Item[], marker = new Marker(), about?: Map<string, About | undefined>): void {
+export function showRecords(items: Item[], about?: Map<string, About | undefined>): void {
   const rows: HTMLDetailsElement[] = [];
   const listUpTo = (end: number) => {
-    const more = items.slice(rows.length, end).map((item) => row(item, marker, about?.get(item.collection)));
+    const more = items.slice(rows.length, end).map((item) => row(item, about?.get(item.collection)));
     rows.push(...more);
     list.append(...more.map((details) => h("li", "", details)));
   };

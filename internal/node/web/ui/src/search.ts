@@ -9,7 +9,6 @@ import { markField, unmarkFields } from "./faults";
 import { warningOf } from "./filter";
 import { counted, number } from "./format";
 import { frame, map } from "./map";
-import { Marker } from "./matched";
 import { type Mark, Overlay } from "./overlay";
 import { Overview } from "./overview";
 import { pick } from "./pick";
@@ -64,7 +63,7 @@ export class SearchView {
       const list = (box: api.Box) => this.narrowTo(box);
       if (!this.drawing.busy) pick(latlng, recordsAt(latlng), this.overview.density.cellAt(latlng), list);
     });
-    for (const name of ["sort", "limit", "within", "exact"]) this.control(name).onchange = () => this.submit();
+    for (const name of ["sort", "limit", "within", "exact", "any"]) this.control(name).onchange = () => this.submit();
     byId("clear-area").onclick = () => this.setArea("place", "");
     this.places().catch(() => {}); // a search that names a place tries again, and reports the error
   }
@@ -140,6 +139,7 @@ export class SearchView {
       else control.value = value;
       if (fields.has(control.name)) control.closest("details")?.setAttribute("open", "");
     }
+    byId("usual-order").textContent = fields.has("any") ? "Best first" : "Newest";
     const drawn = fields.has("bbox") ? "The drawn box" : fields.has("polygon") ? "The drawn polygon" : "Anywhere";
     this.control("place").setAttribute("placeholder", fields.has("tile") ? "One tile" : drawn);
     byId("clear-area").hidden = ![...areaFields, "tile"].some((name) => fields.has(name));
@@ -197,7 +197,7 @@ export class SearchView {
       const [brushed, turned] = [this.brushed, fields.has("token") && JSON.stringify(conditions) === this.counted];
       [this.brushed, this.counted] = [false, JSON.stringify(conditions)];
       const [searched, spread] = [
-        api.search({ ...conditions, ...wanted, count: true, explain: true }, signal),
+        api.search({ ...conditions, ...wanted, count: true, explain: true, highlight: true }, signal),
         turned && this.overview.whole ? undefined : this.overview.show(conditions),
       ];
       const named = ["collections", "exclude_collections"].map((field) => checkArchives(fields, field));
@@ -219,7 +219,7 @@ export class SearchView {
       const hint = warning ?? (page.numberMatched === 0 ? slipIn(conditions) : undefined);
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning: hint, retry });
       this.showPaging(page, fields, trail);
-      showRecords(page.features, new Marker(conditions.q, conditions.stem), about);
+      showRecords(page.features, about);
       offerToSave({
         body: { ...conditions, sortby: wanted.sortby },
         matched: page.numberMatched ?? 0,

@@ -200,6 +200,15 @@ scenario("a word finds its other forms, unless only the exact ones are wanted", 
   await shows(page, "#tally", "No records match");
 });
 
+scenario("any of the words can be enough", async (page) => {
+  await page.goto("/map/#q=chain+zzyzx");
+  await shows(page, "#tally", "No records match");
+  await page.locator("#more summary").click();
+  await page.getByLabel("Any of the words").check();
+  await shows(page, "#records mark", "Chains");
+  await shows(page, "[name=sort] option:checked", "Best first");
+});
+
 scenario("a record is shown with its archive's title and credit", async (page) => {
   await page.goto("/map/#q=reef");
   await shows(page, "#records .facts b", "Reef Watch <b>");
