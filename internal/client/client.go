@@ -56,6 +56,15 @@ func (c Client) Places(ctx context.Context) ([]byte, error) {
 	return reply, err
 }
 
+// Thesaurus returns the node's equivalent terms as CSV, which is empty if it has none.
+func (c Client) Thesaurus(ctx context.Context) ([]byte, error) {
+	_, reply, err := c.do(ctx, readPatience, http.MethodGet, "/thesaurus", nil)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
+		return nil, nil
+	}
+	return reply, err
+}
+
 // Get returns a record, or nil if there is none with that id.
 func (c Client) Get(ctx context.Context, archive, id string) ([]byte, error) {
 	_, reply, err := c.do(ctx, readPatience, http.MethodGet, "/collections/"+url.PathEscape(archive)+"/items/"+url.PathEscape(id), nil)

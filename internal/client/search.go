@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/words"
 	"tidewater/internal/search/coverage"
 
 	"github.com/tidwall/gjson"
@@ -19,7 +20,8 @@ import (
 // MinCoverage: whoever uses this package reads the coverage.
 type Search struct {
 	Q           string          `json:"q,omitzero"`
-	Stem        bool            `json:"stem,omitzero"`
+	Stem        Stem            `json:"stem,omitempty"`
+	Synonyms    bool            `json:"synonyms,omitzero"`
 	Match       query.Match     `json:"match,omitzero"`
 	Highlight   bool            `json:"highlight,omitzero"`
 	BBox        []float64       `json:"bbox,omitempty"`
@@ -46,9 +48,9 @@ type Search struct {
 	Cursor string `json:"token,omitzero"`
 }
 
-// Text returns the condition that a node makes of Q.
+// Text returns the condition that a node makes of Q, without any synonyms.
 func (s *Search) Text() (*query.Query, error) {
-	return query.Reading{Match: s.Match, Stem: s.Stem}.Parse(s.Q)
+	return (&query.Reading{Match: s.Match, Stem: words.Languages(s.Stem)}).Parse(s.Q)
 }
 
 // Page is the reply to a search.

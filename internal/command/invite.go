@@ -147,6 +147,12 @@ func (v *invitation) offer(ctx context.Context, members *roster.Roster, archive 
 	} else if gjson.GetBytes(places, "features.0").Exists() {
 		offer.Places = places
 	}
+	terms, err := v.node.Thesaurus(ctx)
+	if err != nil || len(offer.Places)+len(terms) > invite.MaxPlaces {
+		fmt.Fprintf(v.out, "The node's thesaurus is not passed on: %v.\n", cmp.Or(err, fmt.Errorf("with the places it takes over %d MiB", invite.MaxPlaces>>20)))
+	} else if len(terms) > 0 {
+		offer.Thesaurus = terms
+	}
 	return offer, nil
 }
 

@@ -78,7 +78,9 @@ func TestMembersAndAMirrorJoinAtOnce(t *testing.T) {
 	c, addrs, home := clustertest.New(t, cluster.Spec{Nodes: 7}), spareAddrs(t, 4), t.TempDir()
 	const places = `{"type":"FeatureCollection","features":[{"type":"Feature","properties":{"name":"Bluff"},"geometry":{"type":"Point","coordinates":[-76,37]}}]}`
 	settings, err := config.LoadSettings(c.Folder(0))
-	settings.Places = "bay.json"
+	settings.Places, settings.Thesaurus = "bay.json", "terms.csv"
+	const terms = `"bluff","cliff"` + "\n"
+	check(t, os.WriteFile(filepath.Join(c.Folder(0), "terms.csv"), []byte(terms), 0o600))
 	check(t, errors.Join(err, config.SaveSettings(c.Folder(0), settings), os.WriteFile(filepath.Join(c.Folder(0), "bay.json"), []byte(places), 0o600)))
 	c.Up()
 	var joins sync.WaitGroup
@@ -106,6 +108,9 @@ func TestMembersAndAMirrorJoinAtOnce(t *testing.T) {
 		l.write("r", 1)
 		if got, err := (client.Client{URL: l.node.URL}).Places(t.Context()); string(got) != places {
 			t.Errorf("the places of %s: %s, %v", archive, got, err)
+		}
+		if got, err := (client.Client{URL: l.node.URL}).Thesaurus(t.Context()); string(got) != terms {
+			t.Errorf("the thesaurus of %s: %s, %v", archive, got, err)
 		}
 		clustertest.Eventually(t, "a founder finds the record", func() bool {
 			r := clustertest.Run(t, "search", "--url", c.Nodes[2].URL)

@@ -20,8 +20,8 @@ import (
 	"tidewater/internal/node/steward"
 )
 
-// placesFile is where a newcomer keeps the named places that came with its invitation.
-const placesFile = "places.geojson"
+// Where a newcomer keeps the named places and the thesaurus that came with its invitation.
+const placesFile, thesaurusFile = "places.geojson", "thesaurus.csv"
 
 // joiner is one run of `tidewater join`.
 type joiner struct {
@@ -162,10 +162,16 @@ func (j *joiner) create(dir string, offer invite.Offer) error {
 			return err
 		}
 	}
+	if offer.Thesaurus != nil {
+		o.settings.Thesaurus = thesaurusFile
+		if err := vfs.WriteFile(vfs.OS(dir), thesaurusFile, offer.Thesaurus); err != nil {
+			return err
+		}
+	}
 	if !j.code.Mirror {
 		return runNodeInit(o, io.Discard)
 	}
-	m := config.Mirror{Archive: j.code.Archive, Listen: o.settings.PeerListen, ClientListen: o.settings.Listen, Places: o.settings.Places}
+	m := config.Mirror{Archive: j.code.Archive, Listen: o.settings.PeerListen, ClientListen: o.settings.Listen, Places: o.settings.Places, Thesaurus: o.settings.Thesaurus}
 	copy(m.NodeKey[:], offer.NodeKey)
 	_, err := createMirror(dir, m, o.addr, roster.NoAddr)
 	return err

@@ -83,6 +83,7 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 	}
 	if !o.json {
 		printPages(out, pages, sortedProperty(search.SortBy))
+		printExpanded(out, pages[0].JSON)
 	}
 	return outcome(pages...)
 }

@@ -57,7 +57,8 @@ func (o *searchFlags) add(cmd *cobra.Command) {
 // addConditions adds the flags that say what matches.
 func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.BoolVar(&o.search.Stem, "stem", false, "English words match their other inflections too: flood finds floods and flooded")
+	f.VarPF(&o.search.Stem, "stem", "", "words match their other forms too, so flood finds flooded. Alone it means English; or give --stem=de,fr").NoOptDefVal = "en"
+	f.BoolVar(&o.search.Synonyms, "synonyms", false, "words, phrases and tags match their equivalents in the node's thesaurus too")
 	f.StringVar((*string)(&o.search.Match), "match", "", "`any` of the words is enough, and those with most come first; or all (default all)")
 	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
 	f.StringVar(&o.near, "near", "", "the footprint comes within --radius of this `place`: a name, or LON,LAT")

@@ -34,11 +34,11 @@ type line struct {
 	start, size int64
 }
 
-// rankingFor returns nil unless next is the cursor of a search by relevance for the words of s.
+// rankingFor returns nil unless next is the cursor of a search by relevance for the words of s. Only the node knows their synonyms.
 func rankingFor(s client.Search, next string) *ranking {
 	cursor, ok := query.ParseCursor(next)
 	q, err := s.Text()
-	if !ok || err != nil || cursor.Order != query.Relevance || len(q.ScoredWords()) != len(cursor.Weights.IDF) {
+	if !ok || err != nil || s.Synonyms || cursor.Order != query.Relevance || len(q.ScoredWords()) != len(cursor.Weights.IDF) {
 		return nil
 	}
 	return &ranking{page: query.Page{Order: query.Relevance, Weights: cursor.Weights}, scored: q.ScoredWords()}

@@ -29,7 +29,7 @@ func (s Spec) addMirror(dir string, i int, node *Node, card *steward.Card, setti
 	}
 	statusAddr, addr := s.addresses(s.Nodes+i, turn)
 	node.MirrorDir, node.MirrorAddr, settings.Mirror = node.Dir+"-mirror", addr, addr
-	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key), Public: settings.Public, Places: settings.Places}
+	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key), Public: settings.Public, Places: settings.Places, Thesaurus: settings.Thesaurus}
 	if !s.Unadmitted {
 		node.MirrorURL, mirror.ClientListen = "http://"+statusAddr, config.ListenFor(statusAddr)
 	}

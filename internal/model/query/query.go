@@ -24,7 +24,9 @@ const (
 // Query is a condition on a record, as a tree. The zero value matches every record.
 // A query is not changed once it is built, so trees may share their parts.
 type Query struct {
-	Op     Op
+	Op Op
+	// Alike says of an Or that its kids mean the same, and so share a weight. It has no part in what matches.
+	Alike  bool
 	Words  []string // of a Word, Phrase, Prefix, Tags or IDs
 	Region *geo.Region
 	Span   record.Span

@@ -7,11 +7,12 @@ import (
 	"unicode/utf8"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/words"
 )
 
 // shown returns the snippet of a record for some free text, with its marks in brackets.
 func shown(t testing.TB, text string, properties map[string]any) (string, Snippet) {
-	q, err := query.Reading{Stem: true}.Parse(text)
+	q, err := (&query.Reading{Stem: words.English}).Parse(text)
 	body, _ := json.Marshal(map[string]any{"properties": properties})
 	if err != nil || q == nil {
 		return "", Snippet{}

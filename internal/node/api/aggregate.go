@@ -144,7 +144,7 @@ func (s *search) appendCounts(b []byte, result *planner.Result) []byte {
 	if b = append(b, `{"type":"AggregationCollection",`...); refused {
 		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
 	}
-	if b = append(result.Coverage.AppendJSON(append(b, `"coverage":`...)), `,"aggregations":[`...); !refused {
+	if b = append(result.Coverage.AppendJSON(append(s.appendExpanded(b), `"coverage":`...)), `,"aggregations":[`...); !refused {
 		b = s.appendAggregations(b, result)
 	}
 	return append(append(append(b, `],"links":[{"rel":"root","type":"`+jsonType+`","href":"`...), baseURL(s.http)...), `/"}]}`...)

@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/schema"
+	"tidewater/internal/model/thesaurus"
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
@@ -63,9 +64,10 @@ type Node interface {
 const everyArchive = "all"
 
 type server struct {
-	cfg  *config.Config
-	node Node
-	log  *slog.Logger
+	cfg       *config.Config
+	node      Node
+	log       *slog.Logger
+	thesaurus *thesaurus.Thesaurus
 
 	transit *memory.Budget
 	uploads uploads
@@ -153,6 +155,7 @@ func (s *server) routes() map[string]methods {
 		"/sign-out":           {"GET": signOut},
 		"/sign-in":            {"GET": read(s.signIn)},
 		"/places":             {"GET": read(s.places)},
+		"/thesaurus":          {"GET": read(s.serveThesaurus)},
 		"/network":            {"GET": read(s.network)},
 		"/metrics":            {"GET": s.forMonitors(s.metrics)},
 		"/roster":             {"GET": read(s.forInsiders(s.roster)), "POST": s.extendRoster},

@@ -83,7 +83,7 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	if listsLayers(r) {
 		p = params{cursorParam: p[cursorParam]}
 	}
-	wanted, err := p.collectionTest()
+	wanted, err := p.collectionTest(s.thesaurus)
 	if err != nil {
 		return err
 	}

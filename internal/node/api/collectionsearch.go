@@ -7,13 +7,14 @@ import (
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/thesaurus"
 	"tidewater/internal/model/words"
 	"tidewater/internal/node"
 )
 
 // collectionTest reads the conditions of a search as a test of collections.
-func (p params) collectionTest() (func(node.Member) bool, error) {
-	q, errQuery := p.query()
+func (p params) collectionTest(t *thesaurus.Thesaurus) (func(node.Member) bool, error) {
+	q, _, errQuery := p.query(t)
 	archives, errArchives := p.archives()
 	if err := cmp.Or(errQuery, errArchives); err != nil {
 		return nil, err

@@ -13,14 +13,20 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/thesaurus"
 )
 
 // query reads the conditions of a search.
-func (p params) query() (*query.Query, error) {
-	reading, err := p.reading()
+func (p params) query(t *thesaurus.Thesaurus) (_ *query.Query, expanded map[string][]string, _ error) {
+	reading, err := p.reading(t)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	q, err := p.conditions(&reading)
+	return q, reading.Expanded, err
+}
+
+func (p params) conditions(reading *query.Reading) (*query.Query, error) {
 	text, err := reading.Parse(p.first("q"))
 	if err != nil {
 		return nil, badRequest("q: %v", err)
@@ -60,21 +66,20 @@ func (p params) query() (*query.Query, error) {
 			return nil, badRequest("%s: more than %d entries", name, query.MaxList)
 		}
 	}
-	instruments, keywords, ids := terms(p["instruments"], record.InstrumentTerm), terms(p["keywords"], record.KeywordTerm), distinct(p["ids"])
+	instruments, err := reading.Tags(p["instruments"])
+	if err != nil {
+		return nil, badRequest("instruments: %v", err)
+	}
+	keywords, err := reading.Tags(p["keywords"])
+	if err != nil {
+		return nil, badRequest("keywords: %v", err)
+	}
+	instruments, keywords, ids := terms(instruments, record.InstrumentTerm), terms(keywords, record.KeywordTerm), distinct(p["ids"])
 	if size := listSize(instruments) + listSize(keywords) + listSize(ids); size > maxListsSize {
 		return nil, badRequest("ids, instruments and keywords are longer than %d MiB together", maxListsSize>>20)
 	}
 	return query.All(query.AnyID(ids...), text, query.AnyTag(instruments...), query.AnyTag(keywords...),
 		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within), query.CentredIn(centres), filter), nil
-}
-
-// reading reads how the words of q are meant.
-func (p params) reading() (r query.Reading, err error) {
-	if r.Match = query.Match(p.first("match")); !r.Match.Valid() {
-		return r, badRequest("match must be any or all")
-	}
-	r.Stem, err = p.flag("stem")
-	return r, err
 }
 
 // archives reads which archives a search covers.

@@ -31,6 +31,7 @@ const (
 	numbers
 	sortKeys
 	fieldSets
+	languages // or true or false
 )
 
 // params are the parameters of a search, in the same terms whether they came
@@ -40,7 +41,7 @@ type params map[string][]string
 const cursorParam = "token"
 
 var forms = map[string]form{
-	"q": texts, "stem": boolean, "match": text, "highlight": boolean,
+	"q": texts, "stem": languages, "synonyms": boolean, "match": text, "highlight": boolean,
 	"bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
 	"instruments": literals, "keywords": literals, "collections": list, "exclude_collections": list, "ids": literals,
 	"filter": expression, "filter-lang": text, "filter-crs": text,
@@ -177,7 +178,7 @@ func withoutBlanks(entries []string) []string {
 
 func (f form) read(v gjson.Result) ([]string, error) {
 	switch {
-	case f == number && v.Type == gjson.Number, f == boolean && v.IsBool(), f == geometry && v.IsObject(),
+	case f == number && v.Type == gjson.Number, (f == boolean || f == languages) && v.IsBool(), f == geometry && v.IsObject(),
 		f == expression && (v.IsObject() || v.IsBool()):
 		return []string{v.Raw}, nil
 	case (f == text || f == expression) && v.Type == gjson.String:
@@ -193,6 +194,10 @@ func (f form) read(v gjson.Result) ([]string, error) {
 	case f == texts:
 		entries, err := readStrings(v, "")
 		return withoutBlanks(entries), err
+	case f == languages && v.Type == gjson.String:
+		return strings.Split(v.Str, ","), nil
+	case f == languages && v.IsArray():
+		return readStrings(v, "")
 	case f == numbers && v.IsArray():
 		return readList(v, func(n gjson.Result) (string, error) { return n.Raw, nil })
 	case f == sortKeys:
@@ -206,6 +211,7 @@ func (f form) read(v gjson.Result) ([]string, error) {
 		text: "a string", number: "a number", boolean: "true or false", geometry: "a GeoJSON geometry",
 		expression: "a CQL2 object, or a string of CQL2 text",
 		numbers:    "a list of numbers", fieldSets: `an object with "include" or "exclude"`,
+		languages: "true, false or a list of languages",
 	}[f])
 }
 

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/snippet"
+	"tidewater/internal/model/thesaurus"
 	"tidewater/internal/node/permit"
 	"tidewater/internal/node/port"
 	"tidewater/internal/node/port/arrival"
@@ -27,10 +28,11 @@ const maxSearchSize = 16 << 20
 type search struct {
 	planner.Request
 	http        *http.Request
-	body        gjson.Result    // of a POST
-	fields      *fieldRules     // nil for whole records
-	marker      *snippet.Marker // nil unless snippets are wanted
-	aggregation *aggregation    // nil unless counts are wanted in place of records
+	body        gjson.Result        // of a POST
+	fields      *fieldRules         // nil for whole records
+	marker      *snippet.Marker     // nil unless snippets are wanted
+	aggregation *aggregation        // nil unless counts are wanted in place of records
+	expanded    map[string][]string // nil unless synonyms are wanted
 	received    arrival.Receipt
 	forGDAL     bool
 	cursor      string        // of a request for changes, as it was given
@@ -82,7 +84,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	}
 	defer memory.ReturnBuffer(buffer)
 	received := port.ReceiptOf(r)
-	asked, err := parseSearch(r, chain, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
+	asked, err := parseSearch(r, chain, s.thesaurus, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
 	if err != nil {
 		return err
 	}
@@ -141,7 +143,7 @@ func (p params) addPath(r *http.Request) error {
 	return nil
 }
 
-func parseSearch(r *http.Request, chain *roster.Chain, body []byte) (*search, error) {
+func parseSearch(r *http.Request, chain *roster.Chain, t *thesaurus.Thesaurus, body []byte) (*search, error) {
 	s := &search{http: r}
 	p, err := urlParams(r.URL)
 	if err == nil && len(body) > 0 {
@@ -158,7 +160,7 @@ func parseSearch(r *http.Request, chain *roster.Chain, body []byte) (*search, er
 	if s.Request, err = p.options(); err != nil {
 		return nil, err
 	}
-	if s.Query, err = p.query(); err != nil {
+	if s.Query, s.expanded, err = p.query(t); err != nil {
 		return nil, err
 	}
 	if s.Archives, err = p.archives(); err != nil {

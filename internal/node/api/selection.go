@@ -36,7 +36,7 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 	if slices.ContainsFunc(p["collections"], another) || slices.Contains(archives.Except, s.cfg.Archive) {
 		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
 	}
-	q, err := p.query()
+	q, _, err := p.query(s.thesaurus)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/thesaurus"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/follow"
 	"tidewater/internal/node/port"
@@ -37,8 +38,9 @@ type Port struct {
 	why func() error
 	log *slog.Logger
 	// A request may have arrived under an earlier node than the one that reads it, so all share one order of writes.
-	order   *writeorder.Order
-	transit *memory.Budget
+	order     *writeorder.Order
+	transit   *memory.Budget
+	thesaurus *thesaurus.Thesaurus
 
 	listener port.Clients
 	server   *http.Server
@@ -53,6 +55,9 @@ func Listen(cfg *config.Config, home vfs.FS, why func() error, failed func(), lo
 	chain, err := lastKnownChain(home, cfg)
 	if err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
+	}
+	if p.thesaurus, err = loadThesaurus(cfg.Thesaurus); err != nil {
+		return nil, err
 	}
 	if p.listener, err = port.Listen(cfg.Listen); err != nil {
 		return nil, fmt.Errorf("listening for clients: %w", err)
@@ -70,7 +75,7 @@ func Listen(cfg *config.Config, home vfs.FS, why func() error, failed func(), lo
 
 func (p *Port) newServer(n Node) *server {
 	s := newServer(p.cfg, n, p.log)
-	s.order, s.transit, s.sources = p.order, p.transit, p.Sources.States
+	s.order, s.transit, s.sources, s.thesaurus = p.order, p.transit, p.Sources.States, p.thesaurus
 	return s
 }
 

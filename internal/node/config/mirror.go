@@ -76,6 +76,7 @@ type Mirror struct {
 	TLSCert        string             `toml:"tls_cert"`
 	TLSKey         string             `toml:"tls_key"`
 	Places         string             `toml:"places"`
+	Thesaurus      string             `toml:"thesaurus"`
 	StatusListen   string             `toml:"status_listen"` // release 0.3.0's name for client_listen
 	NodeKey        PublicKey          `toml:"node_key"`
 	Key            ed25519.PrivateKey `toml:"-"`
@@ -94,6 +95,7 @@ listen = %q
 %s
 
 # These are as in a node's settings.
+%s
 %s
 %s
 # base_url = ""
@@ -154,7 +156,7 @@ func CreateMirror(dir string, m Mirror) (PublicKey, error) {
 		return PublicKey{}, err
 	}
 	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen,
-		optional("client_listen", m.ClientListen, ""), optional("public", m.Public, false), optional("places", m.Places, ""), m.NodeKey))
+		optional("client_listen", m.ClientListen, ""), optional("public", m.Public, false), optional("places", m.Places, ""), optional("thesaurus", m.Thesaurus, ""), m.NodeKey))
 }
 
 // SaveSettings replaces the settings of the node in dir. Comments that were added are lost.

@@ -19,7 +19,7 @@ func (m *Mirror) Clients() string { return cmp.Or(m.ClientListen, m.StatusListen
 func (m *Mirror) ForClients(dir string) (_ *Config, err error) {
 	c := &Config{Dir: dir, Key: m.Key, OfMirror: true, Settings: Settings{
 		Archive: m.Archive, Listen: m.Clients(), Public: m.Public, BaseURL: m.BaseURL, TLSCert: m.TLSCert, TLSKey: m.TLSKey, Places: m.Places,
-		TrustedProxies: m.TrustedProxies,
+		Thesaurus: m.Thesaurus, TrustedProxies: m.TrustedProxies,
 	}}
 	c.resolvePaths(dir)
 	c.Credentials, err = c.readCredentials()

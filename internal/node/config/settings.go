@@ -40,6 +40,7 @@ type Settings struct {
 	Region         string         `toml:"region"`
 	HomeLease      *time.Duration `toml:"home_lease"`
 	Places         string         `toml:"places"`
+	Thesaurus      string         `toml:"thesaurus"`
 	KeptMiB        int64          `toml:"kept_mib"`
 	Mirror         string         `toml:"mirror"`
 	MirrorKey      PublicKey      `toml:"mirror_key"`
@@ -79,7 +80,7 @@ func LoadSettings(dir string) (Settings, error) {
 }
 
 func (s *Settings) resolvePaths(dir string) {
-	for _, file := range []*string{&s.TLSCert, &s.TLSKey, &s.Places} {
+	for _, file := range []*string{&s.TLSCert, &s.TLSKey, &s.Places, &s.Thesaurus} {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(dir, *file)
 		}
@@ -176,5 +177,5 @@ var settingsForm string
 func (s *Settings) encode() []byte {
 	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
 		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen, optional("uplink_mbit", s.UplinkMbit, 0), optional("relay_mbit", s.RelayMbit, Defaults().RelayMbit),
-		s.Pledge, optional("region", s.Region, ""), s.homeLeaseLine(), s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
+		s.Pledge, optional("region", s.Region, ""), s.homeLeaseLine(), s.Places, optional("thesaurus", s.Thesaurus, ""), s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

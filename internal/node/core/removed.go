@@ -142,5 +142,8 @@ func (m *Member) ownHits(req *planner.Request, found []store.Hit) (hits []planne
 
 func weightsOf(seen store.View, q *query.Query, patience shelf.Patience) (query.Weights, error) {
 	records, words, holders, err := seen.WordStatsWithin(q.ScoredWords(), patience)
-	return query.WeightsOf(records, words, holders), err
+	if err != nil {
+		return query.Weights{}, err
+	}
+	return q.Weigh(records, words, holders), nil
 }

@@ -36,6 +36,8 @@ type Offer struct {
 	NodeKey ed25519.PublicKey `json:"node_key,omitzero"`
 	// Places is a file of named places, if there is one to pass on.
 	Places []byte `json:"places,omitzero"`
+	// Thesaurus is a CSV file of equivalent terms, likewise.
+	Thesaurus []byte `json:"thesaurus,omitzero"`
 }
 
 type verdict struct {
@@ -44,7 +46,7 @@ type verdict struct {
 }
 
 const (
-	// MaxPlaces bounds Offer.Places.
+	// MaxPlaces bounds Offer.Places and Offer.Thesaurus together.
 	MaxPlaces = 32 << 20
 	// The most that each end may send.
 	hostBytes, guestBytes = 2 * MaxPlaces, 16 << 10

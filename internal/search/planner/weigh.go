@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
-	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/ask"
 )
@@ -124,7 +123,7 @@ func (w *weigher) conclude(q *queue) {
 		}
 	}
 	if w.words > 0 {
-		w.Page.Weights = query.WeightsOf(sum.Records, sum.Words, sum.Holding)
+		w.Page.Weights = w.Query.Weigh(sum.Records, sum.Words, sum.Holding)
 	}
 	q.forfeit(lacking)
 }

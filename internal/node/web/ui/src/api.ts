@@ -38,6 +38,8 @@ export interface Page {
   features: Item[];
   coverage: Coverage;
   numberMatched?: number;
+  /** With synonyms: what was searched for each term that has any. */
+  expanded?: Record<string, string[]>;
   /** Why the search was refused. */
   description?: string;
   links: { rel: string; body?: { token: string } }[];

@@ -46,7 +46,7 @@ export interface Circumstances {
 }
 
 export function showCoverage(
-  { coverage: c, description }: Page,
+  { coverage: c, description, expanded }: Page,
   { tookMs, afterGap, warning, retry }: Circumstances,
 ): void {
   const again = h("button", { type: "button", onclick: retry }, "Ask again and wait longer");
@@ -87,7 +87,15 @@ export function showCoverage(
     );
   }
   if (warning) byId("verdict").lastElementChild!.append(h("p", "lead", warning));
+  if (expanded) byId("verdict").lastElementChild!.append(h("p", "", synonymsIn(expanded)));
   fill(byId("funnel"), ...funnel(c));
+}
+
+function synonymsIn(expanded: NonNullable<Page["expanded"]>): string {
+  const told = Object.entries(expanded).map(
+    ([typed, all]) => `For ${typed}, also searched: ${all.slice(1).join("; ")}.`,
+  );
+  return told.join(" ") || "No synonyms: the node has no thesaurus, or none of these terms is in it.";
 }
 
 /** Names every missing archive, grouped by the reason. Short groups go first, so that a long one cannot bury them. */

@@ -80,6 +80,7 @@ export interface Conditions {
   q: string;
   stem: boolean;
   match?: "any";
+  synonyms?: true;
   intersects?: Geometry;
   /** A tile, whose matches are those that it counts. */
   centroid_bbox?: Box;
@@ -97,6 +98,7 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
   return {
     q: plainWords(text("q")),
     stem: !fields.has("exact"),
+    synonyms: fields.has("synonyms") || undefined,
     match: fields.has("any") ? "any" : undefined,
     [fields.has("within") ? "within" : "intersects"]: area,
     centroid_bbox: boxIn(fields, "tile"),

@@ -63,7 +63,8 @@ export class SearchView {
       const list = (box: api.Box) => this.narrowTo(box);
       if (!this.drawing.busy) pick(latlng, recordsAt(latlng), this.overview.density.cellAt(latlng), list);
     });
-    for (const name of ["sort", "limit", "within", "exact", "any"]) this.control(name).onchange = () => this.submit();
+    for (const name of ["sort", "limit", "within", "exact", "any", "synonyms"])
+      this.control(name).onchange = () => this.submit();
     byId("clear-area").onclick = () => this.setArea("place", "");
     this.places().catch(() => {}); // a search that names a place tries again, and reports the error
   }

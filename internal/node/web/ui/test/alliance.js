@@ -106,9 +106,13 @@ function places() {
 
 export async function start() {
   writeFileSync(`${CLUSTER}/places.geojson`, JSON.stringify(places()));
+  writeFileSync(`${CLUSTER}/thesaurus.csv`, "hawser,chain,<b>cable</b>\n");
   for (const node of nodes) {
     const file = `${CLUSTER}/${node.dir}/tidewater.toml`;
-    let settings = readFileSync(file, "utf8").replace(/^places = .*/m, 'places = "../places.geojson"');
+    let settings = readFileSync(file, "utf8").replace(
+      /^places = .*/m,
+      'places = "../places.geojson"\nthesaurus = "../thesaurus.csv"',
+    );
     if (node === nodes[3]) {
       const about = { title: "Reef Watch <b>", license: "CC-BY-4.0", credit: "The divers of Suva" };
       for (const [name, text] of Object.entries(about))

@@ -200,13 +200,22 @@ scenario("a word finds its other forms, unless only the exact ones are wanted", 
   await shows(page, "#tally", "No records match");
 });
 
+scenario("synonyms are searched, named and marked", async (page) => {
+  await page.goto("/map/#q=hawser");
+  await shows(page, "#tally", "No records match");
+  await page.locator("#more summary").click();
+  await page.getByLabel("Synonyms and translations").check();
+  await shows(page, "#records mark", "Chains");
+  await shows(page, "#verdict", "For hawser, also searched: chain; <b>cable</b>.");
+});
+
 scenario("any of the words can be enough", async (page) => {
   await page.goto("/map/#q=chain+zzyzx");
   await shows(page, "#tally", "No records match");
   await page.locator("#more summary").click();
   await page.getByLabel("Any of the words").check();
   await shows(page, "#records mark", "Chains");
-  await shows(page, "[name=sort] option:checked", "Best first");
+  assert.equal(await page.locator("[name=sort] option:checked").textContent(), "Best first");
 });
 
 scenario("a record is shown with its archive's title and credit", async (page) => {

@@ -1,0 +1,56 @@
+package command
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/local/cluster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/clustertest"
+)
+
+func TestSynonymsReachArchivesThatTheTypedWordRulesOut(t *testing.T) {
+	t.Parallel()
+	file := filepath.Join(t.TempDir(), "terms.csv")
+	check(t, os.WriteFile(file, []byte("diesel,deisel\nfishing vessel,F/V\nside-scan sonar,SSS"), 0o600))
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Adjust: func(i int, s *config.Settings) {
+		if i == 0 {
+			s.Thesaurus = file
+		}
+	}})
+	c.Up()
+	writeReports(t, c.Nodes[1], `"title":"diesel"`, `"title":"diesel spill"`, `"title":"diesel on the old pier"`)
+	writeReports(t, c.Nodes[2], `"title":"deisel from F/V","instruments":["sss"]`, `"title":"deisel","tidewater:visibility":"own"`)
+	c.Settle()
+	for _, want := range [][3]string{
+		{"/search?q=diesel&count=true", "[numberMatched,expanded]", `[3]`},
+		{"/search?q=diesel&count=true&synonyms=true", "[numberMatched,coverage.eligible,expanded]", `[4,2,{"diesel":["diesel","deisel"]}]`},
+		{"/search?q=deisel&synonyms=true&sortby=relevance", "features.#.properties.title", `["diesel","diesel spill","deisel from F/V","diesel on the old pier"]`},
+		{"/search?q=fishing+vessel&synonyms=true&highlight=true", "[coverage.eligible,features.0.properties.tidewater\\:snippet.marks]", `[1,[[12,15]]]`},
+		{"/aggregate?instruments=Side-scan+sonar&synonyms=true", "[aggregations.0.value,expanded]", `[1,{"Side-scan sonar":["Side-scan sonar","SSS"]}]`},
+	} {
+		if got := searchAt(t, c.Nodes[0], 200, want[0]).Get(want[1]).Raw; got != want[2] {
+			t.Errorf("%s gives %s, want %s", want[0], got, want[2])
+		}
+	}
+	run := func(node int, args string) string {
+		return clustertest.MustRun(t, append(strings.Fields(args), "--synonyms", "--url", c.Nodes[node].URL, clustertest.PatientFlag)...)
+	}
+	if out := run(0, "search fishing vessels --stem"); !strings.Contains(out, "Records: 1.") || !strings.Contains(out, "For fishing vessels, also searched: fishing vessel; F/V") {
+		t.Error(out)
+	}
+	if out := run(1, "search deisel"); !strings.Contains(out, "Records: 1.") || !strings.Contains(out, "No synonyms") {
+		t.Error(out)
+	}
+	if out := run(0, "export deisel --sort relevance --format ndjson"); gjson.Get(out, "..#.id").Raw != `["r0","r1","r0","r2"]` {
+		t.Error(out)
+	}
+
+	c.Stop(0)
+	check(t, os.WriteFile(file, []byte("a,\"b"), 0o600))
+	clustertest.WantFailure(t, exitFailure, "terms.csv: parse error on line 1", "serve", "--dir", c.Folder(0))
+}

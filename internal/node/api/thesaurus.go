@@ -1,0 +1,62 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/thesaurus"
+	"tidewater/internal/model/words"
+)
+
+// loadThesaurus returns nil if there is no path.
+func loadThesaurus(path string) (*thesaurus.Thesaurus, error) {
+	if path == "" {
+		return nil, nil
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("the thesaurus: %w", err)
+	}
+	defer f.Close()
+	file, err := io.ReadAll(io.LimitReader(f, thesaurus.MaxSize+1))
+	if err != nil {
+		return nil, fmt.Errorf("the thesaurus: %w", err)
+	}
+	t, err := thesaurus.Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("the thesaurus %s: %w", path, err)
+	}
+	return t, nil
+}
+
+func (s *server) serveThesaurus(w http.ResponseWriter, r *http.Request) error {
+	return s.sendDocument(w, r, "text/csv; charset=utf-8", s.thesaurus.CSV())
+}
+
+// reading reads how the words and tags of a search are meant. Its Expanded is nil unless synonyms are wanted.
+func (p params) reading(t *thesaurus.Thesaurus) (r query.Reading, err error) {
+	if r.Match = query.Match(p.first("match")); !r.Match.Valid() {
+		return r, badRequest("match must be any or all")
+	}
+	if r.Stem, err = words.ParseLanguages(p["stem"]); err != nil {
+		return r, badRequest("stem: %v", err)
+	}
+	synonyms, err := p.flag("synonyms")
+	if synonyms {
+		r.Thesaurus, r.Expanded = t, map[string][]string{}
+	}
+	return r, err
+}
+
+// appendExpanded appends that member of a reply and a comma, if synonyms were wanted.
+func (s *search) appendExpanded(b []byte) []byte {
+	if s.expanded == nil {
+		return b
+	}
+	encoded, _ := json.Marshal(s.expanded) // strings cannot fail
+	return append(append(append(b, `"expanded":`...), encoded...), ',')
+}
