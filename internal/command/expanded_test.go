@@ -54,3 +54,28 @@ func TestSynonymsReachArchivesThatTheTypedWordRulesOut(t *testing.T) {
 	check(t, os.WriteFile(file, []byte("a,\"b"), 0o600))
 	clustertest.WantFailure(t, exitFailure, "terms.csv: parse error on line 1", "serve", "--dir", c.Folder(0))
 }
+
+func TestStemInOtherLanguagesStillRulesArchivesOut(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3)
+	writeReports(t, c.Nodes[0], `"title":"Dunes"`)
+	writeReports(t, c.Nodes[1], `"title":"Olej na písku"`)
+	writeReports(t, c.Nodes[2], `"title":"An den Küsten"`)
+	c.Settle()
+	for search, want := range map[string]string{"q=pisek&stem=true": "[0,0]", "q=pisek&stem=cs": "[1,1]", "q=kuste&stem=cs,de": "[1,1]", "q=oleje+na+pisek&stem=cs": "[1,1]"} {
+		if got := searchAt(t, c.Nodes[0], 200, "/search?"+search).Get("[numberReturned,coverage.eligible]").Raw; got != want {
+			t.Errorf("%s gives %s, want %s", search, got, want)
+		}
+	}
+	for stem, want := range map[string]int{`true`: 200, `"de,fr"`: 200, `["de","fr"]`: 200, `["xx"]`: 400, `[1]`: 400, `{}`: 400} {
+		if status, reply := clustertest.Request(t, "POST", c.Nodes[0].URL+"/search", "", `{"q":"a","deadline_ms":10000,"stem":`+stem+"}"); status != want {
+			t.Errorf("%s: %d %s", stem, status, reply)
+		}
+	}
+	for args, want := range map[string]string{"--stem=de,fr Küste": "Records: 1.", "--stem de,fr Küste": "--stem=de,fr"} {
+		r := clustertest.Run(t, append(strings.Fields("search "+args), "--url", c.Nodes[0].URL, clustertest.PatientFlag)...)
+		if !strings.Contains(r.Stdout+r.Stderr, want) {
+			t.Errorf("%s: %s%s", args, r.Stdout, r.Stderr)
+		}
+	}
+}

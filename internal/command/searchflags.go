@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/files/datafile"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/node/config"
 )
 
@@ -57,7 +58,8 @@ func (o *searchFlags) add(cmd *cobra.Command) {
 // addConditions adds the flags that say what matches.
 func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f := cmd.Flags()
-	f.VarPF(&o.search.Stem, "stem", "", "words match their other forms too, so flood finds flooded. Alone it means English; or give --stem=de,fr").NoOptDefVal = "en"
+	f.VarPF(&o.search.Stem, "stem", "", "words match their other forms too, so flood finds flooded. Alone it means English; or give some of --stem="+
+		strings.Join(words.KnownLanguages(), ",")).NoOptDefVal = "en"
 	f.BoolVar(&o.search.Synonyms, "synonyms", false, "words, phrases and tags match their equivalents in the node's thesaurus too")
 	f.StringVar((*string)(&o.search.Match), "match", "", "`any` of the words is enough, and those with most come first; or all (default all)")
 	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
@@ -89,6 +91,7 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
 		return s, usageError{err}
 	}
+	o.warnOfStrayLanguages(words)
 	if !s.Match.Valid() {
 		return s, usagef("--match takes any or all")
 	}
@@ -169,6 +172,17 @@ func (o *searchFlags) findPlaces(ctx context.Context, name string) ([]client.Pla
 		return places, err
 	}
 	return client.Named(places, name)
+}
+
+// warnOfStrayLanguages keeps "--stem de" from passing for a search in German. The flag can stand alone, so it takes no next argument.
+func (o *searchFlags) warnOfStrayLanguages(args []string) {
+	known := words.KnownLanguages()
+	for _, arg := range args {
+		other := func(code string) bool { return !slices.Contains(known, code) }
+		if words.Languages(o.search.Stem).OnlyEnglish() && !slices.ContainsFunc(strings.Split(arg, ","), other) {
+			fmt.Fprintf(os.Stderr, "%q is searched for as text. To name languages, write --stem=%[1]s.\n", arg)
+		}
+	}
 }
 
 // warnOfUnknownArchives keeps a mistyped name from passing for an archive with no matches.

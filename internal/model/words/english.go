@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/blevesearch/snowballstem"
 	"github.com/blevesearch/snowballstem/english"
 )
 
@@ -32,13 +31,12 @@ func Forms(word string) []string {
 }
 
 func stem(word string) string {
-	env := snowballstem.NewEnv(word)
-	english.Stem(env)
+	own := stemBy(english.Stem, word)
 	// Later releases of Snowball keep the double letter of ebbing, added and erred.
-	if own := env.Current(); len(own) == 2 && len(word) > 3 && word[1] == word[2] && strings.IndexByte("aeo", word[0]) >= 0 {
+	if len(own) == 2 && len(word) > 3 && word[1] == word[2] && strings.IndexByte("aeo", word[0]) >= 0 {
 		return word[:3]
 	}
-	return env.Current()
+	return own
 }
 
 // endings pairs the end of an inflected word with what its base may have there.

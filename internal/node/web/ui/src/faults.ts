@@ -22,6 +22,7 @@ export const labels: Record<string, string> = {
   keywords: "Keywords",
   collections: "Archives",
   exclude_collections: "Except archives",
+  stem: "Languages",
   sort: "Order",
   limit: "Page size",
 };

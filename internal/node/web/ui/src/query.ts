@@ -78,7 +78,7 @@ export function listOf(fields: URLSearchParams, name: string): string[] {
 /** What a search and an aggregation share. */
 export interface Conditions {
   q: string;
-  stem: boolean;
+  stem: boolean | string[];
   match?: "any";
   synonyms?: true;
   intersects?: Geometry;
@@ -97,7 +97,7 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
   const interval = `${since}/${until}`;
   return {
     q: plainWords(text("q")),
-    stem: !fields.has("exact"),
+    stem: !fields.has("exact") && (list("stem").length === 0 || list("stem")),
     synonyms: fields.has("synonyms") || undefined,
     match: fields.has("any") ? "any" : undefined,
     [fields.has("within") ? "within" : "intersects"]: area,

@@ -200,6 +200,14 @@ scenario("a word finds its other forms, unless only the exact ones are wanted", 
   await shows(page, "#tally", "No records match");
 });
 
+scenario("other forms are those of the languages that are named", async (page) => {
+  await page.goto("/map/#q=chainer&stem=fr,de");
+  await shows(page, "#records mark", "Chains");
+  await page.getByLabel("Languages").fill("klingon");
+  await page.keyboard.press("Enter");
+  await shows(page, "#fault", "Languages: ");
+});
+
 scenario("synonyms are searched, named and marked", async (page) => {
   await page.goto("/map/#q=hawser");
   await shows(page, "#tally", "No records match");
