@@ -25,7 +25,8 @@ type batch struct {
 	pages []incoming // in the order of files and offsets
 	left  atomic.Int32
 	done  chan struct{}
-	cheap bool // so far, its reading is
+	// A batch is awaited unless it is of the preload, and cheap if its reading is so far.
+	awaited, cheap bool
 
 	// The disk's lock guards these.
 	sent           time.Time
@@ -63,7 +64,7 @@ func (r *Reader) send() *batch {
 	for _, p := range b.pages {
 		r.count(p.frame)
 	}
-	b.cheap = r.reads <= cheapReads
+	b.awaited, b.cheap = true, r.reads <= cheapReads
 	if reads := b.start(); reads > 0 {
 		r.reads += reads
 		if c.demanded.Add(uint64(reads)); c.cold.Load() < coldest {

@@ -42,7 +42,7 @@ type Cache struct {
 	opened   uint32
 	expected [Possible]int     // pages of the open files
 	loading  map[uint32]*batch // by frame
-	grown    chan struct{}     // closed, and replaced, when the frames come to leastBytes
+	woken    chan struct{}     // closed once there is anything for Run to do
 
 	disk  disk
 	aside chan struct{} // has a token while nothing runs by Reader.Aside
@@ -50,14 +50,17 @@ type Cache struct {
 	hits, misses, waits, waited atomic.Uint64
 	demanded                    atomic.Uint64 // reads, but for those of the preload
 	waiting                     atomic.Int32
-	preloading                  atomic.Bool
+	// Run sets these: whether few reads are being made, and the upTo of an idle appetite.
+	quiet      atomic.Bool
+	idleUpTo   atomic.Uint32
+	preloading atomic.Bool
 }
 
 const cacheLine = 64
 
 // New returns a cache that holds up to so many bytes. Its memory is taken as it fills, and is never unmapped.
 func New(bytes int64) *Cache {
-	c := &Cache{arena: reserve(bytes), files: map[uint32]*File{}, loading: map[uint32]*batch{}, grown: make(chan struct{})}
+	c := &Cache{arena: reserve(bytes), files: map[uint32]*File{}, loading: map[uint32]*batch{}, woken: make(chan struct{})}
 	c.aside = make(chan struct{}, 1)
 	c.aside <- struct{}{}
 	c.frames.init(len(c.arena) / PageBytes)

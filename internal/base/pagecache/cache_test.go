@@ -397,3 +397,22 @@ func TestPagesThatABatchHasNoRoomForGoWithTheNext(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 }
+
+func TestAnIdleCacheReadsInOnlyLargeFilesThatTheKernelLacks(t *testing.T) {
+	c := New(64 << 20)
+	lacked, held, small := newTwin(t, c, "direct", 1, largeFile), newTwin(t, c, "resident", 2, largeFile), newTwin(t, c, "direct", 3, 4*PageBytes)
+	for _, w := range []*twin{lacked, held, small} {
+		w.Expect(func() Forecast { return Forecast{Likely: {{0, PageBytes}}, Possible: {{3 * PageBytes, 4 * PageBytes}}} })
+	}
+	s := newSizer(8 << 30)
+	for _, step := range []struct {
+		spare int64
+		reads uint64
+	}{{1 << 30, 0}, {2 << 30, 1}, {4 << 30, 2}} {
+		c.idleUpTo.Store(uint32(s.idleUpTo(step.spare)))
+		if c.Preload(); c.Stats().Reads != step.reads || c.Stats().Misses != step.reads || lacked.Holds(0, 1) != (step.reads > 0) {
+			t.Errorf("with %d MiB spare: %+v", step.spare>>20, c.Stats())
+		}
+	}
+	<-c.woken
+}

@@ -19,8 +19,8 @@ type disk struct {
 	queued       atomic.Int64
 
 	mu             sync.Mutex
-	oldest, newest *batch // of those that have not ended
-	lastSent       time.Time
+	oldest, newest *batch    // of those that have not ended
+	lastSent       time.Time // of those that are awaited
 	waiting        []request
 	running        int
 	strain         strain
@@ -38,7 +38,9 @@ func (d *disk) read(b *batch, requests []request) {
 	} else {
 		d.newest.later = b
 	}
-	d.newest, d.lastSent, d.waiting = b, b.sent, append(d.waiting, requests...)
+	if d.newest, d.waiting = b, append(d.waiting, requests...); b.awaited {
+		d.lastSent = b.sent
+	}
 	d.mu.Unlock()
 	d.advance(0)
 }

@@ -20,6 +20,7 @@ type File struct {
 	number  uint32
 	closed  atomic.Bool
 	outlook outlook
+	evicted bool // the kernel has been seen to lack some of it; the cache's lock guards this
 }
 
 // slot says where a page is. Only its uses change without the cache's lock.

@@ -93,8 +93,7 @@ func (c *Cache) takeLocked() (n uint32, ok bool) {
 			fs.all = append(fs.all, frame{queue: givenBack})
 		}
 		if fs.size++; fs.size == leastBytes/PageBytes {
-			close(c.grown)
-			c.grown = make(chan struct{})
+			c.wakeLocked()
 		}
 		if fs.all[n].queue == givenBack {
 			fs.all[n].queue = noQueue

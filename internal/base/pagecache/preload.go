@@ -7,7 +7,8 @@ import (
 
 // A cache that starts empty takes tens of thousands of searches to fill, a few pages at a time. Even then most pages are
 // used too seldom for their uses to tell which are worth their frames. So a file says which of its parts searches are likely
-// to need. While they need the disk and there are frames to spare, those are read in large requests, and displace nothing.
+// to need. While there are frames to spare, those are read in large requests, and displace nothing. That need not wait for
+// searches: a large file that the kernel does not hold is read in while the process is idle, if memory is plentiful.
 // The likelier ones are also kept longer than other pages, if all of them fit.
 
 // Likelihood is how likely searches are to need a part of a file.
@@ -27,12 +28,14 @@ type Part struct{ At, End uint64 }
 // Forecast is the parts of a file that have each likelihood.
 type Forecast [likelihoods][]Part
 
-// Expect gives the file a function that makes its forecast. That is called once searches need the disk, and may read the file.
+// Expect gives the file a function that makes its forecast. That is called before its first preload, and may read the file.
 func (f *File) Expect(forecast func() Forecast) {
 	if !f.InPlace() {
 		f.cache.mu.Lock()
 		defer f.cache.mu.Unlock()
-		f.outlook.forecast = forecast
+		if f.outlook.forecast = forecast; len(f.bytes) >= largeFile {
+			f.cache.wakeLocked()
+		}
 	}
 }
 
@@ -87,8 +90,39 @@ func (c *Cache) favoursLocked(n uint32) bool {
 // ends their trouble, and a disk that has run out of operations has bytes to spare. Six processes then read 100 MB a second.
 const preloadStep, preloadDepth = 60 * time.Millisecond, 4
 
-// Preload reads expected pages, for as long as searches need the disk and there is room. While they keep up it has one batch
-// under way, so they wait behind no more than that. Otherwise it leaves what is only Possible for later.
+// largeFile is the size from which a file is read in before searches need the disk. They soon read a smaller one themselves.
+const largeFile = 16 << 20
+
+// appetite is what a preload takes: the likelihoods before upTo, and if it is idle, only of files that seem to be on the disk.
+type appetite struct {
+	upTo Likelihood
+	idle bool
+}
+
+func (c *Cache) appetite() appetite {
+	switch {
+	case !c.Cold() || c.quiet.Load():
+		return appetite{Likelihood(c.idleUpTo.Load()), true}
+	case c.Behind() || c.disk.strain.level.Load() > 0:
+		return appetite{upTo: Possible}
+	}
+	return appetite{upTo: likelihoods}
+}
+
+// takes is called under the cache's lock, which a file that is being closed has yet to get.
+func (a appetite) takes(f *File) bool {
+	if f.closed.Load() || a.upTo == 0 || a.idle && len(f.bytes) < largeFile {
+		return false
+	}
+	const samples = 4
+	for i := 0; i < samples && a.idle && !f.evicted; i++ {
+		f.evicted = f.disk.Resident(uint64(len(f.bytes)/(2*samples)*(2*i+1)), 1) == nil
+	}
+	return f.evicted || !a.idle
+}
+
+// Preload reads expected pages, for as long as it has appetite and there is room. While searches keep up it has one batch
+// under way, so they wait behind no more than that.
 func (c *Cache) Preload() {
 	if c.preloading.Swap(true) {
 		return
@@ -96,11 +130,12 @@ func (c *Cache) Preload() {
 	defer c.preloading.Store(false)
 	var r Reader
 	var sent []*batch
-	for c.Cold() {
-		if c.forecastOne() {
+	for {
+		a := c.appetite()
+		if c.forecastOne(a) {
 			continue
 		}
-		f := c.wantExpected(&r)
+		f := c.wantExpected(&r, a)
 		if f == nil {
 			break
 		}
@@ -129,12 +164,12 @@ func (c *Cache) Preload() {
 }
 
 // forecastOne makes the forecast of some file, and reports whether any lacked its own.
-func (c *Cache) forecastOne() bool {
+func (c *Cache) forecastOne(a appetite) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, f := range c.files {
-		if forecast := f.outlook.forecast; forecast != nil && !f.closed.Load() {
-			f.disk.Retain() // a file that is being closed has yet to get the lock
+		if forecast := f.outlook.forecast; forecast != nil && a.takes(f) {
+			f.disk.Retain()
 			c.mu.Unlock()
 			o := newOutlook(forecast(), len(f.slots))
 			f.disk.Release()
@@ -148,21 +183,17 @@ func (c *Cache) forecastOne() bool {
 }
 
 // wantExpected has a reader want a batch's worth of the likeliest parts of some file, if there is room. The caller releases the file.
-func (c *Cache) wantExpected(r *Reader) *File {
+func (c *Cache) wantExpected(r *Reader, a appetite) *File {
 	const mostParts = batchRequests / 4
-	behind := c.Behind() || c.disk.strain.level.Load() > 0
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if fs := &c.frames; fs.limit-fs.size+fs.ends[freeQueue].len < 2*batchPages {
 		return nil
 	}
-	for how := range likelihoods {
-		if how == Possible && behind {
-			break
-		}
+	for how := range a.upTo {
 		for _, f := range c.files {
 			parts := &f.outlook.unread[how]
-			if len(*parts) == 0 || f.closed.Load() {
+			if len(*parts) == 0 || !a.takes(f) {
 				continue
 			}
 			for n, room := 0, uint64(batchPages); n < mostParts && room > 0 && len(*parts) > 0; n++ {

@@ -19,12 +19,15 @@ const (
 	leastClaim = 4
 	// mostClaimAt is the reads a second from which a claim grows no further, and claimMemory the time over which they are averaged.
 	mostClaimAt, claimMemory = 1200, 20 * time.Second
+	// Under quietRate reads a second, a process counts as idle.
+	quietRate = 3
 	// leastBytes is what a cache may hold however short memory is.
 	leastBytes = 8 << 20
 )
 
 // sizer has the rule for a process that may use so much memory.
 type sizer struct {
+	memory int64
 	// headroom is kept spare besides, for a heap that grows between two looks.
 	headroom int64
 	// mostClaim is low in a small memory, of which a greater one would leave too little.
@@ -33,7 +36,7 @@ type sizer struct {
 }
 
 func newSizer(memory int64) sizer {
-	return sizer{headroom: min(96<<20, memory/5) + memory/48, mostClaim: float64(min(max(memory>>28, leastClaim), 32))}
+	return sizer{memory: memory, headroom: min(96<<20, memory/5) + memory/48, mostClaim: float64(min(max(memory>>28, leastClaim), 32))}
 }
 
 // Shared returns the cache of the process. It has the size that memory allows at first, unless Run is called.
@@ -61,6 +64,26 @@ func (s *sizer) fairSize(held, spare int64) int64 {
 	return max(size&^(hugePageBytes-1), leastBytes)
 }
 
+// idleUpTo returns the first likelihood that is not worth memory before searches need the disk. Much is left spare, since a
+// load may be under way, and other processes may have likelier pages to come.
+func (s *sizer) idleUpTo(spare int64) Likelihood {
+	switch {
+	case spare > s.memory/3:
+		return likelihoods
+	case spare > s.memory/8+s.headroom:
+		return Possible
+	}
+	return Certain
+}
+
+func (c *Cache) wakeLocked() {
+	select {
+	case <-c.woken:
+	default:
+		close(c.woken)
+	}
+}
+
 // Outgrown reports whether the cache has read more from the disk than it can hold.
 func (c *Cache) Outgrown() bool {
 	s := c.Stats()
@@ -71,14 +94,9 @@ func (c *Cache) Outgrown() bool {
 func (c *Cache) Run(ctx context.Context) {
 	// It looks again before a heap that grows at this rate could take what is spare.
 	const bytesPerSecond, soonest, latest = 4 << 30, 50 * time.Millisecond, 5 * time.Second
-	c.mu.Lock()
-	grown, small := c.grown, c.frames.size < leastBytes/PageBytes
-	c.mu.Unlock()
-	if small { // it has nothing to give back, so an idle process sleeps
-		select {
-		case <-grown:
-		case <-ctx.Done():
-		}
+	select { // a process with small files sleeps while it is idle
+	case <-c.woken:
+	case <-ctx.Done():
 	}
 	go c.keepProgram(ctx)
 	s, reads := newSizer(memory.Physical()), c.demanded.Load()
@@ -89,9 +107,9 @@ func (c *Cache) Run(ctx context.Context) {
 		s.note(reads-before, wait)
 		c.Resize(s.fairSize(c.Stats().Bytes, spare))
 		wait = min(max(time.Duration(float64(spare)/bytesPerSecond*float64(time.Second)), soonest), latest)
-		if c.Cold() {
-			go c.Preload()
-		}
+		c.quiet.Store(s.rate < quietRate)
+		c.idleUpTo.Store(uint32(s.idleUpTo(spare)))
+		go c.Preload()
 	}
 }
 
