@@ -67,7 +67,7 @@ The slowest searches are slower, for half as long. We suppose that the node now 
 
 - The parser was fuzzed against a copy of the former, for 490,000 inputs, before the last change to its escapes. Records and messages were the same.
 - The importer was compared with the former on 1,400 files of its own tests, in one program. The two commands were compared on the sample files and the repository's, and on 145,000 rows, most of them damaged at random: output, messages and exit codes.
-  There was no difference. That was before the changes to the passes that choose columns, and to a repeated import.
+  There was no difference. Only the samples and the damaged rows were compared again after the last change.
 - With `GOMEMLIMIT=256MiB` on the node, the command was killed at 30%, and the node in the second run. The archive then had each record once, and a word's count was that of the file.
 
 ## What failed, and wrong guesses
