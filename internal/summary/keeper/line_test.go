@@ -10,7 +10,7 @@ import (
 func TestAKeeperWithALargeShareSitsOutAnOverload(t *testing.T) {
 	for bytes, want := range map[int64]time.Duration{1 << 20: time.Minute, 2 << 30: 5*time.Minute + poorFor} {
 		k := new(Keeper)
-		for k.stats.Bytes = bytes; k.keeping.Line == wire.Good; {
+		for k.packs = []*pack{{size: bytes}}; k.keeping.Line == wire.Good; {
 			if k.now += time.Minute; k.now == 5*time.Minute {
 				k.gradeLine(wire.Good)
 			} else {

@@ -88,9 +88,13 @@ func (k *Keeper) Review(now clock.Instant) {
 // gradeLine notes the worst that this node's line has been. An overload makes any line seem poor for a while, and is the worst
 // time for another member to fetch a whole share. So a keeper that holds much says so only once that has lasted.
 func (k *Keeper) gradeLine(now wire.Grade) {
+	var stored int64 // after a start, layers count as held only once their manifests have come
+	for _, p := range k.packs {
+		stored += p.size
+	}
 	if now <= k.keeping.Line {
 		k.lineHeldAt = k.now
-	} else if k.stats.Bytes < dearShare || k.now-k.lineHeldAt >= poorFor {
+	} else if stored < dearShare || k.now-k.lineHeldAt >= poorFor {
 		k.keeping.Line = now
 	}
 }

@@ -68,8 +68,9 @@ type Loader struct {
 	builds  []*build
 	started atomic.Bool // this host's slices are dealt
 
-	taking sync.Mutex // guards the pieces of builds, and pace
-	pace   pace
+	taking  sync.Mutex // guards the pieces of builds, and the next two
+	pace    pace
+	builtAt time.Time // when the last piece ended, or the load began
 
 	whole, failed sync.Map // by archive
 }
@@ -77,7 +78,7 @@ type Loader struct {
 // New prepares a load.
 func New(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, options Options) (*Loader, error) {
 	api, err := engine.For(cluster, c, "")
-	l := &Loader{Options: options, cluster: cluster, corpus: c, engine: api, inFlight: make(chan struct{}, options.Connections)}
+	l := &Loader{Options: options, cluster: cluster, corpus: c, engine: api, inFlight: make(chan struct{}, options.Connections), builtAt: time.Now()}
 	l.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: options.PerArchive, MaxIdleConns: options.Connections, DisableCompression: true}}
 	for archive, node := range cluster.Nodes {
 		if l.isHere(node) {

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -33,12 +34,10 @@ func (l *Loader) adopts(ctx context.Context, archive int) bool {
 	return knows
 }
 
-// hasAdopted reports whether all pieces of such an archive are built, and its node has taken them. It returns an error if that has refused one.
+// hasAdopted reports whether all pieces of such an archive are built, and its node has taken them. It returns an error if that has refused
+// one, or if the host can get no further.
 func (l *Loader) hasAdopted(archive int) (bool, error) {
-	l.taking.Lock()
-	tasks, err := l.tasksLocked()
-	l.taking.Unlock()
-	if err != nil || slices.ContainsFunc(tasks, func(t task) bool { return t.Archive == archive }) {
+	if built, err := l.hasBuilt(archive); !built {
 		return false, err
 	}
 	node := l.cluster.Nodes[archive]
@@ -50,6 +49,17 @@ func (l *Loader) hasAdopted(archive int) (bool, error) {
 		return false, fmt.Errorf("%s has refused a piece. See its log, and then empty %s", node.Archive, l.cluster.OfferDir(node))
 	}
 	return err == nil && !has(".seg"), err
+}
+
+func (l *Loader) hasBuilt(archive int) (built bool, _ error) {
+	l.taking.Lock()
+	defer l.taking.Unlock()
+	tasks, err := l.tasksLocked()
+	left := slices.IndexFunc(tasks, func(t task) bool { return t.Archive == archive })
+	if left >= 0 && time.Since(l.builtAt) > patience && !slices.ContainsFunc(tasks, func(t task) bool { return t.pieces[t.piece].running() }) {
+		err = cmp.Or(err, tasks[left].pieces[tasks[left].piece].failure)
+	}
+	return left < 0 && err == nil, err
 }
 
 func (l *Loader) awaitOffers(ctx context.Context, archive int) error {

@@ -170,6 +170,7 @@ func (l *Loader) end(t task, err error) {
 	defer l.taking.Unlock()
 	t.change(func(p *progress) {
 		if p.done = err == nil; p.done {
+			l.builtAt = time.Now()
 			l.pace.add(t.records, time.Since(p.began))
 			return
 		}

@@ -144,6 +144,13 @@ func TestOtherHostsBuildThePiecesThatOneCannot(t *testing.T) {
 	if c.loaders["b"].BuildPieces(t.Context()) == nil {
 		t.Fatal("it has built in a file")
 	}
+	if _, err := c.loaders["b"].hasBuilt(0); err != nil {
+		t.Errorf("it has given up at once: %v", err)
+	}
+	c.loaders["b"].builtAt = time.Now().Add(-2 * patience)
+	if _, err := c.loaders["b"].hasBuilt(0); err == nil {
+		t.Error("it would wait for ever")
+	}
 	c.passOn(t)
 	if got := c.build(t); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
