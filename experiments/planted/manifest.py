@@ -38,7 +38,7 @@ FAULTS = [
     Fault("Unknown as empty: a manifest with no stack", "summary/manifest/layers.go", "m.stack, gaps = nil, keyGaps", "m.stack = nil"),
     Fault("Rebuild race: later writes miss the backlog", "summary/manifest/publisher.go", "if b == p.backlog {", "if b == nil {"),
     Fault("Rebuild race: a backlog that was given up counts as empty", "summary/manifest/draft.go", "p.words.replace(next); b.lost {", "p.words.replace(next); false {"),
-    Fault("Rebuild race: the known keys outlive a narrowing", "summary/manifest/vocabulary.go", "pile{}, [knownKeys]entry.Key{}", "pile{}, v.known"),
+    Fault("Rebuild race: the known keys outlive a narrowing", "summary/manifest/vocabulary.go", "v.known.restart(s)", ""),
     Fault("Checkpoint: it is trusted beside any store", "summary/manifest/checkpoint.go", "s.partial || snap.Has(s.at)", "true"),
     Fault("Shared tiers: they are trusted beside any store", "summary/manifest/share.go", "return !t.fits(snap)", "return false"),
     Fault("Shared tiers: the writes since are left out", "summary/manifest/draft.go", "len(p.copy.stack), true", "len(p.copy.stack), false"),
