@@ -159,3 +159,15 @@ func TestKeysArePinned(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestABuilderKeepsNothingThroughAReset(t *testing.T) {
+	rng, keep := rand.New(rand.NewPCG(1, 0)), func(keys []entry.Key) []entry.Key { return keys }
+	var used, fresh entry.Builder
+	used.AddSifted(entrytest.Records(rng, 20), keep)
+	used.Reset()
+	records := entrytest.Records(rng, 20)
+	used.AddSifted(records, keep)
+	if fresh.AddSifted(records, keep); !bytes.Equal(used.Run(), fresh.Run()) {
+		t.Error("the runs differ")
+	}
+}

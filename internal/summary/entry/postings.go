@@ -162,9 +162,13 @@ func (p *Postings) Run() Run {
 		p.addPeriods()
 	}
 	run := p.takeTerms(len(p.docs))
+	p.dropRecords()
+	return run
+}
+
+func (p *Postings) dropRecords() {
 	clear(p.numbers)
 	p.docs, p.squares, p.touched, p.visitAt = p.docs[:0], p.squares[:0], p.touched[:0], p.visitAt[:0]
-	return run
 }
 
 // Terms returns how many were added since the last Run or Part.

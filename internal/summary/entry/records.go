@@ -164,7 +164,6 @@ func (b *Builder) addTerm(key Key, doc uint32) int {
 
 // Run returns the entries of all that was added, and makes b empty. It keeps b's memory if that is little.
 func (b *Builder) Run() Run {
-	const keptBytes = 2 << 20
 	size, end := b.Size(), uint32(0)
 	for i := range b.terms { // last becomes where the term's next record goes
 		b.terms[i].last, end = end, end+b.terms[i].records
@@ -180,9 +179,23 @@ func (b *Builder) Run() Run {
 		p.addWord(t.key, docs[t.last-t.records:t.last], t.neighbours)
 	}
 	run := p.Run()
+	b.empty(size)
+	return run
+}
+
+// Reset makes b empty, with no run.
+func (b *Builder) Reset() {
+	size := b.Size()
+	b.postings.dropRecords()
+	b.postings.keys = b.postings.keys[:0]
+	b.empty(size)
+}
+
+// empty drops the terms. It keeps their memory, unless b had grown to a large size.
+func (b *Builder) empty(size int) {
+	const keptBytes = 2 << 20
 	clear(b.slots)
 	if b.terms, b.uses, b.visits = b.terms[:0], b.uses[:0], 0; size > keptBytes {
 		*b = Builder{}
 	}
-	return run
 }

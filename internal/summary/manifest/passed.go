@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/cpu"
@@ -25,9 +26,20 @@ func (p passedKeys) has(base *tier.Tier, k entry.Key) bool {
 // lookUpTime is the longest that one write waits for the disk to find its keys.
 const lookUpTime = 50 * time.Millisecond
 
+// seeker is the memory of one lookUp.
+type seeker struct {
+	builder entry.Builder
+	finder  tier.Finder
+}
+
+var seekers = sync.Pool{New: func() any { return new(seeker) }}
+
 // lookUp returns which of the keys of some records the base passes. The caller does not hold mu.
 func (p *Publisher) lookUp(records []*record.Record, stop func() bool) (passed passedKeys) {
-	new(entry.Builder).AddSifted(records, func(keys []entry.Key) []entry.Key {
+	s, _ := seekers.Get().(*seeker)
+	defer seekers.Put(s)
+	defer s.builder.Reset()
+	s.builder.AddSifted(records, func(keys []entry.Key) []entry.Key {
 		p.mu.Lock()
 		v := p.words
 		if passed.base = v.stack.base(); passed.base == nil || v.lost {
@@ -45,7 +57,7 @@ func (p *Publisher) lookUp(records []*record.Record, stop func() bool) (passed p
 		})
 		p.mu.Unlock()
 		slices.Sort(keys)
-		new(tier.Finder).Find(passed.base, slices.Compact(keys), stop, func(k entry.Key) { passed.keys = append(passed.keys, k) })
+		s.finder.Find(passed.base, slices.Compact(keys), stop, func(k entry.Key) { passed.keys = append(passed.keys, k) })
 		return nil
 	})
 	slices.Sort(passed.keys)

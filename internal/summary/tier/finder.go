@@ -35,6 +35,7 @@ func (f *Finder) Find(t *Tier, keys []entry.Key, stop func() bool, found func(en
 	const rounds = 3 // a bundle, then its page, and one for a page that has left the cache meanwhile
 	defer runtime.KeepAlive(t)
 	defer f.End()
+	defer func() { f.layer = nil }() // which would keep its file open
 	for round, last := 0, false; len(keys) > 0; round++ {
 		again := keys[:0]
 		for run := range slices.Chunk(keys, 4*WarmRun) {
