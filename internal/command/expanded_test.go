@@ -62,7 +62,8 @@ func TestStemInOtherLanguagesStillRulesArchivesOut(t *testing.T) {
 	writeReports(t, c.Nodes[1], `"title":"Olej na písku"`)
 	writeReports(t, c.Nodes[2], `"title":"An den Küsten"`)
 	c.Settle()
-	for search, want := range map[string]string{"q=pisek&stem=true": "[0,0]", "q=pisek&stem=cs": "[1,1]", "q=kuste&stem=cs,de": "[1,1]", "q=oleje+na+pisek&stem=cs": "[1,1]"} {
+	for search, want := range map[string]string{"q=pisek&stem=true": "[0,0]", "q=pisek&stem=cs": "[1,1]", "q=pisek,kuste,pobrezi,erosion&stem=cs,de,en,fr": "[2,2]",
+		"q=oleje+na+pisek&stem=cs": "[1,1]"} {
 		if got := searchAt(t, c.Nodes[0], 200, "/search?"+search).Get("[numberReturned,coverage.eligible]").Raw; got != want {
 			t.Errorf("%s gives %s, want %s", search, got, want)
 		}

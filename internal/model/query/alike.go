@@ -4,7 +4,7 @@ package query
 // the few records with a rare spelling would come first. The words of a phrase each have an equal part of it.
 func (q *Query) Weigh(records, words int64, holders []int64) Weights {
 	w := WeightsOf(records, words, holders)
-	if !q.anywhere(func(q *Query) bool { return q.Alike }) {
+	if !q.Anywhere(func(q *Query) bool { return q.Alike }) {
 		return w
 	}
 	s := sharing{own: map[string]float32{}, shared: map[string]float32{}}

@@ -327,7 +327,11 @@ func (d dice) text(words []string, depth int) *query.Query {
 	switch letters := []rune(words[i]); d.IntN(4) {
 	case 2: // stemmed, and typed in another form than the record has
 		typed := []string{pick(d, tokens.Forms(words[i])...), pick(d, tokens.Forms(words[(i+1)%len(words)])...)}
-		stemmed, _ := (&query.Reading{Stem: tokens.English}).Parse(query.AnyPhrase([]string{strings.Join(typed[:1+d.IntN(2)], " ")}))
+		languages := tokens.English
+		if i%2 == 1 { // often more forms than a pruner has keys
+			languages = tokens.KnownLanguages()
+		}
+		stemmed, _ := (&query.Reading{Stem: languages}).Parse(query.AnyPhrase([]string{strings.Join(typed[:1+d.IntN(2)], " ")}))
 		return stemmed
 	case 0:
 		return &query.Query{Op: query.Prefix, Words: []string{string(letters[:1+d.IntN(len(letters))])}}
