@@ -216,17 +216,18 @@ func (p *parser) or(depth int) *Query {
 }
 
 func (p *parser) and(depth int) *Query {
-	runs := [][]*Query{{p.not(depth)}} // which stand side by side, each of terms that AND joins
+	var runs [][]*Query // earlier ones that stand side by side, each of terms that AND joins
+	kids := []*Query{p.not(depth)}
 	for p.token.kind != end && p.token.kind != or && p.token.kind != shut {
 		if !p.accept(and) && p.match == AnyWord {
-			runs = append(runs, nil)
+			runs, kids = append(runs, kids), nil
 		}
-		runs[len(runs)-1] = append(runs[len(runs)-1], p.not(depth))
+		kids = append(kids, p.not(depth))
 	}
-	if len(runs) == 1 || p.err != nil {
-		return join(And, runs[0])
+	if runs == nil || p.err != nil {
+		return join(And, kids)
 	}
-	return alternatives(runs)
+	return alternatives(append(runs, kids))
 }
 
 // alternatives matches any of some runs of terms. What is negated is no alternative: it is left out of them all.

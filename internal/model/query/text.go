@@ -38,8 +38,9 @@ func (r *Reading) Parse(text string) (*Query, error) {
 		return nil, err
 	}
 	if len(r.Stem) > 0 || r.Thesaurus != nil {
-		w := widener{Reading: r, known: map[string][]string{}}
-		if q = w.rewrite(q); w.spent() {
+		w := widener{Reading: *r, known: map[string][]string{}}
+		q = w.rewrite(q)
+		if r.Expanded = w.Expanded; w.spent() {
 			return nil, errTooWide
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // widener rewrites free text so that each word also matches its other forms, and each word or phrase its equivalents.
 // All become plain words before any archive is ruled out, so indexes and summaries need no stemmer and no thesaurus.
 type widener struct {
-	*Reading
+	Reading
 	words int // in the query so far
 	terms int // that the thesaurus has given so far
 	known map[string][]string

@@ -76,3 +76,19 @@ func FuzzSnippet(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkSnippet(b *testing.B) {
+	q, _ := query.ParseText("erosion AND bluff")
+	for name, text := range map[string]string{
+		"short": "High tides caused erosion of the bluff, and part of the coast road was closed for two days while crews placed rock.",
+		"late":  strings.Repeat("part of the coast road was closed ", 120_000) + "erosion",
+		"dense": strings.Repeat("l'érosion ", 350_000),
+	} {
+		body, _ := json.Marshal(map[string]any{"properties": map[string]string{"title": "High Wind", "description": text}})
+		b.Run(name, func(b *testing.B) {
+			for m := NewMarker(q.Wanted()); b.Loop(); {
+				m.Of(body)
+			}
+		})
+	}
+}
