@@ -80,6 +80,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [geometry](geometry.md) | One geometry, exact and planar |
 | [tokenizer](tokenizer.md) | The second tokenizer, and second readings |
 | [stems](stems.md) | Other forms of a word |
+| [finding](finding.md) | Snippets, the thesaurus, other languages, and how to build suggestions, places and pictures |
 | [filters](filters.md) | Property filters |
 | [aggregation](aggregation.md) | Counts by group |
 | [orders](orders.md) | Sorting by a property or by distance, and a property's figures for each group |

@@ -31,5 +31,5 @@ The node's tag is required, so a member that lacks it answers `unsupported`. Sin
 
 ## Costs left
 
-Each form is scored as a word of its own, so a rare form weighs more than a common one. A manifest is probed for a limited number of keys,
-which a stemmed search uses up about six times as fast; the words beyond that rule nothing out.
+With English alone, each form is scored as a word of its own, so a rare form weighs more than a common one. A manifest is probed for a limited number of keys,
+which a stemmed search uses up about six times as fast; the words beyond that rule nothing out. [Other languages and synonyms](finding.md) lessen both costs.

@@ -13,12 +13,17 @@ type Marker struct {
 	// byWord and byPrefix list the phrases by how they begin, so that a word of a text costs the same however many there are.
 	byWord, byPrefix map[string][]int
 	prefixLengths    []int
+	budget           int // bytes of one record that may be looked at closely
+	steps            int // left for comparing phrases, in all records together
 	folded           []byte
 }
 
-// NewMarker takes the result of query.Query.Wanted. A Marker is for one goroutine.
-func NewMarker(phrases [][]words.Choice) *Marker {
-	m := &Marker{phrases: phrases, byWord: map[string][]int{}, byPrefix: map[string][]int{}}
+// mostSteps takes a few tenths of a second. Only hundreds of phrases that begin alike come near it.
+const mostSteps = 1 << 24
+
+// NewMarker takes the result of query.Query.Wanted. A Marker is for one goroutine, and one page of at most limit records.
+func NewMarker(phrases [][]words.Choice, limit int) *Marker {
+	m := &Marker{phrases: phrases, byWord: map[string][]int{}, byPrefix: map[string][]int{}, budget: min(recordBudget, pageBudget/limit), steps: mostSteps}
 	for i, phrase := range phrases {
 		for _, word := range phrase[0].Words {
 			if !phrase[0].Prefix {
@@ -59,11 +64,11 @@ type mark struct{ from, to, phrase int }
 // find returns the marks of a text, in order and apart. Of phrases that begin at one word it takes the longest.
 func (m *Marker) find(text string) (marks []mark) {
 	places := words.Locate(text)
-	for at := 0; at < len(places); {
+	for at := 0; at < len(places) && m.steps > 0; {
 		longest, which := 0, 0
 		for _, word := range places[at].Words {
 			for _, phrase := range m.beginning(word) {
-				if n := lengthAt(m.phrases[phrase], places[at:]); n > longest {
+				if n := m.lengthAt(m.phrases[phrase], places[at:]); n > longest {
 					longest, which = n, phrase
 				}
 			}
@@ -77,10 +82,11 @@ func (m *Marker) find(text string) (marks []mark) {
 }
 
 // lengthAt returns how many places a phrase takes that begins at the first, or 0 if it does not stand there.
-func lengthAt(phrase []words.Choice, places []words.Located) int {
+func (m *Marker) lengthAt(phrase []words.Choice, places []words.Located) int {
 	n := 1
+	m.steps--
 	for _, choice := range phrase[1:] {
-		switch {
+		switch m.steps -= len(choice.Words); {
 		case n < len(places) && takes(choice, places[n].Words):
 			n++
 		case !takes(choice, places[n-1].Words[1:]): // a further part of a word with an apostrophe

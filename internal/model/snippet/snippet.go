@@ -33,8 +33,9 @@ type Snippet struct {
 const (
 	passageSize = 240 // unless one phrase is longer
 	leadSize    = 60  // before the first mark
-	// A long text is read in windows that overlap. Those with no word of the search cost little, and of the others a record has a budget.
-	windowSize, overlap, budget = 4 << 10, 512, 64 << 10
+	// A long text is read in windows that overlap. Those with no word of the search cost little, and for the others there is a budget.
+	windowSize, overlap      = 1 << 10, 256
+	recordBudget, pageBudget = 64 << 10, 1 << 20
 )
 
 // passage is a run of marks in a property's text.
@@ -48,14 +49,14 @@ type passage struct {
 func (m *Marker) Of(body []byte) Snippet {
 	var best passage
 	var titleMarks [][2]int
-	left := budget
+	left := m.budget
 	for property, text := range texts(gjson.Get(wire.Lent(body), "properties")) {
 		if best.text == "" {
 			best = passage{property: property, text: text}
 		}
 		for from, window := range windows(text) {
 			isTitle := property == "title" && from == 0
-			if left <= 0 && !isTitle || len(m.phrases) == 0 {
+			if (left <= 0 || best.phrases == len(m.phrases)) && !isTitle {
 				break
 			}
 			if !m.mayMark(window) {

@@ -17,7 +17,7 @@ func shown(t testing.TB, text string, properties map[string]any) (string, Snippe
 	if err != nil || q == nil {
 		return "", Snippet{}
 	}
-	s := NewMarker(q.Wanted()).Of(body)
+	s := NewMarker(q.Wanted(), 10).Of(body)
 	points, out, done := []rune(s.Text), "", 0
 	for _, m := range s.Marks {
 		if m[0] < done || m[1] <= m[0] || m[1] > len(points) {
@@ -67,6 +67,16 @@ func TestAPhraseIsFoundAtEachOffsetOfALongText(t *testing.T) {
 	}
 }
 
+func TestWorkOnAPageIsBounded(t *testing.T) {
+	q, _ := query.ParseText(strings.Repeat(`"a a a b",`, 255) + "c")
+	body := []byte(`{"properties":{"description":"` + strings.Repeat("a ", 40_000) + `"}}`)
+	m := NewMarker(q.Wanted(), 2)
+	m.Of(body)
+	if m.Of(body); m.steps > 0 || m.steps < -query.MaxWords {
+		t.Errorf("%d steps are left", m.steps)
+	}
+}
+
 func FuzzSnippet(f *testing.F) {
 	f.Add("a, b*", "a'b &amp; 海岸 b\u0301", uint8(200))
 	f.Fuzz(func(t *testing.T, q, text string, times uint8) {
@@ -86,7 +96,7 @@ func BenchmarkSnippet(b *testing.B) {
 	} {
 		body, _ := json.Marshal(map[string]any{"properties": map[string]string{"title": "High Wind", "description": text}})
 		b.Run(name, func(b *testing.B) {
-			for m := NewMarker(q.Wanted()); b.Loop(); {
+			for m := NewMarker(q.Wanted(), 10); b.Loop(); {
 				m.Of(body)
 			}
 		})

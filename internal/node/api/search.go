@@ -181,13 +181,13 @@ func parseSearch(r *http.Request, chain *roster.Chain, t *thesaurus.Thesaurus, b
 	if p.first("match") == string(query.AnyWord) && p["sortby"] == nil && s.Since == nil && s.Query.HasText() {
 		p["sortby"] = []string{"-relevance"}
 	}
+	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
+		return nil, err
+	}
 	if highlight, err := p.flag("highlight"); err != nil {
 		return nil, err
 	} else if highlight {
-		s.marker = snippet.NewMarker(s.Query.Wanted())
-	}
-	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
-		return nil, err
+		s.marker = snippet.NewMarker(s.Query.Wanted(), s.Page.Limit)
 	}
 	s.fields, err = parseFields(p["fields"])
 	return s, err
