@@ -121,8 +121,8 @@ func TestAnRSAKeyCountsOnlyAsItWasCertified(t *testing.T) {
 	}
 }
 
-func TestAKeyIsMadeOnlyOnceTheStartAndWritesCostAsMuch(t *testing.T) {
-	for members, want := range map[int]int{1000: 0, 100: 6, 30: 60} {
+func TestAKeyIsMadeOnlyAmongManyMembers(t *testing.T) {
+	for members, want := range map[int]int{40: 0, 39: 60} {
 		o, long := among(members), 0
 		for i := range 60 {
 			if err := o.MakeKey(); err != nil {

@@ -13,25 +13,18 @@ import (
 	"tidewater/internal/summary/manifest/sign"
 )
 
-const (
-	// rsaFrom is the fewest members among which the RSA form spares the others more time than it costs its owner.
-	rsaFrom = 40
-	// keyWorth is how many checks of the long form take as long as making an RSA key. A process makes its key once its
-	// start and its writes cost the others that many. So in a small alliance an archive that does not change makes none.
-	keyWorth = 1000
-	// startVersions is about how many versions a process signs as it starts.
-	startVersions = 4
-)
+// rsaFrom is the fewest members among which the RSA form spares the others more time than it costs its owner. Among so
+// many, a process makes its key as it starts. Later, all that share a machine would make theirs at once, beside searches.
+const rsaFrom = 40
 
 // signingKeys is the part of a Publisher's state that chooses a head's form and signs it. mu guards it.
 type signingKeys struct {
-	rsa    *sign.PrivateKey // nil until it is made; never stored
-	checks int              // of the versions that were signed for writes, by all members together
+	rsa *sign.PrivateKey // nil until it is made; never stored
 }
 
 // wantsKeyLocked reports whether MakeKey has work to do.
 func (p *Publisher) wantsKeyLocked() bool {
-	return p.rsa == nil && p.members >= rsaFrom && startVersions*p.members+p.checks >= keyWorth
+	return p.rsa == nil && p.members >= rsaFrom
 }
 
 // MakeKey makes the RSA key if that is due, as Config.WakeMaintain says. Until then heads have the long form.
