@@ -28,8 +28,8 @@ const (
 
 	// patience is how long folds wait for the next piece of a load that names its size, and entriesLife how long entries wait for a fold.
 	patience, entriesLife = 4 * time.Minute, time.Hour
-	// retryTime is the wait after a failure that may pass.
-	retryTime = 5 * time.Second
+	// After a failure that may pass it waits firstRetry, and then ever longer up to lastRetry, since each try copies the file.
+	firstRetry, lastRetry = 2 * time.Second, 5 * time.Minute
 )
 
 // Config is what an Adopter works with.
@@ -50,7 +50,7 @@ type Adopter struct {
 
 	mu              sync.Mutex
 	working, closed bool
-	retryAt         time.Duration
+	wait, retryAt   time.Duration
 	expectedUntil   time.Duration                   // more pieces
 	awaited         map[layout.Digest]time.Duration // until when a fold may come for a piece's entries
 }
@@ -100,8 +100,11 @@ func (a *Adopter) Look() {
 func (a *Adopter) rest(err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.working = false; err != nil && !a.closed {
-		a.retryAt = a.cfg.Host.Now() + retryTime
+	if a.working = false; err == nil {
+		a.wait = 0
+	} else if !a.closed {
+		a.wait = min(max(2*a.wait, firstRetry), lastRetry)
+		a.retryAt = a.cfg.Host.Now() + a.wait
 		a.cfg.Log.Warn("an offered segment was not taken, and will be tried again", "error", err)
 	}
 }

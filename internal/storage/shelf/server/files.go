@@ -46,7 +46,7 @@ type file struct {
 	damaged        atomic.Bool
 	deletions      versions
 	wantedAt       atomic.Int64 // when it was last held, or asked for a slice of its entries
-	folded         atomic.Bool  // a fold has ended that has read those
+	folded         atomic.Bool  // a fold has ended since the last such slice
 
 	// Server.mu guards these.
 	stamp     uint64

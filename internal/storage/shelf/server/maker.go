@@ -86,6 +86,7 @@ func (m *maker) slice(names []layout.Name, slice int, ids bool, stop func() bool
 		}
 		defer f.release()
 		f.wantedAt.Store(int64(s.cfg.Host.Now()))
+		f.folded.Store(false)
 		files = append(files, f)
 	}
 	join := func() error {

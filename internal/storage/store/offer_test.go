@@ -1,0 +1,29 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"tidewater/internal/base/vfs"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+)
+
+func TestAnOfferFailsIfAWriteComesAfterItsIDsWereCompared(t *testing.T) {
+	s, err := Open(Config{FS: vfs.NewMem(), Archive: "a"})
+	must(t, err)
+	r, err := record.Parse([]byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z"}}`))
+	must(t, err)
+	b, err := s.Prepare([]Op{OfferOp(Offer{Fill: func(w io.Writer) error {
+		_, err := index.Write(w, []*record.Record{r}, nil)
+		return err
+	}})}, 0)
+	must(t, err)
+	defer b.Release()
+	_, err = s.Apply([]Op{{Record: r}})
+	must(t, err)
+	if _, err := s.Propose(b, 1, 1); !errors.Is(err, ErrMovedOn) {
+		t.Errorf("the archive would have the id twice: %v", err)
+	}
+}
