@@ -33,6 +33,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [spreading-layers](spreading-layers.md) | The burst of layers after a take-over; a tree of keepers; tiers that two machines share; why proofs grow with writes |
 | [cold-tiers](cold-tiers.md) | Tiers and kept layers through the cache of pages; the disk in admission; a node with files of ten times its memory |
 | [long-lists](long-lists.md) | Every use of a word with up to 256, wider neighbours, and the kinds of search that still ask for nothing |
+| [periods](periods.md) | A word for each half year, for searches of an area in the past |
 | [heads](heads.md) | RSA heads, edits, short beats and the switch from 0.3.0, as built |
 | [freshness](freshness.md) | When a manifest may rule a node out |
 | [gossip](gossip.md) | Six neighbours, a tree for each origin, and rounds |
@@ -106,7 +107,8 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [largest-node](largest-node.md), in part | Costs that grew with the number of segments |
 | [shelves](shelves.md) | One archive on many machines |
 | [shelves-at-size](shelves-at-size.md) | Sketches, shared folds and hedges for 3 billion records; doubling the shelves |
-| [wake-ups](wake-ups.md) | The system calls and wake-ups of an ask at a head and its shelves; a shelf that is slow now and then |
+| [wake-ups](wake-ups.md), in part | The system calls and wake-ups of an ask at a head and its shelves; a shelf that is slow now and then |
+| [waking-less](waking-less.md) | The ledger of an ask and a call; threads, packets and the largest head; slow machines with one copy; sketches by time, which failed |
 | [page-cache](page-cache.md) | A cache of checked pages in place of faults: batches, its size, and fewer reads in fewer rounds |
 | [out-of-memory](out-of-memory.md) | Ten billion records on small shared machines: the deal, the load and a cold cache; the last figures for loads, counts and doubling |
 

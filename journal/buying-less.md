@@ -61,4 +61,4 @@ Asks, and in brackets those with no floor; probes; KB of proofs; mean ms.
 ## What stands in the way
 
 - **`SlowWork`.** At 350 ms in place of 450, `field` has 14.9 asks at three sites and 24.4 when scattered. But that time is what lets a slow machine or a cold disk answer, and these trials have neither. It should be tried at full size.
-- **The limit itself.** `known`, `citation`, `topic` and `window` ask what the proofs leave, to within 3% at one site. An area with an end date asks 33 for 4 that match. Only entries that know more, such as the months of a record, can lower those.
+- **The limit itself.** `known`, `citation`, `topic` and `window` ask what the proofs leave, to within 3% at one site. An area with an end date asks 33 for 4 that match. Only entries that know more, such as [the periods of a record](periods.md), can lower those.

@@ -1,6 +1,6 @@
 # What an ask costs a head and its shelves
 
-**Status: current.**
+**Status: current in part.** [Waking less](waking-less.md) changed the rule for threads.
 
 At the density of 60 billion records, an ask of `subject` hardly read the disk and still took 2.3 ms of CPU, against 0.3 ms in one busy process. Two thirds of the machines' busy time was the kernel's.
 A head gets about 100 asks a second and a shelf fewer, so each message finds its process asleep. We counted what waking it costs.
