@@ -75,6 +75,11 @@ At 2,000 asks a second the head used 0.75 cores and 45,000 segments a second, an
 - The only copy got pings, and a timer every few ms for a hedge that could not be made. A wave woke its ask for each reply. Both have ended.
 - **Retries went to the machine that could least bear them.** In a real overload a search sent 1.8 messages for retries, for 0.2 before it. Each planner's budget is a tenth of all its requests, and one slow member can get it all. A member that has been slow is now allowed as long again, for 2 s.
 
+## On the real machines
+
+A second run at true density (2d9ebbb8) had the threads, the batches of wide calls and the shelves' price, with other changes and another seed. It lacked the grace for stalls, and the batches of narrow calls.
+An ask took **2.0 ms, for 2.1 to 2.2, where the target is 1.** A call took 0.56 ms at its shelf, over half of it in the search. All of `link`'s sending had 5% of the processes' CPU, the calls' writes 3%, the scheduler 7% and Go's monitor 3%. The tunnel still added 27%.
+
 ## What failed
 
 **Sketches with bands of time.** A search with no area visits nearly every segment, so we let a sketch say in which parts of a segment's time it has each word. `experiments/bands` models that on a live archive of 150 million, of the corpus of 60 billion, with 43 segments.

@@ -102,3 +102,13 @@ func TestPeriodsHideNoMatchAtTheirEdges(t *testing.T) {
 		t.Errorf("only %d were ruled out by time", ruled)
 	}
 }
+
+func TestTheTiersOfTheLastReleaseAreNotTakenToHavePeriods(t *testing.T) {
+	p := prunerOf(query.All(query.Intersecting(box(-180, -90, 180, 90)), during(record.MinTime, now+year)))
+	for form := range forms {
+		_, _, m := twoVersions(form)
+		if j := p.Judge(m, kept{}); j.RuledOut() || j.Open&p.Periods() == 0 != (form == "released") {
+			t.Errorf("%s: %v, and the open keys are %b", form, j.Cause, j.Open)
+		}
+	}
+}
