@@ -6,6 +6,7 @@
 Only the map said why a record matched, by a tokenizer of its own that had fallen behind.
 
 All three cures happen at the node that is asked, and turn the search into plain words. No segment, summary or required field of a message changed.
+A planner of this release gave complete answers to such searches from two archives of 0.5.0. A plain search allocates as much as before (`BenchmarkSearch` of the API and the planner).
 
 ## Match and snippets
 
@@ -17,7 +18,7 @@ The map's own marking is gone.
 
 We first meant to mark within the planner's check. That would have put a cost and a field on every search's path, and a search that a mirror plans would have had to send its snippets back. They are made as the reply is written instead.
 That work is outside the deadline, so it has budgets. As first built, a budget for each record allowed 40 ms on dense French, and so 40 s for a page of 1,000. A page now has 1 MiB, and a count of comparisons.
-A caption takes about 17 µs, and text without a word of the search 13 ns a byte (`BenchmarkSnippet`, on a busy machine).
+A caption takes about 17 µs, and text without a word of the search 13 ns a byte (`BenchmarkSnippet`, on a busy machine). A page of 1,000 NOAA spill reports took 113 ms with snippets, for 30 without.
 
 ## The thesaurus
 
@@ -26,7 +27,7 @@ A caption takes about 17 µs, and text without a word of the search 13 ns a byte
 | Do sets chain? | No | `bank` would join `shore` and `lender` |
 | A term within a phrase | An OR of whole phrases, with single words merged into choices | A new kind of node would be `unsupported` at 0.5.0. The price is a 400 for a long phrase with many terms of several words |
 | One weight | Each equivalent gets the weight of the commonest, and a phrase's words equal parts of it | Adding up their frequencies too needs a new scorer at every member. So a record with two equivalents scores twice |
-| Reading RDF | Our own readers of Turtle and RDF/XML, both fuzzed | A library was wanted. `knakk/rdf`, `rdfkit-go` and `goRDFlib` were not to be had, and Gonum reads only N-Quads. The readers have not met W3C's test suites, nor a published vocabulary |
+| Reading RDF | Our own readers of Turtle and RDF/XML, both fuzzed | A library was wanted. `knakk/rdf`, `rdfkit-go` and `goRDFlib` were not to be had, and Gonum reads only N-Quads. On the 83 Turtle files of Debian's `lv2-dev`, and Raptor's RDF/XML of them, both give the 2,370 texts about named nodes that Raptor gives. They have not met W3C's test suites, nor a published SKOS vocabulary |
 
 The mark of equivalence is an optional field of a query, since a mirror may plan for its node. A mirror of 0.5.0 skips it, and weighs each word by itself.
 

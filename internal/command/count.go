@@ -107,6 +107,7 @@ func runCount(ctx context.Context, o *countOptions, words []string, out io.Write
 		}
 	}
 	printCoverage(out, &page.Coverage)
+	printExpanded(out, page.JSON)
 	return outcome(page)
 }
 

@@ -43,6 +43,9 @@ func TestSynonymsReachArchivesThatTheTypedWordRulesOut(t *testing.T) {
 	if out := run(0, "search fishing vessels --stem"); !strings.Contains(out, "Records: 1.") || !strings.Contains(out, "For fishing vessels, also searched: fishing vessel; F/V") {
 		t.Error(out)
 	}
+	if out := run(0, "count deisel"); !strings.Contains(out, "Records: 4.") || !strings.Contains(out, "For deisel, also searched: diesel") {
+		t.Error(out)
+	}
 	if out := run(1, "search deisel"); !strings.Contains(out, "Records: 1.") || !strings.Contains(out, "No synonyms") {
 		t.Error(out)
 	}

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"slices"
 	"strings"
 
 	"tidewater/internal/model/query"
@@ -8,15 +9,18 @@ import (
 	"tidewater/internal/summary/entry"
 )
 
-// loosened returns a query that matches all that q does, and needs fewer keys. The forms and equivalents of a few words
+// loosened returns conditions that match all that the given ones do, and need fewer keys. The forms and equivalents of a few words
 // can be more than maxKeys, and would then rule nothing out. So those that begin alike give way to their common start.
 // A prefix has no times or places, which is why a query that fits stays as it is.
-func loosened(q *query.Query) *query.Query {
-	isAlike := func(q *query.Query) bool { return q.Alike }
-	if !q.Anywhere(isAlike) || len(q.ScoredWords()) <= maxKeys-timedKeys { // tags and periods need keys too
-		return q
+func loosened(conditions []*query.Query) []*query.Query {
+	hasAlike := func(q *query.Query) bool { return q.Anywhere(func(q *query.Query) bool { return q.Alike }) }
+	if !slices.ContainsFunc(conditions, hasAlike) {
+		return conditions
 	}
-	return withStarts(q)
+	if all := (&query.Query{Kids: slices.Clone(conditions)}); len(all.ScoredWords()) > maxKeys-timedKeys { // tags and periods need keys too
+		return withStarts(all).Kids
+	}
+	return conditions
 }
 
 func withStarts(q *query.Query) *query.Query {

@@ -76,7 +76,7 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	isList := func(c *query.Query) bool { return c.Op == query.Tags || c.Op == query.IDs }
 	others := slices.DeleteFunc(slices.Clone(q.Rest), isList)
 	lists := slices.DeleteFunc(q.Rest, func(c *query.Query) bool { return !isList(c) })
-	p.need = p.needOf(loosened(&query.Query{Kids: append(lists, others...)}), false)
+	p.need = p.needOf(&query.Query{Kids: loosened(append(lists, others...))}, false)
 	p.together = bits.OnesCount64(uint64(p.timed)) > 1 && (!p.need.any || len(p.need.kids) > 0)
 
 	switch p.order {
