@@ -31,6 +31,9 @@ A piece is the same file wherever it is built. Every two seconds or so, a host o
 The other takes it if it would still be done sooner, and has the room. The giver keeps the piece's name, and takes it back if that host is lost. A piece that has failed goes to any host with room.
 We did not let idle hosts ask for work, since at the end all of 570 would poll all their peers.
 
+In a rehearsal of six servers, one was lost and another's disk was made too small. The other shelves built their pieces, and that archive was folded after 72 s.
+But the full disk also had an archive without shelves, and all machines waited for it until the limit. Such an archive now counts as not loaded after two minutes with no piece built.
+
 **It trades the searches for the load.** A host that takes a piece must search it too, with the same memory and disk. So a shelf gains at most a quarter, and may lose a third.
 The archive would have moved those pieces back during the trials. After a load that names its size, it now evens its shelves out only if one has under a third of the fullest.
 
