@@ -25,6 +25,9 @@ Sixty billion records must be loaded in about 13 minutes of 1,176 cores, which i
 Unlike a head, the node compares the ids with those that it has. A segment that it has whole is dropped, so a stop between the write and the file's removal does no harm.
 The fold takes the entries that came with the segment, unless a record has been deleted since. An archive with a mirror is refused, since staging passes a whole file through memory.
 
+**Such a node then cut its segments anew:** six of eight, for 340 s of CPU, in an archive of 32 million. We take the cause to be [that of shelves](shelves-at-size.md#cuts-that-a-load-does-not-need): it works regions out from fewer marks than the load.
+Pieces of a load that names its size are now spared. No file says which those are, so a restart ends that. The loads that are measured below had not yet got this cure, or were too small for a cut.
+
 ## Passing pieces on
 
 A piece is the same file wherever it is built. Every two seconds or so, a host offers its last waiting piece of each archive to one other host of that archive, with how long it needs for all its work.
@@ -106,4 +109,5 @@ On the 36 machines of two cores, with 50 archives and 3 billion records, each co
 ## What stands in the way
 
 - Evenly dealt, that load would take 472 s. A piece takes one core 40 s, so a host's last leaves the other core idle. The archives that come last have two or three shelves, and so few hosts to pass pieces to.
+- A node that restarts may cut the pieces that it took, once. A segment would have to say that it is divided.
 - An archive with a mirror and no shelves is still sent as NDJSON, and both of its machines merge and fold it.

@@ -170,6 +170,7 @@ func (a *Adopter) write(o server.Offered) error {
 	defer a.cfg.Widen(outline)()
 	_, err = a.cfg.Write(store.OfferOp(store.Offer{
 		Fill:    func(w io.Writer) error { return copyFile(w, o) },
+		Divided: layout.SizeOfLoad(o.Load) > 0,
 		Entries: func(stage summary.Stage) (terms.Run, error) { return a.entries(o, stage) },
 	}), a.stopped)
 	return err

@@ -16,6 +16,8 @@ type Offer struct {
 	// Entries, if not nil, returns those of all its records, so that a fold need not derive them. It may fail, and gives
 	// summary.ErrNotYet to put the fold off.
 	Entries func(summary.Stage) (terms.Run, error)
+	// Divided says that it is one of some that are divided by region and time already. No cut takes it until the store is opened again.
+	Divided bool
 }
 
 // The refusals of an offer.
@@ -44,7 +46,7 @@ func (s *Store) prepareOffer(o *Offer) (*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	file.seg.entries = o.Entries
+	file.seg.entries, file.seg.divided = o.Entries, o.Divided
 	snap := s.Snapshot()
 	defer snap.Release()
 	if err = file.seg.verify(); err == nil {

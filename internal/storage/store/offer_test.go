@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 
@@ -25,5 +26,24 @@ func TestAnOfferFailsIfAWriteComesAfterItsIDsWereCompared(t *testing.T) {
 	must(t, err)
 	if _, err := s.Propose(b, 1, 1); !errors.Is(err, ErrMovedOn) {
 		t.Errorf("the archive would have the id twice: %v", err)
+	}
+}
+
+func TestOfferedSegmentsAreCutUnlessTheyAreDivided(t *testing.T) {
+	for _, divided := range []bool{false, true} {
+		s, err := Open(Config{FS: vfs.NewMem(), Archive: "a"})
+		must(t, err)
+		s.limits.segment = 160
+		for piece := range 6 {
+			_, err := s.Apply([]Op{OfferOp(Offer{Divided: divided, Fill: func(w io.Writer) error {
+				return index.Build(w, 150, func(i int) []byte {
+					return fmt.Appendf(nil, `{"type":"Feature","id":"r%d-%d","geometry":null,"properties":{"datetime":"%d-04-02T09:30:00Z"}}`, piece, i, 1850+i)
+				}, nil)
+			}})})
+			must(t, err)
+		}
+		if chosen, _ := s.pickCut(2); (len(chosen) == 0) != divided {
+			t.Errorf("divided: %v, and a cut would take %d", divided, len(chosen))
+		}
 	}
 }

@@ -23,7 +23,7 @@ func (s *Store) pickCut(least int) ([]*segment, *index.Regions) {
 	var full []*segment
 	var files uint64
 	for i, seg := range snap.lineup.segments {
-		if snap.listed(i) && !snap.unpurged(i) && !seg.suspect.Load() && s.limits.full(s.limits.size(snap.parts[i])) {
+		if snap.listed(i) && !snap.unpurged(i) && !seg.suspect.Load() && !seg.divided && s.limits.full(s.limits.size(snap.parts[i])) {
 			full, files = append(full, seg), files+seg.file
 		}
 	}

@@ -26,7 +26,8 @@ type segment struct {
 	hollow  atomic.Bool // its deleted records take too many of its bytes
 	isRun   atomic.Bool // a large batch of this process made it
 	weighed int         // how many they were when the patrol last looked
-	// entries is those of the Offer that it was, or nil.
+	// These are as in the Offer that it was, if any.
+	divided bool
 	entries func(summary.Stage) (terms.Run, error)
 
 	// These two are guarded by the store's saving, which is also held whenever spilled changes.
