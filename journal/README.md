@@ -184,6 +184,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 
 | Current | Subject |
 | --- | --- |
+| [writes-last](writes-last.md) | Who yields in an overload, and the rate of 1,000 nodes against 0.5.0 |
 | [swing](swing.md) | Why the first price swung among 1,000 nodes, and the median lag in its place |
 | [small-overloads](small-overloads.md) | Overload in small alliances, and on a few slow machines |
 | [stale-readings](stale-readings.md) | Old reports, old asks and missing readings in an overload |

@@ -1,6 +1,6 @@
 # Heads, edits and short beats, as built
 
-**Status: current.**
+**Status: current,** but that the RSA key is now [made at the start](writes-last.md#what-was-built).
 
 Steps 3, 6 and 7 of [the format](manifest-format.md). Among 1,000 nodes at 1,800 searches a second, checking heads took 13.5% of all CPU, and assembling them 5.5%. An idle member's gossip was 12.7 KB/s.
 

@@ -1,6 +1,6 @@
 # Why goodput collapsed on 1,000 nodes, and the controller that replaced it
 
-**Status: current.**
+**Status: current,** but for [the order in which writes and searches yield](writes-last.md).
 
 ## The problem
 
