@@ -131,6 +131,15 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 func ParseSent(body []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
+	return p.parseSent(body)
+}
+
+// ParseSentBeforeReadings is ParseSent with the words that a member of release 0.5.0 finds in the record.
+func ParseSentBeforeReadings(body []byte) (*Record, error) {
+	return (&parser{beforeReadings: true}).parseSent(body)
+}
+
+func (p *parser) parseSent(body []byte) (*Record, error) {
 	if err := p.checkJSON(body, MaxSize); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ type parser struct {
 	rawjson.Scanner
 	batch             *Batch // which keeps the records, or nil
 	wordless          bool   // the record is only checked, so it needs no text or tags
+	beforeReadings    bool   // its words are to be those of words.BeforeReadings
 	heights           geo.Heights
 	buffer, unescaped []byte
 	radicals          uint32          // in the text so far

@@ -109,7 +109,12 @@ func (p *parser) addField(text string) {
 		return
 	}
 	before := len(p.buffer)
-	if p.buffer = words.Append(p.buffer, text); len(p.buffer) > before {
+	if p.beforeReadings {
+		p.buffer = words.AppendBeforeReadings(p.buffer, text)
+	} else {
+		p.buffer = words.Append(p.buffer, text)
+	}
+	if len(p.buffer) > before {
 		p.buffer = append(p.buffer, '\n')
 	}
 	if !p.ASCII && words.HasRadical(text) {

@@ -113,6 +113,11 @@ func OtherReadings(text string) []string {
 	return slices.Compact([]string{text, respelled(text, apostrophe), respelled(text, '_')})[1:]
 }
 
+// AppendBeforeReadings is Append as version BeforeReadings had it, in which an ampersand only parted words.
+func AppendBeforeReadings(dst []byte, text string) []byte {
+	return appendReadings(dst, strings.ReplaceAll(text, "&", " "), false)
+}
+
 // Reread reports whether text may have other words than it had in version BeforeReadings.
 func Reread(text string) bool {
 	return mayRespell(text) || unescaped(text) != text

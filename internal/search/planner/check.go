@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/transport/ask"
 )
 
@@ -65,9 +66,19 @@ func (c *checker) check(hit ask.Hit, archive string, now, limit time.Duration) (
 	return v
 }
 
-func (c *checker) judge(hit ask.Hit, archive string, until time.Duration) (v verdict) {
+// judge takes either release's words, since an archive or a shelf of 0.5.0 matches and ranks by its own.
+func (c *checker) judge(hit ask.Hit, archive string, until time.Duration) verdict {
+	v := c.judgeBy(record.ParseSent, hit, archive, until)
+	if v.err == nil || errors.Is(v.err, errUnchecked) || record.SameTerms(words.BeforeReadings, hit.Body) {
+		return v
+	}
+	earlier := c.judgeBy(record.ParseSentBeforeReadings, hit, archive, until)
+	return verdict{v.units + earlier.units, earlier.err}
+}
+
+func (c *checker) judgeBy(parse func([]byte) (*record.Record, error), hit ask.Hit, archive string, until time.Duration) (v verdict) {
 	defer bug.Contain(&v.err)
-	r, err := record.ParseSent(hit.Body)
+	r, err := parse(hit.Body)
 	switch {
 	case err != nil:
 		return verdict{err: err}

@@ -87,3 +87,24 @@ func TestALargeRecordThatIsNotParsedInTimeCostsOnlyItsArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchiveOfTheLastReleaseMatchesAndRanksByItsOwnWords(t *testing.T) {
+	for _, c := range []struct{ title, words, q string }{
+		{"dune &amp; marsh", "dune amp marsh", "dune"},
+		{"dune of the C&ocirc;te", "dune of the c ocirc te", "dune AND -côte"},
+		{"dune \u06a9\u06cc\u0634", "dune \u06a9\u06cc\u0634", "dune"},
+		{"dune of 20㎞", "dune of 20", "dune AND -20km"},
+	} {
+		for _, order := range []query.Order{query.Newest, query.Relevance} {
+			w := newWorld(t, 3, 1)
+			w.add(1, "reread", 9, c.title)
+			w.owners[1].records[len(w.owners[1].records)-1].Text = c.words
+			w.publish()
+			req := w.request(c.q, 10)
+			req.Page.Order = order
+			if r, _ := w.search(req); r.Coverage.Status != coverage.Complete || len(r.Hits) != 1 {
+				t.Errorf("%q in order %v finds %d of %q, and misses %v", c.q, order, len(r.Hits), c.title, r.Coverage.Missing)
+			}
+		}
+	}
+}
