@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -26,17 +28,24 @@ func (s *Stem) UnmarshalJSON(data []byte) error {
 	for _, entry := range gjson.ParseBytes(data).Array() {
 		entries = append(entries, entry.String())
 	}
-	return s.Set(strings.Join(entries, ","))
+	return s.parse(entries)
 }
 
 // Set takes true, false, or codes with commas between.
 func (s *Stem) Set(text string) error {
-	languages, err := words.ParseLanguages(strings.Split(text, ","))
+	if strings.Trim(text, ", ") == "" {
+		return errors.New("it is empty")
+	}
+	return s.parse(strings.Split(text, ","))
+}
+
+func (s *Stem) parse(entries []string) error {
+	languages, err := words.ParseLanguages(entries)
 	*s = Stem(languages)
 	return err
 }
 
-func (s *Stem) String() string { return strings.Join(*s, ",") }
+func (s *Stem) String() string { return cmp.Or(strings.Join(*s, ","), "false") }
 
 // Type names the value in a command's help.
 func (s *Stem) Type() string { return "languages" }
