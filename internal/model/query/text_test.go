@@ -36,7 +36,7 @@ func TestMatchSaysWhatTermsSideBySideMean(t *testing.T) {
 }
 
 func withThesaurus(t testing.TB, match Match, stem words.Languages) *Reading {
-	terms, err := thesaurus.Read([]byte("fishing vessel,F/V,trawler\nvessel,Ship\naground,run ashore\ndiesel,deisel\nside-scan sonar,SSS"))
+	terms, err := thesaurus.Read([]byte("fishing vessel,F/V,trawler\nvessel,Ship\naground,run ashore\ndiesel,deisel\nside-scan sonar,SSS\nkish,\u06a9\u06cc\u0634\ncoral,آب\u200cسنگ"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,6 +56,8 @@ func TestSynonyms(t *testing.T) {
 		{AllWords, "fishing oil vessel", "oil from a trawler", false}, {AnyWord, "fishing vessel oil", "trawler", true},
 		{AsPhrase, "fishing, vessel", "trawler", false}, {AsPhrase, "oil -trawler", "oil, F/V", false},
 		{AsPhrase, `"trawler vessel agr*"`, "trawler ship aground", true}, {AsPhrase, "vessel*", "ship", false},
+		{AsPhrase, "kish", "\u0643\u064a\u0634", true}, {AsPhrase, "\u0643\u064a\u0634", "Kish", true},
+		{AsPhrase, "coral", "آب سنگ", true}, {AllWords, "آب سنگ", "coral", true},
 	} {
 		q, err := withThesaurus(t, c.match, words.English).Parse(c.text)
 		if err == nil {

@@ -192,9 +192,11 @@ func (w *widener) equivalents(phrase []string) (others [][]string) {
 				if w.terms++; w.spent() {
 					break
 				}
-				if folded := term.Words(); !seen[strings.Join(folded, " ")] {
-					seen[strings.Join(folded, " ")], others = true, append(others, folded)
-					w.note(typed, term.Text)
+				for _, folded := range term.Readings() {
+					if key := strings.Join(folded, " "); !seen[key] {
+						seen[key], others = true, append(others, folded)
+						w.note(typed, term.Text)
+					}
 				}
 			}
 		}

@@ -26,11 +26,16 @@ const (
 // Term is a word, a phrase or a tag.
 type Term struct {
 	Text string // as the file has it
-	key  string // its folded words, with spaces between
 }
 
-// Words returns the folded words of t. A term of nothing but signs has none, and can only be a tag.
-func (t Term) Words() []string { return strings.Fields(t.key) }
+// Readings returns the folded words of t, and then those of its other spellings. A term of nothing but signs has no words, and can only be a tag.
+func (t Term) Readings() [][]string {
+	readings := [][]string{words.Split(t.Text)}
+	for _, other := range words.OtherReadings(t.Text) {
+		readings = append(readings, words.Split(other))
+	}
+	return readings
+}
 
 // Thesaurus does not change once it is read. Nil is an empty one.
 type Thesaurus struct {
@@ -63,20 +68,20 @@ func (t *Thesaurus) Longest(first string) int {
 
 func (t *Thesaurus) add(texts []string) error {
 	set := make([]Term, 0, min(len(texts), MaxSet))
+	var readings [][]string
 	for _, text := range texts {
 		if text = strings.TrimSpace(text); text == "" || slices.ContainsFunc(set, func(t Term) bool { return t.Text == text }) {
 			continue
 		}
-		folded := words.Split(text)
+		term := Term{text}
+		readings = append(readings, term.Readings()...)
 		switch {
-		case len(folded) > MaxTermWords || len(text) > 32*MaxTermWords:
+		case len(readings[len(readings)-1]) > MaxTermWords || len(text) > 32*MaxTermWords:
 			return fmt.Errorf("the term %.60q has more than %d words or %d bytes", text, MaxTermWords, 32*MaxTermWords)
 		case len(set) == MaxSet:
 			return fmt.Errorf("%.60q has more than %d equivalents", set[0].Text, MaxSet-1)
-		case len(folded) > 1:
-			t.longest[folded[0]] = max(t.longest[folded[0]], len(folded))
 		}
-		set = append(set, Term{text, strings.Join(folded, " ")})
+		set = append(set, term)
 	}
 	if len(set) < 2 {
 		return nil
@@ -85,9 +90,13 @@ func (t *Thesaurus) add(texts []string) error {
 		return fmt.Errorf("there are more than %d terms", MaxTerms)
 	}
 	number := int32(len(t.sets))
-	for _, term := range set {
-		if in := t.byKey[term.key]; term.key != "" && (len(in) == 0 || in[len(in)-1] != number) {
-			t.byKey[term.key] = append(in, number)
+	for _, folded := range readings {
+		key := strings.Join(folded, " ")
+		if in := t.byKey[key]; key != "" && (len(in) == 0 || in[len(in)-1] != number) {
+			t.byKey[key] = append(in, number)
+		}
+		if len(folded) > 1 {
+			t.longest[folded[0]] = max(t.longest[folded[0]], len(folded))
 		}
 	}
 	t.sets = append(t.sets, set)

@@ -44,7 +44,7 @@ func TestEachSyntaxGivesTheSameSets(t *testing.T) {
 
 func TestEquivalenceDoesNotChain(t *testing.T) {
 	read, _ := Read([]byte("bank,shore\nBank,lender\nshore,coast"))
-	if got := fmt.Sprint(read.Equivalents([]string{"bank"})); got != "[{bank bank} {shore shore} {Bank bank} {lender lender}]" {
+	if got := fmt.Sprint(read.Equivalents([]string{"bank"})); got != "[{bank} {shore} {Bank} {lender}]" {
 		t.Error(got)
 	}
 }
