@@ -82,7 +82,8 @@ func TestStemInOtherLanguagesStillRulesArchivesOut(t *testing.T) {
 			t.Errorf("%s: %s%s", args, r.Stdout, r.Stderr)
 		}
 	}
-	for args, want := range map[string]string{"--stem=false Küsten": "would delete 1 ", "--stem=false Küste": "0 deleted", "--stem= Küsten": "is empty"} {
+	for args, want := range map[string]string{"--stem=false Küsten": "would delete 1 ", "--stem=false Küste": "0 deleted", "--stem= Küsten": "is empty",
+		"Küsten &nbsp;": "title LIKE '%&amp;%'", "Küsten&amp;": "a reference such as", "Küsten R&D": "0 deleted"} {
 		r := clustertest.Run(t, append(strings.Fields("delete --dry-run "+args), "--url", c.Nodes[2].URL, "--token", c.Nodes[2].Token)...)
 		if !strings.Contains(r.Stdout+r.Stderr, want) {
 			t.Errorf("delete %s: %s%s", args, r.Stdout, r.Stderr)

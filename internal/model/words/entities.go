@@ -28,6 +28,9 @@ func startsWithEntity(text string) bool {
 	return n > 0
 }
 
+// HasReference reports whether text has a reference to a character, such as &amp;.
+func HasReference(text string) bool { return unescaped(text) != text }
+
 // unescaped returns text with characters in place of the references to them.
 func unescaped(text string) string {
 	var b strings.Builder

@@ -120,5 +120,5 @@ func AppendBeforeReadings(dst []byte, text string) []byte {
 
 // Reread reports whether text may have other words than it had in version BeforeReadings.
 func Reread(text string) bool {
-	return mayRespell(text) || unescaped(text) != text
+	return mayRespell(text) || HasReference(text)
 }

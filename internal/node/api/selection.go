@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/schema"
+	"tidewater/internal/model/words"
 )
 
 // selection is what a listing asks for.
@@ -35,6 +36,10 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 	}
 	if slices.ContainsFunc(p["collections"], another) || slices.Contains(archives.Except, s.cfg.Archive) {
 		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
+	}
+	if slices.ContainsFunc(p["q"], words.HasReference) { // "boat &nbsp;" would select every boat, and what is listed may be deleted next
+		return nil, badRequest("q: a reference such as &amp; counts as its character, so it cannot select the records that spell it out. " +
+			"Write the character, or use a filter such as title LIKE '%%&amp;%%'")
 	}
 	q, _, err := p.query(s.thesaurus)
 	if err != nil {
