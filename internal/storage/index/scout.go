@@ -101,7 +101,7 @@ func (s *searcher) startScout(d doubts) {
 		if k.out, k.reads = true, s.segment.pages.cache.Reads(); s.readsThrough(d) {
 			k.reads-- // so that it goes at once
 		}
-	case s.readsThrough(d) && d&doubtTime == 0:
+	case s.readsThrough(d) && d&doubtTime == 0, s.plan.root.op == opPhrase && d&doubtArea == 0:
 		rare.hurry()
 		common.hurry()
 	}
