@@ -1,6 +1,6 @@
 # Tiers and admission when memory is short
 
-**Status: current.**
+**Status: current,** but for scans and late replies, which [stalled-disk](stalled-disk.md) takes up.
 
 With files of five times its memory, a node acknowledged no write. Its word filter was mapped, each miss read 8 MiB ahead, and writes took those faults under the publisher's lock, which the tick needs too.
 Kept layers had the same fault at keepers. The aim was 99% of writes and searches at ten times, and no wait for the disk under such a lock.
