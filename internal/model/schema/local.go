@@ -15,7 +15,7 @@ type Local struct {
 	UnconfirmedSince time.Time `json:"unconfirmed_since,omitzero"`
 	HomeLeaseEnds    time.Time `json:"home_lease_ends,omitzero"`
 	// OwesDeletes says that deletes and hidings are only queued, since an earlier process may have a home lease. The node must run
-	// for OwedSeconds more. With none, it waits to hear from more witnesses.
+	// for OwedSeconds more. With none, it waits to hear from more witnesses. Only a node that is confirmed says so.
 	OwesDeletes bool  `json:"owes_deletes,omitzero"`
 	OwedSeconds int64 `json:"owed_seconds,omitzero"`
 }

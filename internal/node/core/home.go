@@ -77,7 +77,9 @@ func (m *Member) Local() (l schema.Local) {
 		_, left := m.homeLease(now)
 		l.HomeLeaseEnds = time.UnixMicro(now.Add(left).Wall).UTC()
 	}
-	d := m.debt(now)
-	l.OwesDeletes, l.OwedSeconds = d != witness.Debt{}, int64((d.Left+time.Second-1)/time.Second)
+	// The remedy for a debt is a vouch, which at a node that is not confirmed would also pass an old disk.
+	if d := m.debt(now); m.Reads() == nil {
+		l.OwesDeletes, l.OwedSeconds = d != witness.Debt{}, int64((d.Left+time.Second-1)/time.Second)
+	}
 	return l
 }

@@ -62,22 +62,24 @@ func TestAnOfficeWhosePartnerIsOffWorksOnAndIsToldSo(t *testing.T) {
 	p.run(0, "Loaded 2 records", edited...)
 }
 
+// takeOtherData starts the office on the records pier0 to pier8, which were written under another key.
+func (p *pair) takeOtherData(flags ...string) {
+	other := clustertest.Start(p.t, 1)
+	clustertest.WriteSites(p.t, other.Nodes[0], clustertest.Sites("pier", 1, 9, ""))
+	other.Stop(0)
+	p.Stop(0)
+	p.putBack(other.Folder(0))
+	clustertest.MustRun(p.t, append([]string{"accept-loss", "--dir", p.Folder(0)}, flags...)...)
+	p.Up()
+	clustertest.WriteSites(p.t, p.office, clustertest.Sites("reef", 1, 1, ""))
+}
+
 func TestDataUnderANewKeyOwesUnlessItsOperatorSawTheOldNodeEnd(t *testing.T) {
 	if clustertest.RanVirtually(t) {
 		return
 	}
 	p := startPair(t, withHomeLease)
-	other := clustertest.Start(t, 1)
-	clustertest.WriteSites(t, other.Nodes[0], clustertest.Sites("pier", 1, 9, ""))
-	other.Stop(0)
-	takeData := func(flags ...string) {
-		p.Stop(0)
-		p.putBack(other.Folder(0))
-		clustertest.MustRun(t, append([]string{"accept-loss", "--dir", p.Folder(0)}, flags...)...)
-		p.Up()
-		clustertest.WriteSites(t, p.office, clustertest.Sites("reef", 1, 1, ""))
-	}
-	takeData()
+	p.takeOtherData()
 	header, reply := p.queue(202, "DELETE", "/items/pier0", "")
 	if !strings.Contains(reply.Get("description").Str, "vouch --ended") {
 		t.Error(reply)
@@ -91,8 +93,30 @@ func TestDataUnderANewKeyOwesUnlessItsOperatorSawTheOldNodeEnd(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	p.queue(200, "GET", header.Get("Location"), "")
 
-	takeData("--ended")
+	p.takeOtherData("--ended")
 	p.queue(204, "DELETE", "/items/pier0", "")
+}
+
+func TestOnlyAConfirmedNodeAsksForTheWordThatEndsItsDebt(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	p := startPair(t, withHomeLease)
+	p.takeOtherData()
+	p.run(0, "vouch --ended", "status")
+	doesNotAsk := func(state string) {
+		t.Helper()
+		r := clustertest.Run(t, "status", "--url", p.office.URL, "--token", p.office.Token)
+		if out := r.Stdout + r.Stderr; !strings.Contains(out, state) || strings.Contains(out, "--ended") {
+			t.Errorf("want %q, and no advice that would vouch for this disk: %s", state, out)
+		}
+	}
+	p.cutOff()
+	doesNotAsk("cut off from its witnesses")
+	p.Stop(0)
+	p.Launch(0)
+	time.Sleep(5 * time.Second)
+	doesNotAsk("recovering")
 }
 
 func TestABadHomeLeaseIsRefused(t *testing.T) {
