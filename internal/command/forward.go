@@ -142,7 +142,7 @@ func runForward(ctx context.Context, o *forwardOptions, out, notes io.Writer) er
 		return passing(err)
 	})
 	fmt.Fprintf(out, "Forwarded %s and %s, as the source %s.\n", counted(o.Written, "record"), counted(o.Deleted, "delete"), o.Source)
-	if written, deleted := o.Queued(); written+deleted > 0 {
+	if written, deleted := o.Queued(); written+deleted > 0 && !errors.Is(err, sender.ErrLost) {
 		fmt.Fprintf(out, "NOT YET SAVED: %s and %s are only queued at the other archive. A later run counts them once it has acknowledged them.\n",
 			counted(written, "record"), counted(deleted, "delete"))
 	}

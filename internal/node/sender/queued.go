@@ -12,6 +12,8 @@ import (
 // A receiver that is cut off from its witnesses only queues what it is sent. The sender goes on, since its link may not be there
 // when the receiver's is back. But it counts nothing as forwarded, and forgets no delete, until the receiver has acknowledged it.
 
+var errQueuedLost = lost("the receiving archive has lost changes that it had only queued, and perhaps earlier ones")
+
 // queued is the part of a state that the receiver has not acknowledged.
 type queued struct {
 	// Tokens are those of a client.Queue.
@@ -58,7 +60,7 @@ func (s *Sender) confirm(ctx context.Context) error {
 	}
 	switch sent := s.state.Queued.Tokens != nil; {
 	case client.IsLost(err) && sent:
-		return lost("the receiving archive has lost changes that it had only queued")
+		return errQueuedLost
 	case client.IsLost(err): // those were other writers'
 		s.queue = client.Queue{}
 		return err

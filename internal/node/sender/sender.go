@@ -102,6 +102,9 @@ func (s *Sender) CatchUp(ctx context.Context) (err error) {
 
 func (s *Sender) disagreement(theirs sources.Batch) error {
 	if theirs.Number < s.state.Batch.Number && (len(s.state.Unsent) == 0 || theirs.Number < s.state.After.Number || theirs == s.state.After) {
+		if s.state.Queued.Tokens != nil {
+			return errQueuedLost
+		}
 		return errReceiverLost
 	}
 	return lost("the receiving archive has batches from this node that its folder does not know of, so that was restored or copied")

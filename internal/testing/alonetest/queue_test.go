@@ -178,3 +178,31 @@ func TestAnImportThatOutlastsAShortCutIsSaved(t *testing.T) {
 	defer back.Stop()
 	p.run(0, "\nLoaded 1 record into a0000: 1 added", "import", table(t, "1,2024-03-14,erosion\n"))
 }
+
+func TestForwardSendsAgainWhatTheShoreHadQueuedAndLost(t *testing.T) {
+	if clustertest.RanVirtually(t) {
+		return
+	}
+	p, boat := startPair(t, noHomeLease), clustertest.Start(t, 1)
+	forward := []string{"forward", "--dir", boat.Folder(0), "--to", p.office.URL, "--token", p.office.Token, "--retry-for", "2s"}
+	clustertest.WriteSites(t, boat.Nodes[0], clustertest.Sites("cast", 6, 2, ""))
+	clustertest.MustRun(t, forward...)
+	p.cutOff()
+	earlier := clustertest.CopyOfFolder(t, p.Folder(0))
+	clustertest.WriteSites(t, boat.Nodes[0], clustertest.Sites("haul", 7, 3, ""))
+	clustertest.DeleteSite(t, boat.Nodes[0], "cast0")
+	if r := clustertest.Run(t, forward...); r.Code != 4 {
+		t.Fatalf("%+v", r)
+	}
+
+	p.Stop(0)
+	p.putBack(earlier)
+	clustertest.MustRun(t, "accept-loss", "--dir", p.Folder(0))
+	p.Up()
+	clustertest.WriteSites(t, p.office, clustertest.Sites("reef", 5, 1, ""))
+	if r := clustertest.Run(t, forward...); r.Code != 1 || !strings.Contains(r.Stderr, "lost changes that it had only queued") || strings.Contains(r.Stdout, "NOT YET SAVED") {
+		t.Fatalf("%+v", r)
+	}
+	clustertest.MustRun(t, append(forward, "--from", "start")...)
+	p.partnerFinds(map[string]int64{"haul": 3, "cast": 1})
+}
