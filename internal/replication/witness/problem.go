@@ -27,7 +27,8 @@ func (w *Witness) describe(state register.State) string {
 		return "a newer process is running with this node's key, so this one has stopped answering. Keep one of the two, and restart it"
 	case register.Rivalled:
 		return "recovering: another process with this node's key may still be running, since this one cannot see that it has ended: " +
-			"this folder is a copy, or was moved without a clean stop. Make sure that the other has ended for good, then run `tidewater vouch --dir NODE_DIR`"
+			"this folder is a copy, or was moved without a clean stop. Make sure that the other has ended for good, then run `tidewater vouch --dir NODE_DIR`" +
+			". Add --ended, or deletes wait out any home lease that the other had"
 	case register.Checking, register.Confirming:
 		return w.describeWait()
 	case register.Joining:
