@@ -147,7 +147,7 @@ func (r *request) noteStoring(before uint64) {
 		r.noteEntry(cmp.Or(n.of, archive), ack.Token)
 		return
 	}
-	if err != nil && p.Store.Seq() > before {
+	if (err != nil || write.confirms != nil) && p.Store.Seq() > before {
 		if n.disk.notedAt == archive.notedAt { // a new note does not bring back one that the data lacks
 			n.disk.notedAt = w.now
 		}
