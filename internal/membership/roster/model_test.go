@@ -185,7 +185,7 @@ func TestNoPlannerTrustsTheSideOfAForkThatHasLost(t *testing.T) {
 					continue
 				}
 				for s := range spreads(slices.Concat(won.rosters, lost.rosters[1:])) {
-					if states++; !s.settled(won.last()) || !s.allows(won) || !s.allows(lost) || s.secedes(lost) {
+					if states++; !s.settled(won.last()) || !s.allows(won) || !s.allows(lost) || *deep && s.secedes(lost) {
 						continue
 					}
 					if settled++; s.misled(won.last()) != "" {

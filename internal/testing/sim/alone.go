@@ -18,6 +18,11 @@ func RunAlone(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, []variant{cloning, plain, cloning, mixed, cloning, hiding, forking}[seed%7]|alone)
 }
 
+// RunNights has the faults of RunAlone together with those of RunRestarting, of RunWithOffices, or of RunAfterEvening.
+func RunNights(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, []variant{cloning, plain, cloning, mixed, forking, cloning, copying}[seed%7]|alone|[]variant{upgrades, night, upgrades, evening}[seed%4])
+}
+
 // Queue is Write for a client that lets the node queue it.
 func (n *Node) Queue(ops ...store.Op) *Write { return n.send(new(Write), n.world.now, true, ops) }
 

@@ -79,7 +79,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	c, q := &s.Coverage, s.request.Query
 	missing := s.lacks(n.Archive)
 	answered := !missing && slices.Contains(c.EligibleArchives, n.Archive) && !slices.Contains(c.OutrankedArchives, n.Archive)
-	returned, began, unconfirmed := map[string][]byte{}, s.began, s.unconfirmed(n)
+	returned, began, unconfirmed := map[string][]byte{}, s.began, s.unconfirmed(n) && n.doubled // only a copy can have written meanwhile
 	if unconfirmed {
 		began = min(began, s.trueTime(c.UnconfirmedSince))
 	}
@@ -130,7 +130,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 				fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
 			}
 		}
-		if answered && (!unconfirmed || !n.doubled) && !n.readForward(id, since, n.world.now, fits) {
+		if answered && !unconfirmed && !n.readForward(id, since, n.world.now, fits) {
 			fail("%s/%s is as it was before a write that an earlier search has shown", n.Archive, id)
 		}
 	}

@@ -39,12 +39,20 @@ func (f *faults) sound() bool {
 	return f.spoilt == nil
 }
 
-// spoil gives a node or its mirror an old or empty disk.
-func (f *faults) spoil(n *Node) {
+// maySpoil reports whether a node's disk may go back, because its mirror has all that it has. If so, it counts as old from now on.
+func (f *faults) maySpoil(n *Node) bool {
 	if !f.sound() || !n.level() || n.removed {
-		return
+		return false
 	}
 	f.spoilt, f.spoiltAt = n, f.now
+	return true
+}
+
+// spoil gives a node or its mirror an old or empty disk.
+func (f *faults) spoil(n *Node) {
+	if !f.maySpoil(n) {
+		return
+	}
 	machine := pick(f.World, []*Node{n, n.Mirror})
 	if machine != n {
 		f.spoiltAt = -1 // the node need not restart

@@ -143,10 +143,9 @@ func (f *faults) settleDivergence(n *Node) {
 
 // spoilNode gives a node with a sound mirror an old or empty disk, and reports whether it did.
 func (f *faults) spoilNode(n *Node) bool {
-	if !f.sound() || !n.level() || n.removed {
+	if !f.maySpoil(n) {
 		return false
 	}
-	f.spoilt, f.spoiltAt = n, f.now
 	n.Restore(f.anyCopy(n), n == f.victim && !n.roamed && f.chance(0.7))
 	return true
 }

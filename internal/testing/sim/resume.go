@@ -56,9 +56,6 @@ func (f *faults) restartBesideAbsence(n *Node) {
 // The two processes that follow may each reach other witnesses.
 func (f *faults) revertWithMemory(*Node) {
 	n := f.victim
-	if n.mirrors != nil { // other faults may have taken its mirror's disk; see spoilNode
-		return
-	}
 	n.Kill()
 	disk, kept := n.Copy(), n.memory.clone()
 	part := func() {
@@ -69,7 +66,7 @@ func (f *faults) revertWithMemory(*Node) {
 	n.Start()
 	f.after(5*time.Second, nil, func() { f.clients.leap(n) })
 	f.after(5*time.Second+f.upTo(5*time.Second), nil, func() {
-		if !f.calm {
+		if !f.calm && (n.mirrors == nil || f.maySpoil(n)) {
 			part()
 			f.restore(n, disk, true)
 			n.memory = kept

@@ -25,7 +25,10 @@ func TestARestartWithinOneBootResumes(t *testing.T) {
 		"not on a copy of the same folder":         {oneOff + "stop n1; copy-files n1; rollback n1 machine; start n1" + waits, "answers=false"},
 		"not on a disk that lacks another's write": {oneOff + "copy n1; write n0 id=a text=erosion; rollback n1 machine; start n1" + waits, "answers=false"},
 		"not on a disk that lacks a roster":        {oneOff + "copy n1; remark n2 / n1; rollback n1 machine; start n1" + waits, "answers=false"},
-		"not at a second try on such a disk":       {oneOff + "copy n1; write n0 id=a text=erosion; rollback n1 machine; start n1; rollback n1 machine; start n1" + waits, "answers=false"},
+		"not on a disk that lacks a write": {
+			"found size=3 resumes; cut n1 / n0; advance by=2s; copy n1; write n1 id=a text=erosion; kill n2; heal; advance by=9s; rollback n1 machine; start n1" + waits, "answers=false",
+		},
+		"not at a second try on such a disk": {oneOff + "copy n1; write n0 id=a text=erosion; rollback n1 machine; start n1; rollback n1 machine; start n1" + waits, "answers=false"},
 		"not after another process has claimed the key": {
 			"found size=3 resumes; stop n1; copy n1; twin n1 image; advance by=10s; kill n1.twin n2; start n1" + waits, "answers=false",
 		},

@@ -39,6 +39,8 @@ func TestEvenings(t *testing.T) { playSeeds(t, sim.RunAfterEvening) }
 
 func TestAlone(t *testing.T) { playSeeds(t, sim.RunAlone) }
 
+func TestNights(t *testing.T) { playSeeds(t, sim.RunNights) }
+
 func TestOffices(t *testing.T) { playSeeds(t, sim.RunWithOffices) }
 
 func TestRestarts(t *testing.T) { playSeeds(t, sim.RunRestarting) }
