@@ -245,6 +245,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [trial-of-imports](trial-of-imports.md) | Held-back rows across releases, structures in cells, and stars |
 | [trial-of-pace-and-keepers](trial-of-pace-and-keepers.md) | The slower pace, fewer keepers and an upgrade, on 120 nodes and in the simulation |
+| [trial-of-nights](trial-of-nights.md) | Clones, debts, queues, marks and shrunken witnesses on real processes, and why a week stays the default |
 | [specs](specs.md) | The code against the specifications that it relies on |
 | [chance](chance.md) | Tests that failed by chance |
 

@@ -213,3 +213,16 @@ They are mostly the tuning of threads, the kernel's locks, the warden, writes th
 | 499210fa, d7d16d65 | A timeout of 30 minutes for the README's tests; other shares of cores; the oracle names the first wrong group | As strict |
 | 0e02545b | An evening's events have a budget of their own, after two seeds went over that of a run | **Looser** for that new kind alone, whose budget was made for shorter runs. Every older kind keeps its own. Meddling still stops at 75,000 events, so a long evening gets none |
 | `.ci/sources.py` | A read is repeated for up to 20 s after a 503, and the refusal is printed. The first poll was refused in a run in which a core stood still for 152 ms | **Looser**: a passing refusal no longer fails this check, which does not judge admission. Only its author has read the change |
+
+## The review of nights: queued writes, home leases, resumes and marks
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| 9dc650db, the history's judge | A 202 is no acknowledgement, and its fate is one | As strict. A 202 that was not asked for, a fate that stays unknown, and a loss with no old disk each fail |
+| ebd180cd, the simulation's judge | An unconfirmed answer is judged as of `unconfirmed_since` | Was looser than needed, and now holds only for a node that has had a clone. Deleted and hidden records were always judged as of the reply |
+| 157ba8a1 | A 404 from before a clone began is no delete that it missed; a request for a fate is no entry | As strict. The second left the empty batch of such a request unnoted, which gave a false alarm. It now excuses a report of a loss, as that of a refused delete does |
+| 4234d8a6, `.ci/promises` | The test of `vouch` starts as after a reboot; a third history | As strict; added |
+| 6bc66edf | The story of a resume on a disk that lacks its own write was dropped | Was weaker, undeclared. Restored, and it passes |
+| 75d66eb3 | The model of forks passes over a side that has removed all others | Was weaker at the usual depth, which does not need that. Only `-deep` does so now |
+| 51a0af3e | The revert with memory spared mirrored nodes; 16 stories have a new wording | It now strikes those whose mirror is level; as strict |
+| abcb3003, ff3bee1f | A home lease lasts its whole length; a known issue of thin lines became a test of its cure | They follow the product |
