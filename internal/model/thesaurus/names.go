@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/url"
 	"strconv"
+	"strings"
 )
 
 // maxName bounds an IRI, since a short prefix or entity may stand for it any number of times.
@@ -15,6 +16,9 @@ var errLongName = errors.New("an IRI or an entity is longer than " + strconv.Ito
 func resolve(base *url.URL, reference string) string {
 	if base != nil {
 		if u, err := url.Parse(reference); err == nil && !u.IsAbs() {
+			if strings.HasSuffix(reference, "#") { // as a namespace does, which the library would drop
+				return base.ResolveReference(u).String() + "#"
+			}
 			return base.ResolveReference(u).String()
 		}
 	}

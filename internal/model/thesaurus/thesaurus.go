@@ -155,7 +155,12 @@ func (t *Thesaurus) readCSV(file []byte) error {
 		} else if err != nil {
 			return err
 		}
-		if err := t.add(row); err != nil {
+		if len(row) == 1 && strings.ContainsAny(strings.TrimSpace(row[0]), ";\t") { // or only the rows with a comma in some term would count
+			err = errors.New("part a row's terms with commas, and not with semicolons or tabs")
+		} else {
+			err = t.add(row)
+		}
+		if err != nil {
 			line, _ := rows.FieldPos(0)
 			return fmt.Errorf("line %d: %w", line, err)
 		}

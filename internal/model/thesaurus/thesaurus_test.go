@@ -17,7 +17,7 @@ var files = map[string]string{
 :fv a s:Concept ; s:prefLabel "fishing vessel"@en-GB ; s:broader :ship ;; s:notation 1.5, true, ( 1 [ a :x ] ) ;
 	s:definition """Two "lines", # and
 no comment""" ; s:altLabel 'F/V'^^:text ; s:exactMatch <http://example.org/fr/1>.
-<fr/1> s:hiddenLabel "bateau de p\u00EAche"@fr.
+@prefix own: <#> . <fr/1> s:exactMatch <#fr> . own:fr s:hiddenLabel "bateau de p\u00EAche"@fr.
 :ship s:prefLabel "ship" .
 [ s:prefLabel '''gulfweed''' ; xl:altLabel [ xl:literalForm "Sargassum \"sp.\", drifting" ] ] . # end`,
 	"N-Triples": strings.NewReplacer("L", "<http://www.w3.org/2004/02/skos/core#altLabel>").Replace(`<a:1> L "fishing vessel"@en .
@@ -60,7 +60,8 @@ func numbered(n int, format string) string {
 func TestBadFilesAreRefused(t *testing.T) {
 	const prefix = "@prefix : <a:> .\n"
 	for _, c := range [][2]string{
-		{"a;b\nc;d", "no two equivalent terms"}, {"a,\"b", "line 1"}, {"caf\xe9,b", "UTF-8"}, {`{"@graph": [1,2]}`, "JSON"},
+		{"a\nb", "no two equivalent terms"}, {"ship, large;Schiff\nboat;Boot", "line 2: part"}, {"a\tb\n2,4-D\tc", "tabs"},
+		{"a,\"b", "line 1"}, {"caf\xe9,b", "UTF-8"}, {`{"@graph": [1,2]}`, "JSON"},
 		{"a,b\n" + numbered(MaxSet+1, "t%d,"), "line 2"}, {"a," + strings.Repeat("b ", MaxTermWords+1), "words"},
 		{strings.Repeat("a,b,c,d,e\n", MaxTerms/5+1), "500000 terms"}, {strings.Repeat(" ", MaxSize+1), "32 MiB"},
 		{prefix + ":a :b x:c .", `line 2: the prefix "x:"`}, {prefix + `:a :b "c .`, "closing"}, {prefix + ":a :b :c", "missing"},
