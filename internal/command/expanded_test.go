@@ -37,6 +37,10 @@ func TestSynonymsReachArchivesThatTheTypedWordRulesOut(t *testing.T) {
 			t.Errorf("%s gives %s, want %s", want[0], got, want[2])
 		}
 	}
+	const paged = "/search?q=diesel&synonyms=true&limit=3"
+	_, token, _ := strings.Cut(searchAt(t, c.Nodes[0], 200, paged).Get(`links.#(rel=="next").href`).Str, "&token=")
+	searchAt(t, c.Nodes[0], 200, paged+"&token="+token)
+	searchAt(t, c.Nodes[1], 400, paged+"&token="+token) // which has no thesaurus
 	run := func(node int, args string) string {
 		return clustertest.MustRun(t, append(strings.Fields(args), "--synonyms", "--url", c.Nodes[node].URL, clustertest.PatientFlag)...)
 	}

@@ -56,6 +56,6 @@ func (s stretch) cut(earlier string, pages int) []stretch {
 		return []stretch{s}
 	}
 	rank := at.After.Rank - int64(length)
-	before := query.Cursor{Order: at.Order, After: query.Position{Rank: rank}} // every archive's name comes after ""
+	before := query.Cursor{Order: at.Order, Basis: at.Basis, After: query.Position{Rank: rank}} // every archive's name comes after ""
 	return []stretch{{s.name, rank, s.Cursor}, {name{s.Archive, rank}, s.Floor, before.String()}}
 }

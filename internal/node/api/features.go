@@ -148,7 +148,7 @@ func (s *search) appendLinks(b []byte, result *planner.Result, base string) []by
 		return b
 	}
 	cursor := query.Cursor{
-		Order: s.Page.Order, Basis: s.Page.By.Hash(),
+		Order: s.Page.Order, Basis: s.Page.By.Hash() ^ s.synonymsHash(),
 		Weights: result.Weights, After: result.Hits[len(result.Hits)-1].Position,
 	}.String()
 	b = append(b, `,{"rel":"next","type":"`+geoJSONType+`","href":`...)

@@ -51,7 +51,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	}
 	page := query.Page{Limit: listRecords}
 	if asked.Cursor != "" {
-		if page, err = resume(page, q, asked.Cursor); err != nil {
+		if page, err = resume(page, q, asked.Cursor, 0); err != nil {
 			return err
 		}
 	}

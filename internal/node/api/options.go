@@ -48,7 +48,7 @@ func (p params) options() (req planner.Request, err error) {
 }
 
 // page reads which of the matches of q are wanted.
-func (p params) page(q *query.Query, archives query.Archives) (query.Page, error) {
+func (p params) page(q *query.Query, archives query.Archives, synonyms uint16) (query.Page, error) {
 	limit, errLimit := p.integer("limit", defaultLimit, 1)
 	count, errCount := p.flag("count")
 	order, by, errOrder := p.order(len(archives.Only) == 1)
@@ -59,7 +59,7 @@ func (p params) page(q *query.Query, archives query.Archives) (query.Page, error
 	case order == query.Relevance && !q.HasText():
 		return page, badRequest("sortby: relevance needs words in q")
 	case p.first(cursorParam) != "":
-		return resume(page, q, p.first(cursorParam))
+		return resume(page, q, p.first(cursorParam), synonyms)
 	}
 	return page, nil
 }

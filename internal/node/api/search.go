@@ -181,7 +181,7 @@ func parseSearch(r *http.Request, chain *roster.Chain, t *thesaurus.Thesaurus, b
 	if p.first("match") == string(query.AnyWord) && p["sortby"] == nil && s.Since == nil && s.Query.HasText() {
 		p["sortby"] = []string{"-relevance"}
 	}
-	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
+	if s.Page, err = p.page(s.Query, s.Archives, s.synonymsHash()); err != nil {
 		return nil, err
 	}
 	if highlight, err := p.flag("highlight"); err != nil {

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/thesaurus"
 	"tidewater/internal/model/words"
@@ -50,6 +52,14 @@ func (p params) reading(t *thesaurus.Thesaurus) (r query.Reading, err error) {
 		r.Thesaurus, r.Expanded = t, map[string][]string{}
 	}
 	return r, err
+}
+
+// synonymsHash is part of a cursor's basis, so that a node with another thesaurus does not go on with other matches. It is 0 if none were added.
+func (s *search) synonymsHash() uint16 {
+	if len(s.expanded) == 0 {
+		return 0
+	}
+	return uint16(xxh3.Hash(s.appendExpanded(nil))) | 1
 }
 
 // appendExpanded appends that member of a reply and a comma, if synonyms were wanted.
