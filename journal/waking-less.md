@@ -55,9 +55,16 @@ Calls of a wave of 12 shelves or more already waited for 6 ms after a write, and
 | 2,000, before | 24.6, 23.9, 22.4 | 384, 385, 390 | 1,048, 1,066, 1,025 | 99.89, 98.93, 98.46% | 252, 282, 338 |
 | Now | 21.7, 23.1, 21.8 | 380, 368, 377 | 923, 877, 927 | 99.87, 100, 99.96% | 255, 78, 190 |
 
-The price is about 20 ms for a wide ask of a head that is busy but not full, since its calls wait in each wave.
+The price is about 25 ms for a wide ask of a head that is busy but not full, since its calls wait in each wave.
 
-At 2,000 asks a second the head used 0.75 cores and 45,000 segments a second, and about 8,000 datagrams more (est.). **The cores were full at that rate, which makes batches by itself.** On idle machines it should be nearer 65,000 in all (est.). No such run was made, and none through a tunnel.
+Those cores were full at 2,000, which makes batches by itself. So we ran it again on a quiet machine of 32 cores, with eight for the head, at 2,200 asks a second. All answers of three turns each were good, and about 100 of each were checked.
+
+| | Segments an ask | µs of the head | Its wake-ups | µs of its shelves | p50, p99 in ms |
+| --- | --- | --- | --- | --- | --- |
+| 916b90f9 | 31.7 to 31.8 | 1,109 to 1,130 | 6.3 to 9.5 | 4,324 to 4,545 | 1.8 to 2.3, 25 to 27 |
+| 02d955a4, which has other changes too | 23.7 to 23.9 | 540 to 570 | 3.6 | 1,237 to 1,313 | 2.3 to 2.4, **50** |
+
+So the head uses 1.2 cores and 52,000 segments a second, and about 8,000 datagrams more (est.). No such run went through a tunnel, and the head's tiers and sketches were small.
 
 ## A slow machine
 
