@@ -267,7 +267,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [where-the-time-goes](where-the-time-goes.md) | The load and the searches of 0.5.0, on four servers within one machine |
 | [trial-of-the-page-cache](trial-of-the-page-cache.md) | The cache against 0.5.0 in small cgroups: many processes, large writes, damage and a stalled disk |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes since 0.4.0 cost 1,000 nodes, a pair's writes and an import |
-| [full-size](full-size.md) | A billion records, all mirrored, with the new planner and register; machines whose networks jam |
+| [full-size](full-size.md) | One and ten billion records, all mirrored, with the new planner and register; machines whose networks jam |
 | [versions-and-survey](versions-and-survey.md) | The fixed cost of versions, and the rate on the `survey` mix |
 | [hundred-million](hundred-million.md) | Why 100 million records fail on one machine, and the rate on the `holdout` mix |
 | [timer-and-releases-at-scale](timer-and-releases-at-scale.md) | What stopping the lookout's timer and lazy releases gain among 1,000 nodes |

@@ -6,21 +6,21 @@
 
 The whole run took 24 minutes on 32 cores, and failed on four of five changes. The aim was 15 minutes, and failures only for faults.
 
-**The times below are arithmetic.** They come from the earlier runs on this page and from the steps' own waits, since the whole run has not been timed on a quiet machine since the change.
+One run on 32 cores took 30 minutes, and so misses the aim by twice. Its last phase lost about 330 s of CPU to its host, and had other work beside it at idle priority.
 
-| Phase | Lanes and their cores | CPU, s | Expected, s |
+| Phase | Lanes and their cores | CPU, s | By the clock, s |
 | --- | --- | --- | --- |
-| Build | 32 | | 70 |
-| Timed | 16: `promises`, `upgrade later`, `hidden` | | 390, by the clock |
-| | 16: `take-over`, `upgrade paired`, `shelves`, `relays` | | 425, by the clock |
-| Stress | 32 | | 130, by the clock |
-| The rest | 10: `race` | 4,500 | 450 |
-| | 9: `simulation` | 3,800 | 420 |
-| | 6: `test`, `lint`, `scripts` | 2,300 | 380 |
-| | 3: `overload`, `experiments`, `release` | 1,300 | 430 |
-| | 4: `metrics`, `sources`, `map`, `clients`, `s3`, `hosts` | | 400, by the clock |
+| Build | 32 | 370 | 32 |
+| Timed | 16: `promises`, `upgrade later`, `hidden` | | 481 |
+| | 16: `take-over`, `upgrade paired`, `shelves`, `relays` | | 465 |
+| Stress | 32 | 2,200 | 167 |
+| The rest | 9: `race` | 8,200 | 1,108 |
+| | 11: `simulation` | 7,000 | 782 |
+| | 6: `test`, `lint`, `scripts` | 2,800 | 722 |
+| | 2: `overload`, `experiments`, `release` | 1,300 | 1,131 |
+| | 4: `metrics`, `sources`, `map`, `clients`, `s3`, `hosts` | 260 | 488 |
 
-That is 18 minutes, and misses the aim. Nine of them are the timed steps and the stress, during which most cores must stay idle. Measured, on 32 cores whose host took much of their time, the timed steps and the stress alone took about 13 minutes, with the waits for the hypervisor.
+Eleven minutes are the timed steps and the stress, during which most cores must stay idle. The rest is 19,500 s of CPU, which is ten minutes on all cores. So 15 minutes need less work, and not only better lanes. In `race`, `simlink` alone took 1,058 s.
 
 ### What each change gains
 

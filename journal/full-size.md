@@ -144,3 +144,65 @@ Left unshown: the rate, the filters' limit of 2 GiB, and an archive of 3 billion
 Do 2,000 searches a second stay good on slow disks, across three sites, while 2% of the machines lose power? And what does an alliance of over 256 machines meet that a smaller one does not?
 [Fifty archives](true-density.md) had 97 to 99.5% good with one copy, and failed through single slow machines, which a mirror and a second copy should hide. They say nothing of 2,000 processes' upkeep on two cores, of distance beside cold reads, or of `tidebench hosts` among hundreds.
 Sixty billion can be run once, and needs all three. We expect about 250 busy cores, and trials failed above half busy, so the run has about 700. Thirty-five minutes take about 430 core-hours.
+
+## Ten billion with mirrors: it does not pass
+
+Build ec556df5 and corpus seed 6421, on 333 servers of 2 cores, 9 of 4, and six drivers, in three sites 80, 140 and 200 ms apart. Disks had 3,000 operations and 125 MiB a second from the start. There were 2,000 members and 402 shelves, with two copies.
+It took 490 core-hours. **The machines lost 15% of their time to their hosts on average, and some 55 to 67%.** Each figure is one run.
+
+```sh
+tidebench hosts ... --records 10000000000 --seed 6421 --mirrors --shelf-records 30000000 --shelf-copies 2 --busy-planners --load-limit 23m --warm-limit 2m \
+  deal up load warm 70/field/500/90s 71/field/2000/1m 72/field/2000/50s 73/field/1000/2m check
+```
+
+### The load did not end
+
+We stopped it after 1,380 s, when 26 archives lacked 0.78% of all records. The limit is 354 s, were every core to build both copies at its measured speed.
+
+| Seconds until | Half | 90% | The last |
+| --- | --: | --: | --: |
+| Its share was built | 753 | 1,195 | Over 1,380 |
+| Its archives were ready | 810 | 1,219 | Over 1,380 |
+
+At 5 minutes the machines were 58% in programs, 22% in the kernel, 5% in the network, 4% idle, and lost 10%. At 15 minutes a quarter was idle, and at 20 a half.
+
+- **The last had more work than they were dealt for.** A mirrored archive without shelves still goes through its node, which took over 13 minutes of CPU for 4 GB on one of these machines. The host's small archives wait behind it. An archive with no mirror takes finished segments, so sixty billion should not meet this.
+- Four loads met a 503, since their mirror was away or had taken the lead. At least three of those were among the 26, so the loader seems to give up there.
+- We restarted the drivers to raise the limit, and so lost their counts of the first 12 minutes. The report's CPU for a record is therefore too low, and is left out.
+- Six or seven archives had no word filters after two more minutes. Shelves logged 41 times that a segment's file of entries was missing. We did not show that the two are connected.
+
+### The searches
+
+| Seed | A second | Seconds | Good | p50, p99 ms | Late | Writes | CPU ms, and reads, an ask | Programs, kernel, network, disk, idle, stolen % |
+| --: | --: | --: | --: | --- | --: | --: | --- | --- |
+| 70 | 500 | 90 | 93.7% | 320, 814 | 362 | 99.98% | 2.9, 5.7 | 10, 14, 3, 0, 58, 15 |
+| 71 | 2,000 | 60 | **57.2%** | 340, 901 | 1,547 | | 1.6, 2.5 | 20, 22, 4, 0, 38, 15 |
+| 72 | 2,000 | 50 | **56.7%** | 339, 894 | 1,181 | 91.5% | 1.5, 1.9 | 20, 22, 4, 0, 37, 16 |
+| 73 | 1,000 | 120 | 86.5%, then 80.1% once seven machines had lost power | 338, 817 | 1,012 | 99.7% | 1.9, 1.8 | 13, 17, 4, 0, 50, 15 |
+
+None of 2,372 checked answers was wrong. But 110 of them needed records that were never loaded, so the goodput is 2 to 7% below these shares. Nineteen machines were profiled in trial 72. The ten minutes were not run, since they could not have passed.
+At 161 ms of CPU for a search with its writes, these cores' limit was 3,650 a second.
+
+**The disks were not the limit,** at 350 to 850 reads a second. These were:
+
+1. **A busy planner collapses.** The first node of each site gets a sixth of its searches, about 100 a second, on two cores that it shares with six other processes. The six busiest planned 42% of the bad answers.
+   The one that we profiled completed 34 of 1,818 searches. It got half a core, and the tunnel as much again, for 13,700 packets a second in and 7,700 out. It found 537 archives eligible for a search, where the alliance's mean at low rates was 250, so we suppose that its manifests had gone stale. It also took three hosts for jammed, and cut its own uplink. All of that makes its searches dearer.
+   A billion passed with an even spread over the planners, on machines of four cores.
+2. **Proofs are most of the traffic:** 177 of 251 KB a search, in five or six replies. They all go to the planner.
+3. **Repeats feed the load.** For 65 requests, a search sent 17 retries, 24 trials and 7 packets of parity. These links lose next to nothing by themselves, so we take it that stalls pass for losses.
+4. **Wide searches have no time to spare.** Even at 500 a second only 49 to 71% of `known`, `pair`, `quote` and `place` were good, with medians of 640 to 704 ms. They ask 330 to 500 archives, after a round of proofs, so the slowest of some 250 machines sets their time, and a hedge to a mirror in another site comes too late. They are 9% of the mix, and made about half of the bad answers.
+5. **A starved head is still asked.** Archive a0167, whose node's machine lost 55% of its time, was lacking most often at 500 and 1,000 a second, although it had a mirror.
+6. **Two of the seven lost machines had both copies of some segments,** which cost 4,604 searches. An archive's shelves are all in one site.
+
+### What follows for sixty billion
+
+It cannot pass as things are, since it has the same planners and wider searches, and no mirrors. In the order of what each should gain:
+
+- **A planner that is short of CPU should have an idle neighbour plan the search.** That leaves it one request and one reply, for 65 and 250 KB. A node on a thin line already hands wide searches to its mirror, but only to a near one, and here each was in another site. A real busy portal would also have more than two shared cores, which the layout should give it.
+- It should keep up with gossip before it takes searches.
+- Proofs need to be smaller, or fewer: at 2,000 a second they are 350 MB a second in all.
+- Retries and trials need to tell a stall from a loss.
+- Wide searches should ask at once what the proofs will not rule out, and so save a round.
+- Machines that lose over a third of their time should be replaced before `deal`, or be dealt no head and no busy planner. `up` already showed five that lost 45 to 63%.
+
+None of these was tried. All but the last can be, on one machine: `tidebench simulate` has slow machines and three sites.
