@@ -110,4 +110,5 @@ On the 36 machines of two cores, with 50 archives and 3 billion records, each co
 
 - Evenly dealt, that load would take 472 s. A piece takes one core 40 s, so a host's last leaves the other core idle. The archives that come last have two or three shelves, and so few hosts to pass pieces to.
 - A node that restarts may cut the pieces that it took, once. A segment would have to say that it is divided.
-- An archive with a mirror and no shelves is still sent as NDJSON, and both of its machines merge and fold it.
+- An archive with a mirror and no shelves is still sent as NDJSON, and both of its machines merge and fold it. **Ten billion with mirrors, on 342 servers in three sites, had not ended after 23 minutes,** where we had foreseen 9 to 12.
+  Nodes and shelves took 14 µs a record, and the machines were idle for a third of the time. We have not found what they waited for.

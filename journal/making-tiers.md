@@ -69,6 +69,9 @@ Through the 40 s of that fold all were good, with a p99 of 12 to 14 ms in each 1
 Two tiers are made at a time, and their 18 holders each send 310 MB and compute for 4 s. At the 35 MB/s of a small machine that is 15 s, or twice that beside builders, so the twelve tiers take **90 to 180 s.**
 Keepers then need the same 4 to 5 GB, at up to 32 MB/s: **two to three minutes more.** Nothing over 800 million records has been folded in this way.
 
+**With mirrors, at ten billion,** shelves logged 41 times that a file of entries was gone. A request could find the file, wait for its turn, and then lack it, as when the other machine's fold had ended meanwhile. We take that for the cause.
+The shelf now derives the entries again, and a slice that is asked for keeps them. Six archives of that run had no word filters after two minutes of warming. We did not find whether that was why, and did not repeat the run.
+
 ## What stands in the way
 
 - **Keepers get no layer before the whole fold has ended,** since a tier's name depends on all of its layers, and they fetch only what a manifest lists. The largest archives are built first, so a load hides that wait.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -107,14 +108,14 @@ func (m *maker) slice(names []layout.Name, slice int, ids bool, stop func() bool
 		m.garbage.Add(int64(len(run)))
 		return err
 	}
-	for range len(files) + 1 { // each try after the first finds a damaged file gone
+	for range len(files) + 1 { // a file may be damaged, or another fold may have ended with it while this waited for its turn
 		lacking := slices.DeleteFunc(slices.Clone(files), m.hasEntries)
 		if err = errors.Join(sideBySide(s.cfg.Host, len(lacking), func(i int) error {
 			return m.inTurn(stop, func() error { return m.storeEntries(lacking[i]) })
 		})...); err != nil {
 			break
 		}
-		if err = m.inTurn(stop, join); !errors.Is(err, terms.ErrDamaged) {
+		if err = m.inTurn(stop, join); !errors.Is(err, terms.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}
