@@ -244,6 +244,7 @@ A *record* tells of runs or checks on the code of its time. A *superseded* desig
 | [trial-of-the-builder](trial-of-the-builder.md) | The one builder, its parser and its byproducts against 916b90f9: cases and differences |
 | [changed-fault-tests](changed-fault-tests.md) | Which fault tests changed with the new formats, and which are weaker for it |
 | [trial-of-imports](trial-of-imports.md) | Held-back rows across releases, structures in cells, and stars |
+| [trial-of-words-and-loads](trial-of-words-and-loads.md) | The bulk import, tokenizer 5 across an upgrade, snippets, stems and the thesaurus |
 | [trial-of-pace-and-keepers](trial-of-pace-and-keepers.md) | The slower pace, fewer keepers and an upgrade, on 120 nodes and in the simulation |
 | [trial-of-nights](trial-of-nights.md) | Clones, debts, queues, marks and shrunken witnesses on real processes, and why a week stays the default |
 | [specs](specs.md) | The code against the specifications that it relies on |

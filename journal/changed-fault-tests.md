@@ -226,3 +226,18 @@ They are mostly the tuning of threads, the kernel's locks, the warden, writes th
 | 75d66eb3 | The model of forks passes over a side that has removed all others | Was weaker at the usual depth, which does not need that. Only `-deep` does so now |
 | 51a0af3e | The revert with memory spared mirrored nodes; 16 stories have a new wording | It now strikes those whose mirror is level; as strict |
 | abcb3003, ff3bee1f | A home lease lasts its whole length; a known issue of thin lines became a test of its cure | They follow the product |
+
+## The review of imports and words
+
+By reading, unless a row says more.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| b93d3454 | `.ci/sources.py` counts full reads by the query's text, since its comment no longer reaches the server | As strict. The count must still be above 0, stay for a read of changes, and rise for a delete |
+| 18d92e7b | The segment of format 4 has its terms marked as current | As strict for that format, its subject. Old terms have a test of their own, and [a real upgrade](trial-of-words-and-loads.md#the-upgrade) agreed |
+| 60d4e67a, 6ec96e0c | The map's check of hosts takes the user `signed-out`; four wordings | As strict: the host is the same |
+| 5182fc19 | A write under a hard limit must have 11 MiB, for 8 | Stricter. It is a least amount |
+| 70d8ceba | The scanner's fuzz checks its flag `ASCII` in one direction, and in escapes too | As strict for answers. A flag that is needlessly off, which costs only time, would pass |
+| 044f5714, 48d21efa, 81a1719a | A fuzz test moved; three known issues became assertions | As strict |
+| 8e53b2de, 56fc5da6 | Two planted faults follow their code, and one is new | As strict. All three were planted again, and caught |
+| `.ci/upgrade` | A kill is noted once every thread has ended, where the first was enough. The judge is unchanged | The note was [too early](trial-of-words-and-loads.md#the-upgrade). Only its author has read the change. One run of `paired` passed |

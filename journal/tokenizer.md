@@ -89,7 +89,7 @@ Squared letters are decomposed by `x/text`, in the second reading only, since `S
 The seven Arabic letters are a table of our own: Unicode relates none of them, and Bleve's normalizer, which does, belongs to a whole search library. Teh marbuta stays apart from heh.
 
 The price: nearly every Persian field, and each Arabic one with a final `ى`, has its terms twice. Its words then count twice in a field twice as long, which moves a rank little.
-A planner checks each record by its own tokenizer, so across the releases an archive can be missing as `error` for a record that they read differently. That is never a wrong answer.
+A planner of 0.5.0 checks each record by its own tokenizer, so it can miss an upgraded archive as `error` for a record that they read differently. A new one [takes either](trial-of-words-and-loads.md#the-upgrade). That is never a wrong answer.
 All segments are rewritten, though most would give the same terms. Until then, an ask for a word cost 7.6 ms for 0.4 at a shelf of 28 million records, and the first read every body. A flag in the footer for "only plain text" would spare the next version that.
 
 An ampersand now stops the loop for ASCII, which costs one more instruction for 16 bytes. Taking the rest out of that loop's function paid for it: the ASCII sentence takes 583 instructions, for 593 (callgrind).
