@@ -71,7 +71,7 @@ func (w *World) checkHealing(c *clients, f *faults) {
 		}
 		// A roster that has only just arrived may yet make its node wait.
 		w.Advance(taskDelay)
-		return cmp.Or(w.unready(), w.incomplete(planner))
+		return cmp.Or(w.unready(), w.incomplete(planner), w.unready()) // a mirror may have taken the lead during the search
 	})
 	if reason != "" {
 		w.violate("the alliance has not healed: %s", reason)
