@@ -51,3 +51,9 @@ The revert now strikes a mirrored node whenever the mirror has all its writes, a
 ## Not tried
 
 A physical machine, a clone of memory, the packaged service's runtime folder, marks beside a mirror of 0.5.0, keepers among many with marks, embargoes and slow readers at home, and the map.
+
+## Spared retries, turned back
+
+Allowing a member that is behind 2 s of longer waits before a retry (8aa48597) upset the gauge of thin uplinks. In `simlink.TestAMachineFindsItsUplinkAndStaysUsefulBeyondIt` a line of 30 Mbit/s was taken for 50, and dropped 4.6% of its packets, against 0.4%.
+Leaving out peers that pace themselves cured that case, in two forms. But one then dropped 12.6% in `TestWhatSocketsOnceTookDoesNotHoldTheRateUp`, and the other missed a limit of 0.5% by a little.
+So the gauge depends on the timing of retries, in a way that nobody has traced. The change is `experiments/spare-retries.patch` until someone does.

@@ -211,23 +211,6 @@ func TestRetriesAddLittleToTheWorkOfABusyPeer(t *testing.T) {
 	}
 }
 
-func TestAPeerThatIsKnownToBeBehindIsNotAskedTwice(t *testing.T) {
-	w := newWorld(t, 2, 1)
-	asker, owner := w.pair()
-	turn := 0
-	owner.cfg.Handle = func(from wire.ReturnAddress, _ wire.Kind, _ []byte) {
-		turn++ // every other one is refused at once
-		w.AfterFunc(time.Duration(turn%2)*400*time.Millisecond, func() { owner.Reply(from, wire.ForAsk, nil) })
-	}
-	for range 50 {
-		asker.askWithin(750 * time.Millisecond)
-		w.run(500 * time.Millisecond)
-	}
-	if s := asker.Stats(); len(asker.inbox) != 50 || s.Retried+s.Chased > 1 {
-		t.Errorf("%d answers, and %+v", len(asker.inbox), s)
-	}
-}
-
 func TestAReplyThatIsLostForGoodEndsTheConnection(t *testing.T) {
 	w, asker, owner := farPair(t)
 	owner.meddle = dropAll

@@ -24,9 +24,7 @@ type asking struct {
 	open []*request // oldest first. Their numbers span less than a window
 	// answered has those of which any reply has been delivered. A short reply to one that was given up is still taken.
 	answered window
-	held     time.Duration // how long the peer took over its last reply, up to minPatience
-	// behind is how long it took over the last request of a search for which that was longer, which came at behindAt.
-	behind, behindAt time.Duration
+	held     time.Duration // how long the peer took over its last reply
 }
 
 // request is one that is open: it has not been answered, given up, or left to the stream.
@@ -193,9 +191,7 @@ func (s *session) replyBeginsLocked(r *request, p *piece, in *arrival) {
 		s.core.retries.refund()
 	}
 	if in.way != byStream && int(p.try) < min(r.tries, maxTry) {
-		if s.held = min(p.time, minPatience); p.time > minPatience && r.deadline != never {
-			s.behind, s.behindAt = min(p.time, maxSlack), in.now
-		}
+		s.held = min(p.time, minPatience)
 		s.measureLocked(in.at-r.sent[p.try], p.time, in.now)
 	}
 }

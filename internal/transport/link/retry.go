@@ -13,9 +13,6 @@ const (
 	// minPatience: such a path seldom loses anything, and asking a peer that is merely busy adds to its work.
 	replySlack  = 30 * time.Millisecond
 	minPatience = 150 * time.Millisecond
-	// A peer that has taken longer than that over a reply is allowed as long for behindMemory, whatever it refuses at once
-	// meanwhile. The few retries that each planner may send would otherwise all go to the machine that can least bear them.
-	behindMemory = 2 * time.Second
 	// The slack doubles with each try, up to maxSlack, so a reply that is made late and then lost is asked for while it is kept.
 	maxSlack = keepReplies / 2
 	// lastSlack is the time that the last useful try leaves the peer, and minGap the least between two tries. Losses come in bursts of about 10 ms.
@@ -42,13 +39,10 @@ const (
 
 // patienceLocked returns how long after its nth try a request is overdue.
 func (s *session) patienceLocked(tries int) time.Duration {
-	rtt, held := s.link.roundTrip(), s.held
-	if s.behind > 0 && s.core.now()-s.behindAt < behindMemory {
-		held = s.behind
-	}
-	slack := rtt/16 + replySlack + held
+	rtt := s.link.roundTrip()
+	slack := rtt/16 + replySlack + s.held
 	if rtt < nearTrip {
-		slack = max(slack+held, minPatience)
+		slack = max(slack+s.held, minPatience)
 	}
 	return rtt + min(slack<<min(tries-1, maxTry), maxSlack)
 }
