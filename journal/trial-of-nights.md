@@ -36,7 +36,7 @@ Each node had a network namespace, a boot id and a runtime folder of its own. On
 | `make-ordinary` | The founder was ruled out while down, but never for a word that it had |
 | A runtime folder of 4 to 24 KiB, one that fills, and one that is emptied | Every write was acknowledged |
 | An uplink of 256 kbit/s with five writes a second, among four | 300 of 300 writes and searches. No write took a second, so this does not show that the pacing began |
-| The history checker: `--night --nodes 3`, and 10 nodes with 3 part-time, shelves and hidden records, both with queued writes and home leases | Every promise held |
+| The history checker, four runs with queued writes: `--night --nodes 3`; part-time members with shelves, and with removals and new keys; an upgrade from 0.5.0 | Every promise held. Only the third had unconfirmed answers, 279 |
 
 ## In the simulation
 
