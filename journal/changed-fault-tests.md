@@ -241,4 +241,4 @@ By reading, unless a row says more.
 | 70d8ceba | The scanner's fuzz checks its flag `ASCII` in one direction, and in escapes too | As strict for answers. A flag that is needlessly off, which costs only time, would pass |
 | 044f5714, 48d21efa, 81a1719a | A fuzz test moved; three known issues became assertions | As strict |
 | 8e53b2de, 56fc5da6 | Two planted faults follow their code, and one is new | As strict. All three were planted again, and caught |
-| `.ci/upgrade` | A kill is noted once every thread has ended, where the first was enough. The judge is unchanged | The note was [too early](trial-of-words-and-loads.md#the-upgrade). Only its author has read the change. One run of `paired` passed |
+| `.ci/upgrade` | A kill is noted once every thread has ended, where the first was enough. The judge is unchanged | The note was [too early](trial-of-words-and-loads.md#the-upgrade). A second reader agrees: the kill's span grows only by the time that the process still had sockets. One run of `paired` passed |
