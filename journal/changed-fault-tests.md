@@ -242,3 +242,23 @@ By reading, unless a row says more.
 | 044f5714, 48d21efa, 81a1719a | A fuzz test moved; three known issues became assertions | As strict |
 | 8e53b2de, 56fc5da6 | Two planted faults follow their code, and one is new | As strict. All three were planted again, and caught |
 | `.ci/upgrade` | A kill is noted once every thread has ended, where the first was enough. The judge is unchanged | The note was [too early](trial-of-words-and-loads.md#the-upgrade). A second reader agrees: the kill's span grows only by the time that the process still had sockets. One run of `paired` passed |
+
+## The review of cold reads, loads and upkeep
+
+A reviewer who wrote none of these read each diff, and the seventh review's repairs as they now stand. The verdicts rest on reading.
+
+| Change | What | Verdict |
+| --- | --- | --- |
+| a882216d | `.ci/sources.py` asks again after a 503 | **Looser**, as declared: a refusal of up to 20 s passes, and can lengthen a wait by as much. Every check of content stands, and searches there take partial answers, so no missing archive is hidden. Left |
+| 23af28c3 | The cache's tests take a descriptor once | As strict. The race was in the test's own mapping |
+| f4049db3 | Tests of sources, recipes and remedies run under the virtual clock | No assertion or limit changed. Real sockets and the race detector are left to the deep run, as the seventh review says |
+| bde77e22 | The pace of 20 s | As strict since the repairs: the gap is exact, and the 50 ms wait is gone. The test of bursts under congestion now plays only the pace of a mixed alliance |
+| 5fc63755 | Spares among keepers | As strict since the repair. The test of relays first waits a whole pace, and not 2 s |
+| f9e6b3b8 | The code of old releases | Gone with their subjects. Format 4 is searched in stored segments, with areas and spans, and no longer in random ones |
+| 09ade2d6 | Upgrades from 0.5.0 alone | `upgrade paired` is stricter, since it excuses no bad reply. The other scenes went with their releases |
+| f2f97923 | A load is held for 10 s; the test of a price that is gone by a write's next try | They follow the new order. Two tests replace the second, and one of them requires that a burst refuses nothing |
+| 59810ec7, 2aa74af9 | Threads for page faults; the shares of CPU at which a process rests | Gone with its subject; follows the product, and now times the loans too |
+| df3a44d9 | How long a call to a shelf waits | Follows the product, and is still exact |
+| 3b626b80, 2382f08a | Stored proofs of 0.5.0; when the RSA key is made | Stricter, since those proofs are that release's own; follows the product |
+| c5245bee | The dealing of hosts, which is no fault test | A host may have 1.5 times its share of the build, for 1.25: **looser**. The 1.25 now holds for searches and segments |
+| The cache's tests | Forecasts, and the division of memory | Ported, with more cases |
