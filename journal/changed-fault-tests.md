@@ -226,7 +226,7 @@ They are mostly the tuning of threads, the kernel's locks, the warden, writes th
 | 75d66eb3 | The model of forks passes over a side that has removed all others | Was weaker at the usual depth, which does not need that. Only `-deep` does so now |
 | 51a0af3e | The revert with memory spared mirrored nodes; 16 stories have a new wording | It now strikes those whose mirror is level; as strict |
 | abcb3003, ff3bee1f | A home lease lasts its whole length; a known issue of thin lines became a test of its cure | They follow the product |
-| Healing, after seed 118 of `TestPackets` | A mirror took the lead during the last search of the check, and the one write that followed went to its node. A real node passes that on, and the simulation's does not | The pair must now be level after that search too, within the same limit. The write must still succeed at its first try. Only its author has read the change |
+| Healing, after seed 118 of `TestPackets` | A mirror took the lead during the last search of the check, and the one write that followed went to its node. A real node passes that on, and the simulation's does not | The pair must now be level after that search too, within the same limit. The write must still succeed at its first try. A second reader found the limit and all other checks unchanged. But a take-over during that search now costs another round, where it could fail the seed, and why this mirror took the lead after the faults had ended was not shown |
 
 ## The review of imports and words
 
