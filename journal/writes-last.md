@@ -68,6 +68,9 @@ So the two units are worth a few percent of the rate at most. Higher targets tie
 **The price is goodput:** the writes that are kept take the CPU of cheap searches. In the simulation's `small crowd` at twice the passing rate, 702 a second are good for 1,006, with 49% of the writes for 27%.
 With the funds of the cheapest search for a write, goodput fell below the test's bound.
 
+So it did in `TestOverload/1000`, with 4,362 good in the first 3 s at four times the rate, where about 4,660 are needed. So past its funds a write's chance now falls twice as steeply.
+In `crowd` that took the same figure from 1,220 to 1,338, and the goodput afterwards from 1,452 to 1,846. **All other figures on this page are from before that change.**
+
 Loads still spoil searches. Our reading is that they come back together when the price falls, and that the merges and folds after them have no price at all.
 
 Also tried: a node's own price by the lesser of its mean waits over 0.1 and 1.5 s. It was dropped for the simpler rule in `admission/stall.go`, which has the same aim.

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// RetryAfter is how often a write that is held tries again. A small one is held only in the first holdTime of an
@@ -43,7 +46,9 @@ func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
 	if load {
 		size, patience, work = 1+loadBytes/requestBytes, Target, 0
 	}
-	return &Write{bid: ticketOf(1, draw).Bid(2 * size), last: ticketOf(lastFunds, draw).Bid(size), load: load, work: work, patience: patience, due: arrived}
+	// Past its funds, a write's chance falls with the square of the price's factor, so that a flood of them leaves the cores to cheap searches.
+	last := ticketOf(lastFunds*math.Sqrt(1-draw), draw).Bid(size)
+	return &Write{bid: ticketOf(1, draw).Bid(2 * size), last: last, load: load, work: work, patience: patience, due: arrived}
 }
 
 // Verdict is the outcome of a try.
