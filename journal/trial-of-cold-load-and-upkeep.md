@@ -17,7 +17,8 @@
 
 Small writes now outbid dear searches (f2f97923). Here they came at 1,350 requests a second, so half of the searches bought few of them.
 That commit is the cause. With only its changes to `admission` taken out, two more turns at 2,500 gave 93% and 91% good searches, and 49% and 32% of the upserts. With them they gave 46% twice, and 49% and 45%.
-A cap on the share of CPU that such writes may take is the next thing to try. At 9,000 a second, in one run, 31% of the searches got no reply within 5 s.
+With the steeper shedding of 7e68fae4, two runs gave 62% and 53% good searches, and 68% and 45% of the upserts. So most of the loss remains.
+A cap on the share of CPU that such writes may take is the next thing to try. Before that change, in one run at 9,000 a second, 31% of the searches got no reply within 5 s.
 
 ## What held
 
