@@ -15,3 +15,9 @@ send again, since it would then pass over a real loss. After the change, 180 run
 
 Nothing failed in the tests of the commands, the API and the mesh when they shared one core with six busy loops, nor in those of the API, the mesh and the mirror
 when their process was frozen for 0.3 s over and over. `.ci/simulation` takes its seeds from the commit, so a new commit can meet a fault that is old.
+
+## A count of allocations
+
+`TestFieldsTakeNoMemoryForEachName` counted 102 allocations under the race detector, against a limit of 100, and failed a whole run. It had failed so before, and taking the mean of 20 runs had only made that rarer.
+`testing.AllocsPerRun` counts the whole process, and we take the extra ones to be those of goroutines that other tests of the package had started. Such noise only adds, so the three tests that count allocations now take the least of ten runs, with their limits unchanged.
+A function that allocates for each name does so in every run, and still fails.

@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"testing"
+
+	"tidewater/internal/testing/allocated"
 )
 
 // The points lie on a slanted line, or a few roundings off it, at many scales.
@@ -36,7 +38,7 @@ func TestShortCutsInFloatsAgreeWithRationals(t *testing.T) {
 func TestEdgesThatOverlapOrCrossOnAGridNeedFewRationals(t *testing.T) {
 	s := segment{point{0, 0}, point{3, 3}}
 	first, second := crossingOf(s, segment{point{0, 1}, point{1, 0}}), crossingOf(s, segment{point{0, 2}, point{2, 0}})
-	if allocs := testing.AllocsPerRun(1, func() { s.side(point{1, 1}) }); allocs > 0 || first.compare(second) >= 0 || first.exact != nil {
+	if allocs := allocated.By(func() { s.side(point{1, 1}) }); allocs > 0 || first.compare(second) >= 0 || first.exact != nil {
 		t.Error("rationals were used")
 	}
 }

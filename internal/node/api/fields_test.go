@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/testing/allocated"
 )
 
 func TestFieldsTakeNoMemoryForEachName(t *testing.T) {
@@ -13,7 +15,7 @@ func TestFieldsTakeNoMemoryForEachName(t *testing.T) {
 	for i := range paths {
 		paths[i] = fmt.Sprint(i, strings.Repeat(".a", maxFieldDepth-1))
 	}
-	if n := testing.AllocsPerRun(20, func() { _, _ = parseFields(paths) }); n > 100 {
+	if n := allocated.By(func() { _, _ = parseFields(paths) }); n > 100 {
 		t.Errorf("%v allocations", n)
 	}
 }

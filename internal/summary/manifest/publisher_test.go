@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/summary/entry"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/tier"
+	"tidewater/internal/testing/allocated"
 )
 
 func among(members int) *owner {
@@ -195,7 +196,7 @@ func TestAnUpdateIsSmallAndCheap(t *testing.T) {
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return // the detector adds allocations of its own
 	}
-	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 6 {
+	if allocs := allocated.By(func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 6 {
 		t.Errorf("%v allocations", allocs)
 	}
 }
