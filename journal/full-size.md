@@ -206,3 +206,8 @@ It cannot pass as things are, since it has the same planners and wider searches,
 - Machines that lose over a third of their time should be replaced before `deal`, or be dealt no head and no busy planner. `up` already showed five that lost 45 to 63%.
 
 None of these was tried. All but the last can be, on one machine: `tidebench simulate` has slow machines and three sites.
+
+## The largest archive alone: the question, written before the run
+
+Do the tiers and folds of 3 billion records fit one head, and end within the 13 minutes that sixty billion have for their load? And what does an ask cost that goes to 100 shelves, with one copy?
+No fold above 800 million records has been run since shelves make the tiers, and one machine holds a sixth of this archive. If it fails, the run of sixty billion is lost, at 25 times the price. About 35 machines for 25 minutes take 35 core-hours.
