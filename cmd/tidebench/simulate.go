@@ -57,6 +57,7 @@ loses machines and gets each rate again. All times are virtual, and the same fla
 	flags.BoolVar(&o.mirrors, "mirrors", false, "give every node a mirror, and not only those on geostationary lines")
 	flags.Float64SliceVar(&o.rates, "rate", []float64{2000}, "searches a second")
 	flags.Float64Var(&o.plan.Writes, "writes", 5, "records written for each search")
+	flags.BoolVar(&o.plan.BusyPlanners, "busy-planners", false, "send most of the searches of each region to a few of its nodes")
 	flags.Float64Var(&o.down, "down", 0, "the percentage of nodes, and of mirrors, to stop for the second round")
 	flags.DurationVar(&o.setUp, "set-up", 2*time.Minute, "the longest wait for every machine to be ready")
 	flags.DurationSliceVar(&o.idle, "idle", nil, "measure the idle alliance for each of these times; in its first minute it still changes witnesses")

@@ -22,6 +22,8 @@ const Usage = `Links are a kind, and then any changes, with commas between them.
   nat=60       this percentage of the nodes cannot be dialled, whatever their lines
   nat-idle=5m  idle mappings last this long, in place of 30s
   healthy      no slow or stalling machine
+  noisy        every machine halts often, for 15% of its time on average and a few for 60%, as virtual ones do
+  slower=4     work takes this many times as long
   lossless     packets are lost only at full queues
   unlimited    no limit on any line's rate
   cut=8        every rate is divided by this
@@ -33,30 +35,30 @@ type Profile struct {
 	text string
 	kind kind
 
-	closed                               float64 // the share of nodes that cannot be dialled, or negative for each line's own
-	natIdle                              time.Duration
-	healthy, lossless, unlimited, ashore bool
-	cut                                  float64
-	fast                                 int
+	closed                                      float64 // the share of nodes that cannot be dialled, or negative for each line's own
+	natIdle                                     time.Duration
+	healthy, noisy, lossless, unlimited, ashore bool
+	cut, slower                                 float64
+	fast                                        int
 }
 
 // Parse reads a profile, as Usage describes.
 func Parse(text string) (Profile, error) {
 	words := strings.Split(text, ",")
-	p := Profile{text: text, kind: kinds[words[0]], closed: -1, natIdle: 30 * time.Second, cut: 1}
+	p := Profile{text: text, kind: kinds[words[0]], closed: -1, natIdle: 30 * time.Second, cut: 1, slower: 1}
 	if p.kind == nil {
 		return p, fmt.Errorf("links must begin with profile, thin, sites or near, not %q", words[0])
 	}
 	for _, word := range words[1:] {
 		if !p.change(word) {
-			return p, fmt.Errorf("%q is no change to links; there are open, nat=PERCENT, nat-idle=TIME, healthy, lossless, unlimited, cut=FACTOR, fast=COUNT and ashore", word)
+			return p, fmt.Errorf("%q is no change to links; there are open, nat=PERCENT, nat-idle=TIME, healthy, noisy, slower=FACTOR, lossless, unlimited, cut=FACTOR, fast=COUNT and ashore", word)
 		}
 	}
 	return p, nil
 }
 
 func (p *Profile) change(word string) (known bool) {
-	if flag := map[string]*bool{"healthy": &p.healthy, "lossless": &p.lossless, "unlimited": &p.unlimited, "ashore": &p.ashore}[word]; flag != nil {
+	if flag := map[string]*bool{"healthy": &p.healthy, "noisy": &p.noisy, "lossless": &p.lossless, "unlimited": &p.unlimited, "ashore": &p.ashore}[word]; flag != nil {
 		*flag = true
 		return true
 	}
@@ -74,6 +76,9 @@ func (p *Profile) change(word string) (known bool) {
 		return err == nil && p.natIdle > 0
 	case "cut":
 		p.cut = number
+		return err == nil && number >= 1e-3 && number <= 1e3
+	case "slower":
+		p.slower = number
 		return err == nil && number >= 1e-3 && number <= 1e3
 	case "fast":
 		p.fast, err = strconv.Atoi(value)

@@ -29,6 +29,9 @@ type Machine struct {
 	NAT       NAT    `json:"nat"`
 	Health    Health `json:"health"`
 	Cores     int    `json:"cores"`
+	// Stolen is the share of its time for which a Noisy machine halts, and Slower how many times as long work takes on any.
+	Stolen float64 `json:"stolen,omitzero"`
+	Slower float64 `json:"slower"`
 
 	place [3]float64 // on the unit sphere, in a thin world
 }
@@ -57,6 +60,7 @@ const (
 	forPhase
 	forBursts
 	forDetours
+	forNoise
 )
 
 // World places the members of an alliance. bySize has their numbers, from 0 up, with the largest archive first.
@@ -80,6 +84,11 @@ func (p Profile) World(seed uint64, bySize []int) *World {
 		}
 		w.Machines[number], w.Machines[w.Mirror(number)] = p.changed(node), p.changed(mirror)
 	}
+	for number := range w.Machines {
+		if m := &w.Machines[number]; p.noisy {
+			m.Health, m.Stolen = Noisy, min(0.15*w.rand(number, forNoise).ExpFloat64(), 0.6)
+		}
+	}
 	return w
 }
 
@@ -87,7 +96,7 @@ func (p Profile) changed(m Machine) Machine {
 	if m.Up, m.Down = m.Up/p.cut, m.Down/p.cut; p.unlimited {
 		m.Up, m.Down = 0, 0
 	}
-	if p.healthy {
+	if m.Slower = p.slower; p.healthy {
 		m.Health = Sound
 	}
 	if p.lossless {

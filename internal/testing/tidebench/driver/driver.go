@@ -100,10 +100,10 @@ func (d *Driver) AskOnly(hosts []string) error {
 // FavourFirstNodes sends most searches to a few nodes, as to public portals. The first of 1,000 gets a tenth.
 func (d *Driver) FavourFirstNodes() { d.pick = byZipf }
 
-// byZipf draws from 0 to n-1, with chances that fall about as 1, 1/2, 1/3 and so on.
-func byZipf(dice *corpus.Dice, n int) int {
-	return min(int(math.Pow(float64(n+1), dice.Float())), n) - 1
-}
+func byZipf(dice *corpus.Dice, n int) int { return Zipf(dice.Float(), n) }
+
+// Zipf turns a draw from 0 to 1 into a number from 0 to n-1, with chances that fall about as 1, 1/2, 1/3 and so on.
+func Zipf(draw float64, n int) int { return min(int(math.Pow(float64(n+1), draw)), n) - 1 }
 
 // Expect says which archives will go down. They get writes, but no searches.
 func (d *Driver) Expect(down []string) error {

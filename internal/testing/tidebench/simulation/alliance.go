@@ -75,7 +75,7 @@ func New(c *abridged.Corpus, w *links.World, mirrored bool, seed uint64) (*Allia
 
 func (a *Alliance) add(number, archive int) {
 	m := &machine{alliance: a, number: number, archive: archive}
-	m.cpu = cpu{timeline: &a.engine.Timelines[number], freezes: a.world.Freezes(number), cores: a.world.Machines[number].Cores}
+	m.cpu = cpu{timeline: &a.engine.Timelines[number], freezes: a.world.Freezes(number), cores: a.world.Machines[number].Cores, slower: a.world.Machines[number].Slower}
 	m.after(time.Duration(a.rand.Int64N(int64(time.Second))), func() {
 		if m.fail(m.start()); m.failure != nil {
 			m.ended = true

@@ -16,12 +16,14 @@ func (a *Alliance) causes(searches []*search) map[string]int {
 		numbers[archive] = number
 	}
 	for _, s := range searches {
-		c := &s.result.Coverage
+		c, health := &s.result.Coverage, a.world.Machines[s.planner].Health
 		switch {
 		case s.good():
 		case !s.within(ask.DefaultDeadline + ask.Hold):
 			counts["over 100 ms late: the planner is "+a.describe(s.planner)]++
-		case !s.within(ask.DefaultDeadline) || len(c.Missing) == 0 || a.world.Machines[s.planner].Health != links.Sound:
+		case len(c.Requests) == 0 && s.result.Refusal != "":
+			counts["refused at its start: the planner is "+a.describe(s.planner)]++
+		case !s.within(ask.DefaultDeadline) || len(c.Missing) == 0 || health == links.Slow || health == links.Stalling:
 			counts["the planner is "+a.describe(s.planner)]++
 		default:
 			counts[fmt.Sprintf("%s: the archive's node is %s, and the planner is %s", c.Missing[0].Reason, a.describe(numbers[c.Missing[0].Archive]), a.describe(s.planner))]++
@@ -39,6 +41,8 @@ func (a *Alliance) describe(number int) string {
 		return "slow"
 	case m.Health == links.Stalling:
 		return "stalling"
+	case m.Stolen > 1./3:
+		return "starved"
 	default:
 		return "of class " + m.Class.String()
 	}

@@ -13,6 +13,7 @@ type cpu struct {
 	timeline *lockstep.Timeline
 	freezes  *links.Freezes
 	cores    int
+	slower   float64 // as in links.Machine
 
 	ended   bool
 	freeAt  time.Duration
@@ -89,5 +90,6 @@ func (r *resuming) Fire() {
 }
 
 func (c *cpu) spend(cost time.Duration) {
+	cost = time.Duration(float64(cost) * c.slower)
 	c.freeAt, c.used = max(c.freeAt, c.Now())+cost/time.Duration(c.cores), c.used+cost
 }

@@ -15,6 +15,8 @@ import (
 type Plan struct {
 	Rate   float64 // searches a second
 	Writes float64 // records for each search
+	// BusyPlanners sends most of each region's searches to its first few nodes.
+	BusyPlanners bool
 	// The writes go on by themselves for Lead. Then the searches join them, for Warmup and for the Duration that is timed.
 	Lead, Warmup, Duration time.Duration
 }
@@ -30,6 +32,7 @@ const (
 type run struct {
 	*Alliance
 	planners           []*machine
+	regions            map[int][]*machine // of the planners, if some are to be busy
 	searching, writing arrivals
 	searches           []*search // since the warm-up began, or ended. They are the corpus's in order, over and over
 }
@@ -51,6 +54,9 @@ func (r *run) each(p *arrivals, until time.Duration, arrive func(at time.Duratio
 func (r *run) send(until time.Duration) {
 	r.each(&r.searching, until, func(at time.Duration) {
 		m := r.planners[r.rand.IntN(len(r.planners))]
+		if near := r.regions[r.world.Machines[m.number].Region]; near != nil {
+			m = near[driver.Zipf(r.rand.Float64(), len(near))]
+		}
 		s := &search{request: request{sent: at}, planner: m.number, query: r.corpus.Mix.Query(uint64(len(r.searches) % r.corpus.Searches))}
 		r.searches = append(r.searches, s)
 		m.At(at, lockstep.Func(func() { m.search(s) }))
@@ -73,6 +79,12 @@ func (a *Alliance) Run(ctx context.Context, plan Plan) (*Result, error) {
 	r.planners = slices.DeleteFunc(a.running(), func(m *machine) bool {
 		return m.member == nil || a.world.Machines[m.number].Class == links.Geostationary
 	})
+	if r.regions = map[int][]*machine{}; plan.BusyPlanners {
+		for _, m := range r.planners {
+			region := a.world.Machines[m.number].Region
+			r.regions[region] = append(r.regions[region], m)
+		}
+	}
 	result := new(Result)
 	background := min(plan.Lead, publishing)
 	err := a.advance(ctx, plan.Lead-background, r.send)
