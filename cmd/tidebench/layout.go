@@ -28,6 +28,7 @@ func (o *dealing) register(cmd *cobra.Command) {
 	flags.StringVar(&o.Corpus.Name, "corpus", corpus.Field, "field, standard or measured")
 	flags.IntVar(&o.Corpus.Archives, "nodes", 1000, "members of the alliance")
 	flags.Int64Var(&o.Corpus.Records, "records", 1_000_000, "in all archives together")
+	flags.Int64Var(&o.Corpus.First, "first", 0, "give the first archive so many of them, to try one large archive among small ones")
 	flags.Uint64Var(&o.Corpus.Seed, "seed", 1, "of the corpus")
 	flags.BoolVar(&o.Mirrors, "mirrors", false, "give each archive a mirror, in another site")
 	flags.Int64Var(&o.ShelfRecords, "shelf-records", 0, "give larger archives shelves that each hold about this many records (default: no shelves)")

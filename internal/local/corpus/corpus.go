@@ -28,6 +28,9 @@ type Spec struct {
 	Records  int64  `json:"records"` // in all archives together
 	// Most, if not 0, caps the records of one archive. The others grow in proportion.
 	Most int64 `json:"most,omitzero"`
+	// First, if not 0, is the records of the first archive, and the others share the rest. It tries the largest archive of a
+	// corpus without most of the others.
+	First int64 `json:"first,omitzero"`
 }
 
 // Corpus is immutable and safe for concurrent use.
@@ -51,6 +54,9 @@ func New(spec Spec) (*Corpus, error) {
 	if spec.Most != 0 && spec.Most <= spec.Records/int64(spec.Archives) {
 		return nil, fmt.Errorf("a cap of %d records an archive must be above their mean, %d", spec.Most, spec.Records/int64(spec.Archives))
 	}
+	if spec.First != 0 && (spec.First < 0 || spec.Most != 0 || spec.Archives < 2 || spec.Records-spec.First < int64(spec.Archives-1)) {
+		return nil, fmt.Errorf("a first archive of %d records needs other archives, a record for each of them, and no cap", spec.First)
+	}
 	if spec.Name = cmp.Or(spec.Name, Standard); spec.Name != Field && spec.Name != Standard && spec.Name != Measured {
 		return nil, fmt.Errorf("no corpus is named %q: choose %s, %s or %s", spec.Name, Field, Standard, Measured)
 	}
@@ -72,6 +78,9 @@ func New(spec Spec) (*Corpus, error) {
 
 // sizes deals out evenly spaced quantiles of the log-normal law, so that every seed is equally skewed.
 func sizes(spec Spec, rng *rand.Rand) []int64 {
+	if spec.First != 0 {
+		return append([]int64{spec.First}, sizes(Spec{Archives: spec.Archives - 1, Records: spec.Records - spec.First}, rng)...)
+	}
 	weights := make([]float64, spec.Archives)
 	var sum float64
 	for i := range weights {

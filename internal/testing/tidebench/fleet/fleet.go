@@ -69,17 +69,20 @@ type machine struct {
 
 // facts are the parts of a report that some step needs.
 type facts struct {
-	Speed     float64   `json:",omitempty"` // records that it builds in a second
-	Disks     []int64   `json:",omitempty"` // bytes that were free on each, before the deal
-	Free      int64     `json:",omitempty"` // the fewest that were on any, in the load
-	Records   int64     `json:",omitempty"` // that it has loaded
-	Built     time.Time `json:",omitzero"`  // when it had loaded all
-	Whole     []int     `json:",omitempty"` // its archives that have all their records
-	Awaited   string    `json:",omitempty"` // what it last waited for
-	Disk      diskUse   `json:",omitzero"`
-	PeakBytes int64     `json:",omitempty"`
-	Pairs     int       `json:",omitempty"` // machines whose packets have lately arrived
-	Minutes   []tally   `json:",omitempty"`
+	Speed      float64   `json:",omitempty"` // records that it builds in a second
+	Disks      []int64   `json:",omitempty"` // bytes that were free on each, before the deal
+	Free       int64     `json:",omitempty"` // the fewest that were on any, in the load
+	Records    int64     `json:",omitempty"` // that it has loaded
+	Built      time.Time `json:",omitzero"`  // when it had loaded all
+	Whole      []int     `json:",omitempty"` // its archives that have all their records
+	Waiting    []int     `json:",omitempty"` // and those that are not ready
+	Awaited    string    `json:",omitempty"` // what it last waited for
+	Disk       diskUse   `json:",omitzero"`
+	PeakBytes  int64     `json:",omitempty"`
+	Head       head      `json:",omitzero"`
+	Unfiltered []int     `json:",omitempty"` // archives that a driver still sees matching any word
+	Pairs      int       `json:",omitempty"` // machines whose packets have lately arrived
+	Minutes    []tally   `json:",omitempty"`
 }
 
 // Check returns an error for a run that cannot be made.
@@ -131,6 +134,7 @@ func Run(ctx context.Context, cfg Config, steps []Step, log *slog.Logger) error 
 	m.handle(mux, "/hand/{archive}/{slice}/{piece}", m.serveHand)
 	m.handle(mux, "/pass", m.servePass)
 	m.handle(mux, "/scan", m.serveScan)
+	m.handle(mux, "/state/{archive}", m.serveState)
 	m.read()
 	m.serve(ctx, mux, func(name string) ([]byte, error) { return os.ReadFile(filepath.Join(files, filepath.Base(name))) })
 	server := &http.Server{Handler: mux}
@@ -196,8 +200,8 @@ func (m *machine) end(ctx context.Context, step string, at meeting, work func(ct
 	return m.await(ctx, at)
 }
 
-// simple is a step whose report says only how long the machines took.
-func (m *machine) simple(ctx context.Context, step string, limit time.Duration, work func(context.Context) error) error {
+// simple is a step whose report says how long the machines took, and whatever more adds, unless that is nil.
+func (m *machine) simple(ctx context.Context, step string, limit time.Duration, work func(context.Context) error, more func([]seen) string) error {
 	began, err := m.begin(ctx, step, nil)
 	if err != nil {
 		return err
@@ -209,6 +213,9 @@ func (m *machine) simple(ctx context.Context, step string, limit time.Duration, 
 			if m.Hosts[i].Driver && s.At != ended.Name && !slices.Contains(ended.Lost, m.Hosts[i].Name) {
 				ended.Text += fmt.Sprintf("  %s is NOT DONE, but %s\n", m.Hosts[i].Name, s.Doing)
 			}
+		}
+		if more != nil {
+			ended.Text += more(all)
 		}
 		return nil
 	}}, func(ctx context.Context, _ func(bool)) error { return work(ctx) })

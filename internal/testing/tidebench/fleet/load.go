@@ -34,7 +34,7 @@ func (m *machine) load(ctx context.Context) error {
 				ended.Unloaded = append(ended.Unloaded, archive)
 			}
 		}
-		ended.Text = m.loadTable(began, ended, all)
+		ended.Text = m.loadTable(ctx, began, ended, all)
 		return nil
 	}}
 	ended, err := m.end(ctx, "load", at, m.fill)
@@ -97,23 +97,26 @@ func (m *machine) fill(ctx context.Context, ready func(bool)) error {
 
 // noteStates reports how far this machine's archives are, and whether it is ready.
 func (m *machine) noteStates(states []load.State, building bool) (ready bool) {
-	var whole []int
+	var whole, unready []int
 	var waiting load.State
 	for _, s := range states {
-		if s.Whole {
+		if m.noteHead(s); s.Whole {
 			whole = append(whole, s.Archive)
+		}
+		if s.Awaits != "" {
+			unready = append(unready, s.Archive)
 		}
 		if waiting.Awaits == "" {
 			waiting = s
 		}
 	}
-	disk, free := m.processes.Load().diskUse(), int64(math.MaxInt64)
+	disk, free := diskUseOf(m.processes.Load().dirs...), int64(math.MaxInt64)
 	for _, dir := range m.dirs() {
 		free = min(free, vfs.OS(dir).Room())
 	}
 	m.update(func(own *report) {
 		own.Whole, own.Disk, own.PeakBytes, own.Free = whole, disk, max(own.PeakBytes, disk.all()), min(cmp.Or(own.Free, free), free)
-		if building {
+		if own.Waiting = unready; building {
 			own.Doing = "building"
 		} else if waiting.Awaits != "" {
 			own.Doing, own.Awaited = "awaiting "+waiting.Awaits, fmt.Sprintf("%s, which awaited %s", m.cluster().Nodes[waiting.Archive].Archive, waiting.Awaits)
@@ -156,7 +159,7 @@ func (m *machine) serveHand(r *http.Request, _ []byte) ([]byte, error) {
 	}
 }
 
-func (m *machine) loadTable(began, ended *mark, all []seen) string {
+func (m *machine) loadTable(ctx context.Context, began, ended *mark, all []seen) string {
 	t, loads, records := m.timesOf(began, ended, all), m.marks.named("deal ends").Layout.Loads, float64(m.Alliance.Corpus.Records)
 	var speed, cores, work float64
 	var disk diskUse
@@ -192,6 +195,7 @@ func (m *machine) loadTable(began, ended *mark, all []seen) string {
 		return why
 	}))
 	text.WriteString(t.byMinute(began.At, ended.At, "", func(int, gauge.Reading) string { return "" }))
+	text.WriteString(m.headsTable(all))
 	if len(ended.Unloaded) > 0 {
 		var names []string
 		var size int64
@@ -202,6 +206,13 @@ func (m *machine) loadTable(began, ended *mark, all []seen) string {
 			}
 		}
 		fmt.Fprintf(&text, "NOT LOADED WHOLE: %s, with %.2f%% of the records\n", some(names), 100*float64(size)/records)
+	}
+	var waiting []int
+	for _, s := range t.servers {
+		waiting = append(waiting, s.Waiting...)
+	}
+	if waiting != nil {
+		fmt.Fprintf(&text, "NOT READY: %s", m.states(ctx, waiting))
 	}
 	return text.String()
 }

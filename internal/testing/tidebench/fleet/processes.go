@@ -26,6 +26,7 @@ type processes struct {
 	cluster *testbed.Cluster
 	nodes   []cluster.Node
 	dirs    []string           // of the mirrors and shelves too
+	head    int                // the archive here with most shelves, or -1
 	cpu     map[string]float64 // seconds, by the id of each that has run; only read uses it
 }
 
@@ -46,6 +47,7 @@ func (m *machine) findProcesses() error {
 	for _, n := range slices.Concat(p.nodes, c.Mirrors(m.Host), c.Shelves(m.Host)) {
 		p.dirs = append(p.dirs, filepath.Join(m.Dir, n.Dir))
 	}
+	p.head = largestHead(p.cluster, m.Host)
 	m.processes.Store(p)
 	return nil
 }
@@ -60,7 +62,7 @@ func (m *machine) tidewater(ctx context.Context, args ...string) error {
 }
 
 func (m *machine) up(ctx context.Context, step string) error {
-	if err := m.simple(ctx, step, upLimit, func(ctx context.Context) error { return m.start(ctx, 2*m.Patience) }); err != nil {
+	if err := m.simple(ctx, step, upLimit, func(ctx context.Context) error { return m.start(ctx, 2*m.Patience) }, nil); err != nil {
 		return err
 	}
 	m.revive(ctx) // for a machine that rejoins
@@ -113,6 +115,7 @@ func (m *machine) read() {
 		for _, seconds := range p.cpu {
 			reading[gauge.Served] += seconds
 		}
+		m.readHead(p)
 	}
 	pairs := m.pairs.heard()
 	m.update(func(own *report) { own.Moment, own.Gauge, own.Pairs = time.Now(), reading, pairs })
@@ -136,9 +139,9 @@ func (d *diskUse) add(name string, size int64) {
 	}
 }
 
-// diskUse counts the files of the machine's processes, on any disk, but for those that a merge removes meanwhile.
-func (p *processes) diskUse() (d diskUse) {
-	for _, dir := range p.dirs {
+// diskUseOf counts the files of some processes, on any disk, but for those that a merge removes meanwhile.
+func diskUseOf(dirs ...string) (d diskUse) {
+	for _, dir := range dirs {
 		_ = filepath.WalkDir(dir+"/", func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
 				if info, err := entry.Info(); err == nil {

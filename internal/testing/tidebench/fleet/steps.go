@@ -88,11 +88,11 @@ func (m *machine) take(ctx context.Context, s Step) error {
 	case "load":
 		return m.load(ctx)
 	case "warm":
-		return m.simple(ctx, again, m.WarmLimit, m.warm)
+		return m.simple(ctx, again, m.WarmLimit, m.warm, func(all []seen) string { return m.unfiltered(ctx, all) })
 	case "check":
 		return m.check(ctx, again)
 	case "down":
-		return m.simple(ctx, again, time.Minute, m.down)
+		return m.simple(ctx, again, time.Minute, m.down, nil)
 	}
 	m.after = s.Seed
 	return m.trial(ctx, s)

@@ -258,6 +258,7 @@ func (m *machine) trialTable(ctx context.Context, began, ended *mark, all []seen
 		return fmt.Sprintf("%d\t%.2f\t%d\t%.0f\t%.0f\t%.0f\t%.2f\t%.1f\t", s.Sent, 100*s.Good, s.Late, s.Latency.P50, s.Latency.P99, asks, 1e3*used[gauge.Served]/asks, used[gauge.Reads]/asks)
 	}))
 	text.WriteString(t.busiest(from, to, m.marks.named("deal ends").Layout.Loads, r.SpoiledByHost))
+	text.WriteString(m.headsTable(all))
 	return text.String()
 }
 

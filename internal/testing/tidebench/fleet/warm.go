@@ -33,21 +33,38 @@ func (m *machine) awaitFilters(ctx context.Context) error {
 		return err
 	}
 	defer d.Close() // it has written nothing
-	left := slices.Clone(m.cluster().Nodes)
+	nodes := m.cluster().Nodes
+	left := make([]int, len(nodes))
+	for i := range left {
+		left[i] = i
+	}
 	for ; ctx.Err() == nil; clock.Sleep(ctx, 2*m.beat()) {
 		lost := m.Lost()
 		isLost := func(n testbed.Node) bool { return slices.Contains(lost, n.Host()) }
 		d.Shun(lost)
 		eligible, ok := d.Unfiltered(rand.Uint64())
-		left = slices.DeleteFunc(left, func(n testbed.Node) bool {
+		left = slices.DeleteFunc(slices.Clone(left), func(archive int) bool {
+			n := nodes[archive]
 			return ok && !slices.Contains(eligible, n.Archive) || isLost(n) || slices.ContainsFunc(n.Shelves, isLost)
 		})
-		if len(left) == 0 {
+		if m.update(func(own *report) { own.Unfiltered = left }); len(left) == 0 {
 			break
 		}
-		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), left[0].Archive))
+		m.doing(fmt.Sprintf("awaiting the word filters of %d archives, such as %s", len(left), nodes[left[0]].Archive))
 	}
 	return nil
+}
+
+// unfiltered says which archives some driver has not seen ruled out by a word, and why.
+func (m *machine) unfiltered(ctx context.Context, all []seen) string {
+	var archives []int
+	for _, s := range all {
+		archives = append(archives, s.Unfiltered...)
+	}
+	if archives == nil {
+		return "Planners rule out every archive by words\n" + m.headsTable(all)
+	}
+	return "NO WORD FILTERS: " + m.states(ctx, archives) + m.headsTable(all)
 }
 
 // pairs keeps the path between every two machines in use, with one small datagram in each round.

@@ -56,7 +56,7 @@ const (
 
 // To deals the heaviest process first, each to the host that is then least loaded. If they do not fit so, it begins again with those
 // that need most disk. An archive's shelves are in its node's site, on hosts that have no other process of it. Its mirror is
-// in another site, if there are several.
+// in another site, if there are several. Only with one copy, and fewer servers than shelves, does a host have several of them.
 func (w Wanted) To(hosts []Host) (*Deal, error) {
 	if d, err := w.deal(hosts, func(p process, all Needs) float64 { return p.shareOf(all) }); err == nil {
 		return d, nil
@@ -86,7 +86,7 @@ func (w Wanted) deal(hosts []Host, rank func(p process, all Needs) float64) (*De
 		for i := range d.Loads {
 			l, home := &d.Loads[i], homes[p.archive]
 			suits := home == "" || !several || (l.Site == home) != (p.kind == mirror)
-			if suits && l.diskFor(p) >= 0 && (best == nil || l.with(p, all) < best.with(p, all)) && !slices.Contains(used[p.archive], l) {
+			if suits && l.diskFor(p) >= 0 && (best == nil || l.with(p, all) < best.with(p, all)) && w.mayJoin(d, p, l, used[p.archive]) {
 				best = l
 			}
 		}
@@ -99,6 +99,20 @@ func (w Wanted) deal(hosts []Host, rank func(p process, all Needs) float64) (*De
 	}
 	w.swapSome(d)
 	return d, nil
+}
+
+// mayJoin reports whether a host may take a process, beside those of its archive that are dealt.
+func (w Wanted) mayJoin(d *Deal, p process, l *Load, used []*Load) bool {
+	most, has := 1, 0
+	if others := len(d.Loads) - 1; p.kind == shelf && w.ShelfCopies == 1 && others > 0 && d.Hosts[p.archive] != l.Name {
+		most = (d.Shelves[p.archive] + others - 1) / others
+	}
+	for _, other := range used {
+		if other == l {
+			has++
+		}
+	}
+	return has < most
 }
 
 // homes gives each archive with shelves a site, the largest first, so that the sites get records in proportion to their capacity.
