@@ -120,6 +120,7 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 		return err
 	}
 	memory.AllowGarbage(exportGarbage)
+	o.node = o.node.WithThumbnails()
 	job := exporter.Job{Node: o.node, Search: search, Changes: o.node.Changes, FirstPatience: min(o.deadline, o.retryFor), Patience: o.retryFor}
 	if o.patientAtOnce {
 		job.FirstPatience = o.retryFor

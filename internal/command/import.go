@@ -25,11 +25,14 @@ type importOptions struct {
 func newImportCommand() *cobra.Command {
 	var o importOptions
 	cmd := &cobra.Command{
-		Use:   "import FILE|URL",
-		Short: "Load a CSV, xlsx, GeoJSON, NDJSON or STAC file into a node's archive",
+		Use:   "import FILE|FOLDER|URL",
+		Short: "Load a CSV, xlsx, GeoJSON, NDJSON or STAC file, or photographs, into a node's archive",
 		Long: `Load a CSV, xlsx, GeoJSON, NDJSON or STAC file into a node's archive.
 It may be compressed with gzip. A URL is that of such a file, or of a STAC API's
 search or items, whose pages are all fetched.
+
+Each JPEG in a folder becomes a record, with the time, position and caption
+that it holds, and a thumbnail.
 
 Columns with usual names are found without flags, and the choices are printed.
 Other columns are kept as properties, and their text is searched.
@@ -134,7 +137,7 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	if o.load.Bulk {
 		o.Scanning = func(size int64) func(int64) { return logScanning(errOut, size) }
 	}
-	im, err := o.open(ctx, path)
+	im, err := o.open(ctx, path, errOut)
 	if err != nil {
 		return printableError{err}
 	}

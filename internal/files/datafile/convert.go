@@ -76,6 +76,9 @@ func (c *converter) convert(r *Row) (f Feature) {
 		f.servedAs = f.ID
 		f.Collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
 	} else if f.Err = c.readID(&f); f.Err == nil {
+		if f.Err = c.faults[r.Line]; f.Err != nil {
+			return f
+		}
 		c.dropNaN()
 		c.item.resolveLinks(c.Fetched.PageAt(r.Line))
 		f.Err = cmp.Or(c.item.checkEmbargo(), c.writeRest(&f, r))
@@ -133,7 +136,7 @@ func (c *converter) writeRest(f *Feature, r *Row) error {
 			b = appendJSON(appendKey(b, m.name), m.json)
 		}
 	}
-	b = append(b, `,"properties":{"datetime":`...)
+	b = append(c.appendAssets(b), `,"properties":{"datetime":`...)
 	if times.values[0] == "" {
 		b = append(b, "null"...)
 	} else {

@@ -50,6 +50,8 @@ type File struct {
 	namesColumns bool
 	// worksheet is set if the text is a sheet of a workbook.
 	worksheet *spreadsheet.Worksheet
+	// faults says, by line, why a photograph could not be read.
+	faults map[int]error
 	// survey reads the whole file once, the first time that a value has two readings.
 	survey func() *evidence
 	// turns says, by line, which moment a local time means that clocks showed twice.

@@ -28,6 +28,9 @@ func (im *File) IsBeingWritten() bool { return im.original != nil && openForWrit
 // IsUncutSheet holds for a sheet that does not end where spreadsheets cut a longer table.
 func (im *File) IsUncutSheet() bool { return im.worksheet != nil && !im.worksheet.Full() }
 
+// IsFolder holds for photographs, whose list cannot have been cut short.
+func (im *File) IsFolder() bool { return im.faults != nil }
+
 // Content returns the file's bytes, once unpacked.
 func (im *File) Content() io.Reader { return io.NewSectionReader(im.file, 0, im.size) }
 

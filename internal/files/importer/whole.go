@@ -98,12 +98,12 @@ func (p *plan) doubt() error {
 	return nil
 }
 
-// showsItsEnd holds for a sheet that is not full, and for JSON whose records are all in one list, or in one for each page that was
+// showsItsEnd holds for a folder, for a sheet that is not full, and for JSON whose records are all in one list, or in one for each page that was
 // fetched. Neither is valid once it is cut. It also holds for as many rows as their server has said that it has.
 func (p *plan) showsItsEnd() bool {
 	s := p.rows.Summary
 	closed := p.last.row.Ordinal == s.Records+s.Bad || p.last.row.Ordinal > 0 && p.Fetched.Pages > 1
-	return p.IsUncutSheet() || closed && s.Strange == "" || p.Fetched.Total == s.Records+s.Bad
+	return p.IsUncutSheet() || p.IsFolder() || closed && s.Strange == "" || p.Fetched.Total == s.Records+s.Bad
 }
 
 // isTakenAsUncut holds if the user or the file answers for its end.

@@ -23,6 +23,8 @@ type Page struct {
 	Groupings []bucket.Grouping
 	// Window, if not nil, leaves out the records that did not change in it. Only the machines of one archive send it.
 	Window *Window
+	// Brief lets an owner send each record as record.WithoutThumbnail leaves it. One of 0.5.0 sends them whole.
+	Brief bool
 }
 
 // Rank is the plain meaning of a record's rank, which indexes must agree with.
@@ -61,6 +63,7 @@ const (
 	tagFine         = 12*wire.Field | wire.Number                 // goes with a basis. 0.5.0 leaves it out to go on from a cursor of 0.4.0
 	tagStrict       = 13*wire.Field | wire.Number | wire.Required // 0.5.0 sends it, and it means nothing
 	tagAfterRest    = 14*wire.Field | wire.Number
+	tagBrief        = 15*wire.Field | wire.Number
 )
 
 // Append appends p for ParsePage.
@@ -87,7 +90,7 @@ func (p *Page) Append(dst []byte) []byte {
 	if p.Floor != nil {
 		dst = wire.AppendInt(dst, tagFloor, *p.Floor)
 	}
-	return dst
+	return wire.AppendFlag(dst, tagBrief, p.Brief)
 }
 
 // ParsePage reads what Page.Append wrote. The error is wire.ErrUnsupported for an order that this build lacks.
@@ -119,6 +122,8 @@ func ParsePage(data []byte) (p Page, err error) {
 			after().Rest = int32(f.Int())
 		case tagFine:
 			fine = f.Flag()
+		case tagBrief:
+			p.Brief = f.Flag()
 		case tagStrict:
 		case tagAfterArchive:
 			after().Archive = string(f.Blob())

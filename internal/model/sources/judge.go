@@ -82,7 +82,8 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		marks = append([]string{record.SourceProperty, record.TextProperty}, Marks...)
 	}
 	was, is := served(stored), served(rec.JSON)
-	isMark := func(name string) bool { return slices.Contains(marks, name) }
+	onlyLinked := was.Get("assets").Raw == "{}" && assetsRepeatColumns(is) // as after an import that made no assets of them
+	isMark := func(name string) bool { return slices.Contains(marks, name) || !own && onlyLinked && name == "assets" }
 	switch equal := sameJSON(was, is, isMark); {
 	case equal && own:
 		return Unchanged
@@ -101,7 +102,7 @@ func Judge(stored []byte, rec *record.Record, intent Intent) Verdict {
 		return !intent.KeepAll && a.Type == gjson.Number && b.Type == gjson.String && a.Raw == b.Str
 	}
 	isFree := func(name string) bool {
-		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty) || retyped(name)
+		return isMark(name) || IsAccess(name) || remade && (name == "description" || name == record.TextProperty) || retyped(name) || onlyLinked && name == "assets"
 	}
 	if !sameJSON(was, is, isFree) || intent.KeepAll && isLaxer(Own(rec.JSON), Own(stored)) ||
 		intent.Rival != nil && isLaxer(SettingOf(rec.JSON), SettingOf(stored)) {
@@ -134,6 +135,16 @@ func repeatsColumns(rec gjson.Result) bool {
 			return false
 		}
 		rest = strings.TrimPrefix(rest[longest:], "\n\n")
+	}
+	return true
+}
+
+// assetsRepeatColumns reports whether each of a record's assets only repeats the property of its name.
+func assetsRepeatColumns(rec gjson.Result) bool {
+	for name, asset := range rec.Get("assets").ForEach {
+		if asset.Get("href").Str != strings.TrimSpace(rec.Get("properties."+gjson.Escape(name.Str)).Str) {
+			return false
+		}
 	}
 	return true
 }

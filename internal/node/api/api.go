@@ -150,6 +150,8 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/items/{id...}": {
 			"GET": s.forSearchers(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},
+		"/collections/{archive}/thumbnails/{id...}": {"GET": s.forSearchers(s.thumbnail)},
+
 		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
 		"/map/{file...}":      {"GET": read(s.mapPage)},
 		"/sign-out":           {"GET": signOut},

@@ -125,6 +125,9 @@ func (s *search) appendPage(b []byte, result *planner.Result) []byte {
 
 func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
 	start := len(b)
+	if !s.thumbnails {
+		hit.Body = record.WithThumbnailAddress(hit.Body, hit.Archive, hit.ID, base)
+	}
 	b = record.AppendItem(b, hit.Body, hit.Archive, hit.ID, base)
 	if s.fields != nil {
 		b = s.fields.appendRecord(b[:start], gjson.ParseBytes(b[start:]))

@@ -17,6 +17,15 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if s.isGDAL(r) || mayBeGDAL(r) && namesQGIS(r) {
 		return errGDALByID
 	}
+	return s.sendOne(w, r, geoJSONType, func(hit planner.Hit) ([]byte, error) {
+		w.Header().Set("ETag", record.ETag(hit.Body))
+		w.Header().Add("Vary", "Prefer")
+		return itemFor(r, hit.Body, hit.Archive, hit.ID), nil
+	})
+}
+
+// sendOne replies with what render makes of the record that a request's path names.
+func (s *server) sendOne(w http.ResponseWriter, r *http.Request, contentType string, render func(planner.Hit) ([]byte, error)) error {
 	received := port.ReceiptOf(r)
 	p, err := urlParams(r.URL)
 	if err != nil {
@@ -42,11 +51,13 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("ETag", record.ETag(hit.Body))
-	body := record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r))
+	body, err := render(hit)
+	if err != nil {
+		return err
+	}
 	held.Cover([]planner.Hit{hit})
 	// It is not compressed, since the ETag is that of these bytes.
-	sendSlowly(w, req.Memory, func() { port.SendRecords(w, r, held, func() { send(w, http.StatusOK, geoJSONType, body) }) })
+	sendSlowly(w, req.Memory, func() { port.SendRecords(w, r, held, func() { send(w, http.StatusOK, contentType, body) }) })
 	return nil
 }
 

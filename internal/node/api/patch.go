@@ -79,6 +79,9 @@ func (s *server) patched(snap *store.Snapshot, id string, patch gjson.Result, wa
 		return store.Op{Kind: store.Delete, ID: id, If: func([]byte) bool { return false }}, nil
 	}
 	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(record.Mended(old)), patch), id, parseRewritten)
+	if err == nil {
+		err = s.keepThumbnail(&op, old)
+	}
 	if err != nil {
 		return op, err
 	}

@@ -15,11 +15,11 @@ import (
 
 const respondAsync = "respond-async"
 
-// prefersAsync reports whether a request has that preference (RFC 7240).
-func prefersAsync(r *http.Request) bool {
+// prefers reports whether a request has a preference (RFC 7240).
+func prefers(r *http.Request, wanted string) bool {
 	for _, list := range r.Header["Prefer"] {
 		for preference := range strings.SplitSeq(list, ",") {
-			if name, _, _ := strings.Cut(preference, ";"); strings.EqualFold(strings.TrimSpace(name), respondAsync) {
+			if name, _, _ := strings.Cut(preference, ";"); strings.EqualFold(strings.TrimSpace(name), wanted) {
 				return true
 			}
 		}
@@ -48,7 +48,7 @@ type receiptKey struct{}
 
 // withQueue lets a request's writes be queued, if its client allows that.
 func withQueue(w http.ResponseWriter, r *http.Request) (http.ResponseWriter, *http.Request) {
-	if !prefersAsync(r) {
+	if !prefers(r, respondAsync) {
 		return w, r
 	}
 	reply := &receipt{ResponseWriter: w, request: r}

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/schema"
 	"tidewater/internal/model/snippet"
 	"tidewater/internal/model/thesaurus"
 	"tidewater/internal/node/permit"
@@ -35,6 +36,7 @@ type search struct {
 	expanded    map[string][]string // nil unless synonyms are wanted
 	received    arrival.Receipt
 	forGDAL     bool
+	thumbnails  bool          // are wanted in place of their addresses
 	cursor      string        // of a request for changes, as it was given
 	alliance    roster.Digest // whose cursors those are
 	ends        []int         // of the hits in the part of the page that was made last
@@ -184,6 +186,8 @@ func parseSearch(r *http.Request, chain *roster.Chain, t *thesaurus.Thesaurus, b
 	if s.Page, err = p.page(s.Query, s.Archives, s.synonymsHash()); err != nil {
 		return nil, err
 	}
+	s.thumbnails = prefers(r, schema.InlineThumbnails)
+	s.Page.Brief = !s.thumbnails && s.Since == nil // changes always come whole
 	if highlight, err := p.flag("highlight"); err != nil {
 		return nil, err
 	} else if highlight {

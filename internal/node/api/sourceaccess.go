@@ -50,12 +50,14 @@ func (s *server) wholeRecords(ops []store.Op) batch {
 	for i := range ops {
 		ops[i].Uncovers = sources.Uncovers
 	}
-	if !slices.ContainsFunc(ops, func(op store.Op) bool { return op.Record.HasMarks || op.Record.Source() != "" }) {
+	if !slices.ContainsFunc(ops, func(op store.Op) bool {
+		return op.Record.HasMarks || op.Record.Source() != "" || s.namesOwnThumbnail(op)
+	}) {
 		return batch{ids: idsOf(ops), ops: ops}
 	}
 	return batch{ids: idsOf(ops), plan: func(snap *store.Snapshot) ([]store.Op, error) {
-		if allPublic(snap, ops) {
-			return ops, nil
+		if err := s.keepThumbnails(snap, ops); err != nil || allPublic(snap, ops) {
+			return ops, err
 		}
 		if err := settleAccess(snap, ops, sources.Write.Replaced); err != nil {
 			return nil, err

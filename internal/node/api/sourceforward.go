@@ -143,6 +143,9 @@ func (f *forwarded) plan(snap *store.Snapshot) (ops []store.Op, err error) {
 
 // planWrites returns the ops of an import, and the ids whose records those would change.
 func (f *forwarded) planWrites(snap *store.Snapshot) (ops []store.Op, changing []string, _ error) {
+	if err := f.server.keepThumbnails(snap, f.rows); err != nil {
+		return nil, nil, err
+	}
 	if err := restrictForwarded(snap, f.Source, f.rows); err != nil {
 		return nil, nil, err
 	}

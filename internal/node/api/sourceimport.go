@@ -41,6 +41,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	}
 	var result sources.Imported
 	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
+		if err := s.keepThumbnails(snap, rows); err != nil {
+			return nil, err
+		}
 		var rival *sources.Rival
 		if len(rows) > 0 {
 			if rival, err = s.rivalOf(snap, rows, since); err != nil {

@@ -29,7 +29,7 @@ func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int
 	if w.Header().Set("ETag", record.ETag(rec.JSON)); status == http.StatusCreated {
 		w.Header().Set("Location", collectionURL(baseURL(r), s.cfg.Archive)+"/items/"+record.EscapeID(rec.ID))
 	}
-	body, account := record.AppendItem(nil, rec.JSON, s.cfg.Archive, rec.ID, baseURL(r)), s.transit.Open()
+	body, account := itemFor(r, rec.JSON, s.cfg.Archive, rec.ID), s.transit.Open()
 	defer account.Release()
 	if !account.Take(len(body) + len(rec.JSON)) { // it is too late to refuse
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(memory.Patience))

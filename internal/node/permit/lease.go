@@ -52,6 +52,7 @@ type Lease struct {
 	budget   *memory.Budget
 	log      *slog.Logger
 	hasToken bool          // as in its first search
+	brief    bool          // likewise, so that ETags are of the same bodies
 	atHome   bool          // that was answered under the node's home lease
 	deadline time.Duration // of each such search
 	searched time.Time     // when the first began
@@ -89,7 +90,7 @@ func (l *Lease) Start(received arrival.Receipt, req *planner.Request) {
 		req.Deadline = min(req.Deadline, longestFarSearch)
 	}
 	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
-	l.asked, l.expires, l.hasToken = l.searched, countFrom(received, req), req.HasToken
+	l.asked, l.expires, l.hasToken, l.brief = l.searched, countFrom(received, req), req.HasToken, req.Page.Brief
 }
 
 // Search runs the first search.
@@ -233,7 +234,7 @@ func (l *Lease) reread(archive string, hits []planner.Hit, expires time.Time, un
 	}
 	req := planner.Request{
 		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}}, Undeleted: undeleted, ETags: true,
-		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.budget.Open(), HasToken: l.hasToken,
+		Page: query.Page{Limit: len(ids), Brief: l.brief}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.budget.Open(), HasToken: l.hasToken,
 	}
 	defer req.Memory.Release()
 	if l.atHome {

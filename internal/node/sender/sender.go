@@ -123,7 +123,7 @@ func whole(page *client.Page) error {
 }
 
 func (s *Sender) read(ctx context.Context, cursor string) (*client.Changes, error) {
-	page, err := s.Own.Changes(ctx, s.own(), cursor)
+	page, err := s.Own.WithThumbnails().Changes(ctx, s.own(), cursor)
 	if _, forgotten := errors.AsType[*schema.Forgotten](err); forgotten {
 		return nil, lost("this node cannot tell what has changed since it last forwarded: it was restored or purged, or has lost data")
 	}
@@ -194,7 +194,7 @@ func (s *Sender) stillCurrent(ctx context.Context, changes []change) (current []
 		for _, c := range part {
 			search.IDs = append(search.IDs, c.ID)
 		}
-		page, err := s.Own.Search(ctx, search)
+		page, err := s.Own.WithThumbnails().Search(ctx, search)
 		if err != nil {
 			return nil, err
 		}

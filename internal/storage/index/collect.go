@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/wire"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 )
 
 // noRank is below every rank, and unlike the least int64 it can be negated.
@@ -125,7 +126,7 @@ func (c *collector) sink(i int) {
 }
 
 // page gives r the hits in order, and says whether any match comes after them.
-func (c *collector) page(r *Result, f Fetch) {
+func (c *collector) page(r *Result, f Fetch, brief bool) {
 	for _, m := range c.best {
 		c.parts[m.part].warmRow(m.doc)
 	}
@@ -142,7 +143,9 @@ func (c *collector) page(r *Result, f Fetch) {
 	}
 	for i := 0; i < min(f.Hits, len(r.Hits)) && len(r.text) < f.Bytes; i++ {
 		hit, start := &r.Hits[i], len(r.text)
-		r.text = c.parts[hit.Part].appendBody(r.text, hit.Doc)
+		if r.text = c.parts[hit.Part].appendBody(r.text, hit.Doc); brief {
+			r.text = append(r.text[:start], record.WithoutThumbnail(r.text[start:])...)
+		}
 		hit.Body = slices.Clip(r.text[start:])
 	}
 	r.More = len(c.best) == c.size

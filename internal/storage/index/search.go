@@ -151,7 +151,7 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	if err := s.gatherHelp(); err != nil {
 		return err
 	}
-	s.top.page(r, f)
+	s.top.page(r, f, p.Brief)
 	if s.counting {
 		r.Count = s.count
 	}

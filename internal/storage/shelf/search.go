@@ -307,6 +307,9 @@ func (s *search) fetchBodies(f index.Fetch, parts []index.Part) (err error) {
 		if err != nil {
 			return err
 		}
+		if s.page.Brief {
+			hits[i].Body = record.WithoutThumbnail(hits[i].Body)
+		}
 		bytes += len(hits[i].Body)
 	}
 	return nil

@@ -252,6 +252,13 @@ export const places = () => request<FeatureCollection<Geometry | null> | Feature
 export const queryables = async (): Promise<string[]> =>
   Object.keys((await request<{ properties: object }>("../queryables")).properties);
 
+/** Where this node serves the picture that a record holds. Any other thumbnail is a link, which the page does not fetch. */
+export function thumbnailURL({ collection, id, assets }: Item): string | undefined {
+  const href = (assets as { thumbnail?: { href?: unknown } } | undefined)?.thumbnail?.href;
+  const path = `/collections/${encodeURIComponent(collection)}/thumbnails/`;
+  return typeof href === "string" && href.includes(path) ? urlOf(`..${path}${encodeURIComponent(id)}`) : undefined;
+}
+
 export function itemURL({ collection, id }: Item): string {
   // A browser takes these two ids for steps in the path, however they are escaped.
   if (id === "." || id === "..") return urlOf(`../search?${new URLSearchParams({ collections: collection, ids: id })}`);

@@ -1,6 +1,6 @@
 // One page of records, in the list and on the map.
 import type { LatLng } from "leaflet";
-import { type About, type Item, itemURL } from "./api";
+import { type About, type Item, itemURL, thumbnailURL } from "./api";
 import { byId, type Child, colour, fill, h, painted } from "./dom";
 import { day } from "./format";
 import { frame, map } from "./map";
@@ -45,6 +45,14 @@ function restrictions({ properties }: Item): string[] {
   ];
 }
 
+function picture(item: Item): Child {
+  const src = thumbnailURL(item);
+  if (!src) return undefined;
+  const image = h("img", { loading: "lazy", alt: "", src }); // the title and the caption are beside it
+  image.onerror = () => (image.alt = "No picture came");
+  return image;
+}
+
 function summary(item: Item, about: About): HTMLElement {
   const { instruments, keywords } = item.properties;
   const snippet = item.properties[snippetProperty] as Snippet | undefined;
@@ -52,6 +60,7 @@ function summary(item: Item, about: About): HTMLElement {
   return h(
     "summary",
     "",
+    picture(item),
     h("span", "title", ...inContext(titleOf(item), snippet?.title_marks ?? [])),
     h("span", "description", ...context(item, snippet)),
     h("span", "restrictions", ...restrictions(item).map((tag) => h("span", "tag", tag))),
@@ -113,6 +122,13 @@ const highlight = new Overlay();
 const list = byId("records");
 let opened: Item | undefined;
 
+const gallery = byId("gallery");
+const isGallery = (): boolean => gallery.ariaPressed === "true" && !gallery.hidden;
+gallery.onclick = () => {
+  gallery.ariaPressed = String(!isGallery());
+  list.classList.toggle("gallery", isGallery());
+};
+
 function point(item: Item | undefined): void {
   const style = { color: colour("ink"), weight: 3, fillOpacity: 0.15 };
   highlight.show(item?.geometry ? [{ geometry: item.geometry, style }] : []);
@@ -150,6 +166,8 @@ export function showRecords(items: Item[], about?: Map<string, About | undefined
     list.append(...more.map((details) => h("li", "", details)));
   };
   fill(list);
+  gallery.hidden = !items.some(thumbnailURL);
+  list.classList.toggle("gallery", isGallery());
   listUpTo(firstRows);
   shown = items;
   void painted().then(() => shown === items && listUpTo(items.length));

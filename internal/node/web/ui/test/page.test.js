@@ -98,6 +98,35 @@ scenario("outranked archives are not shown as missing", async (page) => {
   assert.equal(await page.locator("#funnel strong").count(), 0);
 });
 
+scenario("a thumbnail is shown in the list and in the gallery, and no other host's is fetched", async (page) => {
+  const jpeg = (await page.screenshot({ type: "jpeg", clip: { x: 0, y: 0, width: 40, height: 30 } })).toString(
+    "base64",
+  );
+  const hrefs = {
+    "day 1/held.jpg": `data:image/jpeg;tidewater=thumbnail;base64,${jpeg}`,
+    far: "https://example.org/a.jpg",
+  };
+  const properties = { datetime: "2020-01-01T00:00:00Z", title: "Snapshot" };
+  const lines = Object.entries(hrefs).map(([id, href]) => ({
+    type: "Feature",
+    id,
+    properties,
+    assets: { thumbnail: { href } },
+  }));
+  await write(0, "POST", "bulk", lines.map((line) => JSON.stringify(line)).join("\n"));
+  await open(page, { q: "snapshot" });
+  await shows(page, "#tally", "1–2 of 2");
+  await page.waitForFunction(() => document.querySelector("#records")?.querySelector("img")?.naturalWidth === 40);
+  assert.equal(await page.locator("#records img").count(), 1);
+  await page.getByRole("button", { name: "Gallery" }).click();
+  const [left, right] = await Promise.all([0, 1].map((i) => page.locator("#records li").nth(i).boundingBox()));
+  assert.equal(left?.y, right?.y);
+  for (const id of Object.keys(hrefs)) await write(0, "DELETE", `items/${encodeURIComponent(id)}`);
+  await open(page, { q: "reef" });
+  await shows(page, "#records", "Reef");
+  assert(await page.locator("#gallery").isHidden());
+});
+
 scenario("words, a place, dates and a tag narrow a search", async (page) => {
   await page.goto("/");
   await page.locator(".leaflet-tile-loaded").first().waitFor();

@@ -1,0 +1,219 @@
+// Package photo makes records of JPEG photographs, from their EXIF, XMP and IPTC, each with a thumbnail.
+package photo
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"tidewater/internal/base/bug"
+	"tidewater/internal/model/record"
+)
+
+// Limits on one picture. Files and decoded pictures each have a budget that all the workers share.
+const (
+	maxFile    = 128 << 20
+	maxDecoded = 384 << 20
+)
+
+// Folder is the photographs in a folder and those below it, or a single one.
+type Folder struct {
+	// Names are their paths within it, with forward slashes, in order.
+	Names []string
+	// Others counts the files that are not named as JPEGs.
+	Others int
+
+	dir string
+}
+
+// IsAt reports whether a path is that of a folder, or is named as a JPEG.
+func IsAt(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (info.IsDir() || isJPEG(path))
+}
+
+func isJPEG(name string) bool {
+	extension := strings.ToLower(filepath.Ext(name))
+	return extension == ".jpg" || extension == ".jpeg"
+}
+
+// List passes over names that begin with a dot. It fails if any part cannot be listed, since a sync would delete its records.
+func List(path string) (*Folder, error) {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return &Folder{dir: filepath.Dir(path), Names: []string{filepath.Base(path)}}, nil
+	}
+	f := &Folder{dir: path}
+	root := path + string(filepath.Separator) // which follows a link
+	err := filepath.WalkDir(root, func(at string, entry fs.DirEntry, err error) error {
+		switch hidden := at != root && strings.HasPrefix(filepath.Base(at), "."); {
+		case hidden && entry.IsDir():
+			return fs.SkipDir
+		case err != nil, hidden, entry.IsDir():
+		case isJPEG(at):
+			at, err = filepath.Rel(root, at)
+			f.Names = append(f.Names, filepath.ToSlash(at))
+		default:
+			f.Others++
+		}
+		return err
+	})
+	if err == nil && len(f.Names) == 0 {
+		err = fmt.Errorf("%s has no file named .jpg or .jpeg; to import a table in it, name that file", path)
+	}
+	return f, err
+}
+
+// Options say how photographs are read.
+type Options struct {
+	// Zoned says that the user has named the zone of the cameras' clocks, and Undated that a photograph needs no time.
+	Zoned, Undated bool
+	// Progress is told how many are done.
+	Progress func(int)
+}
+
+// Write writes one Feature a line, for each of the Names. One that could not be read has only its id, and has its cause in faults, by line.
+func (f *Folder) Write(ctx context.Context, w io.Writer, o Options) (faults map[int]error, _ error) {
+	type result struct {
+		feature feature
+		fault   error
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	r := reader{Options: o, files: semaphore.NewWeighted(maxFile), decoded: semaphore.NewWeighted(maxDecoded)}
+	results := make(chan chan result, 2*runtime.GOMAXPROCS(0)) // in order, and so many ahead
+	group.Go(func() error {
+		defer close(results)
+		for _, name := range f.Names {
+			done := make(chan result, 1)
+			select {
+			case results <- done:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			group.Go(func() error {
+				feature, fault := r.read(ctx, f.dir, name)
+				done <- result{feature, fault}
+				return nil
+			})
+		}
+		return nil
+	})
+	faults = map[int]error{}
+	group.Go(func() error {
+		lines, line := json.NewEncoder(w), 0
+		lines.SetEscapeHTML(false)
+		for done := range results {
+			result := <-done
+			if line++; result.fault != nil {
+				faults[line], result.feature = result.fault, feature{Type: "Feature", ID: f.Names[line-1]}
+			}
+			if err := errors.Join(ctx.Err(), lines.Encode(result.feature)); err != nil {
+				return err
+			}
+			o.Progress(line)
+		}
+		return nil
+	})
+	return faults, group.Wait()
+}
+
+type feature struct {
+	Type       string           `json:"type"`
+	ID         string           `json:"id"`
+	Geometry   *point           `json:"geometry"`
+	Assets     map[string]asset `json:"assets,omitempty"`
+	Properties properties       `json:"properties"`
+}
+
+type point struct {
+	Type        string     `json:"type"`
+	Coordinates [2]float64 `json:"coordinates"`
+}
+
+type asset struct {
+	Href  string   `json:"href"`
+	Type  string   `json:"type"`
+	Roles []string `json:"roles"`
+}
+
+type properties struct {
+	Datetime    *string  `json:"datetime"`
+	Title       string   `json:"title,omitempty"`
+	Description string   `json:"description,omitempty"`
+	Keywords    []string `json:"keywords,omitempty"`
+	Instruments []string `json:"instruments,omitempty"`
+}
+
+type reader struct {
+	Options
+	files, decoded *semaphore.Weighted // bytes of memory, taken in that order
+}
+
+func (r *reader) read(ctx context.Context, dir, name string) (_ feature, err error) {
+	defer bug.Contain(&err)
+	path := filepath.Join(dir, filepath.FromSlash(name))
+	info, err := os.Stat(path)
+	switch {
+	case err != nil:
+		return feature{}, err
+	case !utf8.ValidString(name):
+		return feature{}, errors.New("its name is not UTF-8, and so can be no id")
+	case !info.Mode().IsRegular():
+		return feature{}, errors.New("it is not a plain file")
+	case info.Size() > maxFile:
+		return feature{}, fmt.Errorf("the file is larger than %d MiB", maxFile>>20)
+	}
+	if err := r.files.Acquire(ctx, info.Size()); err != nil {
+		return feature{}, err
+	}
+	defer r.files.Release(info.Size())
+	file, err := readUpTo(path, info.Size())
+	if err != nil {
+		return feature{}, err
+	}
+	return r.describe(ctx, name, file)
+}
+
+func readUpTo(path string, size int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	file := make([]byte, size)
+	_, err = io.ReadFull(f, file)
+	return file, err
+}
+
+func (r *reader) describe(ctx context.Context, name string, file []byte) (feature, error) {
+	if !bytes.HasPrefix(file, []byte{0xff, startOfImage}) {
+		return feature{}, errors.New("it is not a JPEG")
+	}
+	small, err := shrink(ctx, file, r.decoded)
+	if err != nil {
+		return feature{}, err
+	}
+	tags, err := readTags(file)
+	if err != nil {
+		return feature{}, fmt.Errorf("its EXIF, XMP or IPTC is damaged: %w", err)
+	}
+	f := feature{Type: "Feature", ID: name, Properties: tags.properties(name, r.Zoned)}
+	if f.Properties.Datetime == nil && !r.Undated {
+		return f, errors.New("it does not say when it was taken; --undated gives such photographs a time")
+	}
+	f.Geometry = tags.position()
+	thumbnail, err := encode(upright(small, tags.orientation()))
+	f.Assets = map[string]asset{"thumbnail": {record.ThumbnailHref(thumbnail), record.ThumbnailType, []string{"thumbnail"}}}
+	return f, err
+}
