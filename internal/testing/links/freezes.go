@@ -58,3 +58,19 @@ func (f *Freezes) Next(now time.Duration) (from, until time.Duration) {
 	}
 	return begins + max(f.from, 0), begins + f.until
 }
+
+// holds returns the times at which a machine's packets wait. A Noisy one carries them in a program that halts too.
+func (w *World) holds(machine int) Freezes {
+	if m := &w.Machines[machine]; m.Health == Noisy {
+		return Freezes{world: w, health: Noisy, stolen: m.Stolen, rand: w.rand(machine, forHolds)}
+	}
+	return Freezes{world: w}
+}
+
+// after returns the first time, from now on, that is in no freeze.
+func (f *Freezes) after(now time.Duration) time.Duration {
+	if from, until := f.Next(now); from <= now {
+		return until
+	}
+	return now
+}

@@ -24,6 +24,7 @@ type Line struct {
 	number   int
 	rand     *rand.Rand
 	phase    time.Duration // of its handovers
+	holds    Freezes
 	up, down queue
 	reaches  []time.Duration // when the last packet for each machine gets there: a path keeps its order
 	entered  time.Duration   // likewise for the last packet that came in
@@ -48,7 +49,7 @@ type queue time.Duration
 func (w *World) Line(machine int) *Line {
 	return &Line{
 		world: w, machine: &w.Machines[machine], number: machine, rand: w.rand(machine, forPackets), reaches: make([]time.Duration, len(w.Machines)),
-		phase: time.Duration(w.uniform(machine, forPhase, 0) * float64(handoverEvery)),
+		phase: time.Duration(w.uniform(machine, forPhase, 0) * float64(handoverEvery)), holds: w.holds(machine),
 	}
 }
 
@@ -76,6 +77,7 @@ func (l *Line) carry(now time.Duration, size int, q *queue, rate float64, count 
 	if now < l.world.From {
 		return now, true
 	}
+	now = l.holds.after(now)
 	if at = now; rate > 0 {
 		if time.Duration(*q)-now > m.Buffer {
 			count.Dropped++

@@ -22,9 +22,11 @@ const Usage = `Links are a kind, and then any changes, with commas between them.
   nat=60       this percentage of the nodes cannot be dialled, whatever their lines
   nat-idle=5m  idle mappings last this long, in place of 30s
   healthy      no slow or stalling machine
-  noisy        every machine halts often, for 15% of its time on average and a few for 60%, as virtual ones do
+  noisy        every machine halts often, for 15% of its time on average and a few for 60%, as virtual ones do; at other
+               times it holds up its packets for as long
   slower=4     work takes this many times as long
   lossless     packets are lost only at full queues
+  loss=0.1     each line loses this percentage more, each way
   unlimited    no limit on any line's rate
   cut=8        every rate is divided by this
   fast=30      this many of the largest archives have at least 100 Mbit/s each way
@@ -38,7 +40,7 @@ type Profile struct {
 	closed                                      float64 // the share of nodes that cannot be dialled, or negative for each line's own
 	natIdle                                     time.Duration
 	healthy, noisy, lossless, unlimited, ashore bool
-	cut, slower                                 float64
+	cut, slower, loss                           float64
 	fast                                        int
 }
 
@@ -51,7 +53,7 @@ func Parse(text string) (Profile, error) {
 	}
 	for _, word := range words[1:] {
 		if !p.change(word) {
-			return p, fmt.Errorf("%q is no change to links; there are open, nat=PERCENT, nat-idle=TIME, healthy, noisy, slower=FACTOR, lossless, unlimited, cut=FACTOR, fast=COUNT and ashore", word)
+			return p, fmt.Errorf("%q is no change to links; there are open, nat=PERCENT, nat-idle=TIME, healthy, noisy, slower=FACTOR, lossless, loss=PERCENT, unlimited, cut=FACTOR, fast=COUNT and ashore", word)
 		}
 	}
 	return p, nil
@@ -71,6 +73,9 @@ func (p *Profile) change(word string) (known bool) {
 	case "nat":
 		p.closed = number / 100
 		return err == nil && number >= 0 && number <= 100
+	case "loss":
+		p.loss = number / 100
+		return err == nil && number >= 0 && number <= 50
 	case "nat-idle":
 		p.natIdle, err = time.ParseDuration(value)
 		return err == nil && p.natIdle > 0

@@ -61,6 +61,7 @@ const (
 	forBursts
 	forDetours
 	forNoise
+	forHolds
 )
 
 // World places the members of an alliance. bySize has their numbers, from 0 up, with the largest archive first.
@@ -102,6 +103,7 @@ func (p Profile) changed(m Machine) Machine {
 	if p.lossless {
 		m.Loss, m.BurstLoss, m.Handovers = 0, 0, false
 	}
+	m.Loss += p.loss
 	return m
 }
 
