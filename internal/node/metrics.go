@@ -223,4 +223,7 @@ func (s exposition) links(links link.Stats) {
 	for _, sent := range links.Sent {
 		s.counter(fmt.Sprintf("link_sent_bytes_total{purpose=%q}", sent.Purpose), sent.Bytes)
 	}
+	for _, sent := range links.Sent {
+		s.counter(fmt.Sprintf("link_sent_packets_total{purpose=%q}", sent.Purpose), sent.Packets)
+	}
 }

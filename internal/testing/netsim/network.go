@@ -49,8 +49,8 @@ type Host struct {
 	DropsDatagrams bool
 	// DropsSegments is the same for TCP.
 	DropsSegments bool
-	// Sent is the bytes of its packets, with their headers, by use.
-	Sent [Uses]int64
+	// Sent is the bytes of its packets, with their headers, by use, and Packets their number.
+	Sent, Packets [Uses]int64
 
 	network   *Network
 	number    int
@@ -126,6 +126,7 @@ func (h *Host) recycle(p *packet) {
 func (h *Host) send(p *packet, use Use, port uint16, to netip.AddrPort) {
 	n, now := h.network, h.timeline.Now()
 	h.Sent[use] += int64(p.size)
+	h.Packets[use]++
 	machine, ok := n.world.At(to.Addr())
 	if ok && machine == h.number { // no line is on the way
 		p.host, p.from, p.to = h, netip.AddrPortFrom(to.Addr(), port), to

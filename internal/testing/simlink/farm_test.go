@@ -31,8 +31,9 @@ type farm struct {
 	chain   *roster.Chain
 	members int
 	tenants []*tenant // the nodes, and then their mirrors
-	// starved says that the watched server's processes stand still for half of the time.
+	// starved says that the watched server's processes stand still for half of the time, in spells of halt.
 	starved bool
+	halt    time.Duration
 }
 
 // tenant is a process that makes searches, writes and gossip of the real sizes, and no more of them when they fail but for one hedge.
@@ -56,7 +57,7 @@ func newFarm(t *testing.T, members int, seed uint64) *farm {
 	servers, random := 2*members/perServer, rand.New(rand.NewPCG(seed, 0))
 	profile, _ := links.Parse("sites")
 	lines := profile.World(seed, random.Perm(servers))
-	f := &farm{Engine: lockstep.New(len(lines.Machines), lines.LeastDelay()), members: members}
+	f := &farm{Engine: lockstep.New(len(lines.Machines), lines.LeastDelay()), members: members, halt: 100 * time.Millisecond}
 	f.network = netsim.New(lines, func(server int) netsim.Timeline { return &f.Timelines[server] })
 	f.watched = &f.network.Hosts[0].Tunnel
 	serverOf := func(i int) int { return (i + i/members) % servers }
@@ -124,8 +125,7 @@ func (f *farm) powerOn(t *testing.T) {
 func (p *tenant) Now() time.Duration { return p.farm.Timelines[p.server].Now() }
 
 func (p *tenant) At(at time.Duration, e netsim.Event) {
-	const halt = 100 * time.Millisecond
-	if p.server == 0 && p.farm.starved {
+	if halt := p.farm.halt; p.server == 0 && p.farm.starved {
 		at = max(at, at.Truncate(2*halt)+halt)
 	}
 	p.farm.Timelines[p.server].At(at, lockstep.Func(func() {

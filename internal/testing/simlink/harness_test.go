@@ -110,16 +110,24 @@ func (m *machine) Now() time.Duration                  { return m.world.now }
 func (m *machine) At(at time.Duration, e netsim.Event) { m.world.add(event{at, e, m}) }
 
 func (w *world) start(id int, limits link.Limits) *machine {
+	m := w.startCold(id, limits)
+	m.Start()
+	return m
+}
+
+// startCold starts a machine that dials only for a message.
+func (w *world) startCold(id int, limits link.Limits) *machine {
 	m := &machine{world: w, id: wire.MachineID(id), answers: map[wire.MachineID]int{}}
 	w.machines[id] = m
 	m.sockets.Open(&w.network.Hosts[id], m, rostertest.Public(w.Keys[id]))
 	node := link.Node{
 		Key: w.Keys[id], Chain: w.Chain(vfs.NewMem()), Log: slog.New(slog.DiscardHandler), Limits: limits, Handle: m.handle, LinkDown: func(wire.MachineID) { m.downs++ },
 	}
-	if err := m.sockets.Link(node, rand.New(rand.NewPCG(w.random.Uint64(), 0))); err != nil {
+	core, err := link.New(link.Config{Node: node, Host: host{&m.sockets}, Port: port{m.sockets.kernel}, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0))})
+	if err != nil {
 		w.Fatal(err)
 	}
-	m.Core = m.sockets.Links
+	m.Core, m.sockets.Links = core, core
 	return m
 }
 

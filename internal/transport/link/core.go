@@ -80,6 +80,7 @@ type Core struct {
 	pacer   pacer
 	retries retries
 	replies replies
+	credit  lossCredit
 	awaited atomic.Int64 // open requests
 
 	reach       reach
@@ -89,6 +90,7 @@ type Core struct {
 	standing    atomic.Pointer[standing] // as last announced
 	relayBudget relayBudget
 	surveys     surveyBudget
+	refresher   *alarm
 	alarms      []*alarm
 
 	lag ratelimit.Mean
@@ -104,6 +106,7 @@ type table struct {
 	servers  []*server
 	// neighbours counts the machines at this one's host, with itself.
 	neighbours int
+	hosts      [][]*link // see refresh.go
 }
 
 // OwnID returns the ID of the machine that has key.
@@ -132,6 +135,7 @@ func New(cfg Config) (*Core, error) {
 	m.reach.init(m)
 	m.homes.core, m.homes.alarm = m, m.newAlarm(m.homes.ring)
 	m.herald.core, m.herald.alarm = m, m.newAlarm(m.herald.ring)
+	m.refresher = m.newAlarm(m.refresh)
 	m.standing.Store(&standing{})
 	m.table.Store(&table{})
 	m.SetRoster(r)
@@ -192,7 +196,10 @@ func (m *Core) SetRoster(r *roster.Roster) {
 	}
 	self, _ := r.Machine(m.self)
 	servers, neighbours := m.groupByServer(links, self.Addr())
-	m.table.Store(&table{r, links, roster.IsNoAddr(self.Addr()), servers, neighbours})
+	m.table.Store(&table{r, links, roster.IsNoAddr(self.Addr()), servers, neighbours, hostsToRefresh(links)})
+	if now := m.now(); m.table.Load().hosts != nil {
+		m.refresher.by(now, now+refreshStep)
+	}
 	if old.roster != nil {
 		if was, _ := old.roster.Machine(m.self); stays && was.Addr() != self.Addr() {
 			m.reach.doubt(m.now())

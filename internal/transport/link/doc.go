@@ -17,6 +17,7 @@
 //	session.go, chunk.go, datagram.go, window.go      what the two ends say to each other, and its encryption
 //	request.go, retry.go, reply.go, kept.go           requests and replies as datagrams
 //	parcel.go, pieces.go, route.go, ping.go           how those are cut up, and which way they go
+//	loss.go, refresh.go                               whether paths lose anything, and how idle ones are kept in use
 //	review.go, width.go                               how what is known of a peer and its path is tested again
 //	pacer.go, gauge.go, sounding.go, history.go, noise.go  the queue in front of the uplink, and its rate
 //	reach.go, homes.go                                whether this machine can be dialled, and which relays it uses

@@ -61,8 +61,9 @@ const (
 
 // gauge is guarded by pacer.mu.
 type gauge struct {
-	alarm *alarm // takes a sounding
-	sent  history
+	alarm  *alarm // takes a sounding
+	credit *lossCredit
+	sent   history
 	// found is the rate, or zero. carried is the most that the line has lately carried with no queue.
 	found, carried float64
 	floor          float64       // see leastShare
@@ -75,6 +76,7 @@ type gauge struct {
 	emptyAt        time.Duration // when the last pause for the line's queue ended
 	heldSince      time.Duration // from when all that has left had to wait its turn, or zero
 	uneasy         bool          // the last sounding met a queue, or the one before was lost
+	sure           bool          // the limit has shown itself by more than waits: see presumesRoom
 	blocked        bool          // no pong has come since the least rate failed to bring any
 	burstAt        time.Duration // when the last burst was, or zero
 
@@ -92,7 +94,10 @@ func (g *gauge) judge(now time.Duration, s *sounding) {
 	allowed := g.noise.allowance(now)
 	wait, longest := s.wait-s.took-allowed, min(s.at-g.emptyAt, lookBack)
 	g.uneasy = wait >= queuedWait || lost.last
+	g.sure = g.sure && g.found != 0 || now >= g.noise.trustAt && (lost.last || now < g.noise.undoFrom)
 	switch held := g.heldUp(s); {
+	case g.presumesRoom():
+		g.found, g.cutFor, g.noise.cutAt = 0, 0, 0
 	case held-allowed >= queuedWait && lost.answered > drain*drain && now >= g.noise.undoFrom:
 		g.found, g.cutAt, g.cutFor = g.noise.undo(now, held, g.found), now, 0
 	case s.at <= g.cutAt:
@@ -117,6 +122,10 @@ func (g *gauge) judge(now time.Duration, s *sounding) {
 		g.found = 0
 	}
 }
+
+// presumesRoom reports whether waits are taken for stalls. So they are on a network that loses nothing, until a ping is lost
+// or their steadiness shows a queue that stands.
+func (g *gauge) presumesRoom() bool { return !g.sure && g.credit.lossless() }
 
 // raise takes a rate at which bytes met no queue.
 func (g *gauge) raise(now time.Duration, rate float64) {

@@ -107,7 +107,7 @@ func appendItem(dst, item []byte) []byte {
 // sayLocked sends items.
 func (c *Conn) sayLocked(items []byte) {
 	records := slices.Collect(slices.Chunk(items, MaxRecord))
-	c.link.core.sent.add(forHandshake, 1, len(items)+len(records)*RecordOverhead)
+	c.link.core.sent.add(forHandshake, 1, len(records), len(items)+len(records)*RecordOverhead)
 	if h := c.handshake; c.busy {
 		h.unsent = append(h.unsent, records...)
 	} else if c.cause == nil {

@@ -18,6 +18,9 @@ func (c *Conn) Arrived(waited time.Duration) {
 
 func (m *Core) noteWait(now, waited time.Duration) {
 	m.lag.Add(now, min(max(waited, 0), maxWait))
+	if waited >= minHalt {
+		m.pacer.distrustWaits(now)
+	}
 	if m.halts.note(now, waited) && !m.standing.Load().halting {
 		m.herald.alarm.by(now, now+tellEvery)
 	}

@@ -42,6 +42,8 @@ type link struct {
 	spared atomic.Bool
 	// outlet is that of the connection, unless it is relayed.
 	outlet atomic.Pointer[outlet]
+	// sentAt is when anything last left for the peer. It is written without mu.
+	sentAt atomic.Int64
 	// envelopes limits what is relayed from the peer. relayBudget.mu guards it.
 	envelopes ratelimit.Bucket
 	// unsupported says that the last handshake found no version that both ends speak.

@@ -9,7 +9,7 @@ import (
 // Packets can wait for other reasons than this machine's own queue: its host stops it, or others fill a network that they share.
 // Cuts cure none of that, and would go on until almost nothing leaves. Too low a rate does much more harm than too high a one.
 const (
-	// After a late timer there is no cut for distrust.
+	// After a late timer or a halt there is no cut for distrust.
 	distrust = time.Second
 	// A wait is noise if the line has not been calm within undoAfter of a cut. So it is at under provenShare of a rate at which
 	// the line has been kept busy and calm within provenFor. The cuts are then undone, to undoFactor times where they began.
@@ -48,7 +48,7 @@ func (n *noise) read(now, wait time.Duration) {
 }
 
 // refute forgets all, since the queue is a true one.
-func (n *noise) refute(now time.Duration) { *n = noise{undoFrom: now + undoAfter} }
+func (n *noise) refute(now time.Duration) { *n = noise{trustAt: n.trustAt, undoFrom: now + undoAfter} }
 
 // calm takes a rate at which the pacer was sending all that it could, or zero.
 func (n *noise) calm(now time.Duration, rate float64) {

@@ -95,6 +95,7 @@ type turn struct {
 
 func (p *pacer) init(m *Core) {
 	p.core, p.alarm, p.gauge.alarm = m, m.newAlarm(p.ring), m.newAlarm(p.sound)
+	p.gauge.credit = &m.credit
 	p.rate.Store(m.cfg.Uplink)
 }
 
@@ -135,7 +136,7 @@ func (p *pacer) allowanceLocked(now time.Duration) int {
 
 // spend counts bytes that leave for a peer.
 func (p *pacer) spend(l *link, now time.Duration, bytes int) {
-	if !p.governs(l) {
+	if l.sentAt.Store(int64(now)); !p.governs(l) {
 		return
 	}
 	p.mu.Lock()

@@ -103,13 +103,13 @@ func (s *session) streamLocked(p *parcel, now time.Duration) {
 }
 
 // guardsLocked reports whether redundancy is worth its bytes just now.
-func (s *session) guardsLocked() bool {
-	return s.link.roundTrip() >= farTrip && !s.core.pacer.crowded()
+func (s *session) guardsLocked(now time.Duration) bool {
+	return s.link.roundTrip() >= farTrip && !s.losslessLocked(now) && !s.core.pacer.crowded()
 }
 
 // lossIsDearLocked reports whether pieces need parity, given how much later they could leave and still be of use.
-func (s *session) lossIsDearLocked(spare time.Duration) bool {
-	return s.link.roundTrip() >= dearTrip || spare < 2*s.patienceLocked(1)
+func (s *session) lossIsDearLocked(spare, now time.Duration) bool {
+	return s.link.roundTrip() >= dearTrip || spare < 2*s.patienceLocked(1, now)
 }
 
 // postLocked sends what the pacer has room for, and queues the rest. It reports whether any was queued.
@@ -140,9 +140,9 @@ func (s *session) emitLocked(p *parcel, allowance int, now time.Duration) {
 			b.end()
 			size := len(b.bytes) - b.start
 			if allowance -= size + datagramHeaders; isParity {
-				s.core.sent.add(forParity, 1, size)
+				s.core.sent.add(forParity, 1, 1, size)
 			} else {
-				s.core.sent.add(p.use, int(bit(p.pending.first() >= p.count)), size)
+				s.core.sent.add(p.use, int(bit(p.pending.first() >= p.count)), 1, size)
 			}
 		}
 		ok = s.transmitLocked(b, via, now)

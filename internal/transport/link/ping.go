@@ -28,9 +28,9 @@ type trials struct {
 	unanswered  uint32
 	failures    uint8
 
-	trip   time.Duration // the last reading of the round trip
-	ponged time.Duration // when the last pong came, by any way
-	told   time.Duration // when the peer was last told of a limit of the uplink, or zero
+	trips  [3]time.Duration // the last readings of the round trip, the latest first
+	ponged time.Duration    // when the last pong came, by any way
+	told   time.Duration    // when the peer was last told of a limit of the uplink, or zero
 	least  leastDelay
 }
 
@@ -61,7 +61,8 @@ func (s *session) proveLocked(in *arrival) {
 }
 
 // measureLocked takes a reading of the round trip, since the stream may be too quiet to. The lesser of
-// the last two counts, because a process may be preempted between reading its clock and sending.
+// the last two counts, because a process may be preempted between reading its clock and sending. On a lossless path a long
+// reading is seldom of a queue and often of a stall, so the least of four does.
 // The peer has held the request for some of the time that has passed. One that was paused for AckTimeout does not say for how much longer.
 func (s *session) measureLocked(passed, held, now time.Duration) {
 	if held >= AckTimeout {
@@ -75,8 +76,15 @@ func (s *session) measureLocked(passed, held, now time.Duration) {
 		s.link.spared.Store(false)
 	}
 	trip = min(max(trip, time.Microsecond), AckTimeout)
-	s.conn.setTripLocked(min(trip, cmp.Or(s.trip, s.link.roundTrip())), now)
-	s.trip = trip
+	least, earlier := trip, s.trips[:1]
+	if s.losslessLocked(now) {
+		earlier = s.trips[:]
+	}
+	for _, reading := range earlier {
+		least = min(least, cmp.Or(reading, s.link.roundTrip()))
+	}
+	s.conn.setTripLocked(least, now)
+	s.trips = [...]time.Duration{trip, s.trips[0], s.trips[1]}
 }
 
 func (s *session) receiveOfPath(t chunkType, value []byte, in *arrival) bool {
@@ -100,6 +108,9 @@ func (s *session) receiveOfPath(t chunkType, value []byte, in *arrival) bool {
 	default:
 		if rate, used := r.Int(math.MaxUint32), r.Int(100); r.Err() == nil {
 			s.link.uplink.Store(uint64(newLoad(uint32(rate), uint8(used), in.now)))
+			if rate != 0 { // a notice that the line is no longer poor would otherwise pass for one that it has no limit
+				s.lossyUntil = max(s.lossyUntil, in.now+2*loadEvery)
+			}
 		}
 	}
 	return r.Err() == nil
@@ -115,7 +126,7 @@ func (s *session) takePingLocked(sent time.Duration, in *arrival) {
 		defer batches.Put(b)
 		b.add(pongChunk, nil, pong...)
 		if _, ok := s.out.seal(b, in.now); ok && s.conn.circuit == nil {
-			s.core.sent.add(forTrial, 1, len(b.bytes))
+			s.core.sent.add(forTrial, 1, 1, len(b.bytes))
 			s.core.cfg.Port.Send(s.out.from, in.from, b.datagrams)
 		}
 	default:

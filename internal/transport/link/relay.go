@@ -78,7 +78,7 @@ func (s *session) receiveEnvelope(t chunkType, value []byte, in *arrival) bool {
 	b := newBatch()
 	defer batches.Put(b)
 	b.add(forwardedChunk, datagram)
-	m.sent.add(forRelay, 1, len(b.bytes))
+	m.sent.add(forRelay, 1, 1, len(b.bytes))
 	out.send(b, in.now)
 	return true
 }

@@ -97,7 +97,7 @@ func (s *session) replyLocked(out *message) bool {
 		out.within = until(p.expires, now)
 		return false
 	}
-	if (p.count > 1 && s.lossIsDearLocked(d.expires-now) || d.pressed) && s.guardsLocked() {
+	if (p.count > 1 && s.lossIsDearLocked(d.expires-now, now) || d.pressed) && s.guardsLocked(now) {
 		p.addParity()
 	}
 	s.postLocked(&p, now)
@@ -149,14 +149,14 @@ func (s *session) crossedLocked(sent time.Duration, in *arrival) bool {
 // resendLocked reports whether it has sent what the asker lacks, without a wait.
 func (s *session) resendLocked(number uint64, try uint8, got set, in *arrival) bool {
 	p, k, ok := s.keptLocked(number, try, in)
-	if ok && (got.empty() || p.form == letterChunk) { // letters differ in size
+	if ok && (try > 1 || !s.losslessLocked(in.now)) && (got.empty() || p.form == letterChunk) { // letters differ in size
 		s.noteLossLocked(k, in)
 	}
 	if !ok || in.now > p.expires || !s.divideLocked(&p, in.now) || !s.core.pacer.takesParcels() {
 		return false
 	}
 	// A try that has crossed the reply shows no loss. Only a short reply is worth repeating on the chance of one.
-	if s.crossedLocked(k.sent, in) && (p.count > 1 || !s.guardsLocked()) {
+	if s.crossedLocked(k.sent, in) && (p.count > 1 || !s.guardsLocked(in.now)) {
 		return false
 	}
 	if p.pending.removeAll(got); p.pending.empty() { // the asker has pieces of another cut

@@ -83,7 +83,7 @@ func (s *session) requestLocked(out *message) bool {
 	s.open = append(s.open, r)
 	m.awaited.Add(1)
 	m.exchanged.Add(1)
-	if p.count > 1 && s.lossIsDearLocked(p.expires-now-s.link.roundTrip()) && s.guardsLocked() {
+	if p.count > 1 && s.lossIsDearLocked(p.expires-now-s.link.roundTrip(), now) && s.guardsLocked(now) {
 		p.addParity()
 	}
 	if !s.postLocked(&p, now) {
@@ -105,7 +105,7 @@ func (s *session) mayAskLocked(now time.Duration) bool {
 	if _, ok := s.routeLocked(now); !ok {
 		return false
 	}
-	if s.unanswered >= silentTries && now-s.silentSince > 2*s.patienceLocked(1) && !s.watcher().slow() {
+	if s.unanswered >= silentTries && now-s.silentSince > 2*s.patienceLocked(1, now) && !s.watcher().slow() {
 		s.link.proven.Store(false) // so a peer that is paused or cut off meets TCP's flow control and timeouts
 	}
 	if !s.link.proven.Load() {
@@ -179,7 +179,7 @@ func (s *session) takeReplyLocked(p *piece, in *arrival) (got delivery) {
 		s.closeLocked(r, in.now)
 	} else if r.stage != chasing {
 		r.stage, r.silent, r.wait = replying, 0, ordinaryWait
-		s.core.retries.schedule(r, in.now, min(in.now+s.gapLocked(len(p.bytes)), r.deadline))
+		s.core.retries.schedule(r, in.now, min(in.now+s.gapLocked(len(p.bytes), in.now), r.deadline))
 	}
 	return got
 }
@@ -189,6 +189,7 @@ func (s *session) replyBeginsLocked(r *request, p *piece, in *arrival) {
 	if p.try > 0 {
 		s.core.lost.Add(1)
 		s.core.retries.refund()
+		s.noteLossyLocked(in.now)
 	}
 	if in.way != byStream && int(p.try) < min(r.tries, maxTry) {
 		s.held = min(p.time, minPatience)
@@ -210,7 +211,10 @@ func (s *session) takeStatusLocked(value []byte, in *arrival) bool {
 	case said == forgotten && r.deadline == never:
 		s.conn.breakLocked(errReplyLost)
 	default:
-		s.core.lost.Add(bit(said != streamed))
+		if said != streamed {
+			s.core.lost.Add(1)
+			s.noteLossyLocked(in.now)
+		}
 		s.closeLocked(r, in.now)
 	}
 	return true

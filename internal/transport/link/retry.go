@@ -38,19 +38,24 @@ const (
 )
 
 // patienceLocked returns how long after its nth try a request is overdue.
-func (s *session) patienceLocked(tries int) time.Duration {
+func (s *session) patienceLocked(tries int, now time.Duration) time.Duration {
 	rtt := s.link.roundTrip()
 	slack := rtt/16 + replySlack + s.held
 	if rtt < nearTrip {
 		slack = max(slack+s.held, minPatience)
 	}
+	if s.losslessLocked(now) {
+		slack = max(slack, stallSlack+s.held)
+	}
 	return rtt + min(slack<<min(tries-1, maxTry), maxSlack)
 }
 
 // gapLocked returns how long after one piece of a reply the next is overdue.
-func (s *session) gapLocked(size int) time.Duration {
+func (s *session) gapLocked(size int, now time.Duration) time.Duration {
 	gap := replySlack
-	if s.link.roundTrip() < nearTrip {
+	if s.losslessLocked(now) {
+		gap = stallSlack
+	} else if s.link.roundTrip() < nearTrip {
 		gap = minPatience
 	}
 	return gap + min(timeAt(int64(load(s.link.uplink.Load()).rate()), 4*size), maxSlack)
@@ -68,9 +73,9 @@ func (s *session) awaitLocked(r *request, now time.Duration) {
 func (s *session) waitLocked(r *request, now time.Duration) {
 	r.sent[r.try()] = now
 	r.tries++
-	due, rtt := now+s.patienceLocked(r.tries), s.link.roundTrip()
+	due, rtt := now+s.patienceLocked(r.tries, now), s.link.roundTrip()
 	r.wait = ordinaryWait
-	if last := r.deadline - rtt - lastSlack; rtt >= farTrip && last < due && (r.tries == 1 || last >= now+minGap) {
+	if last := r.deadline - rtt - lastSlack; rtt >= farTrip && last < due && (r.tries == 1 || last >= now+minGap) && !s.losslessLocked(now) {
 		due, r.wait = max(last, now+minGap), lastChance
 	}
 	s.core.retries.schedule(r, now, min(due, r.deadline))
@@ -97,7 +102,7 @@ func (s *session) overdueLocked(r *request, now time.Duration) {
 	case r.deadline-now < s.link.roundTrip():
 		s.missedLocked(r, now)
 		s.core.retries.schedule(r, now, r.deadline)
-	case r.wait == ordinaryWait && s.core.cfg.Port.Unread(): // this process is behind, and the reply may be there
+	case r.wait == ordinaryWait && (now-r.due >= minHalt || s.core.cfg.Port.Unread()): // this machine is behind, and the reply may be in it
 		r.wait = extendedWait
 		s.core.retries.schedule(r, now, min(now+replySlack, r.deadline))
 	default:
@@ -119,7 +124,7 @@ func (s *session) missedLocked(r *request, now time.Duration) (mayRetry, mayStre
 // pursueLocked chases a request, tries it again, or goes on waiting.
 func (s *session) pursueLocked(r *request, now time.Duration) {
 	mayRetry, mayStream := s.missedLocked(r, now)
-	if r.stage == unheard && r.wait != lastChance && isLong(len(r.body)) {
+	if r.stage == unheard && r.wait != lastChance && isLong(len(r.body)) && (r.tries > 1 || !s.losslessLocked(now)) {
 		s.surveyLocked(now)
 	}
 	switch m := s.core; {
@@ -127,7 +132,7 @@ func (s *session) pursueLocked(r *request, now time.Duration) {
 		s.chaseLocked(r, now)
 	case !mayRetry:
 		s.waitLocked(r, now)
-	case r.wait == lastChance && r.tries == 1 && s.guardsLocked(), (r.wait != lastChance || !m.pacer.crowded()) && m.retries.spend(m.exchanged.Load()):
+	case r.wait == lastChance && r.tries == 1 && s.guardsLocked(now), (r.wait != lastChance || !m.pacer.crowded()) && m.retries.spend(m.exchanged.Load()):
 		s.retryLocked(r, now)
 	default:
 		s.waitLocked(r, now)

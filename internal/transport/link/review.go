@@ -15,13 +15,17 @@ const (
 	freshTrip = 2 * time.Second
 	// The wait between reviews starts in proportion to the alliance, and doubles so many times.
 	reviewDoublings = 3
+	// A peer says unasked when it halts no more, unless it takes this one to be near. And all machines of an alliance may halt.
+	// So the reviews of halts are far enough apart for all of them together to take under a ping a second.
+	haltReviewPerMember = 2 * time.Second
 )
 
 // review is a session's part in that.
 type review struct {
 	leastTrip  time.Duration
 	measuredAt time.Duration
-	reviews    uint8 // since the link was last clear of doubt
+	doubt      doubt
+	reviews    uint8 // since that began
 	nextReview Timer // nil while none is due
 }
 
@@ -42,31 +46,53 @@ func (s *session) sureTripLocked(now time.Duration) time.Duration {
 	return s.leastTrip
 }
 
-func (s *session) inDoubtLocked() bool {
-	return s.link.roundTrip() >= min(s.leastTrip*3/2+farTrip, doubtfulTrip) || s.link.halts()
+// doubt is a reason for reviews.
+type doubt uint8
+
+const (
+	noDoubt doubt = iota
+	ofHalts
+	ofTrip
+)
+
+func (s *session) doubtLocked() doubt {
+	switch {
+	case s.conn.cause != nil:
+	case s.link.roundTrip() >= min(s.leastTrip*3/2+farTrip, doubtfulTrip):
+		return ofTrip
+	case s.link.halts():
+		return ofHalts
+	}
+	return noDoubt
 }
 
 // planReviewLocked follows each thing that is learnt of the peer.
 func (s *session) planReviewLocked() {
-	switch m := s.core; {
-	case s.conn.cause != nil || !s.inDoubtLocked():
+	if doubt := s.doubtLocked(); doubt != s.doubt {
 		if s.nextReview != nil {
 			s.nextReview.Stop()
 		}
-		s.nextReview, s.reviews = nil, 0
-	case s.nextReview == nil:
-		var timer Timer
-		timer = m.cfg.Host.AfterFunc(m.random.within(m.longestIdleWait()<<s.reviews), func() {
-			s.link.mu.Lock()
-			defer s.link.mu.Unlock()
-			if s.nextReview == timer {
-				s.nextReview, s.reviews = nil, min(s.reviews+1, reviewDoublings)
-				s.reviewLocked(m.now())
-				s.planReviewLocked()
-			}
-		})
-		s.nextReview = timer
+		s.doubt, s.nextReview, s.reviews = doubt, nil, 0
 	}
+	if s.doubt == noDoubt || s.nextReview != nil {
+		return
+	}
+	m := s.core
+	wait := m.longestIdleWait() << s.reviews
+	if s.doubt == ofHalts {
+		wait = max(wait, time.Duration(m.table.Load().roster.Slots())*haltReviewPerMember)
+	}
+	var timer Timer
+	timer = m.cfg.Host.AfterFunc(m.random.within(wait), func() {
+		s.link.mu.Lock()
+		defer s.link.mu.Unlock()
+		if s.nextReview == timer {
+			s.nextReview, s.reviews = nil, min(s.reviews+1, reviewDoublings)
+			s.reviewLocked(m.now())
+			s.planReviewLocked()
+		}
+	})
+	s.nextReview = timer
 }
 
 // reviewLocked asks nothing of a slow server, which is pinged for all its links together.

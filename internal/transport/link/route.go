@@ -74,7 +74,7 @@ func (s *session) transmitLocked(b *batch, via *outlet, now time.Duration) (ok b
 		for _, d := range b.datagrams {
 			envelopes.add(forwardChunk, d, uint64(s.link.id))
 		}
-		s.core.sent.add(forEnvelope, len(b.datagrams), len(envelopes.bytes)-len(b.bytes))
+		s.core.sent.add(forEnvelope, len(b.datagrams), 0, len(envelopes.bytes)-len(b.bytes))
 		ok = via.send(envelopes, now)
 	}
 	if !ok {

@@ -20,6 +20,8 @@ const (
 	// An answer is prompt if it takes at most promptWithin beyond the least round trip, and passable within passableWithin.
 	promptWithin   = 150 * time.Millisecond
 	passableWithin = 500 * time.Millisecond
+	// A process that is behind itself waits up to longestExcuse more for one.
+	longestExcuse = time.Second
 	// A jam ends with a prompt answer, so that the queue empties first. A part in lenience of its age is allowed too, up
 	// to a passable answer, since the queue may be of other people's traffic.
 	lenience = 50
@@ -62,6 +64,7 @@ type server struct {
 	lastAt  time.Duration // of the last answer, however late
 	misses  int           // the tries that were overdue since then, and the answers that were late
 	timer   Timer         // of step; nil until it is first needed
+	stepAt  time.Duration // when that is due
 	testAt  time.Duration // when a jammed server is next dialled
 	turn    int           // the link that was last pinged or tested
 	dials   serverDials
@@ -163,7 +166,7 @@ func (s *server) doubtLocked(sent, now time.Duration) {
 }
 
 func (s *server) stepInLocked(wait time.Duration) {
-	if s.timer == nil {
+	if s.stepAt = s.core.now() + max(wait, 0); s.timer == nil {
 		s.timer = s.core.cfg.Host.AfterFunc(wait, s.step)
 	} else {
 		s.timer.Reset(wait)
@@ -216,7 +219,14 @@ func (s *server) advance() (ping, test *link) {
 	if s.is(flowing) || m.closed.Load() || !slices.Contains(m.table.Load().servers, s) {
 		return nil, nil
 	}
+	if late := now - s.stepAt; s.is(inDoubt) && late >= minHalt { // this process stood still, and could neither ping nor hear
+		s.since.Add(int64(late))
+	}
 	age := now - time.Duration(s.since.Load())
+	if s.is(inDoubt) && s.excusesLocked(age, now) {
+		s.stepInLocked(minHalt)
+		return nil, nil
+	}
 	ping = s.nextLocked(func(l *link) bool { return l.reachable.Load() && l.proven.Load() })
 	if left := s.least + passableWithin - age; left > 0 && s.is(inDoubt) {
 		s.stepInLocked(left)
@@ -239,6 +249,12 @@ func (s *server) advance() (ping, test *link) {
 	s.condition.Store(uint32(jammed))
 	s.stepInLocked(m.random.within(max(min(age, time.Duration(m.table.Load().roster.Slots())*pingWaitPerMember), doubtPingAfter)))
 	return ping, test
+}
+
+// excusesLocked reports whether a server that has been silent for too long is given more time, since this process is behind and its answer may be here.
+func (s *server) excusesLocked(age, now time.Duration) bool {
+	m, over := s.core, age-s.least-passableWithin
+	return over >= 0 && over < longestExcuse && (now-s.stepAt >= minHalt || m.Lag() >= minHalt || m.cfg.Port != nil && m.cfg.Port.Unread())
 }
 
 func (m *Core) longestTestWait() time.Duration { return max(m.longestIdleWait(), 2*ConnectTimeout) }

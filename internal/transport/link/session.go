@@ -20,6 +20,7 @@ type session struct {
 	route
 	width width
 	trials
+	pathLosses
 	review
 	asking
 	answering
@@ -129,7 +130,9 @@ func (m *Core) receiveDatagram(datagram []byte, in *arrival) {
 	s := l.sessionLocked()
 	var chunks []byte
 	if s != nil && s.out != nil && h.dialler != s.conn.dialled {
+		highest := s.in.packets.top
 		if chunks, ok = s.in.open(s.conn.stream, h.packet, datagram); ok {
+			s.countLocked(h.packet, highest, in.now)
 			s.observeLocked(in, h.packet == s.in.packets.top)
 		}
 	}
@@ -203,7 +206,7 @@ func (s *session) sayLocked(now time.Duration, u use, t chunkType, tail []byte, 
 		b := newBatch()
 		defer batches.Put(b)
 		b.add(t, tail, numbers...)
-		s.core.sent.add(u, 1, len(b.bytes))
+		s.core.sent.add(u, 1, 1, len(b.bytes))
 		s.transmitLocked(b, via, now)
 	}
 }

@@ -21,7 +21,7 @@ func (g *gauge) count(now time.Duration, bytes int, queued bool) {
 	g.sent.add(now, bytes)
 	g.heldSince = cmp.Or(g.heldSince, now) * time.Duration(bit(queued))
 	last, recent := &g.soundings[0], g.sent.within(now, burstTime)
-	isBurst := queued || recent >= minBurst && (g.uneasy || float64(recent) > g.carried*burstTime.Seconds())
+	isBurst := queued || recent >= minBurst && (g.uneasy || float64(recent) > g.carried*burstTime.Seconds() && !g.presumesRoom())
 	if isBurst {
 		g.burstAt = now
 	}
@@ -41,7 +41,7 @@ func (p *pacer) sound(now time.Duration) {
 	}
 	blind := g.isBlind(now)
 	doubled := blind && !g.blocked
-	if doubled && now >= g.noise.trustAt {
+	if doubled && now >= g.noise.trustAt && !g.presumesRoom() {
 		g.cutBlindly(now)
 		p.applyLocked()
 	}
@@ -74,7 +74,9 @@ func (p *pacer) sound(now time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s := g.soundingAt(now); s != nil {
-		s.took = p.core.now() - now
+		if s.took = p.core.now() - now; s.took > calmWait { // it can show nothing, and must not pass for lost
+			s.awaited = [2]*link{}
+		}
 	}
 }
 
@@ -107,6 +109,13 @@ func (p *pacer) doubtRate(now time.Duration) {
 		g.loosen()
 		p.applyLocked()
 	}
+}
+
+// distrustWaits follows a halt of this process. What carries its packets may be as short of CPU, and they then wait whatever the rate.
+func (p *pacer) distrustWaits(now time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.gauge.noise.trustAt = now + distrust
 }
 
 func (l *link) isReference() bool {

@@ -42,11 +42,14 @@ type Traffic struct {
 	// Messages counts those that have left whole, or for parity its datagrams. Bytes is what they took in the sockets, with framing
 	// and encryption. The headers of IP, TCP and UDP, what TCP sends again and TLS's handshake are left out.
 	Messages, Bytes uint64
+	// Packets counts its datagrams, and its frames on streams. A frame fills at most one packet of 1,500 bytes.
+	Packets uint64
 }
 
-type traffic [uses]struct{ messages, bytes atomic.Uint64 }
+type traffic [uses]struct{ messages, packets, bytes atomic.Uint64 }
 
-func (t *traffic) add(u use, messages, bytes int) {
+func (t *traffic) add(u use, messages, packets, bytes int) {
+	t[u].packets.Add(uint64(packets))
 	t[u].messages.Add(uint64(messages))
 	t[u].bytes.Add(uint64(bytes))
 }
@@ -55,7 +58,7 @@ func (t *traffic) add(u use, messages, bytes int) {
 func (t *traffic) read() (sent []Traffic) {
 	for u := range uses {
 		if bytes := t[u].bytes.Load(); bytes > 0 {
-			sent = append(sent, Traffic{u.String(), t[u].messages.Load(), bytes})
+			sent = append(sent, Traffic{u.String(), t[u].messages.Load(), bytes, t[u].packets.Load()})
 		}
 	}
 	return sent

@@ -122,7 +122,7 @@ func (w *width) takePong(sent time.Duration) bool {
 // giveUpLocked closes a request that has had no reply. Far away there may have been no time for a try that would show a loss.
 func (s *session) giveUpLocked(r *request, now time.Duration) {
 	switch rtt := s.link.roundTrip(); {
-	case rtt < dearTrip || r.tries == 0 || r.stage > received || now-r.sent[0] < s.patienceLocked(1) || s.watcher().slow():
+	case rtt < dearTrip || r.tries == 0 || r.stage > received || now-r.sent[0] < s.patienceLocked(1, now) || s.watcher().slow():
 	case r.stage == unheard && isLong(len(r.body)):
 		s.surveyLocked(now)
 	case !s.core.pacer.crowded():

@@ -42,7 +42,7 @@ func (b *burst) full() bool { return b.size() >= b.limit }
 // fill takes frames from a message until it is full, and reports whether the message has more.
 // The message is then no longer a request, and has no deadline unless it is in the long lane: any other that has begun must be finished.
 func (b *burst) fill(out *message, sent *traffic) (more bool) {
-	before, length, whole := b.size()-b.counted, len(out.body), 0
+	before, frames, length, whole := b.size()-b.counted, len(b.frames), len(out.body), 0
 	if out.role, out.begun = oneWay, true; out.longKind == 0 {
 		out.within = 0
 	}
@@ -57,7 +57,7 @@ func (b *burst) fill(out *message, sent *traffic) (more bool) {
 	if out.counted {
 		b.counted += length - len(out.body)
 	}
-	sent.add(out.use, whole, b.size()-b.counted-before)
+	sent.add(out.use, whole, len(b.frames)-frames, b.size()-b.counted-before)
 	return more
 }
 

@@ -64,6 +64,8 @@ type Report struct {
 	// SentASearch is what members sent each other for each search, and Upkeep all else that one sent in a second.
 	SentASearch Sent `json:"sent_a_search,omitempty"`
 	Upkeep      Sent `json:"upkeep_a_member,omitempty"`
+	// AllASearch is both together, for each search.
+	AllASearch Sent `json:"-"`
 
 	Processes   int     `json:"processes"` // nodes on the drivers' machines, which the next three describe
 	NodeCores   float64 `json:"node_cores"`
@@ -236,6 +238,7 @@ func Summarise(c *corpus.Corpus, log *Log, judged []Judged, standard Standard) *
 	r.SendDelay = spread(delays)
 	ofSearches, rest := log.Sent.Split()
 	r.SentASearch, r.Upkeep = ofSearches.Times(ratio(1, r.All.Sent)), rest.Times(ratio(1, r.Nodes)/seconds)
+	r.AllASearch = log.Sent.Times(ratio(1, r.All.Sent))
 	for _, mib := range log.AnonMiB {
 		r.MeanAnonMiB, r.MaxAnonMiB = r.MeanAnonMiB+mib/float64(r.Processes), max(r.MaxAnonMiB, mib)
 	}

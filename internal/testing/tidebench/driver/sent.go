@@ -23,12 +23,13 @@ type Sent map[string]Amount
 type Amount struct {
 	Messages float64 `json:"messages"`
 	Bytes    float64 `json:"bytes"`
+	Packets  float64 `json:"packets,omitzero"`
 }
 
 // Add adds a multiple of other.
 func (s Sent) Add(times float64, other Sent) {
 	for purpose, a := range other {
-		s[purpose] = Amount{s[purpose].Messages + times*a.Messages, s[purpose].Bytes + times*a.Bytes}
+		s[purpose] = Amount{s[purpose].Messages + times*a.Messages, s[purpose].Bytes + times*a.Bytes, s[purpose].Packets + times*a.Packets}
 	}
 }
 
@@ -75,6 +76,18 @@ func (s Sent) String() string {
 		}
 	}
 	return fmt.Sprintf("%.1f KB; by purpose, with messages: %s", total/1e3, strings.Join(parts, ", "))
+}
+
+// Ledger gives the packets of all, and then of each purpose, the most first.
+func (s Sent) Ledger() string {
+	var total float64
+	var parts []string
+	for _, purpose := range slices.SortedFunc(maps.Keys(s), func(a, b string) int { return cmp.Or(cmp.Compare(s[b].Packets, s[a].Packets), cmp.Compare(a, b)) }) {
+		if total += s[purpose].Packets; s[purpose].Packets >= 0.05 {
+			parts = append(parts, fmt.Sprintf("%s %.1f", purpose, s[purpose].Packets))
+		}
+	}
+	return fmt.Sprintf("%.1f: %s", total, strings.Join(parts, ", "))
 }
 
 // readSent returns the counters of each node and mirror of a driver's share that replies, by its URL.
@@ -130,17 +143,13 @@ func get(ctx context.Context, client *http.Client, url, token string) string {
 	return string(text)
 }
 
-var sentLine = regexp.MustCompile(`(?m)^tidewater_link_sent_(messages|bytes)_total\{purpose="(\w+)"\} (\S+)$`)
+var sentLine = regexp.MustCompile(`(?m)^tidewater_link_sent_(messages|bytes|packets)_total\{purpose="(\w+)"\} (\S+)$`)
 
 func parseSent(metrics string) Sent {
 	sent := Sent{}
 	for _, m := range sentLine.FindAllStringSubmatch(metrics, -1) {
 		a := sent[m[2]]
-		if value, _ := strconv.ParseFloat(m[3], 64); m[1] == "bytes" {
-			a.Bytes = value
-		} else {
-			a.Messages = value
-		}
+		*map[string]*float64{"messages": &a.Messages, "bytes": &a.Bytes, "packets": &a.Packets}[m[1]], _ = strconv.ParseFloat(m[3], 64)
 		sent[m[2]] = a
 	}
 	return sent

@@ -58,6 +58,7 @@ func (r *Report) String() string {
 	if len(r.SentASearch) > 0 {
 		fmt.Fprintf(&text, "sent for a search, in %.1f requests with their repeats: %v\n", r.SentASearch.requests(), r.SentASearch)
 		fmt.Fprintf(&text, "all else that a member sent in a second: %v\n", r.Upkeep)
+		fmt.Fprintf(&text, "packets between members for a search, with upkeep and without TCP's own: %s\n", r.AllASearch.Ledger())
 	}
 
 	text.WriteString(r.Upserts.line("upserts") + r.Deletes.line("deletes"))

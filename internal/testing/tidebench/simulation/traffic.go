@@ -20,6 +20,10 @@ type Traffic struct {
 	// Packets is the bytes a second of all machines together, with IP headers: in datagrams, in new data on streams,
 	// in data that was sent again, and in TCP's other packets.
 	Packets [netsim.Uses]float64 `json:"packets"`
+	// Counts is how many packets of those uses there were in the whole period.
+	Counts [netsim.Uses]int64 `json:"counts"`
+	// Paced is how many machines had found a limit to their uplinks by its end.
+	Paced int `json:"paced"`
 	// ByClass is the bytes a second of a node on each class of line, on average.
 	ByClass map[links.Class]float64 `json:"by_class"`
 	// Sent is what all machines' links counted in the whole period.
@@ -50,7 +54,8 @@ func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(ti
 	var machines []int
 	for _, m := range a.running() {
 		host := &a.network.Hosts[m.number]
-		host.Line.Up, host.Line.Down, host.Sent, m.used = links.Traffic{}, links.Traffic{}, [netsim.Uses]int64{}, 0
+		host.Line.Up, host.Line.Down, m.used = links.Traffic{}, links.Traffic{}, 0
+		host.Sent, host.Packets = [netsim.Uses]int64{}, [netsim.Uses]int64{}
 		machines = append(machines, m.number)
 	}
 	before := a.sent()
@@ -72,7 +77,11 @@ func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(ti
 	for _, m := range a.running() {
 		class := a.world.Machines[m.number].Class
 		t.BusiestCPU = max(t.BusiestCPU, m.used.Seconds()/float64(m.cores)/t.Seconds)
+		if m.sockets.Links.Stats().Uplink != 0 {
+			t.Paced++
+		}
 		for use, bytes := range a.network.Hosts[m.number].Sent {
+			t.Counts[use] += a.network.Hosts[m.number].Packets[use]
 			t.Packets[use] += float64(bytes) / t.Seconds
 			if m.member != nil {
 				t.ByClass[class] += float64(bytes) / t.Seconds / nodes[class]
@@ -87,7 +96,7 @@ func (a *Alliance) sent() driver.Sent {
 	sum := driver.Sent{}
 	for _, m := range a.running() {
 		for _, t := range m.sockets.Links.Stats().Sent {
-			sum.Add(1, driver.Sent{t.Purpose: {Messages: float64(t.Messages), Bytes: float64(t.Bytes)}})
+			sum.Add(1, driver.Sent{t.Purpose: {Messages: float64(t.Messages), Bytes: float64(t.Bytes), Packets: float64(t.Packets)}})
 		}
 	}
 	return sum
@@ -127,6 +136,9 @@ func (r *Result) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%v\nWith writes alone, %v\n%v\n", r.Report, r.Readiness, r.Background)
 	fmt.Fprintf(&text, "\nWith the searches, each of which added %.1f KB on the wire:\n%v\n", r.WireBytes()/1e3, r.Timed)
+	each := func(use netsim.Use) float64 { return float64(r.Timed.Counts[use]) / float64(max(r.All.Sent, 1)) }
+	fmt.Fprintf(&text, "For each search there were %.1f datagrams, %.1f packets of new data on streams, %.1f of data sent again, and %.1f of TCP's own. %d machines had found a limit to their uplinks.\n",
+		each(netsim.Datagrams), each(netsim.StreamData), each(netsim.Retransmits), each(netsim.Control), r.Timed.Paced)
 	if len(r.Causes) > 0 {
 		fmt.Fprintf(&text, "\nThe searches that were not good:%s\n", commonest(r.Causes, 16))
 	}
