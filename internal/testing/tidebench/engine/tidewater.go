@@ -75,6 +75,7 @@ func (*tidewater) Read(reply []byte, _ int64) (oracle.Answer, error) {
 		Features      []json.RawMessage
 		NumberMatched int64
 		Links         []link
+		Weights       *oracle.Weights
 		Aggregations  []struct {
 			Name            string
 			Value, Overflow int64
@@ -93,7 +94,7 @@ func (*tidewater) Read(reply []byte, _ int64) (oracle.Answer, error) {
 	}
 	answer := oracle.Answer{
 		Items: items(page.Features), Last: !slices.Contains(page.Links, link{"next"}), Count: page.NumberMatched,
-		AsOf: page.Coverage.AsOf.UnixMicro(), Coverage: page.Coverage.Coverage,
+		AsOf: page.Coverage.AsOf.UnixMicro(), Coverage: page.Coverage.Coverage, Weights: page.Weights,
 	}
 	for _, a := range page.Aggregations {
 		if a.Name == "total_count" {

@@ -31,6 +31,7 @@ type Answer struct {
 	AsOf     int64 // writes acknowledged before this must show
 	Coverage Coverage
 	Groups   map[string]int64 // of a count by group
+	Weights  *Weights         // of a page by relevance. Release 0.5.0 and other engines give none
 }
 
 // Item is one record of a page.
@@ -155,6 +156,9 @@ func (o *Oracle) judge(s *Search, found *tally) error {
 	}
 	page, err := o.checkItems(s)
 	if err != nil {
+		return err
+	}
+	if err := s.Weights.check(s.Query, page, found.contenders()); err != nil {
 		return err
 	}
 	// An outranked archive is not missing, so any record of it that belongs on the page is found lacking here.

@@ -182,7 +182,7 @@ func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 	if q.GroupBy != "" {
 		page = nil
 	}
-	return Search{Query: q, Began: began, Ended: ended, Answer: Answer{page, len(all) == len(page), int64(len(all)), asOf, coverage, groups}}, all
+	return Search{Query: q, Began: began, Ended: ended, Answer: Answer{page, len(all) == len(page), int64(len(all)), asOf, coverage, groups, nil}}, all
 }
 
 func everything() *mix.Query { return &mix.Query{From: mix.Dawn, To: mix.Dusk, Count: true} }
@@ -259,6 +259,20 @@ func TestOrdersGroupsAndLaterPagesAreChecked(t *testing.T) {
 		s.Items = all[mix.Limit+shift:][:mix.Limit]
 		check(s, want)
 	}
+}
+
+func TestAPageIsHeldToTheWeightsThatItGives(t *testing.T) {
+	w, q := theTwin(), everything()
+	q.AnyOf, q.Order = []corpus.Word{20, 21}, mix.Relevance
+	s, all := w.answer(q)
+	judge := func(first, second float64, page []Item) Verdict {
+		s.Items, s.Weights = page, &Weights{map[string]float64{q.AnyOf[0].String(): first, q.AnyOf[1].String(): second}, 25}
+		return judgeBothWays(t, New(w.corpus, w.names, 0, nil), []Search{s})[0]
+	}
+	wantVerdict(t, "its own weights", judge(3, 7, all[:mix.Limit]), "")
+	wantVerdict(t, "other weights", judge(7, 3, all[:mix.Limit]), "by the weights")
+	wantVerdict(t, "no weight", judge(3, 0, all[:mix.Limit]), "no index has")
+	wantVerdict(t, "the next record", judge(3, 7, slices.Delete(slices.Clone(all[:mix.Limit+1]), mix.Limit-1, mix.Limit)), "lacks")
 }
 
 func TestGeometryAgreesWithLibrary(t *testing.T) {

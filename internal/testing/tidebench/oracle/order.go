@@ -51,8 +51,8 @@ func (p position) compare(o position) int {
 	return cmp.Or(cmp.Compare(o.Rank, p.Rank), cmp.Compare(p.Archive, o.Archive), cmp.Compare(p.ID, o.ID))
 }
 
-// precedes says whether p must come before o. The weights of words change with every write, so by relevance that is
-// only where all weights agree: p has each word as often as o, and is no longer.
+// precedes says whether p must come before o. By relevance that is
+// so under any Weights if p has each word as often as o, and is no longer.
 func (p position) precedes(o position) bool {
 	if p.Wording == o.Wording {
 		return p.compare(o) < 0

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/mixquery"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/transport/ask"
 )
@@ -73,6 +74,13 @@ func (s *search) forOracle() oracle.Search {
 	}}
 	if s.query.Count {
 		answer.Count = s.result.Count
+	}
+	if w := s.result.Weights; len(w.IDF) > 0 {
+		q, _ := mixquery.Translate(s.query) // it has been searched
+		answer.Weights = &oracle.Weights{Words: map[string]float64{}, MeanLength: float64(w.MeanWords)}
+		for i, word := range q.ScoredWords() {
+			answer.Weights.Words[word] = float64(w.IDF[i])
+		}
 	}
 	for _, m := range c.Missing {
 		answer.Coverage.Missing = append(answer.Coverage.Missing, oracle.Missing{Archive: m.Archive, Reason: string(m.Reason)})
